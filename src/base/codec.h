@@ -1,0 +1,185 @@
+#pragma once
+
+#include <array>
+#include <bit>
+#include <boost/pfr/core.hpp>
+#include <chrono>
+#include <cstring>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <type_traits>
+#include <vector>
+
+#include "base/buffer.h"
+#include "base/result.h"
+
+/// The binary encoding of messages and map records; see docs/wire-format.md. An aggregate is
+/// encoded as its fields in declaration order, so changing a field list requires a new format
+/// version.
+namespace evac {
+
+static_assert(std::endian::native == std::endian::little);
+
+inline std::span<const std::byte> to_bytes(std::string_view text) {
+  return std::as_bytes(std::span(text));
+}
+
+inline std::string_view to_text(std::span<const std::byte> bytes) {
+  return {reinterpret_cast<const char*>(bytes.data()), bytes.size()};
+}
+
+namespace internal {
+
+template <typename T, template <typename...> typename Template>
+inline constexpr bool kIsInstance = false;
+template <template <typename...> typename Template, typename... Args>
+inline constexpr bool kIsInstance<Template<Args...>, Template> = true;
+
+template <typename T>
+concept FixedArray = requires(T value) { std::tuple_size<T>::value, value.begin(); };
+
+}  // namespace internal
+
+struct Encoder {
+  template <typename T>
+  void encode(const T& value) {
+    if constexpr (std::is_enum_v<T>) {
+      encode(std::to_underlying(value));
+    } else if constexpr (std::is_integral_v<T>) {
+      auto rest = static_cast<uint64_t>(value);
+      for (; rest >= 0x80; rest >>= 7U) body.push_back(static_cast<char>(rest | 0x80U));
+      body.push_back(static_cast<char>(rest));
+    } else if constexpr (std::is_floating_point_v<T>) {
+      body.append(reinterpret_cast<const char*>(&value), sizeof value);
+    } else if constexpr (internal::kIsInstance<T, std::chrono::duration>) {
+      encode(value.count());
+    } else if constexpr (internal::kIsInstance<T, std::chrono::time_point>) {
+      encode(value.time_since_epoch());
+    } else if constexpr (std::is_same_v<T, std::string>) {
+      encode(value.size());
+      body.append(value);
+    } else if constexpr (std::is_same_v<T, Buffer>) {
+      encode(value.size());
+      if (!value.empty()) payload.push_back(value);
+    } else if constexpr (internal::kIsInstance<T, std::optional>) {
+      encode(value.has_value());
+      if (value) encode(*value);
+    } else if constexpr (internal::kIsInstance<T, std::vector> || internal::FixedArray<T>) {
+      if constexpr (!internal::FixedArray<T>) encode(value.size());
+      for (const auto& element : value) encode(element);
+    } else {
+      boost::pfr::for_each_field(value, [&](const auto& field) { this->encode(field); });
+    }
+  }
+
+  std::string body;
+  /// The contents of Buffer fields, which are referenced instead of copied.
+  std::vector<Buffer> payload;
+};
+
+/// Decodes untrusted bytes. After the first violation it is invalid and yields default values.
+/// Enumerations are not range-checked.
+class Decoder {
+ public:
+  explicit Decoder(std::string_view body, Buffer payload = {})
+      : body_(body), payload_(std::move(payload)) {}
+
+  /// True if every value was well-formed and the input was consumed exactly.
+  bool is_complete() const { return is_valid_ && body_.empty() && payload_.empty(); }
+
+  template <typename T>
+  void decode(T& value) {
+    if constexpr (std::is_enum_v<T>) {
+      value = static_cast<T>(read<std::underlying_type_t<T>>());
+    } else if constexpr (std::is_integral_v<T>) {
+      const uint64_t number = read_varint();
+      value = static_cast<T>(number);
+      is_valid_ &= static_cast<uint64_t>(value) == number;
+    } else if constexpr (std::is_floating_point_v<T>) {
+      const std::string_view bytes = take_bytes(sizeof value);
+      if (is_valid_) std::memcpy(&value, bytes.data(), sizeof value);
+    } else if constexpr (internal::kIsInstance<T, std::chrono::duration>) {
+      value = T(read<typename T::rep>());
+    } else if constexpr (internal::kIsInstance<T, std::chrono::time_point>) {
+      value = T(read<typename T::duration>());
+    } else if constexpr (std::is_same_v<T, std::string>) {
+      value = take_bytes(read_varint());
+    } else if constexpr (std::is_same_v<T, Buffer>) {
+      value = take_payload(read_varint());
+    } else if constexpr (internal::kIsInstance<T, std::optional>) {
+      value.reset();
+      if (read<bool>()) value = read<typename T::value_type>();
+    } else if constexpr (internal::kIsInstance<T, std::vector>) {
+      const uint64_t count = read_varint();
+      is_valid_ &= count <= body_.size();
+      value.clear();
+      while (is_valid_ && value.size() < count) value.push_back(read<typename T::value_type>());
+    } else if constexpr (internal::FixedArray<T>) {
+      for (auto& element : value) decode(element);
+    } else {
+      boost::pfr::for_each_field(value, [&](auto& field) { this->decode(field); });
+    }
+  }
+
+  template <typename T>
+  T read() {
+    T value{};
+    decode(value);
+    return value;
+  }
+
+ private:
+  uint64_t read_varint() {
+    uint64_t number = 0;
+    for (unsigned shift = 0; shift < 64 && !body_.empty(); shift += 7) {
+      const auto byte = static_cast<uint8_t>(body_.front());
+      body_.remove_prefix(1);
+      number |= static_cast<uint64_t>(byte & 0x7FU) << shift;
+      if (byte < 0x80) return number;
+    }
+    is_valid_ = false;
+    return 0;
+  }
+
+  std::string_view take_bytes(uint64_t size) {
+    is_valid_ &= size <= body_.size();
+    const std::string_view bytes = body_.substr(0, is_valid_ ? size : 0);
+    body_.remove_prefix(bytes.size());
+    return bytes;
+  }
+
+  Buffer take_payload(uint64_t size) {
+    is_valid_ &= size <= payload_.size();
+    if (!is_valid_ || size == 0) return {};
+    Buffer bytes = payload_.slice(0, size);
+    payload_ = payload_.slice(size, payload_.size() - size);
+    return bytes;
+  }
+
+  std::string_view body_;
+  Buffer payload_;
+  bool is_valid_ = true;
+};
+
+/// Encodes a value that has no Buffer field.
+template <typename T>
+std::string encode_value(const T& value) {
+  Encoder encoder;
+  encoder.encode(value);
+  EVAC_CHECK(encoder.payload.empty());
+  return std::move(encoder.body);
+}
+
+template <typename T>
+Result<T> decode_value(std::string_view body, Buffer payload = {}) {
+  Decoder decoder(body, std::move(payload));
+  T value = decoder.read<T>();
+  if (!decoder.is_complete()) {
+    return make_error(ErrorCode::corrupt, "malformed encoding: body_size={}", body.size());
+  }
+  return value;
+}
+
+}  // namespace evac

@@ -1,0 +1,106 @@
+#include "base/event_loop.h"
+
+#include <sys/epoll.h>
+#include <sys/eventfd.h>
+#include <sys/prctl.h>
+#include <sys/random.h>
+
+#include <array>
+#include <thread>
+
+namespace evac {
+namespace {
+
+uint64_t read_random_seed() {
+  uint64_t seed = 0;
+  EVAC_CHECK(::getrandom(&seed, sizeof seed, 0) == sizeof seed);
+  return seed;
+}
+
+void add_to_epoll(int epoll, int descriptor, uint32_t events, void* context) {
+  epoll_event event{.events = events, .data = {.ptr = context}};
+  EVAC_CHECK(::epoll_ctl(epoll, EPOLL_CTL_ADD, descriptor, &event) == 0);
+}
+
+}  // namespace
+
+EventLoop::Watch::Watch(int descriptor) : loop_(get_current()), descriptor_(descriptor) {
+  add_to_epoll(loop_.epoll_.get(), descriptor, EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLET, this);
+}
+
+EventLoop::Watch::~Watch() { ::epoll_ctl(loop_.epoll_.get(), EPOLL_CTL_DEL, descriptor_, nullptr); }
+
+EventLoop::EventLoop()
+    : Runtime(read_random_seed()),
+      activation_(*this),
+      epoll_(::epoll_create1(EPOLL_CLOEXEC)),
+      wakeup_(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
+  EVAC_CHECK(epoll_.is_valid() && wakeup_.is_valid());
+  add_to_epoll(epoll_.get(), wakeup_.get(), EPOLLIN | EPOLLET, nullptr);
+  // The default slack of 50 us is half the service time of a request to a solid-state disk.
+  ::prctl(PR_SET_TIMERSLACK, 1000UL);
+}
+
+EventLoop::~EventLoop() = default;
+
+EventLoop& EventLoop::get_current() { return dynamic_cast<EventLoop&>(Runtime::get_current()); }
+
+void EventLoop::post(std::move_only_function<void()> function) {
+  const std::scoped_lock lock(posted_mutex_);
+  posted_.push_back(std::move(function));
+  if (posted_.size() == 1) ::eventfd_write(wakeup_.get(), 1);
+}
+
+Task<void> EventLoop::run_blocking(std::move_only_function<void()> function) {
+  const auto completed = std::make_shared<Signal>();
+  const std::jthread thread([&] {
+    function();
+    post([completed] { completed->notify_all(); });
+  });
+  co_await completed->wait();
+}
+
+void EventLoop::run_until_empty(const TaskScope& scope) {
+  for (run_round(); !scope.is_empty(); run_round()) poll_events();
+}
+
+void EventLoop::poll_events() {
+  const std::optional<TimePoint> deadline = has_ready() ? TimePoint() : get_next_deadline();
+  const Duration timeout = deadline ? std::max(*deadline - get_now(), Duration(0)) : 1h;
+  const timespec timeout_spec{.tv_sec = timeout / 1s, .tv_nsec = (timeout % 1s).count()};
+  std::array<epoll_event, 256> events;
+  const int count =
+      ::epoll_pwait2(epoll_.get(), events.data(), events.size(), &timeout_spec, nullptr);
+  EVAC_CHECK(count >= 0 || errno == EINTR);
+
+  bool has_posted_functions = false;
+  for (const epoll_event& event : std::span(events).first(std::max(count, 0))) {
+    auto* watch = static_cast<Watch*>(event.data.ptr);
+    if (watch == nullptr) {
+      has_posted_functions = true;
+      continue;
+    }
+    watch->is_hung_up |= (event.events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) != 0;
+    if ((event.events & EPOLLIN) != 0 || watch->is_hung_up) {
+      watch->is_readable = true;
+      watch->readable.notify_all();
+    }
+    if ((event.events & EPOLLOUT) != 0 || watch->is_hung_up) {
+      watch->is_writable = true;
+      watch->writable.notify_all();
+    }
+  }
+  // Posted functions can destroy watches, so they run after the events have been dispatched.
+  if (has_posted_functions) run_posted_functions();
+}
+
+void EventLoop::run_posted_functions() {
+  std::vector<std::move_only_function<void()>> functions;
+  {
+    const std::scoped_lock lock(posted_mutex_);
+    functions.swap(posted_);
+  }
+  for (auto& function : functions) function();
+}
+
+}  // namespace evac

@@ -1,0 +1,22 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "protocol/controller_client.h"
+
+namespace evac {
+
+struct ClusterCheckReport {
+  /// Written blocks, each counted once however many copies were read.
+  uint64_t blocks_checked = 0;
+  uint32_t min_copies = 0;
+  std::vector<std::string> errors;
+};
+
+/// Implements `evac fsck`: reads every copy of every block and compares the disks with the map.
+/// Safe under client traffic and moves.
+Task<Result<ClusterCheckReport>> check_cluster(ControllerClient& controllers,
+                                               RpcClientPool& connections);
+
+}  // namespace evac

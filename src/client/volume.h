@@ -1,0 +1,43 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/buffer.h"
+#include "base/ids.h"
+#include "base/task.h"
+
+namespace evac {
+
+struct AllocationRange {
+  uint64_t length = 0;
+  /// The range occupies no space and reads as zeros.
+  bool is_hole = false;
+};
+
+/// An open volume, used on the thread of its VolumeClient. Any number of requests may be in
+/// progress. Redirects and retry hints are handled internally. A request outside the volume is
+/// ErrorCode::invalid_argument. A cancelled or failed write may or may not take effect.
+class Volume {
+ public:
+  virtual ~Volume() = default;
+
+  virtual uint64_t get_size() const = 0;
+  /// A shared volume takes writes only in whole, aligned blocks.
+  virtual bool is_shared() const = 0;
+
+  /// Returns the bytes as consecutive pieces of at most kBlockSize.
+  virtual Task<Result<std::vector<Buffer>>> read(uint64_t offset, size_t length) = 0;
+  /// Completes when three replicas hold the data durably. Each block is written atomically. The
+  /// first write to an ordinary volume fences the writers that opened it earlier; once this handle
+  /// is fenced itself, writes are ErrorCode::fenced. `data` stays referenced, and must not be
+  /// modified, until the last copy of the Buffer is destroyed, which can be after completion.
+  virtual Task<Result<void>> write(uint64_t offset, Buffer data) = 0;
+  /// Like a write of zeros, but whole blocks release their space. Also implements trim.
+  virtual Task<Result<void>> write_zeroes(uint64_t offset, uint64_t length) = 0;
+  /// Describes a non-empty prefix of the range.
+  virtual Task<Result<std::vector<AllocationRange>>> get_allocation(uint64_t offset,
+                                                                    uint64_t length) = 0;
+};
+
+}  // namespace evac

@@ -1,0 +1,22 @@
+#pragma once
+
+#include <string>
+
+#include "map/map_store.h"
+#include "map/records.h"
+#include "net/network.h"
+
+namespace evac {
+
+struct ControllerOptions {
+  std::string name;
+  std::string listen_address;
+  /// Used only by the controller that creates the cluster.
+  uint32_t extent_blocks = kGiB / kBlockSize;
+  Settings initial_settings;
+};
+
+/// Runs a controller. Listens at once and waits for the map store. Returns only on a fatal error.
+Task<Error> run_controller(Network& network, MapStore& store, ControllerOptions options);
+
+}  // namespace evac

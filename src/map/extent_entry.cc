@@ -1,0 +1,49 @@
+#include "map/extent_entry.h"
+
+namespace evac {
+namespace {
+
+void add_disks(DiskList& list, const ReplicaSet& disks) {
+  for (const DiskId disk : disks) {
+    if (!contains_disk(list, disk)) list.push_back(disk);
+  }
+}
+
+Epoch increment_epoch(Epoch epoch) { return Epoch{std::to_underlying(epoch) + 1}; }
+
+}  // namespace
+
+boost::container::small_vector<ReplicaSet, 2> ExtentEntry::get_copy_sets() const {
+  boost::container::small_vector<ReplicaSet, 2> sets = {current};
+  if (next) sets.push_back(*next);
+  sets.insert(sets.end(), retained.begin(), retained.end());
+  return sets;
+}
+
+DiskList ExtentEntry::get_active_members() const {
+  DiskList members(current.begin(), current.end());
+  if (next) add_disks(members, *next);
+  return members;
+}
+
+DiskList ExtentEntry::get_members() const {
+  DiskList members = get_active_members();
+  for (const ReplicaSet& disks : retained) add_disks(members, disks);
+  return members;
+}
+
+ExtentEntry ExtentEntry::start_transition(ReplicaSet target) const {
+  std::ranges::sort(target);
+  EVAC_CHECK(target[0] != DiskId::none && std::ranges::adjacent_find(target) == target.end());
+  ExtentEntry entry{increment_epoch(epoch), current, target, retained};
+  if (next && *next != current) entry.retained.push_back(*next);
+  std::erase(entry.retained, target);
+  return entry;
+}
+
+ExtentEntry ExtentEntry::cut_over() const {
+  EVAC_CHECK(is_moving());
+  return {.epoch = increment_epoch(epoch), .current = *next};
+}
+
+}  // namespace evac

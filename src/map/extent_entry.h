@@ -1,0 +1,57 @@
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <boost/container/small_vector.hpp>
+#include <optional>
+#include <vector>
+
+#include "base/ids.h"
+
+namespace evac {
+
+inline constexpr size_t kReplicaCount = 3;
+
+/// Three distinct disks in ascending order.
+using ReplicaSet = std::array<DiskId, kReplicaCount>;
+using DiskList = boost::container::small_vector<DiskId, 6>;
+
+inline bool contains_disk(const auto& disks, DiskId disk) {
+  return std::ranges::find(disks, disk) != disks.end();
+}
+
+/// The map entry of one extent; see docs/protocol.md.
+struct ExtentEntry {
+  bool is_moving() const { return next.has_value(); }
+  /// The disks that must all hold a write before it is acknowledged.
+  const ReplicaSet& get_write_set() const { return next ? *next : current; }
+  /// Every set that can be the only one with three copies of some acknowledged write.
+  boost::container::small_vector<ReplicaSet, 2> get_copy_sets() const;
+  /// The disks of `current` and `next`, which take client requests.
+  DiskList get_active_members() const;
+  /// The disks of `current`, `next` and `retained`.
+  DiskList get_members() const;
+  bool has_member(DiskId disk) const { return contains_disk(get_members(), disk); }
+
+  /// Returns the entry that starts, retargets or (if `target` equals `current`) cancels a move.
+  ExtentEntry start_transition(ReplicaSet target) const;
+  /// Returns the entry that ends the transition. Precondition: all of `next` are synchronized at
+  /// this epoch.
+  ExtentEntry cut_over() const;
+
+  bool operator==(const ExtentEntry&) const = default;
+
+  Epoch epoch = Epoch::none;
+  ReplicaSet current{};
+  std::optional<ReplicaSet> next;
+  /// Former values of `next` since the last cutover.
+  std::vector<ReplicaSet> retained;
+};
+
+/// An entry and a map revision at which it was the latest one.
+struct ObservedEntry {
+  ExtentEntry entry;
+  Revision revision = Revision::none;
+};
+
+}  // namespace evac

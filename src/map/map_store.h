@@ -1,0 +1,62 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/task.h"
+
+namespace evac {
+
+/// The state of one key. Keys and values are arbitrary bytes.
+struct KeyValue {
+  std::string key;
+  /// Absent if the key is deleted.
+  std::optional<std::string> value;
+};
+
+struct Transaction {
+  struct Condition {
+    std::string key;
+    /// The revision of the last change to `key`; Revision::none if it must not exist.
+    Revision revision = Revision::none;
+  };
+
+  /// Limit of both `conditions` and `changes`.
+  static constexpr size_t kMaximumSize = 128;
+
+  std::vector<Condition> conditions;
+  /// Each key at most once; at least one of them must change something.
+  std::vector<KeyValue> changes;
+};
+
+/// A linearizable key-value store with revisions: etcd in production. Every call completes within a
+/// few seconds and can be cancelled.
+class MapStore {
+ public:
+  /// Receives a key's state and the revision of its last change.
+  using KeyVisitor = std::function<void(const KeyValue&, Revision)>;
+  /// Receives all changes of one revision.
+  using ChangeVisitor = std::function<void(const std::vector<KeyValue>&, Revision)>;
+
+  virtual ~MapStore() = default;
+
+  /// Applies the changes atomically if all conditions hold, and returns their revision. Otherwise
+  /// ErrorCode::conflict. The transaction may be sent more than once, so after any error, including
+  /// a conflict, it may have been applied; after an error other than a conflict it still may be.
+  virtual Task<Result<Revision>> commit(Transaction transaction) = 0;
+
+  /// Returns a revision that is at least that of every commit completed before the call.
+  virtual Task<Result<Revision>> get_revision() = 0;
+
+  /// Visits every key of a linearizable snapshot and returns the snapshot's revision.
+  virtual Task<Result<Revision>> load_snapshot(KeyVisitor visitor) = 0;
+
+  /// Visits every revision after `revision`, in order and without gaps, across failures of members.
+  /// Returns only when the history is no longer available and a new snapshot is needed.
+  virtual Task<Error> watch_changes(Revision revision, ChangeVisitor visitor) = 0;
+};
+
+}  // namespace evac

@@ -1,0 +1,95 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "base/ids.h"
+#include "base/time.h"
+#include "health/risk.h"
+
+/// The records of the map other than extent entries; see docs/map-format.md.
+namespace evac {
+
+/// Fixed when the cluster is created.
+struct ClusterRecord {
+  uint64_t get_extent_size() const { return uint64_t{extent_blocks} * kBlockSize; }
+
+  Uuid id;
+  uint32_t extent_blocks = 0;
+};
+
+/// Cluster-wide settings that an operator can change at any time.
+struct Settings {
+  bool is_evacuation_paused = false;
+  bool is_rebalancing_enabled = true;
+  /// Planned moves slow down to keep client p99 within this multiple of its value without them.
+  double latency_ratio = 1.25;
+  /// How long an offline or slow disk may stay so before its extents are copied elsewhere.
+  Duration grace_period = 10min;
+  /// Time in which the scrubber reads every block once.
+  Duration scrub_period = 14 * 24h;
+};
+
+enum class DiskPresence : uint8_t {
+  online = 0,
+  /// The server does not answer. The disk may still be serving somebody.
+  offline = 1,
+  /// No process serves the disk, and none can without registering it again.
+  failed = 2,
+  /// Forgotten by an operator. The record remains so that the disk is recognised and refused.
+  removed = 3,
+};
+
+enum class DrainCause : uint8_t { none = 0, operator_order = 1, risk_score = 2 };
+
+struct DiskRecord {
+  bool is_flagged() const { return drain_cause != DrainCause::none; }
+  bool is_online() const { return presence == DiskPresence::online; }
+  bool is_lost() const { return presence >= DiskPresence::failed; }
+
+  DiskId id = DiskId::none;
+  Uuid uuid;
+  std::string server;
+  std::string rack;
+  std::string path;
+  std::string model;
+  std::string firmware;
+  /// The shard (server thread) that serves the disk: its index, address and random instance id.
+  uint32_t shard_index = 0;
+  std::string address;
+  Uuid shard_instance;
+  uint64_t capacity_bytes = 0;
+  DiskPresence presence = DiskPresence::online;
+  /// Alive, but so much slower than the fleet that it is kept off the write path.
+  bool is_slow = false;
+  DrainCause drain_cause = DrainCause::none;
+  HealthHistory health;
+  /// A score in 0..1 from the operator's own health model, and the one that `undrain` overruled.
+  std::optional<double> external_risk;
+  double acknowledged_external_risk = 0;
+};
+
+enum class VolumeState : uint8_t { creating = 0, ready = 1, deleting = 2 };
+
+struct VolumeRecord {
+  VolumeId id = VolumeId::none;
+  std::string name;
+  uint64_t size_bytes = 0;
+  bool is_shared = false;
+  VolumeState state = VolumeState::creating;
+  /// The latest writer of an ordinary volume.
+  Generation generation = Generation::none;
+  /// Identifies the request that created the volume, so that a retry of it succeeds.
+  Uuid creation_id;
+};
+
+/// One line of `evac events`.
+struct EventRecord {
+  WallTime time;
+  /// "flagged", "drained", "undrained", "offline", "online", "failed", "slow", "added", "removed".
+  std::string kind;
+  DiskId disk = DiskId::none;
+  std::string message;
+};
+
+}  // namespace evac

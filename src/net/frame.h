@@ -1,0 +1,46 @@
+#pragma once
+
+#include "base/codec.h"
+#include "base/ids.h"
+#include "net/stream_reader.h"
+#include "net/stream_writer.h"
+
+namespace evac {
+
+inline constexpr uint8_t kWireFormatVersion = 1;
+inline constexpr size_t kMaximumBodySize = 64 * kMiB;
+inline constexpr size_t kMaximumPayloadSize = 16 * kMiB;
+
+enum class FrameKind : uint8_t {
+  request = 1,
+  response = 2,
+  /// The body is an Error. With call id 0 it concerns the connection, which is then closed.
+  error = 3,
+  /// Sent by a server after accepting, and while it is busy with the connection's requests.
+  keepalive = 4,
+};
+
+struct Frame {
+  FrameKind kind = FrameKind::keepalive;
+  uint16_t method = 0;
+  uint64_t call_id = 0;
+  std::string body;
+  /// Block data, page-aligned. The blocks' own checksums cover it; the frame's does not.
+  Buffer payload;
+};
+
+/// Reads and validates one frame. A malformed frame is ErrorCode::invalid_argument.
+Task<Result<Frame>> read_frame(StreamReader& reader);
+
+void write_frame(StreamWriter& writer, FrameKind kind, uint16_t method, uint64_t call_id,
+                 Encoder message);
+
+template <typename T>
+Encoder encode_message(const T& message) {
+  Encoder encoder;
+  encoder.body.reserve(96);
+  encoder.encode(message);
+  return encoder;
+}
+
+}  // namespace evac

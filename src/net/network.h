@@ -1,0 +1,51 @@
+#pragma once
+
+#include <sys/uio.h>
+
+#include <memory>
+#include <span>
+#include <string>
+
+#include "base/result.h"
+#include "base/task.h"
+
+namespace evac {
+
+/// A reliable byte stream. One read and one write may be pending at a time; both can be cancelled.
+class Stream {
+ public:
+  virtual ~Stream() = default;
+
+  /// Reads at least one byte. The end of the stream is ErrorCode::unavailable.
+  virtual Task<Result<size_t>> read_some(std::span<const iovec> buffers) = 0;
+  /// Writes at least one byte.
+  virtual Task<Result<size_t>> write_some(std::span<const iovec> buffers) = 0;
+};
+
+class Listener {
+ public:
+  virtual ~Listener() = default;
+
+  virtual Task<std::unique_ptr<Stream>> accept() = 0;
+};
+
+/// Creates streams on the current runtime. An address has the form "host:port".
+class Network {
+ public:
+  virtual ~Network() = default;
+
+  /// Has no timeout of its own.
+  virtual Task<Result<std::unique_ptr<Stream>>> connect(std::string address) = 0;
+  virtual Result<std::unique_ptr<Listener>> listen(const std::string& address) = 0;
+};
+
+struct HostPort {
+  std::string host;
+  uint16_t port = 0;
+};
+
+/// Parses "host:port" or "[ipv6]:port".
+Result<HostPort> parse_address(std::string_view address);
+std::string format_address(const HostPort& address);
+
+}  // namespace evac

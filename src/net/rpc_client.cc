@@ -1,0 +1,132 @@
+#include "net/rpc_client.h"
+
+namespace evac {
+namespace {
+
+/// Silence is counted in intervals, not in elapsed time, so that a pause of this process counts as
+/// one interval.
+constexpr int kSilentIntervalLimit = 5;
+constexpr Duration kReconnectDelay = 25ms;
+
+/// Returns the error of the first task that ends, and cancels the others.
+Task<Error> wait_for_first_error(std::vector<Task<Error>> tasks) {
+  std::optional<Error> first_error;
+  Signal failed;
+  const auto run_task = [&](Task<Error> task) -> Task<void> {
+    Error error = co_await task;
+    if (!first_error) first_error = std::move(error);
+    failed.notify_all();
+  };
+  TaskScope scope;
+  for (Task<Error>& task : tasks) scope.spawn(run_task(std::move(task)));
+  co_await failed.wait();
+  co_return *first_error;
+}
+
+}  // namespace
+
+RpcClient::RpcClient(Network& network, std::string address)
+    : network_(network), address_(std::move(address)) {}
+
+Task<Result<Frame>> RpcClient::exchange_frames(uint16_t method, Encoder request) {
+  request_reconnect();
+  if (is_down()) co_return std::unexpected(last_error_);
+
+  PendingCall call;
+  call.call_id = ++last_call_id_;
+  call.method = method;
+  call.unsent_request = std::move(request);
+  pending_calls_.push_back(call);
+  calls_by_id_.emplace(call.call_id, &call);
+  const ScopeExit deregister([&] { calls_by_id_.erase(call.call_id); });
+  if (writer_ != nullptr) send_request(call);
+  co_await call.completed.wait();
+  co_return std::move(*call.response);
+}
+
+void RpcClient::request_reconnect() {
+  if (connection_.is_empty() && get_now() >= next_connect_time_)
+    connection_.spawn(run_connection());
+}
+
+void RpcClient::send_request(PendingCall& call) {
+  write_frame(*writer_, FrameKind::request, call.method, call.call_id,
+              *std::exchange(call.unsent_request, std::nullopt));
+  is_answer_due_ = true;
+  request_sent_.notify_all();
+}
+
+Task<void> RpcClient::run_connection() {
+  auto stream = co_await run_with_timeout(kSilentIntervalLimit * kKeepaliveInterval,
+                                          network_.connect(address_));
+  const Error error = stream ? co_await exchange_until_failure(**stream) : stream.error();
+  const ErrorCode code =
+      error.code == ErrorCode::permission_denied ? error.code : ErrorCode::unavailable;
+  last_error_ = {code, fmt::format("address={}: {}", address_, error.message)};
+  if (!down_since_) down_since_ = get_now();
+  next_connect_time_ = get_now() + kReconnectDelay;
+  fail_calls(last_error_);
+}
+
+Task<Error> RpcClient::exchange_until_failure(Stream& stream) {
+  StreamReader reader(stream);
+  StreamWriter writer(stream);
+  writer_ = &writer;
+  const ScopeExit disconnect([&] { writer_ = nullptr; });
+  is_answer_due_ = true;  // The server greets with a keepalive.
+  for (PendingCall& call : pending_calls_) send_request(call);
+
+  std::vector<Task<Error>> tasks;
+  tasks.push_back(receive_frames(reader));
+  tasks.push_back(writer.run());
+  tasks.push_back(detect_silence(reader));
+  co_return co_await wait_for_first_error(std::move(tasks));
+}
+
+Task<Error> RpcClient::receive_frames(StreamReader& reader) {
+  while (true) {
+    Result<Frame> frame = co_await read_frame(reader);
+    if (!frame) co_return std::move(frame).error();
+    const uint64_t call_id = frame->call_id;
+    if (frame->kind == FrameKind::error) {
+      Result<Error> error = decode_value<Error>(frame->body);
+      frame = std::unexpected(error ? std::move(*error) : std::move(error).error());
+      if (call_id == 0) co_return std::move(frame).error();
+    }
+    down_since_.reset();
+    is_answer_due_ = false;
+    const auto found = calls_by_id_.find(call_id);
+    if (found == calls_by_id_.end() || !found->second->is_linked()) continue;
+    PendingCall& call = *found->second;
+    call.response = std::move(frame);
+    call.unlink();
+    call.completed.notify_all();
+  }
+}
+
+Task<Error> RpcClient::detect_silence(const StreamReader& reader) {
+  for (int silent_intervals = 0; silent_intervals < kSilentIntervalLimit;) {
+    if (!is_answer_due_ && pending_calls_.empty()) co_await request_sent_.wait();
+    const uint64_t received_bytes = reader.get_received_bytes();
+    co_await sleep_for(kKeepaliveInterval);
+    silent_intervals = reader.get_received_bytes() == received_bytes ? silent_intervals + 1 : 0;
+  }
+  co_return Error{
+      ErrorCode::unavailable,
+      fmt::format("no answer for {} ms", kSilentIntervalLimit * kKeepaliveInterval / 1ms)};
+}
+
+void RpcClient::fail_calls(const Error& error) {
+  for (; !pending_calls_.empty(); pending_calls_.pop_front()) {
+    pending_calls_.front().response = std::unexpected(error);
+    pending_calls_.front().completed.notify_all();
+  }
+}
+
+RpcClient& RpcClientPool::get_client(const std::string& address) {
+  std::unique_ptr<RpcClient>& client = clients_[address];
+  if (!client) client = std::make_unique<RpcClient>(network_, address);
+  return *client;
+}
+
+}  // namespace evac

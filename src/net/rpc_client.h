@@ -1,0 +1,91 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "base/task_scope.h"
+#include "net/frame.h"
+
+namespace evac {
+
+/// Period of server keepalives and of the client's check for them.
+inline constexpr Duration kKeepaliveInterval = 100ms;
+
+/// A multiplexed, self-reconnecting connection to one server.
+///
+/// A call has no timeout while the server is alive, because a busy server sends keepalives. When
+/// the connection breaks or is silent, all calls fail with ErrorCode::unavailable, and later calls
+/// fail at once until a background reconnection succeeds. Calls can be cancelled, and must not
+/// outlive the client.
+class RpcClient {
+ public:
+  RpcClient(Network& network, std::string address);
+
+  /// `Request` is an aggregate with a `kMethod` enumerator and a `Response` type.
+  template <typename Request>
+  Task<Result<typename Request::Response>> call(const Request& request) {
+    return receive_response<typename Request::Response>(std::to_underlying(Request::kMethod),
+                                                        encode_message(request));
+  }
+
+  /// Sends an encoded request and returns the response frame.
+  Task<Result<Frame>> exchange_frames(uint16_t method, Encoder request);
+
+  const std::string& get_address() const { return address_; }
+  /// True from a failure of the connection until the server answers again.
+  bool is_down() const { return down_since_.has_value(); }
+  Duration get_downtime() const { return is_down() ? get_now() - *down_since_ : Duration(0); }
+  /// Starts a background reconnection, unless one is running or failed a moment ago.
+  void request_reconnect();
+
+ private:
+  struct PendingCall : ListHook {
+    uint64_t call_id = 0;
+    uint16_t method = 0;
+    /// Holds the request until the connection is established.
+    std::optional<Encoder> unsent_request;
+    std::optional<Result<Frame>> response;
+    Signal completed;
+  };
+
+  template <typename Response>
+  Task<Result<Response>> receive_response(uint16_t method, Encoder request) {
+    Frame frame = EVAC_CO_TRY(co_await exchange_frames(method, std::move(request)));
+    co_return decode_value<Response>(frame.body, std::move(frame.payload));
+  }
+
+  Task<void> run_connection();
+  Task<Error> exchange_until_failure(Stream& stream);
+  Task<Error> receive_frames(StreamReader& reader);
+  Task<Error> detect_silence(const StreamReader& reader);
+  void send_request(PendingCall& call);
+  void fail_calls(const Error& error);
+
+  Network& network_;
+  std::string address_;
+  /// Set while a connection is established.
+  StreamWriter* writer_ = nullptr;
+  std::optional<TimePoint> down_since_;
+  TimePoint next_connect_time_;
+  Error last_error_;
+  uint64_t last_call_id_ = 0;
+  /// A request was sent after the last received frame, even if its call was cancelled since.
+  bool is_answer_due_ = false;
+  Signal request_sent_;
+  IntrusiveList<PendingCall> pending_calls_;
+  boost::unordered_flat_map<uint64_t, PendingCall*> calls_by_id_;
+  TaskScope connection_;
+};
+
+/// One RpcClient per address, created on first use and kept for the lifetime of the pool.
+class RpcClientPool {
+ public:
+  explicit RpcClientPool(Network& network) : network_(network) {}
+
+  RpcClient& get_client(const std::string& address);
+
+ private:
+  Network& network_;
+  boost::unordered_flat_map<std::string, std::unique_ptr<RpcClient>> clients_;
+};
+
+}  // namespace evac

@@ -1,0 +1,118 @@
+#include "net/rpc_server.h"
+
+#include "base/log.h"
+#include "net/rpc_client.h"
+
+namespace evac {
+namespace {
+
+/// A connection is not read while it has this many requests in progress or bytes buffered.
+constexpr size_t kMaximumActiveRequests = 1024;
+constexpr size_t kMaximumBufferedBytes = 64 * kMiB;
+
+}  // namespace
+
+struct RpcServer::Connection : RpcPeer {
+  explicit Connection(std::unique_ptr<Stream> accepted)
+      : stream(std::move(accepted)), reader(*stream), writer(*stream) {}
+
+  void send_frame(FrameKind kind, uint16_t method, uint64_t call_id, Encoder message) {
+    if (!is_connected) return;
+    write_frame(writer, kind, method, call_id, std::move(message));
+    ++sent_frame_count;
+  }
+
+  Task<void> send_output() { co_await writer.run(); }
+
+  Task<void> send_keepalives() {
+    send_frame(FrameKind::keepalive, 0, 0, {});
+    for (uint64_t received_bytes = 0;;) {
+      // An idle connection costs no timer.
+      if (active_requests == 0 && received_bytes == reader.get_received_bytes()) {
+        co_await request_received.wait();
+      }
+      const uint64_t frame_count = sent_frame_count;
+      received_bytes = reader.get_received_bytes();
+      co_await sleep_for(kKeepaliveInterval);
+      if (frame_count == sent_frame_count && writer.get_queued_bytes() == 0) {
+        send_frame(FrameKind::keepalive, 0, 0, {});
+      }
+    }
+  }
+
+  Task<Result<void>> flush_output() {
+    co_await writer.wait_until_at_most(0);
+    co_return {};
+  }
+
+  std::unique_ptr<Stream> stream;
+  StreamReader reader;
+  StreamWriter writer;
+  size_t active_requests = 0;
+  size_t active_bytes = 0;
+  uint64_t sent_frame_count = 0;
+  Signal request_received;
+  Signal request_completed;
+};
+
+void RpcServer::start(std::unique_ptr<Listener> listener) {
+  tasks_.spawn(accept_connections(std::move(listener)));
+}
+
+Task<void> RpcServer::accept_connections(std::unique_ptr<Listener> listener) {
+  while (true) {
+    tasks_.spawn(serve_connection(std::make_shared<Connection>(co_await listener->accept())));
+  }
+}
+
+Task<void> RpcServer::serve_connection(std::shared_ptr<Connection> connection) {
+  const ScopeExit disconnect([&] {
+    connection->is_connected = false;
+    connection->stream.reset();
+  });
+  TaskScope senders;
+  senders.spawn(connection->send_output());
+  senders.spawn(connection->send_keepalives());
+  while (true) {
+    while (connection->active_requests >= kMaximumActiveRequests ||
+           connection->active_bytes >= kMaximumBufferedBytes) {
+      co_await connection->request_completed.wait();
+    }
+    if (connection->writer.get_queued_bytes() > kMaximumBufferedBytes) {
+      co_await connection->writer.wait_until_at_most(kMaximumBufferedBytes);
+    }
+    Result<Frame> frame = co_await read_frame(connection->reader);
+    if (frame && frame->kind != FrameKind::request) {
+      frame = make_error(ErrorCode::invalid_argument, "malformed frame: kind={} is not a request",
+                         std::to_underlying(frame->kind));
+    }
+    if (!frame) {
+      if (frame.error().code == ErrorCode::unavailable) co_return;
+      log_message(LogLevel::warning, "closing connection: {}", frame.error().message);
+      connection->send_frame(FrameKind::error, 0, 0, encode_message(frame.error()));
+      std::ignore = co_await run_with_timeout(1s, connection->flush_output());
+      co_return;
+    }
+    ++connection->active_requests;
+    connection->active_bytes += frame->body.size() + frame->payload.size();
+    connection->request_received.notify_all();
+    tasks_.spawn(serve_request(connection, std::move(*frame)));
+  }
+}
+
+Task<void> RpcServer::serve_request(std::shared_ptr<Connection> connection, Frame frame) {
+  const size_t size = frame.body.size() + frame.payload.size();
+  const auto handler = handlers_.find(frame.method);
+  Result<Encoder> response =
+      handler == handlers_.end()
+          ? make_error(ErrorCode::invalid_argument, "unknown method={}", frame.method)
+          : co_await handler->second(frame, connection);
+  connection->send_frame(response ? FrameKind::response : FrameKind::error, frame.method,
+                         frame.call_id,
+                         response ? std::move(*response) : encode_message(response.error()));
+  --connection->active_requests;
+  connection->active_bytes -= size;
+  connection->request_completed.notify_all();
+}
+
+}  // namespace evac

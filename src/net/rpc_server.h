@@ -1,0 +1,65 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <functional>
+
+#include "base/task_scope.h"
+#include "net/frame.h"
+
+namespace evac {
+
+/// The remote end of a server connection.
+struct RpcPeer {
+  bool is_connected = true;
+};
+
+/// Dispatches requests to handlers, each in its own task. A handler runs to completion even if its
+/// connection closes; it is cancelled only when the server is destroyed.
+class RpcServer {
+ public:
+  using Peer = std::shared_ptr<const RpcPeer>;
+
+  /// `handler` is callable as `Task<Result<Request::Response>>(const Request&)`, optionally with a
+  /// second parameter `const Peer&`. The arguments outlive the task.
+  template <typename Request, typename Handler>
+  void add_handler(Handler handler) {
+    handlers_[std::to_underlying(Request::kMethod)] =
+        [handler](Frame& frame, const Peer& peer) -> Task<Result<Encoder>> {
+      Result<Request> request = decode_value<Request>(frame.body, std::move(frame.payload));
+      if (!request) {
+        co_return make_error(ErrorCode::invalid_argument, "request with method={}: {}",
+                             frame.method, request.error().message);
+      }
+      if constexpr (std::is_invocable_v<Handler, const Request&, const Peer&>) {
+        co_return encode_message(EVAC_CO_TRY(co_await handler(*request, peer)));
+      } else {
+        co_return encode_message(EVAC_CO_TRY(co_await handler(*request)));
+      }
+    };
+  }
+
+  /// Registers a member function of `object` as the handler of its request type.
+  template <typename Object, typename Response, typename Request, typename... PeerParameter>
+  void add_method(Object& object,
+                  Task<Result<Response>> (Object::*method)(const Request&, PeerParameter...)) {
+    add_handler<Request>([&object, method](const Request& request, PeerParameter... peer) {
+      return (object.*method)(request, peer...);
+    });
+  }
+
+  /// Starts accepting connections. Register the handlers first.
+  void start(std::unique_ptr<Listener> listener);
+
+ private:
+  struct Connection;
+
+  Task<void> accept_connections(std::unique_ptr<Listener> listener);
+  Task<void> serve_connection(std::shared_ptr<Connection> connection);
+  Task<void> serve_request(std::shared_ptr<Connection> connection, Frame frame);
+
+  boost::unordered_flat_map<uint16_t, std::function<Task<Result<Encoder>>(Frame&, const Peer&)>>
+      handlers_;
+  TaskScope tasks_;
+};
+
+}  // namespace evac

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <deque>
+
+#include "base/buffer.h"
+#include "base/signal.h"
+#include "net/network.h"
+
+namespace evac {
+
+/// Queues output and sends everything queued in one scheduler round with one system call.
+class StreamWriter {
+ public:
+  explicit StreamWriter(Stream& stream) : stream_(stream) {}
+
+  /// Queues a copy of `bytes`.
+  void append_copy(std::span<const std::byte> bytes);
+  /// Queues `buffer` by reference.
+  void append_buffer(Buffer buffer);
+
+  /// Sends the queued output until the stream fails, and returns that error. The owner spawns it.
+  Task<Error> run();
+
+  size_t get_queued_bytes() const { return queued_bytes_; }
+  /// Waits until at most `byte_count` bytes are queued or the stream has failed.
+  Task<void> wait_until_at_most(size_t byte_count);
+
+ private:
+  void consume_bytes(size_t size);
+
+  Stream& stream_;
+  std::deque<Buffer> queue_;
+  /// Memory for copied bytes; the first `arena_used_` bytes have been queued.
+  Buffer arena_;
+  size_t arena_used_ = 0;
+  size_t queued_bytes_ = 0;
+  bool has_failed_ = false;
+  Signal appended_;
+  Signal sent_;
+};
+
+}  // namespace evac

@@ -1,0 +1,154 @@
+#include "net/tcp.h"
+
+#include <netdb.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <sys/socket.h>
+
+#include "base/log.h"
+
+namespace evac {
+namespace {
+
+using AddressList = std::unique_ptr<addrinfo, decltype([](addrinfo* list) { freeaddrinfo(list); })>;
+
+Result<AddressList> resolve_address(const std::string& address, int flags) {
+  const HostPort parsed = EVAC_TRY(parse_address(address));
+  const addrinfo hints{.ai_flags = flags | AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
+  addrinfo* list = nullptr;
+  const int status =
+      ::getaddrinfo(parsed.host.c_str(), std::to_string(parsed.port).c_str(), &hints, &list);
+  if (status != 0) {
+    return make_error(ErrorCode::unavailable, "cannot resolve address={}: {}", address,
+                      ::gai_strerror(status));
+  }
+  return AddressList(list);
+}
+
+void set_option(const FileDescriptor& socket, int level, int name, int value) {
+  ::setsockopt(socket.get(), level, name, &value, sizeof value);
+}
+
+Result<FileDescriptor> create_socket(const addrinfo& address) {
+  FileDescriptor socket(::socket(address.ai_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (!socket.is_valid()) return make_system_error(ErrorCode::unavailable, "socket", errno);
+  // Also set on outgoing sockets, whose ephemeral port must not block a later listener.
+  set_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
+  return socket;
+}
+
+size_t get_total_size(std::span<const iovec> buffers) {
+  size_t size = 0;
+  for (const iovec& buffer : buffers) size += buffer.iov_len;
+  return size;
+}
+
+msghdr make_message(std::span<const iovec> buffers) {
+  return {.msg_iov = const_cast<iovec*>(buffers.data()), .msg_iovlen = buffers.size()};
+}
+
+Task<Result<std::unique_ptr<Stream>>> connect_to_address(const addrinfo& address) {
+  FileDescriptor socket = EVAC_CO_TRY(create_socket(address));
+  if (::connect(socket.get(), address.ai_addr, address.ai_addrlen) != 0 && errno != EINPROGRESS) {
+    co_return make_system_error(ErrorCode::unavailable, "connect", errno);
+  }
+  auto stream = std::make_unique<TcpStream>(std::move(socket));
+  EVAC_CO_TRY(co_await stream->finish_connect());
+  co_return stream;
+}
+
+class TcpListener final : public Listener {
+ public:
+  explicit TcpListener(FileDescriptor socket) : socket_(std::move(socket)), watch_(socket_.get()) {}
+
+  Task<std::unique_ptr<Stream>> accept() override {
+    while (true) {
+      FileDescriptor socket(
+          ::accept4(socket_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+      if (socket.is_valid()) co_return std::make_unique<TcpStream>(std::move(socket));
+      if (errno == EAGAIN) {
+        co_await watch_.readable.wait();
+      } else if (errno != ECONNABORTED) {
+        log_message(LogLevel::warning, "accept failed: errno={}", errno);
+        co_await sleep_for(100ms);
+      }
+    }
+  }
+
+ private:
+  FileDescriptor socket_;
+  EventLoop::Watch watch_;
+};
+
+}  // namespace
+
+TcpStream::TcpStream(FileDescriptor socket) : socket_(std::move(socket)) {
+  set_option(socket_, IPPROTO_TCP, TCP_NODELAY, 1);
+  // Releases the connections of peers that lost power.
+  set_option(socket_, SOL_SOCKET, SO_KEEPALIVE, 1);
+  set_option(socket_, IPPROTO_TCP, TCP_KEEPIDLE, 120);
+  attach();
+}
+
+Task<Result<size_t>> TcpStream::read_some(std::span<const iovec> buffers) {
+  while (true) {
+    if (!watch_->is_readable) co_await watch_->readable.wait();
+    msghdr message = make_message(buffers);
+    const ssize_t size = ::recvmsg(socket_.get(), &message, 0);
+    if (size > 0) {
+      // A short read emptied the socket, which saves the call that would return EAGAIN.
+      watch_->is_readable =
+          static_cast<size_t>(size) == get_total_size(buffers) || watch_->is_hung_up;
+      co_return size;
+    }
+    if (size == 0) co_return make_error(ErrorCode::unavailable, "connection closed by peer");
+    if (errno != EAGAIN) co_return make_system_error(ErrorCode::unavailable, "receive", errno);
+    watch_->is_readable = false;
+  }
+}
+
+Task<Result<size_t>> TcpStream::write_some(std::span<const iovec> buffers) {
+  while (true) {
+    if (!watch_->is_writable) co_await watch_->writable.wait();
+    const msghdr message = make_message(buffers);
+    const ssize_t size = ::sendmsg(socket_.get(), &message, MSG_NOSIGNAL);
+    if (size >= 0) co_return size;
+    if (errno != EAGAIN) co_return make_system_error(ErrorCode::unavailable, "send", errno);
+    watch_->is_writable = false;
+  }
+}
+
+Task<Result<void>> TcpStream::finish_connect() {
+  co_await watch_->writable.wait();
+  int error_number = 0;
+  socklen_t size = sizeof error_number;
+  ::getsockopt(socket_.get(), SOL_SOCKET, SO_ERROR, &error_number, &size);
+  if (error_number != 0)
+    co_return make_system_error(ErrorCode::unavailable, "connect", error_number);
+  co_return {};
+}
+
+Task<Result<std::unique_ptr<Stream>>> TcpNetwork::connect(std::string address) {
+  Result<AddressList> list = resolve_address(address, AI_NUMERICHOST);
+  if (!list) {
+    co_await EventLoop::get_current().run_blocking([&] { list = resolve_address(address, 0); });
+  }
+  if (!list) co_return std::unexpected(list.error());
+  for (const addrinfo* candidate = list->get();; candidate = candidate->ai_next) {
+    auto stream = co_await connect_to_address(*candidate);
+    if (stream || candidate->ai_next == nullptr) co_return stream;
+  }
+}
+
+Result<std::unique_ptr<Listener>> TcpNetwork::listen(const std::string& address) {
+  const AddressList list = EVAC_TRY(resolve_address(address, AI_PASSIVE));
+  FileDescriptor socket = EVAC_TRY(create_socket(*list));
+  if (::bind(socket.get(), list->ai_addr, list->ai_addrlen) != 0 ||
+      ::listen(socket.get(), SOMAXCONN) != 0) {
+    const int error_number = errno;
+    return make_system_error(ErrorCode::unavailable, "cannot listen on " + address, error_number);
+  }
+  return std::make_unique<TcpListener>(std::move(socket));
+}
+
+}  // namespace evac

@@ -1,0 +1,36 @@
+#pragma once
+
+#include "base/event_loop.h"
+#include "net/network.h"
+
+namespace evac {
+
+/// A non-blocking socket on the current EventLoop.
+class TcpStream final : public Stream {
+ public:
+  explicit TcpStream(FileDescriptor socket);
+
+  Task<Result<size_t>> read_some(std::span<const iovec> buffers) override;
+  Task<Result<size_t>> write_some(std::span<const iovec> buffers) override;
+
+  /// Waits until a non-blocking connect has completed.
+  Task<Result<void>> finish_connect();
+
+  /// Removes the socket from its loop, so that another thread's loop can use it after `attach`.
+  /// Precondition: no read or write is pending.
+  void detach() { watch_.reset(); }
+  void attach() { watch_.emplace(socket_.get()); }
+
+ private:
+  FileDescriptor socket_;
+  std::optional<EventLoop::Watch> watch_;
+};
+
+/// Creates TcpStreams. Stateless, so threads may share it.
+class TcpNetwork final : public Network {
+ public:
+  Task<Result<std::unique_ptr<Stream>>> connect(std::string address) override;
+  Result<std::unique_ptr<Listener>> listen(const std::string& address) override;
+};
+
+}  // namespace evac

@@ -1,0 +1,139 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "map/records.h"
+#include "protocol/method.h"
+
+/// Requests from operators to controllers. Any controller serves them, and all are idempotent.
+namespace evac {
+
+struct CreateVolumeRequest {
+  static constexpr Method kMethod = Method::create_volume;
+  using Response = VolumeRecord;
+
+  std::string name;
+  uint64_t size_bytes = 0;
+  bool is_shared = false;
+  /// Random; equal in the retries of one request.
+  Uuid creation_id;
+};
+
+struct GrowVolumeRequest {
+  static constexpr Method kMethod = Method::grow_volume;
+  using Response = VolumeRecord;
+
+  VolumeId volume = VolumeId::none;
+  uint64_t size_bytes = 0;
+};
+
+struct DeleteVolumeRequest {
+  static constexpr Method kMethod = Method::delete_volume;
+  using Response = EmptyResponse;
+
+  VolumeId volume = VolumeId::none;
+};
+
+enum class DiskState : uint8_t { active = 0, draining = 1, drained = 2, offline = 3, failed = 4 };
+
+struct DiskSummary {
+  DiskRecord record;
+  DiskState state = DiskState::active;
+  RiskAssessment risk;
+  uint64_t used_bytes = 0;
+  /// Extents whose map entry names the disk.
+  uint64_t extent_count = 0;
+  /// Totals since the disk's server started.
+  uint64_t copied_block_count = 0;
+  uint64_t client_request_count = 0;
+  ObservedFaults faults;
+  Duration service_time{};
+};
+
+struct ListDisksRequest {
+  static constexpr Method kMethod = Method::list_disks;
+  struct Response {
+    /// Sorted by id; without removed disks.
+    std::vector<DiskSummary> disks;
+  };
+};
+
+enum class DiskAction : uint8_t {
+  drain = 0,
+  undrain = 1,
+  remove = 2,
+  /// The operator confirms that an offline disk is powered off or destroyed.
+  mark_failed = 3,
+};
+
+/// Validates all disks before it changes any.
+struct ChangeDisksRequest {
+  static constexpr Method kMethod = Method::change_disks;
+  using Response = EmptyResponse;
+
+  DiskAction action = DiskAction::drain;
+  std::vector<DiskId> disks;
+};
+
+struct SetDiskRiskRequest {
+  static constexpr Method kMethod = Method::set_disk_risk;
+  using Response = EmptyResponse;
+
+  DiskId disk = DiskId::none;
+  /// A score in 0..1 from the operator's own model; absent to withdraw it.
+  std::optional<double> risk;
+};
+
+/// Absent fields keep their value.
+struct UpdateSettingsRequest {
+  static constexpr Method kMethod = Method::update_settings;
+  using Response = Settings;
+
+  std::optional<bool> is_evacuation_paused;
+  std::optional<bool> is_rebalancing_enabled;
+  std::optional<double> latency_ratio;
+  std::optional<Duration> grace_period;
+  std::optional<Duration> scrub_period;
+};
+
+enum class ClusterHealth : uint8_t { ok = 0, degraded = 1, critical = 2 };
+
+struct ClusterStatus {
+  ClusterHealth health = ClusterHealth::ok;
+  uint32_t min_copies = 0;
+  uint64_t extent_count = 0;
+  /// Extents with fewer than three available copies.
+  uint64_t extents_degraded = 0;
+  uint64_t extents_at_risk = 0;
+  uint64_t extents_blocked = 0;
+  /// Why extents are blocked, and the capacity whose addition would unblock them.
+  std::string blocked_reason;
+  uint64_t blocked_bytes = 0;
+  uint64_t moves_active = 0;
+  uint64_t cutovers_total = 0;
+  uint64_t blocks_moved_total = 0;
+  /// Client p99 over the last seconds; zero without traffic.
+  Duration read_p99{};
+  Duration write_p99{};
+  /// Name of the elected controller; empty if there is none.
+  std::string leader;
+  Settings settings;
+  Revision revision = Revision::none;
+};
+
+struct GetStatusRequest {
+  static constexpr Method kMethod = Method::get_status;
+  using Response = ClusterStatus;
+};
+
+struct ListEventsRequest {
+  static constexpr Method kMethod = Method::list_events;
+  struct Response {
+    /// Oldest first.
+    std::vector<EventRecord> events;
+  };
+};
+
+}  // namespace evac

@@ -1,0 +1,101 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/histogram.h"
+#include "map/extent_entry.h"
+#include "map/records.h"
+#include "protocol/method.h"
+
+/// Requests from clients to controllers.
+namespace evac {
+
+struct DiskLocation {
+  DiskId disk = DiskId::none;
+  std::string address;
+  DiskPresence presence = DiskPresence::online;
+};
+
+struct OpenVolumeRequest {
+  static constexpr Method kMethod = Method::open_volume;
+  struct Response {
+    ClusterRecord cluster;
+    VolumeRecord volume;
+    /// The generation with which this opener may attach; above that of every earlier opener.
+    Generation generation = Generation::none;
+    Revision revision = Revision::none;
+  };
+
+  std::string name;
+};
+
+/// Makes `generation` the writer of an ordinary volume. ErrorCode::fenced if a later opener is.
+struct AttachVolumeRequest {
+  static constexpr Method kMethod = Method::attach_volume;
+  using Response = EmptyResponse;
+
+  VolumeId volume = VolumeId::none;
+  Generation generation = Generation::none;
+};
+
+struct LookupExtentsRequest {
+  static constexpr Method kMethod = Method::lookup_extents;
+  static constexpr uint32_t kMaximumCount = 4096;
+  struct Response {
+    Revision revision = Revision::none;
+    /// Consecutive entries from `first`; fewer than `count` at the end of the volume.
+    std::vector<ExtentEntry> entries;
+    std::vector<DiskLocation> disks;
+  };
+
+  ExtentId first;
+  uint32_t count = 1;
+  Revision minimum_revision = Revision::none;
+};
+
+struct LookupDisksRequest {
+  static constexpr Method kMethod = Method::lookup_disks;
+  struct Response {
+    std::vector<DiskLocation> disks;
+  };
+
+  std::vector<DiskId> disks;
+};
+
+/// Asks for a write set without `disk`. Succeeds with the latest entry once its epoch is above
+/// `epoch`. ErrorCode::no_space if no other disk can take the extent.
+struct ReplaceReplicaRequest {
+  static constexpr Method kMethod = Method::replace_replica;
+  using Response = LookupExtentsRequest::Response;
+
+  ExtentId extent;
+  Epoch epoch = Epoch::none;
+  Revision minimum_revision = Revision::none;
+  DiskId disk = DiskId::none;
+  /// What the replica answered: no_space, io_error or unavailable.
+  ErrorCode cause = ErrorCode::unavailable;
+  /// How long the client's write has been failing.
+  Duration failure_duration{};
+};
+
+/// Latencies of the block operations that one client completed since its last report.
+struct ReportLatencyRequest {
+  static constexpr Method kMethod = Method::report_latency;
+  using Response = EmptyResponse;
+
+  LatencyHistogram reads;
+  LatencyHistogram writes;
+};
+
+struct ListVolumesRequest {
+  static constexpr Method kMethod = Method::list_volumes;
+  struct Response {
+    ClusterRecord cluster;
+    /// The ready volumes, sorted by name.
+    std::vector<VolumeRecord> volumes;
+    Revision revision = Revision::none;
+  };
+};
+
+}  // namespace evac

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "net/rpc_client.h"
+
+namespace evac {
+
+/// Sends a request to whichever controller answers. Requests are idempotent, so one that is not
+/// answered soon is also sent to the next controller.
+class ControllerClient {
+ public:
+  ControllerClient(RpcClientPool& connections, const std::vector<std::string>& addresses);
+
+  /// Retries while controllers are unavailable or give a retry hint, for at most `timeout`.
+  template <typename Request>
+  Task<Result<typename Request::Response>> call(Request request, Duration timeout = 10s) {
+    const Frame frame = EVAC_CO_TRY(co_await exchange_frames(std::to_underlying(Request::kMethod),
+                                                             encode_message(request), timeout));
+    co_return decode_value<typename Request::Response>(frame.body);
+  }
+
+  /// One connection for each controller.
+  const std::vector<RpcClient*>& get_connections() const { return connections_; }
+
+ private:
+  Task<Result<Frame>> exchange_frames(uint16_t method, Encoder request, Duration timeout);
+
+  std::vector<RpcClient*> connections_;
+  /// The controller that answered last.
+  size_t preferred_index_;
+};
+
+}  // namespace evac

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <cstdint>
+
+namespace evac {
+
+/// RPC methods. The numeric values are part of the wire format.
+enum class Method : uint16_t {
+  // Served by storage shards.
+  read_block = 1,
+  write_block = 2,
+  get_table = 3,
+  fetch_blocks = 4,
+  synchronize = 5,
+  check_extent = 6,
+  list_extents = 7,
+  add_disk = 8,
+  inject_faults = 9,
+
+  // Served by controllers, for storage shards.
+  get_cluster = 100,
+  register_disks = 101,
+  heartbeat = 102,
+
+  // Served by controllers, for clients.
+  open_volume = 200,
+  attach_volume = 201,
+  lookup_extents = 202,
+  lookup_disks = 203,
+  replace_replica = 204,
+  report_latency = 205,
+  list_volumes = 206,
+
+  // Served by controllers, for operators.
+  create_volume = 300,
+  grow_volume = 301,
+  delete_volume = 302,
+  list_disks = 303,
+  change_disks = 304,
+  set_disk_risk = 305,
+  update_settings = 306,
+  get_status = 307,
+  list_events = 308,
+  plan_evacuation = 309,
+};
+
+struct EmptyResponse {};
+
+}  // namespace evac

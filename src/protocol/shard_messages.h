@@ -1,0 +1,119 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "map/extent_entry.h"
+#include "map/records.h"
+#include "protocol/method.h"
+#include "store/block_store.h"
+
+/// Requests from storage shards to controllers.
+namespace evac {
+
+struct GetClusterRequest {
+  static constexpr Method kMethod = Method::get_cluster;
+  struct Response {
+    ClusterRecord cluster;
+    /// The disks that `server` has registered and that have not been removed.
+    std::vector<DiskRecord> disks;
+  };
+
+  std::string server;
+};
+
+struct DiskRegistration {
+  std::string path;
+  /// Absent if the disk at `path` cannot be opened.
+  std::optional<Uuid> uuid;
+  std::string model;
+  std::string firmware;
+  uint64_t capacity_bytes = 0;
+  /// The highest map revision stored on the disk.
+  Revision map_revision = Revision::none;
+};
+
+struct RegisterDisksRequest {
+  static constexpr Method kMethod = Method::register_disks;
+  struct Response {
+    /// One id for each disk; DiskId::none for a disk that is unreadable or was removed.
+    std::vector<DiskId> disks;
+    /// The revision of the registration, which is above every revision of an earlier process.
+    Revision start_revision = Revision::none;
+  };
+
+  std::string server;
+  std::string rack;
+  uint32_t shard_index = 0;
+  std::string address;
+  Uuid shard_instance;
+  std::vector<DiskRegistration> disks;
+};
+
+struct DiskReport {
+  /// Limit of `degraded_extents`.
+  static constexpr size_t kMaximumListedExtents = 256;
+
+  DiskId disk = DiskId::none;
+  bool has_failed = false;
+  StoreUsage usage;
+  StoreStatistics statistics;
+  /// Sent about twice a second.
+  std::optional<HealthSample> health;
+  /// Replicas of `current` that are unverified or hold a corrupt block, and the first ids of them.
+  uint32_t degraded_extent_count = 0;
+  std::vector<ExtentId> degraded_extents;
+  /// Totals since the shard started.
+  uint64_t copied_block_count = 0;
+  uint64_t client_request_count = 0;
+};
+
+struct ExtentUpdate {
+  ExtentId extent;
+  /// Absent if the extent was deleted.
+  std::optional<ExtentEntry> entry;
+};
+
+struct VolumeGeneration {
+  VolumeId volume = VolumeId::none;
+  Generation generation = Generation::none;
+};
+
+struct DiskInstruction {
+  DiskId disk = DiskId::none;
+  /// Flagged or slow: clients should read from other replicas.
+  bool is_unhealthy = false;
+  /// The map records the disk as failed, removed or served by another process.
+  bool is_revoked = false;
+};
+
+inline constexpr Duration kHeartbeatInterval = 200ms;
+
+/// A long poll that reports the shard's state, and returns when the shard's part of the map changes
+/// or after kHeartbeatInterval. Each shard keeps one open to every controller.
+struct HeartbeatRequest {
+  static constexpr Method kMethod = Method::heartbeat;
+  struct Response {
+    Revision revision = Revision::none;
+    /// `extents` lists every extent of the reported disks instead of the changed ones.
+    bool is_snapshot = false;
+    std::vector<ExtentUpdate> extents;
+    std::vector<VolumeGeneration> generations;
+    std::vector<DiskInstruction> disks;
+    Settings settings;
+    /// The rate at which planned moves may write to each disk. Only the leader sets it.
+    std::optional<double> copy_bytes_per_second;
+  };
+
+  Uuid cluster_id;
+  Uuid shard_instance;
+  /// The answer is at least as new as this revision, which the shard has reached.
+  Revision revision = Revision::none;
+  bool needs_snapshot = false;
+  /// The shard needs this revision even if nothing of its own changed.
+  Revision awaited_revision = Revision::none;
+  std::vector<DiskReport> disks;
+};
+
+}  // namespace evac

@@ -1,0 +1,159 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "device/device.h"
+#include "map/extent_entry.h"
+#include "protocol/method.h"
+#include "store/block.h"
+
+/// Requests to storage shards.
+namespace evac {
+
+/// Names a replica and the sender's view of the map.
+struct ReplicaHeader {
+  DiskId disk = DiskId::none;
+  ExtentId extent;
+  Epoch epoch = Epoch::none;
+  /// A revision at which `epoch` was the latest epoch of the extent.
+  Revision map_revision = Revision::none;
+  /// The sender's generation if it has attached to an ordinary volume.
+  Generation generation = Generation::none;
+};
+
+/// The start of every answer from a replica.
+struct ReplicaStatus {
+  /// The request was refused because the sender's entry is outdated as of `map_revision`.
+  bool is_stale = false;
+  /// The newer entry, if the request is stale and the disk is still a member.
+  std::optional<ExtentEntry> newer_entry;
+  /// The replica has been synchronized since its server started.
+  bool is_verified = false;
+  /// The shard's view of the map.
+  Revision map_revision = Revision::none;
+  /// The highest start revision of a peer that has synchronized from this replica.
+  Revision peer_start_revision = Revision::none;
+  /// Hints for the choice of a replica to read from.
+  uint32_t queue_length = 0;
+  bool is_unhealthy = false;
+};
+
+struct ReadBlockRequest {
+  static constexpr Method kMethod = Method::read_block;
+  struct Response {
+    ReplicaStatus status;
+    /// False if only the version was requested or the data is corrupt.
+    bool has_content = false;
+    Block block;
+  };
+
+  ReplicaHeader header;
+  uint32_t index = 0;
+  bool is_version_only = false;
+};
+
+struct WriteBlockRequest {
+  static constexpr Method kMethod = Method::write_block;
+  struct Response {
+    ReplicaStatus status;
+  };
+
+  ReplicaHeader header;
+  Block block;
+  /// A reader propagates a version that it found on another replica.
+  bool is_write_back = false;
+};
+
+/// Returns the version table after the writes admitted in earlier epochs have completed.
+struct GetTableRequest {
+  static constexpr Method kMethod = Method::get_table;
+  struct Response {
+    ReplicaStatus status;
+    ExtentSummary summary;
+    /// In the order of their position on the disk.
+    std::vector<BlockInfo> blocks;
+  };
+
+  ReplicaHeader header;
+  /// With `block_count` 0, only the summary is returned.
+  uint32_t first_index = 0;
+  uint32_t block_count = 0;
+  /// The start revision of an unverified peer that synchronizes.
+  Revision peer_start_revision = Revision::none;
+};
+
+struct FetchBlocksRequest {
+  static constexpr Method kMethod = Method::fetch_blocks;
+  static constexpr size_t kMaximumBlocks = 128;
+  struct Response {
+    ReplicaStatus status;
+    /// Omits unreadable blocks.
+    std::vector<Block> blocks;
+  };
+
+  ReplicaHeader header;
+  std::vector<uint32_t> indices;
+  IoPriority priority = IoPriority::evacuation;
+};
+
+/// Starts or continues the synchronization of a replica from its peers. It answers within
+/// kSynchronizePollInterval, and stops unless the request is repeated.
+struct SynchronizeRequest {
+  static constexpr Method kMethod = Method::synchronize;
+  struct Response {
+    ReplicaStatus status;
+    bool is_complete = false;
+    uint32_t copied_block_count = 0;
+  };
+
+  ReplicaHeader header;
+  IoPriority priority = IoPriority::evacuation;
+  /// The peer to read from if it holds the needed version.
+  DiskId preferred_source = DiskId::none;
+};
+
+inline constexpr Duration kSynchronizePollInterval = 250ms;
+
+/// Reads every block of a replica from the disk.
+struct CheckExtentRequest {
+  static constexpr Method kMethod = Method::check_extent;
+  struct Response {
+    ReplicaStatus status;
+    std::vector<uint32_t> corrupt_indices;
+  };
+
+  ReplicaHeader header;
+};
+
+/// Lists the extents that have blocks on a disk, whatever the map says.
+struct ListExtentsRequest {
+  static constexpr Method kMethod = Method::list_extents;
+  struct Response {
+    std::vector<ExtentId> extents;
+  };
+
+  DiskId disk = DiskId::none;
+};
+
+struct AddDiskRequest {
+  static constexpr Method kMethod = Method::add_disk;
+  struct Response {
+    DiskId disk = DiskId::none;
+  };
+
+  std::string path;
+  /// Size of the file to create if `path` does not exist.
+  uint64_t size_bytes = 0;
+};
+
+struct InjectFaultsRequest {
+  static constexpr Method kMethod = Method::inject_faults;
+  using Response = EmptyResponse;
+
+  DiskId disk = DiskId::none;
+  FaultInjection faults;
+};
+
+}  // namespace evac

@@ -1,0 +1,54 @@
+#pragma once
+
+#include "base/buffer.h"
+#include "base/ids.h"
+
+namespace evac {
+
+/// One version of one block of an extent.
+struct Block {
+  /// Index within the extent.
+  uint32_t index = 0;
+  Version version;
+  /// CRC32C of `data`, computed once by the writing client.
+  uint32_t checksum = 0;
+  /// kBlockSize bytes, or empty if the block reads as zeros (never written, trimmed or zeroed).
+  Buffer data;
+};
+
+enum class BlockState : uint8_t {
+  zero = 0,
+  data = 1,
+  /// The data of this version could not be read back. It does not count as a copy.
+  corrupt = 2,
+};
+
+struct BlockInfo {
+  uint32_t index = 0;
+  Version version;
+  BlockState state = BlockState::zero;
+};
+
+struct ExtentSummary {
+  /// An order-independent hash of the (index, version) pairs of all written blocks; 0 if none.
+  uint64_t digest = 0;
+  /// Blocks that occupy space, including the corrupt ones.
+  uint32_t data_block_count = 0;
+  uint32_t corrupt_block_count = 0;
+};
+
+/// In the order in which a disk serves them.
+enum class IoPriority : uint8_t {
+  client = 0,
+  repair = 1,
+  /// Evacuation of an extent with two or more flagged copies.
+  exposed = 2,
+  evacuation = 3,
+  rebalance = 4,
+  scrub = 5,
+};
+
+/// Selects the fill level up to which new blocks are admitted.
+enum class SpaceClass : uint8_t { planned_move = 0, client = 1, repair = 2 };
+
+}  // namespace evac
