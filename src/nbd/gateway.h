@@ -1,0 +1,26 @@
+#pragma once
+
+#include <string>
+
+#include "client/volume_client.h"
+#include "net/network.h"
+
+namespace evac {
+
+struct GatewayOptions {
+  /// "host:port" on which NBD clients connect.
+  std::string listen_address;
+  VolumeClientOptions client;
+  /// Number of threads that serve volumes; 0 selects one per available core, at most 8.
+  size_t thread_count = 0;
+  /// A connection that has not selected an export within this time is closed.
+  Duration negotiation_timeout = 60s;
+};
+
+/// Exports every volume of the cluster over NBD; see docs/nbd.md. `network` carries the connections
+/// to the cluster and is shared by all threads. Creates its own event loops, blocks the calling
+/// thread and returns only if the gateway cannot start. The gateway holds no state that must be
+/// saved, so the process may exit at any time.
+Error run_gateway(Network& network, const GatewayOptions& options);
+
+}  // namespace evac
