@@ -1,0 +1,15 @@
+if(NOT EVAC_SANITIZERS MATCHES "fuzzer")
+  return()
+endif()
+
+# Each file NAME.cc is a libFuzzer target and builds NAME.
+file(GLOB sources CONFIGURE_DEPENDS *.cc)
+add_custom_target(fuzz_targets)
+foreach(source IN LISTS sources)
+  get_filename_component(name ${source} NAME_WE)
+  add_executable(${name} ${source})
+  target_include_directories(${name} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+  target_link_options(${name} PRIVATE -fsanitize=fuzzer)
+  target_link_libraries(${name} evac_nbd evac_storage evac_controller evac_etcd)
+  add_dependencies(fuzz_targets ${name})
+endforeach()

@@ -1,0 +1,110 @@
+#pragma once
+
+#include <algorithm>
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <functional>
+#include <memory>
+
+#include "base/signal.h"
+#include "device/device.h"
+
+namespace evac {
+
+/// The durable contents of an in-memory disk. It is sparse, and a copy is a cheap snapshot: pages
+/// reference the written buffers, which are immutable.
+struct MemoryDisk {
+  explicit MemoryDisk(uint64_t size) : size_bytes(size) {}
+
+  /// Inverts one byte, as latent damage does.
+  void corrupt_byte(uint64_t offset) {
+    Buffer& page = pages[offset / kPageSize];
+    page = page.empty() ? Buffer::allocate_zeroed(kPageSize) : Buffer::copy_from(page.get_span());
+    page.data()[offset % kPageSize] ^= std::byte{0xFF};
+  }
+
+  uint64_t size_bytes;
+  /// By page index. Absent pages read as zeros.
+  boost::unordered_flat_map<uint64_t, Buffer> pages;
+};
+
+struct MemoryDeviceOptions {
+  /// Each request takes a uniformly random time up to this, so requests complete out of order.
+  Duration maximum_latency{};
+  bool is_rotational = false;
+  uint32_t queue_depth = 32;
+  uint64_t seed = 0;
+};
+
+/// A Device on a MemoryDisk. A write is stored when it completes. Cancelling it, which destroying
+/// the store does, is a power loss: it stores none, all or a random subset of its pages.
+class MemoryDevice final : public Device {
+ public:
+  explicit MemoryDevice(std::shared_ptr<MemoryDisk> disk, MemoryDeviceOptions options = {})
+      : disk_(std::move(disk)),
+        maximum_latency_(options.maximum_latency),
+        random_(options.seed),
+        properties_{disk_->size_bytes, options.is_rotational, options.queue_depth} {}
+
+  const DeviceProperties& get_properties() const override { return properties_; }
+
+  Task<Result<void>> read(uint64_t offset, Buffer destination) override {
+    check_range(offset, destination);
+    co_await sleep_for(draw_latency());
+    if (intercept_request) EVAC_CO_TRY(intercept_request(false, offset, destination.size()));
+    for (size_t position = 0; position < destination.size(); position += kPageSize) {
+      const auto page = disk_->pages.find((offset + position) / kPageSize);
+      const Buffer& source = page == disk_->pages.end() ? get_zero_block() : page->second;
+      std::copy_n(source.data(), kPageSize, destination.data() + position);
+    }
+    co_return {};
+  }
+
+  Task<Result<void>> write(uint64_t offset, std::vector<Buffer> buffers) override {
+    double stored_fraction = static_cast<double>(random_.draw_below(3)) / 2;
+    uint64_t size = 0;
+    for (const Buffer& buffer : buffers) {
+      check_range(offset + size, buffer);
+      size += buffer.size();
+    }
+    const ScopeExit store([&] { store_pages(offset, buffers, stored_fraction); });
+    co_await sleep_for(draw_latency());
+    if (intercept_request) EVAC_CO_TRY(intercept_request(true, offset, size));
+    stored_fraction = 1;
+    co_return {};
+  }
+
+  bool is_dead() const override { return false; }
+  HealthSample get_health_sample() override { return {.time = get_wall_time()}; }
+  Result<void> inject_faults(const FaultInjection& /*faults*/) override {
+    return make_error(ErrorCode::permission_denied, "MemoryDevice needs a SimulatedDevice wrapper");
+  }
+
+  /// Optional. Observes each completing request; an error fails it, and tears it if it is a write.
+  std::function<Result<void>(bool is_write, uint64_t offset, uint64_t size)> intercept_request;
+
+ private:
+  void check_range(uint64_t offset, const Buffer& buffer) const {
+    const auto address = reinterpret_cast<uintptr_t>(buffer.data());
+    EVAC_CHECK((offset | buffer.size() | address) % kPageSize == 0 && !buffer.empty());
+    EVAC_CHECK(offset <= disk_->size_bytes && buffer.size() <= disk_->size_bytes - offset);
+  }
+
+  Duration draw_latency() { return Duration(random_.draw_below(maximum_latency_.count() + 1)); }
+
+  void store_pages(uint64_t offset, const std::vector<Buffer>& buffers, double fraction) {
+    uint64_t page_index = offset / kPageSize;
+    for (const Buffer& buffer : buffers) {
+      for (size_t position = 0; position < buffer.size(); position += kPageSize, ++page_index) {
+        if (random_.draw_bool(fraction))
+          disk_->pages[page_index] = buffer.slice(position, kPageSize);
+      }
+    }
+  }
+
+  std::shared_ptr<MemoryDisk> disk_;
+  Duration maximum_latency_;
+  Random random_;
+  DeviceProperties properties_;
+};
+
+}  // namespace evac
