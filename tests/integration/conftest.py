@@ -1,0 +1,82 @@
+"""Fixtures of the black-box tests.
+
+EVAC_BINARY selects the binary (default: build/bin/evac). The logs of a cluster stay in the
+test's temporary directory; its disks are deleted.
+"""
+
+import contextlib
+import shutil
+import sys
+from collections.abc import Callable, Generator, Iterator
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from commands import REPOSITORY_ROOT
+from local_cluster import DEFAULT_OPTIONS, LocalCluster
+from port_ranges import claim_port_range
+
+sys.path.append(str(REPOSITORY_ROOT / "tests"))
+
+ClusterFactory = Callable[..., LocalCluster]
+
+active_clusters: list[LocalCluster] = []
+
+
+@contextlib.contextmanager
+def open_cluster(parent_directory: Path, **options: object) -> Iterator[LocalCluster]:
+    """Starts a cluster; on exit, fails if a process crashed or logged a sanitizer report."""
+    with claim_port_range() as base_port:
+        cluster = LocalCluster(parent_directory / f"cluster-{base_port}", base_port)
+        active_clusters.append(cluster)
+        try:
+            cluster.start_all(**(DEFAULT_OPTIONS | options), base_port=base_port)
+            yield cluster
+        except AssertionError:
+            print(cluster.format_log_tails())
+            raise
+        finally:
+            active_clusters.remove(cluster)
+            problems = cluster.tear_down()
+            log_tails = cluster.format_log_tails()
+            for name, text in cluster.read_logs().items():
+                (parent_directory / f"{base_port}-{name.replace('/', '-')}").write_text(text)
+            shutil.rmtree(cluster.directory, ignore_errors=True)
+        if problems:
+            pytest.fail("\n".join([*problems, log_tails]), pytrace=False)
+
+
+@pytest.fixture
+def start_cluster(tmp_path: Path) -> Iterator[ClusterFactory]:
+    """Returns a factory; `start_cluster(servers=4)` overrides DEFAULT_OPTIONS of `cluster up`."""
+    with contextlib.ExitStack() as stack:
+        yield lambda **options: stack.enter_context(open_cluster(tmp_path, **options))
+
+
+@pytest.fixture
+def cluster(start_cluster: ClusterFactory) -> LocalCluster:
+    """A cluster with DEFAULT_OPTIONS for one test."""
+    return start_cluster()
+
+
+@pytest.fixture(scope="module")
+def module_cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[LocalCluster]:
+    """A cluster for all tests of a module, which inject no fault and use distinct volume names."""
+    with open_cluster(tmp_path_factory.mktemp("module")) as shared_cluster:
+        yield shared_cluster
+
+
+@pytest.fixture
+def base_port() -> Iterator[int]:
+    """The first of 500 free ports, for a test that starts processes itself."""
+    with claim_port_range() as port:
+        yield port
+
+
+@pytest.hookimpl(hookwrapper=True)
+def pytest_runtest_makereport() -> Generator[None, Any, None]:
+    report = (yield).get_result()
+    if report.failed:
+        for active_cluster in active_clusters:
+            report.sections.append(("process logs", active_cluster.format_log_tails()))

@@ -1,0 +1,212 @@
+"""A local cluster, controlled only through the command line, NBD and signals."""
+
+import contextlib
+import json
+import re
+import signal
+import subprocess
+from pathlib import Path
+from typing import Any
+
+import nbd
+
+from commands import COMMAND_TIMEOUT, run_evac
+from polling import DEFAULT_TIMEOUT, wait_until
+from process_table import ProcessHandle, list_process_tree
+
+KIB = 1024
+MIB = 1024 * KIB
+BLOCK_SIZE = 64 * KIB
+
+DEFAULT_OPTIONS: dict[str, object] = {
+    "servers": 6,
+    "disks_per_server": 2,
+    "racks": 6,
+    "disk_size": "64MiB",
+    "disk_model": "none",
+    "extent_size": "1MiB",
+    "gateways": 2,
+}
+SANITIZER_REPORT = re.compile(r"(ERROR|WARNING|SUMMARY): \w+Sanitizer|:\d+:\d+: runtime error: ")
+LOG_TAIL_LINE_COUNT = 30
+
+JsonObject = dict[str, Any]
+
+
+class LocalCluster:
+    """Tracks which processes a test stopped, so that any other exit is a failure."""
+
+    def __init__(self, directory: Path, base_port: int) -> None:
+        self.directory = directory
+        self.base_port = base_port
+        self.stopped_names: set[str] = set()
+        self._handles: dict[int, ProcessHandle] = {}
+        self._unexpected_exits: set[str] = set()
+
+    # Commands
+
+    def run(
+        self, *arguments: object, expected_status: int | None = 0, timeout: float = COMMAND_TIMEOUT
+    ) -> subprocess.CompletedProcess[str]:
+        """Runs `evac ARGUMENTS` with EVAC_CLUSTER set, and asserts its exit status."""
+        return run_evac(
+            *arguments,
+            expected_status=expected_status,
+            timeout=timeout,
+            environment={"EVAC_CLUSTER": str(self.directory)},
+        )
+
+    def run_json(self, *arguments: object, expected_status: int | None = 0) -> Any:
+        return json.loads(self.run(*arguments, "--json", expected_status=expected_status).stdout)
+
+    def get_status(self) -> JsonObject:
+        return dict(self.run_json("status"))
+
+    def list_disks(self) -> list[JsonObject]:
+        return list(self.run_json("disk", "list"))
+
+    def get_disk(self, disk_id: str) -> JsonObject:
+        return {disk["id"]: disk for disk in self.list_disks()}[disk_id]
+
+    def locate_block(self, volume: str, block_index: int) -> JsonObject:
+        return dict(self.run_json("volume", "locate", volume, "--block", block_index))
+
+    def wait_for_disk_state(self, disk_id: str, *states: str) -> None:
+        wait_until(
+            lambda: self.get_disk(disk_id)["state"] in states, f"disk {disk_id} in states={states}"
+        )
+
+    def wait_until_healthy(self, timeout: float = DEFAULT_TIMEOUT) -> None:
+        """Waits for health=ok without active moves; tolerates an unavailable map service."""
+
+        def is_healthy() -> bool:
+            result = self.run("status", "--json", expected_status=None)
+            status = json.loads(result.stdout) if result.returncode == 0 else {}
+            return status.get("health") == "ok" and status["moves_active"] == 0
+
+        wait_until(is_healthy, "health=ok and moves_active=0", timeout)
+
+    # Volumes
+
+    def create_volume(self, name: str, size: int | str, shared: bool = False) -> str:
+        """Returns the URI of the new volume on gateway 0."""
+        size_text = f"{size // KIB}KiB" if isinstance(size, int) else size
+        self.run("volume", "create", name, "--size", size_text, *(["--shared"] if shared else []))
+        return self.get_uri(name)
+
+    def get_uri(self, volume: str, gateway: int = 0) -> str:
+        return self.run("volume", "uri", volume, "--gateway", gateway).stdout.strip()
+
+    def connect(self, volume: str, gateway: int = 0) -> Any:
+        """Returns a connected libnbd handle."""
+        handle = nbd.NBD()
+        handle.connect_uri(self.get_uri(volume, gateway))
+        return handle
+
+    # Processes
+
+    def list_processes(self, role: str | None = None) -> list[JsonObject]:
+        return [row for row in self.run_json("cluster", "ps") if role in (None, row["role"])]
+
+    def list_process_names(self, role: str | None = None) -> list[str]:
+        return [process["name"] for process in self.list_processes(role)]
+
+    def get_process(self, name: str) -> JsonObject:
+        return {process["name"]: process for process in self.list_processes()}[name]
+
+    def start_all(self, **options: object) -> None:
+        """Runs `cluster up`; the option `disk_size` becomes the flag `--disk-size`."""
+        if self._handles:
+            self._inspect_processes()
+        flags = [f"--{name.replace('_', '-')}={value}" for name, value in options.items()]
+        self.run("cluster", "up", "--cluster", self.directory, *flags)
+        self.stopped_names.clear()
+        self._inspect_processes()
+
+    def stop_all(self) -> None:
+        """Runs `cluster down`."""
+        self._inspect_processes()
+        self.stopped_names.update(self.list_process_names())
+        self.run("cluster", "down", "--cluster", self.directory)
+
+    def start_process(self, name: str) -> None:
+        self.run("cluster", "start", name)
+        self.stopped_names.discard(name)
+        self._inspect_processes()
+
+    def kill_processes(self, *names: str, signal_number: int = signal.SIGKILL) -> None:
+        """Signals all of `names` at once, then waits until they have exited."""
+        handles = [self._open_handle(pid) for pid in self._get_pids(names)]
+        self.stopped_names.update(names)
+        for handle in handles:
+            handle.send_signal(signal_number)
+        for handle in handles:
+            assert handle.wait_for_exit(DEFAULT_TIMEOUT), f"pid={handle.pid} did not exit"
+
+    def pause_processes(self, *names: str) -> None:
+        self._signal_process_trees(names, signal.SIGSTOP)
+
+    def resume_processes(self, *names: str) -> None:
+        self._signal_process_trees(names, signal.SIGCONT)
+
+    def _signal_process_trees(self, names: tuple[str, ...], signal_number: int) -> None:
+        for root_pid in self._get_pids(names):
+            for pid in list_process_tree(root_pid):
+                self._open_handle(pid).send_signal(signal_number)
+
+    def _get_pids(self, names: tuple[str, ...]) -> list[int]:
+        pids = {process["name"]: process["pid"] for process in self.list_processes()}
+        for name in names:
+            assert pids[name] is not None, f"process {name} is not running"
+        return [pids[name] for name in names]
+
+    def _open_handle(self, pid: int) -> ProcessHandle:
+        if pid in self._handles and self._handles[pid].wait_for_exit(0):
+            self._handles.pop(pid).close()
+        if pid not in self._handles:
+            self._handles[pid] = ProcessHandle(pid)
+        return self._handles[pid]
+
+    def _inspect_processes(self) -> None:
+        """Opens a handle for each running process and records unexpected exits."""
+        for process in self.list_processes():
+            if process["pid"] is not None:
+                with contextlib.suppress(ProcessLookupError):
+                    self._open_handle(process["pid"])
+            elif process["name"] not in self.stopped_names:
+                self._unexpected_exits.add(process["name"])
+
+    # Teardown
+
+    def tear_down(self) -> list[str]:
+        """Ends every process, and returns the problems that fail the test."""
+        problems = []
+        for handle in self._handles.values():
+            handle.send_signal(signal.SIGCONT)
+        try:
+            self.stop_all()
+        except (AssertionError, subprocess.TimeoutExpired) as error:
+            problems.append(str(error))
+        for handle in self._handles.values():
+            if not handle.wait_for_exit(1):
+                problems.append(f"pid={handle.pid} was still running after `cluster down`")
+                handle.send_signal(signal.SIGKILL)
+            handle.close()
+        self._handles.clear()
+        problems += [f"process {name} exited unexpectedly" for name in self._unexpected_exits]
+        for name, text in self.read_logs().items():
+            if match := SANITIZER_REPORT.search(text):
+                problems.append(f"sanitizer report in {name}:\n{text[match.start():][:8000]}")
+        return problems
+
+    def read_logs(self) -> dict[str, str]:
+        return {
+            str(path.relative_to(self.directory)): path.read_text(errors="replace")
+            for path in sorted(self.directory.rglob("*.log"))
+        }
+
+    def format_log_tails(self) -> str:
+        return "\n".join(
+            "\n".join([f"==> {name} <==", *text.splitlines()[-LOG_TAIL_LINE_COUNT:]])
+            for name, text in self.read_logs().items()
+        )
