@@ -1,0 +1,14 @@
+find_package(CLI11 REQUIRED)
+
+file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc)
+add_executable(evac ${sources})
+set_source_files_properties(command.cc PROPERTIES COMPILE_DEFINITIONS
+                            EVAC_VERSION="${PROJECT_VERSION}")
+
+# The sanitizers replace the allocator themselves.
+if(NOT EVAC_SANITIZERS)
+  find_library(MIMALLOC_LIBRARY mimalloc REQUIRED)
+  target_link_libraries(evac PRIVATE ${MIMALLOC_LIBRARY})
+endif()
+target_link_libraries(evac PRIVATE evac_config evac_controller evac_etcd evac_nbd evac_storage
+                      CLI11::CLI11)

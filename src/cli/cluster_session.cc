@@ -1,0 +1,49 @@
+#include "cli/cluster_session.h"
+
+#include <array>
+#include <set>
+
+namespace evac {
+namespace {
+
+Task<void> sleep_as_task(Duration duration) { co_await sleep_for(duration); }
+
+}  // namespace
+
+void ClusterSession::wait_for(Duration duration) { loop_.run(sleep_as_task(duration)); }
+
+Result<std::vector<DiskSummary>> ClusterSession::list_disks() {
+  return EVAC_TRY(call_controller(ListDisksRequest{})).disks;
+}
+
+Result<std::vector<DiskSummary>> ClusterSession::find_disks(const std::vector<std::string>& ids) {
+  const std::vector<DiskSummary> all_disks = EVAC_TRY(list_disks());
+  std::vector<DiskSummary> disks;
+  std::set<DiskId> seen_ids;
+  for (const std::string& text : ids) {
+    const DiskId id = EVAC_TRY(parse_disk_id(text));
+    const auto disk = std::ranges::lower_bound(
+        all_disks, id, {}, [](const DiskSummary& summary) { return summary.record.id; });
+    if (disk == all_disks.end() || disk->record.id != id) {
+      return make_error(ErrorCode::not_found,
+                        "{} does not exist or was removed; see `evac disk list`", id);
+    }
+    if (seen_ids.insert(id).second) disks.push_back(*disk);
+  }
+  return disks;
+}
+
+Action make_cluster_action(std::function<Result<void>(Invocation&, ClusterSession&)> function) {
+  return [function = std::move(function)](Invocation& invocation) -> Result<void> {
+    ClusterSession session(EVAC_TRY(invocation.load_client_config()));
+    return function(invocation, session);
+  };
+}
+
+std::string_view get_state_name(DiskState state) {
+  constexpr std::array kNames = {"active", "draining", "drained", "offline", "failed"};
+  const size_t index = std::to_underlying(state);
+  return index < kNames.size() ? kNames[index] : "unknown";
+}
+
+}  // namespace evac

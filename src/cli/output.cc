@@ -1,0 +1,39 @@
+#include "cli/output.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cstdio>
+
+namespace evac {
+
+void print_result(const Invocation& invocation, const Json& document, std::string_view text) {
+  const std::string output = invocation.is_json
+                                 ? document.dump(2, ' ', false, Json::error_handler_t::replace)
+                                 : std::string(text);
+  // run_command_line reports write errors.
+  if (!output.empty()) std::puts(output.c_str());
+}
+
+std::string format_table(std::vector<TableRow> rows) {
+  std::vector<size_t> widths;
+  for (TableRow& row : rows) {
+    widths.resize(std::max(widths.size(), row.size()));
+    for (size_t column = 0; column < row.size(); ++column) {
+      std::ranges::replace_if(
+          row[column], [](unsigned char letter) { return std::iscntrl(letter) != 0; }, '?');
+      widths[column] = std::max(widths[column], row[column].size());
+    }
+  }
+  std::vector<std::string> lines;
+  for (const TableRow& row : rows) {
+    std::string& line = lines.emplace_back();
+    for (size_t column = 0; column < row.size(); ++column) {
+      line += fmt::format("{:<{}}  ", row[column], widths[column]);
+    }
+    line.erase(line.find_last_not_of(' ') + 1);
+  }
+  return fmt::to_string(fmt::join(lines, "\n"));
+}
+
+}  // namespace evac

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <nlohmann/json.hpp>
+#include <string>
+#include <vector>
+
+#include "cli/command.h"
+
+namespace evac {
+
+using Json = nlohmann::ordered_json;
+using TableRow = std::vector<std::string>;
+
+/// Prints `document` if --json was given, otherwise `text` as one or more lines, on stdout.
+void print_result(const Invocation& invocation, const Json& document, std::string_view text);
+
+/// Aligns the columns of `rows`, without a final newline. Control characters are replaced, because
+/// cells can hold names that other users chose.
+std::string format_table(std::vector<TableRow> rows);
+
+}  // namespace evac

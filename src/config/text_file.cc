@@ -1,0 +1,51 @@
+#include "config/text_file.h"
+
+#include <fcntl.h>
+
+#include <array>
+
+#include "base/file_descriptor.h"
+
+namespace evac {
+namespace {
+
+std::unexpected<Error> make_file_error(std::string_view verb, const std::filesystem::path& path) {
+  const int error_number = errno;
+  return make_system_error(error_number == ENOENT ? ErrorCode::not_found : ErrorCode::io_error,
+                           fmt::format("cannot {} {}", verb, path.string()), error_number);
+}
+
+}  // namespace
+
+Result<std::string> read_text_file(const std::filesystem::path& path, size_t maximum_size) {
+  const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!file.is_valid()) return make_file_error("read", path);
+  std::string text;
+  std::array<char, 4096> chunk{};
+  while (text.size() <= maximum_size) {
+    const ssize_t size = ::read(file.get(), chunk.data(), chunk.size());
+    if (size < 0) return make_file_error("read", path);
+    if (size == 0) return text;
+    text.append(chunk.data(), size);
+  }
+  return make_error(ErrorCode::invalid_argument, "{} is larger than the limit of {} bytes",
+                    path.string(), maximum_size);
+}
+
+Result<void> write_text_file(const std::filesystem::path& path, std::string_view text) {
+  const std::string temporary_path = path.string() + ".tmp";
+  const FileDescriptor file(
+      ::open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600));
+  if (!file.is_valid()) return make_file_error("write", path);
+  while (!text.empty()) {
+    const ssize_t size = ::write(file.get(), text.data(), text.size());
+    if (size < 0) return make_file_error("write", path);
+    text.remove_prefix(size);
+  }
+  if (::fdatasync(file.get()) != 0 || ::rename(temporary_path.c_str(), path.c_str()) != 0) {
+    return make_file_error("write", path);
+  }
+  return {};
+}
+
+}  // namespace evac

@@ -1,0 +1,16 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+
+#include "base/result.h"
+
+namespace evac {
+
+/// Returns the content of a file or pipe. More than `maximum_size` bytes are an error.
+Result<std::string> read_text_file(const std::filesystem::path& path, size_t maximum_size);
+
+/// Replaces the file atomically. Only its owner can read it.
+Result<void> write_text_file(const std::filesystem::path& path, std::string_view text);
+
+}  // namespace evac
