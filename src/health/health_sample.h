@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -17,14 +18,52 @@ struct ObservedFaults {
   bool operator==(const ObservedFaults&) const = default;
 };
 
+/// Conditions in which a device declares itself unreliable: the bits of HealthSample::alarms.
+enum DeviceAlarm : uint8_t {
+  kSelfAssessmentFailed = 1U << 0U,
+  kSpareExhausted = 1U << 1U,
+  kReliabilityDegraded = 1U << 2U,
+  kReadOnly = 1U << 3U,
+  kMemoryBackupFailed = 1U << 4U,
+};
+
 /// One reading of a disk's telemetry. An absent value is unknown, not zero.
 struct HealthSample {
+  bool has_telemetry() const {
+    return reallocated_sectors || uncorrectable_errors || pending_sectors ||
+           offline_uncorrectable_sectors || alarms;
+  }
+
   WallTime time;
   std::string model;
   std::string firmware;
+  /// ATA attribute 5; SCSI grown defects.
   std::optional<uint64_t> reallocated_sectors;
+  /// ATA attribute 187; SCSI uncorrected errors; NVMe media errors.
   std::optional<uint64_t> uncorrectable_errors;
+  /// ATA attribute 197; SCSI pending defects.
   std::optional<uint64_t> pending_sectors;
+  /// ATA attribute 198.
+  std::optional<uint64_t> offline_uncorrectable_sectors;
+  /// A set of DeviceAlarm bits.
+  std::optional<uint8_t> alarms;
+
+  bool operator==(const HealthSample&) const = default;
 };
+
+/// Describes one of the media error counters of a HealthSample.
+struct MediaCounter {
+  std::optional<uint64_t> HealthSample::* field;
+  int ata_attribute_id;
+  const char* name;
+};
+
+inline constexpr size_t kMediaCounterCount = 4;
+inline constexpr std::array<MediaCounter, kMediaCounterCount> kMediaCounters = {{
+    {&HealthSample::reallocated_sectors, 5, "reallocated sectors"},
+    {&HealthSample::uncorrectable_errors, 187, "uncorrectable errors"},
+    {&HealthSample::pending_sectors, 197, "pending sectors"},
+    {&HealthSample::offline_uncorrectable_sectors, 198, "offline uncorrectable sectors"},
+}};
 
 }  // namespace evac

@@ -1,0 +1,46 @@
+#include "health/evidence.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "health/risk_model.h"
+
+namespace evac {
+namespace {
+
+/// 8 errors in 4 intervals flag a disk. The limits are lower by 0.5 because the counts decay.
+constexpr double kFaultErrorLimit = 7.5;
+constexpr double kFaultIntervalLimit = 3.5;
+constexpr double kAlarmEvidence = 2.5;
+
+}  // namespace
+
+double compute_counter_evidence(const HealthHistory& history, size_t counter_index) {
+  const auto field = kMediaCounters[counter_index].field;
+  const auto level = static_cast<double>((history.latest.*field).value_or(0));
+  const double growth = history.growth[counter_index];
+  if (level == 0 && growth == 0) return 0;
+  return risk_model::kLevelWeights[counter_index] * std::log1p(level) +
+         risk_model::kGrowthWeights[counter_index] * std::log1p(growth);
+}
+
+double compute_media_evidence(const HealthHistory& history) {
+  double evidence = 0;
+  for (size_t index = 0; index < kMediaCounterCount; ++index) {
+    evidence += compute_counter_evidence(history, index);
+  }
+  const auto reallocated = static_cast<double>(history.latest.reallocated_sectors.value_or(0));
+  return std::max(evidence,
+                  std::log1p(reallocated) / std::log1p(risk_model::kReallocatedSectorLimit));
+}
+
+double compute_alarm_evidence(const HealthHistory& history) {
+  return history.latest.alarms.value_or(0) != 0 ? kAlarmEvidence : 0;
+}
+
+double compute_fault_evidence(const FaultHistory& faults) {
+  return std::min(faults.error_count / kFaultErrorLimit,
+                  faults.interval_count / kFaultIntervalLimit);
+}
+
+}  // namespace evac
