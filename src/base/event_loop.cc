@@ -5,6 +5,7 @@
 #include <sys/prctl.h>
 #include <sys/random.h>
 
+#include <algorithm>
 #include <array>
 #include <thread>
 
@@ -32,7 +33,7 @@ EventLoop::Watch::~Watch() { ::epoll_ctl(loop_.epoll_.get(), EPOLL_CTL_DEL, desc
 
 EventLoop::EventLoop()
     : Runtime(read_random_seed()),
-      activation_(*this),
+      activation_(std::in_place, *this),
       epoll_(::epoll_create1(EPOLL_CLOEXEC)),
       wakeup_(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
   EVAC_CHECK(epoll_.is_valid() && wakeup_.is_valid());
@@ -61,12 +62,18 @@ Task<void> EventLoop::run_blocking(std::move_only_function<void()> function) {
 }
 
 void EventLoop::run_until_empty(const TaskScope& scope) {
-  for (run_round(); !scope.is_empty(); run_round()) poll_events();
+  for (run_round(); !scope.is_empty(); run_round()) poll_events(1h);
 }
 
-void EventLoop::poll_events() {
+void EventLoop::run_once(Duration timeout) {
+  poll_events(timeout);
+  run_round();
+}
+
+void EventLoop::poll_events(Duration maximum_timeout) {
   const std::optional<TimePoint> deadline = has_ready() ? TimePoint() : get_next_deadline();
-  const Duration timeout = deadline ? std::max(*deadline - get_now(), Duration(0)) : 1h;
+  const Duration timeout =
+      deadline ? std::clamp(*deadline - get_now(), Duration(0), maximum_timeout) : maximum_timeout;
   const timespec timeout_spec{.tv_sec = timeout / 1s, .tv_nsec = (timeout % 1s).count()};
   std::array<epoll_event, 256> events;
   const int count =

@@ -58,6 +58,13 @@ class EventLoop final : public Runtime {
     }
   }
 
+  /// Waits for events for at most `timeout`, unless a coroutine is ready, and runs one round.
+  void run_once(Duration timeout);
+
+  /// Restores the thread's previous runtime, for a loop that is embedded in another program. From
+  /// then on, every use of the loop needs a Runtime::Activation.
+  void deactivate() { activation_.reset(); }
+
   /// Queues `function` to run on the loop's thread. The only thread-safe member.
   void post(std::move_only_function<void()> function);
 
@@ -66,10 +73,10 @@ class EventLoop final : public Runtime {
 
  private:
   void run_until_empty(const TaskScope& scope);
-  void poll_events();
+  void poll_events(Duration maximum_timeout);
   void run_posted_functions();
 
-  Activation activation_;
+  std::optional<Activation> activation_;
   FileDescriptor epoll_;
   FileDescriptor wakeup_;
   std::mutex posted_mutex_;
