@@ -1,0 +1,21 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "client/volume.h"
+
+namespace evac::nbd {
+
+/// The volumes that a gateway exports, as seen from one of its threads.
+class ExportCatalog {
+ public:
+  virtual ~ExportCatalog() = default;
+
+  virtual Task<Result<std::vector<std::string>>> list_names() = 0;
+  /// Has the contract of VolumeClient::open_volume.
+  virtual Task<Result<std::shared_ptr<Volume>>> open_volume(std::string name) = 0;
+};
+
+}  // namespace evac::nbd

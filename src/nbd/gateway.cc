@@ -1,0 +1,54 @@
+#include "nbd/gateway.h"
+
+#include <unistd.h>
+
+#include "base/event_loop_thread.h"
+#include "base/log.h"
+#include "nbd/server.h"
+#include "protocol/client_messages.h"
+
+namespace evac {
+namespace {
+
+constexpr size_t kMaximumDefaultThreadCount = 8;
+
+class ClusterCatalog final : public nbd::ExportCatalog {
+ public:
+  ClusterCatalog(Network& network, const VolumeClientOptions& options)
+      : client_(network, options) {}
+
+  Task<Result<std::vector<std::string>>> list_names() override {
+    auto response = EVAC_CO_TRY(co_await client_.get_controllers().call(ListVolumesRequest{}));
+    std::vector<std::string> names;
+    names.reserve(response.volumes.size());
+    for (VolumeRecord& volume : response.volumes) names.push_back(std::move(volume.name));
+    co_return names;
+  }
+
+  Task<Result<std::shared_ptr<Volume>>> open_volume(std::string name) override {
+    if (name.empty()) {
+      co_return make_error(ErrorCode::not_found,
+                           "there is no default export; use the name of a volume");
+    }
+    co_return co_await client_.open_volume(std::move(name));
+  }
+
+ private:
+  VolumeClient client_;
+};
+
+}  // namespace
+
+Error run_gateway(Network& network, const GatewayOptions& options) {
+  const size_t thread_count =
+      options.thread_count != 0 ? options.thread_count
+                                : std::min(get_available_core_count(), kMaximumDefaultThreadCount);
+  nbd::Server server(thread_count, options.negotiation_timeout,
+                     [&] { return std::make_unique<ClusterCatalog>(network, options.client); });
+  if (Result<void> status = server.listen(options.listen_address); !status) return status.error();
+  log_message(LogLevel::info, "gateway listening: address={} thread_count={}",
+              options.listen_address, thread_count);
+  while (true) ::pause();
+}
+
+}  // namespace evac

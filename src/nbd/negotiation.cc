@@ -1,0 +1,255 @@
+#include "nbd/negotiation.h"
+
+#include <cstring>
+
+#include "base/runtime.h"
+
+namespace evac::nbd {
+namespace {
+
+constexpr size_t kMaximumOptionSize = 64 * kKiB;
+constexpr size_t kExportNamePaddingSize = 124;
+constexpr std::string_view kAllocationContext = "base:allocation";
+
+template <typename Message>
+std::string encode(const Message& message) {
+  const std::span<const std::byte> bytes = get_bytes(message);
+  return {reinterpret_cast<const char*>(bytes.data()), bytes.size()};
+}
+
+/// Reads the fields of an option. After a field that does not fit, all fields are empty or zero.
+class OptionParser {
+ public:
+  explicit OptionParser(std::string_view data) : data_(data) {}
+
+  std::string_view take_bytes(size_t size) {
+    is_valid_ = is_valid_ && size <= data_.size();
+    if (!is_valid_) return {};
+    const std::string_view bytes = data_.substr(0, size);
+    data_.remove_prefix(size);
+    return bytes;
+  }
+
+  template <typename Integer>
+  size_t take_integer() {
+    Integer value = 0;
+    const std::string_view bytes = take_bytes(sizeof value);
+    if (is_valid_) std::memcpy(value.data(), bytes.data(), sizeof value);
+    return value;
+  }
+
+  std::string_view take_string() {
+    const size_t size = take_integer<Uint32>();
+    is_valid_ = is_valid_ && size <= kMaximumStringSize;
+    return take_bytes(size);
+  }
+
+  bool is_valid() const { return is_valid_; }
+  bool is_complete() const { return is_valid_ && data_.empty(); }
+
+ private:
+  std::string_view data_;
+  bool is_valid_ = true;
+};
+
+std::string describe_malformed_option(Option option, std::string_view data) {
+  return fmt::format("the fields of option={} do not match its length={}, or a string exceeds {}",
+                     std::to_underlying(option), data.size(), kMaximumStringSize);
+}
+
+}  // namespace
+
+Task<Result<void>> Negotiation::exchange_greetings() {
+  output_ = encode(Greeting());
+  EVAC_CO_TRY(co_await send_output());
+  Uint32 flags = 0;
+  EVAC_CO_TRY(co_await receive_exact(get_writable_bytes(flags)));
+  if ((flags & ~uint32_t{kFixedNewstyleFlag | kNoZeroesFlag}) != 0) {
+    co_return make_error(ErrorCode::invalid_argument, "unknown client flags={:#x}", flags.value());
+  }
+  omits_padding_ = (flags & kNoZeroesFlag) != 0;
+  co_return {};
+}
+
+Task<Result<std::string>> Negotiation::receive_export_request(ExportCatalog& catalog) {
+  while (true) {
+    const std::string data = EVAC_CO_TRY(co_await receive_option());
+    switch (option_) {
+      case Option::export_name:
+      case Option::info:
+      case Option::go:
+        if (parse_export_request(data)) co_return export_name_;
+        if (option_ == Option::export_name) {
+          co_return make_error(ErrorCode::invalid_argument, "export name length={} exceeds {}",
+                               data.size(), kMaximumStringSize);
+        }
+        queue_error(OptionReply::error_invalid, describe_malformed_option(option_, data));
+        break;
+      case Option::abort:
+        queue_reply(OptionReply::acknowledgement);
+        EVAC_CO_TRY(co_await send_output());
+        co_return make_error(ErrorCode::unavailable, "the client ended the handshake");
+      case Option::list:
+        if (require_empty_data(data)) co_await list_exports(catalog);
+        break;
+      case Option::structured_reply:
+        if (!require_empty_data(data)) break;
+        has_structured_replies_ = true;
+        queue_reply(OptionReply::acknowledgement);
+        break;
+      case Option::list_meta_context:
+      case Option::set_meta_context:
+        negotiate_meta_contexts(data);
+        break;
+      default:
+        queue_error(OptionReply::error_unsupported,
+                    fmt::format("option={} is not supported", std::to_underlying(option_)));
+    }
+    EVAC_CO_TRY(co_await send_output());
+  }
+}
+
+Task<Result<std::optional<SessionFeatures>>> Negotiation::answer_export_request(
+    const Result<std::shared_ptr<Volume>>& volume) {
+  if (volume) {
+    describe_export(**volume);
+  } else if (option_ == Option::export_name) {
+    // This option has no error reply.
+    co_return std::unexpected(volume.error());
+  } else {
+    const bool is_denied = volume.error().code == ErrorCode::permission_denied;
+    queue_error(is_denied ? OptionReply::error_policy : OptionReply::error_unknown_export,
+                volume.error().message);
+  }
+  EVAC_CO_TRY(co_await send_output());
+  if (!volume || option_ == Option::info) co_return std::nullopt;
+  co_return SessionFeatures{.has_structured_replies = has_structured_replies_,
+                            .has_allocation_context = allocation_export_name_ == export_name_};
+}
+
+Task<Result<std::string>> Negotiation::receive_option() {
+  // A client that sends options without pause must not occupy the thread.
+  co_await yield_round();
+  OptionHeader header;
+  EVAC_CO_TRY(co_await receive_exact(get_writable_bytes(header)));
+  if (header.magic != kOptionMagic) {
+    co_return make_error(ErrorCode::invalid_argument, "option magic={:#x} is not {:#x}",
+                         header.magic.value(), kOptionMagic);
+  }
+  option_ = Option{header.option.value()};
+  if (header.length > kMaximumOptionSize) {
+    const auto error = make_error(ErrorCode::invalid_argument, "option length={} exceeds {}",
+                                  header.length.value(), kMaximumOptionSize);
+    if (option_ != Option::export_name) {
+      queue_error(OptionReply::error_too_big, error.error().message);
+    }
+    EVAC_CO_TRY(co_await send_output());
+    co_return error;
+  }
+  std::string data(header.length, '\0');
+  EVAC_CO_TRY(co_await receive_exact(std::as_writable_bytes(std::span(data))));
+  co_return data;
+}
+
+bool Negotiation::parse_export_request(std::string_view data) {
+  if (option_ == Option::export_name) {
+    export_name_ = data;
+    return data.size() <= kMaximumStringSize;
+  }
+  OptionParser parser(data);
+  export_name_ = parser.take_string();
+  // The information requests need no evaluation: the reply always holds all that is supported.
+  parser.take_bytes(parser.take_integer<Uint16>() * sizeof(Uint16));
+  return parser.is_complete();
+}
+
+Task<void> Negotiation::list_exports(ExportCatalog& catalog) {
+  const Result<std::vector<std::string>> names = co_await catalog.list_names();
+  if (!names) co_return queue_error(OptionReply::error_policy, names.error().message);
+  for (const std::string& name : *names) {
+    queue_reply(OptionReply::server, encode(Uint32(name.size())) + name);
+  }
+  queue_reply(OptionReply::acknowledgement);
+}
+
+void Negotiation::negotiate_meta_contexts(std::string_view data) {
+  const bool is_listing = option_ == Option::list_meta_context;
+  if (!is_listing) allocation_export_name_.reset();
+  if (!is_listing && !has_structured_replies_) {
+    return queue_error(OptionReply::error_invalid, "metadata contexts need structured replies");
+  }
+  OptionParser parser(data);
+  const std::string_view name = parser.take_string();
+  const size_t query_count = parser.take_integer<Uint32>();
+  bool is_matched = is_listing && query_count == 0;
+  for (size_t index = 0; index < query_count && parser.is_valid(); ++index) {
+    const std::string_view query = parser.take_string();
+    is_matched |= query == kAllocationContext || (is_listing && query == "base:");
+  }
+  if (!parser.is_complete()) {
+    return queue_error(OptionReply::error_invalid, describe_malformed_option(option_, data));
+  }
+  if (is_matched) {
+    if (!is_listing) allocation_export_name_ = name;
+    const Uint32 context_id = is_listing ? 0 : kAllocationContextId;
+    queue_reply(OptionReply::meta_context, encode(context_id).append(kAllocationContext));
+  }
+  queue_reply(OptionReply::acknowledgement);
+}
+
+void Negotiation::describe_export(const Volume& volume) {
+  const ExportDescription description{
+      .size = volume.get_size(),
+      .flags = kHasFlags | kSupportsFlush | kSupportsFua | kSupportsTrim | kSupportsWriteZeroes |
+               kSupportsMultipleConnections | kSupportsCache |
+               (has_structured_replies_ ? kSupportsDoNotFragment : 0)};
+  if (option_ == Option::export_name) {
+    output_ += encode(description);
+    if (!omits_padding_) output_.append(kExportNamePaddingSize, '\0');
+    return;
+  }
+  queue_reply(OptionReply::info, encode(ExportInfo{.description = description}));
+  queue_reply(OptionReply::info,
+              encode(BlockSizeInfo{.minimum = volume.is_shared() ? uint32_t{kBlockSize} : 1U,
+                                   .preferred = uint32_t{kBlockSize},
+                                   .maximum = kMaximumPayloadSize}));
+  queue_reply(OptionReply::acknowledgement);
+}
+
+bool Negotiation::require_empty_data(std::string_view data) {
+  if (data.empty()) return true;
+  queue_error(OptionReply::error_invalid, fmt::format("option={} takes no data, but has length={}",
+                                                      std::to_underlying(option_), data.size()));
+  return false;
+}
+
+void Negotiation::queue_reply(OptionReply type, std::string_view data) {
+  output_ += encode(OptionReplyHeader{.option = std::to_underlying(option_),
+                                      .type = std::to_underlying(type),
+                                      .length = static_cast<uint32_t>(data.size())});
+  output_ += data;
+}
+
+void Negotiation::queue_error(OptionReply type, std::string_view message) {
+  queue_reply(type, message.substr(0, kMaximumStringSize));
+}
+
+Task<Result<void>> Negotiation::send_output() {
+  for (size_t offset = 0; offset < output_.size();) {
+    const iovec buffer{output_.data() + offset, output_.size() - offset};
+    offset += EVAC_CO_TRY(co_await stream_->write_some({&buffer, 1}));
+  }
+  output_.clear();
+  co_return {};
+}
+
+Task<Result<void>> Negotiation::receive_exact(std::span<std::byte> destination) {
+  while (!destination.empty()) {
+    const iovec buffer{destination.data(), destination.size()};
+    const size_t size = EVAC_CO_TRY(co_await stream_->read_some({&buffer, 1}));
+    destination = destination.subspan(size);
+  }
+  co_return {};
+}
+
+}  // namespace evac::nbd

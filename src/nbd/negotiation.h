@@ -1,0 +1,57 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "nbd/export_catalog.h"
+#include "nbd/transmission.h"
+#include "nbd/wire_format.h"
+#include "net/network.h"
+
+namespace evac::nbd {
+
+/// The server side of the fixed newstyle handshake.
+///
+/// It never reads ahead and leaves no output queued, so between two calls the connection can move
+/// to another thread, and between two options the stream can be wrapped. After an error the
+/// connection must be closed; a regular end of the session is ErrorCode::unavailable.
+class Negotiation {
+ public:
+  explicit Negotiation(std::unique_ptr<Stream> stream) : stream_(std::move(stream)) {}
+
+  Task<Result<void>> exchange_greetings();
+  /// Serves options until one needs an export to be opened, and returns the name of that export.
+  Task<Result<std::string>> receive_export_request(ExportCatalog& catalog);
+  /// Answers the pending request with the result of opening the export. Returns the negotiated
+  /// features if the transmission phase has begun, and nothing if the handshake continues.
+  Task<Result<std::optional<SessionFeatures>>> answer_export_request(
+      const Result<std::shared_ptr<Volume>>& volume);
+
+  Stream& get_stream() { return *stream_; }
+
+ private:
+  Task<Result<std::string>> receive_option();
+  /// Sets `export_name_`; returns false if `data` is malformed.
+  bool parse_export_request(std::string_view data);
+  Task<void> list_exports(ExportCatalog& catalog);
+  void negotiate_meta_contexts(std::string_view data);
+  void describe_export(const Volume& volume);
+  bool require_empty_data(std::string_view data);
+
+  void queue_reply(OptionReply type, std::string_view data = {});
+  void queue_error(OptionReply type, std::string_view message);
+  Task<Result<void>> send_output();
+  Task<Result<void>> receive_exact(std::span<std::byte> destination);
+
+  std::unique_ptr<Stream> stream_;
+  std::string output_;
+  /// The option being served.
+  Option option_ = Option::abort;
+  std::string export_name_;
+  bool omits_padding_ = false;
+  bool has_structured_replies_ = false;
+  /// The export for which the client selected "base:allocation".
+  std::optional<std::string> allocation_export_name_;
+};
+
+}  // namespace evac::nbd

@@ -1,0 +1,141 @@
+#include "nbd/server.h"
+
+#include "base/event_loop_thread.h"
+#include "base/log.h"
+#include "nbd/negotiation.h"
+#include "net/tcp.h"
+
+namespace evac::nbd {
+namespace {
+
+/// Everything that moves between threads with a connection.
+struct Connection {
+  Connection(std::unique_ptr<Stream> stream, TimePoint deadline)
+      : socket(dynamic_cast<TcpStream&>(*stream)),
+        negotiation(std::move(stream)),
+        negotiation_deadline(deadline) {}
+
+  /// The transport beneath the stream that `negotiation` owns.
+  TcpStream& socket;
+  Negotiation negotiation;
+  TimePoint negotiation_deadline;
+  bool is_greeted = false;
+  /// The export that the client has requested or is using.
+  std::optional<ThreadAssignment::Reference> requested_export;
+};
+
+struct Selection {
+  std::shared_ptr<Volume> volume;
+  SessionFeatures features;
+};
+
+void log_abnormal_end(const Error& error) {
+  if (error.code == ErrorCode::unavailable) return;
+  log_message(LogLevel::warning, "closing NBD connection: cause={:?}", error.message);
+}
+
+}  // namespace
+
+class Server::Worker {
+ public:
+  Worker(Server& server, size_t index, const CatalogFactory& create_catalog)
+      : server_(server), index_(index) {
+    thread_.call([&] { catalog_ = create_catalog(); });
+  }
+
+  Result<void> listen(const std::string& address) {
+    return thread_.call([&]() -> Result<void> {
+      tasks_.spawn(accept_connections(EVAC_TRY(TcpNetwork().listen(address))));
+      return {};
+    });
+  }
+
+  /// Afterwards this worker passes no connection on, and closes those that it is passed.
+  void stop() {
+    thread_.call([this] {
+      tasks_.cancel_all();
+      catalog_.reset();
+    });
+  }
+
+ private:
+  Task<void> accept_connections(std::unique_ptr<Listener> listener) {
+    while (true) {
+      std::unique_ptr<Stream> stream = co_await listener->accept();
+      tasks_.spawn(serve_connection(std::make_unique<Connection>(
+          std::move(stream), get_now() + server_.negotiation_timeout_)));
+    }
+  }
+
+  /// Thread-safe. Precondition: the socket is detached.
+  void adopt_connection(std::unique_ptr<Connection> connection) {
+    thread_.post([this, connection = std::move(connection)]() mutable {
+      if (catalog_ == nullptr) return;
+      connection->socket.attach();
+      tasks_.spawn(serve_connection(std::move(connection)));
+    });
+  }
+
+  Task<void> serve_connection(std::unique_ptr<Connection> connection) {
+    const Result<std::optional<Selection>> selection = co_await run_with_timeout(
+        connection->negotiation_deadline - get_now(), negotiate(*connection));
+    if (!selection) {
+      co_return log_abnormal_end(
+          {selection.error().code, "handshake failed: " + selection.error().message});
+    }
+    if (!*selection) {
+      Worker& owner = *server_.workers_[connection->requested_export->get_thread_index()];
+      connection->socket.detach();
+      co_return owner.adopt_connection(std::move(connection));
+    }
+    const Result<void> result = co_await serve_requests(
+        connection->negotiation.get_stream(), *(*selection)->volume, (*selection)->features);
+    if (!result) log_abnormal_end(result.error());
+  }
+
+  /// Returns nothing if the handshake must continue on the thread of the requested export.
+  Task<Result<std::optional<Selection>>> negotiate(Connection& connection) {
+    Negotiation& negotiation = connection.negotiation;
+    auto& requested_export = connection.requested_export;
+    if (!std::exchange(connection.is_greeted, true)) {
+      EVAC_CO_TRY(co_await negotiation.exchange_greetings());
+    }
+    for (;; requested_export.reset()) {
+      if (!requested_export) {
+        std::string name = EVAC_CO_TRY(co_await negotiation.receive_export_request(*catalog_));
+        requested_export.emplace(server_.assignment_, std::move(name));
+      }
+      if (requested_export->get_thread_index() != index_) co_return std::nullopt;
+      const auto volume = co_await catalog_->open_volume(requested_export->get_name());
+      if (volume || volume.error().code == ErrorCode::not_found) {
+        requested_export->set_persistent(volume.has_value());
+      }
+      const auto features = EVAC_CO_TRY(co_await negotiation.answer_export_request(volume));
+      if (features) co_return Selection{*volume, *features};
+    }
+  }
+
+  Server& server_;
+  size_t index_;
+  std::unique_ptr<ExportCatalog> catalog_;
+  TaskScope tasks_;
+  EventLoopThread thread_;
+};
+
+Server::Server(size_t thread_count, Duration negotiation_timeout,
+               const CatalogFactory& create_catalog)
+    : negotiation_timeout_(negotiation_timeout), assignment_(thread_count) {
+  for (size_t index = 0; index < thread_count; ++index) {
+    workers_.push_back(std::make_unique<Worker>(*this, index, create_catalog));
+  }
+}
+
+Server::~Server() {
+  for (const auto& worker : workers_) worker->stop();
+}
+
+Result<void> Server::listen(const std::string& address) {
+  return workers_.front()->listen(address);
+}
+
+}  // namespace evac::nbd

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "base/time.h"
+#include "nbd/export_catalog.h"
+#include "nbd/thread_assignment.h"
+
+namespace evac::nbd {
+
+/// A multi-threaded NBD server. A connection starts on the first thread and moves to the thread of
+/// its export when it names one. Destruction closes all connections and joins the threads.
+class Server {
+ public:
+  /// Called once on each thread.
+  using CatalogFactory = std::function<std::unique_ptr<ExportCatalog>()>;
+
+  Server(size_t thread_count, Duration negotiation_timeout, const CatalogFactory& create_catalog);
+  ~Server();
+
+  Result<void> listen(const std::string& address);
+
+ private:
+  class Worker;
+
+  Duration negotiation_timeout_;
+  ThreadAssignment assignment_;
+  std::vector<std::unique_ptr<Worker>> workers_;
+};
+
+}  // namespace evac::nbd

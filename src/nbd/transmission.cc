@@ -1,0 +1,209 @@
+#include "nbd/transmission.h"
+
+#include "base/log.h"
+#include "base/semaphore.h"
+#include "base/task_scope.h"
+#include "nbd/request_validation.h"
+#include "net/stream_reader.h"
+#include "net/stream_writer.h"
+
+namespace evac::nbd {
+namespace {
+
+/// The payload of a rejected write is skipped up to this size; above it the connection is closed.
+constexpr size_t kMaximumSkippedPayloadSize = size_t{2} * kMaximumPayloadSize;
+/// Bounds the replies without block data that wait for a client which does not receive.
+constexpr size_t kMaximumQueuedReplyBytes = kConnectionMemoryLimit + kMiB;
+constexpr Duration kFinalReplyTimeout = 30s;
+constexpr Duration kFailureLogInterval = 1s;
+
+/// The client library transfers whole blocks, so a request holds memory for each that it touches.
+size_t get_memory_cost(const Request& request) {
+  const Command command = request.get_command();
+  if (command != Command::read && command != Command::write) return kBlockSize;
+  return divide_rounding_up(request.offset % kBlockSize + request.length, kBlockSize) * kBlockSize;
+}
+
+class Session {
+ public:
+  Session(Stream& stream, Volume& volume, SessionFeatures features)
+      : volume_(volume), features_(features), reader_(stream), writer_(stream) {}
+
+  Task<Result<void>> run() {
+    TaskScope tasks;
+    tasks.spawn(send_replies());
+    tasks.spawn(receive_until_disconnect());
+    while (!result_) co_await ended_.wait();
+    co_return *result_;
+  }
+
+ private:
+  void end_session(Result<void> result) {
+    if (!result_) result_ = std::move(result);
+    ended_.notify_all();
+  }
+
+  Task<void> send_replies() { end_session(std::unexpected(co_await writer_.run())); }
+
+  Task<void> receive_until_disconnect() {
+    Result<void> result = co_await receive_requests();
+    if (result || result.error().code != ErrorCode::unavailable) {
+      co_await requests_.join();
+      std::ignore = co_await run_with_timeout(kFinalReplyTimeout, flush_replies());
+    }
+    end_session(std::move(result));
+  }
+
+  Task<Result<void>> flush_replies() {
+    co_await writer_.wait_until_at_most(0);
+    co_return {};
+  }
+
+  Task<Result<void>> receive_requests() {
+    while (true) {
+      if (writer_.get_queued_bytes() > kMaximumQueuedReplyBytes) {
+        co_await writer_.wait_until_at_most(kMaximumQueuedReplyBytes);
+      }
+      Request request;
+      EVAC_CO_TRY(co_await reader_.read_exact(get_writable_bytes(request)));
+      if (request.magic != kRequestMagic) {
+        co_return make_error(ErrorCode::invalid_argument, "request magic={:#x} is not {:#x}",
+                             request.magic.value(), kRequestMagic);
+      }
+      if (request.get_command() == Command::disconnect) co_return {};
+      if (const Result<void> validity = validate_request(request, volume_, features_); !validity) {
+        EVAC_CO_TRY(co_await reject_request(request, validity.error()));
+        continue;
+      }
+      Semaphore::Permit memory = co_await memory_.acquire(get_memory_cost(request));
+      Buffer payload;
+      if (request.get_command() == Command::write) {
+        payload = Buffer::allocate(request.length);
+        EVAC_CO_TRY(co_await reader_.read_exact(payload.get_span()));
+      }
+      if (result_) co_return {};
+      requests_.spawn(serve_request(request, std::move(payload), std::move(memory)));
+    }
+  }
+
+  Task<Result<void>> reject_request(const Request& request, const Error& error) {
+    size_t payload_size = request.get_command() == Command::write ? request.length.value() : 0;
+    if (payload_size > kMaximumSkippedPayloadSize) {
+      send_error(request, error);
+      co_return std::unexpected(error);
+    }
+    // Clients do not expect the reply before they have sent the whole request.
+    while (payload_size > 0) {
+      const Buffer skipped = Buffer::allocate(std::min(payload_size, kBlockSize));
+      EVAC_CO_TRY(co_await reader_.read_exact(skipped.get_span()));
+      payload_size -= skipped.size();
+    }
+    send_error(request, error);
+    co_return {};
+  }
+
+  Task<void> serve_request(Request request, Buffer payload, Semaphore::Permit memory) {
+    switch (request.get_command()) {
+      case Command::read:
+        co_return send_data(request, co_await volume_.read(request.offset, request.length),
+                            std::move(memory));
+      case Command::write:
+        co_return send_status(request, co_await volume_.write(request.offset, std::move(payload)));
+      case Command::trim:
+      case Command::write_zeroes:
+        co_return send_status(request,
+                              co_await volume_.write_zeroes(request.offset, request.length));
+      case Command::block_status:
+        co_return send_allocation(request,
+                                  co_await volume_.get_allocation(request.offset, request.length));
+      default:
+        // Flush and cache: every acknowledged write is durable, and the gateway caches nothing.
+        co_return send_status(request, {});
+    }
+  }
+
+  void send_status(const Request& request, const Result<void>& status) {
+    if (!status) return report_failure(request, status.error());
+    writer_.append_copy(get_bytes(SimpleReply{.cookie = request.cookie}));
+  }
+
+  void send_data(const Request& request, Result<std::vector<Buffer>> pieces,
+                 Semaphore::Permit memory) {
+    if (!pieces) return report_failure(request, pieces.error());
+    if (features_.has_structured_replies) {
+      send_chunk_header(request, ChunkType::offset_data, sizeof request.offset + request.length);
+      writer_.append_copy(get_bytes(request.offset));
+    } else {
+      send_status(request, {});
+    }
+    // The permit is released when the last piece has been sent.
+    const auto owner = std::make_shared<std::pair<std::vector<Buffer>, Semaphore::Permit>>(
+        std::move(*pieces), std::move(memory));
+    for (const Buffer& piece : owner->first) writer_.append_buffer({owner, piece.get_span()});
+  }
+
+  void send_allocation(const Request& request, const Result<std::vector<AllocationRange>>& ranges) {
+    if (!ranges) return report_failure(request, ranges.error());
+    std::vector<BlockDescriptor> descriptors;
+    for (const AllocationRange& range : *ranges) {
+      descriptors.push_back({.length = static_cast<uint32_t>(range.length),
+                             .state = range.is_hole ? kZeroHoleState : 0});
+      if ((request.flags & kRequestOneFlag) != 0) break;
+    }
+    const std::span<const std::byte> bytes = std::as_bytes(std::span(descriptors));
+    send_chunk_header(request, ChunkType::block_status, sizeof(Uint32) + bytes.size());
+    writer_.append_copy(get_bytes(Uint32(kAllocationContextId)));
+    writer_.append_copy(bytes);
+  }
+
+  /// Many clients discard the message of an error reply, so it is also logged.
+  void report_failure(const Request& request, const Error& error) {
+    if (get_now() >= next_log_time_) {
+      next_log_time_ = get_now() + kFailureLogInterval;
+      log_message(LogLevel::warning, "request failed: command={} offset={} length={}: {}",
+                  request.command.value(), request.offset.value(), request.length.value(),
+                  error.message);
+    }
+    send_error(request, error);
+  }
+
+  void send_error(const Request& request, const Error& error) {
+    const uint32_t number = std::to_underlying(to_error_number(error.code));
+    if (!features_.has_structured_replies) {
+      return writer_.append_copy(get_bytes(SimpleReply{.error = number, .cookie = request.cookie}));
+    }
+    const auto message = std::as_bytes(
+        std::span(error.message).first(std::min(error.message.size(), kMaximumStringSize)));
+    send_chunk_header(request, ChunkType::error, sizeof(ErrorChunk) + message.size());
+    writer_.append_copy(get_bytes(
+        ErrorChunk{.error = number, .message_length = static_cast<uint16_t>(message.size())}));
+    writer_.append_copy(message);
+  }
+
+  /// Every structured reply is a single chunk, which also satisfies the do-not-fragment flag.
+  void send_chunk_header(const Request& request, ChunkType type, size_t length) {
+    writer_.append_copy(get_bytes(ChunkHeader{.type = std::to_underlying(type),
+                                              .cookie = request.cookie,
+                                              .length = static_cast<uint32_t>(length)}));
+  }
+
+  Volume& volume_;
+  SessionFeatures features_;
+  /// Declared before the writer, whose queue holds permits.
+  Semaphore memory_{kConnectionMemoryLimit};
+  StreamReader reader_;
+  StreamWriter writer_;
+  TimePoint next_log_time_;
+  std::optional<Result<void>> result_;
+  Signal ended_;
+  TaskScope requests_;
+};
+
+}  // namespace
+
+Task<Result<void>> serve_requests(Stream& stream, Volume& volume, SessionFeatures features) {
+  Session session(stream, volume, features);
+  co_return co_await session.run();
+}
+
+}  // namespace evac::nbd
