@@ -1,6 +1,5 @@
 #include "cli/cluster_session.h"
 
-#include <array>
 #include <set>
 
 namespace evac {
@@ -38,12 +37,6 @@ Action make_cluster_action(std::function<Result<void>(Invocation&, ClusterSessio
     ClusterSession session(EVAC_TRY(invocation.load_client_config()));
     return function(invocation, session);
   };
-}
-
-std::string_view get_state_name(DiskState state) {
-  constexpr std::array kNames = {"active", "draining", "drained", "offline", "failed"};
-  const size_t index = std::to_underlying(state);
-  return index < kNames.size() ? kNames[index] : "unknown";
 }
 
 }  // namespace evac

@@ -44,6 +44,7 @@ class ClusterSession {
 
   const ClientConfig& get_config() const { return config_; }
   EventLoop& get_loop() { return loop_; }
+  Network& get_network() { return network_; }
   RpcClientPool& get_connections() { return connections_; }
   ControllerClient& get_controllers() { return controllers_; }
 
@@ -66,6 +67,9 @@ Action make_cluster_action(Function function, std::shared_ptr<Options> options) 
   });
 }
 
-std::string_view get_state_name(DiskState state);
+/// The argument that ClusterSession::find_disks resolves.
+inline OptionSpecification make_disk_list_option() {
+  return {"ID", "", "Disk ids from `evac disk list`", Presence::required};
+}
 
 }  // namespace evac

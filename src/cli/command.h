@@ -82,11 +82,6 @@ class Command {
   Action* selected_action_;
 };
 
-/// Returns a parser of the integers in [minimum, maximum].
-inline auto make_integer_parser(uint64_t minimum, uint64_t maximum) {
-  return [=](std::string_view text) { return parse_integer(text, minimum, maximum); };
-}
-
 /// Adds the commands of one source file to the root of the tree.
 using CommandRegistrar = void (*)(Command root);
 

@@ -7,11 +7,27 @@
 /// Each *_command.cc file defines one registrar.
 namespace evac {
 
+void register_cluster_commands(Command root);
 void register_volume_commands(Command root);
+void register_disk_commands(Command root);
+void register_status_commands(Command root);
+void register_settings_commands(Command root);
+void register_fsck_command(Command root);
+void register_sim_commands(Command root);
+void register_run_command(Command root);
 
 /// In the order of `evac --help`.
+// clang-format off
 inline constexpr std::array kCommandRegistrars = {
+    register_cluster_commands,
     register_volume_commands,
+    register_disk_commands,
+    register_status_commands,
+    register_settings_commands,
+    register_fsck_command,
+    register_sim_commands,
+    register_run_command,
 };
+// clang-format on
 
 }  // namespace evac

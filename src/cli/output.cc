@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <cstdio>
 
 namespace evac {
@@ -34,6 +35,25 @@ std::string format_table(std::vector<TableRow> rows) {
     line.erase(line.find_last_not_of(' ') + 1);
   }
   return fmt::to_string(fmt::join(lines, "\n"));
+}
+
+std::string_view get_state_name(DiskState state) {
+  constexpr std::array kNames = {"active", "draining", "drained", "offline", "failed"};
+  const size_t index = std::to_underlying(state);
+  return index < kNames.size() ? kNames[index] : "unknown";
+}
+
+std::string describe_client_latency(const ClusterStatus& status) {
+  if (status.read_p99 == 0s && status.write_p99 == 0s) return "no traffic";
+  const auto format_latency = [](Duration p99) { return p99 == 0s ? "-" : format_duration(p99); };
+  return fmt::format("read {}, write {}", format_latency(status.read_p99),
+                     format_latency(status.write_p99));
+}
+
+std::string describe_blocked_extents(const ClusterStatus& status) {
+  if (status.blocked_bytes == 0) return status.blocked_reason;
+  return fmt::format("{} (capacity to add: {})", status.blocked_reason,
+                     format_size(status.blocked_bytes));
 }
 
 }  // namespace evac

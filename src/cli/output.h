@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "cli/command.h"
+#include "protocol/admin_messages.h"
 
 namespace evac {
 
@@ -17,5 +18,9 @@ void print_result(const Invocation& invocation, const Json& document, std::strin
 /// Aligns the columns of `rows`, without a final newline. Control characters are replaced, because
 /// cells can hold names that other users chose.
 std::string format_table(std::vector<TableRow> rows);
+
+std::string_view get_state_name(DiskState state);
+std::string describe_client_latency(const ClusterStatus& status);
+std::string describe_blocked_extents(const ClusterStatus& status);
 
 }  // namespace evac

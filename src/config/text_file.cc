@@ -1,6 +1,7 @@
 #include "config/text_file.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 
 #include <array>
 
@@ -44,6 +45,18 @@ Result<void> write_text_file(const std::filesystem::path& path, std::string_view
   }
   if (::fdatasync(file.get()) != 0 || ::rename(temporary_path.c_str(), path.c_str()) != 0) {
     return make_file_error("write", path);
+  }
+  return {};
+}
+
+Result<void> create_private_directory(const std::filesystem::path& path) {
+  const std::filesystem::path directory = path.has_filename() ? path : path.parent_path();
+  // A failure to create the parents also fails mkdir, which reports it.
+  std::error_code ignored_error;
+  std::filesystem::create_directories(directory.parent_path(), ignored_error);
+  if (::mkdir(directory.c_str(), 0700) != 0 &&
+      (errno != EEXIST || !std::filesystem::is_directory(directory, ignored_error))) {
+    return make_file_error("create the directory", directory);
   }
   return {};
 }

@@ -13,4 +13,7 @@ Result<std::string> read_text_file(const std::filesystem::path& path, size_t max
 /// Replaces the file atomically. Only its owner can read it.
 Result<void> write_text_file(const std::filesystem::path& path, std::string_view text);
 
+/// Creates the directory with mode 0700, and any missing parents. An existing one is unchanged.
+Result<void> create_private_directory(const std::filesystem::path& path);
+
 }  // namespace evac

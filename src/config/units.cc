@@ -115,6 +115,12 @@ Result<Duration> parse_duration(std::string_view text) {
   return Duration(std::llround(*nanoseconds));
 }
 
+Result<Duration> parse_positive_duration(std::string_view text) {
+  const Duration duration = EVAC_TRY(parse_duration(text));
+  if (duration > 0s) return duration;
+  return make_error(ErrorCode::invalid_argument, "duration '{}' must be above zero", text);
+}
+
 Result<double> parse_number(std::string_view text, double minimum, double maximum) {
   const auto value = parse_whole_text<double>(text);
   if (value && *value >= minimum && *value <= maximum) return *value;

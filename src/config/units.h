@@ -14,12 +14,17 @@ namespace evac {
 Result<uint64_t> parse_size(std::string_view text);
 /// Parses a number with one of the units us, ms, s, m, h and d, or "0".
 Result<Duration> parse_duration(std::string_view text);
+Result<Duration> parse_positive_duration(std::string_view text);
 /// Parses a finite decimal number in [minimum, maximum].
 Result<double> parse_number(std::string_view text, double minimum, double maximum);
 /// Parses a number in [0, 1].
 Result<double> parse_fraction(std::string_view text);
 /// Parses a decimal integer in [minimum, maximum].
 Result<uint64_t> parse_integer(std::string_view text, uint64_t minimum, uint64_t maximum);
+/// Returns a parser of the integers in [minimum, maximum].
+inline auto make_integer_parser(uint64_t minimum, uint64_t maximum) {
+  return [=](std::string_view text) { return parse_integer(text, minimum, maximum); };
+}
 /// Parses true/false, on/off or yes/no.
 Result<bool> parse_boolean(std::string_view text);
 

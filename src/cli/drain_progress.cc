@@ -1,0 +1,161 @@
+#include "cli/drain_progress.h"
+
+#include <sys/ioctl.h>
+
+#include <cmath>
+#include <deque>
+#include <map>
+
+#include "cli/output.h"
+
+namespace evac {
+namespace {
+
+constexpr Duration kPollInterval = 100ms;
+constexpr Duration kPlainLineInterval = 1s;
+constexpr Duration kRateWindow = 5s;
+/// The drain itself survives an outage of the controllers, so the wait does too.
+constexpr Duration kControllerTimeout = 2min;
+/// A controller can lag behind the one that committed the order.
+constexpr Duration kOrderPropagationTimeout = 3s;
+constexpr size_t kBarWidth = 20;
+
+/// Progress is counted in extents, because a disk frees its copies some time after their cutover.
+class DrainTracker {
+ public:
+  explicit DrainTracker(const std::vector<DiskSummary>& disks) {
+    for (const DiskSummary& disk : disks) {
+      disks_[disk.record.id] = {disk.extent_count, get_now()};
+      total_extents_ += disk.extent_count;
+      total_bytes_ += disk.used_bytes;
+    }
+  }
+
+  /// Returns true once every disk is drained.
+  Result<bool> update(const std::vector<DiskSummary>& all_disks) {
+    std::map<DiskId, const DiskSummary*> summaries;
+    for (const DiskSummary& disk : all_disks) summaries[disk.record.id] = &disk;
+    bool is_complete = true;
+    remaining_extents_ = 0;
+    for (auto& [id, tracked] : disks_) {
+      if (const DiskSummary* disk = summaries[id]) {
+        is_complete &= EVAC_TRY(update_disk(*disk, tracked));
+      } else if (tracked.extent_count != 0) {
+        return make_error(ErrorCode::not_found, "{} was removed before it was seen as drained", id);
+      }
+      remaining_extents_ += tracked.extent_count;
+    }
+    total_extents_ = std::max(total_extents_, remaining_extents_);
+    samples_.push_back({get_now(), get_fraction()});
+    while (samples_.size() > 2 && get_now() - samples_.front().time > kRateWindow) {
+      samples_.pop_front();
+    }
+    return is_complete;
+  }
+
+  double get_fraction() const {
+    if (total_extents_ == 0) return 1;
+    return 1 - static_cast<double>(remaining_extents_) / static_cast<double>(total_extents_);
+  }
+
+  std::string describe_progress(const ClusterStatus& status) const {
+    std::string line = fmt::format("{:3.0f}% {}/{} extents", std::floor(100 * get_fraction()),
+                                   total_extents_ - remaining_extents_, total_extents_);
+    const double advance = samples_.back().fraction - samples_.front().fraction;
+    if (advance > 0) {
+      const double rate = advance / to_seconds(samples_.back().time - samples_.front().time);
+      line += fmt::format(
+          ", {}/s", format_size(static_cast<uint64_t>(rate * static_cast<double>(total_bytes_))));
+      if (remaining_extents_ != 0) {
+        const double seconds_left = std::ceil((1 - get_fraction()) / rate);
+        line += fmt::format(", {} left", format_duration(from_seconds(seconds_left)));
+      }
+    }
+    if (remaining_extents_ != 0 && status.settings.is_evacuation_paused) {
+      return line + "; paused until `evac evacuation resume`";
+    }
+    if (remaining_extents_ != 0 && status.extents_blocked != 0) {
+      return line + "; blocked: " + describe_blocked_extents(status);
+    }
+    return line + "; client p99: " + describe_client_latency(status);
+  }
+
+ private:
+  struct TrackedDisk {
+    uint64_t extent_count = 0;
+    TimePoint last_flagged_time;
+  };
+
+  struct Sample {
+    TimePoint time;
+    double fraction = 0;
+  };
+
+  static Result<bool> update_disk(const DiskSummary& disk, TrackedDisk& tracked) {
+    tracked.extent_count = disk.extent_count;
+    if (disk.record.is_flagged() || disk.record.is_lost()) {
+      tracked.last_flagged_time = get_now();
+      return disk.extent_count == 0 && disk.state != DiskState::draining;
+    }
+    if (get_now() - tracked.last_flagged_time < kOrderPropagationTimeout) return false;
+    return make_error(ErrorCode::conflict, "the drain of {} was cancelled by `evac disk undrain`",
+                      disk.record.id);
+  }
+
+  std::map<DiskId, TrackedDisk> disks_;
+  uint64_t total_extents_ = 0;
+  uint64_t remaining_extents_ = 0;
+  uint64_t total_bytes_ = 0;
+  std::deque<Sample> samples_;
+};
+
+/// Redraws one line on a terminal; otherwise prints a line from time to time.
+class ProgressDisplay {
+ public:
+  ProgressDisplay() = default;
+  ProgressDisplay(const ProgressDisplay&) = delete;
+  ~ProgressDisplay() {
+    if (is_terminal_) std::fputs("\n", stderr);
+  }
+
+  void show_line(double fraction, const std::string& text, bool is_final) {
+    std::string line;
+    if (is_terminal_) {
+      const auto filled_width = static_cast<size_t>(fraction * kBarWidth);
+      line = fmt::format("[{:-<{}}] {}", std::string(filled_width, '#'), kBarWidth, text);
+      line = "\r" + line.substr(0, get_terminal_width() - 1) + "\x1b[K";
+    } else if (is_final || get_now() >= next_line_time_) {
+      line = text + "\n";
+      next_line_time_ = get_now() + kPlainLineInterval;
+    }
+    std::fputs(line.c_str(), stderr);
+  }
+
+ private:
+  static size_t get_terminal_width() {
+    winsize size{};
+    return ::ioctl(STDERR_FILENO, TIOCGWINSZ, &size) == 0 && size.ws_col != 0 ? size.ws_col : 120;
+  }
+
+  bool is_terminal_ = ::isatty(STDERR_FILENO) != 0;
+  TimePoint next_line_time_;
+};
+
+}  // namespace
+
+Result<void> wait_for_drain(ClusterSession& session, const std::vector<DiskSummary>& disks) {
+  DrainTracker tracker(disks);
+  ProgressDisplay display;
+  while (true) {
+    const TimePoint poll_time = get_now();
+    const auto listing = EVAC_TRY(session.call_controller(ListDisksRequest{}, kControllerTimeout));
+    const bool is_complete = EVAC_TRY(tracker.update(listing.disks));
+    const auto status = EVAC_TRY(session.call_controller(GetStatusRequest{}, kControllerTimeout));
+    display.show_line(tracker.get_fraction(), tracker.describe_progress(status), is_complete);
+    if (is_complete) return {};
+    // Keeps a controller of a large fleet at most 10% busy with these requests.
+    session.wait_for(std::clamp<Duration>(9 * (get_now() - poll_time), kPollInterval, 1s));
+  }
+}
+
+}  // namespace evac

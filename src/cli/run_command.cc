@@ -1,0 +1,89 @@
+#include <sys/stat.h>
+
+#include <thread>
+
+#include "cli/commands.h"
+#include "cli/output.h"
+#include "config/role_config.h"
+#include "config/text_file.h"
+#include "etcd/etcd_store.h"
+#include "net/tcp.h"
+
+namespace evac {
+namespace {
+
+struct RunOptions {
+  std::string path;
+  bool is_check_only = false;
+};
+
+Task<Result<std::unique_ptr<BlockStore>>> open_store(DeviceOptions device_options,
+                                                     StoreOptions store_options) {
+  auto device = EVAC_CO_TRY(co_await open_device(std::move(device_options)));
+  co_return co_await open_block_store(std::move(device), store_options);
+}
+
+/// A fatal error of one shard ends the process, without waiting for the other threads.
+[[noreturn]] void run_shard(Network& network, const StorageConfig& config, uint32_t shard_index) {
+  const StoreOpener opener = [&config](DiskSpecification disk, StoreOptions options) {
+    return open_store(
+        {std::move(disk.path), disk.size_bytes, config.simulation_model, config.prewrite}, options);
+  };
+  EventLoop loop;
+  const Error error =
+      loop.run(run_storage_shard(network, opener, config.get_shard_options(shard_index)));
+  fmt::print(stderr, "evac: {}\n", error.message);
+  std::_Exit(EXIT_FAILURE);
+}
+
+Error run_role(Network& network, const StorageConfig& config) {
+  std::vector<std::jthread> threads;
+  for (uint32_t index = 1; index < config.first_shard.shard_count; ++index) {
+    threads.emplace_back([&, index] { run_shard(network, config, index); });
+  }
+  run_shard(network, config, 0);
+}
+
+Error run_role(Network& network, const ControllerConfig& config) {
+  EventLoop loop;
+  const std::unique_ptr<MapStore> store = create_etcd_store(network, config.etcd_addresses);
+  return loop.run(run_controller(network, *store, config.options));
+}
+
+Error run_role(Network& /*network*/, const EtcdMemberOptions& options) {
+  return run_etcd_member(options);
+}
+
+Error run_role(Network& network, const GatewayOptions& options) {
+  return run_gateway(network, options);
+}
+
+/// Every role is crash-only, so SIGTERM and SIGINT keep their default action.
+Result<void> run_process(Invocation& invocation, const RunOptions& options) {
+  const RoleConfig config = EVAC_TRY(load_role_config(options.path));
+  if (options.is_check_only) {
+    print_result(invocation, {{"name", config.name}},
+                 fmt::format("The configuration of {} is valid", config.name));
+    return {};
+  }
+  configure_log(config.name, config.log_level);
+  ::umask(S_IRWXG | S_IRWXO);
+  EVAC_TRY(create_private_directory(config.data_directory));
+  TcpNetwork network;
+  return std::unexpected(
+      std::visit([&](const auto& role) { return run_role(network, role); }, config.role));
+}
+
+}  // namespace
+
+void register_run_command(Command root) {
+  const auto options = std::make_shared<RunOptions>();
+  root.add_command("run", "Run a storage server, controller, etcd member or gateway",
+                   {"evac run /etc/evacstore/storage.toml", "evac run --check gateway.toml"},
+                   [options](Invocation& invocation) { return run_process(invocation, *options); })
+      .add_option({"FILE", "", "TOML configuration of the process", Presence::required},
+                  options->path, parse_text)
+      .add_flag("--check", "Validate FILE and exit", options->is_check_only);
+}
+
+}  // namespace evac

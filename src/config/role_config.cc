@@ -1,0 +1,228 @@
+#include "config/role_config.h"
+
+#include <fmt/format.h>
+#include <sched.h>
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <boost/algorithm/string/predicate.hpp>
+#include <set>
+
+#include "config/config_table.h"
+#include "config/units.h"
+
+namespace evac {
+namespace {
+
+enum class Role : uint8_t { storage, controller, etcd, gateway };
+
+constexpr std::array kRoleNames = {"storage", "controller", "etcd", "gateway"};
+constexpr std::array kModelNames = {"none", "ssd", "hdd"};
+constexpr std::array kLogLevelNames = {"debug", "info", "warning", "error", "off"};
+constexpr size_t kEtcdMemberCount = 3;
+constexpr uint32_t kMaximumDefaultShardCount = 4;
+constexpr uint64_t kMaximumExtentSize = 4 * kGiB;
+constexpr uint64_t kMinimumDiskSize = 64 * kMiB;
+
+/// Returns a parser of the enumeration whose values are the indices of `names`.
+template <typename Enumeration>
+auto make_choice_parser(std::span<const char* const> names) {
+  return [names](std::string_view text) -> Result<Enumeration> {
+    for (size_t index = 0; index < names.size(); ++index) {
+      if (boost::iequals(text, names[index])) return static_cast<Enumeration>(index);
+    }
+    return make_error(ErrorCode::invalid_argument, "'{}' is not one of {}", text,
+                      fmt::join(names, ", "));
+  };
+}
+
+std::string add_to_port(const std::string& address, uint32_t increment) {
+  HostPort parsed = *parse_address(address);
+  parsed.port += increment;
+  return format_address(parsed);
+}
+
+std::vector<std::string> read_addresses(ConfigTable& table, std::string_view key) {
+  std::vector<std::string> addresses;
+  table.require_key(key);
+  table.read_list(key, addresses, parse_address_text);
+  return addresses;
+}
+
+std::vector<DiskSpecification> read_disks(ConfigTable& table,
+                                          const std::filesystem::path& data_directory) {
+  std::vector<DiskSpecification> disks;
+  std::set<std::string> paths;
+  for (ConfigTable& disk_table : table.read_tables("disks")) {
+    DiskSpecification& disk = disks.emplace_back();
+    disk_table.read_required("path", disk.path, parse_text);
+    disk_table.read_optional("size", disk.size_bytes, parse_disk_size);
+    disk_table.read_optional("firmware", disk.firmware, parse_text);
+    disk.path = (data_directory / disk.path).lexically_normal();
+    if (!paths.insert(disk.path).second) {
+      disk_table.reject_key("path", fmt::format("{} is listed twice", disk.path));
+    }
+  }
+  return disks;
+}
+
+void check_shard_ports(ConfigTable& table, std::string_view key, const std::string& address,
+                       uint32_t shard_count) {
+  const auto parsed = parse_address(address);
+  if (parsed && parsed->port + shard_count - 1 > UINT16_MAX) {
+    table.reject_key(key, fmt::format("threads={} needs ports above 65535", shard_count));
+  }
+}
+
+StorageConfig read_storage_config(ConfigTable& table, const RoleConfig& common) {
+  StorageConfig config;
+  ShardOptions& shard = config.first_shard;
+  shard.server = common.name;
+  table.read_required("rack", shard.rack, parse_text);
+  table.read_required("listen", shard.listen_address, parse_address_text);
+  shard.advertised_address = shard.listen_address;
+  table.read_optional("advertise", shard.advertised_address, parse_address_text);
+  if (shard.advertised_address.starts_with("0.0.0.0:") ||
+      shard.advertised_address.starts_with("[::]:")) {
+    table.reject_key("advertise", fmt::format("other machines cannot connect to {}; set it to an "
+                                              "address of this machine",
+                                              shard.advertised_address));
+  }
+  shard.controllers = read_addresses(table, "controllers");
+  shard.disks = read_disks(table, common.data_directory);
+  shard.shard_count = get_default_shard_count(shard.disks.size());
+  table.read_optional("threads", shard.shard_count, make_integer_parser(1, kMaximumThreadCount));
+  check_shard_ports(table, "listen", shard.listen_address, shard.shard_count);
+  check_shard_ports(table, "advertise", shard.advertised_address, shard.shard_count);
+  table.read_optional("simulated_disk_model", config.simulation_model, parse_disk_model);
+  table.read_optional("prewrite", config.prewrite, parse_boolean);
+  return config;
+}
+
+ControllerConfig read_controller_config(ConfigTable& table, const RoleConfig& common) {
+  ControllerConfig config;
+  ControllerOptions& options = config.options;
+  options.name = common.name;
+  table.read_required("listen", options.listen_address, parse_address_text);
+  config.etcd_addresses = read_addresses(table, "etcd");
+  uint64_t extent_size = options.extent_blocks * kBlockSize;
+  table.read_optional("extent_size", extent_size, parse_extent_size);
+  options.extent_blocks = extent_size / kBlockSize;
+  if (auto settings_table = table.read_table("initial_settings")) {
+    Settings& settings = options.initial_settings;
+    settings_table->read_optional("rebalancing", settings.is_rebalancing_enabled, parse_boolean);
+    settings_table->read_optional("latency_ratio", settings.latency_ratio, parse_latency_ratio);
+    settings_table->read_optional("grace_period", settings.grace_period, parse_duration);
+    settings_table->read_optional("scrub_period", settings.scrub_period, parse_duration);
+  }
+  return config;
+}
+
+EtcdMemberOptions read_etcd_config(ConfigTable& table, const RoleConfig& common) {
+  EtcdMemberOptions options{.name = common.name, .data_directory = common.data_directory};
+  table.require_key("data_directory");
+  table.read_optional("listen_client", options.listen_client_address, parse_address_text);
+  table.read_optional("listen_peer", options.listen_peer_address, parse_address_text);
+  table.read_optional("etcd_binary", options.etcd_binary, parse_text);
+  std::set<std::string> names;
+  for (ConfigTable& member_table : table.read_tables("members")) {
+    EtcdMemberAddresses& member = options.members.emplace_back();
+    member_table.read_required("name", member.name, parse_text);
+    member_table.read_required("client", member.client_address, parse_address_text);
+    member_table.read_required("peer", member.peer_address, parse_address_text);
+    if (!names.insert(member.name).second) {
+      member_table.reject_key("name", fmt::format("'{}' is listed twice", member.name));
+    }
+  }
+  if (options.members.size() != kEtcdMemberCount) {
+    table.reject_key("members", fmt::format("expected {} [[members]] tables, found {}",
+                                            kEtcdMemberCount, options.members.size()));
+  } else if (!names.contains(options.name)) {
+    table.reject_key("name", fmt::format("'{}' is not one of the members {}", options.name,
+                                         fmt::join(names, ", ")));
+  }
+  return options;
+}
+
+GatewayOptions read_gateway_config(ConfigTable& table) {
+  GatewayOptions options;
+  table.read_required("listen", options.listen_address, parse_address_text);
+  options.client.controllers = read_addresses(table, "controllers");
+  table.read_optional("threads", options.thread_count, make_integer_parser(1, kMaximumThreadCount));
+  table.read_optional("io_timeout", options.client.io_timeout, parse_positive_duration);
+  table.read_optional("negotiation_timeout", options.negotiation_timeout, parse_positive_duration);
+  return options;
+}
+
+}  // namespace
+
+ShardOptions StorageConfig::get_shard_options(uint32_t shard_index) const {
+  ShardOptions options = first_shard;
+  options.shard_index = shard_index;
+  options.listen_address = add_to_port(options.listen_address, shard_index);
+  options.advertised_address = add_to_port(options.advertised_address, shard_index);
+  return options;
+}
+
+Result<RoleConfig> load_role_config(const std::filesystem::path& path) {
+  ConfigTable table = EVAC_TRY(ConfigTable::load_file(path));
+  Role role{};
+  table.read_required("role", role, make_choice_parser<Role>(kRoleNames));
+  EVAC_TRY(table.get_status());
+
+  RoleConfig config;
+  table.read_required("name", config.name, parse_text);
+  table.read_optional("log_level", config.log_level, make_choice_parser<LogLevel>(kLogLevelNames));
+  table.read_optional("data_directory", config.data_directory, parse_text);
+  config.data_directory = (table.get_directory() / config.data_directory).lexically_normal();
+  switch (role) {
+    case Role::storage:
+      config.role = read_storage_config(table, config);
+      break;
+    case Role::controller:
+      config.role = read_controller_config(table, config);
+      break;
+    case Role::etcd:
+      config.role = read_etcd_config(table, config);
+      break;
+    case Role::gateway:
+      config.role = read_gateway_config(table);
+      break;
+  }
+  EVAC_TRY(table.finish());
+  return config;
+}
+
+uint32_t get_default_shard_count(size_t disk_count) {
+  cpu_set_t cores{};
+  const size_t core_count = ::sched_getaffinity(0, sizeof cores, &cores) == 0
+                                ? CPU_COUNT(&cores)
+                                : kMaximumDefaultShardCount;
+  return std::clamp<size_t>(std::min(disk_count, core_count), 1, kMaximumDefaultShardCount);
+}
+
+Result<DiskModel> parse_disk_model(std::string_view text) {
+  return make_choice_parser<DiskModel>(kModelNames)(text);
+}
+
+std::string_view get_model_name(DiskModel model) { return kModelNames[std::to_underlying(model)]; }
+
+Result<uint64_t> parse_extent_size(std::string_view text) {
+  const uint64_t size = EVAC_TRY(parse_size(text));
+  if (std::has_single_bit(size) && size >= kBlockSize && size <= kMaximumExtentSize) return size;
+  return make_error(ErrorCode::invalid_argument,
+                    "extent size '{}' is not a power of two from 64KiB to {}", text,
+                    format_exact_size(kMaximumExtentSize));
+}
+
+Result<uint64_t> parse_disk_size(std::string_view text) {
+  const uint64_t size = EVAC_TRY(parse_size(text));
+  if (size >= kMinimumDiskSize) return size;
+  return make_error(ErrorCode::invalid_argument, "disk size '{}' is below the minimum of {}", text,
+                    format_exact_size(kMinimumDiskSize));
+}
+
+Result<double> parse_latency_ratio(std::string_view text) { return parse_number(text, 1, 1e6); }
+
+}  // namespace evac

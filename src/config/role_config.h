@@ -1,0 +1,58 @@
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "base/log.h"
+#include "controller/controller.h"
+#include "device/open_device.h"
+#include "etcd/etcd_member.h"
+#include "nbd/gateway.h"
+#include "storage/storage_shard.h"
+
+/// The files of `evac run`; see docs/configuration.md.
+namespace evac {
+
+inline constexpr uint32_t kMaximumThreadCount = 256;
+
+struct StorageConfig {
+  /// Shard i uses the ports of `listen_address` and `advertised_address` plus i.
+  ShardOptions get_shard_options(uint32_t shard_index) const;
+
+  /// The options of shard 0.
+  ShardOptions first_shard;
+  /// Absent for real disks.
+  std::optional<DiskModel> simulation_model;
+  bool prewrite = false;
+};
+
+struct ControllerConfig {
+  ControllerOptions options;
+  std::vector<std::string> etcd_addresses;
+};
+
+struct RoleConfig {
+  std::string name;
+  LogLevel log_level = LogLevel::info;
+  /// Absolute. Relative disk paths are resolved against it.
+  std::filesystem::path data_directory;
+  std::variant<StorageConfig, ControllerConfig, EtcdMemberOptions, GatewayOptions> role;
+};
+
+Result<RoleConfig> load_role_config(const std::filesystem::path& path);
+
+/// The number of shards of a server that does not set `threads`.
+uint32_t get_default_shard_count(size_t disk_count);
+
+Result<DiskModel> parse_disk_model(std::string_view text);
+std::string_view get_model_name(DiskModel model);
+/// Parses a power of two from 64 KiB to 4 GiB.
+Result<uint64_t> parse_extent_size(std::string_view text);
+/// Parses a size of at least 64 MiB.
+Result<uint64_t> parse_disk_size(std::string_view text);
+Result<double> parse_latency_ratio(std::string_view text);
+
+}  // namespace evac
