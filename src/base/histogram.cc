@@ -18,17 +18,17 @@ size_t get_bucket_index(uint64_t microseconds) {
   return std::min(shift * kSubBucketCount + (microseconds >> shift), kBucketCount - 1);
 }
 
-uint64_t get_upper_bound_microseconds(size_t index) {
-  const uint64_t shift = std::max<uint64_t>(index / kSubBucketCount, 1) - 1;
-  return (index - shift * kSubBucketCount + 1) << shift;
-}
-
 }  // namespace
 
-void LatencyHistogram::record(Duration latency) {
+Duration LatencyHistogram::get_upper_bound(size_t index) {
+  const uint64_t shift = std::max<uint64_t>(index / kSubBucketCount, 1) - 1;
+  return 1us * ((index - shift * kSubBucketCount + 1) << shift);
+}
+
+void LatencyHistogram::record(Duration latency, uint64_t count) {
   const size_t index = get_bucket_index(std::max(latency, Duration(0)) / 1us);
   if (index >= bucket_counts.size()) bucket_counts.resize(index + 1);
-  ++bucket_counts[index];
+  bucket_counts[index] += count;
 }
 
 void LatencyHistogram::merge(const LatencyHistogram& other) {
@@ -46,7 +46,7 @@ Duration LatencyHistogram::get_quantile(double quantile) const {
   uint64_t count = 0;
   for (size_t index = 0; index < std::min(bucket_counts.size(), kBucketCount); ++index) {
     count += bucket_counts[index];
-    if (count >= std::max<uint64_t>(rank, 1)) return 1us * get_upper_bound_microseconds(index);
+    if (count >= std::max<uint64_t>(rank, 1)) return get_upper_bound(index);
   }
   return Duration(0);
 }
