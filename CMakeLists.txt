@@ -19,6 +19,7 @@ evac_add_component(client evac_protocol)
 evac_add_component(controller evac_protocol)
 evac_add_component(nbd evac_client)
 evac_add_component(config evac_protocol tomlplusplus::tomlplusplus)
+evac_add_component(bench evac_client evac_config PkgConfig::nbd)
 
 enable_testing()
 # Programs, libraries for users and test suites each define their targets in their own directory.

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <optional>
+
+#include "base/ids.h"
+#include "base/time.h"
+
+namespace evac::bench {
+
+enum class Mode : uint8_t {
+  /// Reads and writes according to the access pattern.
+  mixed,
+  /// Writes every volume once from start to end.
+  prefill,
+  /// Reads every volume once from start to end.
+  verify,
+};
+
+enum class Pattern : uint8_t { uniform, zipf, sequential, hot };
+
+/// The traffic of one volume.
+struct Workload {
+  size_t get_queue_depth() const;
+
+  Mode mode = Mode::mixed;
+  Pattern pattern = Pattern::zipf;
+  double zipf_exponent = 0.99;
+  /// Pattern::hot sends `hot_share` of the requests to the first `hot_count` request-sized units.
+  uint64_t hot_count = 1;
+  double hot_share = 0.9;
+  double read_share = 0.76;
+  size_t request_size = kBlockSize;
+  /// Requests a second, with Poisson arrivals (open loop); 0 for a closed loop.
+  double rate = 0;
+  /// Limit of the requests in progress; the default depends on `rate` and `request_size`.
+  std::optional<size_t> queue_depth;
+  /// Applies to Mode::mixed.
+  Duration duration = 10s;
+  /// Time that requests get to complete after the end of the run.
+  Duration completion_timeout = 35s;
+};
+
+/// Checks the request size and the duration. The error messages use the names of the command-line
+/// flags.
+Result<void> validate_workload(const Workload& workload);
+
+}  // namespace evac::bench
