@@ -1,3 +1,4 @@
+find_library(CSV_LIBRARY libcsv.a REQUIRED)
 find_package(Boost 1.81 REQUIRED)
 find_package(fmt REQUIRED)
 find_package(nlohmann_json REQUIRED)

@@ -9,6 +9,7 @@ namespace evac {
 
 void register_cluster_commands(Command root);
 void register_volume_commands(Command root);
+void register_health_commands(Command root);
 void register_disk_commands(Command root);
 void register_status_commands(Command root);
 void register_settings_commands(Command root);
@@ -21,6 +22,7 @@ void register_run_command(Command root);
 inline constexpr std::array kCommandRegistrars = {
     register_cluster_commands,
     register_volume_commands,
+    register_health_commands,
     register_disk_commands,
     register_status_commands,
     register_settings_commands,

@@ -25,10 +25,12 @@ double compute_counter_evidence(const HealthHistory& history, size_t counter_ind
 }
 
 double compute_media_evidence(const HealthHistory& history) {
-  double evidence = 0;
-  for (size_t index = 0; index < kMediaCounterCount; ++index) {
-    evidence += compute_counter_evidence(history, index);
-  }
+  // Pending and offline uncorrectable sectors are often the same sectors, so they do not add up.
+  static_assert(kMediaCounters[2].ata_attribute_id == 197 &&
+                kMediaCounters[3].ata_attribute_id == 198);
+  const double evidence =
+      compute_counter_evidence(history, 0) + compute_counter_evidence(history, 1) +
+      std::max(compute_counter_evidence(history, 2), compute_counter_evidence(history, 3));
   const auto reallocated = static_cast<double>(history.latest.reallocated_sectors.value_or(0));
   return std::max(evidence,
                   std::log1p(reallocated) / std::log1p(risk_model::kReallocatedSectorLimit));

@@ -6,7 +6,7 @@
 /// flags the disk. See docs/risk-score.md.
 namespace evac {
 
-/// Returns the share of kMediaCounters[`counter_index`] in compute_media_evidence.
+/// Returns the evidence from the level and growth of kMediaCounters[`counter_index`] alone.
 double compute_counter_evidence(const HealthHistory& history, size_t counter_index);
 double compute_media_evidence(const HealthHistory& history);
 double compute_alarm_evidence(const HealthHistory& history);

@@ -115,13 +115,15 @@ bool is_worse_than(const HealthHistory& history, const Acknowledgement& acknowle
 
 /// Returns true if the flag changed.
 bool update_flag(HealthHistory& history) {
-  if (history.acknowledgement) {
-    if (!is_worse_than(history, *history.acknowledgement)) return false;
-    history.acknowledgement.reset();
-  }
   const double evidence =
       std::max({compute_media_evidence(history), compute_alarm_evidence(history),
                 compute_fault_evidence(history.faults)});
+  if (history.acknowledgement) {
+    // A recovery also ends the acknowledgement, so that a relapse flags the disk again.
+    const bool has_recovered = evidence < kClearEvidence;
+    if (!has_recovered && !is_worse_than(history, *history.acknowledgement)) return false;
+    history.acknowledgement.reset();
+  }
   const bool was_flagged = history.is_flagged;
   history.is_flagged = evidence >= (was_flagged ? kClearEvidence : 1);
   return history.is_flagged != was_flagged;
