@@ -68,6 +68,9 @@ class LocalCluster:
     def get_disk(self, disk_id: str) -> JsonObject:
         return {disk["id"]: disk for disk in self.list_disks()}[disk_id]
 
+    def list_disk_ids(self, server: str | None = None) -> list[str]:
+        return [disk["id"] for disk in self.list_disks() if server in (None, disk["server"])]
+
     def locate_block(self, volume: str, block_index: int) -> JsonObject:
         return dict(self.run_json("volume", "locate", volume, "--block", block_index))
 
@@ -82,7 +85,7 @@ class LocalCluster:
         def is_healthy() -> bool:
             result = self.run("status", "--json", expected_status=None)
             status = json.loads(result.stdout) if result.returncode == 0 else {}
-            return status.get("health") == "ok" and status["moves_active"] == 0
+            return (status.get("health"), status.get("moves_active")) == ("ok", 0)
 
         wait_until(is_healthy, "health=ok and moves_active=0", timeout)
 
