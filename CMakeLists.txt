@@ -25,7 +25,12 @@ enable_testing()
 # Programs, libraries for users and test suites each define their targets in their own directory.
 file(GLOB target_lists CONFIGURE_DEPENDS src/*/CMakeLists.txt bench/CMakeLists.txt
      tests/*/CMakeLists.txt)
+add_custom_target(test_programs)
 foreach(target_list IN LISTS target_lists)
   get_filename_component(target_directory ${target_list} DIRECTORY)
   add_subdirectory(${target_directory})
+  get_directory_property(targets DIRECTORY ${target_directory} BUILDSYSTEM_TARGETS)
+  if(targets AND target_directory MATCHES "/tests/[^/]+$")
+    add_dependencies(test_programs ${targets})
+  endif()
 endforeach()

@@ -1,0 +1,47 @@
+#!/usr/bin/env bash
+# Usage: tools/lint.sh [format|python|shell|tidy]...
+# Runs the named linters, or all of them. `tidy` needs build/compile_commands.json.
+# shellcheck disable=SC2317 # The linters are called by name.
+set -uo pipefail
+cd "$(dirname "$0")/.." || exit 1
+
+# Prints the NUL-terminated paths of the source files that match the `find` expression.
+find_sources() {
+  find . \( -path './build*/*' -o -path ./dist -o -name '.?*' ! -name .ci \) -prune -o \
+    -type f \( "$@" \) -print0 | sort -z
+}
+
+lint_format() {
+  find_sources -name '*.cc' -o -name '*.h' -o -name '*.c' |
+    xargs -0 -P "$(nproc)" -n 16 clang-format-19 --dry-run --Werror
+}
+
+lint_python() {
+  find_sources -name '*.py' | xargs -0 /usr/bin/python3 -m flake8 &&
+    find_sources -name '*.py' ! -path './tests/*' | xargs -0 -r /usr/bin/python3 -m mypy
+}
+
+lint_shell() {
+  find_sources -name '*.sh' -o -path ./.ci/run | xargs -0 shellcheck
+}
+
+lint_tidy() {
+  # The release build has no compile commands for the fuzz targets, which include from tests/.
+  find_sources -name '*.cc' |
+    xargs -0 -P "$(nproc)" -n 1 clang-tidy-19 -p build --quiet --extra-arg="-I$PWD/tests" 2>&1 |
+    sed '/^[0-9]* warnings\? generated\.$/d'
+}
+
+(($# > 0)) || set -- format python shell tidy
+status=0
+for linter in "$@"; do
+  if ! declare -F "lint_$linter" >/dev/null; then
+    echo "unknown linter '$linter': expected format, python, shell or tidy" >&2
+    exit 2
+  fi
+  if ! "lint_$linter"; then
+    echo "linter '$linter' failed" >&2
+    status=1
+  fi
+done
+exit "$status"
