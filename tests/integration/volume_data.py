@@ -1,0 +1,47 @@
+"""Transfer and comparison of volume contents, and consistency checks of an idle cluster."""
+
+import os
+from typing import Any
+
+from local_cluster import BLOCK_SIZE, MIB, LocalCluster
+
+
+def write_contents(handle: Any, contents: bytes) -> None:
+    for offset in range(0, len(contents), MIB):
+        handle.pwrite(contents[offset:offset + MIB], offset)
+
+
+def create_filled_volume(cluster: LocalCluster, name: str, size: int) -> bytes:
+    """Creates an ordinary volume of random bytes and returns them."""
+    contents = os.urandom(size)
+    cluster.create_volume(name, size)
+    handle = cluster.connect(name)
+    write_contents(handle, contents)
+    handle.shutdown()
+    return contents
+
+
+def assert_contents(handle: Any, expected: bytes | bytearray, offset: int = 0) -> None:
+    actual = b"".join(
+        handle.pread(min(MIB, len(expected) - start), offset + start)
+        for start in range(0, len(expected), MIB)
+    )
+    differing_offsets = [
+        offset + start
+        for start in range(0, len(expected), BLOCK_SIZE)
+        if actual[start:start + BLOCK_SIZE] != expected[start:start + BLOCK_SIZE]
+    ]
+    assert not differing_offsets, f"unexpected contents at offsets={differing_offsets[:20]}"
+
+
+def assert_three_copies(cluster: LocalCluster) -> None:
+    """Waits for health=ok, at which point fsck must find three intact copies of every block."""
+    cluster.wait_until_healthy()
+    assert cluster.get_status()["min_copies"] == 3, cluster.get_status()
+    report = cluster.run_json("fsck")
+    assert (report["min_copies"], report["errors"]) == (3, []), report
+    assert report["blocks_checked"] > 0, report
+
+
+def get_used_bytes(cluster: LocalCluster) -> int:
+    return sum(disk["used_bytes"] for disk in cluster.list_disks() if disk["state"] != "failed")
