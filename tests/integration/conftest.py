@@ -1,12 +1,14 @@
 """Fixtures of the black-box tests.
 
-EVAC_BINARY selects the binary (default: build/bin/evac). The logs of a cluster stay in the
-test's temporary directory; its disks are deleted.
+EVAC_BINARY selects the binary (default: build/bin/evac), and EVAC_TEST_TIMEOUT the lifetime of a
+cluster in seconds. Logs and histories stay in the test's temporary directory; disks are deleted.
 """
 
 import contextlib
+import os
 import shutil
 import sys
+import threading
 from collections.abc import Callable, Generator, Iterator
 from pathlib import Path
 from typing import Any
@@ -19,6 +21,8 @@ from port_ranges import claim_port_range
 
 sys.path.append(str(REPOSITORY_ROOT / "tests"))
 
+CLUSTER_TIMEOUT = float(os.environ.get("EVAC_TEST_TIMEOUT", "400"))
+
 ClusterFactory = Callable[..., LocalCluster]
 
 active_clusters: list[LocalCluster] = []
@@ -30,6 +34,8 @@ def open_cluster(parent_directory: Path, **options: object) -> Iterator[LocalClu
     with claim_port_range() as base_port:
         cluster = LocalCluster(parent_directory / f"cluster-{base_port}", base_port)
         active_clusters.append(cluster)
+        watchdog = threading.Timer(CLUSTER_TIMEOUT, cluster.abort)
+        watchdog.start()
         try:
             cluster.start_all(**(DEFAULT_OPTIONS | options), base_port=base_port)
             yield cluster
@@ -37,6 +43,7 @@ def open_cluster(parent_directory: Path, **options: object) -> Iterator[LocalClu
             print(cluster.format_log_tails())
             raise
         finally:
+            watchdog.cancel()
             active_clusters.remove(cluster)
             problems = cluster.tear_down()
             log_tails = cluster.format_log_tails()

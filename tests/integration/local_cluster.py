@@ -41,7 +41,7 @@ class LocalCluster:
         self.base_port = base_port
         self.stopped_names: set[str] = set()
         self._handles: dict[int, ProcessHandle] = {}
-        self._unexpected_exits: set[str] = set()
+        self._problems: set[str] = set()
 
     # Commands
 
@@ -177,9 +177,15 @@ class LocalCluster:
                 with contextlib.suppress(ProcessLookupError):
                     self._open_handle(process["pid"])
             elif process["name"] not in self.stopped_names:
-                self._unexpected_exits.add(process["name"])
+                self._problems.add(f"process {process['name']} exited unexpectedly")
 
     # Teardown
+
+    def abort(self) -> None:
+        """Fails the test and kills every process, which ends blocked libnbd calls."""
+        self._problems.add("the cluster was killed because the test timed out")
+        for handle in list(self._handles.values()):
+            handle.send_signal(signal.SIGKILL)
 
     def tear_down(self) -> list[str]:
         """Ends every process, and returns the problems that fail the test."""
@@ -196,7 +202,7 @@ class LocalCluster:
                 handle.send_signal(signal.SIGKILL)
             handle.close()
         self._handles.clear()
-        problems += [f"process {name} exited unexpectedly" for name in self._unexpected_exits]
+        problems += sorted(self._problems)
         for name, text in self.read_logs().items():
             if match := SANITIZER_REPORT.search(text):
                 problems.append(f"sanitizer report in {name}:\n{text[match.start():][:8000]}")

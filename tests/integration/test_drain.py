@@ -57,7 +57,8 @@ def test_hot_block_survives_100_moves(start_cluster):
         with require_two_copies(cluster):
             for move_index in range(100):
                 record_count = recordings[0].count_records()
-                move_block(cluster, "hot", 0, cluster.locate_block("hot", 0)["disks"][move_index % 3])
+                disk_id = cluster.locate_block("hot", 0)["disks"][move_index % 3]
+                move_block(cluster, "hot", 0, disk_id)
                 wait_until(lambda: recordings[0].count_records() > record_count, "a write")
     finally:
         for recording in recordings:

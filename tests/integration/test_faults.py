@@ -271,9 +271,9 @@ def test_busy_healthy_cluster_starts_no_repair(cluster):
 
     with record_load(cluster, rate=0) as load:
         status, locations = cluster.get_status(), locate_extents()
-        cluster.create_volume("bulk", 32 * MIB)
+        uri = cluster.create_volume("bulk", 32 * MIB)
         run_program(
-            "fio", "--name=load", "--ioengine=nbd", f"--uri={cluster.get_uri('bulk')}", "--size=32m",
+            "fio", "--name=load", "--ioengine=nbd", f"--uri={uri}", "--size=32m",
             "--rw=randrw", "--bs=64k", "--iodepth=128", "--time_based", "--runtime=5",
         )
         load.wait_for_progress()
