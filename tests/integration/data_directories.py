@@ -20,11 +20,11 @@ def get_snapshot_path(cluster: LocalCluster, name: str) -> Path:
 
 
 def save_snapshot(cluster: LocalCluster, name: str) -> None:
-    """Kills a process, copies its data directory and starts it again."""
-    cluster.kill_processes(name)
+    """Copies the data directory of a process while it is paused, as a disk snapshot would."""
+    cluster.pause_processes(name)
     source = get_data_directory(cluster, name)
     run_program("cp", "-a", "--sparse=always", source, get_snapshot_path(cluster, name))
-    cluster.start_process(name)
+    cluster.resume_processes(name)
 
 
 def restore_snapshot(cluster: LocalCluster, name: str) -> None:

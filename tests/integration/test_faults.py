@@ -19,20 +19,28 @@ from volume_data import assert_contents, assert_three_copies, create_filled_volu
 FAULTS = ["kill", "pause", "old_directory", "empty_directory"]
 
 
-def find_etcd_leader(cluster):
-    def query_members():
-        for member in cluster.list_processes("etcd"):
-            result = run_program(
-                "etcdctl", f"--endpoints={member['address']}", "endpoint", "status", "-w", "json",
-                expected_status=None, environment={"ETCDCTL_API": "3"},
-            )
-            if result.returncode == 0:
-                status = json.loads(result.stdout)[0]["Status"]
-                if status.get("leader") == status["header"]["member_id"]:
-                    return member["name"]
-        return None
+def query_etcd_voters(cluster):
+    """Returns the status of each etcd member that answers, votes and knows a leader."""
+    statuses = {}
+    for member in cluster.list_processes("etcd"):
+        result = run_program(
+            "etcdctl", f"--endpoints={member['address']}", "endpoint", "status", "-w", "json",
+            expected_status=None, environment={"ETCDCTL_API": "3"},
+        )
+        status = json.loads(result.stdout)[0]["Status"] if result.returncode == 0 else {}
+        if status.get("leader") and not status.get("isLearner"):
+            statuses[member["name"]] = status
+    return statuses
 
-    return wait_until(query_members, "an etcd leader")
+
+def find_etcd_leader(cluster):
+    def list_leaders():
+        return [
+            name for name, status in query_etcd_voters(cluster).items()
+            if status["leader"] == status["header"]["member_id"]
+        ]
+
+    return wait_until(list_leaders, "an etcd leader")[0]
 
 
 def find_replica_server(cluster, volume="ordinary"):
@@ -49,11 +57,14 @@ def wait_for_cutover(cluster):
     wait_until(lambda: get_cutover_count() > cutover_count, f"cutovers_total > {cutover_count}")
 
 
-def wait_until_all_disks_online(cluster):
+def wait_for_recovery(cluster):
+    """Waits until the previous fault has ended, so that the next one is a single fault."""
+
     def are_all_online():
         disks = try_json_command(cluster, "disk", "list")
         return disks and all(disk["state"] != "offline" for disk in disks)
 
+    wait_until(lambda: len(query_etcd_voters(cluster)) == 3, "three voting etcd members")
     wait_until(are_all_online, "no offline disk")
     wait_until(
         lambda: (try_json_command(cluster, "status") or {}).get("min_copies") == 3, "min_copies=3"
@@ -66,7 +77,7 @@ def inject_fault(cluster, load, fault, *names):
     if fault == "old_directory":
         for name in names:
             save_snapshot(cluster, name)
-        wait_until_all_disks_online(cluster)
+        wait_for_recovery(cluster)
         load.wait_for_progress()
         wait_for_cutover(cluster)
     wait_for_move(cluster)
@@ -111,7 +122,7 @@ def test_etcd_member_rejoins_after_fault(cluster, fault):
         with inject_fault(cluster, load, fault, name):
             load.wait_for_progress()
             wait_for_cutover(cluster)
-        load.wait_for_progress()
+        wait_for_recovery(cluster)
         # Without a second member, the map changes only if the first one votes again.
         other_name = next(other for other in cluster.list_process_names("etcd") if other != name)
         with inject_fault(cluster, load, "kill", other_name):
@@ -125,7 +136,7 @@ def test_fault_of_etcd_leader_controller_and_storage_server_together(cluster, fa
             names = [find_etcd_leader(cluster), controller, find_replica_server(cluster)]
             with inject_fault(cluster, load, fault, *names):
                 load.wait_for_progress()
-            wait_until_all_disks_online(cluster)
+            wait_for_recovery(cluster)
 
 
 @pytest.mark.parametrize("fault", ["kill", "pause"])
@@ -297,4 +308,4 @@ def test_random_fault_sequence(cluster):
             with inject_fault(cluster, load, fault, *names):
                 load.wait_for_progress(generator.randint(1, 60))
             load.wait_for_progress(generator.randint(1, 30))
-            wait_until_all_disks_online(cluster)
+            wait_for_recovery(cluster)
