@@ -61,7 +61,7 @@ Action make_cluster_action(std::function<Result<void>(Invocation&, ClusterSessio
 
 /// Like the above, for a function that also takes the command's options.
 template <typename Options, typename Function>
-Action make_cluster_action(Function function, std::shared_ptr<Options> options) {
+Action make_cluster_action(Function function, const std::shared_ptr<Options>& options) {
   return make_cluster_action([=](Invocation& invocation, ClusterSession& session) {
     return function(invocation, session, *options);
   });

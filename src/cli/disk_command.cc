@@ -127,6 +127,13 @@ Result<void> drain_disks(Invocation& invocation, ClusterSession& session,
   return {};
 }
 
+Result<void> wait_for_disks(Invocation& invocation, ClusterSession& session,
+                            const DiskOptions& options) {
+  EVAC_TRY(wait_for_drain(session, EVAC_TRY(session.find_disks(options.ids))));
+  print_change(invocation, "Drained", options.ids);
+  return {};
+}
+
 Result<std::optional<double>> parse_risk(std::string_view text) {
   if (text == "none") return std::nullopt;
   return EVAC_TRY(parse_fraction(text));
@@ -219,8 +226,8 @@ void register_add_command(Command group) {
 void register_disk_commands(Command root) {
   const auto options = std::make_shared<DiskOptions>();
   Command group = root.add_group("disk", "Inspect, drain, add and remove disks");
-  const auto add_change_command = [&](const std::string& name, const std::string& description,
-                                      const std::string& example, auto function) {
+  const auto add_list_command = [&](const std::string& name, const std::string& description,
+                                    const std::string& example, auto function) {
     return group.add_command(name, description, {example}, make_cluster_action(function, options))
         .add_list(make_disk_list_option(), options->ids);
   };
@@ -232,18 +239,20 @@ void register_disk_commands(Command root) {
       .add_command("show", "Show one disk and explain its risk score", {"evac disk show disk-1"},
                    make_cluster_action(show_disk, options))
       .add_option(id, options->id, parse_text);
-  add_change_command("drain", "Move every copy off the disks",
-                     "evac disk drain disk-1 disk-2 --wait", drain_disks)
+  add_list_command("drain", "Move every copy off the disks", "evac disk drain disk-1 disk-2 --wait",
+                   drain_disks)
       .add_flag("--wait", "Show progress until all of the disks are drained", options->is_waiting);
-  add_change_command("undrain", "Cancel a drain and return the disks to service",
-                     "evac disk undrain disk-1",
-                     make_change_function(DiskAction::undrain, "Returned to service"));
+  add_list_command("wait", "Show the progress of running drains without ordering one",
+                   "evac disk wait disk-1", wait_for_disks);
+  add_list_command("undrain", "Cancel a drain and return the disks to service",
+                   "evac disk undrain disk-1",
+                   make_change_function(DiskAction::undrain, "Returned to service"));
   register_add_command(group);
-  add_change_command("remove", "Forget drained or failed disks", "evac disk remove disk-1",
-                     make_change_function(DiskAction::remove, "Removed"));
-  add_change_command("fail", "Confirm that offline disks are powered off or destroyed",
-                     "evac disk fail disk-1",
-                     make_change_function(DiskAction::mark_failed, "Marked as failed"));
+  add_list_command("remove", "Forget drained or failed disks", "evac disk remove disk-1",
+                   make_change_function(DiskAction::remove, "Removed"));
+  add_list_command("fail", "Confirm that offline disks are powered off or destroyed",
+                   "evac disk fail disk-1",
+                   make_change_function(DiskAction::mark_failed, "Marked as failed"));
   group
       .add_command("set-risk", "Set a risk score from an external health model",
                    {"evac disk set-risk disk-1 0.9", "evac disk set-risk disk-1 none"},

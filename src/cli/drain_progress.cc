@@ -98,8 +98,10 @@ class DrainTracker {
       return disk.extent_count == 0 && disk.state != DiskState::draining;
     }
     if (get_now() - tracked.last_flagged_time < kOrderPropagationTimeout) return false;
-    return make_error(ErrorCode::conflict, "the drain of {} was cancelled by `evac disk undrain`",
-                      disk.record.id);
+    return make_error(
+        ErrorCode::conflict,
+        "{} is not draining: its drain was cancelled or never started; see `evac events`",
+        disk.record.id);
   }
 
   std::map<DiskId, TrackedDisk> disks_;
