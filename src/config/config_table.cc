@@ -16,6 +16,8 @@ namespace evac {
 namespace {
 
 constexpr size_t kMaximumFileSize = 4 * kMiB;
+/// toml++ recurses once for each dot of a dotted key, without a limit of its own.
+constexpr ptrdiff_t kMaximumDotCount = 8192;
 
 struct TableState {
   const toml::table* table;
@@ -80,6 +82,10 @@ ConfigTable::ConfigTable(std::shared_ptr<Document> document, size_t table_index)
 
 Result<ConfigTable> ConfigTable::load_file(const std::filesystem::path& path) {
   const std::string text = EVAC_TRY(read_text_file(path, kMaximumFileSize));
+  if (std::ranges::count(text, '.') > kMaximumDotCount) {
+    return make_error(ErrorCode::invalid_argument, "{} has more than the limit of {} dots",
+                      path.string(), kMaximumDotCount);
+  }
   auto document = std::make_shared<Document>(path);
   try {
     document->root = toml::parse(text);

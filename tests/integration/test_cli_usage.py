@@ -24,7 +24,7 @@ def test_every_command_has_an_example_with_only_its_own_options():
     assert {("cluster", "up"), ("disk", "drain"), ("sim", "heal"), ("run",)} <= commands.keys()
     for words, text in commands.items():
         usage, _, examples = text.partition("\nExamples:\n")
-        own_examples = [line for line in examples.splitlines() if " ".join(words) in line]
+        own_examples = re.findall(f"evac {' '.join(words)}.*", examples)
         assert own_examples, words
         for option in re.findall(r"--[a-z-]+", " ".join(own_examples)):
             assert option in usage, (words, option)

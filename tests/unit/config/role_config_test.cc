@@ -125,6 +125,10 @@ TEST_F(ConfigTest, ErrorsNameTheFileLineAndKey) {
 TEST_F(ConfigTest, RefusesOversizedAndDeeplyNestedFiles) {
   EXPECT_THAT(get_load_error(std::string(5 * kMiB, '#')), HasSubstr("larger than the limit"));
   EXPECT_THAT(get_load_error("a = " + std::string(100'000, '[')), HasSubstr("invalid TOML"));
+  std::string dotted_key = "a";
+  for (size_t depth = 0; depth < 8192; ++depth) dotted_key += ".a";
+  EXPECT_THAT(get_load_error(dotted_key + " = 1"), HasSubstr("key 'role'"));
+  EXPECT_THAT(get_load_error(dotted_key + ".a = 1"), HasSubstr("limit of 8192 dots"));
 }
 
 TEST_F(ConfigTest, LoadsClientConfigFromFileOrDirectory) {
