@@ -99,7 +99,7 @@ class Decoder {
       is_valid_ &= static_cast<uint64_t>(value) == number;
     } else if constexpr (std::is_floating_point_v<T>) {
       const std::string_view bytes = take_bytes(sizeof value);
-      if (is_valid_) std::memcpy(&value, bytes.data(), sizeof value);
+      if (is_valid_) std::memcpy(&value, bytes.data(), bytes.size());
     } else if constexpr (internal::kIsInstance<T, std::chrono::duration>) {
       value = T(read<typename T::rep>());
     } else if constexpr (internal::kIsInstance<T, std::chrono::time_point>) {
