@@ -11,6 +11,8 @@ struct ClusterCheckReport {
   /// Written blocks, each counted once however many copies were read.
   uint64_t blocks_checked = 0;
   uint32_t min_copies = 0;
+  /// Blocks of interrupted writes that had reached two replicas and were copied to the third.
+  uint64_t blocks_completed = 0;
   std::vector<std::string> errors;
 };
 

@@ -32,12 +32,14 @@ DiskList ExtentEntry::get_members() const {
   return members;
 }
 
-ExtentEntry ExtentEntry::start_transition(ReplicaSet target) const {
+ExtentEntry ExtentEntry::start_transition(ReplicaSet target, DiskId evicted_disk) const {
   std::ranges::sort(target);
   EVAC_CHECK(target[0] != DiskId::none && std::ranges::adjacent_find(target) == target.end());
-  ExtentEntry entry{increment_epoch(epoch), current, target, retained};
+  ExtentEntry entry{increment_epoch(epoch), current, target, retained, evicted};
   if (next && *next != current) entry.retained.push_back(*next);
   std::erase(entry.retained, target);
+  if (evicted_disk != DiskId::none) entry.evicted.push_back(evicted_disk);
+  std::erase_if(entry.evicted, [&](DiskId disk) { return contains_disk(target, disk); });
   return entry;
 }
 

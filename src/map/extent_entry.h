@@ -34,7 +34,8 @@ struct ExtentEntry {
   bool has_member(DiskId disk) const { return contains_disk(get_members(), disk); }
 
   /// Returns the entry that starts, retargets or (if `target` equals `current`) cancels a move.
-  ExtentEntry start_transition(ReplicaSet target) const;
+  /// `evicted_disk`, if any, is added to `evicted`.
+  ExtentEntry start_transition(ReplicaSet target, DiskId evicted_disk = DiskId::none) const;
   /// Returns the entry that ends the transition. Precondition: all of `next` are synchronized at
   /// this epoch.
   ExtentEntry cut_over() const;
@@ -46,6 +47,9 @@ struct ExtentEntry {
   std::optional<ReplicaSet> next;
   /// Former values of `next` since the last cutover.
   std::vector<ReplicaSet> retained;
+  /// Healthy-looking disks that this transition avoids, because they refused a write of the extent
+  /// or are being rebalanced. Only placement reads it.
+  std::vector<DiskId> evicted;
 };
 
 /// An entry and a map revision at which it was the latest one.

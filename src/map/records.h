@@ -63,6 +63,8 @@ struct DiskRecord {
   /// Alive, but so much slower than the fleet that it is kept off the write path.
   bool is_slow = false;
   DrainCause drain_cause = DrainCause::none;
+  /// The "drained" event of the present drain has been recorded.
+  bool is_drain_recorded = false;
   HealthHistory health;
   /// A score in 0..1 from the operator's own health model, and the one that `undrain` overruled.
   std::optional<double> external_risk;
@@ -81,6 +83,27 @@ struct VolumeRecord {
   Generation generation = Generation::none;
   /// Identifies the request that created the volume, so that a retry of it succeeds.
   Uuid creation_id;
+};
+
+/// Extents that cannot be moved or repaired.
+struct BlockedWork {
+  uint64_t extent_count = 0;
+  /// The capacity whose addition would unblock them.
+  uint64_t byte_count = 0;
+  std::string reason;
+};
+
+/// Rewritten by the elected controller several times a second.
+struct LeaderRecord {
+  std::string name;
+  Uuid instance;
+  BlockedWork blocked;
+};
+
+/// Committed together with the cutovers that it counts.
+struct MoveTotals {
+  uint64_t cutover_count = 0;
+  uint64_t block_count = 0;
 };
 
 /// One line of `evac events`.

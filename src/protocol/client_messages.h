@@ -63,8 +63,8 @@ struct LookupDisksRequest {
   std::vector<DiskId> disks;
 };
 
-/// Asks for a write set without `disk`. Succeeds with the latest entry once its epoch is above
-/// `epoch`. ErrorCode::no_space if no other disk can take the extent.
+/// Asks for a write set without `disk`, and returns the latest entry. The entry is unchanged if the
+/// controller finds the disk healthy. ErrorCode::no_space if no other disk can take the extent.
 struct ReplaceReplicaRequest {
   static constexpr Method kMethod = Method::replace_replica;
   using Response = LookupExtentsRequest::Response;
@@ -73,7 +73,7 @@ struct ReplaceReplicaRequest {
   Epoch epoch = Epoch::none;
   Revision minimum_revision = Revision::none;
   DiskId disk = DiskId::none;
-  /// What the replica answered: no_space, io_error or unavailable.
+  /// What the replica answered: no_space, io_error or unavailable; timeout if nothing yet.
   ErrorCode cause = ErrorCode::unavailable;
   /// How long the client's write has been failing.
   Duration failure_duration{};

@@ -82,8 +82,9 @@ struct VolumeGeneration {
 
 struct DiskInstruction {
   DiskId disk = DiskId::none;
-  /// Flagged or slow: clients should read from other replicas.
-  bool is_unhealthy = false;
+  /// Clients should read from other replicas than a flagged or slow one.
+  bool is_flagged = false;
+  bool is_slow = false;
   /// The map records the disk as failed, removed or served by another process.
   bool is_revoked = false;
 };

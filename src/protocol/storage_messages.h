@@ -66,7 +66,7 @@ struct WriteBlockRequest {
   bool is_write_back = false;
 };
 
-/// Returns the version table after the writes admitted in earlier epochs have completed.
+/// Returns the version table after the writes admitted before the request have completed.
 struct GetTableRequest {
   static constexpr Method kMethod = Method::get_table;
   struct Response {
@@ -114,7 +114,7 @@ struct SynchronizeRequest {
   DiskId preferred_source = DiskId::none;
 };
 
-inline constexpr Duration kSynchronizePollInterval = 250ms;
+inline constexpr Duration kSynchronizePollInterval = 2s;
 
 /// Reads every block of a replica from the disk.
 struct CheckExtentRequest {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/buffer.h"
+#include "base/checksum.h"
 #include "base/ids.h"
 
 namespace evac {
@@ -15,6 +16,12 @@ struct Block {
   /// kBlockSize bytes, or empty if the block reads as zeros (never written, trimmed or zeroed).
   Buffer data;
 };
+
+/// True if the data of `block` has a valid size and matches its checksum.
+inline bool is_intact(const Block& block) {
+  return block.data.empty() || (block.data.size() == kBlockSize &&
+                                compute_crc32c(block.data.get_span()) == block.checksum);
+}
 
 enum class BlockState : uint8_t {
   zero = 0,

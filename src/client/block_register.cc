@@ -1,0 +1,294 @@
+#include "client/block_register.h"
+
+#include "client/read_attempt.h"
+#include "protocol/table_set.h"
+
+namespace evac {
+namespace {
+
+constexpr Duration kFirstRetryDelay = 2ms;
+constexpr Duration kMaximumRetryDelay = 50ms;
+/// A write that has waited this long asks whether the replica that it waits for is slow.
+constexpr Duration kSlowWriteInterval = 300ms;
+/// A pause of this process counts for at most this much of the I/O timeout.
+constexpr Duration kMaximumChargePerAttempt = 6s;
+/// How long an error that is probably permanent is retried. Space that was just freed is reported
+/// to the controllers, and a corrupt copy is read again, within this time.
+constexpr Duration kPermanentErrorTimeout = 600ms;
+
+bool is_final(ErrorCode code) {
+  return code == ErrorCode::fenced || code == ErrorCode::invalid_argument ||
+         code == ErrorCode::permission_denied || code == ErrorCode::not_found;
+}
+
+const Error* find_final_error(const ReplicaRound& round) {
+  for (const ReplicaRound::Failure& failure : round.get_failures()) {
+    if (is_final(failure.error.code)) return &failure.error;
+  }
+  return nullptr;
+}
+
+Task<Result<Version>> attempt_version_query(ReplicaRound& round, uint32_t index) {
+  Quorum quorum(round.get_entry());
+  for (const DiskId disk : round.get_entry().get_active_members()) {
+    round.send(disk, ReadBlockRequest{.index = index, .is_version_only = true},
+               [&quorum, disk](const ReadBlockRequest::Response& response) {
+                 quorum.record_answer(make_answer(disk, response.status, response.block.version));
+               });
+  }
+  while (!round.get_pending_disks().empty() && !round.get_redirect()) {
+    co_await round.wait_for_progress();
+    if (quorum.get_read_floor()) co_return quorum.get_highest_version();
+  }
+  co_return std::unexpected(round.describe_failure());
+}
+
+Task<Result<BlockRegister::HoleMap>> attempt_hole_query(ReplicaRound& round, uint32_t first_index,
+                                                        uint32_t count) {
+  constexpr Duration kStragglerTimeout = 50ms;
+  const ExtentEntry& entry = round.get_entry();
+  const DiskList members = entry.get_active_members();
+  TableSet tables;
+  tables.request_tables(round, members, {.first_index = first_index, .block_count = count});
+  while (!round.get_pending_disks().empty() && !round.get_redirect()) {
+    const bool has_quorum = tables.get_quorum(entry).get_read_floor().has_value();
+    const TimePoint deadline = has_quorum ? get_now() + kStragglerTimeout : TimePoint::max();
+    if (!co_await round.wait_for_progress(deadline)) break;
+  }
+  if (!tables.get_quorum(entry).get_read_floor()) {
+    co_return std::unexpected(round.describe_failure());
+  }
+  BlockRegister::HoleMap holes{std::vector(count, true),
+                               tables.get_tables().size() == entry.get_members().size()};
+  for (const uint32_t index : tables.get_written_indices()) {
+    const Quorum quorum = tables.get_quorum(entry, index);
+    const Version version = quorum.get_highest_version();
+    const bool is_zero = std::ranges::all_of(tables.get_tables(), [&](const auto& element) {
+      const BlockInfo block = element.second.get_block(index);
+      return block.version == version && block.state == BlockState::zero;
+    });
+    if (index - first_index < count) {
+      holes.is_hole[index - first_index] = is_zero && quorum.is_visible(version);
+    }
+  }
+  co_return holes;
+}
+
+}  // namespace
+
+/// The state of one read or write across its attempts.
+struct BlockRegister::Operation {
+  /// Adds the time since the last call to `elapsed`.
+  void update_elapsed() {
+    const TimePoint now = get_now();
+    elapsed += std::min(now - std::exchange(update_time, now), kMaximumChargePerAttempt);
+  }
+
+  ExtentId extent;
+  uint32_t index = 0;
+  Generation generation = Generation::none;
+  bool is_write = false;
+  TimePoint update_time;
+  Duration elapsed{};
+  Duration retry_delay = kFirstRetryDelay;
+  /// Value of `elapsed` at the first error that is probably permanent.
+  std::optional<Duration> permanent_error_start;
+  /// The member of the write set that kept the last attempt from completing.
+  std::optional<ReplicaRound::Failure> obstacle;
+  /// Value of `elapsed` when `obstacle` first named its disk.
+  Duration obstacle_start{};
+};
+
+BlockRegister::Operation BlockRegister::start_operation(uint64_t block_number,
+                                                        Generation generation,
+                                                        bool is_write) const {
+  return {.extent = {volume_, static_cast<uint32_t>(block_number / extent_blocks_)},
+          .index = static_cast<uint32_t>(block_number % extent_blocks_),
+          .generation = generation,
+          .is_write = is_write,
+          .update_time = get_now()};
+}
+
+Task<Result<void>> BlockRegister::preload_map(uint64_t size_bytes, Revision revision) {
+  return cache_.preload(divide_rounding_up(size_bytes, extent_blocks_ * kBlockSize), revision);
+}
+
+/// `attempt(round)` must not suspend after its last use of the round, whose callbacks refer to it.
+template <typename T, typename Attempt>
+Task<Result<T>> BlockRegister::retry_attempts(Operation& operation, Attempt attempt) {
+  while (true) {
+    const ExtentCache::Entry observed = cache_.find_entry(operation.extent.index);
+    if (!observed) {
+      const Result<void> lookup = co_await cache_.refresh_entry(operation.extent.index);
+      operation.update_elapsed();
+      if (!lookup && (is_final(lookup.error().code) || operation.elapsed > context_.io_timeout)) {
+        co_return std::unexpected(lookup.error());
+      }
+      continue;
+    }
+    std::optional<ReplicaRound> round(std::in_place, context_.directory, operation.extent,
+                                      *observed, operation.generation);
+    Result<T> result = co_await attempt(*round);
+    if (result) co_return result;
+    if (const Error* error = find_final_error(*round)) co_return std::unexpected(*error);
+    const std::optional<ReplicaStatus> redirect = round->get_redirect();
+    round.reset();
+    EVAC_CO_TRY(co_await recover(operation, *observed, redirect, std::move(result).error()));
+  }
+}
+
+/// Obtains a newer entry or waits before the next attempt. An error ends the operation.
+Task<Result<void>> BlockRegister::recover(Operation& operation, const ObservedEntry& observed,
+                                          const std::optional<ReplicaStatus>& redirect,
+                                          Error error) {
+  const uint32_t extent_index = operation.extent.index;
+  const auto has_newer_entry = [&] {
+    return cache_.find_entry(extent_index)->entry.epoch > observed.entry.epoch;
+  };
+  if (redirect && redirect->newer_entry) {
+    cache_.store_entry(extent_index, {*redirect->newer_entry, redirect->map_revision});
+  }
+  operation.update_elapsed();
+  Result<void> lookup;
+  if (!has_newer_entry()) {
+    lookup = !redirect && operation.obstacle
+                 ? co_await request_replacement(operation, observed)
+                 : co_await cache_.refresh_entry(
+                       extent_index, redirect ? redirect->map_revision : observed.revision);
+    operation.update_elapsed();
+  }
+  if (!lookup && is_final(lookup.error().code)) co_return lookup;
+  if (!lookup) error.message += "; " + lookup.error().message;
+  if (operation.elapsed > context_.io_timeout) {
+    co_return make_error(ErrorCode::io_error, "{} of block={} failed for io_timeout={:.3g}s: {}",
+                         operation.is_write ? "write" : "read",
+                         uint64_t{extent_index} * extent_blocks_ + operation.index,
+                         to_seconds(context_.io_timeout), error.message);
+  }
+  if (has_newer_entry()) co_return {};
+
+  if (error.code == ErrorCode::no_space || error.code == ErrorCode::corrupt) {
+    if (!operation.permanent_error_start) operation.permanent_error_start = operation.elapsed;
+    if (operation.elapsed - *operation.permanent_error_start > kPermanentErrorTimeout) {
+      co_return std::unexpected(std::move(error));
+    }
+  }
+  co_await sleep_for(operation.retry_delay);
+  operation.retry_delay = std::min(2 * operation.retry_delay, kMaximumRetryDelay);
+  co_return {};
+}
+
+Task<Result<void>> BlockRegister::request_replacement(const Operation& operation,
+                                                      const ObservedEntry& observed) {
+  // A client that reaches no majority is probably cut off itself, so its evidence does not count.
+  const bool is_isolated = std::ranges::count_if(observed.entry.current, [&](DiskId disk) {
+                             const RpcClient* connection = context_.directory.find_connection(disk);
+                             return connection == nullptr || connection->is_down();
+                           }) > 1;
+  return cache_.replace_replica(
+      {.extent = operation.extent,
+       .epoch = observed.entry.epoch,
+       .minimum_revision = observed.revision,
+       .disk = operation.obstacle->disk,
+       .cause = operation.obstacle->error.code,
+       .failure_duration = is_isolated ? 0s : operation.elapsed - operation.obstacle_start});
+}
+
+Task<Result<Buffer>> BlockRegister::read(uint64_t block_number, Generation generation) {
+  Operation operation = start_operation(block_number, generation, false);
+  const TimePoint start_time = operation.update_time;
+  Block block = EVAC_CO_TRY(
+      co_await retry_attempts<Block>(operation, [&](ReplicaRound& round) -> Task<Result<Block>> {
+        co_return co_await ReadAttempt(round, context_.selector, operation.index).run();
+      }));
+  context_.latency.record_read(get_now() - start_time);
+  co_return std::move(block.data);
+}
+
+Task<Result<Version>> BlockRegister::query_version(uint64_t block_number) {
+  Operation operation = start_operation(block_number, Generation::none, false);
+  co_return co_await retry_attempts<Version>(operation, [&](ReplicaRound& round) {
+    return attempt_version_query(round, operation.index);
+  });
+}
+
+Task<Result<BlockRegister::HoleMap>> BlockRegister::find_holes(uint64_t first_block_number,
+                                                               uint64_t count,
+                                                               Generation generation) {
+  Operation operation = start_operation(first_block_number, generation, false);
+  const auto block_count =
+      static_cast<uint32_t>(std::min<uint64_t>(count, extent_blocks_ - operation.index));
+  co_return co_await retry_attempts<HoleMap>(operation, [&](ReplicaRound& round) {
+    return attempt_hole_query(round, operation.index, block_count);
+  });
+}
+
+Task<Result<void>> BlockRegister::write(uint64_t block_number, Version version, Buffer data,
+                                        Generation generation) {
+  Operation operation = start_operation(block_number, generation, true);
+  const TimePoint start_time = operation.update_time;
+  const uint32_t checksum = data.empty() ? 0 : compute_crc32c(data.get_span());
+  const Block block{operation.index, version, checksum, std::move(data)};
+  EVAC_CO_TRY(co_await retry_attempts<void>(
+      operation, [&](ReplicaRound& round) { return attempt_write(operation, round, block); }));
+  context_.latency.record_write(get_now() - start_time);
+  co_return {};
+}
+
+Task<Result<void>> BlockRegister::attempt_write(Operation& operation, ReplicaRound& round,
+                                                const Block& block) {
+  const ExtentEntry& entry = round.get_entry();
+  Quorum quorum(entry);
+  for (const DiskId disk : entry.get_active_members()) {
+    round.send(disk, WriteBlockRequest{.block = block},
+               [&, disk](const WriteBlockRequest::Response& response) {
+                 context_.selector.record_status(disk, response.status);
+                 quorum.record_answer(make_answer(disk, response.status, block.version));
+               });
+  }
+  const auto blame_disk = [&](DiskId disk, Error error) {
+    if (!operation.obstacle || operation.obstacle->disk != disk) {
+      operation.obstacle_start = operation.elapsed;
+    }
+    operation.obstacle = {disk, std::move(error)};
+  };
+  const auto has_failed = [&](DiskId disk) { return round.find_failure(disk) != nullptr; };
+  const auto is_missing = [&](DiskId disk) { return !quorum.is_holder(disk, block.version); };
+  const ReplicaSet& write_set = entry.get_write_set();
+
+  TaskScope inquiries;
+  const auto ask_about_slow_disk = [&](ExtentCache::Entry observed) -> Task<void> {
+    std::ignore = co_await request_replacement(operation, *observed);
+    round.notify_progress();
+  };
+  TimePoint inquiry_time = operation.update_time + kSlowWriteInterval;
+  while (!round.get_pending_disks().empty() && !round.get_redirect() &&
+         std::ranges::none_of(write_set, has_failed)) {
+    const bool is_overdue = !co_await round.wait_for_progress(inquiry_time);
+    if (quorum.is_saved(block.version)) co_return {};
+    if (!is_overdue && inquiries.is_empty() && !operation.obstacle) continue;
+    operation.update_elapsed();
+    ExtentCache::Entry latest = cache_.find_entry(operation.extent.index);
+    if (latest->entry.epoch > entry.epoch || operation.elapsed > context_.io_timeout) break;
+    if (!is_overdue) continue;
+    inquiry_time = get_now() + kSlowWriteInterval;
+    const auto* slow_disk = std::ranges::find_if(write_set, is_missing);
+    if (slow_disk != write_set.end() && inquiries.is_empty()) {
+      blame_disk(*slow_disk, {ErrorCode::timeout});
+      inquiries.spawn(ask_about_slow_disk(std::move(latest)));
+    }
+  }
+
+  Error error = round.describe_failure();
+  if (const auto* disk = std::ranges::find_if(write_set, has_failed); disk != write_set.end()) {
+    blame_disk(*disk, round.find_failure(*disk)->error);
+    if (operation.obstacle->error.code == ErrorCode::no_space) error.code = ErrorCode::no_space;
+  } else if (disk = std::ranges::find_if(write_set, is_missing); disk != write_set.end()) {
+    blame_disk(*disk, {ErrorCode::retry});
+  } else {
+    operation.obstacle.reset();
+  }
+  co_return std::unexpected(std::move(error));
+}
+
+}  // namespace evac

@@ -1,0 +1,56 @@
+#pragma once
+
+#include "client/extent_cache.h"
+#include "protocol/replica_round.h"
+
+namespace evac {
+
+/// The blocks of one volume as linearizable registers. Retries redirects and failures until the
+/// I/O timeout. A block number counts from the start of the volume.
+class BlockRegister {
+ public:
+  /// Which blocks of a range within one extent are known to read as zeros.
+  struct HoleMap {
+    std::vector<bool> is_hole;
+    /// Every replica answered, so the holes are as durable as an acknowledged write.
+    bool is_saved = false;
+  };
+
+  BlockRegister(ClientContext& context, VolumeId volume, uint32_t extent_blocks)
+      : context_(context),
+        volume_(volume),
+        extent_blocks_(extent_blocks),
+        cache_(context, volume) {}
+
+  Task<Result<void>> preload_map(uint64_t size_bytes, Revision revision);
+  uint32_t get_extent_blocks() const { return extent_blocks_; }
+
+  /// Returns kBlockSize bytes, or an empty buffer for zeros.
+  Task<Result<Buffer>> read(uint64_t block_number, Generation generation);
+  /// Returns a version that is at least that of every completed operation on the block.
+  Task<Result<Version>> query_version(uint64_t block_number);
+  /// `data` is kBlockSize bytes, or empty for zeros.
+  Task<Result<void>> write(uint64_t block_number, Version version, Buffer data,
+                           Generation generation);
+  /// Examines up to `count` blocks, but none beyond the extent of `first_block_number`.
+  Task<Result<HoleMap>> find_holes(uint64_t first_block_number, uint64_t count,
+                                   Generation generation);
+
+ private:
+  struct Operation;
+
+  Operation start_operation(uint64_t block_number, Generation generation, bool is_write) const;
+  template <typename T, typename Attempt>
+  Task<Result<T>> retry_attempts(Operation& operation, Attempt attempt);
+  Task<Result<void>> attempt_write(Operation& operation, ReplicaRound& round, const Block& block);
+  Task<Result<void>> recover(Operation& operation, const ObservedEntry& observed,
+                             const std::optional<ReplicaStatus>& redirect, Error error);
+  Task<Result<void>> request_replacement(const Operation& operation, const ObservedEntry& observed);
+
+  ClientContext& context_;
+  VolumeId volume_;
+  uint32_t extent_blocks_;
+  ExtentCache cache_;
+};
+
+}  // namespace evac

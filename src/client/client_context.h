@@ -1,0 +1,28 @@
+#pragma once
+
+#include "client/latency_reporter.h"
+#include "client/replica_selector.h"
+#include "client/volume_client.h"
+#include "protocol/disk_directory.h"
+
+namespace evac {
+
+/// What all volumes of one VolumeClient share.
+struct ClientContext {
+  ClientContext(Network& network, const VolumeClientOptions& options)
+      : io_timeout(options.io_timeout),
+        connections(network),
+        controllers(connections, options.controllers),
+        directory(controllers, connections),
+        selector(directory),
+        latency(controllers) {}
+
+  Duration io_timeout;
+  RpcClientPool connections;
+  ControllerClient controllers;
+  DiskDirectory directory;
+  ReplicaSelector selector;
+  LatencyReporter latency;
+};
+
+}  // namespace evac

@@ -1,0 +1,74 @@
+#include "client/extent_cache.h"
+
+namespace evac {
+namespace {
+
+/// Short, because the replicas may recover while the controllers are down.
+constexpr Duration kLookupTimeout = 1s;
+constexpr uint32_t kEntriesPerMiss = 256;
+constexpr uint64_t kMaximumPreloadedEntries = 65536;
+
+}  // namespace
+
+template <typename Request>
+Task<void> ExtentCache::run_lookup(LookupKey key, Request request) {
+  auto response = co_await context_.controllers.call(std::move(request), kLookupTimeout);
+  const std::shared_ptr<Lookup> lookup = lookups_.extract(key).mapped();
+  lookup->completed.notify_all();
+  lookup->result = response ? Result<void>() : std::unexpected(response.error());
+  if (!response) co_return;
+  context_.directory.add_locations(response->disks);
+  for (uint32_t index = key.first; ExtentEntry & entry : response->entries) {
+    store_entry(index++, {std::move(entry), response->revision});
+  }
+}
+
+template <typename Request>
+Task<Result<void>> ExtentCache::share_lookup(LookupKey key, Request request) {
+  std::shared_ptr<Lookup>& slot = lookups_[key];
+  if (!slot) {
+    slot = std::make_shared<Lookup>();
+    tasks_.spawn(run_lookup(key, std::move(request)));
+  }
+  const std::shared_ptr<Lookup> lookup = slot;
+  co_await lookup->completed.wait();
+  co_return *lookup->result;
+}
+
+Task<Result<void>> ExtentCache::preload(uint64_t extent_count, Revision revision) {
+  volume_revision_ = std::max(volume_revision_, revision);
+  constexpr uint32_t kCount = LookupExtentsRequest::kMaximumCount;
+  for (uint32_t first = 0; first < std::min(extent_count, kMaximumPreloadedEntries);
+       first += kCount) {
+    if (find_entry(first)) continue;
+    EVAC_CO_TRY(co_await share_lookup({first, DiskId::none},
+                                      LookupExtentsRequest{{volume_, first}, kCount, revision}));
+  }
+  co_return {};
+}
+
+ExtentCache::Entry ExtentCache::find_entry(uint32_t index) const {
+  const auto found = entries_.find(index);
+  return found != entries_.end() ? found->second : nullptr;
+}
+
+Task<Result<void>> ExtentCache::refresh_entry(uint32_t index, Revision minimum_revision) {
+  const uint32_t count = find_entry(index) ? 1 : kEntriesPerMiss;
+  const uint32_t first = index / count * count;
+  return share_lookup(
+      {first, DiskId::none},
+      LookupExtentsRequest{{volume_, first}, count, std::max(minimum_revision, volume_revision_)});
+}
+
+Task<Result<void>> ExtentCache::replace_replica(ReplaceReplicaRequest request) {
+  return share_lookup({request.extent.index, request.disk}, request);
+}
+
+void ExtentCache::store_entry(uint32_t index, ObservedEntry observed) {
+  Entry& cached = entries_[index];
+  if (!cached || cached->revision < observed.revision) {
+    cached = std::make_shared<const ObservedEntry>(std::move(observed));
+  }
+}
+
+}  // namespace evac

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <map>
+
+#include "client/client_context.h"
+
+namespace evac {
+
+/// The cached map entries of one volume. Concurrent requests for one entry share one lookup.
+class ExtentCache {
+ public:
+  using Entry = std::shared_ptr<const ObservedEntry>;
+
+  ExtentCache(ClientContext& context, VolumeId volume) : context_(context), volume_(volume) {}
+
+  /// Loads the first entries of a volume that has `extent_count` extents as of `revision`.
+  Task<Result<void>> preload(uint64_t extent_count, Revision revision);
+
+  /// Returns null if the entry is not cached.
+  Entry find_entry(uint32_t index) const;
+  /// Looks up the entry, and its neighbours if it is not cached, at `minimum_revision` or later.
+  Task<Result<void>> refresh_entry(uint32_t index, Revision minimum_revision = Revision::none);
+  /// Asks for a write set without `request.disk`, and caches the resulting entry.
+  Task<Result<void>> replace_replica(ReplaceReplicaRequest request);
+  /// Keeps whichever of `observed` and the cached entry is newer.
+  void store_entry(uint32_t index, ObservedEntry observed);
+
+ private:
+  struct Lookup {
+    std::optional<Result<void>> result;
+    Signal completed;
+  };
+  /// The first index, and the disk to replace or DiskId::none.
+  using LookupKey = std::pair<uint32_t, DiskId>;
+
+  template <typename Request>
+  Task<Result<void>> share_lookup(LookupKey key, Request request);
+  template <typename Request>
+  Task<void> run_lookup(LookupKey key, Request request);
+
+  ClientContext& context_;
+  VolumeId volume_;
+  /// The revision at which the volume had all of its known extents.
+  Revision volume_revision_ = Revision::none;
+  boost::unordered_flat_map<uint32_t, Entry> entries_;
+  std::map<LookupKey, std::shared_ptr<Lookup>> lookups_;
+  TaskScope tasks_;
+};
+
+}  // namespace evac

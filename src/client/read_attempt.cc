@@ -1,0 +1,123 @@
+#include "client/read_attempt.h"
+
+namespace evac {
+
+ReadAttempt::~ReadAttempt() {
+  for (const DiskId disk : content_requested_) selector_.end_read(disk);
+  for (const ReplicaRound::Failure& failure : round_.get_failures()) {
+    selector_.penalize_disk(failure.disk);
+  }
+}
+
+Task<Result<Block>> ReadAttempt::run() {
+  const ExtentEntry& entry = round_.get_entry();
+  ranking_ = selector_.rank_disks({entry.current.begin(), entry.current.end()});
+  request_block(ranking_[0], false);
+  request_block(ranking_[1], true);
+  if (entry.is_moving()) {
+    for (const DiskId disk : *entry.next) {
+      if (!contains_disk(ranking_, disk)) ranking_.push_back(disk);
+    }
+    request_remaining_versions();
+  }
+
+  const TimePoint start_time = get_now();
+  TimePoint hedge_time = start_time + selector_.get_hedge_delay();
+  while (!round_.get_pending_disks().empty()) {
+    const bool is_overdue = !co_await round_.wait_for_progress(hedge_time);
+    if (has_usable_content() && quorum_.is_visible(content_->version)) {
+      selector_.record_read_latency(get_now() - start_time);
+      co_return std::move(*content_);
+    }
+    if (round_.get_redirect()) break;
+    if (is_overdue) {
+      // A replica that hangs must not keep the read from a newer entry.
+      if (get_now() - start_time > std::max<Duration>(5s, 8 * selector_.get_hedge_delay())) break;
+      hedge_time = get_now() + selector_.get_hedge_delay();
+      for (const DiskId disk : round_.get_pending_disks()) selector_.penalize_disk(disk);
+    }
+    continue_attempt(is_overdue);
+  }
+  if (floor_ && !has_usable_content() && round_.get_failures().empty() && !round_.get_redirect() &&
+      round_.get_pending_disks().empty()) {
+    co_return make_error(ErrorCode::corrupt, "no replica has an intact copy of version={}",
+                         *floor_);
+  }
+  co_return std::unexpected(round_.describe_failure());
+}
+
+void ReadAttempt::continue_attempt(bool is_overdue) {
+  const bool is_idle = round_.get_pending_disks().empty();
+  if (is_idle || is_overdue || !round_.get_failures().empty()) request_remaining_versions();
+  if (has_usable_content()) {
+    if (is_overdue || round_.get_pending_disks().empty()) write_back();
+    return;
+  }
+  const bool needs_content = !content_ || floor_.has_value();
+  if (needs_content && (is_overdue || !is_content_pending())) request_other_content();
+}
+
+bool ReadAttempt::is_content_pending() const {
+  return std::ranges::any_of(content_requested_, [&](DiskId disk) {
+    return !contains_disk(content_answered_, disk) && round_.find_failure(disk) == nullptr;
+  });
+}
+
+void ReadAttempt::request_block(DiskId disk, bool is_version_only) {
+  version_requested_.push_back(disk);
+  if (!is_version_only) {
+    content_requested_.push_back(disk);
+    selector_.begin_read(disk);
+  }
+  round_.send(disk, ReadBlockRequest{.index = index_, .is_version_only = is_version_only},
+              [this, disk, is_version_only](ReadBlockRequest::Response& response) {
+                if (!is_version_only) content_answered_.push_back(disk);
+                accept_response(disk, response);
+              });
+}
+
+void ReadAttempt::accept_response(DiskId disk, ReadBlockRequest::Response& response) {
+  Block& block = response.block;
+  selector_.record_status(disk, response.status);
+  quorum_.record_answer(make_answer(disk, response.status, block.version));
+  if (const std::optional<Version> floor = quorum_.get_read_floor()) {
+    floor_ = std::min(*floor, floor_.value_or(*floor));
+  }
+  // Keeping usable content bounds the attempt while the block is being rewritten.
+  const bool is_better = !content_ || (block.version > content_->version && !has_usable_content());
+  if (response.has_content && is_better && block.index == index_ && is_intact(block)) {
+    content_ = std::move(block);
+  }
+}
+
+void ReadAttempt::request_remaining_versions() {
+  for (const DiskId disk : ranking_) {
+    if (!contains_disk(version_requested_, disk)) request_block(disk, true);
+  }
+}
+
+void ReadAttempt::request_other_content() {
+  for (const DiskId disk : ranking_) {
+    const ReplicaAnswer* answer = quorum_.find_answer(disk);
+    const bool is_outdated = answer != nullptr && floor_ && answer->version < *floor_;
+    if (!is_outdated && !contains_disk(content_requested_, disk) &&
+        round_.find_failure(disk) == nullptr) {
+      return request_block(disk, false);
+    }
+  }
+}
+
+void ReadAttempt::write_back() {
+  if (std::exchange(has_written_back_, true)) return;
+  for (const DiskId disk : ranking_) {
+    if (quorum_.is_holder(disk, content_->version)) continue;
+    round_.send(disk, WriteBlockRequest{.block = *content_, .is_write_back = true},
+                [this, disk, version = content_->version](WriteBlockRequest::Response& response) {
+                  // The replica may hold a higher version, so this answer must not lower the floor.
+                  response.status.is_verified = false;
+                  quorum_.record_answer(make_answer(disk, response.status, version));
+                });
+  }
+}
+
+}  // namespace evac

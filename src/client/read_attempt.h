@@ -1,0 +1,45 @@
+#pragma once
+
+#include "client/replica_selector.h"
+#include "protocol/replica_round.h"
+
+namespace evac {
+
+/// One attempt to read a block at one epoch; see "Read" in docs/protocol.md.
+class ReadAttempt {
+ public:
+  /// The round must not deliver responses after this object is destroyed.
+  ReadAttempt(ReplicaRound& round, ReplicaSelector& selector, uint32_t index)
+      : round_(round), selector_(selector), index_(index), quorum_(round.get_entry()) {}
+  ReadAttempt(const ReadAttempt&) = delete;
+  ~ReadAttempt();
+
+  /// ErrorCode::corrupt if all of `current` answered and none could supply the data.
+  Task<Result<Block>> run();
+
+ private:
+  bool has_usable_content() const { return floor_ && content_ && content_->version >= *floor_; }
+  bool is_content_pending() const;
+  void request_block(DiskId disk, bool is_version_only);
+  void accept_response(DiskId disk, ReadBlockRequest::Response& response);
+  void request_remaining_versions();
+  void request_other_content();
+  void write_back();
+  void continue_attempt(bool is_overdue);
+
+  ReplicaRound& round_;
+  ReplicaSelector& selector_;
+  uint32_t index_;
+  Quorum quorum_;
+  /// `current`, best first, followed by the other members of `next`.
+  DiskList ranking_;
+  DiskList version_requested_;
+  DiskList content_requested_;
+  DiskList content_answered_;
+  bool has_written_back_ = false;
+  /// The lowest floor seen so far, since every one of them is valid.
+  std::optional<Version> floor_;
+  std::optional<Block> content_;
+};
+
+}  // namespace evac

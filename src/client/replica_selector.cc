@@ -1,0 +1,62 @@
+#include "client/replica_selector.h"
+
+namespace evac {
+namespace {
+
+// Costs are in units of one queued request.
+constexpr double kDownCost = 1e9;
+constexpr double kPenaltyCost = 1e6;
+constexpr double kUnhealthyCost = 64;
+
+constexpr Duration kPenaltyDuration = 250ms;
+/// A reported queue length says little about the disk after a few service times.
+constexpr Duration kQueueLengthLifetime = 20ms;
+constexpr Duration kHealthLifetime = 2s;
+constexpr Duration kMinimumHedgeDelay = 15ms;
+
+}  // namespace
+
+double ReplicaSelector::estimate_cost(DiskId disk, TimePoint now) {
+  const Load& load = loads_[disk];
+  double cost = load.pending_reads + get_random().draw_fraction();
+  if (now < load.status_time + kQueueLengthLifetime) cost += load.queue_length;
+  if (now < load.status_time + kHealthLifetime && load.is_unhealthy) cost += kUnhealthyCost;
+  if (now < load.penalty_end) cost += kPenaltyCost;
+  RpcClient* connection = directory_.find_connection(disk);
+  if (connection != nullptr && connection->is_down()) {
+    connection->request_reconnect();
+    cost += kDownCost;
+  }
+  return cost;
+}
+
+DiskList ReplicaSelector::rank_disks(DiskList disks) {
+  const TimePoint now = get_now();
+  boost::container::small_vector<std::pair<double, DiskId>, 6> ranking;
+  for (const DiskId disk : disks) ranking.emplace_back(estimate_cost(disk, now), disk);
+  std::ranges::sort(ranking);
+  for (size_t index = 0; index < disks.size(); ++index) disks[index] = ranking[index].second;
+  return disks;
+}
+
+void ReplicaSelector::record_status(DiskId disk, const ReplicaStatus& status) {
+  Load& load = loads_[disk];
+  load.queue_length = status.queue_length;
+  load.is_unhealthy = status.is_unhealthy;
+  load.status_time = get_now();
+}
+
+void ReplicaSelector::penalize_disk(DiskId disk) {
+  loads_[disk].penalty_end = get_now() + kPenaltyDuration;
+}
+
+void ReplicaSelector::record_read_latency(Duration latency) {
+  // Outliers are clipped, so that one stall does not delay the next hedges.
+  mean_read_latency_ += (std::min(latency, get_hedge_delay()) - mean_read_latency_) / 32;
+}
+
+Duration ReplicaSelector::get_hedge_delay() const {
+  return std::max(kMinimumHedgeDelay, 4 * mean_read_latency_);
+}
+
+}  // namespace evac

@@ -1,0 +1,42 @@
+#pragma once
+
+#include "protocol/disk_directory.h"
+
+namespace evac {
+
+/// Ranks replicas for reads by their health and load. It affects only latency.
+class ReplicaSelector {
+ public:
+  explicit ReplicaSelector(DiskDirectory& directory) : directory_(directory) {}
+
+  /// Returns `disks`, best first.
+  DiskList rank_disks(DiskList disks);
+
+  /// Counts a data read until `end_read`.
+  void begin_read(DiskId disk) { ++loads_[disk].pending_reads; }
+  void end_read(DiskId disk) { --loads_[disk].pending_reads; }
+  void record_status(DiskId disk, const ReplicaStatus& status);
+  /// Avoids for a while a disk that failed or was overtaken by a hedged request.
+  void penalize_disk(DiskId disk);
+
+  void record_read_latency(Duration latency);
+  /// How long a read waits before it also asks another replica.
+  Duration get_hedge_delay() const;
+
+ private:
+  struct Load {
+    uint32_t pending_reads = 0;
+    uint32_t queue_length = 0;
+    bool is_unhealthy = false;
+    TimePoint status_time;
+    TimePoint penalty_end;
+  };
+
+  double estimate_cost(DiskId disk, TimePoint now);
+
+  DiskDirectory& directory_;
+  boost::unordered_flat_map<DiskId, Load> loads_;
+  Duration mean_read_latency_ = 10ms;
+};
+
+}  // namespace evac

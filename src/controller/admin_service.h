@@ -1,0 +1,29 @@
+#pragma once
+
+#include "controller/controller_state.h"
+#include "protocol/admin_messages.h"
+
+namespace evac {
+
+/// Serves the operators' requests about disks, settings and status.
+class AdminService {
+ public:
+  AdminService(ControllerState& controller, RpcServer& server);
+
+  Task<Result<ListDisksRequest::Response>> list_disks(const ListDisksRequest& request);
+  Task<Result<EmptyResponse>> change_disks(const ChangeDisksRequest& request,
+                                           const RpcServer::Peer& peer);
+  Task<Result<EmptyResponse>> set_disk_risk(const SetDiskRiskRequest& request,
+                                            const RpcServer::Peer& peer);
+  Task<Result<Settings>> update_settings(const UpdateSettingsRequest& request,
+                                         const RpcServer::Peer& peer);
+  Task<Result<ClusterStatus>> get_status(const GetStatusRequest& request);
+  Task<Result<ListEventsRequest::Response>> list_events(const ListEventsRequest& request);
+
+ private:
+  Task<Result<void>> prepare_fleet_read();
+
+  ControllerState& controller_;
+};
+
+}  // namespace evac

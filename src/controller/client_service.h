@@ -1,0 +1,31 @@
+#pragma once
+
+#include "controller/controller_state.h"
+
+namespace evac {
+
+/// Serves the requests of clients.
+class ClientService {
+ public:
+  ClientService(ControllerState& controller, RpcServer& server);
+
+ private:
+  Task<Result<OpenVolumeRequest::Response>> open_volume(const OpenVolumeRequest& request);
+  Task<Result<EmptyResponse>> attach_volume(const AttachVolumeRequest& request);
+  Task<Result<LookupExtentsRequest::Response>> lookup_extents(const LookupExtentsRequest& request);
+  Task<Result<LookupDisksRequest::Response>> lookup_disks(const LookupDisksRequest& request);
+  Task<Result<ReplaceReplicaRequest::Response>> replace_replica(
+      const ReplaceReplicaRequest& request);
+  Task<Result<EmptyResponse>> report_latency(const ReportLatencyRequest& request);
+  Task<Result<ListVolumesRequest::Response>> list_volumes(const ListVolumesRequest& request);
+
+  Task<Result<void>> wait_for_map(Revision minimum_revision);
+  Task<Result<void>> start_replacement(const ReplaceReplicaRequest& request,
+                                       const ObservedEntry& observed);
+  Result<LookupExtentsRequest::Response> collect_entries(ExtentId first, uint32_t count) const;
+  std::vector<DiskLocation> locate_disks(const auto& disks) const;
+
+  ControllerState& controller_;
+};
+
+}  // namespace evac

@@ -1,0 +1,13 @@
+#pragma once
+
+#include "controller/controller_state.h"
+#include "protocol/admin_messages.h"
+
+namespace evac {
+
+/// Takes time in proportion to the disks and to the extents of the unhealthy ones.
+ClusterStatus compute_status(const ControllerState& controller);
+
+std::vector<DiskSummary> summarize_disks(const ControllerState& controller);
+
+}  // namespace evac

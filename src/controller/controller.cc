@@ -1,0 +1,69 @@
+#include "controller/controller.h"
+
+#include "controller/admin_service.h"
+#include "controller/client_service.h"
+#include "controller/leadership.h"
+#include "controller/shard_service.h"
+
+namespace evac {
+namespace {
+
+constexpr Duration kRetryDelay = 100ms;
+
+/// Returns once the map has a cluster record, which the first controller creates.
+Task<void> ensure_cluster(MapCache& cache, const ControllerOptions& options) {
+  while (!cache.is_loaded()) co_await cache.get_change_signal().wait();
+  while (!cache.get_state().get_cluster()) {
+    Transaction transaction;
+    add_guarded_change(
+        transaction, cache.get_state(),
+        encode_record(kClusterKey, ClusterRecord{get_random().draw_uuid(), options.extent_blocks}));
+    transaction.changes.push_back(encode_record(kSettingsKey, options.initial_settings));
+    if (!co_await cache.commit(std::move(transaction))) co_await sleep_for(kRetryDelay);
+  }
+}
+
+class Controller {
+ public:
+  Controller(Network& network, MapStore& store, const ControllerOptions& options)
+      : options_(options),
+        state_(network, store),
+        shard_service_(state_, *server_),
+        client_service_(state_, *server_),
+        volume_service_(state_, *server_),
+        admin_service_(state_, *server_) {}
+  /// The handlers' tasks refer to the services, so they end first.
+  ~Controller() { server_.reset(); }
+
+  Task<Error> run(std::unique_ptr<Listener> listener) {
+    server_->start(std::move(listener));
+    TaskScope tasks;
+    tasks.spawn(state_.fleet.run());
+    tasks.spawn(run_election());
+    co_return co_await state_.cache.run();
+  }
+
+ private:
+  Task<void> run_election() {
+    co_await ensure_cluster(state_.cache, options_);
+    co_await compete_for_leadership(state_, volume_service_, options_.name);
+  }
+
+  const ControllerOptions& options_;
+  ControllerState state_;
+  std::optional<RpcServer> server_{std::in_place};
+  ShardService shard_service_;
+  ClientService client_service_;
+  VolumeService volume_service_;
+  AdminService admin_service_;
+};
+
+}  // namespace
+
+Task<Error> run_controller(Network& network, MapStore& store, ControllerOptions options) {
+  Result<std::unique_ptr<Listener>> listener = network.listen(options.listen_address);
+  if (!listener) co_return listener.error();
+  co_return co_await Controller(network, store, options).run(std::move(*listener));
+}
+
+}  // namespace evac

@@ -1,0 +1,48 @@
+#include "controller/controller_state.h"
+
+namespace evac {
+namespace {
+
+constexpr Duration kCatchUpTimeout = 500ms;
+
+}  // namespace
+
+Result<ObservedEntry> ControllerState::observe_entry(ExtentId extent) const {
+  const ExtentEntry* entry = get_map().find_entry(extent);
+  if (entry != nullptr) return ObservedEntry{*entry, get_map().get_revision()};
+  return make_error(ErrorCode::not_found, "extent={} does not exist; its volume was deleted",
+                    extent);
+}
+
+Task<Result<uint64_t>> ControllerState::query_extent_size(ExtentId extent,
+                                                          const ObservedEntry& observed) {
+  ReplicaSet members = observed.entry.current;
+  std::ranges::sort(members, {}, [&](DiskId id) {
+    const FleetDisk& disk = fleet.get_disk(id);
+    return std::tuple(!fleet.is_writable(disk), disk.record.is_flagged(), id);
+  });
+  Error last_error;
+  for (const DiskId disk : members) {
+    auto response = co_await call_replica(disk, extent, observed, GetTableRequest{});
+    if (response) co_return uint64_t{response->summary.data_block_count} * kBlockSize;
+    last_error = std::move(response).error();
+  }
+  co_return std::unexpected(last_error);
+}
+
+Task<Result<Revision>> ControllerState::update_map(const RpcServer::Peer& peer,
+                                                   MapCache::Builder builder) {
+  co_return co_await cache.update(
+      [&](const MapState& state, Transaction& transaction) -> Result<void> {
+        if (!peer->is_connected)
+          return make_error(ErrorCode::unavailable, "the sender disconnected");
+        return builder(state, transaction);
+      });
+}
+
+Task<Result<void>> ControllerState::prepare_read() {
+  if (co_await run_with_timeout(kCatchUpTimeout, cache.catch_up())) co_return {};
+  co_return co_await cache.wait_for_revision(Revision::none);
+}
+
+}  // namespace evac

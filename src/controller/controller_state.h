@@ -1,0 +1,51 @@
+#pragma once
+
+#include "controller/entry_committer.h"
+#include "controller/fleet.h"
+#include "controller/latency_monitor.h"
+#include "protocol/storage_messages.h"
+
+#include "net/rpc_client.h"
+
+namespace evac {
+
+/// What the parts of one controller share.
+struct ControllerState {
+  ControllerState(Network& network, MapStore& store)
+      : connections(network), cache(store), fleet(cache), committer(cache) {}
+
+  /// Valid until the caller suspends.
+  const MapState& get_map() const { return cache.get_state(); }
+
+  /// Sends a request to one replica of `observed`. A refusal as stale is ErrorCode::conflict.
+  template <typename Request>
+  Task<Result<typename Request::Response>> call_replica(DiskId disk, ExtentId extent,
+                                                        const ObservedEntry& observed,
+                                                        Request request) {
+    request.header = {disk, extent, observed.entry.epoch, observed.revision};
+    RpcClient& connection = connections.get_client(fleet.get_disk(disk).record.address);
+    auto response = EVAC_CO_TRY(co_await connection.call(request));
+    if (!response.status.is_stale) co_return response;
+    co_return make_error(ErrorCode::conflict, "extent={} has changed", extent);
+  }
+
+  /// Returns ErrorCode::not_found if the extent does not exist.
+  Result<ObservedEntry> observe_entry(ExtentId extent) const;
+  /// Asks a member of `current` how much data the extent holds.
+  Task<Result<uint64_t>> query_extent_size(ExtentId extent, const ObservedEntry& observed);
+  /// MapCache::update on behalf of `peer`. Nothing is committed once the peer has disconnected,
+  /// because it has then sent the request to another controller, and may have undone it since.
+  Task<Result<Revision>> update_map(const RpcServer::Peer& peer, MapCache::Builder builder);
+  /// Waits for every completed commit if etcd answers promptly, and otherwise for a loaded map.
+  Task<Result<void>> prepare_read();
+
+  RpcClientPool connections;
+  MapCache cache;
+  Fleet fleet;
+  EntryCommitter committer;
+  LatencyMonitor latency;
+  /// The rate at which planned moves may write to each disk; set while this is the leader.
+  std::optional<double> copy_bytes_per_second;
+};
+
+}  // namespace evac

@@ -1,0 +1,152 @@
+#include "controller/fleet.h"
+
+#include "controller/disk_risk.h"
+
+namespace evac {
+namespace {
+
+/// A live shard sends a heartbeat every kHeartbeatInterval.
+constexpr Duration kResponsiveSilence = 400ms;
+constexpr Duration kWarmUpDuration = 1500ms;
+/// A tick that is this late shows that the process was paused, so shards may have disconnected.
+constexpr Duration kPauseThreshold = 400ms;
+constexpr uint64_t kTicksPerAssessment = 10;
+
+bool counts_as_batch_failure(const DiskRecord& record) {
+  return record.presence == DiskPresence::failed || record.drain_cause == DrainCause::risk_score;
+}
+
+bool is_absent(const DiskRecord& record) { return !record.is_online() || record.is_slow; }
+
+}  // namespace
+
+Fleet::Fleet(MapCache& cache) : cache_(cache) {
+  cache.add_listener([this](const MapState::Changes& changes) { apply_changes(changes); });
+}
+
+Task<void> Fleet::run() {
+  while (true) {
+    const TimePoint tick_time = get_now() + kTickInterval;
+    co_await sleep_until(tick_time);
+    ++tick_;
+    if (get_now() > tick_time + kPauseThreshold || !cache_.is_loaded()) warm_up_start_tick_ = tick_;
+    if (tick_ % kTicksPerAssessment == 0) assess_disks();
+  }
+}
+
+FleetDisk& Fleet::get_disk(DiskId id) { return disks_.at(std::to_underlying(id) - 1); }
+
+const FleetDisk& Fleet::get_disk(DiskId id) const { return disks_.at(std::to_underlying(id) - 1); }
+
+uint32_t Fleet::intern_name(const std::string& name) {
+  return name_numbers_.try_emplace(name, name_numbers_.size()).first->second;
+}
+
+void Fleet::apply_changes(const MapState::Changes& changes) {
+  const uint64_t previous_condition_changes = condition_changes_;
+  for (const DiskId id : changes.disk_records) update_record(*cache_.get_state().find_disk(id));
+  if (condition_changes_ != previous_condition_changes) count_racks();
+
+  const auto wake_shard = [](const FleetDisk& disk) { disk.session->map_changed.notify_all(); };
+  if (changes.affects_all_shards) std::ranges::for_each(disks_, wake_shard);
+  for (const DiskId id : changes.disk_extents) wake_shard(get_disk(id));
+  for (const DiskId id : changes.disk_records) wake_shard(get_disk(id));
+}
+
+void Fleet::update_record(const DiskRecord& record) {
+  if (disks_.size() < std::to_underlying(record.id)) disks_.resize(std::to_underlying(record.id));
+  FleetDisk& disk = get_disk(record.id);
+  const DiskRecord& previous = disk.record;
+  const bool is_new = previous.id == DiskId::none;
+  const auto get_condition = [](const DiskRecord& value) {
+    return std::tie(value.presence, value.is_slow, value.drain_cause, value.shard_instance);
+  };
+  if (get_condition(previous) != get_condition(record)) ++condition_changes_;
+  if (!is_new && previous.server != record.server) ++relocation_count_;
+  if (is_absent(record) && !is_absent(previous)) disk.absence_start = get_now();
+  if (previous.shard_instance != record.shard_instance) {
+    // Until its first heartbeat, the new process counts as just heard from and wholly unverified.
+    disk.session = std::make_shared<ShardSession>();
+    disk.session->heartbeat_tick = tick_;
+    disk.report = {.usage = disk.report.usage, .degraded_extent_count = UINT32_MAX};
+  }
+  disk.record = record;
+  disk.server_number = intern_name(record.server);
+  disk.rack_number = intern_name(record.rack);
+  disk.batch_number = intern_name(record.model + '\n' + record.firmware);
+  disk.risk = assess_disk(record, get_risk_context(disk));
+}
+
+void Fleet::count_racks() {
+  boost::unordered_flat_set<uint32_t> racks;
+  for (const FleetDisk& disk : disks_) {
+    if (!disk.record.is_lost()) racks.insert(disk.rack_number);
+  }
+  rack_count_ = racks.size();
+}
+
+void Fleet::assess_disks() {
+  batches_.clear();
+  for (const FleetDisk& disk : disks_) {
+    if (disk.record.presence == DiskPresence::removed) continue;
+    ++batches_[disk.batch_number].size;
+    batches_[disk.batch_number].failure_count += counts_as_batch_failure(disk.record) ? 1 : 0;
+  }
+  for (FleetDisk& disk : disks_) disk.risk = assess_disk(disk.record, get_risk_context(disk));
+  std::erase_if(sessions_, [](const auto& element) { return element.second.expired(); });
+}
+
+RiskContext Fleet::get_risk_context(const FleetDisk& disk) const {
+  const auto found = batches_.find(disk.batch_number);
+  const Batch batch = found != batches_.end() ? found->second : Batch();
+  const uint32_t own_failures = counts_as_batch_failure(disk.record) ? 1 : 0;
+  return {.batch_size = std::max(batch.size, 1U) - 1,
+          .batch_failure_count = std::max(batch.failure_count, own_failures) - own_failures,
+          .is_slow = disk.record.is_slow};
+}
+
+std::shared_ptr<ShardSession> Fleet::record_heartbeat(const HeartbeatRequest& request,
+                                                      const RpcServer::Peer& peer) {
+  std::shared_ptr<ShardSession> session = sessions_[request.shard_instance].lock();
+  if (!session) sessions_[request.shard_instance] = session = std::make_shared<ShardSession>();
+  // A heartbeat that waited in a closed connection is older than those of the open one.
+  if (!peer->is_connected) return session;
+  session->peer = peer;
+  session->heartbeat_tick = tick_;
+  if (!request.needs_snapshot) session->revision = request.revision;
+  for (const DiskReport& report : request.disks) {
+    const DiskRecord* record = cache_.get_state().find_disk(report.disk);
+    if (record == nullptr || record->shard_instance != request.shard_instance) continue;
+    FleetDisk& disk = get_disk(report.disk);
+    disk.session = session;
+    std::optional<HealthSample> health = report.health ? report.health : disk.report.health;
+    disk.report = report;
+    disk.report.health = std::move(health);
+  }
+  return session;
+}
+
+Duration Fleet::get_silence(const FleetDisk& disk) const {
+  return (tick_ - std::max(disk.session->heartbeat_tick, warm_up_start_tick_)) * kTickInterval;
+}
+
+bool Fleet::is_responsive(const FleetDisk& disk) const {
+  return disk.session->peer && disk.session->peer->is_connected &&
+         (tick_ - disk.session->heartbeat_tick) * kTickInterval <= kResponsiveSilence;
+}
+
+bool Fleet::is_available(const FleetDisk& disk) const {
+  return disk.record.is_online() && !disk.report.has_failed && is_responsive(disk);
+}
+
+bool Fleet::is_warmed_up() const {
+  return (tick_ - warm_up_start_tick_) * kTickInterval >= kWarmUpDuration;
+}
+
+bool Fleet::has_heard_all() const {
+  return is_warmed_up() || std::ranges::all_of(disks_, [&](const FleetDisk& disk) {
+           return !disk.record.is_online() || is_responsive(disk);
+         });
+}
+
+}  // namespace evac

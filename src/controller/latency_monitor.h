@@ -1,0 +1,25 @@
+#pragma once
+
+#include <deque>
+
+#include "protocol/client_messages.h"
+
+namespace evac {
+
+/// The latencies that all clients have reported in the last seconds.
+class LatencyMonitor {
+ public:
+  void record_report(const ReportLatencyRequest& report);
+  /// Merges the reports received at or after `start_time`.
+  ReportLatencyRequest merge_reports(TimePoint start_time) const;
+
+ private:
+  struct Interval {
+    TimePoint start_time;
+    ReportLatencyRequest latencies;
+  };
+
+  std::deque<Interval> intervals_;
+};
+
+}  // namespace evac

@@ -1,0 +1,76 @@
+#include "controller/leadership.h"
+
+#include "base/log.h"
+#include "controller/disk_supervisor.h"
+#include "controller/move_scheduler.h"
+
+namespace evac {
+namespace {
+
+constexpr Duration kRenewalInterval = 300ms;
+/// The leader is replaced after this many checks without a renewal.
+constexpr int kMissedRenewalLimit = 4;
+constexpr Duration kRenewalTimeout = 3s;
+
+Task<Result<Revision>> write_leader_record(ControllerState& controller,
+                                           const LeaderRecord& record) {
+  Transaction transaction;
+  add_guarded_change(transaction, controller.get_map(), encode_record(kLeaderKey, record));
+  return controller.cache.commit(std::move(transaction));
+}
+
+bool is_leader(const ControllerState& controller, const LeaderRecord& own) {
+  const std::optional<LeaderRecord>& leader = controller.get_map().get_leader();
+  return leader && leader->instance == own.instance;
+}
+
+Task<void> wait_for_vacancy(const ControllerState& controller, const LeaderRecord& own) {
+  Revision renewal = Revision::none;
+  for (int missed_count = 0; missed_count < kMissedRenewalLimit; ++missed_count) {
+    // A record with this controller's name is left from its previous process.
+    const std::optional<LeaderRecord>& leader = controller.get_map().get_leader();
+    if (!leader || leader->name == own.name) co_return;
+    const Revision latest = controller.get_map().make_condition(kLeaderKey).revision;
+    if (std::exchange(renewal, latest) != latest) missed_count = 0;
+    co_await sleep_for(kRenewalInterval);
+  }
+}
+
+Task<void> act_as_leader(ControllerState& controller, VolumeService& volumes, LeaderRecord record) {
+  MoveScheduler scheduler(controller);
+  const ScopeExit resign([&] { controller.copy_bytes_per_second.reset(); });
+  TaskScope duties;
+  duties.spawn(scheduler.run());
+  duties.spawn(supervise_disks(controller));
+  duties.spawn(volumes.collect_garbage());
+  for (TimePoint renewal_time = get_now();
+       is_leader(controller, record) && get_now() < renewal_time + kRenewalTimeout;) {
+    co_await sleep_for(kRenewalInterval);
+    record.blocked = scheduler.summarize_blocked_work();
+    if (is_leader(controller, record) && co_await write_leader_record(controller, record)) {
+      renewal_time = get_now();
+    }
+  }
+}
+
+}  // namespace
+
+Task<void> compete_for_leadership(ControllerState& controller, VolumeService& volumes,
+                                  std::string name) {
+  LeaderRecord record{std::move(name), get_random().draw_uuid()};
+  while (true) {
+    co_await wait_for_vacancy(controller, record);
+    if (const std::optional<LeaderRecord>& leader = controller.get_map().get_leader()) {
+      record.blocked = leader->blocked;
+    }
+    if (!co_await write_leader_record(controller, record)) {
+      co_await sleep_for(kRenewalInterval);
+      continue;
+    }
+    log_message(LogLevel::info, "elected as leader: name={}", record.name);
+    co_await act_as_leader(controller, volumes, record);
+    log_message(LogLevel::info, "no longer the leader: name={}", record.name);
+  }
+}
+
+}  // namespace evac

@@ -1,0 +1,13 @@
+#pragma once
+
+#include "controller/controller_state.h"
+#include "controller/volume_service.h"
+
+namespace evac {
+
+/// Takes over when the leader record stops changing, and runs the leader's duties for as long as
+/// this controller keeps rewriting it. Two leaders at once cost only duplicate work.
+Task<void> compete_for_leadership(ControllerState& controller, VolumeService& volumes,
+                                  std::string name);
+
+}  // namespace evac

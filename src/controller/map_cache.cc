@@ -1,0 +1,123 @@
+#include "controller/map_cache.h"
+
+#include "base/log.h"
+
+namespace evac {
+namespace {
+
+constexpr Duration kFreshnessTimeout = 1s;
+constexpr Duration kRevisionTimeout = 1s;
+constexpr Duration kReloadDelay = 100ms;
+constexpr size_t kMaximumConflicts = 32;
+
+}  // namespace
+
+void add_guarded_change(Transaction& transaction, const MapState& state, KeyValue change) {
+  transaction.conditions.push_back(state.make_condition(change.key));
+  transaction.changes.push_back(std::move(change));
+}
+
+Task<Error> MapCache::run() {
+  TaskScope follower;
+  follower.spawn(follow_store());
+  while (!fatal_error_) co_await failed_.wait();
+  co_return *fatal_error_;
+}
+
+Task<void> MapCache::follow_store() {
+  for (std::string last_message;; co_await sleep_for(kReloadDelay)) {
+    MapState loaded;
+    const Result<Revision> revision = co_await store_.load_snapshot(
+        [&](const KeyValue& key, Revision modified) { apply_change(loaded, key, modified); });
+    if (!revision) {
+      if (std::exchange(last_message, revision.error().message) != revision.error().message) {
+        log_message(LogLevel::warning, "cannot load the map: {}", last_message);
+      }
+      continue;
+    }
+    if (*revision < state_.get_revision()) {
+      std::ignore = co_await verify_no_rollback(state_.get_revision(), "this controller");
+      continue;
+    }
+    if (fatal_error_) co_return;
+    state_ = std::move(loaded);
+    // An empty store may be at revision 0, which stands for a state that is not loaded.
+    publish_revision(std::max(*revision, Revision{1}));
+    const Error error = co_await store_.watch_changes(
+        *revision, [&](const std::vector<KeyValue>& changes, Revision committed) {
+          for (const KeyValue& change : changes) apply_change(state_, change, committed);
+          if (!fatal_error_) publish_revision(committed);
+        });
+    log_message(LogLevel::info, "reloading the map: {}", error.message);
+  }
+}
+
+void MapCache::apply_change(MapState& state, const KeyValue& change, Revision revision) {
+  const Result<void> result = state.apply(change, revision);
+  if (result || fatal_error_) return;
+  fatal_error_ = {result.error().code,
+                  fmt::format("map key '{}': {}", change.key, result.error().message)};
+  failed_.notify_all();
+}
+
+void MapCache::publish_revision(Revision revision) {
+  state_.advance_revision(revision);
+  change_time_ = get_now();
+  const MapState::Changes changes = state_.take_changes();
+  for (const Listener& listener : listeners_) listener(changes);
+  changed_.notify_all();
+}
+
+bool MapCache::is_fresh() const {
+  return is_loaded() && get_now() < change_time_ + kFreshnessTimeout;
+}
+
+Task<Result<void>> MapCache::wait_for_revision(Revision revision) {
+  if (co_await changed_.wait_until(get_now() + kRevisionTimeout, [&] {
+        return state_.get_revision() >= revision && state_.get_cluster();
+      })) {
+    co_return {};
+  }
+  co_return make_error(ErrorCode::retry,
+                       "the controller's map is at revision={} and needs revision={}; is etcd up?",
+                       state_.get_revision(), std::max(revision, Revision{1}));
+}
+
+Task<Result<void>> MapCache::catch_up() {
+  co_return co_await wait_for_revision(EVAC_CO_TRY(co_await store_.get_revision()));
+}
+
+Task<Result<void>> MapCache::verify_no_rollback(Revision seen_revision, std::string witness) {
+  const Revision revision = EVAC_CO_TRY(co_await store_.get_revision());
+  if (revision >= seen_revision) co_return {};
+  fatal_error_ = {ErrorCode::corrupt,
+                  fmt::format("the map was rolled back: etcd is at revision={} but {} has seen "
+                              "revision={}; refusing to serve it",
+                              revision, witness, seen_revision)};
+  failed_.notify_all();
+  co_return make_error(ErrorCode::unavailable, "{}", fatal_error_->message);
+}
+
+Task<Result<Revision>> MapCache::commit(Transaction transaction) {
+  Result<Revision> revision = co_await store_.commit(std::move(transaction));
+  if (revision) {
+    EVAC_CO_TRY(co_await wait_for_revision(*revision));
+  } else if (revision.error().code == ErrorCode::conflict) {
+    EVAC_CO_TRY(co_await catch_up());
+  }
+  co_return revision;
+}
+
+Task<Result<Revision>> MapCache::update(Builder builder) {
+  EVAC_CO_TRY(co_await catch_up());
+  for (size_t conflict_count = 0; conflict_count < kMaximumConflicts; ++conflict_count) {
+    Transaction transaction;
+    EVAC_CO_TRY(builder(state_, transaction));
+    if (transaction.changes.empty()) co_return state_.get_revision();
+    Result<Revision> revision = co_await commit(std::move(transaction));
+    if (revision || revision.error().code != ErrorCode::conflict) co_return revision;
+  }
+  co_return make_error(ErrorCode::retry, "the map update conflicted {} times", kMaximumConflicts);
+}
+
+}  // namespace evac

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <functional>
+
+#include "base/task_scope.h"
+#include "map/map_state.h"
+
+namespace evac {
+
+/// A controller's copy of the map, kept current by a watch, and the way to change the map.
+class MapCache {
+ public:
+  using Listener = std::function<void(const MapState::Changes&)>;
+  /// Adds the changes that the given state calls for, if any, to a transaction.
+  using Builder = std::function<Result<void>(const MapState&, Transaction&)>;
+
+  explicit MapCache(MapStore& store) : store_(store) {}
+
+  /// Loads and follows the map. Returns only if the map is unreadable or was rolled back.
+  Task<Error> run();
+  /// `listener` is called after each change of the state.
+  void add_listener(Listener listener) { listeners_.push_back(std::move(listener)); }
+
+  /// Valid until the caller suspends.
+  const MapState& get_state() const { return state_; }
+  bool is_loaded() const { return state_.get_revision() != Revision::none; }
+  /// True if a change arrived recently. The leader commits several times a second, so otherwise
+  /// this copy may be outdated.
+  bool is_fresh() const;
+  Signal& get_change_signal() { return changed_; }
+
+  /// Waits briefly until the state has reached `revision`; otherwise ErrorCode::retry.
+  Task<Result<void>> wait_for_revision(Revision revision);
+  /// Waits until the state includes every commit completed before the call.
+  Task<Result<void>> catch_up();
+  /// Fails, and ends `run`, if the store is behind a revision that `witness` has seen.
+  Task<Result<void>> verify_no_rollback(Revision seen_revision, std::string witness);
+
+  /// Commits, and waits until the state shows the result, whether a success or a conflict.
+  Task<Result<Revision>> commit(Transaction transaction);
+  /// Commits what `builder` builds, again after each conflict. The builder is also called again
+  /// after its own transaction if the store misreports that as a conflict. An error or an empty
+  /// transaction is returned only if it stems from a state that is current.
+  Task<Result<Revision>> update(Builder builder);
+
+ private:
+  Task<void> follow_store();
+  void publish_revision(Revision revision);
+  void apply_change(MapState& state, const KeyValue& change, Revision revision);
+
+  MapStore& store_;
+  MapState state_;
+  TimePoint change_time_;
+  std::vector<Listener> listeners_;
+  std::optional<Error> fatal_error_;
+  Signal changed_;
+  Signal failed_;
+};
+
+/// Adds a change of `key` to `transaction`, on the condition that it is still as in `state`.
+void add_guarded_change(Transaction& transaction, const MapState& state, KeyValue change);
+
+}  // namespace evac

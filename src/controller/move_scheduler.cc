@@ -1,0 +1,205 @@
+#include "controller/move_scheduler.h"
+
+#include "base/log.h"
+
+namespace evac {
+namespace {
+
+constexpr Duration kPollInterval = 50ms;
+/// The queues are rebuilt at this interval, plus a time per candidate that bounds the CPU share.
+constexpr Duration kRebuildInterval = 250ms;
+constexpr Duration kRebuildIntervalPerCandidate = 10us;
+
+/// Each urgency keeps about this much data in motion per disk, within the bounds below.
+constexpr uint64_t kMovingBytesPerDisk = 16 * kMiB;
+constexpr uint64_t kMinimumMovesPerDisk = 2;
+constexpr uint64_t kMaximumMovesPerDisk = 32;
+constexpr size_t kMaximumMoves = 32768;
+
+constexpr Duration kFirstRetryDelay = 50ms;
+constexpr Duration kMaximumRetryDelay = 2s;
+constexpr Duration kRetryDelayPerDeferral = 200us;
+/// After this many failures in a row, an extent is reported as blocked whatever the cause.
+constexpr uint32_t kBlockingFailureCount = 8;
+
+}  // namespace
+
+Task<void> MoveScheduler::run() {
+  std::optional<std::pair<uint64_t, bool>> seen_conditions;
+  TimePoint rebuild_time;
+  TimePoint earliest_rebuild_time;
+  while (true) {
+    co_await progressed_.wait_for(kPollInterval);
+    for (const ExtentId extent : std::exchange(ended_moves_, {})) {
+      erase_move(extent);
+      if (deferrals_.contains(extent)) continue;
+      if (const auto urgency = classify(extent)) {
+        queues_[std::to_underlying(*urgency)].push_back(extent);
+      }
+    }
+    if (!controller_.fleet.has_heard_all()) continue;
+
+    const std::pair conditions(controller_.fleet.get_condition_changes(),
+                               controller_.get_map().get_settings().is_evacuation_paused);
+    const bool have_conditions_changed = conditions != seen_conditions;
+    if (get_now() >= (have_conditions_changed ? earliest_rebuild_time : rebuild_time)) {
+      seen_conditions = conditions;
+      rebuild_queues(have_conditions_changed);
+      const Duration pause = kRebuildIntervalPerCandidate * candidate_count_;
+      earliest_rebuild_time = get_now() + pause / 4;
+      rebuild_time = get_now() + kRebuildInterval + pause;
+    }
+    start_moves();
+  }
+}
+
+std::optional<Urgency> MoveScheduler::classify(ExtentId extent) const {
+  const ExtentEntry* entry = controller_.get_map().find_entry(extent);
+  if (entry == nullptr) return std::nullopt;
+  return classify_extent(controller_.fleet, controller_.get_map(), extent, *entry);
+}
+
+ExtentSet MoveScheduler::collect_candidates() {
+  const Fleet& fleet = controller_.fleet;
+  const MapState& state = controller_.get_map();
+  if (std::exchange(scanned_relocation_count_, fleet.get_relocation_count()) !=
+      fleet.get_relocation_count()) {
+    const Placement placement(fleet, state);
+    misplaced_extents_.clear();
+    for (const auto& [volume, record] : state.get_volumes()) {
+      for (ExtentId extent{volume, 0}; const ExtentEntry* entry = state.find_entry(extent);
+           ++extent.index) {
+        if (placement.has_shared_server(entry->current)) misplaced_extents_.insert(extent);
+      }
+    }
+  }
+  ExtentSet candidates = state.get_moving_extents();
+  candidates.insert(misplaced_extents_.begin(), misplaced_extents_.end());
+  for (const FleetDisk& disk : fleet.get_disks()) {
+    if (disk.record.is_online() && !disk.record.is_slow && !disk.record.is_flagged()) continue;
+    const ExtentSet& extents = state.get_disk_extents(disk.record.id);
+    candidates.insert(extents.begin(), extents.end());
+  }
+  return candidates;
+}
+
+void MoveScheduler::rebuild_queues(bool have_conditions_changed) {
+  if (have_conditions_changed) cancel_outdated_moves();
+  move_limit_ = get_move_limit();
+  for (std::deque<ExtentId>& queue : queues_) queue.clear();
+  const TimePoint now = get_now();
+  std::map<ExtentId, Deferral> previous_deferrals = std::exchange(deferrals_, {});
+  const ExtentSet candidates = collect_candidates();
+  candidate_count_ = candidates.size();
+  for (const ExtentId extent : candidates) {
+    const std::optional<Urgency> urgency = classify(extent);
+    if (!urgency) continue;
+    auto deferral = previous_deferrals.extract(extent);
+    const bool is_due = !deferral || have_conditions_changed || now >= deferral.mapped().retry_time;
+    if (deferral) deferrals_.insert(std::move(deferral));
+    if (is_due && !moves_.contains(extent)) queues_[std::to_underlying(*urgency)].push_back(extent);
+  }
+}
+
+void MoveScheduler::cancel_outdated_moves() {
+  std::vector<ExtentId> outdated;
+  for (const auto& [extent, running] : moves_) {
+    if (classify(extent) != running->move.get_urgency() || !running->move.is_plan_valid()) {
+      outdated.push_back(extent);
+    }
+  }
+  for (const ExtentId extent : outdated) erase_move(extent);
+}
+
+void MoveScheduler::erase_move(ExtentId extent) {
+  const std::unique_ptr<RunningMove> running = std::move(moves_.extract(extent).mapped());
+  const size_t urgency = std::to_underlying(running->move.get_urgency());
+  --running_counts_[urgency];
+  planning_counts_[urgency] -= running->is_planning ? 1 : 0;
+}
+
+size_t MoveScheduler::get_move_limit() const {
+  const Fleet& fleet = controller_.fleet;
+  const size_t disk_count = std::ranges::count_if(fleet.get_disks(), [&](const FleetDisk& disk) {
+    return fleet.is_writable(disk) && !disk.record.is_flagged();
+  });
+  const uint64_t moves_per_disk =
+      std::clamp(kMovingBytesPerDisk / controller_.get_map().get_cluster()->get_extent_size(),
+                 kMinimumMovesPerDisk, kMaximumMovesPerDisk);
+  return std::min(std::max(disk_count, kReplicaCount) * moves_per_disk, kMaximumMoves);
+}
+
+void MoveScheduler::start_moves() {
+  for (size_t index = 0; index < kUrgencyCount; ++index) {
+    const auto urgency = static_cast<Urgency>(index);
+    std::deque<ExtentId>& queue = queues_[index];
+    for (; !queue.empty() && running_counts_[index] < move_limit_; queue.pop_front()) {
+      const ExtentId extent = queue.front();
+      if (moves_.contains(extent) || classify(extent) != urgency) continue;
+      const auto deferral = deferrals_.find(extent);
+      // A blocked extent is usually blocked again, which then costs no request.
+      const bool reuses_size =
+          deferral != deferrals_.end() && deferral->second.failure_count % 8 != 0;
+      std::unique_ptr<RunningMove>& running = moves_[extent];
+      running.reset(new RunningMove{{controller_, extent, urgency,
+                                     reuses_size ? deferral->second.size_bytes : std::nullopt}});
+      running->task.spawn(run_move(extent, *running));
+      ++running_counts_[index];
+      ++planning_counts_[index];
+    }
+    // Less urgent extents must not take the time or the space that these need.
+    if (!queue.empty() || planning_counts_[index] > 0) return;
+  }
+}
+
+Task<void> MoveScheduler::run_move(ExtentId extent, RunningMove& running) {
+  Result<void> result = co_await running.move.plan();
+  running.is_planning = false;
+  if (--planning_counts_[std::to_underlying(running.move.get_urgency())] == 0) {
+    progressed_.notify_all();
+  }
+  if (result) {
+    const auto deferral = deferrals_.find(extent);
+    if (deferral != deferrals_.end() && deferral->second.obstacle &&
+        deferral->second.obstacle->code == ErrorCode::no_space) {
+      deferral->second.obstacle.reset();
+    }
+    result = co_await running.move.execute();
+  }
+  if (result) {
+    deferrals_.erase(extent);
+  } else {
+    defer_extent(extent, running.move, result.error());
+  }
+  ended_moves_.push_back(extent);
+  progressed_.notify_all();
+}
+
+void MoveScheduler::defer_extent(ExtentId extent, const ExtentMove& move, const Error& error) {
+  Deferral& deferral = deferrals_[extent];
+  const Duration delay = kFirstRetryDelay * (1U << std::min(deferral.failure_count++, 8U));
+  deferral.retry_time =
+      get_now() + std::min(delay, kMaximumRetryDelay) + kRetryDelayPerDeferral * deferrals_.size();
+  deferral.size_bytes = move.get_size();
+  const bool is_blocked = error.code == ErrorCode::no_space || error.code == ErrorCode::corrupt ||
+                          deferral.failure_count >= kBlockingFailureCount;
+  deferral.obstacle = is_blocked ? std::optional(error) : std::nullopt;
+  log_message(deferral.failure_count == kBlockingFailureCount && error.code != ErrorCode::no_space
+                  ? LogLevel::warning
+                  : LogLevel::debug,
+              "move failed: extent={} {}", extent, error.message);
+}
+
+BlockedWork MoveScheduler::summarize_blocked_work() const {
+  BlockedWork blocked;
+  for (const auto& [extent, deferral] : deferrals_) {
+    if (!deferral.obstacle) continue;
+    if (blocked.extent_count++ == 0) blocked.reason = deferral.obstacle->message;
+    if (deferral.obstacle->code == ErrorCode::no_space) {
+      blocked.byte_count += deferral.size_bytes.value_or(0);
+    }
+  }
+  return blocked;
+}
+
+}  // namespace evac

@@ -1,0 +1,186 @@
+#include "controller/shard_service.h"
+
+namespace evac {
+namespace {
+
+/// A registration changes up to three keys for each disk, and one more.
+constexpr size_t kMaximumDisksPerShard = (Transaction::kMaximumSize - 1) / 3;
+
+const DiskRecord* find_disk_by_uuid(const MapState& state, Uuid uuid) {
+  for (const auto& [id, record] : state.get_disks()) {
+    if (record.uuid == uuid) return &record;
+  }
+  return nullptr;
+}
+
+/// Marks the disks as failed whose slots now hold another disk or none that is readable.
+void add_missing_disks(const RegisterDisksRequest& request, const std::vector<DiskId>& present,
+                       const MapState& state, Transaction& transaction) {
+  for (const auto& [id, stored] : state.get_disks()) {
+    if (stored.server != request.server || stored.is_lost() || contains_disk(present, id) ||
+        std::ranges::find(request.disks, stored.path, &DiskRegistration::path) ==
+            request.disks.end()) {
+      continue;
+    }
+    DiskRecord record = stored;
+    record.presence = DiskPresence::failed;
+    add_guarded_change(transaction, state, encode_record(make_disk_key(id), record));
+  }
+}
+
+/// Returns the id of each disk of the request.
+Result<std::vector<DiskId>> add_registrations(const RegisterDisksRequest& request,
+                                              const MapState& state, Transaction& transaction) {
+  std::vector<DiskId> ids;
+  auto last_number = static_cast<uint32_t>(state.get_disks().size());
+  for (const DiskRegistration& disk : request.disks) {
+    const DiskRecord* stored = disk.uuid ? find_disk_by_uuid(state, *disk.uuid) : nullptr;
+    if (!disk.uuid || (stored != nullptr && stored->presence == DiskPresence::removed)) {
+      ids.push_back(DiskId::none);
+      continue;
+    }
+    if (std::ranges::count(request.disks, disk.uuid, &DiskRegistration::uuid) > 1) {
+      return make_error(ErrorCode::invalid_argument,
+                        "path={} is a copy of another disk of server={}; remove one of them",
+                        disk.path, request.server);
+    }
+    DiskRecord record = stored != nullptr ? *stored : DiskRecord{DiskId{++last_number}, *disk.uuid};
+    if (stored == nullptr || !stored->is_online()) {
+      transaction.changes.push_back(
+          encode_event(stored == nullptr ? "added" : "online", record.id,
+                       fmt::format("registered by server={} path={}", request.server, disk.path)));
+    }
+    record.server = request.server;
+    record.rack = request.rack;
+    record.path = disk.path;
+    if (!disk.model.empty()) record.model = disk.model;
+    if (!disk.firmware.empty()) record.firmware = disk.firmware;
+    record.shard_index = request.shard_index;
+    record.address = request.address;
+    record.shard_instance = request.shard_instance;
+    record.capacity_bytes = disk.capacity_bytes;
+    record.presence = DiskPresence::online;
+    add_guarded_change(transaction, state, encode_record(make_disk_key(record.id), record));
+    ids.push_back(record.id);
+  }
+  return ids;
+}
+
+}  // namespace
+
+ShardService::ShardService(ControllerState& controller, RpcServer& server)
+    : controller_(controller) {
+  server.add_method(*this, &ShardService::get_cluster);
+  server.add_method(*this, &ShardService::register_disks);
+  server.add_method(*this, &ShardService::answer_heartbeat);
+}
+
+Task<Result<GetClusterRequest::Response>> ShardService::get_cluster(
+    const GetClusterRequest& request) {
+  EVAC_CO_TRY(co_await controller_.cache.catch_up());
+  GetClusterRequest::Response response{*controller_.get_map().get_cluster()};
+  for (const auto& [id, record] : controller_.get_map().get_disks()) {
+    if (record.server == request.server && record.presence != DiskPresence::removed) {
+      response.disks.push_back(record);
+    }
+  }
+  co_return response;
+}
+
+Task<Result<RegisterDisksRequest::Response>> ShardService::register_disks(
+    const RegisterDisksRequest& request, const RpcServer::Peer& peer) {
+  if (request.disks.size() > kMaximumDisksPerShard) {
+    co_return make_error(ErrorCode::invalid_argument,
+                         "a thread serves at most {} disks, not {}; configure more threads",
+                         kMaximumDisksPerShard, request.disks.size());
+  }
+  Semaphore::Permit permit;
+  for (const DiskRegistration& disk : request.disks) {
+    if (disk.map_revision > controller_.get_map().get_revision()) {
+      EVAC_CO_TRY(co_await controller_.cache.verify_no_rollback(
+          disk.map_revision, fmt::format("server={} path={}", request.server, disk.path)));
+    }
+    if (!permit && disk.uuid && find_disk_by_uuid(controller_.get_map(), *disk.uuid) == nullptr) {
+      permit = co_await id_allocation_.acquire();
+    }
+  }
+  RegisterDisksRequest::Response response;
+  response.start_revision = EVAC_CO_TRY(co_await controller_.update_map(
+      peer, [&](const MapState& state, Transaction& transaction) -> Result<void> {
+        response.disks = EVAC_TRY(add_registrations(request, state, transaction));
+        add_missing_disks(request, response.disks, state, transaction);
+        transaction.changes.push_back(encode_record(kSequenceKey, request.shard_instance));
+        return {};
+      }));
+  co_return response;
+}
+
+Task<Result<HeartbeatRequest::Response>> ShardService::answer_heartbeat(
+    const HeartbeatRequest& request, const RpcServer::Peer& peer) {
+  MapCache& cache = controller_.cache;
+  const TimePoint deadline = get_now() + kHeartbeatInterval;
+  const std::shared_ptr<ShardSession> session = controller_.fleet.record_heartbeat(request, peer);
+  const auto has_reached = [&](Revision revision) {
+    return cache.get_state().get_revision() >= revision && cache.get_state().get_cluster();
+  };
+  const bool is_behind = !has_reached(request.revision);
+  if (!co_await cache.get_change_signal().wait_until(
+          deadline, [&] { return has_reached(request.revision); })) {
+    co_return make_error(ErrorCode::retry, "the controller's map is behind revision={}",
+                         request.revision);
+  }
+  if (request.cluster_id != controller_.get_map().get_cluster()->id) {
+    co_return make_error(ErrorCode::conflict, "the server belongs to cluster={}, not to cluster={}",
+                         request.cluster_id, controller_.get_map().get_cluster()->id);
+  }
+  if (is_behind) controller_.fleet.record_heartbeat(request, peer);
+
+  const bool has_news = request.needs_snapshot ||
+                        std::ranges::any_of(request.disks,
+                                            [&](const DiskReport& report) {
+                                              return controller_.get_map().has_changed_extents(
+                                                  report.disk, request.revision);
+                                            }) ||
+                        !controller_.get_map().list_attached_volumes(request.revision).empty();
+  if (!has_news && request.awaited_revision > request.revision) {
+    co_await cache.get_change_signal().wait_until(
+        deadline, [&] { return has_reached(request.awaited_revision); });
+  } else if (!has_news) {
+    co_await session->map_changed.wait_until(deadline);
+  }
+  co_return make_update(request);
+}
+
+HeartbeatRequest::Response ShardService::make_update(const HeartbeatRequest& request) const {
+  const MapState& state = controller_.get_map();
+  HeartbeatRequest::Response update{.revision = state.get_revision(),
+                                    .is_snapshot = request.needs_snapshot,
+                                    .settings = state.get_settings(),
+                                    .copy_bytes_per_second = controller_.copy_bytes_per_second};
+  ExtentSet extents;
+  for (const DiskReport& report : request.disks) {
+    const DiskRecord* record = state.find_disk(report.disk);
+    const bool is_revoked =
+        record == nullptr || record->is_lost() || record->shard_instance != request.shard_instance;
+    update.disks.push_back({report.disk, !is_revoked && record->is_flagged(),
+                            !is_revoked && record->is_slow, is_revoked});
+    update.is_snapshot |= !state.collect_changed_extents(report.disk, request.revision, extents);
+  }
+  if (update.is_snapshot) {
+    for (const DiskReport& report : request.disks) {
+      const ExtentSet& all = state.get_disk_extents(report.disk);
+      extents.insert(all.begin(), all.end());
+    }
+  }
+  for (const ExtentId extent : extents) {
+    const ExtentEntry* entry = state.find_entry(extent);
+    update.extents.push_back({extent, entry != nullptr ? std::optional(*entry) : std::nullopt});
+  }
+  for (const VolumeRecord* volume :
+       state.list_attached_volumes(update.is_snapshot ? Revision::none : request.revision)) {
+    update.generations.push_back({volume->id, volume->generation});
+  }
+  return update;
+}
+
+}  // namespace evac

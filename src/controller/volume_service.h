@@ -1,0 +1,32 @@
+#pragma once
+
+#include "controller/controller_state.h"
+#include "protocol/admin_messages.h"
+
+namespace evac {
+
+/// Creates, grows and deletes volumes. Each takes several transactions; the volume record names
+/// the operation in progress, so any controller can complete it.
+class VolumeService {
+ public:
+  VolumeService(ControllerState& controller, RpcServer& server);
+
+  /// Completes the deletions, and undoes the creations, that a controller left unfinished.
+  Task<void> collect_garbage();
+
+ private:
+  Task<Result<VolumeRecord>> create_volume(const CreateVolumeRequest& request,
+                                           const RpcServer::Peer& peer);
+  Task<Result<VolumeRecord>> grow_volume(const GrowVolumeRequest& request,
+                                         const RpcServer::Peer& peer);
+  Task<Result<EmptyResponse>> delete_volume(const DeleteVolumeRequest& request,
+                                            const RpcServer::Peer& peer);
+
+  Task<Result<VolumeRecord>> extend_volume(VolumeId id, uint64_t size_bytes,
+                                           const RpcServer::Peer& peer);
+  Task<Result<void>> erase_volume(VolumeId id);
+
+  ControllerState& controller_;
+};
+
+}  // namespace evac

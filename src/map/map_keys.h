@@ -1,0 +1,63 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "base/codec.h"
+#include "map/extent_entry.h"
+#include "map/map_store.h"
+#include "map/records.h"
+
+/// The layout of the map in the MapStore; see docs/map-format.md.
+namespace evac {
+
+inline constexpr uint8_t kMapFormatVersion = 1;
+
+/// Entries per key. More would save etcd's per-key overhead, but make every change larger.
+inline constexpr uint32_t kEntriesPerPage = 16;
+using ExtentPage = std::vector<ExtentEntry>;
+
+inline constexpr std::string_view kClusterKey = "cluster";
+inline constexpr std::string_view kSettingsKey = "settings";
+inline constexpr std::string_view kLeaderKey = "leader";
+/// Holds the last VolumeId.
+inline constexpr std::string_view kVolumeCounterKey = "volume_counter";
+/// Rewritten to obtain a revision that nobody else has.
+inline constexpr std::string_view kSequenceKey = "sequence";
+inline constexpr std::string_view kDiskPrefix = "disks/";
+inline constexpr std::string_view kVolumePrefix = "volumes/";
+inline constexpr std::string_view kPagePrefix = "extents/";
+inline constexpr std::string_view kTotalsPrefix = "totals/";
+inline constexpr std::string_view kEventPrefix = "events/";
+
+/// Returns the first extent of the page that holds `extent`.
+constexpr ExtentId get_page_start(ExtentId extent) {
+  return {extent.volume, extent.index / kEntriesPerPage * kEntriesPerPage};
+}
+
+std::string make_disk_key(DiskId disk);
+std::string make_volume_key(VolumeId volume);
+std::string make_page_key(ExtentId extent);
+std::string make_totals_key(size_t lane);
+/// Returns the first extent of a page.
+Result<ExtentId> parse_page_key(std::string_view key);
+Result<VolumeId> parse_volume_key(std::string_view key);
+
+template <typename Record>
+KeyValue encode_record(std::string_view key, const Record& record) {
+  return {std::string(key), static_cast<char>(kMapFormatVersion) + encode_value(record)};
+}
+
+template <typename Record>
+Result<Record> decode_record(std::string_view value) {
+  if (value.empty() || value.front() != kMapFormatVersion) {
+    return make_error(ErrorCode::corrupt, "unsupported map format: version={}, expected {}",
+                      value.empty() ? 0 : static_cast<uint8_t>(value.front()), kMapFormatVersion);
+  }
+  return decode_value<Record>(value.substr(1));
+}
+
+/// Returns the change that records an event at the present time.
+KeyValue encode_event(std::string kind, DiskId disk, std::string message);
+
+}  // namespace evac

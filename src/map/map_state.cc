@@ -1,0 +1,204 @@
+#include "map/map_state.h"
+
+#include <ranges>
+
+namespace evac {
+namespace {
+
+/// The change logs of all disks share this many elements, but each keeps a minimum.
+constexpr size_t kTotalLogLength = 2'000'000;
+constexpr size_t kMinimumLogLength = 256;
+
+template <typename Map, typename Key>
+const typename Map::mapped_type* find_value(const Map& map, const Key& key) {
+  const auto found = map.find(key);
+  return found != map.end() ? &found->second : nullptr;
+}
+
+template <typename Record, typename Destination>
+Result<void> assign_record(const KeyValue& change, Destination& destination) {
+  destination =
+      change.value ? Destination(EVAC_TRY(decode_record<Record>(*change.value))) : Destination();
+  return {};
+}
+
+template <typename Record>
+Result<void> assign_element(const KeyValue& change, std::map<std::string, Record>& records) {
+  if (change.value) return assign_record<Record>(change, records[change.key]);
+  records.erase(change.key);
+  return {};
+}
+
+}  // namespace
+
+Result<void> MapState::apply(const KeyValue& change, Revision revision) {
+  if (change.key.starts_with(kPagePrefix)) return apply_page(change, revision);
+  EVAC_TRY(change.key.starts_with(kVolumePrefix) ? apply_volume(change, revision)
+                                                 : apply_record(change));
+  if (change.value) {
+    key_revisions_[change.key] = revision;
+  } else {
+    key_revisions_.erase(change.key);
+  }
+  return {};
+}
+
+Result<void> MapState::apply_record(const KeyValue& change) {
+  if (change.key == kLeaderKey) return assign_record<LeaderRecord>(change, leader_);
+  if (change.key == kClusterKey) return assign_record<ClusterRecord>(change, cluster_);
+  if (change.key == kVolumeCounterKey) return assign_record<VolumeId>(change, last_volume_id_);
+  if (change.key.starts_with(kTotalsPrefix)) return assign_element(change, totals_);
+  if (change.key.starts_with(kEventPrefix)) return assign_element(change, events_);
+  if (change.key == kSettingsKey) {
+    changes_.affects_all_shards = true;
+    return assign_record<Settings>(change, settings_);
+  }
+  if (change.key.starts_with(kDiskPrefix) && change.value) {
+    DiskRecord record = EVAC_TRY(decode_record<DiskRecord>(*change.value));
+    const DiskId id = record.id;
+    disks_[id] = std::move(record);
+    changes_.disk_records.insert(id);
+  }
+  return {};
+}
+
+Result<void> MapState::apply_volume(const KeyValue& change, Revision revision) {
+  const VolumeId id = EVAC_TRY(parse_volume_key(change.key));
+  Generation previous_generation = Generation::none;
+  if (const VolumeRecord* previous = find_volume(id)) {
+    previous_generation = previous->generation;
+    if (previous->state != VolumeState::deleting) volume_ids_.erase(previous->name);
+    volumes_by_revision_.erase({make_condition(change.key).revision, id});
+    volumes_.erase(id);
+  }
+  if (!change.value) return {};
+  const VolumeRecord& record = volumes_[id] = EVAC_TRY(decode_record<VolumeRecord>(*change.value));
+  if (record.state != VolumeState::deleting) volume_ids_[record.name] = id;
+  if (record.generation != Generation::none) volumes_by_revision_.emplace(revision, id);
+  changes_.affects_all_shards |= record.generation != previous_generation;
+  return {};
+}
+
+Result<void> MapState::apply_page(const KeyValue& change, Revision revision) {
+  const ExtentId start = EVAC_TRY(parse_page_key(change.key));
+  ExtentPage entries;
+  EVAC_TRY(assign_record<ExtentPage>(change, entries));
+  Page& page = pages_[start];
+  for (uint32_t index = 0; index < std::max(entries.size(), page.entries.size()); ++index) {
+    const ExtentEntry* before = index < page.entries.size() ? &page.entries[index] : nullptr;
+    const ExtentEntry* after = index < entries.size() ? &entries[index] : nullptr;
+    if (before == nullptr || after == nullptr || before->epoch != after->epoch) {
+      index_entry({start.volume, start.index + index}, before, after, revision);
+    }
+  }
+  extent_count_ += entries.size() - page.entries.size();
+  uint32_t& volume_extent_count = volume_extent_counts_[start.volume];
+  volume_extent_count += static_cast<uint32_t>(entries.size() - page.entries.size());
+  if (volume_extent_count == 0) volume_extent_counts_.erase(start.volume);
+  page = {std::move(entries), revision};
+  if (!change.value) pages_.erase(start);
+  return {};
+}
+
+void MapState::index_entry(ExtentId extent, const ExtentEntry* before, const ExtentEntry* after,
+                           Revision revision) {
+  const DiskList members = after != nullptr ? after->get_members() : DiskList();
+  for (const DiskId disk : before != nullptr ? before->get_members() : DiskList()) {
+    if (contains_disk(members, disk)) continue;
+    disk_indexes_[disk].extents.erase(extent);
+    log_change(disk, extent, revision);
+  }
+  for (const DiskId disk : members) {
+    disk_indexes_[disk].extents.insert(extent);
+    log_change(disk, extent, revision);
+  }
+  if (after != nullptr && after->is_moving()) {
+    moving_extents_.insert(extent);
+  } else if (before != nullptr) {
+    moving_extents_.erase(extent);
+  }
+}
+
+void MapState::log_change(DiskId disk, ExtentId extent, Revision revision) {
+  if (load_revision_ == Revision::none) return;
+  changes_.disk_extents.insert(disk);
+  DiskIndex& index = disk_indexes_[disk];
+  index.log.emplace_back(revision, extent);
+  while (index.log.size() > std::max(kMinimumLogLength, kTotalLogLength / disk_indexes_.size())) {
+    index.log_start = index.log.front().first;
+    index.log.pop_front();
+  }
+}
+
+void MapState::advance_revision(Revision revision) {
+  if (load_revision_ == Revision::none) load_revision_ = revision;
+  revision_ = revision;
+}
+
+Transaction::Condition MapState::make_condition(std::string_view key) const {
+  if (key.starts_with(kPagePrefix)) {
+    const Page* page = find_value(pages_, *parse_page_key(key));
+    return {std::string(key), page != nullptr ? page->revision : Revision::none};
+  }
+  const Revision* revision = find_value(key_revisions_, key);
+  return {std::string(key), revision != nullptr ? *revision : Revision::none};
+}
+
+const DiskRecord* MapState::find_disk(DiskId id) const { return find_value(disks_, id); }
+
+const VolumeRecord* MapState::find_volume(VolumeId id) const { return find_value(volumes_, id); }
+
+const VolumeRecord* MapState::find_volume(const std::string& name) const {
+  const VolumeId* id = find_value(volume_ids_, name);
+  return id != nullptr ? find_volume(*id) : nullptr;
+}
+
+std::vector<const VolumeRecord*> MapState::list_attached_volumes(Revision revision) const {
+  std::vector<const VolumeRecord*> volumes;
+  for (auto element = volumes_by_revision_.rbegin();
+       element != volumes_by_revision_.rend() && element->first > revision; ++element) {
+    volumes.push_back(find_volume(element->second));
+  }
+  return volumes;
+}
+
+const ExtentPage* MapState::find_page(ExtentId extent) const {
+  const Page* page = find_value(pages_, get_page_start(extent));
+  return page != nullptr ? &page->entries : nullptr;
+}
+
+const ExtentEntry* MapState::find_entry(ExtentId extent) const {
+  const ExtentPage* page = find_page(extent);
+  const uint32_t index = extent.index % kEntriesPerPage;
+  return page != nullptr && index < page->size() ? &(*page)[index] : nullptr;
+}
+
+uint32_t MapState::get_extent_count(VolumeId volume) const {
+  const uint32_t* count = find_value(volume_extent_counts_, volume);
+  return count != nullptr ? *count : 0;
+}
+
+const ExtentSet& MapState::get_disk_extents(DiskId disk) const {
+  static const ExtentSet no_extents;
+  const DiskIndex* index = find_value(disk_indexes_, disk);
+  return index != nullptr ? index->extents : no_extents;
+}
+
+bool MapState::collect_changed_extents(DiskId disk, Revision revision, ExtentSet& extents) const {
+  if (revision < load_revision_) return false;
+  const DiskIndex* index = find_value(disk_indexes_, disk);
+  if (index == nullptr) return true;
+  if (revision < index->log_start) return false;
+  for (const auto& [change_revision, extent] : std::views::reverse(index->log)) {
+    if (change_revision <= revision) break;
+    extents.insert(extent);
+  }
+  return true;
+}
+
+bool MapState::has_changed_extents(DiskId disk, Revision revision) const {
+  const DiskIndex* index = find_value(disk_indexes_, disk);
+  return index != nullptr && !index->log.empty() && index->log.back().first > revision;
+}
+
+}  // namespace evac

@@ -1,0 +1,110 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <boost/unordered/unordered_flat_set.hpp>
+#include <deque>
+#include <map>
+#include <set>
+
+#include "map/map_keys.h"
+
+namespace evac {
+
+using ExtentSet = boost::unordered_flat_set<ExtentId>;
+
+/// The decoded map at one revision, with the indexes that a controller needs. Pointers and
+/// references into it are valid until the next change.
+class MapState {
+ public:
+  /// What changed since the last call of `take_changes`.
+  struct Changes {
+    std::set<DiskId> disk_records;
+    /// Disks that are, or were, members of a changed extent.
+    boost::unordered_flat_set<DiskId> disk_extents;
+    bool affects_all_shards = false;
+  };
+
+  /// Applies the state of one key. While the state is being loaded, no change log is kept.
+  Result<void> apply(const KeyValue& change, Revision revision);
+  /// Declares that all changes up to `revision` have been applied; the first call ends loading.
+  void advance_revision(Revision revision);
+  Changes take_changes() { return std::exchange(changes_, {}); }
+
+  Revision get_revision() const { return revision_; }
+  /// Returns the condition that `key` has not changed since this state.
+  Transaction::Condition make_condition(std::string_view key) const;
+
+  const std::optional<ClusterRecord>& get_cluster() const { return cluster_; }
+  const Settings& get_settings() const { return settings_; }
+  const std::optional<LeaderRecord>& get_leader() const { return leader_; }
+  VolumeId get_last_volume_id() const { return last_volume_id_; }
+  const std::map<std::string, MoveTotals>& get_totals() const { return totals_; }
+  /// By key, which is in the order of time.
+  const std::map<std::string, EventRecord>& get_events() const { return events_; }
+
+  const std::map<DiskId, DiskRecord>& get_disks() const { return disks_; }
+  const DiskRecord* find_disk(DiskId id) const;
+
+  const std::map<VolumeId, VolumeRecord>& get_volumes() const { return volumes_; }
+  const VolumeRecord* find_volume(VolumeId id) const;
+  /// Ignores volumes that are being deleted.
+  const VolumeRecord* find_volume(const std::string& name) const;
+  /// Returns the volumes that have a writer and changed after `revision`.
+  std::vector<const VolumeRecord*> list_attached_volumes(Revision revision) const;
+
+  const ExtentPage* find_page(ExtentId extent) const;
+  const ExtentEntry* find_entry(ExtentId extent) const;
+  uint64_t get_extent_count() const { return extent_count_; }
+  /// The entries of a volume have consecutive indices from 0.
+  uint32_t get_extent_count(VolumeId volume) const;
+  const ExtentSet& get_moving_extents() const { return moving_extents_; }
+  const ExtentSet& get_disk_extents(DiskId disk) const;
+  /// Adds the extents of `disk` that changed after `revision`; false if the log is too short.
+  bool collect_changed_extents(DiskId disk, Revision revision, ExtentSet& extents) const;
+  bool has_changed_extents(DiskId disk, Revision revision) const;
+
+ private:
+  struct Page {
+    ExtentPage entries;
+    Revision revision = Revision::none;
+  };
+
+  struct DiskIndex {
+    ExtentSet extents;
+    /// Oldest first; complete for the revisions after `log_start`.
+    std::deque<std::pair<Revision, ExtentId>> log;
+    Revision log_start = Revision::none;
+  };
+
+  Result<void> apply_page(const KeyValue& change, Revision revision);
+  Result<void> apply_volume(const KeyValue& change, Revision revision);
+  Result<void> apply_record(const KeyValue& change);
+  void index_entry(ExtentId extent, const ExtentEntry* before, const ExtentEntry* after,
+                   Revision revision);
+  void log_change(DiskId disk, ExtentId extent, Revision revision);
+
+  Revision revision_ = Revision::none;
+  Revision load_revision_ = Revision::none;
+  Changes changes_;
+  /// For every key that is not a page.
+  std::map<std::string, Revision, std::less<>> key_revisions_;
+
+  std::optional<ClusterRecord> cluster_;
+  Settings settings_;
+  std::optional<LeaderRecord> leader_;
+  VolumeId last_volume_id_ = VolumeId::none;
+  std::map<std::string, MoveTotals> totals_;
+  std::map<std::string, EventRecord> events_;
+  std::map<DiskId, DiskRecord> disks_;
+  std::map<VolumeId, VolumeRecord> volumes_;
+  std::map<std::string, VolumeId> volume_ids_;
+  std::set<std::pair<Revision, VolumeId>> volumes_by_revision_;
+
+  boost::unordered_flat_map<ExtentId, Page> pages_;
+  boost::unordered_flat_map<VolumeId, uint32_t> volume_extent_counts_;
+  uint64_t extent_count_ = 0;
+  ExtentSet moving_extents_;
+  boost::unordered_flat_map<DiskId, DiskIndex> disk_indexes_;
+};
+
+}  // namespace evac

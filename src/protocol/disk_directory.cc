@@ -1,0 +1,56 @@
+#include "protocol/disk_directory.h"
+
+namespace evac {
+namespace {
+
+constexpr Duration kLookupTimeout = 1s;
+/// Lookups that nobody waits for are this far apart, since a dead server fails every request.
+constexpr Duration kBackgroundLookupInterval = 200ms;
+
+}  // namespace
+
+void DiskDirectory::add_locations(const std::vector<DiskLocation>& locations) {
+  for (const DiskLocation& location : locations) {
+    routes_[location.disk] = {&connections_.get_client(location.address), location.presence};
+  }
+}
+
+Task<void> DiskDirectory::refresh_locations(DiskList disks) {
+  if (disks.empty()) co_return;
+  for (const DiskId disk : disks) request_lookup(disk);
+  is_lookup_awaited_ = true;
+  lookup_awaited_.notify_all();
+  const uint64_t lookup_number = started_lookup_count_ + 1;
+  while (completed_lookup_count_ < lookup_number) co_await lookup_completed_.wait();
+}
+
+RpcClient* DiskDirectory::find_connection(DiskId disk) const {
+  const auto found = routes_.find(disk);
+  return found != routes_.end() ? found->second.connection : nullptr;
+}
+
+DiskPresence DiskDirectory::get_presence(DiskId disk) const {
+  const auto found = routes_.find(disk);
+  return found != routes_.end() ? found->second.presence : DiskPresence::online;
+}
+
+void DiskDirectory::request_lookup(DiskId disk) {
+  requested_.insert(disk);
+  if (lookups_.is_empty()) lookups_.spawn(run_lookups());
+}
+
+Task<void> DiskDirectory::run_lookups() {
+  while (!requested_.empty()) {
+    LookupDisksRequest request{{requested_.begin(), requested_.end()}};
+    requested_.clear();
+    is_lookup_awaited_ = false;
+    ++started_lookup_count_;
+    const auto response = co_await controllers_.call(std::move(request), kLookupTimeout);
+    if (response) add_locations(response->disks);
+    ++completed_lookup_count_;
+    lookup_completed_.notify_all();
+    if (!is_lookup_awaited_) co_await lookup_awaited_.wait_for(kBackgroundLookupInterval);
+  }
+}
+
+}  // namespace evac

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <set>
+
+#include "protocol/client_messages.h"
+#include "protocol/controller_client.h"
+#include "protocol/storage_messages.h"
+
+namespace evac {
+
+/// Routes requests to disks. Locations are looked up in batches, on first use and after a failure.
+/// An outdated location is harmless, because the receiver checks the disk id.
+class DiskDirectory {
+ public:
+  DiskDirectory(ControllerClient& controllers, RpcClientPool& connections)
+      : controllers_(controllers), connections_(connections) {}
+
+  /// Sends a request that has a ReplicaHeader to the disk named in it.
+  template <typename Request>
+  Task<Result<typename Request::Response>> call(Request request) {
+    const DiskId disk = request.header.disk;
+    if (find_connection(disk) == nullptr) co_await refresh_locations({disk});
+    RpcClient* connection = find_connection(disk);
+    if (connection == nullptr) {
+      co_return make_error(ErrorCode::unavailable, "the location of {} is unknown", disk);
+    }
+    auto response = co_await connection->call(request);
+    if (!response && response.error().code == ErrorCode::unavailable) request_lookup(disk);
+    co_return response;
+  }
+
+  void add_locations(const std::vector<DiskLocation>& locations);
+  /// Waits for one lookup of `disks`, which may fail.
+  Task<void> refresh_locations(DiskList disks);
+
+  /// Returns null if the location is unknown.
+  RpcClient* find_connection(DiskId disk) const;
+  DiskPresence get_presence(DiskId disk) const;
+
+ private:
+  struct Route {
+    RpcClient* connection = nullptr;
+    DiskPresence presence = DiskPresence::online;
+  };
+
+  void request_lookup(DiskId disk);
+  Task<void> run_lookups();
+
+  ControllerClient& controllers_;
+  RpcClientPool& connections_;
+  boost::unordered_flat_map<DiskId, Route> routes_;
+  std::set<DiskId> requested_;
+  uint64_t started_lookup_count_ = 0;
+  uint64_t completed_lookup_count_ = 0;
+  Signal lookup_awaited_;
+  Signal lookup_completed_;
+  bool is_lookup_awaited_ = false;
+  TaskScope lookups_;
+};
+
+}  // namespace evac

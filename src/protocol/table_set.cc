@@ -1,0 +1,41 @@
+#include "protocol/table_set.h"
+
+namespace evac {
+
+BlockInfo TableSet::Table::get_block(uint32_t index) const {
+  const auto found = positions.find(index);
+  return found != positions.end() ? response.blocks[found->second] : BlockInfo{.index = index};
+}
+
+void TableSet::request_tables(ReplicaRound& round, const DiskList& disks,
+                              const GetTableRequest& request) {
+  for (const DiskId disk : disks) {
+    round.send(disk, request, [this, disk](GetTableRequest::Response& response) {
+      Table& table = tables_[disk] = {std::move(response)};
+      table.positions.reserve(table.response.blocks.size());
+      for (uint32_t position = 0; const BlockInfo& block : table.response.blocks) {
+        table.positions.emplace(block.index, position++);
+      }
+    });
+  }
+}
+
+std::vector<uint32_t> TableSet::get_written_indices() const {
+  std::vector<uint32_t> indices;
+  for (const auto& [disk, table] : tables_) {
+    for (const BlockInfo& block : table.response.blocks) indices.push_back(block.index);
+  }
+  std::ranges::sort(indices);
+  indices.erase(std::ranges::unique(indices).begin(), indices.end());
+  return indices;
+}
+
+Quorum TableSet::get_quorum(const ExtentEntry& entry, uint32_t index) const {
+  Quorum quorum(entry);
+  for (const auto& [disk, table] : tables_) {
+    quorum.record_answer(make_answer(disk, table.response.status, table.get_block(index).version));
+  }
+  return quorum;
+}
+
+}  // namespace evac

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <map>
+
+#include "protocol/replica_round.h"
+
+namespace evac {
+
+/// The version tables that the replicas of one extent returned in one round.
+class TableSet {
+ public:
+  struct Table {
+    /// Returns the state of a block, which is version 0 if the table does not list it.
+    BlockInfo get_block(uint32_t index) const;
+
+    GetTableRequest::Response response;
+    /// Maps a block index to its position in `response.blocks`.
+    boost::unordered_flat_map<uint32_t, uint32_t> positions;
+  };
+
+  /// Sends `request` to each of `disks`. This object must outlive the round's requests.
+  void request_tables(ReplicaRound& round, const DiskList& disks, const GetTableRequest& request);
+
+  const std::map<DiskId, Table>& get_tables() const { return tables_; }
+  /// Returns, in ascending order, the indices that any table lists.
+  std::vector<uint32_t> get_written_indices() const;
+  /// Returns the answers about one block.
+  Quorum get_quorum(const ExtentEntry& entry, uint32_t index = 0) const;
+
+ private:
+  std::map<DiskId, Table> tables_;
+};
+
+}  // namespace evac

@@ -1,0 +1,31 @@
+#pragma once
+
+#include "protocol/table_set.h"
+
+namespace evac {
+
+/// A block that a synchronizing replica lacks or cannot read.
+struct MissingBlock {
+  /// True if a replica whose state is `local` needs nothing from the remaining sources.
+  bool is_obtained(const BlockInfo& local) const;
+  /// True if the synchronization may complete with `local` although every source has been tried.
+  bool is_acceptable(const BlockInfo& local) const;
+
+  struct Source {
+    DiskId disk = DiskId::none;
+    BlockInfo block;
+  };
+
+  uint32_t index = 0;
+  Version floor;
+  /// The peers that hold an acceptable version, in the order in which they are tried.
+  boost::container::small_vector<Source, 3> sources;
+  /// Number of `sources` that have been tried.
+  size_t tried_count = 0;
+};
+
+/// Compares the table of `target` with the others. `source_order` ranks the peers, best first.
+std::vector<MissingBlock> find_missing_blocks(const ExtentEntry& entry, const TableSet& tables,
+                                              DiskId target, const DiskList& source_order);
+
+}  // namespace evac

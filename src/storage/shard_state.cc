@@ -1,0 +1,87 @@
+#include "storage/shard_state.h"
+
+namespace evac {
+namespace {
+
+constexpr Duration kRevisionTimeout = 250ms;
+
+}  // namespace
+
+void Replica::cancel_synchronization() {
+  const std::shared_ptr<SynchronizationJob> cancelled = std::move(job);
+  if (!cancelled) return;
+  cancelled->task.cancel_all();
+  cancelled->result = make_error(ErrorCode::retry, "the entry of extent={} changed", extent);
+  cancelled->ended.notify_all();
+}
+
+HostedDisk::~HostedDisk() {
+  for (const auto& [extent, replica] : replicas) replica->cancel_synchronization();
+}
+
+void HostedDisk::apply_entry(ExtentId extent, const std::optional<ExtentEntry>& entry,
+                             bool is_snapshot) {
+  const auto found = replicas.find(extent);
+  if (!entry || !entry->has_member(id)) {
+    if (found == replicas.end()) return;
+    found->second->cancel_synchronization();
+    found->second->entry = {};
+    replicas.erase(found);
+    unverified_extents.erase(extent);
+    store->drop_extent(extent);
+    return;
+  }
+
+  std::shared_ptr<Replica> replica = found != replicas.end() ? found->second : nullptr;
+  if (!replica) {
+    replica = replicas[extent] = std::make_shared<Replica>();
+    replica->extent = extent;
+    replica->peer_start_revision = start_revision;
+    // No earlier process can have acknowledged a write to an extent created after the first view.
+    replica->is_verified = entry->epoch == Epoch::first && !is_snapshot;
+  }
+  if (entry->epoch <= replica->entry.epoch) return;
+  replica->cancel_synchronization();
+  replica->entry = *entry;
+  if (!replica->is_verified && contains_disk(entry->current, id)) {
+    unverified_extents.insert(extent);
+    degraded.notify_all();
+  }
+}
+
+void HostedDisk::mark_verified(Replica& replica) {
+  replica.is_verified = true;
+  unverified_extents.erase(replica.extent);
+}
+
+std::vector<ExtentId> HostedDisk::list_degraded_extents() const {
+  std::vector<ExtentId> extents(unverified_extents.begin(), unverified_extents.end());
+  for (const ExtentId extent : store->list_corrupt_extents()) {
+    if (!unverified_extents.contains(extent)) extents.push_back(extent);
+  }
+  return extents;
+}
+
+HostedDisk* ShardState::find_disk(DiskId id) const {
+  const auto found = std::ranges::find_if(disks, [&](const auto& disk) { return disk->id == id; });
+  return found != disks.end() ? found->get() : nullptr;
+}
+
+Task<bool> ShardState::wait_for_revision(Revision target) {
+  if (target > std::max(revision, awaited_revision)) {
+    awaited_revision = target;
+    report_changed.notify_all();
+  }
+  const bool has_reached = co_await revision_advanced.wait_until(
+      get_now() + kRevisionTimeout, [&] { return revision >= target; });
+  // A revision that does not exist must not keep later requests from being awaited.
+  if (!has_reached) awaited_revision = Revision::none;
+  co_return has_reached;
+}
+
+Generation ShardState::raise_generation(VolumeId volume, Generation generation) {
+  Generation& known = generations[volume];
+  return known = std::max(known, generation);
+}
+
+}  // namespace evac

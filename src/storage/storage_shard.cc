@@ -1,0 +1,169 @@
+#include "storage/storage_shard.h"
+
+#include "base/log.h"
+#include "storage/disk_maintenance.h"
+#include "storage/map_follower.h"
+#include "storage/replica_service.h"
+
+namespace evac {
+namespace {
+
+constexpr Duration kControllerTimeout = 5s;
+constexpr Duration kRestartDelay = 500ms;
+
+/// One registration of a shard's disks, from opening them until the map revokes one.
+class ShardInstance {
+ public:
+  ShardInstance(Network& network, const StoreOpener& open_store, const ShardOptions& options)
+      : network_(network),
+        open_store_(open_store),
+        options_(options),
+        shard_(network, options.controllers),
+        service_(shard_, server_) {
+    server_.add_method(*this, &ShardInstance::add_disk);
+  }
+
+  /// Succeeds when the shard has to register again.
+  Task<Result<void>> run() {
+    server_.start(EVAC_CO_TRY(network_.listen(options_.listen_address)));
+    const auto known =
+        EVAC_CO_TRY(co_await call_until_answered(GetClusterRequest{options_.server}));
+    shard_.cluster = known.cluster;
+
+    std::vector<Task<OpenedDisk>> openings;
+    for (const DiskSpecification& specification : list_own_disks(known.disks)) {
+      openings.push_back(open_disk(specification));
+    }
+    EVAC_CO_TRY(co_await register_disks(co_await wait_for_all(std::move(openings))));
+    is_registered_ = true;
+
+    Signal revoked;
+    const auto follow_until_revoked = [&](RpcClient* controller) -> Task<void> {
+      co_await follow_controller(shard_, *controller);
+      revoked.notify_all();
+    };
+    TaskScope followers;
+    for (RpcClient* controller : shard_.controllers.get_connections()) {
+      followers.spawn(follow_until_revoked(controller));
+    }
+    co_await revoked.wait();
+    co_return {};
+  }
+
+ private:
+  struct OpenedDisk {
+    DiskRegistration registration;
+    Result<std::unique_ptr<BlockStore>> store;
+  };
+
+  template <typename Request>
+  Task<Result<typename Request::Response>> call_until_answered(Request request) {
+    while (true) {
+      auto response = co_await shard_.controllers.call(request, kControllerTimeout);
+      if (response || !is_transient(response.error().code)) co_return response;
+      log_message(LogLevel::warning, "waiting for a controller: {}", response.error().message);
+    }
+  }
+
+  std::vector<DiskSpecification> list_own_disks(const std::vector<DiskRecord>& recorded) const {
+    std::vector<DiskSpecification> disks;
+    std::set<std::string> paths;
+    for (size_t index = 0; index < options_.disks.size(); ++index) {
+      paths.insert(options_.disks[index].path);
+      if (index % options_.shard_count == options_.shard_index) {
+        disks.push_back(options_.disks[index]);
+      }
+    }
+    for (const DiskRecord& record : recorded) {
+      if (record.shard_index % options_.shard_count == options_.shard_index &&
+          paths.insert(record.path).second) {
+        disks.push_back({.path = record.path});
+      }
+    }
+    return disks;
+  }
+
+  Task<OpenedDisk> open_disk(DiskSpecification specification) {
+    OpenedDisk disk{
+        {.path = specification.path},
+        co_await open_store_(specification, {shard_.cluster.id, shard_.cluster.extent_blocks})};
+    if (!disk.store) {
+      log_message(LogLevel::error, "cannot open disk: path={} {}", specification.path,
+                  disk.store.error().message);
+      co_return disk;
+    }
+    BlockStore& store = **disk.store;
+    const HealthSample health = store.get_device().get_health_sample();
+    disk.registration.uuid = store.get_uuid();
+    disk.registration.model = health.model;
+    disk.registration.firmware =
+        specification.firmware.empty() ? health.firmware : specification.firmware;
+    disk.registration.capacity_bytes = store.get_usage().capacity_bytes;
+    disk.registration.map_revision = store.get_map_revision();
+    co_return disk;
+  }
+
+  /// Returns the id of each disk, or DiskId::none if it is not served.
+  Task<Result<std::vector<DiskId>>> register_disks(std::vector<OpenedDisk> disks) {
+    RegisterDisksRequest request{options_.server, options_.rack, options_.shard_index,
+                                 options_.advertised_address, shard_.instance};
+    for (const OpenedDisk& disk : disks) request.disks.push_back(disk.registration);
+    const auto response = EVAC_CO_TRY(co_await call_until_answered(request));
+    for (size_t index = 0; index < disks.size(); ++index) {
+      const DiskId id = response.disks.at(index);
+      if (!disks[index].store) continue;
+      if (id == DiskId::none) {
+        log_message(LogLevel::warning,
+                    "disk was removed from the cluster; erase it to use it again: path={}",
+                    disks[index].registration.path);
+        continue;
+      }
+      log_message(LogLevel::info, "serving disk: disk={} path={}", id,
+                  disks[index].registration.path);
+      shard_.directory.add_locations({{id, options_.advertised_address}});
+      shard_.disks.push_back(std::make_unique<HostedDisk>(id, std::move(*disks[index].store),
+                                                          response.start_revision));
+      maintenance_.spawn(maintain_disk(shard_, *shard_.disks.back()));
+    }
+    shard_.report_changed.notify_all();
+    co_return response.disks;
+  }
+
+  Task<Result<AddDiskRequest::Response>> add_disk(const AddDiskRequest& request) {
+    if (!is_registered_) co_return make_error(ErrorCode::retry, "the server is still starting");
+    std::vector<OpenedDisk> disks;
+    disks.push_back(co_await open_disk({request.path, request.size_bytes}));
+    if (!disks[0].store) co_return std::unexpected(disks[0].store.error());
+    const DiskId id = EVAC_CO_TRY(co_await register_disks(std::move(disks))).at(0);
+    if (id == DiskId::none) {
+      co_return make_error(ErrorCode::conflict,
+                           "path={} holds a removed disk; erase it to add it again", request.path);
+    }
+    co_await shard_.revision_advanced.wait_until(get_now() + kControllerTimeout,
+                                                 [&] { return shard_.find_disk(id)->is_loaded; });
+    co_return AddDiskRequest::Response{id};
+  }
+
+  Network& network_;
+  const StoreOpener& open_store_;
+  const ShardOptions& options_;
+  ShardState shard_;
+  bool is_registered_ = false;
+  TaskScope maintenance_;
+  RpcServer server_;
+  ReplicaService service_;
+};
+
+}  // namespace
+
+Task<Error> run_storage_shard(Network& network, StoreOpener open_store, ShardOptions options) {
+  while (true) {
+    const Result<void> result = co_await ShardInstance(network, open_store, options).run();
+    if (!result) co_return result.error();
+    log_message(LogLevel::warning, "the map has revoked a disk; registering again: shard={}",
+                options.shard_index);
+    co_await sleep_for(kRestartDelay);
+  }
+}
+
+}  // namespace evac

@@ -1,0 +1,279 @@
+#include "storage/synchronizer.h"
+
+#include <cmath>
+
+#include "storage/copy_plan.h"
+
+namespace evac {
+namespace {
+
+/// How long sufficient answers wait for the other members, which may be better sources.
+constexpr Duration kStragglerTimeout = 100ms;
+constexpr Duration kAbandonTimeout = 2s;
+/// Up to this extent size, a table costs no more than the round trip that a digest could save.
+constexpr uint32_t kSmallExtentBlocks = 64;
+/// A rotational disk pays one seek for each batch.
+constexpr size_t kRotationalBatchBlocks = 64;
+constexpr size_t kSolidStateBatchBlocks = 16;
+constexpr size_t kBatchesPerJob = 2;
+constexpr size_t kBatchesPerDisk = 4;
+constexpr size_t kMaximumUnscrubbedCopies = 65536;
+
+/// One run of a SynchronizationJob. It is cancelled when the replica's epoch changes.
+class Synchronization {
+ public:
+  Synchronization(ShardState& shard, HostedDisk& disk, Replica& replica, SynchronizationJob& job)
+      : shard_(shard),
+        disk_(disk),
+        replica_(replica),
+        job_(job),
+        observed_{replica.entry, shard.revision} {}
+
+  Task<Result<void>> run() {
+    if (shard_.cluster.extent_blocks > kSmallExtentBlocks) {
+      EVAC_CO_TRY(co_await collect_tables(0));
+      if (has_matching_digests()) co_return {};
+    }
+    EVAC_CO_TRY(co_await collect_tables(shard_.cluster.extent_blocks));
+    missing_ = find_missing_blocks(observed_.entry, tables_, disk_.id, rank_sources());
+    if (missing_.empty()) co_return {};
+
+    const auto new_block_count = std::ranges::count_if(missing_, [&](const MissingBlock& block) {
+      return block.sources[0].block.state != BlockState::zero &&
+             get_local_block(block.index).state == BlockState::zero;
+    });
+    const auto reservation = EVAC_CO_TRY(disk_.store->reserve_space(
+        replica_.extent, static_cast<uint32_t>(new_block_count), get_space_class()));
+    while (const std::optional<DiskId> source = find_next_source()) {
+      EVAC_CO_TRY(co_await copy_from_source(*source));
+    }
+    for (const MissingBlock& block : missing_) {
+      if (block.is_acceptable(get_local_block(block.index))) continue;
+      co_return make_error(ErrorCode::corrupt,
+                           "no readable copy of extent={} block_index={} at version={}",
+                           replica_.extent, block.index, block.floor);
+    }
+    if (disk_.unscrubbed_copies.size() < kMaximumUnscrubbedCopies) {
+      disk_.unscrubbed_copies.push_back(replica_.extent);
+    }
+    co_return {};
+  }
+
+ private:
+  BlockInfo get_local_block(uint32_t index) const {
+    return disk_.store->get_block_info(replica_.extent, index);
+  }
+
+  bool is_planned() const { return job_.priority != IoPriority::repair; }
+
+  SpaceClass get_space_class() const {
+    const bool is_new_member = !contains_disk(observed_.entry.current, disk_.id);
+    return is_planned() && is_new_member ? SpaceClass::planned_move : SpaceClass::repair;
+  }
+
+  bool is_sufficient(const Quorum& quorum) const {
+    return quorum.find_answer(disk_.id) != nullptr &&
+           quorum.can_synchronize([&](DiskId disk) { return shard_.directory.get_presence(disk); });
+  }
+
+  Task<Result<void>> collect_tables(uint32_t block_count) {
+    const ExtentEntry& entry = observed_.entry;
+    tables_ = {};
+    ReplicaRound round(shard_.directory, replica_.extent, observed_);
+    tables_.request_tables(
+        round, entry.get_members(),
+        {.block_count = block_count,
+         .peer_start_revision = replica_.is_verified ? Revision::none : disk_.start_revision});
+    while (!round.get_pending_disks().empty() && !round.get_redirect()) {
+      const Quorum quorum = tables_.get_quorum(entry);
+      const bool can_proceed = quorum.get_read_floor() && quorum.find_answer(disk_.id) != nullptr;
+      if (!co_await round.wait_for_progress(can_proceed ? get_now() + kStragglerTimeout
+                                                        : TimePoint::max())) {
+        break;
+      }
+    }
+    if (!round.get_redirect() && !tables_.get_quorum(entry).get_read_floor()) {
+      DiskList silent_disks;
+      for (const ReplicaRound::Failure& failure : round.get_failures()) {
+        silent_disks.push_back(failure.disk);
+      }
+      co_await shard_.directory.refresh_locations(silent_disks);
+    }
+    if (!round.get_redirect() && is_sufficient(tables_.get_quorum(entry))) co_return {};
+    co_return std::unexpected(round.describe_failure());
+  }
+
+  /// True if the members whose versions equal the local ones are sufficient by themselves.
+  bool has_matching_digests() const {
+    const ExtentSummary& local = tables_.get_tables().at(disk_.id).response.summary;
+    if (local.corrupt_block_count > 0) return false;
+    Quorum matching(observed_.entry);
+    bool do_all_match = true;
+    for (const auto& [disk, table] : tables_.get_tables()) {
+      const bool does_match = table.response.summary.digest == local.digest;
+      if (does_match) matching.record_answer(make_answer(disk, table.response.status));
+      do_all_match &= does_match;
+    }
+    return do_all_match || matching.get_read_floor();
+  }
+
+  DiskList rank_sources() const {
+    DiskList sources;
+    for (const auto& [disk, table] : tables_.get_tables()) {
+      if (disk != disk_.id) sources.push_back(disk);
+    }
+    std::ranges::sort(sources, {}, [&](DiskId disk) {
+      const ReplicaStatus& status = tables_.get_tables().at(disk).response.status;
+      return std::tuple(disk != job_.preferred_source, status.is_unhealthy,
+                        !contains_disk(observed_.entry.current, disk), status.queue_length, disk);
+    });
+    return sources;
+  }
+
+  /// Returns the source to try next for `block`, or null if it is obtained or none is left.
+  const MissingBlock::Source* find_untried_source(const MissingBlock& block) const {
+    const bool is_done = block.tried_count == block.sources.size() ||
+                         block.is_obtained(get_local_block(block.index));
+    return is_done ? nullptr : &block.sources[block.tried_count];
+  }
+
+  std::optional<DiskId> find_next_source() const {
+    for (const MissingBlock& block : missing_) {
+      if (const MissingBlock::Source* source = find_untried_source(block)) return source->disk;
+    }
+    return std::nullopt;
+  }
+
+  /// Copies the blocks whose next source is `source`, in the order of their position on it.
+  Task<Result<void>> copy_from_source(DiskId source) {
+    const TableSet::Table& table = tables_.get_tables().at(source);
+    std::vector<uint32_t> positions;
+    std::vector<Block> zero_blocks;
+    for (MissingBlock& block : missing_) {
+      const MissingBlock::Source* next = find_untried_source(block);
+      if (next == nullptr || next->disk != source) continue;
+      ++block.tried_count;
+      if (next->block.state == BlockState::zero) {
+        zero_blocks.push_back({block.index, next->block.version});
+      } else {
+        positions.push_back(table.positions.at(block.index));
+      }
+    }
+    EVAC_CO_TRY(co_await store_blocks(std::move(zero_blocks)));
+    std::ranges::sort(positions);
+
+    const size_t batch_size = disk_.store->get_device().get_properties().is_rotational
+                                  ? kRotationalBatchBlocks
+                                  : kSolidStateBatchBlocks;
+    co_return co_await run_concurrently(
+        divide_rounding_up(positions.size(), batch_size), kBatchesPerJob, [&](size_t batch_index) {
+          const std::span rest = std::span(positions).subspan(batch_index * batch_size);
+          std::vector<uint32_t> indices;
+          for (const uint32_t position : rest.first(std::min(rest.size(), batch_size))) {
+            indices.push_back(table.response.blocks[position].index);
+          }
+          return copy_batch(source, std::move(indices), batch_size * kBatchesPerDisk);
+        });
+  }
+
+  Task<Result<void>> copy_batch(DiskId source, std::vector<uint32_t> indices, size_t window_size) {
+    Semaphore& window = disk_.copy_windows.try_emplace(job_.priority, window_size).first->second;
+    const Semaphore::Permit permit = co_await window.acquire(indices.size());
+    EVAC_CO_TRY(co_await wait_for_throttle(indices.size() * kBlockSize));
+    auto response = co_await shard_.directory.call(
+        FetchBlocksRequest{{source, replica_.extent, observed_.entry.epoch, observed_.revision},
+                           std::move(indices),
+                           job_.priority});
+    // Any failure of the source is reported as such, so that this disk is not blamed for it.
+    if (!response || response->status.is_stale) {
+      co_return make_error(ErrorCode::unavailable, "cannot read extent={} from {}: {}",
+                           replica_.extent, source,
+                           response ? "the entry is outdated" : response.error().message);
+    }
+    if (!std::ranges::all_of(response->blocks, [&](const Block& block) {
+          return block.index < shard_.cluster.extent_blocks && is_intact(block);
+        })) {
+      co_return make_error(ErrorCode::unavailable, "blocks of extent={} from {} arrived damaged",
+                           replica_.extent, source);
+    }
+    const size_t block_count = response->blocks.size();
+    EVAC_CO_TRY(co_await store_blocks(std::move(response->blocks)));
+    job_.copied_block_count += block_count;
+    disk_.copied_block_count += block_count;
+    disk_.last_copy_time = get_now();
+    co_return {};
+  }
+
+  Task<Result<void>> store_blocks(std::vector<Block> blocks) {
+    if (blocks.empty()) co_return {};
+    co_return co_await disk_.store->write_blocks(replica_.extent, std::move(blocks), job_.priority,
+                                                 get_space_class());
+  }
+
+  /// Waits until `byte_count` may be copied. Fails if the job is paused or nobody waits for it.
+  Task<Result<void>> wait_for_throttle(size_t byte_count) {
+    constexpr Duration kRecheckInterval = 50ms;
+    while (true) {
+      const TimePoint now = get_now();
+      if (job_.waiter_count == 0 && now > job_.last_wait_end + kAbandonTimeout) {
+        co_return make_error(ErrorCode::retry, "nobody waits for extent={}", replica_.extent);
+      }
+      if (!is_planned()) co_return {};
+      if (shard_.settings.is_evacuation_paused) {
+        co_return make_error(ErrorCode::retry, "evacuation is paused");
+      }
+      const double rate = shard_.copy_bytes_per_second;
+      if (job_.priority == IoPriority::exposed || std::isinf(rate)) co_return {};
+      const Duration elapsed = now - std::exchange(disk_.throttle_time, now);
+      disk_.throttle_debt = std::max(0.0, disk_.throttle_debt - rate * to_seconds(elapsed));
+      if (disk_.throttle_debt < 1) {
+        disk_.throttle_debt = static_cast<double>(byte_count);
+        co_return {};
+      }
+      co_await sleep_for(
+          std::min(kRecheckInterval, from_seconds(disk_.throttle_debt / rate) + 1us));
+    }
+  }
+
+  ShardState& shard_;
+  HostedDisk& disk_;
+  Replica& replica_;
+  SynchronizationJob& job_;
+  ObservedEntry observed_;
+  TableSet tables_;
+  std::vector<MissingBlock> missing_;
+};
+
+Task<void> run_job(ShardState& shard, HostedDisk& disk, Replica& replica, SynchronizationJob& job) {
+  job.result = co_await Synchronization(shard, disk, replica, job).run();
+  if (*job.result) disk.mark_verified(replica);
+  job.ended.notify_all();
+}
+
+}  // namespace
+
+Task<Result<SynchronizationProgress>> synchronize_replica(ShardState& shard, HostedDisk& disk,
+                                                          std::shared_ptr<Replica> replica,
+                                                          IoPriority priority,
+                                                          DiskId preferred_source,
+                                                          TimePoint deadline) {
+  if (!replica->job || (replica->job->result && !*replica->job->result)) {
+    replica->job = std::make_shared<SynchronizationJob>();
+    replica->job->task.spawn(run_job(shard, disk, *replica, *replica->job));
+  }
+  const std::shared_ptr<SynchronizationJob> job = replica->job;
+  job->priority = job->waiter_count == 0 ? priority : std::min(job->priority, priority);
+  job->preferred_source = preferred_source;
+  ++job->waiter_count;
+  const ScopeExit leave([&] {
+    --job->waiter_count;
+    job->last_wait_end = get_now();
+  });
+  if (!job->result) co_await job->ended.wait_until(deadline);
+  if (!job->result) co_return SynchronizationProgress{false, job->copied_block_count};
+  if (replica->job == job) replica->job.reset();
+  EVAC_CO_TRY(*job->result);
+  co_return SynchronizationProgress{true, job->copied_block_count};
+}
+
+}  // namespace evac

@@ -1,0 +1,20 @@
+#pragma once
+
+#include "storage/shard_state.h"
+
+namespace evac {
+
+struct SynchronizationProgress {
+  bool is_complete = false;
+  uint32_t copied_block_count = 0;
+};
+
+/// Starts or joins the synchronization of `replica` at its present epoch, and waits until it ends
+/// or `deadline` passes. See "Synchronization" in docs/protocol.md.
+Task<Result<SynchronizationProgress>> synchronize_replica(ShardState& shard, HostedDisk& disk,
+                                                          std::shared_ptr<Replica> replica,
+                                                          IoPriority priority,
+                                                          DiskId preferred_source,
+                                                          TimePoint deadline);
+
+}  // namespace evac
