@@ -91,7 +91,7 @@ Result<void> check_new_directory(const ClusterLayout& layout) {
 }
 
 /// Returns the number of started processes. After a failure none of them is left running.
-Result<size_t> start_stopped_processes(const ClusterLayout& layout) {
+Result<size_t> start_stopped_processes(const ClusterLayout& layout, bool is_new) {
   std::vector<LocalProcess> stopped;
   std::ranges::copy_if(layout.get_processes(), std::back_inserter(stopped),
                        [](const LocalProcess& process) { return !find_process_id(process); });
@@ -100,6 +100,7 @@ Result<size_t> start_stopped_processes(const ClusterLayout& layout) {
   EVAC_TRY(layout.write_missing_files());
   Result<void> status = start_processes(session, stopped);
   if (status) status = wait_until_serving(session, layout);
+  if (status && is_new) status = check_new_disks(session, layout);
   if (status) return stopped.size();
   EVAC_TRY(kill_processes(stopped));
   return std::unexpected(status.error());
@@ -117,7 +118,7 @@ Result<void> start_cluster(Invocation& invocation, UpOptions& given) {
   const ClusterLayout layout =
       EVAC_TRY(is_new ? new_layout : load_matching_cluster(invocation, given));
   if (is_new) EVAC_TRY(check_new_directory(layout));
-  const size_t started_count = EVAC_TRY(start_stopped_processes(layout));
+  const size_t started_count = EVAC_TRY(start_stopped_processes(layout, is_new));
   print_result(invocation,
                {{"directory", layout.get_directory()}, {"started_count", started_count}},
                fmt::format("The cluster in {} is serving; started {} of its {} processes",

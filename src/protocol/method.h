@@ -16,6 +16,7 @@ enum class Method : uint16_t {
   list_extents = 7,
   add_disk = 8,
   inject_faults = 9,
+  probe_shard = 10,
 
   // Served by controllers, for storage shards.
   get_cluster = 100,

@@ -148,6 +148,12 @@ struct AddDiskRequest {
   uint64_t size_bytes = 0;
 };
 
+/// ErrorCode::retry until the shard has registered its disks and loaded their map entries.
+struct ProbeShardRequest {
+  static constexpr Method kMethod = Method::probe_shard;
+  using Response = EmptyResponse;
+};
+
 struct InjectFaultsRequest {
   static constexpr Method kMethod = Method::inject_faults;
   using Response = EmptyResponse;

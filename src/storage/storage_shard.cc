@@ -21,6 +21,7 @@ class ShardInstance {
         shard_(network, options.controllers),
         service_(shard_, server_) {
     server_.add_method(*this, &ShardInstance::add_disk);
+    server_.add_method(*this, &ShardInstance::probe_shard);
   }
 
   /// Succeeds when the shard has to register again.
@@ -142,6 +143,12 @@ class ShardInstance {
     co_await shard_.revision_advanced.wait_until(get_now() + kControllerTimeout,
                                                  [&] { return shard_.find_disk(id)->is_loaded; });
     co_return AddDiskRequest::Response{id};
+  }
+
+  Task<Result<EmptyResponse>> probe_shard(const ProbeShardRequest& /*request*/) {
+    const auto is_loaded = [](const auto& disk) { return disk->is_loaded; };
+    if (is_registered_ && std::ranges::all_of(shard_.disks, is_loaded)) co_return EmptyResponse{};
+    co_return make_error(ErrorCode::retry, "the server is still starting");
   }
 
   Network& network_;

@@ -63,13 +63,10 @@ Result<void> probe_listeners(ClusterSession& session, const LocalProcess& proces
   return status;
 }
 
-/// A shard gives a retry hint until it has registered its disks and loaded the map. After that it
-/// answers that it has no such disk.
 Result<void> probe_shard(ClusterSession& session, const std::string& address) {
-  const auto response = session.get_loop().run(run_with_timeout(
-      kRequestTimeout, session.get_connections().get_client(address).call(ListExtentsRequest{})));
-  if (response || !is_transient(response.error().code)) return {};
-  return std::unexpected(response.error());
+  EVAC_TRY(session.get_loop().run(run_with_timeout(
+      kRequestTimeout, session.get_connections().get_client(address).call(ProbeShardRequest{}))));
+  return {};
 }
 
 /// Restarted replicas count as degraded until they have compared versions with their peers.
@@ -122,6 +119,18 @@ Result<void> wait_until_serving(ClusterSession& session, const ClusterLayout& la
   }
   EVAC_TRY(wait_for_recovery(session));
   return check_running(layout.get_processes());
+}
+
+Result<void> check_new_disks(ClusterSession& session, const ClusterLayout& layout) {
+  const std::vector<DiskSummary> disks = EVAC_TRY(session.list_disks());
+  for (const LocalProcess& process : layout.get_processes()) {
+    const auto disk_count = std::ranges::count_if(
+        disks, [&](const DiskSummary& disk) { return disk.record.server == process.name; });
+    if (process.role != "storage" || disk_count >= layout.get_options().disks_per_server) continue;
+    return make_error(ErrorCode::io_error, "{} opened {} of its {} disks; {}", process.name,
+                      disk_count, layout.get_options().disks_per_server, format_log_tail(process));
+  }
+  return {};
 }
 
 }  // namespace evac

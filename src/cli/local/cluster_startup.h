@@ -15,4 +15,7 @@ Result<void> start_processes(ClusterSession& session, std::span<const LocalProce
 /// no longer falls. Fails if a process exits.
 Result<void> wait_until_serving(ClusterSession& session, const ClusterLayout& layout);
 
+/// Fails if a server of a new cluster could not create all of its disks.
+Result<void> check_new_disks(ClusterSession& session, const ClusterLayout& layout);
+
 }  // namespace evac
