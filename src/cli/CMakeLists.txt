@@ -10,5 +10,5 @@ if(NOT EVAC_SANITIZERS)
   find_library(MIMALLOC_LIBRARY mimalloc REQUIRED)
   target_link_libraries(evac PRIVATE ${MIMALLOC_LIBRARY})
 endif()
-target_link_libraries(evac PRIVATE evac_config evac_controller evac_etcd evac_nbd evac_storage
-                      CLI11::CLI11)
+target_link_libraries(evac PRIVATE evac_bench evac_config evac_controller evac_etcd evac_nbd
+                      evac_storage CLI11::CLI11)
