@@ -1,0 +1,221 @@
+#include "evac/client.h"
+
+#include <algorithm>
+
+#include "config/client_config.h"
+#include "library/executor.h"
+#include "protocol/admin_messages.h"
+#include "protocol/client_messages.h"
+
+namespace evacstore {
+namespace {
+
+using evac::ErrorCode;
+using evac::Task;
+using namespace std::chrono_literals;
+
+template <typename T>
+using ResultTask = Task<evac::Result<T>>;
+/// A task holds its own reference, so that a volume can be closed with requests in progress.
+using VolumePointer = std::shared_ptr<evac::Volume>;
+
+/// Creating, growing and deleting a volume commit one map entry for each extent.
+constexpr evac::Duration kVolumeChangeTimeout = 2min;
+constexpr std::chrono::milliseconds kMaximumIoTimeout = 365 * 24h;
+
+evac_status to_status(ErrorCode code) {
+  if (evac::is_transient(code)) return EVAC_UNAVAILABLE;
+  switch (code) {
+    case ErrorCode::invalid_argument:
+      return EVAC_INVALID_ARGUMENT;
+    case ErrorCode::not_found:
+      return EVAC_NOT_FOUND;
+    case ErrorCode::already_exists:
+      return EVAC_ALREADY_EXISTS;
+    case ErrorCode::fenced:
+      return EVAC_FENCED;
+    case ErrorCode::no_space:
+      return EVAC_NO_SPACE;
+    case ErrorCode::permission_denied:
+      return EVAC_PERMISSION_DENIED;
+    default:
+      return EVAC_IO_ERROR;
+  }
+}
+
+template <typename T>
+Result<T> to_public_result(evac::Result<T> result) {
+  if (!result) {
+    return std::unexpected(Error{to_status(result.error().code), result.error().message});
+  }
+  if constexpr (std::is_void_v<T>) {
+    return {};
+  } else {
+    return std::move(*result);
+  }
+}
+
+template <typename T>
+Result<T> run_request(Executor& executor, ResultTask<T> request) {
+  return to_public_result(executor.run_task(std::move(request)));
+}
+
+Task<void> run_and_complete(Executor& executor, ResultTask<void> request, Completion completion) {
+  const Result<void> result = to_public_result(co_await request);
+  executor.count_completion();
+  if (completion) completion(result);
+}
+
+void submit_request(Executor& executor, ResultTask<void> request, Completion completion) {
+  executor.submit_task(run_and_complete(executor, std::move(request), std::move(completion)));
+}
+
+ResultTask<void> read_into(VolumePointer volume, uint64_t offset,
+                           std::span<std::byte> destination) {
+  const auto pieces = EVAC_CO_TRY(co_await volume->read(offset, destination.size()));
+  for (const evac::Buffer& piece : pieces) {
+    EVAC_CHECK(piece.size() <= destination.size());
+    std::ranges::copy(piece.get_span(), destination.begin());
+    destination = destination.subspan(piece.size());
+  }
+  co_return {};
+}
+
+/// Copies the data, because a lagging replica's connection can reference it after completion.
+ResultTask<void> write_from(VolumePointer volume, uint64_t offset,
+                            std::span<const std::byte> source) {
+  co_return co_await volume->write(offset, evac::Buffer::copy_from(source));
+}
+
+ResultTask<void> zero_range(VolumePointer volume, uint64_t offset, uint64_t length) {
+  co_return co_await volume->write_zeroes(offset, length);
+}
+
+Task<void> release_volume(VolumePointer volume) {
+  volume.reset();
+  co_return;
+}
+
+ResultTask<std::vector<evac::VolumeRecord>> fetch_volumes(Executor& executor) {
+  evac::ControllerClient& controllers = executor.get_client().get_controllers();
+  co_return EVAC_CO_TRY(co_await controllers.call(evac::ListVolumesRequest{})).volumes;
+}
+
+ResultTask<evac::VolumeId> fetch_volume_id(Executor& executor, std::string name) {
+  const auto volumes = EVAC_CO_TRY(co_await fetch_volumes(executor));
+  const auto volume = std::ranges::find(volumes, name, &evac::VolumeRecord::name);
+  if (volume != volumes.end()) co_return volume->id;
+  co_return make_error(ErrorCode::not_found, "volume '{}' does not exist", name);
+}
+
+template <typename Request>
+ResultTask<void> change_volume(Executor& executor, Request request) {
+  evac::ControllerClient& controllers = executor.get_client().get_controllers();
+  EVAC_CO_TRY(co_await controllers.call(std::move(request), kVolumeChangeTimeout));
+  co_return {};
+}
+
+}  // namespace
+
+struct Volume::State {
+  State(std::shared_ptr<Executor> owner, VolumePointer opened)
+      : executor(std::move(owner)),
+        volume(std::move(opened)),
+        size(volume->get_size()),
+        is_shared(volume->is_shared()) {}
+  ~State() { executor->submit_task(release_volume(std::move(volume))); }
+
+  std::shared_ptr<Executor> executor;
+  /// Used and destroyed only by the executor's tasks.
+  VolumePointer volume;
+  uint64_t size;
+  bool is_shared;
+};
+
+uint64_t Volume::get_size() const { return state_->size; }
+
+bool Volume::is_shared() const { return state_->is_shared; }
+
+Result<void> Volume::read(uint64_t offset, std::span<std::byte> destination) const {
+  return run_request(*state_->executor, read_into(state_->volume, offset, destination));
+}
+
+Result<void> Volume::write(uint64_t offset, std::span<const std::byte> source) const {
+  return run_request(*state_->executor, write_from(state_->volume, offset, source));
+}
+
+Result<void> Volume::write_zeroes(uint64_t offset, uint64_t length) const {
+  return run_request(*state_->executor, zero_range(state_->volume, offset, length));
+}
+
+void Volume::submit_read(uint64_t offset, std::span<std::byte> destination,
+                         Completion completion) const {
+  submit_request(*state_->executor, read_into(state_->volume, offset, destination),
+                 std::move(completion));
+}
+
+void Volume::submit_write(uint64_t offset, std::span<const std::byte> source,
+                          Completion completion) const {
+  submit_request(*state_->executor, write_from(state_->volume, offset, source),
+                 std::move(completion));
+}
+
+void Volume::submit_write_zeroes(uint64_t offset, uint64_t length, Completion completion) const {
+  submit_request(*state_->executor, zero_range(state_->volume, offset, length),
+                 std::move(completion));
+}
+
+Result<Client> Client::open(const std::string& cluster_path, const ClientOptions& options) {
+  if (options.io_timeout <= 0ms || options.io_timeout > kMaximumIoTimeout) {
+    return std::unexpected(
+        Error{EVAC_INVALID_ARGUMENT, fmt::format("io_timeout={}ms is not between 1 ms and one year",
+                                                 options.io_timeout.count())});
+  }
+  const auto config = EVAC_TRY(to_public_result(evac::load_client_config(cluster_path)));
+  const evac::VolumeClientOptions client_options{.controllers = config.controllers,
+                                                 .io_timeout = options.io_timeout};
+  return Client(std::make_shared<Executor>(client_options, options.is_polled));
+}
+
+Result<void> Client::create_volume(const std::string& name, uint64_t size_bytes,
+                                   bool is_shared) const {
+  const auto create = [&]() -> ResultTask<void> {
+    co_return co_await change_volume(
+        *executor_,
+        evac::CreateVolumeRequest{name, size_bytes, is_shared, evac::get_random().draw_uuid()});
+  };
+  return run_request(*executor_, create());
+}
+
+Result<std::vector<VolumeInfo>> Client::list_volumes() const {
+  std::vector<VolumeInfo> volumes;
+  for (const auto& record : EVAC_TRY(run_request(*executor_, fetch_volumes(*executor_)))) {
+    volumes.push_back({record.name, record.size_bytes, record.is_shared});
+  }
+  return volumes;
+}
+
+Result<void> Client::grow_volume(const std::string& name, uint64_t size_bytes) const {
+  const auto id = EVAC_TRY(run_request(*executor_, fetch_volume_id(*executor_, name)));
+  return run_request(*executor_,
+                     change_volume(*executor_, evac::GrowVolumeRequest{id, size_bytes}));
+}
+
+Result<void> Client::delete_volume(const std::string& name) const {
+  const auto id = EVAC_TRY(run_request(*executor_, fetch_volume_id(*executor_, name)));
+  return run_request(*executor_, change_volume(*executor_, evac::DeleteVolumeRequest{id}));
+}
+
+Result<Volume> Client::open_volume(const std::string& name) const {
+  const auto open_handle = [&]() -> ResultTask<Volume> {
+    VolumePointer volume = EVAC_CO_TRY(co_await executor_->get_client().open_volume(name));
+    co_return Volume(std::make_shared<Volume::State>(executor_, std::move(volume)));
+  };
+  return run_request(*executor_, open_handle());
+}
+
+Result<size_t> Client::poll(std::chrono::nanoseconds timeout) const {
+  return to_public_result(executor_->poll(timeout));
+}
+
+}  // namespace evacstore

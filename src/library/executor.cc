@@ -1,0 +1,110 @@
+#include "library/executor.h"
+
+namespace evacstore {
+
+using evac::Duration;
+using evac::ErrorCode;
+using evac::Runtime;
+using evac::Task;
+using namespace std::chrono_literals;
+
+namespace {
+
+Task<void> run_and_notify(Task<void> task, std::promise<void> completed) {
+  co_await task;
+  completed.set_value();
+}
+
+/// Marks the polled loop as running, and makes it the current runtime.
+class PollingScope {
+ public:
+  PollingScope(evac::EventLoop& loop, bool& is_polling)
+      : activation_(loop), is_polling_(is_polling) {
+    is_polling_ = true;
+  }
+  ~PollingScope() { is_polling_ = false; }
+
+ private:
+  Runtime::Activation activation_;
+  bool& is_polling_;
+};
+
+}  // namespace
+
+Executor::Executor(const evac::VolumeClientOptions& options, bool is_polled) {
+  if (is_polled) {
+    polled_loop_.emplace();
+    client_.emplace(network_, options);
+    polled_loop_->deactivate();
+  } else {
+    thread_.emplace().call([&] { client_.emplace(network_, options); });
+  }
+}
+
+Executor::~Executor() {
+  EVAC_CHECK(check_may_block().has_value());
+  if (polled_loop_) {
+    const PollingScope scope(*polled_loop_, is_polling_);
+    polled_loop_->run(close_client());
+    return;
+  }
+  std::promise<void> closed;
+  const std::future<void> is_closed = closed.get_future();
+  thread_->post([&] { shutdown_tasks_.spawn(run_and_notify(close_client(), std::move(closed))); });
+  is_closed.wait();
+  thread_.reset();
+}
+
+void Executor::submit_task(Task<void> task) {
+  if (polled_loop_) {
+    const Runtime::Activation activation(*polled_loop_);
+    tasks_.spawn(std::move(task));
+  } else if (thread_->is_current_thread()) {
+    tasks_.spawn(std::move(task));
+  } else {
+    thread_->post([this, task = std::move(task)]() mutable { tasks_.spawn(std::move(task)); });
+  }
+}
+
+evac::Result<size_t> Executor::poll(Duration timeout) {
+  if (!polled_loop_) {
+    return make_error(ErrorCode::invalid_argument, "poll needs a client opened as polled");
+  }
+  EVAC_TRY(check_may_block());
+  const PollingScope scope(*polled_loop_, is_polling_);
+  completion_count_ = 0;
+  const evac::TimePoint start_time = evac::get_now();
+  Duration remaining = timeout = std::max(timeout, 0ns);
+  do {
+    polled_loop_->run_once(remaining);
+    remaining = timeout - (evac::get_now() - start_time);
+  } while (completion_count_ == 0 && remaining > 0ns);
+  return completion_count_;
+}
+
+evac::Result<void> Executor::run_to_completion(Task<void> task) {
+  EVAC_TRY(check_may_block());
+  if (polled_loop_) {
+    const PollingScope scope(*polled_loop_, is_polling_);
+    polled_loop_->run(std::move(task));
+    return {};
+  }
+  std::promise<void> completed;
+  const std::future<void> is_completed = completed.get_future();
+  submit_task(run_and_notify(std::move(task), std::move(completed)));
+  is_completed.wait();
+  return {};
+}
+
+evac::Result<void> Executor::check_may_block() const {
+  if (polled_loop_ ? !is_polling_ : !thread_->is_current_thread()) return {};
+  return make_error(ErrorCode::invalid_argument,
+                    "a completion callback must not make a blocking call on its client");
+}
+
+Task<void> Executor::close_client() {
+  co_await tasks_.join();
+  client_.reset();
+}
+
+}  // namespace evacstore

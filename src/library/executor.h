@@ -1,0 +1,53 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "base/event_loop_thread.h"
+#include "client/volume_client.h"
+#include "net/tcp.h"
+
+namespace evacstore {
+
+/// Runs the coroutines of one client, on its own thread or, when polled, on the caller's. Tasks may
+/// be created on any thread, because they start lazily. Destruction waits for all tasks.
+class Executor {
+ public:
+  Executor(const evac::VolumeClientOptions& options, bool is_polled);
+  ~Executor();
+
+  /// Only for use within tasks.
+  evac::VolumeClient& get_client() { return *client_; }
+
+  void submit_task(evac::Task<void> task);
+
+  template <typename T>
+  evac::Result<T> run_task(evac::Task<evac::Result<T>> task) {
+    std::optional<evac::Result<T>> result;
+    EVAC_TRY(run_to_completion(evac::internal::store_result(std::move(task), result)));
+    return std::move(*result);
+  }
+
+  /// Only for use within tasks; ends the current `poll`.
+  void count_completion() { ++completion_count_; }
+  evac::Result<size_t> poll(evac::Duration timeout);
+
+ private:
+  evac::Result<void> run_to_completion(evac::Task<void> task);
+  /// Fails within a completion, where waiting for the loop would never end.
+  evac::Result<void> check_may_block() const;
+  evac::Task<void> close_client();
+
+  /// Exactly one of these two exists.
+  std::optional<evac::EventLoop> polled_loop_;
+  std::optional<evac::EventLoopThread> thread_;
+  bool is_polling_ = false;
+  size_t completion_count_ = 0;
+  evac::TcpNetwork network_;
+  std::optional<evac::VolumeClient> client_;
+  evac::TaskScope tasks_;
+  /// Holds the task of the destructor, which waits until `tasks_` is empty.
+  evac::TaskScope shutdown_tasks_;
+};
+
+}  // namespace evacstore
