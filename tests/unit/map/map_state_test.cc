@@ -1,0 +1,74 @@
+#include "map/map_state.h"
+
+#include <gtest/gtest.h>
+
+namespace evac {
+namespace {
+
+constexpr ExtentId kExtent{VolumeId{7}, 0};
+
+class MapStateTest : public testing::Test {
+ protected:
+  MapStateTest() {
+    apply_page({entry}, Revision{5});
+    state.take_changes();
+  }
+
+  void apply_page(const ExtentPage& page, Revision revision) {
+    ASSERT_TRUE(state.apply(encode_record(make_page_key(kExtent), page), revision));
+    state.advance_revision(revision);
+  }
+
+  ExtentEntry entry{Epoch::first, {DiskId{1}, DiskId{2}, DiskId{3}}};
+  MapState state;
+};
+
+TEST_F(MapStateTest, IndexesBothDisksDuringMoveAndOnlyTargetAfterCutover) {
+  const ExtentEntry moving = entry.start_transition({DiskId{2}, DiskId{3}, DiskId{4}});
+  apply_page({moving}, Revision{6});
+  EXPECT_TRUE(state.get_disk_extents(DiskId{1}).contains(kExtent));
+  EXPECT_TRUE(state.get_disk_extents(DiskId{4}).contains(kExtent));
+  EXPECT_EQ(state.get_moving_extents().size(), 1U);
+
+  apply_page({moving.cut_over()}, Revision{7});
+  EXPECT_TRUE(state.get_disk_extents(DiskId{1}).empty());
+  EXPECT_TRUE(state.get_moving_extents().empty());
+  ExtentSet changed;
+  EXPECT_TRUE(state.collect_changed_extents(DiskId{1}, Revision{6}, changed));
+  EXPECT_TRUE(changed.contains(kExtent));
+  EXPECT_FALSE(state.has_changed_extents(DiskId{1}, Revision{7}));
+}
+
+TEST_F(MapStateTest, KeepsFormerTargetAsMemberUntilCutover) {
+  const ExtentEntry cancelled =
+      entry.start_transition({DiskId{2}, DiskId{3}, DiskId{4}}).start_transition(entry.current);
+  EXPECT_TRUE(cancelled.has_member(DiskId{4}));
+  EXPECT_FALSE(contains_disk(cancelled.get_active_members(), DiskId{4}));
+  EXPECT_FALSE(cancelled.cut_over().has_member(DiskId{4}));
+  EXPECT_EQ(cancelled.cut_over().epoch, Epoch{4});
+}
+
+TEST_F(MapStateTest, ReportsIncompleteLogForRevisionBeforeLoad) {
+  ExtentSet changed;
+  EXPECT_FALSE(state.collect_changed_extents(DiskId{1}, Revision{4}, changed));
+}
+
+TEST_F(MapStateTest, ForgetsDeletedPage) {
+  EXPECT_EQ(state.make_condition(make_page_key(kExtent)).revision, Revision{5});
+  ASSERT_TRUE(state.apply({make_page_key(kExtent)}, Revision{6}));
+  EXPECT_EQ(state.find_entry(kExtent), nullptr);
+  EXPECT_EQ(state.get_extent_count(), 0U);
+  EXPECT_EQ(state.make_condition(make_page_key(kExtent)).revision, Revision::none);
+  EXPECT_EQ(state.take_changes().disk_extents.size(), 3U);
+}
+
+TEST_F(MapStateTest, RefusesNewerFormatVersion) {
+  KeyValue change = encode_record(kSettingsKey, Settings());
+  change.value->front() = kMapFormatVersion + 1;
+  const Result<void> result = state.apply(change, Revision{6});
+  ASSERT_FALSE(result);
+  EXPECT_EQ(result.error().message, "unsupported map format: version=2, expected 1");
+}
+
+}  // namespace
+}  // namespace evac

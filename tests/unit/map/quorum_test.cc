@@ -1,0 +1,108 @@
+#include "map/quorum.h"
+
+#include <gtest/gtest.h>
+
+#include <map>
+
+namespace evac {
+namespace {
+
+constexpr DiskId kA{1};
+constexpr DiskId kB{2};
+constexpr DiskId kC{3};
+constexpr DiskId kD{4};
+constexpr DiskId kE{5};
+constexpr Version kOld{1, 1};
+constexpr Version kNew{1, 2};
+
+ExtentEntry make_stable_entry() { return {Epoch::first, {kA, kB, kC}}; }
+
+ExtentEntry make_moving_entry() { return make_stable_entry().start_transition({kB, kC, kD}); }
+
+Quorum make_quorum(const ExtentEntry& entry, std::initializer_list<DiskId> disks,
+                   bool is_verified) {
+  Quorum quorum(entry);
+  for (const DiskId disk : disks) quorum.record_answer({disk, kNew, is_verified});
+  return quorum;
+}
+
+bool can_synchronize(const Quorum& quorum, const std::map<DiskId, DiskPresence>& presence) {
+  return quorum.can_synchronize([&](DiskId disk) {
+    return presence.contains(disk) ? presence.at(disk) : DiskPresence::online;
+  });
+}
+
+TEST(QuorumTest, SavesWriteOnlyOnAllThreeReplicas) {
+  const ExtentEntry entry = make_stable_entry();
+  EXPECT_FALSE(make_quorum(entry, {kA, kB}, true).is_saved(kNew));
+  EXPECT_TRUE(make_quorum(entry, {kA, kB, kC}, true).is_saved(kNew));
+  EXPECT_FALSE(make_quorum(entry, {kA, kB, kC}, true).is_saved({1, 3}));
+}
+
+TEST(QuorumTest, SavesWriteOnNextWithoutLeavingDiskDuringTransition) {
+  const ExtentEntry entry = make_moving_entry();
+  EXPECT_FALSE(make_quorum(entry, {kA, kB, kC}, true).is_saved(kNew));
+  EXPECT_TRUE(make_quorum(entry, {kB, kC, kD}, true).is_saved(kNew));
+}
+
+TEST(QuorumTest, NeedsTwoOfCurrentWhenTwoMembersAreReplaced) {
+  const ExtentEntry entry = make_stable_entry().start_transition({kC, kD, kE});
+  EXPECT_FALSE(make_quorum(entry, {kC, kD, kE}, true).is_saved(kNew));
+  EXPECT_TRUE(make_quorum(entry, {kA, kC, kD, kE}, true).is_saved(kNew));
+}
+
+TEST(QuorumTest, MakesVersionVisibleOnlyOnTwoOfCurrentAndTwoOfNext) {
+  const ExtentEntry entry = make_moving_entry();
+  EXPECT_FALSE(make_quorum(entry, {kA, kB}, true).is_visible(kNew));
+  EXPECT_FALSE(make_quorum(entry, {kB, kD}, true).is_visible(kNew));
+  EXPECT_TRUE(make_quorum(entry, {kB, kC}, true).is_visible(kNew));
+}
+
+TEST(QuorumTest, TakesReadFloorFromVerifiedMembersOfCurrentOnly) {
+  const ExtentEntry entry = make_moving_entry();
+  Quorum quorum(entry);
+  quorum.record_answer({kA, kOld, false});
+  quorum.record_answer({kD, kOld, true});
+  quorum.record_answer({kB, kOld, true});
+  EXPECT_EQ(quorum.get_read_floor(), std::nullopt);
+  quorum.record_answer({kC, kNew, true});
+  EXPECT_EQ(quorum.get_read_floor(), kNew);
+  quorum.record_answer({kA, kOld, true});
+  EXPECT_EQ(quorum.get_read_floor(), kOld);
+}
+
+TEST(QuorumTest, DiscardsAnswerSentBeforeRestartThatPeerKnows) {
+  const ExtentEntry entry = make_stable_entry();
+  Quorum quorum(entry);
+  quorum.record_answer({kA, kNew, true, Revision{9}});
+  quorum.record_answer({kB, kNew, true, Revision{12}, Revision{10}});
+  EXPECT_FALSE(quorum.is_visible(kNew));
+  quorum.record_answer({kA, kNew, true, Revision{10}, Revision{10}});
+  EXPECT_TRUE(quorum.is_visible(kNew));
+}
+
+TEST(QuorumTest, SynchronizesFromUnverifiedMembersOnlyIfMissingOneIsRecordedAbsent) {
+  const ExtentEntry entry = make_stable_entry();
+  const Quorum quorum = make_quorum(entry, {kB, kC}, false);
+  EXPECT_FALSE(can_synchronize(quorum, {}));
+  EXPECT_TRUE(can_synchronize(quorum, {{kA, DiskPresence::offline}}));
+  EXPECT_TRUE(can_synchronize(make_quorum(entry, {kB, kC}, true), {}));
+}
+
+TEST(QuorumTest, SynchronizesFromSoleSurvivorOnlyIfBothOthersHaveFailed) {
+  const ExtentEntry entry = make_stable_entry();
+  const Quorum quorum = make_quorum(entry, {kC}, true);
+  EXPECT_FALSE(can_synchronize(quorum, {{kA, DiskPresence::failed}, {kB, DiskPresence::offline}}));
+  EXPECT_TRUE(can_synchronize(quorum, {{kA, DiskPresence::failed}, {kB, DiskPresence::failed}}));
+}
+
+TEST(QuorumTest, NeedsSurvivorOfRetainedSet) {
+  const ExtentEntry entry = make_moving_entry().start_transition({kA, kB, kE});
+  const std::map<DiskId, DiskPresence> presence = {
+      {kB, DiskPresence::failed}, {kC, DiskPresence::failed}, {kD, DiskPresence::failed}};
+  EXPECT_FALSE(can_synchronize(make_quorum(entry, {kA, kE}, true), presence));
+  EXPECT_TRUE(can_synchronize(make_quorum(entry, {kA, kD, kE}, true), presence));
+}
+
+}  // namespace
+}  // namespace evac
