@@ -141,8 +141,8 @@ void MoveScheduler::start_moves() {
       const bool reuses_size =
           deferral != deferrals_.end() && deferral->second.failure_count % 8 != 0;
       std::unique_ptr<RunningMove>& running = moves_[extent];
-      running.reset(new RunningMove{{controller_, extent, urgency,
-                                     reuses_size ? deferral->second.size_bytes : std::nullopt}});
+      running = std::make_unique<RunningMove>(
+          controller_, extent, urgency, reuses_size ? deferral->second.size_bytes : std::nullopt);
       running->task.spawn(run_move(extent, *running));
       ++running_counts_[index];
       ++planning_counts_[index];

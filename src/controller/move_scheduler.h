@@ -15,6 +15,10 @@ class MoveScheduler {
 
  private:
   struct RunningMove {
+    RunningMove(ControllerState& controller, ExtentId extent, Urgency urgency,
+                std::optional<uint64_t> size_bytes)
+        : move(controller, extent, urgency, size_bytes) {}
+
     ExtentMove move;
     bool is_planning = true;
     TaskScope task;

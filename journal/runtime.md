@@ -1,0 +1,20 @@
+# Runtime: own tasks on epoll instead of Asio
+
+Problem: the production code has to run in a deterministic simulation that kills, pauses and
+restarts processes, and quorum operations abandon their slower requests all the time.
+
+| Option | For | Against |
+|---|---|---|
+| Asio `awaitable` | Maintained; sockets and TLS included | Cancellation is cooperative and asynchronous, so killing a simulated process or abandoning a request needs shared ownership everywhere. Timers and sockets would be wrapped anyway. Its file I/O serves one request at a time. |
+| Threads and callbacks | Simple tools | Not deterministic; a thread hand-off costs 82 us on the test machine. |
+| A small `Task` type, one epoll loop per thread | Destroying a task cancels it, so a crash in the simulation is a destructor call. | About 600 lines of our own. |
+
+Chosen: the third. This was a decision on paper; Asio was not benchmarked. Libraries still do the
+hard parts: liburing, OpenSSL, Beast's HTTP parser, Boost's intrusive and hash containers, ISA-L.
+
+Abseil's hash containers were ruled out because their iteration order depends on the address of a
+static variable, which would make a seed irreproducible.
+
+Calls have no timeout of their own. A timeout cannot tell a busy disk from a dead server, and would
+start repairs under load. Instead a server sends keepalives while it works, and a client fails all
+calls after five silent intervals.
