@@ -29,7 +29,7 @@ FEATURE_ALTERNATIVES = ((0, 1, 2, 4, 5, 6), (0, 1, 3, 4, 5, 7))
 WEIGHT_COUNT = len(FEATURE_ALTERNATIVES[0])
 FAILURE_SERIES = "failed-2023"
 # Below the limits of 1% and 2%, to leave a margin for sampling error.
-FALSE_ALARM_BUDGETS = {"snapshot-2019": 0.008, "fleet-2013": 0.018}
+FALSE_ALARM_BUDGETS = {"snapshot-2019": 0.007, "fleet-2013": 0.017}
 EVALUATED_SERIES = (FAILURE_SERIES, *FALSE_ALARM_BUDGETS, "st4000-2016")
 
 GROWTH_HALF_LIFE_DAYS = 14

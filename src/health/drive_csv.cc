@@ -1,6 +1,7 @@
 #include "health/drive_csv.h"
 
 #include <algorithm>
+#include <boost/algorithm/string/predicate.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <cctype>
 #include <map>
@@ -93,6 +94,8 @@ class RecordCollector {
   explicit RecordCollector(std::string date_format) : date_format_(std::move(date_format)) {}
 
   Result<void> add_row(Fields fields) {
+    // A spreadsheet's row of sums would otherwise be scored as a drive.
+    if (boost::iequals(fields.front(), "total")) return {};
     Result<void> result = columns_ ? add_record(fields) : Result<void>();
     if (columns_ && result) return {};
     // Titles precede the first header. Concatenated files repeat it, possibly with other columns.

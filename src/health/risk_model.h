@@ -7,7 +7,7 @@ namespace evac::risk_model {
 
 inline constexpr double kGrowthHalfLifeDays = 14;
 inline constexpr double kReallocatedSectorLimit = 260;
-inline constexpr std::array kLevelWeights = {0.0845, 0.2336, 0.3065, 0.3065};
-inline constexpr std::array kGrowthWeights = {0.2779, 0.6102, 0.1211, 0.1211};
+inline constexpr std::array kLevelWeights = {0.0666, 0.1625, 0.3522, 0.3522};
+inline constexpr std::array kGrowthWeights = {0.2124, 0.6849, 0.0793, 0.0793};
 
 }  // namespace evac::risk_model
