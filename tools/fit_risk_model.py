@@ -33,8 +33,9 @@ FALSE_ALARM_BUDGETS = {"snapshot-2019": 0.007, "fleet-2013": 0.017}
 EVALUATED_SERIES = (FAILURE_SERIES, *FALSE_ALARM_BUDGETS, "st4000-2016")
 
 GROWTH_HALF_LIFE_DAYS = 14
-# A fixed rule: this many reallocated sectors flag a drive even without growth.
-REALLOCATED_SECTOR_LIMIT = 260
+# Fixed rules: these levels of attributes 5 and 187 flag a drive even without growth. The fitted
+# weights favor growth, which a first reading does not have.
+LEVEL_LIMITS = (260, 21)
 # The counter increases of a single media defect on a clean drive. Drives with 4 KiB sectors count
 # in units of 8. None of these may flag a drive.
 SINGLE_DEFECTS = ((8, 0, 0), (0, 2, 0), (0, 0, 8), (0, 1, 1))
@@ -90,17 +91,20 @@ def compute_features(days: Array, counters: Array) -> Array:
     return features
 
 
+def reaches_level_limit(features: Array) -> bool:
+    return bool((features[:, :len(LEVEL_LIMITS)] >= np.log1p(LEVEL_LIMITS)).any())
+
+
 class Population:
     """The features of a set of drives, for computing the peak evidence of each."""
 
     def __init__(self, drive_features: Iterable[Array]) -> None:
         tables = [table for table in drive_features if len(table) > 0]
-        rule_level = np.log1p(REALLOCATED_SECTOR_LIMIT)
         self.drive_count = len(tables)
-        self.rule_flagged_count = sum(table[:, REALLOCATED].max() >= rule_level for table in tables)
-        # The weights matter only to the drives that have evidence and do not match the rule.
+        self.rule_flagged_count = sum(reaches_level_limit(table) for table in tables)
+        # The weights matter only to the drives that have evidence and reach no level limit.
         tables = [np.unique(table[:, FEATURE_ALTERNATIVES].reshape(-1, WEIGHT_COUNT), axis=0)
-                  for table in tables if table.any() and table[:, REALLOCATED].max() < rule_level]
+                  for table in tables if table.any() and not reaches_level_limit(table)]
         self.features = np.concatenate(tables)
         self.offsets = np.cumsum([0] + [len(table) for table in tables[:-1]])
 
@@ -114,7 +118,7 @@ class Population:
         peaks = np.sort(self.compute_peaks(weights))[::-1]
         rank = int(flagged_fraction * self.drive_count) - self.rule_flagged_count
         if rank < 0:
-            sys.exit(f"the reallocation rule alone exceeds flagged_fraction={flagged_fraction}")
+            sys.exit(f"LEVEL_LIMITS alone exceed flagged_fraction={flagged_fraction}")
         return float(peaks[rank]) if rank < len(peaks) else 0.0
 
 
@@ -162,7 +166,7 @@ def format_model_header(weights: Array) -> str:
 namespace evac::risk_model {{
 
 inline constexpr double kGrowthHalfLifeDays = {GROWTH_HALF_LIFE_DAYS};
-inline constexpr double kReallocatedSectorLimit = {REALLOCATED_SECTOR_LIMIT};
+inline constexpr std::array kLevelLimits = {{{", ".join(map(str, LEVEL_LIMITS))}}};
 inline constexpr std::array kLevelWeights = {format_weights(level_weights)};
 inline constexpr std::array kGrowthWeights = {format_weights(growth_weights)};
 

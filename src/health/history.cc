@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 #include "health/evidence.h"
 #include "health/risk.h"
@@ -15,8 +16,9 @@ constexpr double kFaultHalfLifeDays = 1;
 constexpr double kFaultIntervalSeconds = 1;
 /// A decayed count below this value becomes zero.
 constexpr double kNegligibleCount = 0.01;
-/// Hysteresis: a flag is set at evidence 1 and cleared below this value.
+/// Hysteresis: a flag is set at evidence 1 and cleared after kRecoveryDays below kClearEvidence.
 constexpr double kClearEvidence = 0.5;
+constexpr double kRecoveryDays = 7;
 
 /// Converts before subtracting, because the difference of two arbitrary times can overflow.
 double get_seconds_between(WallTime start, WallTime end) {
@@ -71,6 +73,7 @@ bool merge_sample(HealthHistory& history, const HealthSample& sample) {
   has_changed |= merge_field(latest.firmware, sample.firmware);
   if (is_reset) {
     history.growth = {};
+    history.is_flagged = false;
     history.acknowledgement.reset();
   }
   return has_changed;
@@ -113,7 +116,7 @@ bool is_worse_than(const HealthHistory& history, const Acknowledgement& acknowle
          compute_fault_evidence(history.faults) >= 1;
 }
 
-/// Returns true if the flag changed.
+/// Returns true if the flag changed or a recovery started.
 bool update_flag(HealthHistory& history) {
   const double evidence =
       std::max({compute_media_evidence(history), compute_alarm_evidence(history),
@@ -124,9 +127,17 @@ bool update_flag(HealthHistory& history) {
     if (!has_recovered && !is_worse_than(history, *history.acknowledgement)) return false;
     history.acknowledgement.reset();
   }
-  const bool was_flagged = history.is_flagged;
-  history.is_flagged = evidence >= (was_flagged ? kClearEvidence : 1);
-  return history.is_flagged != was_flagged;
+  if (!history.is_flagged || evidence >= kClearEvidence) {
+    history.recovery_start.reset();
+    return evidence >= 1 && !std::exchange(history.is_flagged, true);
+  }
+  if (!history.recovery_start) {
+    history.recovery_start = history.latest.time;
+    return true;
+  }
+  history.is_flagged = get_seconds_between(*history.recovery_start, history.latest.time) <
+                       kRecoveryDays * kSecondsPerDay;
+  return !history.is_flagged;
 }
 
 }  // namespace

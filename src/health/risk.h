@@ -39,8 +39,10 @@ struct HealthHistory {
   /// The exponentially decayed sum of each counter's increases, indexed like kMediaCounters.
   std::array<double, kMediaCounterCount> growth{};
   FaultHistory faults;
-  /// The disk's own evidence has reached the threshold and has not since fallen far below it.
+  /// The disk's own evidence has reached the threshold and the disk has not since recovered.
   bool is_flagged = false;
+  /// When the evidence of a flagged disk fell far below the threshold.
+  std::optional<WallTime> recovery_start;
   std::optional<Acknowledgement> acknowledgement;
 };
 

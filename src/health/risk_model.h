@@ -6,8 +6,8 @@
 namespace evac::risk_model {
 
 inline constexpr double kGrowthHalfLifeDays = 14;
-inline constexpr double kReallocatedSectorLimit = 260;
-inline constexpr std::array kLevelWeights = {0.0666, 0.1625, 0.3522, 0.3522};
-inline constexpr std::array kGrowthWeights = {0.2124, 0.6849, 0.0793, 0.0793};
+inline constexpr std::array kLevelLimits = {260, 21};
+inline constexpr std::array kLevelWeights = {0.0595, 0.1615, 0.3526, 0.3526};
+inline constexpr std::array kGrowthWeights = {0.2260, 0.6902, 0.0793, 0.0793};
 
 }  // namespace evac::risk_model

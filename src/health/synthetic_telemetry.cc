@@ -33,8 +33,9 @@ struct CounterDistribution {
 /// Reallocated sectors, uncorrectable errors and pending sectors.
 using CounterDistributions = std::array<CounterDistribution, 3>;
 
+/// Mixed with the weak warnings, these give the medians at failure: 400, 58 and 40.
 constexpr CounterDistributions kFailureDistributions = {
-    {{0.75, {400, 3.1}}, {0.63, {58, 1.6}}, {0.65, {40, 2.7}}}};
+    {{0.72, {2200, 2.6}}, {0.75, {70, 1.5}}, {0.78, {60, 2.7}}}};
 constexpr CounterDistributions kDefectDistributions = {
     {{0.8, {14, 2.0}}, {0.23, {3, 0.7}}, {0.21, {8, 0.45}}}};
 /// The probability that a drive also reports its pending sectors as offline uncorrectable.
@@ -42,6 +43,8 @@ constexpr double kOfflineProbability = 0.76;
 
 /// Some counter is nonzero on 78% of drives at failure, 70% a week before and 60% 29 days before.
 constexpr double kWarningProbability = 0.77;
+/// The fraction of warnings that look like the defects of a working drive.
+constexpr double kWeakWarningProbability = 0.28;
 constexpr LogNormal kWarningDays = {200, 2.6};
 constexpr double kMaximumWarningDays = 365;
 /// A counter has half of its final value this many days before the failure.
@@ -114,7 +117,9 @@ DriveLifetime::DriveLifetime(uint64_t seed, std::optional<double> failure_day) :
   failure_day_ = failure_day.value_or(draw_exponential(random) * kDaysPerYear / kAnnualFailureRate);
   onset_day_ = failure_day_ - std::min(draw_log_normal(random, kWarningDays), kMaximumWarningDays);
   if (random.draw_bool(kWarningProbability)) {
-    failure_counters_ = draw_counters(random, kFailureDistributions);
+    const bool is_weak = random.draw_bool(kWeakWarningProbability);
+    failure_counters_ =
+        draw_counters(random, is_weak ? kDefectDistributions : kFailureDistributions);
   }
   defect_day_ = random.draw_bool(kInitialDefectProbability)
                     ? 0

@@ -1,0 +1,89 @@
+#include "health/smartctl_json.h"
+
+#include <gmock/gmock.h>
+
+namespace evac {
+namespace {
+
+using testing::HasSubstr;
+
+HealthSample parse_sample(std::string_view text) {
+  return parse_smartctl_json(text).value().sample;
+}
+
+TEST(SmartctlJsonTest, ReadsAtaAttributesDespiteExitStatusAndPacking) {
+  const SmartctlReport report = parse_smartctl_json(R"j({
+    "smartctl": {"exit_status": 68}, "serial_number": "S1", "model_name": "M",
+    "firmware_version": "F", "smart_status": {"passed": true},
+    "ata_smart_attributes": {"table": [
+      {"id": 1, "raw": {"value": 200000000, "string": "200000000"}},
+      {"id": 5, "raw": {"value": 131075, "string": "3 (0 2)"}},
+      {"id": 187, "raw": {"value": 70000, "string": "70000"}},
+      {"id": 190, "when_failed": "now", "flags": {"prefailure": false}},
+      {"id": 197, "raw": {"value": 0, "string": "0"}}]}})j")
+                                    .value();
+  EXPECT_EQ(report.drive, "S1");
+  EXPECT_EQ(report.sample, (HealthSample{.model = "M",
+                                         .firmware = "F",
+                                         .reallocated_sectors = 3,
+                                         .uncorrectable_errors = 70000,
+                                         .pending_sectors = 0,
+                                         .alarms = 0}));
+}
+
+TEST(SmartctlJsonTest, ReadsScsiCounters) {
+  EXPECT_EQ(parse_sample(R"({
+    "scsi_model_name": "M", "scsi_revision": "F", "scsi_grown_defect_list": 12,
+    "scsi_pending_defects": {"count": 4},
+    "scsi_error_counter_log": {"read": {"total_uncorrected_errors": 1},
+                               "verify": {"total_uncorrected_errors": 2}}})"),
+            (HealthSample{.model = "M",
+                          .firmware = "F",
+                          .reallocated_sectors = 12,
+                          .uncorrectable_errors = 3,
+                          .pending_sectors = 4}));
+}
+
+TEST(SmartctlJsonTest, ReadsNvmeLog) {
+  EXPECT_EQ(
+      parse_sample(R"({"nvme_smart_health_information_log": {
+    "critical_warning": 16, "media_errors": 2, "num_err_log_entries": 9000,
+    "available_spare": 4, "available_spare_threshold": 10}})"),
+      (HealthSample{.uncorrectable_errors = 2, .alarms = kMemoryBackupFailed | kSpareExhausted}));
+}
+
+TEST(SmartctlJsonTest, FailedSelfAssessmentIsAlarmUnlessCausedByTemperature) {
+  for (const char* text : {R"({"smart_status": {"passed": false}})",
+                           R"({"smart_status": {"passed": false, "scsi": {"asc": 93, "ascq": 1}}})",
+                           R"({"ata_smart_attributes": {"table": [
+                             {"id": 10, "when_failed": "now", "flags": {"prefailure": true}}]}})"}) {
+    EXPECT_EQ(parse_sample(text).alarms, kSelfAssessmentFailed) << text;
+  }
+  for (const char* text : {R"({"smart_status": {"passed": false, "scsi": {"asc": 11, "ascq": 1}}})",
+                           R"({"smart_status": {"passed": false, "nvme": {"value": 2}}})"}) {
+    EXPECT_EQ(parse_sample(text).alarms, 0) << text;
+  }
+}
+
+TEST(SmartctlJsonTest, ReportWithoutHealthFieldsHasNoTelemetry) {
+  EXPECT_FALSE(
+      parse_sample(R"({"model_name": "M", "temperature": {"current": 0}})").has_telemetry());
+}
+
+TEST(SmartctlJsonTest, RejectsMalformedDocuments) {
+  const std::vector<std::pair<std::string, const char*>> cases = {
+      {R"({"scsi_grown_defect_list": -1})", "scsi_grown_defect_list=-1"},
+      {R"({"smart_status": {"passed": "no"}})", "passed=\"no\""},
+      {R"({"smart_status": )", "parse error"},
+      {"[]", "not an object"},
+      {std::string(100000, '['), "maximum_depth"},
+      {std::string(kMaximumSmartctlBytes + 1, ' '), "maximum_bytes"}};
+  for (const auto& [text, expected_message] : cases) {
+    const auto report = parse_smartctl_json(text);
+    ASSERT_FALSE(report) << expected_message;
+    EXPECT_THAT(report.error().message, HasSubstr(expected_message));
+  }
+}
+
+}  // namespace
+}  // namespace evac
