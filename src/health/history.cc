@@ -31,13 +31,17 @@ void decay_count(double& count, double half_life_count) {
   if (count < kNegligibleCount) count = 0;
 }
 
-void advance_time(HealthHistory& history, WallTime time) {
+/// Returns true if evidence has decayed for at least a day.
+bool advance_time(HealthHistory& history, WallTime time) {
   const double days =
       std::max(0.0, get_seconds_between(history.latest.time, time)) / kSecondsPerDay;
   history.latest.time = time;
+  const bool has_decaying_evidence =
+      std::ranges::max(history.growth) > 0 || history.faults.error_count > 0;
   for (double& growth : history.growth) decay_count(growth, days / risk_model::kGrowthHalfLifeDays);
   decay_count(history.faults.error_count, days / kFaultHalfLifeDays);
   decay_count(history.faults.interval_count, days / kFaultHalfLifeDays);
+  return has_decaying_evidence && days >= 1;
 }
 
 /// Reallocation is permanent, so a count that falls by more than half means that the counters have
@@ -144,8 +148,8 @@ bool update_flag(HealthHistory& history) {
 
 bool update_history(HealthHistory& history, const HealthSample& sample,
                     const ObservedFaults& faults) {
-  advance_time(history, sample.time);
-  bool has_changed = merge_sample(history, sample);
+  bool has_changed = advance_time(history, sample.time);
+  has_changed |= merge_sample(history, sample);
   has_changed |= merge_faults(history.faults, faults, sample.time);
   has_changed |= update_flag(history);
   return has_changed;

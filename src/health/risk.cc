@@ -14,7 +14,8 @@ namespace {
 
 /// Disks also fail without warning, so clean telemetry does not mean zero risk.
 constexpr double kBaselineRisk = 0.01;
-constexpr double kUnknownRisk = 0.1;
+/// Low enough that placement still uses disks that have no SMART interface.
+constexpr double kUnknownRisk = 0.05;
 constexpr double kSlowRisk = 0.2;
 constexpr double kMaximumUnflaggedRisk = 0.49;
 

@@ -66,8 +66,8 @@ struct RiskAssessment {
 };
 
 /// Adds a reading. It is called several times a second with mostly equal readings. Returns true if
-/// `history` changed in a way that is worth a map commit. `faults` restarts at zero with the
-/// server.
+/// `history` changed in a way that is worth a map commit; otherwise the caller may discard the
+/// change. `faults` restarts at zero with the server.
 bool update_history(HealthHistory& history, const HealthSample& sample,
                     const ObservedFaults& faults);
 

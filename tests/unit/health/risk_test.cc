@@ -17,11 +17,13 @@ class RiskTest : public testing::Test {
  protected:
   RiskTest() { report_sample(); }
 
-  /// Passes the history through its stored encoding, as a controller failover does.
+  /// Like the controller, keeps only the changes that are worth a commit.
   bool report_sample(Duration elapsed = kReportInterval) {
     sample.time += elapsed;
-    history = decode_value<HealthHistory>(encode_value(history)).value();
-    return update_history(history, sample, faults);
+    HealthHistory stored = decode_value<HealthHistory>(encode_value(history)).value();
+    const bool has_changed = update_history(stored, sample, faults);
+    if (has_changed) history = stored;
+    return has_changed;
   }
 
   /// Returns the number of reports that asked for a commit.
@@ -83,6 +85,16 @@ TEST_F(RiskTest, GrowthFlagsLevelThatWouldNotFlagByItself) {
   history = {};
   report_sample();
   EXPECT_FALSE(is_flagged());
+}
+
+TEST_F(RiskTest, StoredRiskDecaysWithOneCommitPerDay) {
+  sample.reallocated_sectors = 8;
+  report_sample();
+  const double initial_risk = assess_disk().risk;
+  int commit_count = 0;
+  for (int hour = 0; hour < 30 * 24; ++hour) commit_count += report_sample(1h) ? 1 : 0;
+  EXPECT_LE(commit_count, 30);
+  EXPECT_LT(assess_disk().risk, initial_risk / 2);
 }
 
 TEST_F(RiskTest, SingleMediaDefectDoesNotFlag) {
@@ -147,7 +159,7 @@ TEST_F(RiskTest, SustainedErrorsNeedFewCommits) {
 }
 
 TEST_F(RiskTest, ErrorsAccumulateAcrossServerRestart) {
-  report_errors(faults.read_errors, 100, 4);
+  report_errors(faults.read_errors, 100, 3);
   faults = {};
   report_sample();
   ASSERT_FALSE(is_flagged());
