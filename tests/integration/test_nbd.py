@@ -1,0 +1,147 @@
+"""The NBD protocol of the gateway, as libnbd and a raw socket see it."""
+
+import contextlib
+import os
+import socket
+import struct
+import urllib.parse
+
+import nbd
+import pytest
+
+from commands import run_program
+from local_cluster import BLOCK_SIZE, MIB
+from volume_data import assert_contents, create_filled_volume
+
+REQUEST_MAGIC = 0x25609513
+HOLE_AND_ZERO = 3
+
+
+def connect_unchecked(uri, structured_replies=True):
+    """Returns a handle that sends even the requests that libnbd knows to be invalid."""
+    handle = nbd.NBD()
+    handle.set_strict_mode(0)
+    handle.set_request_structured_replies(structured_replies)
+    handle.add_meta_context("base:allocation")
+    handle.connect_uri(uri)
+    return handle
+
+
+def get_error_name(function, *arguments):
+    with pytest.raises(nbd.Error) as failure:
+        function(*arguments)
+    return failure.value.errno
+
+
+def get_extents(handle, length, flags=0):
+    extents = []
+    handle.block_status(
+        length, 0, lambda _context, _offset, entries, _error: extents.extend(entries), flags
+    )
+    return extents
+
+
+def send_after_handshake(uri, data):
+    """Sends `data` in the transmission phase, and returns all that the gateway sends in reply."""
+    parts = urllib.parse.urlparse(uri)
+    name = parts.path[1:].encode()
+    with socket.create_connection((parts.hostname, parts.port), timeout=60) as connection:
+        stream = connection.makefile("rb")
+        assert stream.read(18) == b"NBDMAGICIHAVEOPT\0\3"
+        connection.sendall(struct.pack(">I8sII", 3, b"IHAVEOPT", 1, len(name)) + name)
+        assert len(stream.read(10)) == 10
+        connection.sendall(data)
+        connection.shutdown(socket.SHUT_WR)
+        with contextlib.suppress(ConnectionResetError):
+            return stream.read()
+    return b""
+
+
+@pytest.mark.parametrize("shared", [False, True])
+def test_export_is_listed_and_advertises_its_features(module_cluster, shared):
+    name = f"features-{int(shared)}"
+    uri = module_cluster.create_volume(name, MIB, shared)
+    handle = connect_unchecked(uri)
+    assert handle.get_size() == MIB
+    features = ["flush", "fua", "trim", "zero", "df", "cache", "multi_conn"]
+    assert [feature for feature in features if not getattr(handle, f"can_{feature}")()] == []
+    kinds = (nbd.SIZE_MINIMUM, nbd.SIZE_PREFERRED, nbd.SIZE_MAXIMUM)
+    expected_sizes = [BLOCK_SIZE if shared else 1, BLOCK_SIZE, 32 * MIB]
+    assert [handle.get_block_size(kind) for kind in kinds] == expected_sizes
+    assert f'export="{name}"' in run_program("nbdinfo", "--list", "--no-content", uri).stdout
+    assert get_error_name(connect_unchecked, uri + "-missing") == "ENOENT"
+
+
+@pytest.mark.parametrize("handshake_flags", [0, nbd.HANDSHAKE_FLAG_MASK])
+def test_largest_request_round_trips(module_cluster, handshake_flags):
+    """Without handshake flags, libnbd uses NBD_OPT_EXPORT_NAME and simple replies."""
+    name = f"large-{handshake_flags}"
+    handle = nbd.NBD()
+    handle.set_handshake_flags(handshake_flags)
+    handle.connect_uri(module_cluster.create_volume(name, 33 * MIB))
+    contents = os.urandom(32 * MIB)
+    handle.pwrite(contents, 7, nbd.CMD_FLAG_FUA)
+    handle.flush()
+    handle.cache(MIB, 0)
+    is_equal = handle.pread(len(contents), 7) == contents
+    assert is_equal
+    module_cluster.run("volume", "delete", name)
+
+
+def test_block_status_follows_writes_and_trims(module_cluster):
+    handle = connect_unchecked(module_cluster.create_volume("status", 4 * MIB))
+    assert get_extents(handle, 4 * MIB) == [4 * MIB, HOLE_AND_ZERO]
+    handle.pwrite(b"x" * 3 * BLOCK_SIZE, BLOCK_SIZE)
+    handle.trim(BLOCK_SIZE, 2 * BLOCK_SIZE)
+    assert get_extents(handle, 4 * BLOCK_SIZE) == [BLOCK_SIZE, HOLE_AND_ZERO, BLOCK_SIZE, 0] * 2
+    assert get_extents(handle, MIB, nbd.CMD_FLAG_REQ_ONE) == [BLOCK_SIZE, HOLE_AND_ZERO]
+
+
+@pytest.mark.parametrize("structured_replies", [False, True])
+def test_invalid_requests_get_errors_and_change_nothing(module_cluster, structured_replies):
+    name = f"invalid-{int(structured_replies)}"
+    contents = create_filled_volume(module_cluster, name, MIB)
+    handle = connect_unchecked(module_cluster.get_uri(name), structured_replies)
+    assert get_error_name(handle.pread, 2, MIB - 1) == "EINVAL"
+    assert get_error_name(handle.pwrite, b"ab", MIB - 1) == "ENOSPC"
+    assert get_error_name(handle.zero, 2 * MIB, 0) == "ENOSPC"
+    assert get_error_name(handle.trim, 2 * MIB, 0) == "EINVAL"
+    assert get_error_name(handle.pwrite, b"ab", 0, 1 << 9) == "EINVAL"
+    assert get_error_name(handle.pwrite, bytes(33 * MIB), 0) == "EINVAL"
+    assert_contents(handle, contents)
+
+
+def test_malformed_frames_close_only_their_connection(module_cluster):
+    contents = create_filled_volume(module_cluster, "malformed", MIB)
+    uri = module_cluster.get_uri("malformed")
+    other_handle = module_cluster.connect("malformed")
+
+    def encode_write(magic, length):
+        return struct.pack(">IHHQQI", magic, 0, 1, 9, 0, length)
+
+    assert send_after_handshake(uri, encode_write(0x12345678, 2) + b"ab") == b""
+    assert send_after_handshake(uri, encode_write(REQUEST_MAGIC, 2 * BLOCK_SIZE) + b"ab") == b""
+    invalid_reply = struct.pack(">IIQ", 0x67446698, 22, 9)
+    assert send_after_handshake(uri, encode_write(REQUEST_MAGIC, 0xFFFFFFFF)) == invalid_reply
+    assert_contents(other_handle, contents)
+
+
+def test_connections_of_one_gateway_are_one_writer(module_cluster):
+    module_cluster.create_volume("multi", MIB)
+    handles = [module_cluster.connect("multi") for _ in range(12)]
+    for index, handle in enumerate(handles * 2):
+        handle.pwrite(bytes([index]), index)
+    assert handles[0].pread(24, 0) == bytes(range(24))
+    module_cluster.connect("multi", gateway=1).pwrite(b"x", 0)
+    assert get_error_name(handles[5].pwrite, b"y", 0) == "EPERM"
+    module_cluster.connect("multi").pwrite(b"z", 1)
+    assert handles[5].pread(2, 0) == b"xz"
+
+
+def test_opened_volume_takes_new_connections_without_controllers(cluster):
+    contents = create_filled_volume(cluster, "volume", MIB)
+    uri = cluster.get_uri("volume")
+    cluster.kill_processes(*cluster.list_process_names("controller"))
+    handle = connect_unchecked(uri)
+    handle.pwrite(b"abc", 0)
+    assert_contents(handle, b"abc" + contents[3:])
