@@ -79,6 +79,7 @@ class BenchThread {
 
   Task<Result<std::vector<std::unique_ptr<Target>>>> open_targets(const BenchVolume& volume) {
     std::vector<std::unique_ptr<Target>> targets;
+    targets.reserve(volume.uris.size());
     for (const std::string& uri : volume.uris) {
       targets.push_back(EVAC_CO_TRY(connect_nbd_target(uri)));
     }

@@ -62,10 +62,11 @@ class Command {
   /// `value` may be a std::optional. It is unchanged if the option is absent.
   template <typename T, typename Parser>
   Command& add_option(const OptionSpecification& option, T& value, Parser parse) {
-    return add_consumer(option, false, [&value, parse](std::string_view text) -> Result<void> {
-      value = EVAC_TRY(parse(text));
-      return {};
-    });
+    return add_consumer(option, false,
+                        [&value, parse = std::move(parse)](std::string_view text) -> Result<void> {
+                          value = EVAC_TRY(parse(text));
+                          return {};
+                        });
   }
 
   /// Adds a positional argument that takes any number of values.

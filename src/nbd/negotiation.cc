@@ -1,6 +1,6 @@
 #include "nbd/negotiation.h"
 
-#include <cstring>
+#include <algorithm>
 
 #include "base/runtime.h"
 
@@ -33,8 +33,7 @@ class OptionParser {
   template <typename Integer>
   size_t take_integer() {
     Integer value = 0;
-    const std::string_view bytes = take_bytes(sizeof value);
-    if (is_valid_) std::memcpy(value.data(), bytes.data(), sizeof value);
+    std::ranges::copy(take_bytes(sizeof value), value.data());
     return value;
   }
 
