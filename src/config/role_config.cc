@@ -223,6 +223,6 @@ Result<uint64_t> parse_disk_size(std::string_view text) {
                     format_exact_size(kMinimumDiskSize));
 }
 
-Result<double> parse_latency_ratio(std::string_view text) { return parse_number(text, 1, 1e6); }
+Result<double> parse_latency_ratio(std::string_view text) { return parse_number(text, 1.01, 1e6); }
 
 }  // namespace evac
