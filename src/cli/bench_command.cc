@@ -39,18 +39,6 @@ constexpr uint64_t kDefaultVolumeSize = 64 * kMiB;
 
 std::atomic<bool> is_stop_requested = false;
 
-/// Returns a parser of the enumerators of `Enumeration`, whose names are `names` in order.
-template <typename Enumeration>
-auto make_enumeration_parser(std::vector<std::string_view> names) {
-  return [names = std::move(names)](std::string_view text) -> Result<Enumeration> {
-    for (size_t index = 0; index < names.size(); ++index) {
-      if (boost::iequals(text, names[index])) return static_cast<Enumeration>(index);
-    }
-    return make_error(ErrorCode::invalid_argument, "'{}' is not one of: {}", text,
-                      fmt::join(names, ", "));
-  };
-}
-
 auto make_number_parser(double minimum, double maximum) {
   return [=](std::string_view text) { return parse_number(text, minimum, maximum); };
 }

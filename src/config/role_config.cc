@@ -6,7 +6,6 @@
 #include <algorithm>
 #include <array>
 #include <bit>
-#include <boost/algorithm/string/predicate.hpp>
 #include <set>
 
 #include "config/config_table.h"
@@ -17,25 +16,11 @@ namespace {
 
 enum class Role : uint8_t { storage, controller, etcd, gateway };
 
-constexpr std::array kRoleNames = {"storage", "controller", "etcd", "gateway"};
 constexpr std::array kModelNames = {"none", "ssd", "hdd"};
-constexpr std::array kLogLevelNames = {"debug", "info", "warning", "error", "off"};
 constexpr size_t kEtcdMemberCount = 3;
 constexpr uint32_t kMaximumDefaultShardCount = 4;
 constexpr uint64_t kMaximumExtentSize = 4 * kGiB;
 constexpr uint64_t kMinimumDiskSize = 64 * kMiB;
-
-/// Returns a parser of the enumeration whose values are the indices of `names`.
-template <typename Enumeration>
-auto make_choice_parser(std::span<const char* const> names) {
-  return [names](std::string_view text) -> Result<Enumeration> {
-    for (size_t index = 0; index < names.size(); ++index) {
-      if (boost::iequals(text, names[index])) return static_cast<Enumeration>(index);
-    }
-    return make_error(ErrorCode::invalid_argument, "'{}' is not one of {}", text,
-                      fmt::join(names, ", "));
-  };
-}
 
 std::string add_to_port(const std::string& address, uint32_t increment) {
   HostPort parsed = *parse_address(address);
@@ -168,12 +153,15 @@ ShardOptions StorageConfig::get_shard_options(uint32_t shard_index) const {
 Result<RoleConfig> load_role_config(const std::filesystem::path& path) {
   ConfigTable table = EVAC_TRY(ConfigTable::load_file(path));
   Role role{};
-  table.read_required("role", role, make_choice_parser<Role>(kRoleNames));
+  table.read_required("role", role,
+                      make_enumeration_parser<Role>({"storage", "controller", "etcd", "gateway"}));
   EVAC_TRY(table.get_status());
 
   RoleConfig config;
   table.read_required("name", config.name, parse_text);
-  table.read_optional("log_level", config.log_level, make_choice_parser<LogLevel>(kLogLevelNames));
+  table.read_optional(
+      "log_level", config.log_level,
+      make_enumeration_parser<LogLevel>({"debug", "info", "warning", "error", "off"}));
   table.read_optional("data_directory", config.data_directory, parse_text);
   config.data_directory = (table.get_directory() / config.data_directory).lexically_normal();
   switch (role) {
@@ -203,7 +191,7 @@ uint32_t get_default_shard_count(size_t disk_count) {
 }
 
 Result<DiskModel> parse_disk_model(std::string_view text) {
-  return make_choice_parser<DiskModel>(kModelNames)(text);
+  return make_enumeration_parser<DiskModel>({kModelNames.begin(), kModelNames.end()})(text);
 }
 
 std::string_view get_model_name(DiskModel model) { return kModelNames[std::to_underlying(model)]; }

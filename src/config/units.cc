@@ -7,7 +7,6 @@
 #include <charconv>
 #include <cmath>
 #include <optional>
-#include <span>
 
 #include "base/ids.h"
 
@@ -144,6 +143,14 @@ Result<bool> parse_boolean(std::string_view text) {
   if (std::ranges::any_of(std::array{"true", "on", "yes"}, matches)) return true;
   if (std::ranges::any_of(std::array{"false", "off", "no"}, matches)) return false;
   return make_error(ErrorCode::invalid_argument, "'{}' is neither true nor false", text);
+}
+
+Result<size_t> parse_choice(std::string_view text, std::span<const std::string_view> names) {
+  for (size_t index = 0; index < names.size(); ++index) {
+    if (boost::iequals(trim_spaces(text), names[index])) return index;
+  }
+  return make_error(ErrorCode::invalid_argument, "'{}' is not one of {}", text,
+                    fmt::join(names, ", "));
 }
 
 std::string format_size(uint64_t size_bytes) { return format_rounded(size_bytes, kSizeUnits); }

@@ -1,8 +1,10 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/result.h"
 #include "base/time.h"
@@ -27,6 +29,15 @@ inline auto make_integer_parser(uint64_t minimum, uint64_t maximum) {
 }
 /// Parses true/false, on/off or yes/no.
 Result<bool> parse_boolean(std::string_view text);
+/// Returns the index of `text` in `names`.
+Result<size_t> parse_choice(std::string_view text, std::span<const std::string_view> names);
+/// Returns a parser of the enumeration whose values are the indices of `names`.
+template <typename Enumeration>
+auto make_enumeration_parser(std::vector<std::string_view> names) {
+  return [names = std::move(names)](std::string_view text) -> Result<Enumeration> {
+    return static_cast<Enumeration>(EVAC_TRY(parse_choice(text, names)));
+  };
+}
 
 /// Rounded for display: "1.5 GiB".
 std::string format_size(uint64_t size_bytes);
