@@ -44,5 +44,5 @@ Wrong guesses: several removed rules have no counterexample in a plain move of o
 the two disks that stay mask them. `synchronize_all_next` needed a cancellation, and
 `cutover_same_epoch` three targets. Spin crashes on long arguments of an `inline`.
 
-`READ_MODIFY_WRITE` during a move did not finish in 150 s and is not in `checks.txt`. The 62 quick
-searches took 72 s with six jobs and 400 s of CPU time (measured on a shared machine).
+Measured on a shared machine: the 62 quick searches took 72 s with six jobs (400 s of CPU time), and
+the six deep ones 194 s with four jobs.
