@@ -28,6 +28,12 @@ struct FaultInjection {
   std::optional<Duration> latency;
 };
 
+inline uint64_t get_total_size(const std::vector<Buffer>& buffers) {
+  uint64_t size = 0;
+  for (const Buffer& buffer : buffers) size += buffer.size();
+  return size;
+}
+
 /// A disk. Offsets, sizes and buffer addresses are multiples of kPageSize. A cancelled request may
 /// still execute; the device keeps its buffers referenced until then.
 class Device {

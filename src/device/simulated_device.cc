@@ -120,8 +120,7 @@ Task<Result<void>> SimulatedDevice::simulate_read(uint64_t offset, Buffer destin
 
 Task<Result<void>> SimulatedDevice::simulate_write(uint64_t offset, std::vector<Buffer> buffers) {
   if (faults_.is_dead) co_return make_dead_error();
-  uint64_t size = 0;
-  for (const Buffer& buffer : buffers) size += buffer.size();
+  const uint64_t size = get_total_size(buffers);
   const TimePoint completion_time = schedule_request(offset, size);
   Result<void> result;
   if (get_random().draw_bool(faults_.write_error_rate)) {

@@ -1,0 +1,144 @@
+#include "store/block_reader.h"
+
+#include <algorithm>
+
+#include "store/slot.h"
+#include "store/startup_io.h"
+
+namespace evac::store {
+namespace {
+
+/// A real disk takes seconds to report an unreadable sector, so retries are also bounded in time.
+constexpr Duration kRetryTimeout = 2s;
+constexpr uint32_t kMinimumAttempts = 3;
+/// Reading through a hole of this many slots takes less time than a seek.
+constexpr uint32_t kRotationalHoleSlots = 16;
+constexpr uint32_t kSolidStateHoleSlots = 1;
+
+/// Decides when the failures of one read are persistent.
+class RetryPolicy {
+ public:
+  /// `bytes` is empty after an I/O error. Returns true if another attempt can succeed.
+  bool record_failure(const Buffer& bytes) {
+    if (++failure_count_ == 1) deadline_ = get_now() + kRetryTimeout;
+    if (!bytes.empty()) {
+      const uint32_t checksum = compute_crc32c(bytes.get_span());
+      if (std::exchange(last_checksum_, checksum) == checksum) return false;
+    }
+    return failure_count_ < kMinimumAttempts ||
+           (failure_count_ < kMaximumAttempts && get_now() < deadline_);
+  }
+
+ private:
+  uint32_t failure_count_ = 0;
+  TimePoint deadline_;
+  /// Of the last wrong bytes. The same wrong bytes twice are what the disk stores.
+  std::optional<uint32_t> last_checksum_;
+};
+
+}  // namespace
+
+Task<Result<Block>> BlockReader::read_block(BlockKey key, IoPriority priority) {
+  if (key.index >= layout_.extent_blocks) {
+    co_return make_error(ErrorCode::invalid_argument, "block index={} is not below extent_blocks={}",
+                         key.index, layout_.extent_blocks);
+  }
+  IoStream stream(scheduler_, priority);
+  RetryPolicy retries;
+  while (!metadata_.get_journal().has_failed()) {
+    if (get_entry(key).has_slot()) co_await stream.acquire();
+    const IndexEntry entry = get_entry(key);
+    if (!entry.has_data()) co_return Block{key.index, entry.version};
+    if (entry.has_slot()) {
+      const Buffer slot = Buffer::allocate(kSlotSize);
+      const Result<void> result = co_await stream.read(layout_.get_slot_offset(entry.slot), slot);
+      if (auto block = result ? verify_slot(key, entry, slot) : std::nullopt) {
+        co_return std::move(*block);
+      }
+      if (get_entry(key) != entry || metadata_.get_journal().has_failed()) continue;
+      if (retries.record_failure(result ? slot : Buffer())) continue;
+      metadata_.set_corrupt(key, true);
+    }
+    co_return make_error(ErrorCode::corrupt, "the block is unreadable: extent={} index={} version={}",
+                         key.extent, key.index, entry.version);
+  }
+  co_return make_error(ErrorCode::io_error, "the disk has failed: disk_uuid={}", layout_.uuid);
+}
+
+std::optional<Block> BlockReader::verify_slot(BlockKey key, IndexEntry entry, const Buffer& slot) {
+  const std::optional<SlotHeader> header = parse_slot_header(layout_.uuid, slot);
+  if (header && header->key == key && header->version == entry.version &&
+      has_valid_data(*header, slot)) {
+    if (metadata_.get_index().is_corrupt(key) && get_entry(key) == entry) {
+      metadata_.set_corrupt(key, false);
+    }
+    return Block{key.index, entry.version, header->data_checksum, get_slot_data(slot)};
+  }
+  if (get_entry(key) == entry) scheduler_.count_checksum_error();
+  return std::nullopt;
+}
+
+Task<std::vector<Block>> BlockReader::read_blocks(ExtentId extent, std::vector<uint32_t> indices,
+                                                  IoPriority priority) {
+  std::vector<std::optional<Block>> results(indices.size());
+  std::vector<Target> targets;
+  for (size_t position = 0; position < indices.size(); ++position) {
+    const BlockKey key{extent, indices[position]};
+    if (const IndexEntry entry = get_entry(key); entry.has_slot()) {
+      targets.push_back({key, entry, &results[position]});
+    }
+  }
+  std::ranges::sort(targets, {}, [](const Target& target) { return target.entry.slot; });
+  co_await read_targets(targets, priority);
+
+  std::vector<Block> blocks;
+  blocks.reserve(indices.size());
+  for (size_t position = 0; position < indices.size(); ++position) {
+    if (results[position]) {
+      blocks.push_back(std::move(*results[position]));
+    } else if (Result<Block> block = co_await read_block({extent, indices[position]}, priority)) {
+      blocks.push_back(std::move(*block));
+    }
+  }
+  co_return blocks;
+}
+
+BlockReader::Piece BlockReader::plan_piece(std::span<const Target> targets,
+                                           IoPriority priority) const {
+  const bool is_rotational = scheduler_.is_rotational();
+  const uint32_t hole_slots = is_rotational ? kRotationalHoleSlots : kSolidStateHoleSlots;
+  const uint32_t piece_slots = scheduler_.get_piece_slots(priority);
+  Piece piece{.first_slot = targets[0].entry.slot};
+  // Wraps around to a large number if the head is beyond the target.
+  const uint64_t distance = layout_.get_slot_offset(piece.first_slot) - scheduler_.get_head_offset();
+  if (is_rotational && distance % kSlotSize == 0 &&
+      distance / kSlotSize <= std::min(hole_slots, piece.first_slot)) {
+    piece.first_slot -= static_cast<uint32_t>(distance / kSlotSize);
+  }
+  for (const Target& target : targets) {
+    const uint32_t slot_index = target.entry.slot - piece.first_slot;
+    if (slot_index >= piece_slots || slot_index > piece.slot_count + hole_slots) break;
+    piece.slot_count = slot_index + 1;
+    ++piece.target_count;
+  }
+  if (piece.target_count == 0) piece.slot_count = piece_slots;
+  return piece;
+}
+
+Task<void> BlockReader::read_targets(std::span<const Target> targets, IoPriority priority) {
+  IoStream stream(scheduler_, priority);
+  while (!targets.empty() && !metadata_.get_journal().has_failed()) {
+    co_await stream.acquire();
+    const Piece piece = plan_piece(targets, priority);
+    const Buffer bytes = Buffer::allocate(piece.slot_count * kSlotSize);
+    if (co_await stream.read(layout_.get_slot_offset(piece.first_slot), bytes)) {
+      for (const Target& target : targets.first(piece.target_count)) {
+        const Buffer slot = bytes.slice((target.entry.slot - piece.first_slot) * kSlotSize, kSlotSize);
+        *target.result = verify_slot(target.key, target.entry, slot);
+      }
+    }
+    targets = targets.subspan(piece.target_count);
+  }
+}
+
+}  // namespace evac::store
