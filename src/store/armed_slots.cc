@@ -111,7 +111,8 @@ uint32_t ArmedSlots::trim_zone(Zone& zone, uint32_t free_limit, std::vector<uint
 void ArmedSlots::arm_slots(Zone& zone, uint32_t count) {
   if (count == 0) return;
   std::vector<uint32_t> slots;
-  for (uint32_t slot = allocator_.find_first_free(zone.id);; slot = allocator_.find_next_free(slot)) {
+  for (uint32_t slot = allocator_.find_first_free(zone.id);;
+       slot = allocator_.find_next_free(slot)) {
     if (!is_armed_[slot]) slots.push_back(slot);
     if (slots.size() == count) break;
   }

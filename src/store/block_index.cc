@@ -148,7 +148,8 @@ std::vector<BlockInfo> BlockIndex::get_table(ExtentId extent, uint32_t first_ind
     rows.emplace_back(entry.slot, make_block_info({extent, index}, entry));
     return true;
   });
-  std::ranges::sort(rows, {}, [](const auto& row) { return std::pair(row.first, row.second.index); });
+  std::ranges::sort(rows, {},
+                    [](const auto& row) { return std::pair(row.first, row.second.index); });
   std::vector<BlockInfo> table;
   table.reserve(rows.size());
   for (const auto& [slot, info] : rows) table.push_back(info);

@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 #include <set>
+#include <vector>
 
 #include "store/block.h"
 
@@ -17,7 +18,9 @@ struct BlockKey {
   auto operator<=>(const BlockKey&) const = default;
 };
 
-inline size_t hash_value(BlockKey key) { return hash_value(key.extent) ^ (size_t{key.index} << 20U); }
+inline size_t hash_value(BlockKey key) {
+  return hash_value(key.extent) ^ (size_t{key.index} << 20U);
+}
 
 /// The block reads as zeros.
 inline constexpr uint32_t kZeroSlot = UINT32_MAX;

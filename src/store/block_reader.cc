@@ -40,8 +40,9 @@ class RetryPolicy {
 
 Task<Result<Block>> BlockReader::read_block(BlockKey key, IoPriority priority) {
   if (key.index >= layout_.extent_blocks) {
-    co_return make_error(ErrorCode::invalid_argument, "block index={} is not below extent_blocks={}",
-                         key.index, layout_.extent_blocks);
+    co_return make_error(ErrorCode::invalid_argument,
+                         "block index={} is not below extent_blocks={}", key.index,
+                         layout_.extent_blocks);
   }
   IoStream stream(scheduler_, priority);
   RetryPolicy retries;
@@ -59,8 +60,9 @@ Task<Result<Block>> BlockReader::read_block(BlockKey key, IoPriority priority) {
       if (retries.record_failure(result ? slot : Buffer())) continue;
       metadata_.set_corrupt(key, true);
     }
-    co_return make_error(ErrorCode::corrupt, "the block is unreadable: extent={} index={} version={}",
-                         key.extent, key.index, entry.version);
+    co_return make_error(ErrorCode::corrupt,
+                         "the block is unreadable: extent={} index={} version={}", key.extent,
+                         key.index, entry.version);
   }
   co_return make_error(ErrorCode::io_error, "the disk has failed: disk_uuid={}", layout_.uuid);
 }
@@ -110,7 +112,8 @@ BlockReader::Piece BlockReader::plan_piece(std::span<const Target> targets,
   const uint32_t piece_slots = scheduler_.get_piece_slots(priority);
   Piece piece{.first_slot = targets[0].entry.slot};
   // Wraps around to a large number if the head is beyond the target.
-  const uint64_t distance = layout_.get_slot_offset(piece.first_slot) - scheduler_.get_head_offset();
+  const uint64_t distance =
+      layout_.get_slot_offset(piece.first_slot) - scheduler_.get_head_offset();
   if (is_rotational && distance % kSlotSize == 0 &&
       distance / kSlotSize <= std::min(hole_slots, piece.first_slot)) {
     piece.first_slot -= static_cast<uint32_t>(distance / kSlotSize);
@@ -133,7 +136,8 @@ Task<void> BlockReader::read_targets(std::span<const Target> targets, IoPriority
     const Buffer bytes = Buffer::allocate(piece.slot_count * kSlotSize);
     if (co_await stream.read(layout_.get_slot_offset(piece.first_slot), bytes)) {
       for (const Target& target : targets.first(piece.target_count)) {
-        const Buffer slot = bytes.slice((target.entry.slot - piece.first_slot) * kSlotSize, kSlotSize);
+        const Buffer slot =
+            bytes.slice((target.entry.slot - piece.first_slot) * kSlotSize, kSlotSize);
         *target.result = verify_slot(target.key, target.entry, slot);
       }
     }

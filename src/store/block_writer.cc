@@ -22,14 +22,7 @@ Task<Result<void>> BlockWriter::write_blocks(ExtentId extent, std::vector<Block>
   request->blocks = std::move(blocks);
   request->priority = priority;
   request->space_class = space_class;
-  if (request->blocks.size() != 1) {
-    // Zero blocks go first, so that they do not split the pieces of data.
-    std::ranges::stable_partition(request->blocks, &Buffer::empty, &Block::data);
-  } else if (std::shared_ptr<Request> merged = merge_block(*request)) {
-    request = std::move(merged);
-  } else {
-    mergeable_requests_[{extent, request->blocks[0].index}] = request;
-  }
+  if (request->blocks.size() == 1) request = merge_request(request);
   if (!request->is_linked()) {
     requests_.push_back(*request);
     tasks_.spawn(run_request(request));
@@ -61,18 +54,19 @@ Result<void> BlockWriter::validate_blocks(std::span<const Block> blocks) const {
   return {};
 }
 
-std::shared_ptr<BlockWriter::Request> BlockWriter::merge_block(const Request& request) {
-  const Block& block = request.blocks[0];
-  const auto it = mergeable_requests_.find({request.extent, block.index});
-  if (it == mergeable_requests_.end()) return nullptr;
-  Request& queued = *it->second;
+std::shared_ptr<BlockWriter::Request> BlockWriter::merge_request(
+    const std::shared_ptr<Request>& request) {
+  const Block& block = request->blocks[0];
+  std::shared_ptr<Request>& queued = mergeable_requests_[{request->extent, block.index}];
   // A zero block must not fail for the space that a data block needs.
-  if (queued.priority != request.priority || queued.space_class != request.space_class ||
-      queued.blocks[0].data.empty() != block.data.empty()) {
-    return nullptr;
+  if (!queued || queued->priority != request->priority ||
+      queued->space_class != request->space_class ||
+      queued->blocks[0].data.empty() != block.data.empty()) {
+    queued = request;
+  } else if (block.version > queued->blocks[0].version) {
+    queued->blocks[0] = block;
   }
-  if (block.version > queued.blocks[0].version) queued.blocks[0] = block;
-  return it->second;
+  return queued;
 }
 
 void BlockWriter::stop_merging(const Request& request) {
@@ -178,6 +172,7 @@ Result<std::vector<SlotClaim>> BlockWriter::claim_piece(Request& request,
   while (request.next_block < request.blocks.size() && claims.size() < piece_slots) {
     if (skip_if_superseded(request)) continue;
     const Block& block = request.blocks[request.next_block];
+    if (block.data.empty()) break;
     const BlockKey key{request.extent, block.index};
     const Result<uint32_t> slot = metadata_.find_slot(key, placement);
     if (!claims.empty() && slot != claims.back().entry.slot + 1) break;
@@ -185,8 +180,8 @@ Result<std::vector<SlotClaim>> BlockWriter::claim_piece(Request& request,
         metadata_.claim_slot(key, {block.version, EVAC_TRY(slot)}, request.space_class, placement);
     if (!claim && !claims.empty()) break;
     claims.push_back(EVAC_TRY(claim));
-    buffers.push_back(
-        build_slot_header(layout_.uuid, {key, block.version, block.checksum, claim->arm_generation}));
+    buffers.push_back(build_slot_header(
+        layout_.uuid, {key, block.version, block.checksum, claim->arm_generation}));
     const bool is_aligned = reinterpret_cast<uintptr_t>(block.data.data()) % kPageSize == 0;
     buffers.push_back(is_aligned ? block.data : Buffer::copy_from(block.data.get_span()));
     ++request.next_block;

@@ -34,8 +34,9 @@ class BlockWriter {
   };
 
   Result<void> validate_blocks(std::span<const Block> blocks) const;
-  /// Returns a queued request for the same single block, after giving it the newer version.
-  std::shared_ptr<Request> merge_block(const Request& request);
+  /// Returns a queued request for the same single block, after giving it the newer version, or else
+  /// `request`, which later ones can then merge into.
+  std::shared_ptr<Request> merge_request(const std::shared_ptr<Request>& request);
   void stop_merging(const Request& request);
 
   Task<void> run_request(std::shared_ptr<Request> request);

@@ -75,7 +75,8 @@ void IoScheduler::Request::record_completion() const {
   if (scheduler_.is_rotational() && is_sequential_) return;
   const TimePoint now = get_now();
   Duration sample = now - start_time;
-  if (!scheduler_.is_rotational()) sample /= std::max<int64_t>(static_cast<int64_t>(size_ / kSlotSize), 1);
+  if (!scheduler_.is_rotational())
+    sample /= std::max<int64_t>(static_cast<int64_t>(size_ / kSlotSize), 1);
   const bool is_stale = now - scheduler_.last_completion_time_ > kServiceTimeLifetime;
   scheduler_.service_time_ +=
       (sample - scheduler_.service_time_) / (is_stale ? 2 : kServiceTimeSampleCount);
@@ -153,7 +154,8 @@ IoStream* IoScheduler::select_stream() {
   Queue& queue = starved == queues_.end() ? *highest : *starved;
   IoStream& stream = queue.streams.front();
   stream.is_quantum_forced_ = client != nullptr;
-  if (is_rotational() && (client != nullptr || &queue != highest)) stream.quantum_ = kStarvedQuantum;
+  if (is_rotational() && (client != nullptr || &queue != highest))
+    stream.quantum_ = kStarvedQuantum;
   queue.waiting_since = last_background_grant_time_ = now;
   return &stream;
 }

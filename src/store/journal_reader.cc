@@ -85,8 +85,9 @@ Task<Result<std::vector<StoredPage>>> JournalReader::read_copies(uint32_t half,
                                                                  uint32_t page_index) {
   const auto is_valid = [&](const Buffer& page) { return is_all_zero(page) || parse_page(page); };
   const uint64_t offset = layout_.get_journal_offset(half, page_index);
-  const std::array copies{co_await read_until_stable(device_, offset, kPageSize, is_valid),
-                          co_await read_until_stable(device_, offset + kPageSize, kPageSize, is_valid)};
+  const std::array copies{
+      co_await read_until_stable(device_, offset, kPageSize, is_valid),
+      co_await read_until_stable(device_, offset + kPageSize, kPageSize, is_valid)};
   if (!copies[0] && !copies[1]) co_return std::unexpected(copies[0].error());
   std::vector<StoredPage> pages;
   for (const Result<Buffer>& copy : copies) {
@@ -112,7 +113,8 @@ Task<Result<void>> JournalReader::replay_half(uint32_t half, JournalPageHeader f
   Buffer chunk;
   while (tail.page_index < layout_.half_page_count) {
     const uint32_t chunk_index = tail.page_index % kChunkPages;
-    if (chunk_index == 0) chunk = co_await read_chunk(half, tail.page_index, layout_.half_page_count);
+    if (chunk_index == 0)
+      chunk = co_await read_chunk(half, tail.page_index, layout_.half_page_count);
     std::optional<StoredPage> page;
     if (!chunk.empty()) page = parse_page(chunk.slice(chunk_index * kPagePairSize, kPageSize));
     if (!page || !continues_journal(*page)) {
@@ -204,8 +206,9 @@ Task<Result<void>> JournalReader::check_for_later_commits(uint32_t half,
 }
 
 std::unexpected<Error> JournalReader::make_damage_error() const {
-  return make_error(ErrorCode::corrupt, "the journal is damaged: disk_uuid={} sequence={} offset={}",
-                    layout_.uuid, state_.tail.sequence,
+  return make_error(ErrorCode::corrupt,
+                    "the journal is damaged: disk_uuid={} sequence={} offset={}", layout_.uuid,
+                    state_.tail.sequence,
                     layout_.get_journal_offset(state_.tail.half, state_.tail.page_index));
 }
 

@@ -39,7 +39,8 @@ std::optional<std::string_view> get_page_payload(const Buffer& page, PageType ty
 }
 
 bool is_all_zero(const Buffer& buffer) {
-  return std::ranges::all_of(buffer.get_span(), [](std::byte byte) { return byte == std::byte{0}; });
+  return std::ranges::all_of(buffer.get_span(),
+                             [](std::byte byte) { return byte == std::byte{0}; });
 }
 
 }  // namespace evac::store

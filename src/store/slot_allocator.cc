@@ -5,7 +5,8 @@ namespace {
 
 /// Smaller extents gain nothing from clustering, so they all share one zone.
 constexpr uint32_t kMinimumClusteredBlocks = 16;
-/// An extent that is large for its disk takes several zones, so sparse extents do not all share one.
+/// An extent that is large for its disk takes several zones, so sparse extents do not all share
+/// one.
 constexpr uint32_t kMinimumZoneCount = 8;
 constexpr uint32_t kMinimumSlack = 4;
 constexpr uint32_t kSlackDivisor = 16;
@@ -22,7 +23,8 @@ uint32_t get_zone_slack(const Layout& layout) {
 
 uint32_t compute_zone_size(const Layout& layout) {
   if (get_zone_blocks(layout) < kMinimumClusteredBlocks) return layout.slot_count;
-  const uint32_t zone_count = layout.slot_count / (get_zone_blocks(layout) + get_zone_slack(layout));
+  const uint32_t zone_count =
+      layout.slot_count / (get_zone_blocks(layout) + get_zone_slack(layout));
   return layout.slot_count / zone_count;
 }
 

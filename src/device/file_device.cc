@@ -1,0 +1,62 @@
+#include "device/file_device.h"
+
+namespace evac {
+namespace {
+
+/// A larger copy to or from tmpfs first lets the other coroutines run.
+constexpr uint64_t kMaximumUnyieldedSize = 2 * kBlockSize;
+
+bool is_device_gone(int error_number) {
+  return error_number == ENODEV || error_number == ENXIO || error_number == ENOMEDIUM ||
+         error_number == ESHUTDOWN;
+}
+
+}  // namespace
+
+FileDevice::FileDevice(DiskFile file, std::unique_ptr<SmartMonitor> smart_monitor)
+    : file_(std::move(file)),
+      smart_monitor_(std::move(smart_monitor)),
+      ring_(file_.is_in_memory ? nullptr : IoRing::open_for_thread()) {}
+
+Task<Result<void>> FileDevice::read(uint64_t offset, Buffer destination) {
+  return execute_transfer(false, offset, {std::move(destination)});
+}
+
+Task<Result<void>> FileDevice::write(uint64_t offset, std::vector<Buffer> buffers) {
+  return execute_transfer(true, offset, std::move(buffers));
+}
+
+HealthSample FileDevice::get_health_sample() {
+  return smart_monitor_ ? smart_monitor_->get_latest_sample()
+                        : HealthSample{.time = get_wall_time()};
+}
+
+Result<void> FileDevice::inject_faults(const FaultInjection& /*faults*/) {
+  return make_error(ErrorCode::permission_denied, "faults cannot be injected into a real disk");
+}
+
+Task<Result<void>> FileDevice::execute_transfer(bool is_write, uint64_t offset,
+                                                std::vector<Buffer> buffers) {
+  const uint64_t size = get_total_size(buffers);
+  const auto transfer =
+      std::make_shared<FileTransfer>(file_.descriptor, is_write, offset, std::move(buffers));
+  if (ring_) {
+    co_await ring_->execute(transfer);
+  } else if (file_.is_in_memory) {
+    // io_uring would hand this copy to a worker thread, which costs more than the copy.
+    if (size > kMaximumUnyieldedSize) co_await yield_round();
+    transfer->execute_synchronously();
+  } else {
+    co_await EventLoop::get_current().run_blocking([&] { transfer->execute_synchronously(); });
+  }
+  if (std::cmp_equal(*transfer->result, size)) co_return {};
+  // A short transfer means that the file has been truncated or its file system is full.
+  const int error_number = *transfer->result < 0 ? static_cast<int>(-*transfer->result) : EIO;
+  is_dead_ |= is_device_gone(error_number);
+  co_return make_system_error(
+      ErrorCode::io_error,
+      fmt::format("{} failed: offset={} size={}", is_write ? "write" : "read", offset, size),
+      error_number);
+}
+
+}  // namespace evac

@@ -1,0 +1,31 @@
+#pragma once
+
+#include "device/disk_file.h"
+#include "device/io_ring.h"
+#include "health/smart_monitor.h"
+
+namespace evac {
+
+/// A Device on a regular file or a block device. It belongs to the constructing thread's EventLoop.
+class FileDevice final : public Device {
+ public:
+  /// Without `smart_monitor` the telemetry is unknown.
+  FileDevice(DiskFile file, std::unique_ptr<SmartMonitor> smart_monitor);
+
+  const DeviceProperties& get_properties() const override { return file_.properties; }
+  Task<Result<void>> read(uint64_t offset, Buffer destination) override;
+  Task<Result<void>> write(uint64_t offset, std::vector<Buffer> buffers) override;
+  bool is_dead() const override { return is_dead_; }
+  HealthSample get_health_sample() override;
+  Result<void> inject_faults(const FaultInjection& faults) override;
+
+ private:
+  Task<Result<void>> execute_transfer(bool is_write, uint64_t offset, std::vector<Buffer> buffers);
+
+  DiskFile file_;
+  std::unique_ptr<SmartMonitor> smart_monitor_;
+  std::shared_ptr<IoRing> ring_;
+  bool is_dead_ = false;
+};
+
+}  // namespace evac

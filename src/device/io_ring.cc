@@ -1,0 +1,108 @@
+#include "device/io_ring.h"
+
+#include <sys/uio.h>
+
+#include "base/log.h"
+
+namespace evac {
+namespace {
+
+constexpr unsigned kRingEntries = 512;
+constexpr Duration kSubmitRetryInterval = 1ms;
+
+}  // namespace
+
+FileTransfer::FileTransfer(std::shared_ptr<FileDescriptor> file, bool is_write, uint64_t offset,
+                           std::vector<Buffer> buffers)
+    : file(std::move(file)), is_write(is_write), offset(offset), buffers(std::move(buffers)) {
+  vectors.reserve(this->buffers.size());
+  for (const Buffer& buffer : this->buffers) vectors.push_back({buffer.data(), buffer.size()});
+}
+
+void FileTransfer::execute_synchronously() {
+  const auto count = static_cast<int>(vectors.size());
+  const auto position = static_cast<off_t>(offset);
+  const ssize_t size = is_write
+                           ? ::pwritev2(file->get(), vectors.data(), count, position, RWF_DSYNC)
+                           : ::preadv(file->get(), vectors.data(), count, position);
+  result = size < 0 ? -errno : size;
+}
+
+std::shared_ptr<IoRing> IoRing::open_for_thread() {
+  thread_local std::weak_ptr<IoRing> current;
+  if (std::shared_ptr<IoRing> existing = current.lock()) return existing;
+  io_uring ring{};
+  if (const int status = io_uring_queue_init(kRingEntries, &ring, 0); status < 0) {
+    log_message(LogLevel::warning, "io_uring is unavailable, so disk I/O uses threads: errno={}",
+                -status);
+    return nullptr;
+  }
+  auto created = std::make_shared<IoRing>(ring);
+  current = created;
+  return created;
+}
+
+IoRing::IoRing(const io_uring& ring) : ring_(ring) {
+  tasks_.spawn(run_submissions());
+  tasks_.spawn(run_completions());
+}
+
+IoRing::~IoRing() {
+  tasks_.cancel_all();
+  while (transfer_count_ > 0) {
+    io_uring_submit_and_wait(&ring_, 1);
+    reap_completions();
+  }
+  io_uring_queue_exit(&ring_);
+}
+
+Task<void> IoRing::execute(std::shared_ptr<FileTransfer> transfer) {
+  while (io_uring_sq_space_left(&ring_) == 0) co_await submitted_.wait();
+  io_uring_sqe* entry = io_uring_get_sqe(&ring_);
+  const int descriptor = transfer->file->get();
+  const auto count = static_cast<unsigned>(transfer->vectors.size());
+  if (transfer->is_write) {
+    io_uring_prep_writev2(entry, descriptor, transfer->vectors.data(), count, transfer->offset,
+                          RWF_DSYNC);
+  } else {
+    io_uring_prep_readv(entry, descriptor, transfer->vectors.data(), count, transfer->offset);
+  }
+  io_uring_sqe_set_data(entry, transfer.get());
+  transfer->self = transfer;
+  ++transfer_count_;
+  queued_.notify_all();
+  while (!transfer->result) co_await transfer->completed.wait();
+}
+
+Task<void> IoRing::run_submissions() {
+  for (;;) {
+    while (io_uring_sq_ready(&ring_) == 0) co_await queued_.wait();
+    co_await yield_round();
+    // EAGAIN and EBUSY end when the kernel has memory again or completions have been reaped.
+    if (io_uring_submit(&ring_) < 0) co_await sleep_for(kSubmitRetryInterval);
+    reap_completions();
+    submitted_.notify_all();
+  }
+}
+
+Task<void> IoRing::run_completions() {
+  EventLoop::Watch watch(ring_.ring_fd);
+  for (;;) {
+    reap_completions();
+    co_await watch.readable.wait();
+  }
+}
+
+void IoRing::reap_completions() {
+  io_uring_cqe* completion = nullptr;
+  while (io_uring_peek_cqe(&ring_, &completion) == 0) {
+    const std::shared_ptr<FileTransfer> transfer =
+        std::move(static_cast<FileTransfer*>(io_uring_cqe_get_data(completion))->self);
+    transfer->result = completion->res;
+    transfer->completed.notify_all();
+    io_uring_cqe_seen(&ring_, completion);
+    --transfer_count_;
+  }
+}
+
+}  // namespace evac
