@@ -53,3 +53,10 @@ Replacing all flagged copies in one transition spends time and scarce space on e
 longer exposed. An extent with two or three flagged copies is therefore reduced to one, and the last
 goes with the ordinary queue. It costs one more transition for 0.33% of the extents, and no more
 copying.
+
+## Two wrong answers that the model found in the first implementation
+
+Both skipped the answers of `next` where no data seemed to need them: a read of a block at version 0,
+and the version query of a shared write. But those answers are also what reveals a cutover. Two
+lagging members of the old `current` then returned zeros for a block written after the cutover, or
+let a writer with a slow clock choose too low a version. Neither needs a fault.

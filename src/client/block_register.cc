@@ -38,7 +38,7 @@ Task<Result<Version>> attempt_version_query(ReplicaRound& round, uint32_t index)
   }
   while (!round.get_pending_disks().empty() && !round.get_redirect()) {
     co_await round.wait_for_progress();
-    if (quorum.get_read_floor()) co_return quorum.get_highest_version();
+    if (quorum.has_read_quorum()) co_return quorum.get_highest_version();
   }
   co_return std::unexpected(round.describe_failure());
 }
@@ -51,11 +51,11 @@ Task<Result<BlockRegister::HoleMap>> attempt_hole_query(ReplicaRound& round, uin
   TableSet tables;
   tables.request_tables(round, members, {.first_index = first_index, .block_count = count});
   while (!round.get_pending_disks().empty() && !round.get_redirect()) {
-    const bool has_quorum = tables.get_quorum(entry).get_read_floor().has_value();
+    const bool has_quorum = tables.get_quorum(entry).has_read_quorum();
     const TimePoint deadline = has_quorum ? get_now() + kStragglerTimeout : TimePoint::max();
     if (!co_await round.wait_for_progress(deadline)) break;
   }
-  if (!tables.get_quorum(entry).get_read_floor()) {
+  if (!tables.get_quorum(entry).has_read_quorum()) {
     co_return std::unexpected(round.describe_failure());
   }
   BlockRegister::HoleMap holes{std::vector(count, true),

@@ -41,7 +41,6 @@ bool Quorum::is_saved(Version version) const {
 }
 
 bool Quorum::is_visible(Version version) const {
-  if (version == Version{}) return true;
   return count_holders(entry_.current, version) >= kMajority &&
          (!entry_.next || count_holders(*entry_.next, version) >= kMajority);
 }

@@ -36,7 +36,10 @@ class Quorum {
   bool is_saved(Version version) const;
   /// True if every later read returns `version` or higher, so that a read may return it.
   bool is_visible(Version version) const;
-  /// Returns the lowest version that a read may return; absent until a read quorum has answered.
+  /// True if the answers include every saved version, even one saved after a cutover.
+  bool has_read_quorum() const { return get_read_floor() && is_visible(Version{}); }
+  /// Returns the lowest version that a read may return; absent until two verified members of
+  /// `current` have answered.
   std::optional<Version> get_read_floor() const;
 
   /// True if the members that answered hold every saved or visible version and are enough to fence

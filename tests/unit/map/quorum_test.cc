@@ -58,6 +58,16 @@ TEST(QuorumTest, MakesVersionVisibleOnlyOnTwoOfCurrentAndTwoOfNext) {
   EXPECT_TRUE(make_quorum(entry, {kB, kC}, true).is_visible(kNew));
 }
 
+TEST(QuorumTest, NeedsTwoOfNextEvenForBlockThatWasNeverWritten) {
+  const ExtentEntry entry = make_stable_entry().start_transition({kC, kD, kE});
+  Quorum quorum(entry);
+  for (const DiskId disk : {kA, kB, kC}) quorum.record_answer({disk, Version{}, true});
+  EXPECT_FALSE(quorum.is_visible(Version{}));
+  EXPECT_FALSE(quorum.has_read_quorum());
+  quorum.record_answer({kD, Version{}, false});
+  EXPECT_TRUE(quorum.has_read_quorum());
+}
+
 TEST(QuorumTest, TakesReadFloorFromVerifiedMembersOfCurrentOnly) {
   const ExtentEntry entry = make_moving_entry();
   Quorum quorum(entry);
