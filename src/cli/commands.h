@@ -14,6 +14,7 @@ void register_disk_commands(Command root);
 void register_status_commands(Command root);
 void register_settings_commands(Command root);
 void register_fsck_command(Command root);
+void register_map_commands(Command root);
 void register_bench_commands(Command root);
 void register_sim_commands(Command root);
 void register_run_command(Command root);
@@ -28,6 +29,7 @@ inline constexpr std::array kCommandRegistrars = {
     register_status_commands,
     register_settings_commands,
     register_fsck_command,
+    register_map_commands,
     register_bench_commands,
     register_sim_commands,
     register_run_command,

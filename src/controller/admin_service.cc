@@ -37,6 +37,10 @@ Result<std::string> apply_action(const Fleet& fleet, const MapState& state, Disk
                                                                                      : "";
     }
     case DiskAction::remove:
+      if (state.get_cluster()->is_recovering) {
+        return make_error(ErrorCode::conflict, "cannot remove {} before `evac map reconcile`",
+                          record.id);
+      }
       if (const size_t count = state.get_disk_extents(record.id).size(); count > 0) {
         return make_error(ErrorCode::conflict,
                           "cannot remove {}: the map still records a copy of {} extents on it; "
@@ -100,6 +104,7 @@ Task<Result<ListDisksRequest::Response>> AdminService::list_disks(
 
 Task<Result<ClusterStatus>> AdminService::get_status(const GetStatusRequest& /*request*/) {
   EVAC_CO_TRY(co_await prepare_fleet_read());
+  EVAC_CO_TRY(controller_.check_reconciled());
   co_return compute_status(controller_);
 }
 

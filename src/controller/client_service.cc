@@ -39,6 +39,7 @@ Task<Result<void>> ClientService::wait_for_map(Revision minimum_revision) {
 Task<Result<OpenVolumeRequest::Response>> ClientService::open_volume(
     const OpenVolumeRequest& request) {
   const auto find_volume = [&](const MapState& state) -> Result<VolumeRecord> {
+    EVAC_TRY(controller_.check_reconciled());
     const VolumeRecord* volume = state.find_volume(request.name);
     if (volume != nullptr && volume->state == VolumeState::ready) return *volume;
     return make_error(ErrorCode::not_found, "volume '{}' does not exist", request.name);
@@ -62,6 +63,7 @@ Task<Result<EmptyResponse>> ClientService::attach_volume(const AttachVolumeReque
   bool has_previous_writer = false;
   const Revision revision = EVAC_CO_TRY(co_await controller_.cache.update(
       [&](const MapState& state, Transaction& transaction) -> Result<void> {
+        EVAC_TRY(controller_.check_reconciled());
         const VolumeRecord* stored = state.find_volume(request.volume);
         if (stored == nullptr || stored->state != VolumeState::ready) {
           return make_error(ErrorCode::not_found, "volume={} was deleted", request.volume);

@@ -3,6 +3,7 @@
 #include "controller/admin_service.h"
 #include "controller/client_service.h"
 #include "controller/leadership.h"
+#include "controller/recovery_service.h"
 #include "controller/shard_service.h"
 
 namespace evac {
@@ -25,17 +26,20 @@ Task<void> ensure_cluster(MapCache& cache, const ControllerOptions& options) {
 
 class Controller {
  public:
-  Controller(Network& network, MapStore& store, const ControllerOptions& options)
+  Controller(Network& network, MapStore& store, const ControllerOptions& options,
+             Revision revision_base)
       : options_(options),
-        state_(network, store),
+        state_(network, store, revision_base),
         shard_service_(state_, *server_),
         client_service_(state_, *server_),
         volume_service_(state_, *server_),
-        admin_service_(state_, *server_) {}
+        admin_service_(state_, *server_),
+        recovery_service_(state_, *server_) {}
   /// The handlers' tasks refer to the services, so they end first.
   ~Controller() { server_.reset(); }
 
-  Task<Error> run(std::unique_ptr<Listener> listener) {
+  /// Returns the revision base with which the controller has to start again.
+  Task<Result<Revision>> run(std::unique_ptr<Listener> listener) {
     server_->start(std::move(listener));
     TaskScope tasks;
     tasks.spawn(state_.fleet.run());
@@ -56,14 +60,19 @@ class Controller {
   ClientService client_service_;
   VolumeService volume_service_;
   AdminService admin_service_;
+  RecoveryService recovery_service_;
 };
 
 }  // namespace
 
 Task<Error> run_controller(Network& network, MapStore& store, ControllerOptions options) {
-  Result<std::unique_ptr<Listener>> listener = network.listen(options.listen_address);
-  if (!listener) co_return listener.error();
-  co_return co_await Controller(network, store, options).run(std::move(*listener));
+  for (Result<Revision> revision_base = Revision::none;;) {
+    Result<std::unique_ptr<Listener>> listener = network.listen(options.listen_address);
+    if (!listener) co_return listener.error();
+    revision_base =
+        co_await Controller(network, store, options, *revision_base).run(std::move(*listener));
+    if (!revision_base) co_return revision_base.error();
+  }
 }
 
 }  // namespace evac

@@ -7,7 +7,13 @@ constexpr Duration kCatchUpTimeout = 500ms;
 
 }  // namespace
 
+Result<void> ControllerState::check_reconciled() const {
+  if (!get_map().get_cluster()->is_recovering) return {};
+  return make_error(ErrorCode::retry, "the map was restored; run `evac map reconcile`");
+}
+
 Result<ObservedEntry> ControllerState::observe_entry(ExtentId extent) const {
+  EVAC_TRY(check_reconciled());
   const ExtentEntry* entry = get_map().find_entry(extent);
   if (entry != nullptr) return ObservedEntry{*entry, get_map().get_revision()};
   return make_error(ErrorCode::not_found, "extent={} does not exist; its volume was deleted",

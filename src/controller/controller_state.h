@@ -11,8 +11,8 @@ namespace evac {
 
 /// What the parts of one controller share.
 struct ControllerState {
-  ControllerState(Network& network, MapStore& store)
-      : connections(network), cache(store), fleet(cache), committer(cache) {}
+  ControllerState(Network& network, MapStore& store, Revision revision_base)
+      : connections(network), cache(store, revision_base), fleet(cache), committer(cache) {}
 
   /// Valid until the caller suspends.
   const MapState& get_map() const { return cache.get_state(); }
@@ -29,6 +29,8 @@ struct ControllerState {
     co_return make_error(ErrorCode::conflict, "extent={} has changed", extent);
   }
 
+  /// Returns a retry hint while a restored map has not been reconciled with the disks.
+  Result<void> check_reconciled() const;
   /// Returns ErrorCode::not_found if the extent does not exist.
   Result<ObservedEntry> observe_entry(ExtentId extent) const;
   /// Asks a member of `current` how much data the extent holds.

@@ -17,11 +17,11 @@ void add_guarded_change(Transaction& transaction, const MapState& state, KeyValu
   transaction.changes.push_back(std::move(change));
 }
 
-Task<Error> MapCache::run() {
+Task<Result<Revision>> MapCache::run() {
   TaskScope follower;
   follower.spawn(follow_store());
-  while (!fatal_error_) co_await failed_.wait();
-  co_return *fatal_error_;
+  while (!outcome_) co_await ended_.wait();
+  co_return *outcome_;
 }
 
 Task<void> MapCache::follow_store() {
@@ -39,14 +39,14 @@ Task<void> MapCache::follow_store() {
       std::ignore = co_await verify_no_rollback(state_.get_revision(), "this controller");
       continue;
     }
-    if (fatal_error_) co_return;
+    if (outcome_) co_return;
     state_ = std::move(loaded);
     // An empty store may be at revision 0, which stands for a state that is not loaded.
     publish_revision(std::max(*revision, Revision{1}));
     const Error error = co_await store_.watch_changes(
         *revision, [&](const std::vector<KeyValue>& changes, Revision committed) {
           for (const KeyValue& change : changes) apply_change(state_, change, committed);
-          if (!fatal_error_) publish_revision(committed);
+          if (!outcome_) publish_revision(committed);
         });
     log_message(LogLevel::info, "reloading the map: {}", error.message);
   }
@@ -54,10 +54,14 @@ Task<void> MapCache::follow_store() {
 
 void MapCache::apply_change(MapState& state, const KeyValue& change, Revision revision) {
   const Result<void> result = state.apply(change, revision);
-  if (result || fatal_error_) return;
-  fatal_error_ = {result.error().code,
-                  fmt::format("map key '{}': {}", change.key, result.error().message)};
-  failed_.notify_all();
+  if (outcome_) return;
+  if (!result) {
+    outcome_ =
+        make_error(result.error().code, "map key '{}': {}", change.key, result.error().message);
+  } else if (state.get_cluster() && state.get_cluster()->revision_base != revision_base_) {
+    outcome_ = state.get_cluster()->revision_base;
+  }
+  if (outcome_) ended_.notify_all();
 }
 
 void MapCache::publish_revision(Revision revision) {
@@ -90,12 +94,12 @@ Task<Result<void>> MapCache::catch_up() {
 Task<Result<void>> MapCache::verify_no_rollback(Revision seen_revision, std::string witness) {
   const Revision revision = EVAC_CO_TRY(co_await store_.get_revision());
   if (revision >= seen_revision) co_return {};
-  fatal_error_ = {ErrorCode::corrupt,
-                  fmt::format("the map was rolled back: etcd is at revision={} but {} has seen "
-                              "revision={}; refusing to serve it",
-                              revision, witness, seen_revision)};
-  failed_.notify_all();
-  co_return make_error(ErrorCode::unavailable, "{}", fatal_error_->message);
+  outcome_ = make_error(ErrorCode::corrupt,
+                        "the map was rolled back: etcd is at revision={} but {} has seen "
+                        "revision={}; refusing to serve it",
+                        revision, witness, seen_revision);
+  ended_.notify_all();
+  co_return make_error(ErrorCode::unavailable, "{}", outcome_->error().message);
 }
 
 Task<Result<Revision>> MapCache::commit(Transaction transaction) {

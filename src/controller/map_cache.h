@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "base/task_scope.h"
+#include "controller/rebased_map_store.h"
 #include "map/map_state.h"
 
 namespace evac {
@@ -14,10 +15,12 @@ class MapCache {
   /// Adds the changes that the given state calls for, if any, to a transaction.
   using Builder = std::function<Result<void>(const MapState&, Transaction&)>;
 
-  explicit MapCache(MapStore& store) : store_(store) {}
+  MapCache(MapStore& store, Revision revision_base)
+      : store_(store, revision_base), revision_base_(revision_base) {}
 
-  /// Loads and follows the map. Returns only if the map is unreadable or was rolled back.
-  Task<Error> run();
+  /// Loads and follows the map. Fails if the map is unreadable or was rolled back. Returns the
+  /// map's revision base if it is not the one that this cache was constructed with.
+  Task<Result<Revision>> run();
   /// `listener` is called after each change of the state.
   void add_listener(Listener listener) { listeners_.push_back(std::move(listener)); }
 
@@ -48,13 +51,15 @@ class MapCache {
   void publish_revision(Revision revision);
   void apply_change(MapState& state, const KeyValue& change, Revision revision);
 
-  MapStore& store_;
+  RebasedMapStore store_;
+  Revision revision_base_;
   MapState state_;
   TimePoint change_time_;
   std::vector<Listener> listeners_;
-  std::optional<Error> fatal_error_;
+  /// The result of `run`. The state is not published once it is set.
+  std::optional<Result<Revision>> outcome_;
   Signal changed_;
-  Signal failed_;
+  Signal ended_;
 };
 
 /// Adds a change of `key` to `transaction`, on the condition that it is still as in `state`.

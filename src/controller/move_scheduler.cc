@@ -37,7 +37,7 @@ Task<void> MoveScheduler::run() {
         queues_[std::to_underlying(*urgency)].push_back(extent);
       }
     }
-    if (!controller_.fleet.has_heard_all()) continue;
+    if (!controller_.fleet.has_heard_all() || !controller_.check_reconciled()) continue;
 
     const std::pair conditions(controller_.fleet.get_condition_changes(),
                                controller_.get_map().get_settings().is_evacuation_paused);

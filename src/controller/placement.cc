@@ -122,8 +122,11 @@ void Placement::add_any_targets(DiskList& chosen, TargetFilter filter) const {
   }
 }
 
-Result<ReplicaSet> Placement::place_new_extent() {
+Result<ReplicaSet> Placement::place_new_extent(const DiskList& holders) {
   DiskList chosen;
+  for (const DiskId disk : holders) {
+    if (chosen.size() < kReplicaCount && !shares_server(chosen, disk)) chosen.push_back(disk);
+  }
   add_safe_targets(chosen, {}, std::min(fleet_.get_rack_count(), kReplicaCount));
   add_safe_targets(chosen, {}, 1);
   add_any_targets(chosen, {});

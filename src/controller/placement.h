@@ -21,8 +21,9 @@ class Placement {
  public:
   Placement(const Fleet& fleet, const MapState& state) : fleet_(fleet), state_(state) {}
 
-  /// Returns the disks of a new extent, and counts it in the following choices.
-  Result<ReplicaSet> place_new_extent();
+  /// Returns the disks of a new extent, and counts it in the following choices. It takes as
+  /// many of `holders` as distinct servers allow.
+  Result<ReplicaSet> place_new_extent(const DiskList& holders = {});
 
   /// Returns the write set that `entry` should have. Members that cannot be replaced remain.
   ReplicaSet choose_write_set(const ExtentEntry& entry, const PlacementRequest& request) const;

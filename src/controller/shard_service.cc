@@ -13,6 +13,11 @@ const DiskRecord* find_disk_by_uuid(const MapState& state, Uuid uuid) {
   return nullptr;
 }
 
+bool is_revoked(const MapState& state, const HeartbeatRequest& request, DiskId disk) {
+  const DiskRecord* record = state.find_disk(disk);
+  return record == nullptr || record->is_lost() || record->shard_instance != request.shard_instance;
+}
+
 /// Marks the disks as failed whose slots now hold another disk or none that is readable.
 void add_missing_disks(const RegisterDisksRequest& request, const std::vector<DiskId>& present,
                        const MapState& state, Transaction& transaction) {
@@ -35,7 +40,12 @@ Result<std::vector<DiskId>> add_registrations(const RegisterDisksRequest& reques
   auto last_number = static_cast<uint32_t>(state.get_disks().size());
   for (const DiskRegistration& disk : request.disks) {
     const DiskRecord* stored = disk.uuid ? find_disk_by_uuid(state, *disk.uuid) : nullptr;
-    if (!disk.uuid || (stored != nullptr && stored->presence == DiskPresence::removed)) {
+    // A disk that has seen a map, but that this one does not know, missed a reconciliation. It may
+    // hold the only copy of some data, which serving it would free.
+    const bool is_foreign = stored == nullptr && disk.map_revision != Revision::none &&
+                            !state.get_cluster()->is_recovering;
+    if (!disk.uuid || is_foreign ||
+        (stored != nullptr && stored->presence == DiskPresence::removed)) {
       ids.push_back(DiskId::none);
       continue;
     }
@@ -107,6 +117,10 @@ Task<Result<RegisterDisksRequest::Response>> ShardService::register_disks(
   RegisterDisksRequest::Response response;
   response.start_revision = EVAC_CO_TRY(co_await controller_.update_map(
       peer, [&](const MapState& state, Transaction& transaction) -> Result<void> {
+        if (request.cluster_id != state.get_cluster()->id) {
+          return make_error(ErrorCode::conflict, "the map no longer belongs to cluster={}",
+                            request.cluster_id);
+        }
         response.disks = EVAC_TRY(add_registrations(request, state, transaction));
         add_missing_disks(request, response.disks, state, transaction);
         transaction.changes.push_back(encode_record(kSequenceKey, request.shard_instance));
@@ -134,6 +148,14 @@ Task<Result<HeartbeatRequest::Response>> ShardService::answer_heartbeat(
                          request.cluster_id, controller_.get_map().get_cluster()->id);
   }
   if (is_behind) controller_.fleet.record_heartbeat(request, peer);
+  if (const Result<void> reconciled = controller_.check_reconciled(); !reconciled) {
+    const auto is_served = [&](const DiskReport& report) {
+      return !is_revoked(controller_.get_map(), request, report.disk);
+    };
+    if (std::ranges::all_of(request.disks, is_served))
+      co_return std::unexpected(reconciled.error());
+    co_return make_error(ErrorCode::conflict, "the map was restored");
+  }
 
   const bool has_news = request.needs_snapshot ||
                         std::ranges::any_of(request.disks,
@@ -159,11 +181,12 @@ HeartbeatRequest::Response ShardService::make_update(const HeartbeatRequest& req
                                     .copy_bytes_per_second = controller_.copy_bytes_per_second};
   ExtentSet extents;
   for (const DiskReport& report : request.disks) {
-    const DiskRecord* record = state.find_disk(report.disk);
-    const bool is_revoked =
-        record == nullptr || record->is_lost() || record->shard_instance != request.shard_instance;
-    update.disks.push_back({report.disk, !is_revoked && record->is_flagged(),
-                            !is_revoked && record->is_slow, is_revoked});
+    DiskInstruction& instruction = update.disks.emplace_back(report.disk);
+    instruction.is_revoked = is_revoked(state, request, report.disk);
+    if (!instruction.is_revoked) {
+      instruction.is_flagged = state.find_disk(report.disk)->is_flagged();
+      instruction.is_slow = state.find_disk(report.disk)->is_slow;
+    }
     update.is_snapshot |= !state.collect_changed_extents(report.disk, request.revision, extents);
   }
   if (update.is_snapshot) {

@@ -1,6 +1,7 @@
 #include "controller/volume_service.h"
 
 #include "controller/placement.h"
+#include "controller/volume_entries.h"
 
 namespace evac {
 namespace {
@@ -10,7 +11,6 @@ constexpr uint64_t kSectorSize = 512;
 /// Bounds the memory of controllers and etcd members.
 constexpr uint64_t kMaximumVolumeExtents = 1U << 20U;
 constexpr uint64_t kMaximumClusterExtents = 1U << 24U;
-constexpr size_t kPagesPerTransaction = Transaction::kMaximumSize - 1;
 constexpr Duration kGarbageInterval = 5s;
 /// A creation that has added no extent in this many intervals is abandoned.
 constexpr int kAbandonedIntervals = 6;
@@ -62,23 +62,6 @@ void add_volume_change(Transaction& transaction, const MapState& state,
   add_guarded_change(transaction, state, encode_record(make_volume_key(volume.id), volume));
 }
 
-/// Adds the next entries of a volume that is to have `extent_count` of them.
-Result<void> add_entries(const Fleet& fleet, const MapState& state, VolumeId volume,
-                         uint64_t extent_count, Transaction& transaction) {
-  Placement placement(fleet, state);
-  transaction.conditions.push_back(state.make_condition(make_volume_key(volume)));
-  for (uint32_t index = state.get_extent_count(volume);
-       index < extent_count && transaction.changes.size() < kPagesPerTransaction;) {
-    const ExtentId first{volume, index};
-    ExtentPage page = state.find_page(first) != nullptr ? *state.find_page(first) : ExtentPage();
-    for (; page.size() < kEntriesPerPage && index < extent_count; ++index) {
-      page.push_back({Epoch::first, EVAC_TRY(placement.place_new_extent())});
-    }
-    add_guarded_change(transaction, state, encode_record(make_page_key(first), page));
-  }
-  return {};
-}
-
 }  // namespace
 
 VolumeService::VolumeService(ControllerState& controller, RpcServer& server)
@@ -97,6 +80,7 @@ Task<Result<VolumeRecord>> VolumeService::create_volume(const CreateVolumeReques
   VolumeId id = VolumeId::none;
   EVAC_CO_TRY(co_await controller_.update_map(
       peer, [&](const MapState& state, Transaction& transaction) -> Result<void> {
+        EVAC_TRY(controller_.check_reconciled());
         if (const VolumeRecord* existing = state.find_volume(request.name)) {
           id = existing->id;
           // An interrupted creation is continued by any request for the same volume.
@@ -133,6 +117,7 @@ Task<Result<VolumeRecord>> VolumeService::create_volume(const CreateVolumeReques
 Task<Result<VolumeRecord>> VolumeService::grow_volume(const GrowVolumeRequest& request,
                                                       const RpcServer::Peer& peer) {
   EVAC_CO_TRY(co_await controller_.cache.catch_up());
+  EVAC_CO_TRY(controller_.check_reconciled());
   const VolumeRecord volume = EVAC_CO_TRY(find_live_volume(controller_.get_map(), request.volume));
   EVAC_CO_TRY(validate_size(controller_.get_map(), volume, request.size_bytes));
   if (request.size_bytes < volume.size_bytes) {
@@ -153,11 +138,12 @@ Task<Result<VolumeRecord>> VolumeService::extend_volume(VolumeId id, uint64_t si
         peer, [&](const MapState& state, Transaction& transaction) -> Result<void> {
           VolumeRecord volume = EVAC_TRY(find_live_volume(state, id));
           volume.size_bytes = std::max(volume.size_bytes, size_bytes);
-          const uint64_t extent_count =
-              divide_rounding_up(volume.size_bytes, state.get_cluster()->get_extent_size());
-          if (state.get_extent_count(id) < extent_count) {
-            return add_entries(controller_.fleet, state, id, extent_count, transaction);
-          }
+          Placement placement(controller_.fleet, state);
+          EVAC_TRY(
+              add_missing_entries(state, volume, transaction, [&](ExtentId) -> Result<ExtentEntry> {
+                return ExtentEntry{Epoch::first, EVAC_TRY(placement.place_new_extent())};
+              }));
+          if (!transaction.changes.empty()) return {};
           volume.state = VolumeState::ready;
           add_volume_change(transaction, state, volume);
           return {};
@@ -169,6 +155,7 @@ Task<Result<EmptyResponse>> VolumeService::delete_volume(const DeleteVolumeReque
                                                          const RpcServer::Peer& peer) {
   EVAC_CO_TRY(co_await controller_.update_map(
       peer, [&](const MapState& state, Transaction& transaction) -> Result<void> {
+        EVAC_TRY(controller_.check_reconciled());
         if (Result<VolumeRecord> volume = find_live_volume(state, request.volume)) {
           volume->state = VolumeState::deleting;
           add_volume_change(transaction, state, *volume);

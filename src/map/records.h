@@ -10,12 +10,17 @@
 /// The records of the map other than extent entries; see docs/map-format.md.
 namespace evac {
 
-/// Fixed when the cluster is created.
 struct ClusterRecord {
   uint64_t get_extent_size() const { return uint64_t{extent_blocks} * kBlockSize; }
 
   Uuid id;
   uint32_t extent_blocks = 0;
+  /// Added to the store's revisions; above all revisions of the map that this one was restored
+  /// from.
+  Revision revision_base = Revision::none;
+  /// The map was restored and has not been reconciled with the disks, so nothing is served or
+  /// freed.
+  bool is_recovering = false;
 };
 
 /// Cluster-wide settings that an operator can change at any time.

@@ -43,6 +43,9 @@ enum class Method : uint16_t {
   get_status = 307,
   list_events = 308,
   plan_evacuation = 309,
+  backup_map = 310,
+  restore_map = 311,
+  reconcile_map = 312,
 };
 
 struct EmptyResponse {};

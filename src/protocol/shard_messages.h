@@ -37,7 +37,7 @@ struct DiskRegistration {
 struct RegisterDisksRequest {
   static constexpr Method kMethod = Method::register_disks;
   struct Response {
-    /// One id for each disk; DiskId::none for a disk that is unreadable or was removed.
+    /// One id for each disk; DiskId::none for a disk that is unreadable or refused.
     std::vector<DiskId> disks;
     /// The revision of the registration, which is above every revision of an earlier process.
     Revision start_revision = Revision::none;
@@ -48,6 +48,7 @@ struct RegisterDisksRequest {
   uint32_t shard_index = 0;
   std::string address;
   Uuid shard_instance;
+  Uuid cluster_id;
   std::vector<DiskRegistration> disks;
 };
 

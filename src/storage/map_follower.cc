@@ -113,6 +113,7 @@ Task<void> follow_controller(ShardState& shard, RpcClient& controller) {
     if (!outcome) continue;
     if (!*outcome) {
       const Error& error = outcome->error();
+      if (error.code == ErrorCode::conflict) co_return;
       if (!is_transient(error.code) && std::exchange(last_error, error.message) != error.message) {
         log_message(LogLevel::error, "heartbeat refused: {}", error.message);
       }

@@ -236,8 +236,11 @@ Task<Result<CheckExtentRequest::Response>> ReplicaService::check_extent(
 
 Task<Result<ListExtentsRequest::Response>> ReplicaService::list_extents(
     const ListExtentsRequest& request) {
-  co_return ListExtentsRequest::Response{
-      EVAC_CO_TRY(find_serving_disk(request.disk))->store->list_extents()};
+  // A reconciliation asks before the disk is served.
+  const HostedDisk* disk = shard_.find_disk(request.disk);
+  if (disk == nullptr || disk->store->has_failed())
+    co_return std::unexpected(find_serving_disk(request.disk).error());
+  co_return ListExtentsRequest::Response{disk->store->list_extents()};
 }
 
 Task<Result<EmptyResponse>> ReplicaService::inject_faults(const InjectFaultsRequest& request) {

@@ -106,8 +106,9 @@ class ShardInstance {
 
   /// Returns the id of each disk, or DiskId::none if it is not served.
   Task<Result<std::vector<DiskId>>> register_disks(std::vector<OpenedDisk> disks) {
-    RegisterDisksRequest request{options_.server, options_.rack, options_.shard_index,
-                                 options_.advertised_address, shard_.instance};
+    RegisterDisksRequest request{options_.server,      options_.rack,
+                                 options_.shard_index, options_.advertised_address,
+                                 shard_.instance,      shard_.cluster.id};
     for (const OpenedDisk& disk : disks) request.disks.push_back(disk.registration);
     const auto response = EVAC_CO_TRY(co_await call_until_answered(request));
     for (size_t index = 0; index < disks.size(); ++index) {
@@ -115,7 +116,8 @@ class ShardInstance {
       if (!disks[index].store) continue;
       if (id == DiskId::none) {
         log_message(LogLevel::warning,
-                    "disk was removed from the cluster; erase it to use it again: path={}",
+                    "disk was removed, or was absent when the map was reconciled; erase it to use "
+                    "it again: path={}",
                     disks[index].registration.path);
         continue;
       }
@@ -166,8 +168,9 @@ class ShardInstance {
 Task<Error> run_storage_shard(Network& network, StoreOpener open_store, ShardOptions options) {
   while (true) {
     const Result<void> result = co_await ShardInstance(network, open_store, options).run();
-    if (!result) co_return result.error();
-    log_message(LogLevel::warning, "the map has revoked a disk; registering again: shard={}",
+    if (!result && result.error().code != ErrorCode::conflict) co_return result.error();
+    log_message(LogLevel::warning,
+                "the map has revoked a disk or was restored; registering again: shard={}",
                 options.shard_index);
     co_await sleep_for(kRestartDelay);
   }

@@ -1,0 +1,32 @@
+#pragma once
+
+#include "controller/controller_state.h"
+#include "protocol/recovery_messages.h"
+
+namespace evac {
+
+/// Backs up, restores and reconciles the map; see docs/map-recovery.md.
+class RecoveryService {
+ public:
+  RecoveryService(ControllerState& controller, RpcServer& server);
+
+ private:
+  /// For each extent that has blocks, the disks that hold some.
+  using Inventory = std::map<ExtentId, DiskList>;
+
+  Task<Result<MapBackup>> back_up_map(const BackupMapRequest& request);
+  Task<Result<EmptyResponse>> restore_map(const RestoreMapRequest& request,
+                                          const RpcServer::Peer& peer);
+  Task<Result<ReconcileMapRequest::Response>> reconcile_map(const ReconcileMapRequest& request,
+                                                            const RpcServer::Peer& peer);
+
+  Task<Result<Inventory>> collect_inventory();
+  Task<Result<std::vector<std::string>>> reconcile_volumes(const Inventory& inventory,
+                                                           const RpcServer::Peer& peer);
+  Task<Result<void>> rebuild_entries(VolumeId volume, const Inventory& inventory,
+                                     const RpcServer::Peer& peer);
+
+  ControllerState& controller_;
+};
+
+}  // namespace evac

@@ -1,0 +1,17 @@
+#pragma once
+
+#include <functional>
+
+#include "map/map_state.h"
+
+namespace evac {
+
+/// Leaves room for one condition on the volume's record.
+inline constexpr size_t kPagesPerTransaction = Transaction::kMaximumSize - 1;
+
+/// Adds to `transaction` as many as fit of the entries that `volume` lacks for its size.
+Result<void> add_missing_entries(const MapState& state, const VolumeRecord& volume,
+                                 Transaction& transaction,
+                                 const std::function<Result<ExtentEntry>(ExtentId)>& make_entry);
+
+}  // namespace evac
