@@ -60,6 +60,22 @@ Task<std::vector<T>> wait_for_all(std::vector<Task<T>> tasks) {
   co_return results;
 }
 
+/// Returns the result of the first of `tasks` that ends, and cancels the others.
+template <typename T>
+Task<T> wait_for_first(std::vector<Task<T>> tasks) {
+  std::optional<T> first_result;
+  Signal completed;
+  const auto run_task = [&](Task<T> task) -> Task<void> {
+    T result = co_await task;
+    if (!first_result) first_result.emplace(std::move(result));
+    completed.notify_all();
+  };
+  TaskScope scope;
+  for (Task<T>& task : tasks) scope.spawn(run_task(std::move(task)));
+  co_await completed.wait();
+  co_return std::move(*first_result);
+}
+
 /// Runs `function(index)` for each index below `count`, at most `concurrency` at a time. After an
 /// error no further index is started; the running ones complete, and the first error is returned.
 template <typename Function>

@@ -4,6 +4,14 @@
 
 namespace evac {
 
+Task<Result<void>> write_all(Stream& stream, std::span<const std::byte> bytes) {
+  while (!bytes.empty()) {
+    const iovec buffer{const_cast<std::byte*>(bytes.data()), bytes.size()};
+    bytes = bytes.subspan(EVAC_CO_TRY(co_await stream.write_some({&buffer, 1})));
+  }
+  co_return {};
+}
+
 Result<HostPort> parse_address(std::string_view address) {
   const size_t separator = address.rfind(':');
   if (separator != std::string_view::npos && separator != 0) {

@@ -22,6 +22,8 @@ class Stream {
   virtual Task<Result<size_t>> write_some(std::span<const iovec> buffers) = 0;
 };
 
+Task<Result<void>> write_all(Stream& stream, std::span<const std::byte> bytes);
+
 class Listener {
  public:
   virtual ~Listener() = default;

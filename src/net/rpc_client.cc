@@ -8,21 +8,6 @@ namespace {
 constexpr int kSilentIntervalLimit = 5;
 constexpr Duration kReconnectDelay = 25ms;
 
-/// Returns the error of the first task that ends, and cancels the others.
-Task<Error> wait_for_first_error(std::vector<Task<Error>> tasks) {
-  std::optional<Error> first_error;
-  Signal failed;
-  const auto run_task = [&](Task<Error> task) -> Task<void> {
-    Error error = co_await task;
-    if (!first_error) first_error = std::move(error);
-    failed.notify_all();
-  };
-  TaskScope scope;
-  for (Task<Error>& task : tasks) scope.spawn(run_task(std::move(task)));
-  co_await failed.wait();
-  co_return *first_error;
-}
-
 }  // namespace
 
 RpcClient::RpcClient(Network& network, std::string address)
@@ -80,7 +65,7 @@ Task<Error> RpcClient::exchange_until_failure(Stream& stream) {
   tasks.push_back(receive_frames(reader));
   tasks.push_back(writer.run());
   tasks.push_back(detect_silence(reader));
-  co_return co_await wait_for_first_error(std::move(tasks));
+  co_return co_await wait_for_first(std::move(tasks));
 }
 
 Task<Error> RpcClient::receive_frames(StreamReader& reader) {

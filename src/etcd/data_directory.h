@@ -1,0 +1,35 @@
+#pragma once
+
+#include <filesystem>
+
+#include "base/file_descriptor.h"
+#include "base/result.h"
+
+namespace evac {
+
+/// The exclusively locked data directory of an etcd member. etcd inherits the lock.
+class DataDirectory {
+ public:
+  /// Creates the directory if it is missing, and sets its mode to 0700.
+  static Result<DataDirectory> lock_directory(const std::filesystem::path& path);
+
+  /// Deletes etcd's files. After a crash they are either complete or gone.
+  Result<void> discard_data() const;
+
+  /// An operator creates this file to start a member without verification.
+  std::filesystem::path get_force_start_path() const { return path_ / "force-start"; }
+  /// Deletes that file, and returns whether it existed.
+  bool take_force_start() const;
+
+  /// Called in a forked process, which must not keep the directory locked after etcd has exited.
+  void close_inherited_lock() { lock_ = FileDescriptor(); }
+
+ private:
+  DataDirectory(std::filesystem::path path, FileDescriptor lock)
+      : path_(std::move(path)), lock_(std::move(lock)) {}
+
+  std::filesystem::path path_;
+  FileDescriptor lock_;
+};
+
+}  // namespace evac

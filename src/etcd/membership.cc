@@ -1,0 +1,67 @@
+#include "etcd/membership.h"
+
+#include <boost/json/serialize.hpp>
+
+#include "base/log.h"
+#include "etcd/peer_probe.h"
+
+namespace evac {
+namespace {
+
+constexpr Duration kRequestTimeout = 2s;
+constexpr Duration kPromotionRetryDelay = 50ms;
+
+std::string format_member_id(uint64_t member_id) {
+  return fmt::format(R"({{"ID":"{}"}})", member_id);
+}
+
+}  // namespace
+
+Task<Result<Membership::Status>> Membership::read_own_entry() {
+  // Listing the alarms passes through the log, changes nothing and works on a full database.
+  EVAC_CO_TRY(co_await client_.call(EtcdClient::RequestKind::commit,
+                                    {"/v3/maintenance/alarm", R"({"action":"GET"})"}));
+  const Json list = EVAC_CO_TRY(co_await call_member_api("list", "{}"));
+  Status status{get_integer(get_field(list, "header"), "cluster_id")};
+  for (const Json& member : get_array(list, "members")) {
+    MemberEntry entry = decode_member_entry(member, "ID");
+    if (entry.peer_url == peer_url_) status.own_entry = std::move(entry);
+  }
+  co_return status;
+}
+
+Task<Result<void>> Membership::remove_member(uint64_t member_id) {
+  EVAC_CO_TRY(co_await call_member_api("remove", format_member_id(member_id)));
+  co_return {};
+}
+
+Task<Result<uint64_t>> Membership::add_learner() {
+  const Json request{{"peerURLs", boost::json::array{Json(peer_url_)}}, {"isLearner", true}};
+  const Json response =
+      EVAC_CO_TRY(co_await call_member_api("add", boost::json::serialize(request)));
+  co_return get_integer(get_field(response, "member"), "ID");
+}
+
+Task<void> Membership::promote_until_voter() {
+  while (true) {
+    const Result<Status> status = co_await read_own_entry();
+    if (status && status->own_entry) {
+      const MemberEntry& entry = *status->own_entry;
+      if (!entry.is_learner) co_return;
+      if (entry.is_published && co_await call_member_api("promote", format_member_id(entry.id))) {
+        log_message(LogLevel::info, "promoted to voter: member_id={:x}", entry.id);
+        co_return;
+      }
+    }
+    co_await sleep_for(kPromotionRetryDelay);
+  }
+}
+
+/// Uses the member that applied the last commit, without hedging: these calls are not idempotent.
+Task<Result<Json>> Membership::call_member_api(std::string_view operation, std::string body) {
+  const HttpRequest request{fmt::format("/v3/cluster/member/{}", operation), std::move(body)};
+  co_return co_await run_with_timeout(
+      kRequestTimeout, call_gateway(client_.get_member(client_.get_preferred_index()), request));
+}
+
+}  // namespace evac

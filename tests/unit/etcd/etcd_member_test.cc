@@ -1,0 +1,199 @@
+#include <gmock/gmock.h>
+
+#include <csignal>
+#include <fstream>
+
+#include "etcd/write_ahead_log.h"
+#include "etcd_cluster.h"
+
+namespace evac {
+namespace {
+
+using testing::HasSubstr;
+
+class EtcdMemberTest : public EtcdClusterTest {
+ protected:
+  static constexpr size_t kRolledBack = 0;
+  static constexpr size_t kLagging = 1;
+  static constexpr size_t kCurrent = 2;
+
+  /// Stops all members. Only kCurrent holds the acknowledged value "new".
+  void prepare_rollback() {
+    start_cluster();
+    ASSERT_TRUE(put_value("key", "old"));
+    wait_until_complete();
+    signal_member(kRolledBack, SIGSTOP);
+    save_data(kRolledBack);
+    signal_member(kRolledBack, SIGCONT);
+    kill_member(kLagging);
+    wait_until([&] { return put_value("key", "new").has_value(); });
+    kill_cluster();
+    restore_data(kRolledBack);
+  }
+
+  /// Starts the two members that lack the write, and waits until one explains why it is blocked.
+  void start_stale_members() {
+    start_member(kRolledBack);
+    start_member(kLagging);
+    wait_until([&] { return is_blocked(kRolledBack) || is_blocked(kLagging); });
+  }
+
+  bool is_blocked(size_t index) const { return read_log(index).contains("force-start"); }
+
+  void expect_value_on_all_members(const std::string& value) {
+    wait_until_complete();
+    const std::string body = fmt::format(R"({{"key":"{}"}})", encode_base64("evac/map/key"));
+    for (size_t index = 0; index < kMemberCount; ++index) {
+      wait_until([&] {
+        const Result<Json> response = call_member(index, {"/v3/kv/range", body});
+        if (!response) return false;
+        const std::span<const Json> entries = get_array(*response, "kvs");
+        EXPECT_EQ(entries.empty() ? "" : *get_bytes(entries.front(), "value"), value) << index;
+        return true;
+      });
+    }
+  }
+};
+
+TEST_F(EtcdMemberTest, UnguardedEtcdLosesAcknowledgedWriteAfterRollback) {
+  prepare_rollback();
+  start_unguarded_member(kRolledBack);
+  start_unguarded_member(kLagging);
+  EXPECT_EQ(load_values()["key"], "old");
+}
+
+TEST_F(EtcdMemberTest, RolledBackAndLaggingMembersWaitForTheCurrentOne) {
+  prepare_rollback();
+  start_stale_members();
+  EXPECT_FALSE(loop.run(run_with_timeout(1s, store->get_revision())));
+  start_member(kCurrent);
+  expect_value_on_all_members("new");
+}
+
+TEST_F(EtcdMemberTest, ColdStartKeepsWriteWhenOneMemberIsEmptyAndOneLags) {
+  prepare_rollback();
+  std::filesystem::remove_all(get_data_directory(kRolledBack));
+  start_cluster();
+  expect_value_on_all_members("new");
+}
+
+TEST_F(EtcdMemberTest, OperatorCanStartWithoutTheLostMember) {
+  prepare_rollback();
+  start_stale_members();
+  std::ofstream(get_data_directory(is_blocked(kLagging) ? kLagging : kRolledBack) / "force-start");
+  EXPECT_EQ(load_values()["key"], "old");
+}
+
+TEST_F(EtcdMemberTest, RejoinsWithOldAndEmptyDirectoryAndSurvivesColdStart) {
+  start_cluster();
+  kill_member(0);
+  save_data(0);
+  start_member(0);
+  wait_until_complete();
+  ASSERT_TRUE(put_value("key", "value"));
+
+  kill_member(0);
+  restore_data(0);
+  start_member(0);
+  expect_value_on_all_members("value");
+
+  kill_member(1);
+  std::filesystem::remove_all(get_data_directory(1));
+  start_member(1);
+  expect_value_on_all_members("value");
+  EXPECT_EQ(std::filesystem::status(get_data_directory(1)).permissions(),
+            std::filesystem::perms::owner_all);
+
+  kill_cluster();
+  start_cluster();
+  expect_value_on_all_members("value");
+}
+
+TEST_F(EtcdMemberTest, TwoMembersRestartBesideLaggingSurvivorWhenOneIsEmpty) {
+  start_cluster();
+  signal_member(2, SIGSTOP);
+  wait_until([&] { return put_value("key", "value").has_value(); });
+  kill_member(0);
+  kill_member(1);
+  std::filesystem::remove_all(get_data_directory(1));
+  signal_member(2, SIGCONT);
+  start_member(0);
+  start_member(1);
+  expect_value_on_all_members("value");
+}
+
+TEST_F(EtcdMemberTest, RecoversWhenAnyMemberIsKilledDuringRejoin) {
+  start_cluster();
+  for (size_t round = 0; round < 6 && !HasFailure(); ++round) {
+    const std::string value = std::to_string(round);
+    wait_until([&] { return put_value("key", value).has_value(); });
+    const size_t rejoining = (find_leader() + 1) % kMemberCount;
+    const size_t victim = (rejoining + round) % kMemberCount;
+    const Duration delay = 1ms * get_random().draw_below(400);
+    SCOPED_TRACE(fmt::format("rejoining={} victim={} delay={}ms", rejoining, victim, delay / 1ms));
+    kill_member(rejoining);
+    start_member(rejoining);
+    run_for(loop, delay);
+    kill_member(victim);
+    start_member(victim);
+    expect_value_on_all_members(value);
+  }
+}
+
+TEST_F(EtcdMemberTest, KeepsDataDirectoryOfAnotherCluster) {
+  start_cluster();
+  kill_cluster();
+  save_data(0);
+  for (size_t index = 0; index < kMemberCount; ++index) {
+    std::filesystem::remove_all(get_data_directory(index));
+    common_options.members[index].peer_address = find_free_address();
+  }
+  start_cluster();
+  kill_member(0);
+  restore_data(0);
+  start_member(0);
+  wait_until([&] { return has_exited(0); });
+  EXPECT_THAT(read_log(0), HasSubstr("belongs to etcd cluster_id="));
+  EXPECT_NE(read_log_summary(get_data_directory(0))->cluster_id, 0);
+}
+
+TEST_F(EtcdMemberTest, LogSummaryMatchesEtcdAndStopsAtDamage) {
+  start_cluster();
+  ASSERT_TRUE(put_value("key", "damaged-entry"));
+  wait_until_complete();
+  const Result<Json> status = call_member(0, {"/v3/maintenance/status", "{}"});
+  ASSERT_TRUE(status);
+  kill_cluster();
+  const LogSummary summary = *read_log_summary(get_data_directory(0));
+  EXPECT_EQ(summary.cluster_id, get_integer(get_field(*status, "header"), "cluster_id"));
+  EXPECT_GE(summary.position.term, get_integer(*status, "raftTerm"));
+  EXPECT_GE(summary.position.index, get_integer(*status, "raftIndex"));
+
+  std::fstream segment(get_data_directory(0) / "member/wal/0000000000000000-0000000000000000.wal");
+  std::string head(64 * kKiB, '\0');
+  segment.read(head.data(), static_cast<std::streamsize>(head.size()));
+  segment.seekp(static_cast<std::streamoff>(head.find("damaged-entry"))).put('x').flush();
+  EXPECT_LT(read_log_summary(get_data_directory(0))->position, summary.position);
+}
+
+TEST_F(EtcdMemberTest, RefusesInvalidOptionsAndLockedDirectory) {
+  const auto get_message = [&](const std::function<void(EtcdMemberOptions&)>& modify) {
+    EtcdMemberOptions options = get_options(0);
+    modify(options);
+    return run_etcd_member(options).message;
+  };
+  EXPECT_THAT(get_message([](auto& options) { options.name = "x"; }), HasSubstr("name='x'"));
+  EXPECT_THAT(get_message([](auto& options) { options.members.pop_back(); }),
+              HasSubstr("member_count=2"));
+  EXPECT_THAT(get_message([](auto& options) { options.members[1] = options.members[2]; }),
+              HasSubstr("occurs twice"));
+  EXPECT_THAT(get_message([](auto& options) { options.listen_peer_address = "host.invalid:1"; }),
+              HasSubstr("host.invalid:1"));
+  EXPECT_THAT(get_message([](auto& options) { options.etcd_binary = "missing-etcd"; }),
+              HasSubstr("etcd_binary='missing-etcd'"));
+  start_cluster();
+  EXPECT_THAT(get_message([](auto&) {}), HasSubstr("in use"));
+}
+
+}  // namespace
+}  // namespace evac

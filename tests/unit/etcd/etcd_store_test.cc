@@ -1,0 +1,133 @@
+#include <gmock/gmock.h>
+
+#include <csignal>
+
+#include "etcd_cluster.h"
+
+namespace evac {
+namespace {
+
+/// Applies a watch to a copy of the map and checks that its revisions are consecutive.
+struct WatchedMap {
+  WatchedMap(MapStore& store, Revision start_revision) : revision(start_revision) {
+    scope.spawn(run_watch(store));
+  }
+
+  Task<void> run_watch(MapStore& store) {
+    const auto apply_changes = [&](const std::vector<KeyValue>& changes, Revision next) {
+      EXPECT_EQ(std::to_underlying(next), std::to_underlying(revision) + 1);
+      revision = next;
+      change_counts.push_back(changes.size());
+      for (const auto& [key, value] : changes) {
+        values.erase(key);
+        if (value) values[key] = *value;
+      }
+    };
+    error = co_await store.watch_changes(revision, apply_changes);
+  }
+
+  Revision revision;
+  std::map<std::string, std::string> values;
+  std::vector<size_t> change_counts;
+  std::optional<Error> error;
+  TaskScope scope;
+};
+
+class EtcdStoreTest : public EtcdClusterTest {
+ protected:
+  void SetUp() override { start_cluster(); }
+
+  Result<Revision> commit(Transaction transaction) {
+    return loop.run(store->commit(std::move(transaction)));
+  }
+
+  void commit_all(const std::map<std::string, std::string>& values) {
+    Transaction transaction;
+    for (const auto& [key, value] : values) {
+      transaction.changes.push_back({key, value});
+      if (transaction.changes.size() == Transaction::kMaximumSize ||
+          key == values.rbegin()->first) {
+        ASSERT_TRUE(commit(std::exchange(transaction, {})));
+      }
+    }
+  }
+};
+
+TEST_F(EtcdStoreTest, CommitsOnlyIfAllConditionsHold) {
+  const std::string key("binary\0\xff", 8);
+  const Result<Revision> created = commit({{{key, Revision::none}}, {{key, ""}}});
+  ASSERT_TRUE(created) << created.error().message;
+  EXPECT_EQ(commit({{{key, Revision::none}}, {{key, "x"}}}).error().code, ErrorCode::conflict);
+  EXPECT_EQ(commit({{{key, *created}, {"absent", *created}}, {{key, "x"}}}).error().code,
+            ErrorCode::conflict);
+  EXPECT_THAT(load_values(), testing::ElementsAre(testing::Pair(key, "")));
+  const Result<Revision> deleted = commit({{{key, *created}}, {{key, std::nullopt}}});
+  ASSERT_TRUE(deleted);
+  EXPECT_GT(*deleted, *created);
+  EXPECT_EQ(loop.run(store->get_revision()).value(), *deleted);
+  EXPECT_TRUE(load_values().empty());
+  EXPECT_EQ(commit({{}, {{"twice", "1"}, {"twice", "2"}}}).error().code,
+            ErrorCode::invalid_argument);
+}
+
+TEST_F(EtcdStoreTest, SnapshotVisitsEveryKeyOnce) {
+  std::map<std::string, std::string> expected = {{"", "empty"}, {"\xff\xff", "last"}};
+  for (int index = 0; index < 5000; ++index) {
+    expected[fmt::format("extents/{:08x}/{:08x}", index < 4500 ? 1 : index, index)] = "page";
+    expected[fmt::format("\xfe\xff\xff{}", index)] = std::to_string(index);
+  }
+  commit_all(expected);
+  EXPECT_TRUE(load_values() == expected);
+}
+
+TEST_F(EtcdStoreTest, WatchDeliversWholeRevisionsOfFragmentedBacklog) {
+  std::map<std::string, std::string> expected;
+  for (size_t index = 0; index < 8 * Transaction::kMaximumSize; ++index) {
+    expected[std::to_string(index)] = std::string(7000, 'v');
+  }
+  commit_all(expected);
+  WatchedMap watched(*store, Revision{1});
+  const Revision last_revision = loop.run(store->get_revision()).value();
+  wait_until([&] { return watched.revision >= last_revision; });
+  EXPECT_THAT(watched.change_counts, testing::Each(Transaction::kMaximumSize));
+  EXPECT_TRUE(watched.values == expected);
+}
+
+TEST_F(EtcdStoreTest, WatchEndsWhenHistoryIsCompactedOrAhead) {
+  const Revision created = put_value("key", "value").value();
+  const Revision deleted = commit({{}, {{"key", std::nullopt}}}).value();
+  const std::string body = fmt::format(R"({{"revision":"{}","physical":true}})", deleted);
+  ASSERT_TRUE(call_member(0, {"/v3/kv/compaction", body}));
+  wait_until_complete();
+  WatchedMap compacted(*store, created);
+  WatchedMap ahead(*store, Revision{1000});
+  wait_until([&] { return compacted.error && ahead.error; });
+}
+
+TEST_F(EtcdStoreTest, CompareAndSwapAndWatchContinueWhileEachMemberIsPausedOrKilled) {
+  Revision revision = put_value("counter", "0").value();
+  WatchedMap watched(*store, revision);
+  int counter = 0;
+  const auto increment_counter = [&] {
+    for (int count = 0; count < 5; ++count) {
+      const Result<Revision> result =
+          commit({{{"counter", revision}}, {{"counter", std::to_string(++counter)}}});
+      ASSERT_TRUE(result) << result.error().message;
+      revision = *result;
+    }
+    wait_until([&] { return watched.revision >= revision; });
+    EXPECT_EQ(watched.values["counter"], std::to_string(counter));
+  };
+  for (size_t index = 0; index < kMemberCount; ++index) {
+    signal_member(index, SIGSTOP);
+    increment_counter();
+    signal_member(index, SIGCONT);
+    wait_until_complete();
+  }
+  kill_member(find_leader());
+  increment_counter();
+  EXPECT_FALSE(watched.error);
+}
+
+}  // namespace
+}  // namespace evac
