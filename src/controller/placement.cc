@@ -177,6 +177,9 @@ ReplicaSet Placement::choose_write_set(const ExtentEntry& entry,
   // Without a better disk, a member that is slow or refuses writes is better than an absent one.
   keep_members(entry.current,
                [&](DiskId disk) { return fleet_.is_available(fleet_.get_disk(disk)); });
+  // The reason for an eviction may have passed, and only a cutover clears it.
+  filter.excluded_disks = {request.excluded_disk};
+  if (request.space_class != SpaceClass::planned_move) add_any_targets(chosen, filter);
   keep_members(entry.get_write_set(), [](DiskId) { return true; });
   return chosen.size() == kReplicaCount ? make_replica_set(chosen) : entry.get_write_set();
 }
