@@ -77,6 +77,11 @@ Task<Result<ReadBlockRequest::Response>> ReplicaService::read_block(
     const ReadBlockRequest& request) {
   const Target target = EVAC_CO_TRY(co_await admit_request(request.header));
   EVAC_CO_TRY(validate_index(request.index));
+  // Others can read the former writer's last writes, so the base of a partial write includes them.
+  while (!target.is_stale() && target.replica->has_fenced_write(request.header.generation)) {
+    co_await target.replica->write_completed.wait();
+    EVAC_CO_TRY(find_serving_disk(request.header.disk));
+  }
   ReadBlockRequest::Response response{make_status(target)};
   if (target.is_stale()) co_return response;
 
@@ -133,6 +138,7 @@ Task<Result<WriteBlockRequest::Response>> ReplicaService::write_block(
   Replica& replica = *target.replica;
   Replica::AdmittedWrite admitted;
   admitted.sequence = ++write_sequence_;
+  if (!request.is_write_back) admitted.generation = request.header.generation;
   replica.admitted_writes.push_back(admitted);
   const ScopeExit complete([&] { replica.write_completed.notify_all(); });
   ++target.disk->client_request_count;

@@ -7,6 +7,12 @@ constexpr Duration kRevisionTimeout = 250ms;
 
 }  // namespace
 
+bool Replica::has_fenced_write(Generation generation) const {
+  return std::ranges::any_of(admitted_writes, [&](const AdmittedWrite& write) {
+    return write.generation != Generation::none && write.generation < generation;
+  });
+}
+
 void Replica::cancel_synchronization() {
   const std::shared_ptr<SynchronizationJob> cancelled = std::move(job);
   if (!cancelled) return;

@@ -29,8 +29,11 @@ struct Replica {
   /// A write between its admission and its completion.
   struct AdmittedWrite : ListHook {
     uint64_t sequence = 0;
+    Generation generation = Generation::none;
   };
 
+  /// True while a write is in progress whose writer `generation` has fenced.
+  bool has_fenced_write(Generation generation) const;
   /// Ends the running synchronization, if any, with a retry hint.
   void cancel_synchronization();
 
