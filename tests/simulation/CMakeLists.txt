@@ -1,0 +1,22 @@
+find_package(GTest REQUIRED)
+
+# The virtual clock, network, map store and cluster, for any test or benchmark in virtual time.
+file(GLOB environment_sources CONFIGURE_DEPENDS environment/*.cc)
+add_library(evac_simulation STATIC EXCLUDE_FROM_ALL ${environment_sources})
+target_include_directories(evac_simulation PUBLIC ${PROJECT_SOURCE_DIR}/tests)
+target_link_libraries(evac_simulation PUBLIC evac_client evac_controller evac_storage)
+
+file(GLOB scenario_sources CONFIGURE_DEPENDS scenario/*.cc)
+add_library(evac_scenario STATIC EXCLUDE_FROM_ALL ${scenario_sources})
+target_link_libraries(evac_scenario PUBLIC evac_simulation)
+
+add_executable(simulate EXCLUDE_FROM_ALL simulate.cc)
+target_link_libraries(simulate evac_scenario)
+
+file(GLOB test_sources CONFIGURE_DEPENDS *_test.cc)
+add_executable(simulation_test EXCLUDE_FROM_ALL ${test_sources})
+target_link_libraries(simulation_test evac_scenario GTest::gmock GTest::gtest_main)
+
+add_test(NAME simulation_harness COMMAND simulation_test)
+add_test(NAME simulation_seeds COMMAND simulate --seed 1 --count 500)
+add_test(NAME simulation_determinism COMMAND simulate --seed 1 --count 20 --check-determinism)

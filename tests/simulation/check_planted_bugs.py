@@ -1,0 +1,76 @@
+#!/usr/bin/python3
+"""Builds each bug of planted_bugs.toml in a scratch copy and prints a seed that catches it."""
+
+import argparse
+import os
+import re
+import shutil
+import subprocess
+import sys
+import tempfile
+import tomllib
+from pathlib import Path
+
+SIMULATION_DIRECTORY = Path(__file__).resolve().parent
+REPOSITORY = SIMULATION_DIRECTORY.parents[1]
+
+
+def build_simulation(directory: Path, job_count: int) -> None:
+    command = ["ninja", "-C", "build", f"-j{job_count}", "simulate"]
+    result = subprocess.run(command, cwd=directory, capture_output=True, text=True)
+    if result.returncode != 0:
+        sys.exit(f"the build failed:\n{result.stdout}")
+
+
+def run_seeds(program: Path, first_seed: int, seed_count: int, job_count: int) -> dict[int, str]:
+    """Returns the message of each failed seed. Stops soon after the first failure."""
+    options = {"seed": first_seed, "count": seed_count, "jobs": job_count, "max-failures": 1}
+    command = [str(program), *(f"--{name}={value}" for name, value in options.items())]
+    output = subprocess.run(command, capture_output=True, text=True).stdout
+    return {int(seed): text for seed, text in re.findall(r"FAILED seed=(\d+) (.*)", output)}
+
+
+def check_bug(directory: Path, bug: dict[str, str], seed_count: int, job_count: int) -> str:
+    path = directory / bug["file"]
+    source = path.read_text()
+    if source.count(bug["old"]) != 1:
+        return f"OUTDATED: {bug['file']} does not contain {bug['old']!r} exactly once"
+    path.write_text(source.replace(bug["old"], bug["new"]))
+    build_simulation(directory, job_count)
+    path.write_text(source)
+    failures = run_seeds(directory / "build/bin/simulate", 1, seed_count, job_count)
+    if not failures:
+        return f"MISSED by seed_count={seed_count}"
+    seed = min(failures)
+    if run_seeds(directory / "unmodified", seed, 1, 1):
+        return f"INCONCLUSIVE: seed={seed} also fails without the bug"
+    return f"caught by seed={seed}: {failures[seed]}"
+
+
+def main() -> int:
+    bugs = tomllib.loads((SIMULATION_DIRECTORY / "planted_bugs.toml").read_text())
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("names", nargs="*", help="bugs to check (default: all)")
+    parser.add_argument("--count", type=int, default=20000, help="seeds to try for each bug")
+    parser.add_argument("--jobs", type=int, default=os.cpu_count())
+    arguments = parser.parse_args()
+    if unknown_names := set(arguments.names) - set(bugs):
+        parser.error(f"unknown bugs {sorted(unknown_names)}; expected some of {list(bugs)}")
+
+    are_all_caught = True
+    with tempfile.TemporaryDirectory() as scratch_directory:
+        directory = Path(scratch_directory) / "source"
+        shutil.copytree(REPOSITORY, directory, ignore=shutil.ignore_patterns(".git", "build*"))
+        subprocess.run(["cmake", "--preset", "release"], cwd=directory, check=True,
+                       stdout=subprocess.DEVNULL)
+        build_simulation(directory, arguments.jobs)
+        shutil.copy(directory / "build/bin/simulate", directory / "unmodified")
+        for name in arguments.names or bugs:
+            outcome = check_bug(directory, bugs[name], arguments.count, arguments.jobs)
+            print(f"{name}: {outcome}", flush=True)
+            are_all_caught &= outcome.startswith("caught")
+    return 0 if are_all_caught else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <map>
+
+#include "map/map_store.h"
+#include "simulation/environment/network_fabric.h"
+
+namespace evac::simulation {
+
+struct MapConditions {
+  /// Probability of each of these: a request is lost, its response is lost, a transaction is
+  /// applied after its caller has timed out, a transaction is sent twice.
+  double fault_probability = 0;
+  /// Probability that a watch stalls before a revision, for up to `maximum_watch_lag`.
+  double watch_lag_probability = 0;
+  Duration maximum_watch_lag = 2s;
+};
+
+/// An in-memory linearizable replacement of etcd. It is the host kHost of the network, so
+/// partitions and power loss make it unavailable. It never loses a commit.
+class MapDatabase {
+ public:
+  static constexpr const char* kHost = "map";
+
+  MapDatabase(Simulator& simulator, NetworkFabric& fabric)
+      : simulator_(simulator), fabric_(fabric) {}
+
+  /// Returns the client of one process on `host`.
+  std::unique_ptr<MapStore> create_store(std::string host);
+
+  void set_conditions(const MapConditions& conditions) { conditions_ = conditions; }
+  /// `observer` is called at the instant of every commit.
+  void add_observer(MapStore::ChangeVisitor observer) { observers_.push_back(std::move(observer)); }
+  /// Discards the history, so that every watch that lags needs a new snapshot.
+  void compact_history() { history_.clear(); }
+  Revision get_revision() const { return revision_; }
+
+ private:
+  class Client;
+  struct StoredValue {
+    std::string value;
+    Revision revision;
+  };
+
+  Result<Revision> apply_transaction(const Transaction& transaction);
+
+  Simulator& simulator_;
+  NetworkFabric& fabric_;
+  MapConditions conditions_;
+  Revision revision_{1};
+  std::map<std::string, StoredValue> values_;
+  std::map<Revision, std::vector<KeyValue>> history_;
+  std::vector<MapStore::ChangeVisitor> observers_;
+  IntrusiveList<ListHook> clients_;
+};
+
+}  // namespace evac::simulation

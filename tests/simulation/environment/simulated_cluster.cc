@@ -1,0 +1,121 @@
+#include "simulation/environment/simulated_cluster.h"
+
+#include "controller/controller.h"
+
+namespace evac::simulation {
+namespace {
+
+constexpr size_t kControllerCount = 3;
+constexpr uint32_t kFirstPort = 7000;
+
+std::string get_controller_host(size_t index) { return fmt::format("controller-{}", index); }
+std::string get_server_host(size_t index) { return fmt::format("server-{}", index); }
+std::string get_disk_path(size_t index) { return fmt::format("/dev/disk{}", index); }
+
+}  // namespace
+
+SimulatedCluster::SimulatedCluster(Simulator& simulator, NetworkFabric& fabric,
+                                   MapDatabase& database, const ClusterLayout& layout,
+                                   StoreWrapper wrap_store)
+    : simulator_(simulator),
+      database_(database),
+      layout_(layout),
+      wrap_store_(std::move(wrap_store)) {
+  for (size_t index = 0; index < kControllerCount; ++index) {
+    controller_addresses_.push_back(fmt::format("{}:{}", get_controller_host(index), kFirstPort));
+    controllers_.emplace_back(
+        simulator, fabric, get_controller_host(index),
+        [this, index](Network& network) { return run_controller_process(network, index); });
+  }
+  for (size_t index = 0; index < layout.server_count; ++index) {
+    for (size_t disk = 0; disk < layout.disks_per_server; ++disk) {
+      add_slot(index, get_disk_path(disk));
+    }
+    servers_.emplace_back(
+        simulator, fabric, get_server_host(index),
+        [this, index](Network& network) { return run_server_process(network, index); });
+  }
+}
+
+void SimulatedCluster::inject_faults(DiskSlot& slot, const FaultInjection& injection) {
+  const std::unique_ptr<Device> temporary = slot.device == nullptr ? create_device(slot) : nullptr;
+  EVAC_CHECK(slot.device->inject_faults(injection).has_value());
+}
+
+void SimulatedCluster::replace_disk(DiskSlot& slot) {
+  EVAC_CHECK(slot.device == nullptr);
+  slot.image = std::make_shared<MemoryDisk>(layout_.disk_size);
+  slot.faults = {.telemetry_seed = simulator_.get_random()()};
+}
+
+Task<void> SimulatedCluster::run_controller_process(Network& network, size_t index) {
+  const std::unique_ptr<MapStore> store = database_.create_store(get_controller_host(index));
+  co_await report_fatal_error(run_controller(network, *store,
+                                             {.name = get_controller_host(index),
+                                              .listen_address = controller_addresses_[index],
+                                              .extent_blocks = layout_.extent_blocks,
+                                              .initial_settings = layout_.settings}));
+}
+
+Task<void> SimulatedCluster::run_server_process(Network& network, size_t index) {
+  ShardOptions options{.server = get_server_host(index),
+                       .rack = fmt::format("rack-{}", index % layout_.rack_count),
+                       .shard_count = layout_.shards_per_server,
+                       .controllers = controller_addresses_};
+  for (size_t disk = 0; disk < layout_.disks_per_server; ++disk) {
+    options.disks.push_back({.path = get_disk_path(disk)});
+  }
+  const StoreOpener opener = std::bind_front(&SimulatedCluster::open_store, this, index);
+  TaskScope shards;
+  for (; options.shard_index < options.shard_count; ++options.shard_index) {
+    options.listen_address = fmt::format("{}:{}", options.server, kFirstPort + options.shard_index);
+    options.advertised_address = options.listen_address;
+    shards.spawn(report_fatal_error(run_storage_shard(network, opener, options)));
+  }
+  co_await shards.join();
+}
+
+Task<void> SimulatedCluster::report_fatal_error(Task<Error> program) {
+  const Error error = co_await program;
+  simulator_.report_failure(fmt::format("a process ended with a fatal error: {}", error.message));
+}
+
+Task<Result<std::unique_ptr<BlockStore>>> SimulatedCluster::open_store(
+    size_t server_index, DiskSpecification specification, StoreOptions options) {
+  const auto found = std::ranges::find_if(slots_, [&](const DiskSlot& slot) {
+    return slot.server_index == server_index && slot.path == specification.path;
+  });
+  if (found == slots_.end() && specification.size_bytes == 0) {
+    co_return make_error(ErrorCode::not_found, "path={} does not exist", specification.path);
+  }
+  DiskSlot& slot = found == slots_.end() ? add_slot(server_index, specification.path) : *found;
+  if (slot.device != nullptr) {
+    co_return make_error(ErrorCode::conflict, "path={} is locked", slot.path);
+  }
+  std::unique_ptr<BlockStore> store =
+      EVAC_CO_TRY(co_await open_block_store(create_device(slot), options));
+  co_return wrap_store_ ? wrap_store_(slot, std::move(store)) : std::move(store);
+}
+
+DiskSlot& SimulatedCluster::add_slot(size_t server_index, std::string path) {
+  DiskSlot& slot = slots_.emplace_back(server_index, std::move(path));
+  replace_disk(slot);
+  return slot;
+}
+
+std::unique_ptr<Device> SimulatedCluster::create_device(DiskSlot& slot) {
+  // The device owns its fault writer, so this lock is released together with the device.
+  const std::shared_ptr<DiskSlot> lock(&slot, [](DiskSlot* locked) { locked->device = nullptr; });
+  const MemoryDeviceOptions options{.maximum_latency = layout_.maximum_disk_latency,
+                                    .seed = simulator_.get_random()()};
+  auto device = std::make_unique<SimulatedDevice>(
+      std::make_unique<MemoryDevice>(slot.image, options), layout_.disk_model, slot.faults,
+      [lock](const SimulatedFaults& faults) -> Result<void> {
+        lock->faults = faults;
+        return {};
+      });
+  slot.device = device.get();
+  return device;
+}
+
+}  // namespace evac::simulation

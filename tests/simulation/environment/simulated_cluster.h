@@ -1,0 +1,78 @@
+#pragma once
+
+#include <deque>
+
+#include "device/simulated_device.h"
+#include "map/records.h"
+#include "simulation/environment/machine.h"
+#include "simulation/environment/map_database.h"
+#include "storage/storage_shard.h"
+#include "support/memory_device.h"
+
+namespace evac::simulation {
+
+struct ClusterLayout {
+  size_t server_count = 6;
+  size_t rack_count = 6;
+  size_t disks_per_server = 1;
+  uint32_t shards_per_server = 1;
+  uint64_t disk_size = 64 * kMiB;
+  DiskModel disk_model = DiskModel::none;
+  /// Upper bound of a random time that every request takes beneath the model.
+  Duration maximum_disk_latency{};
+  uint32_t extent_blocks = 4;
+  Settings settings;
+};
+
+/// A disk path of a server, and the state of its disk that outlives processes.
+struct DiskSlot {
+  size_t server_index = 0;
+  std::string path;
+  /// Replace it only while the server is stopped.
+  std::shared_ptr<MemoryDisk> image;
+  SimulatedFaults faults;
+  /// Set while a process has the disk open.
+  Device* device = nullptr;
+};
+
+/// The production storage servers and three production controllers, on one map database.
+class SimulatedCluster {
+ public:
+  /// May replace each opened store with one that observes it.
+  using StoreWrapper =
+      std::function<std::unique_ptr<BlockStore>(DiskSlot&, std::unique_ptr<BlockStore>)>;
+
+  SimulatedCluster(Simulator& simulator, NetworkFabric& fabric, MapDatabase& database,
+                   const ClusterLayout& layout, StoreWrapper wrap_store = {});
+
+  const std::vector<std::string>& get_controller_addresses() const { return controller_addresses_; }
+  std::deque<Machine>& get_controllers() { return controllers_; }
+  std::deque<Machine>& get_servers() { return servers_; }
+  std::deque<DiskSlot>& get_slots() { return slots_; }
+
+  /// Works whether or not the server is running.
+  void inject_faults(DiskSlot& slot, const FaultInjection& injection);
+  /// Puts a new, blank disk into the slot of a stopped server.
+  void replace_disk(DiskSlot& slot);
+
+ private:
+  Task<void> run_controller_process(Network& network, size_t index);
+  Task<void> run_server_process(Network& network, size_t index);
+  Task<void> report_fatal_error(Task<Error> program);
+  Task<Result<std::unique_ptr<BlockStore>>> open_store(size_t server_index,
+                                                       DiskSpecification specification,
+                                                       StoreOptions options);
+  DiskSlot& add_slot(size_t server_index, std::string path);
+  std::unique_ptr<Device> create_device(DiskSlot& slot);
+
+  Simulator& simulator_;
+  MapDatabase& database_;
+  ClusterLayout layout_;
+  StoreWrapper wrap_store_;
+  std::vector<std::string> controller_addresses_;
+  std::deque<DiskSlot> slots_;
+  std::deque<Machine> controllers_;
+  std::deque<Machine> servers_;
+};
+
+}  // namespace evac::simulation

@@ -1,0 +1,185 @@
+#include "simulation/scenario/copy_monitor.h"
+
+#include <fmt/ranges.h>
+
+namespace evac::simulation {
+namespace {
+
+std::string format_block(BlockAddress address) {
+  return fmt::format("extent={} index={}", address.extent, address.index);
+}
+
+Version find_version(const std::map<BlockAddress, Version>& versions, BlockAddress address) {
+  const auto found = versions.find(address);
+  return found == versions.end() ? Version{} : found->second;
+}
+
+}  // namespace
+
+void CopyMonitor::record_acknowledgement(BlockAddress address, WriteId id, Duration start) {
+  if (deleted_volumes_.contains(address.extent.volume)) return;
+  BlockRecord& block = blocks_[address];
+  const std::optional<Version> version = find_write_version(block, id, start);
+  if (!version) {
+    return simulator_.report_failure(
+        fmt::format("an acknowledged write reached no disk: {} id={}", format_block(address), id));
+  }
+  for (auto& [older_version, written] : block.versions) {
+    if (older_version >= *version) break;
+    written.superseded_time = std::min(written.superseded_time, simulator_.get_elapsed());
+  }
+  block.acknowledged_version = std::max(block.acknowledged_version, *version);
+  check_block(address, block);
+}
+
+std::optional<Version> CopyMonitor::find_write_version(const BlockRecord& block, WriteId id,
+                                                       Duration start) {
+  for (const auto& [version, written] : block.versions) {
+    if (id != 0 && std::ranges::count(written.value, id) > 0) return version;
+  }
+  // Zeros, and a write that its client merged into a later one, are not recognizable, so the result
+  // is a lower bound. A client need not zero a block that is a hole already.
+  for (const auto& [version, written] : block.versions) {
+    const bool is_hole = written.value == BlockValue{} && written.superseded_time >= start;
+    if (written.time >= start || (id == 0 && is_hole)) return version;
+  }
+  return std::nullopt;
+}
+
+void CopyMonitor::forget_volume(VolumeId volume) {
+  deleted_volumes_.insert(volume);
+  std::erase_if(blocks_, [&](const auto& block) { return block.first.extent.volume == volume; });
+}
+
+void CopyMonitor::check_all_blocks() {
+  for (const auto& [address, block] : blocks_) check_block(address, block);
+}
+
+void CopyMonitor::excuse_disk(Uuid disk) {
+  DiskContents& contents = disks_.at(disk);
+  if (!contents.excused_versions) contents.excused_versions.emplace();
+  update_excused_versions(contents);
+}
+
+void CopyMonitor::record_data_loss(Uuid disk) {
+  excuse_disk(disk);
+  disks_.at(disk).is_lost = true;
+}
+
+bool CopyMonitor::try_ending_excuses() {
+  for (const auto& [address, block] : blocks_) {
+    if (count_copies(address, block.acknowledged_version, false) < kReplicaCount) return false;
+  }
+  for (auto& [uuid, disk] : disks_) disk.excused_versions.reset();
+  return true;
+}
+
+Result<void> CopyMonitor::check_space() const {
+  if (reservation_count_ != 0) {
+    return make_error(ErrorCode::no_space, "reservation_count={} remain", reservation_count_);
+  }
+  for (const auto& [id, record] : map_.get_disks()) {
+    const BlockStore* store = disks_.at(record.uuid).store;
+    if (store == nullptr || record.is_lost()) continue;
+    uint64_t expected_bytes = 0;
+    for (const ExtentId extent : store->list_extents()) {
+      const ExtentEntry* entry = map_.find_entry(extent);
+      if (entry == nullptr || !entry->has_member(id)) {
+        return make_error(ErrorCode::no_space, "{} holds extent={} outside the map", id, extent);
+      }
+      expected_bytes += store->get_summary(extent).data_block_count * kBlockSize;
+    }
+    if (store->get_usage().used_bytes != expected_bytes) {
+      return make_error(ErrorCode::no_space, "{} has used_bytes={}, expected={}", id,
+                        store->get_usage().used_bytes, expected_bytes);
+    }
+  }
+  return {};
+}
+
+void CopyMonitor::observe_open(BlockStore& store) {
+  DiskContents& disk = disks_[store.get_uuid()];
+  log_message(LogLevel::debug, "opened store: uuid={}", store.get_uuid());
+  disk.store = &store;
+  disk.is_lost = store.get_device().is_dead();
+  check_all_blocks();
+}
+
+void CopyMonitor::observe_close(BlockStore& store) {
+  DiskContents& disk = disks_.at(store.get_uuid());
+  update_excused_versions(disk);
+  for (const auto& [address, block] : blocks_) {
+    disk.closed_versions[address] = get_durable_version(disk, address);
+  }
+  disk.store = nullptr;
+}
+
+void CopyMonitor::observe_write(ExtentId extent, const Block& block) {
+  const BlockAddress address{extent, block.index};
+  if (deleted_volumes_.contains(extent.volume)) return;
+  const std::optional<BlockValue> value =
+      block.data.empty() ? BlockValue{} : parse_segments(block.data.get_span(), {});
+  log_message(LogLevel::debug, "writing block: {} version={} value={}", format_block(address),
+              block.version, value.value_or(BlockValue{}));
+  const auto [written, is_new] = blocks_[address].versions.try_emplace(
+      block.version, simulator_.get_elapsed(), value.value_or(BlockValue{}), Duration::max());
+  if (written->second.value != value) {
+    simulator_.report_failure(fmt::format("one version has two contents: {} version={}",
+                                          format_block(address), block.version));
+  }
+}
+
+void CopyMonitor::observe_change(BlockStore& store, ExtentId extent) {
+  update_excused_versions(disks_.at(store.get_uuid()));
+  for (auto block = blocks_.lower_bound({extent, 0});
+       block != blocks_.end() && block->first.extent == extent; ++block) {
+    check_block(block->first, block->second);
+  }
+}
+
+Version CopyMonitor::get_durable_version(const DiskContents& disk, BlockAddress address) {
+  if (disk.store == nullptr) return find_version(disk.closed_versions, address);
+  const BlockInfo info = disk.store->get_block_info(address.extent, address.index);
+  return info.state == BlockState::corrupt && !disk.excused_versions ? Version{} : info.version;
+}
+
+void CopyMonitor::update_excused_versions(DiskContents& disk) {
+  if (!disk.excused_versions) return;
+  for (const auto& [address, block] : blocks_) {
+    Version& version = (*disk.excused_versions)[address];
+    version = std::max(version, get_durable_version(disk, address));
+  }
+}
+
+size_t CopyMonitor::count_copies(BlockAddress address, Version version, bool counts_excused) {
+  if (version == Version{}) return kReplicaCount;
+  const ExtentEntry* entry = map_.find_entry(address.extent);
+  if (entry == nullptr) return 0;
+  size_t copy_count = 0;
+  for (const DiskId id : entry->get_members()) {
+    const DiskContents& disk = disks_.at(map_.get_disks().at(id).uuid);
+    if (disk.is_lost || (disk.excused_versions && counts_excused)) continue;
+    const bool is_corrupt =
+        disk.store != nullptr &&
+        disk.store->get_block_info(address.extent, address.index).state == BlockState::corrupt;
+    if (!is_corrupt && get_durable_version(disk, address) >= version) ++copy_count;
+  }
+  for (const auto& [uuid, disk] : disks_) {
+    if (!disk.excused_versions || !counts_excused) continue;
+    if (std::max(find_version(*disk.excused_versions, address),
+                 get_durable_version(disk, address)) >= version) {
+      ++copy_count;
+    }
+  }
+  return copy_count;
+}
+
+void CopyMonitor::check_block(BlockAddress address, const BlockRecord& block) {
+  const size_t copy_count = count_copies(address, block.acknowledged_version, true);
+  if (copy_count >= kReplicaCount) return;
+  simulator_.report_failure(
+      fmt::format("an acknowledged write has copy_count={}, expected=3: {} version={}", copy_count,
+                  format_block(address), block.acknowledged_version));
+}
+
+}  // namespace evac::simulation

@@ -1,0 +1,86 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "map/map_state.h"
+#include "simulation/environment/simulator.h"
+#include "simulation/scenario/block_content.h"
+
+#include "simulation/scenario/observed_store.h"
+
+namespace evac::simulation {
+
+struct BlockAddress {
+  ExtentId extent;
+  uint32_t index = 0;
+
+  auto operator<=>(const BlockAddress&) const = default;
+};
+
+/// Checks, at every acknowledgement and after every step of a store or of the map, that the latest
+/// acknowledged write of each block is durable on three disks that the map records.
+///
+/// A disk whose data the test itself destroys is *excused*: it counts as a copy of whatever it has
+/// ever held, even outside the map. With one excused disk, two real copies thus remain.
+class CopyMonitor : public StoreObserver {
+ public:
+  CopyMonitor(Simulator& simulator, const MapState& map) : simulator_(simulator), map_(map) {}
+
+  /// The write `id`, which a client started at `start`, has just been acknowledged.
+  void record_acknowledgement(BlockAddress address, WriteId id, Duration start);
+  void forget_volume(VolumeId volume);
+  void check_all_blocks();
+
+  void excuse_disk(Uuid disk);
+  /// From now on the disk holds nothing, unless a store opens it again.
+  void record_data_loss(Uuid disk);
+  /// Ends all excuses if every block has three copies without them.
+  bool try_ending_excuses();
+  /// Returns an error if an open store holds space that the map does not account for.
+  Result<void> check_space() const;
+
+  void observe_open(BlockStore& store) override;
+  void observe_close(BlockStore& store) override;
+  void observe_write(ExtentId extent, const Block& block) override;
+  void observe_change(BlockStore& store, ExtentId extent) override;
+  void observe_reservations(int count_change) override { reservation_count_ += count_change; }
+
+ private:
+  struct WrittenVersion {
+    /// When a store first received the version.
+    Duration time;
+    BlockValue value{};
+    /// When a higher version was first acknowledged.
+    Duration superseded_time;
+  };
+  struct BlockRecord {
+    std::map<Version, WrittenVersion> versions = {{Version{}, {0s, {}, Duration::max()}}};
+    Version acknowledged_version;
+  };
+  struct DiskContents {
+    /// Null while the disk is closed.
+    BlockStore* store = nullptr;
+    bool is_lost = false;
+    /// What the store reported when it was closed.
+    std::map<BlockAddress, Version> closed_versions;
+    /// Present while the disk is excused: the highest versions that it has reported.
+    std::optional<std::map<BlockAddress, Version>> excused_versions;
+  };
+
+  static std::optional<Version> find_write_version(const BlockRecord& block, WriteId id,
+                                                   Duration start);
+  static Version get_durable_version(const DiskContents& disk, BlockAddress address);
+  void update_excused_versions(DiskContents& disk);
+  size_t count_copies(BlockAddress address, Version version, bool counts_excused);
+  void check_block(BlockAddress address, const BlockRecord& block);
+
+  Simulator& simulator_;
+  const MapState& map_;
+  std::map<BlockAddress, BlockRecord> blocks_;
+  std::map<Uuid, DiskContents> disks_;
+  std::set<VolumeId> deleted_volumes_;
+  int reservation_count_ = 0;
+};
+
+}  // namespace evac::simulation

@@ -1,0 +1,50 @@
+#pragma once
+
+#include "simulation/scenario/process_faults.h"
+
+namespace evac::simulation {
+
+/// Faults that destroy or damage data. The promises cover one at a time, so each task ends only
+/// when the cluster has recovered from it, and the caller runs only one.
+class DiskFaults {
+ public:
+  DiskFaults(Testbed& testbed, ProcessFaults& process_faults, ControllerClient& controllers)
+      : testbed_(testbed),
+        simulator_(testbed.simulator),
+        process_faults_(process_faults),
+        controllers_(controllers) {}
+
+  Task<void> kill_disk();
+  Task<void> kill_two_disks();
+  Task<void> empty_disk();
+  Task<void> roll_back_disk();
+  /// Exchanges the disks of two slots, which may be in different servers.
+  Task<void> swap_disks();
+  /// The operator marks a disk of a powered-off server as failed, and it returns nevertheless.
+  Task<void> confirm_disk_failure();
+  Task<void> fail_disk_requests();
+  Task<void> corrupt_disk();
+
+ private:
+  /// A disk, and its map record when the fault began.
+  struct Victim {
+    DiskSlot* slot;
+    DiskRecord record;
+  };
+
+  /// Chooses up to `count` different, registered disks that are alive.
+  std::vector<Victim> draw_victims(size_t count);
+  Task<void> kill_victims(std::vector<Victim> victims);
+  /// Stops the server, calls `change_disk`, and restarts the server a while later.
+  Task<void> restart_server(const Victim& victim, std::function<void()> change_disk);
+  Task<void> hold_injection(const Victim& victim, FaultInjection injection);
+  Task<void> wait_until_recorded(const Victim& victim, bool is_permanent);
+  Task<void> wait_until_healthy();
+
+  Testbed& testbed_;
+  Simulator& simulator_;
+  ProcessFaults& process_faults_;
+  ControllerClient& controllers_;
+};
+
+}  // namespace evac::simulation

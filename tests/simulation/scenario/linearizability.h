@@ -1,0 +1,47 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/time.h"
+#include "simulation/scenario/block_content.h"
+
+namespace evac::simulation {
+
+/// The opening of an ordinary volume that a write went through.
+struct Attachment {
+  /// True if this is `other`, or certainly has a higher generation.
+  bool is_at_least(const Attachment& other) const {
+    return open_end == other.open_end || open_start > other.open_end;
+  }
+
+  Duration open_start{};
+  Duration open_end{};
+};
+
+/// A read or write of one block, as its client saw it. Times are virtual.
+struct Operation {
+  bool is_write = false;
+  SegmentRange range;
+  /// The value read or written, in the segments of `range`.
+  BlockValue value{};
+  Duration start{};
+  /// When the client saw the result, gave up or crashed.
+  Duration end = Duration::max();
+  /// Otherwise a read says nothing, and a write may or may not take effect.
+  bool is_successful = false;
+  /// Absent on a shared volume.
+  std::optional<Attachment> attachment;
+};
+
+std::string format_operation(const Operation& operation);
+
+/// Returns the history as it was at `time`.
+std::vector<Operation> truncate_history(std::vector<Operation> operations, Duration time);
+
+/// Checks that the operations on one block, initially zeros, are linearizable. An unsuccessful
+/// write can take effect at any later time, except that on an ordinary volume it cannot overwrite a
+/// write that the same or a later attachment started after its end.
+Result<void> check_linearizability(std::vector<Operation> operations);
+
+}  // namespace evac::simulation

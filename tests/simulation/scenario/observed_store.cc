@@ -1,0 +1,99 @@
+#include "simulation/scenario/observed_store.h"
+
+namespace evac::simulation {
+namespace {
+
+struct ObservedReservation : BlockStore::Reservation {
+  ObservedReservation(std::unique_ptr<Reservation> reservation, StoreObserver& store_observer)
+      : inner(std::move(reservation)), observer(store_observer) {
+    observer.observe_reservations(1);
+  }
+  ~ObservedReservation() override { observer.observe_reservations(-1); }
+
+  std::unique_ptr<Reservation> inner;
+  StoreObserver& observer;
+};
+
+class ObservedStore final : public BlockStore {
+ public:
+  ObservedStore(std::unique_ptr<BlockStore> inner, StoreObserver& observer)
+      : inner_(std::move(inner)), observer_(observer) {
+    observer_.observe_open(*inner_);
+  }
+  ~ObservedStore() override { observer_.observe_close(*inner_); }
+
+  Uuid get_uuid() const override { return inner_->get_uuid(); }
+  Device& get_device() override { return inner_->get_device(); }
+  StoreUsage get_usage() const override { return inner_->get_usage(); }
+  StoreStatistics get_statistics() const override { return inner_->get_statistics(); }
+  bool has_failed() const override { return inner_->has_failed(); }
+  std::vector<ExtentId> list_extents() const override { return inner_->list_extents(); }
+  std::vector<ExtentId> list_corrupt_extents() const override {
+    return inner_->list_corrupt_extents();
+  }
+  ExtentSummary get_summary(ExtentId extent) const override { return inner_->get_summary(extent); }
+  BlockInfo get_block_info(ExtentId extent, uint32_t index) const override {
+    return inner_->get_block_info(extent, index);
+  }
+  std::vector<BlockInfo> get_table(ExtentId extent, uint32_t first_index,
+                                   uint32_t count) const override {
+    return inner_->get_table(extent, first_index, count);
+  }
+  Revision get_map_revision() const override { return inner_->get_map_revision(); }
+  void raise_map_revision(Revision revision) override { inner_->raise_map_revision(revision); }
+
+  Task<Result<Block>> read_block(ExtentId extent, uint32_t index, IoPriority priority) override {
+    return observe_request(extent, inner_->read_block(extent, index, priority));
+  }
+
+  Task<std::vector<Block>> read_blocks(ExtentId extent, std::vector<uint32_t> indices,
+                                       IoPriority priority) override {
+    return observe_request(extent, inner_->read_blocks(extent, std::move(indices), priority));
+  }
+
+  Task<Result<void>> write_block(ExtentId extent, Block block, IoPriority priority,
+                                 SpaceClass space_class) override {
+    observer_.observe_write(extent, block);
+    return observe_request(extent,
+                           inner_->write_block(extent, std::move(block), priority, space_class));
+  }
+
+  Task<Result<void>> write_blocks(ExtentId extent, std::vector<Block> blocks, IoPriority priority,
+                                  SpaceClass space_class) override {
+    for (const Block& block : blocks) observer_.observe_write(extent, block);
+    return observe_request(extent,
+                           inner_->write_blocks(extent, std::move(blocks), priority, space_class));
+  }
+
+  Result<std::unique_ptr<Reservation>> reserve_space(ExtentId extent, uint32_t block_count,
+                                                     SpaceClass space_class) override {
+    return std::make_unique<ObservedReservation>(
+        EVAC_TRY(inner_->reserve_space(extent, block_count, space_class)), observer_);
+  }
+
+  void drop_extent(ExtentId extent) override {
+    observer_.observe_change(*inner_, extent);
+    inner_->drop_extent(extent);
+    observer_.observe_change(*inner_, extent);
+  }
+
+ private:
+  template <typename T>
+  Task<T> observe_request(ExtentId extent, Task<T> request) {
+    T result = co_await request;
+    observer_.observe_change(*inner_, extent);
+    co_return result;
+  }
+
+  std::unique_ptr<BlockStore> inner_;
+  StoreObserver& observer_;
+};
+
+}  // namespace
+
+std::unique_ptr<BlockStore> create_observed_store(std::unique_ptr<BlockStore> store,
+                                                  StoreObserver& observer) {
+  return std::make_unique<ObservedStore>(std::move(store), observer);
+}
+
+}  // namespace evac::simulation

@@ -1,0 +1,25 @@
+#pragma once
+
+#include "store/block_store.h"
+
+namespace evac::simulation {
+
+/// Is told about every step of a store that can change what it holds.
+class StoreObserver {
+ public:
+  virtual ~StoreObserver() = default;
+
+  virtual void observe_open(BlockStore& store) = 0;
+  virtual void observe_close(BlockStore& store) = 0;
+  /// `block` is about to be written.
+  virtual void observe_write(ExtentId extent, const Block& block) = 0;
+  /// A request to `extent` has ended, or the extent was dropped.
+  virtual void observe_change(BlockStore& store, ExtentId extent) = 0;
+  virtual void observe_reservations(int count_change) = 0;
+};
+
+/// Returns a store that forwards every call to `store`, without changing its timing.
+std::unique_ptr<BlockStore> create_observed_store(std::unique_ptr<BlockStore> store,
+                                                  StoreObserver& observer);
+
+}  // namespace evac::simulation

@@ -1,0 +1,22 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+
+namespace evac::simulation {
+
+struct ScenarioResult {
+  /// The first violated check.
+  std::optional<std::string> failure;
+  uint64_t trace_hash = 0;
+  uint64_t request_count = 0;
+  uint64_t cutover_count = 0;
+  uint64_t virtual_milliseconds = 0;
+};
+
+/// Runs the cluster, clients, operator and faults of `seed`, and all checks; see
+/// docs/simulation.md.
+ScenarioResult run_scenario(uint64_t seed);
+
+}  // namespace evac::simulation

@@ -1,0 +1,89 @@
+#include "simulation/scenario/scenario_plan.h"
+
+namespace evac::simulation {
+namespace {
+
+/// Bounds the CPU time of a run, whatever its length in virtual time.
+constexpr int kBurstCount = 60;
+
+template <typename T>
+T draw_option(Simulator& simulator, std::initializer_list<T> options) {
+  return simulator.draw_element(options);
+}
+
+ClusterLayout draw_layout(Simulator& simulator) {
+  ClusterLayout layout;
+  layout.server_count = draw_option(simulator, {4, 4, 5, 5, 6, 7});
+  layout.rack_count = draw_option<size_t>(simulator, {4, layout.server_count});
+  layout.disks_per_server = draw_option(simulator, {1, 1, 2});
+  layout.shards_per_server = draw_option<size_t>(simulator, {1, layout.disks_per_server});
+  layout.disk_model =
+      draw_option(simulator, {DiskModel::none, DiskModel::none, DiskModel::ssd, DiskModel::hdd});
+  layout.maximum_disk_latency = simulator.draw_duration(100us, 20ms);
+  layout.disk_size = 8 * kMiB;
+  layout.extent_blocks = draw_option(simulator, {1, 2, 4, 8});
+  layout.settings.is_rebalancing_enabled = simulator.get_random().draw_bool(0.5);
+  layout.settings.grace_period = draw_option<Duration>(simulator, {200ms, 2s, 10min});
+  layout.settings.scrub_period = draw_option<Duration>(simulator, {10s, 14 * 24h});
+  return layout;
+}
+
+NetworkConditions draw_network_conditions(Simulator& simulator) {
+  return {.minimum_latency = 50us,
+          .maximum_latency = simulator.draw_duration(200us, 20ms),
+          .spike_probability = draw_option(simulator, {0.0, 0.002, 0.02, 0.1}),
+          .maximum_spike = draw_option<Duration>(simulator, {50ms, 400ms, 2s}),
+          .short_write_probability = draw_option(simulator, {0.0, 0.1})};
+}
+
+std::vector<FaultKind> draw_fault_kinds(Simulator& simulator) {
+  std::vector<FaultKind> kinds = {FaultKind::stop_machine};
+  for (size_t index = 0; index < kFaultKindCount; ++index) {
+    const auto kind = static_cast<FaultKind>(index);
+    // These end the disk faults of a run or stall all of it, so they get fewer runs.
+    const bool is_rare = kind == FaultKind::kill_two_disks || kind == FaultKind::corrupt_disk ||
+                         kind == FaultKind::lose_all_power;
+    if (!simulator.get_random().draw_bool(is_rare ? 0.2 : 0.5)) continue;
+    kinds.insert(kinds.end(), is_rare ? 1 : draw_option(simulator, {1, 2, 5}), kind);
+  }
+  return kinds;
+}
+
+}  // namespace
+
+ScenarioPlan draw_scenario_plan(Simulator& simulator) {
+  ScenarioPlan plan{.layout = draw_layout(simulator),
+                    .network = draw_network_conditions(simulator)};
+  plan.map = {.fault_probability = draw_option(simulator, {0.0, 0.01, 0.05}),
+              .watch_lag_probability = draw_option(simulator, {0.0, 0.05, 0.3})};
+  plan.client_count = draw_option(simulator, {2, 3, 4});
+  plan.workers_per_volume = draw_option(simulator, {1, 2, 3});
+  plan.volume_block_count = draw_option(simulator, {1, 2, 4, 8, 12});
+  if (simulator.get_random().draw_bool(0.1) && plan.layout.disks_per_server == 1) {
+    const size_t block_capacity = plan.layout.server_count * plan.layout.disk_size / kBlockSize / 3;
+    plan.filler_block_count = block_capacity * (60 + simulator.get_random().draw_below(30)) / 100;
+  }
+  plan.write_probability = draw_option(simulator, {0.03, 0.15, 0.4, 0.7});
+  plan.cancel_probability = draw_option(simulator, {0.0, 0.02, 0.2});
+  plan.io_timeout = draw_option<Duration>(simulator, {300ms, 2s, 30s});
+  plan.fault_phase = simulator.draw_duration(3s, 20s);
+  plan.burst_period = plan.fault_phase / kBurstCount;
+  plan.operator_interval = simulator.draw_duration(100ms, 2s);
+  plan.disks_per_drain = draw_option(simulator, {1, 1, 2, 3});
+  plan.fault_interval = plan.fault_phase / draw_option(simulator, {4, 10, 25, 60});
+  plan.maximum_fault_duration = draw_option<Duration>(simulator, {200ms, 1500ms, 5s});
+  plan.fault_kinds = draw_fault_kinds(simulator);
+  return plan;
+}
+
+WaitAwaiter sleep_for_jitter(Simulator& simulator, const ScenarioPlan& plan) {
+  const Duration step = plan.network.maximum_latency + plan.layout.maximum_disk_latency;
+  return sleep_for(simulator.draw_duration(10us, 2 * step));
+}
+
+Task<void> wait_for_burst(Simulator& simulator, const ScenarioPlan& plan) {
+  co_await sleep_for(plan.burst_period - simulator.get_elapsed() % plan.burst_period);
+  co_await sleep_for_jitter(simulator, plan);
+}
+
+}  // namespace evac::simulation

@@ -1,0 +1,67 @@
+#pragma once
+
+#include "simulation/environment/simulated_cluster.h"
+
+namespace evac::simulation {
+
+enum class FaultKind : uint8_t {
+  stop_machine,
+  pause_machine,
+  isolate_machine,
+  cut_link,
+  split_network,
+  isolate_former_members,
+  reset_connections,
+  shift_clock,
+  stop_map,
+  compact_map,
+  lose_all_power,
+  slow_disk,
+  // These destroy, damage or move data, so only one of them is active until the cluster is healthy
+  // again.
+  kill_disk,
+  kill_two_disks,
+  empty_disk,
+  roll_back_disk,
+  swap_disks,
+  confirm_disk_failure,
+  fail_disk_requests,
+  corrupt_disk,
+};
+inline constexpr size_t kFaultKindCount = std::to_underlying(FaultKind::corrupt_disk) + 1;
+
+/// The parameters of one run. Each seed enables another subset of the faults, because a fault that
+/// is always present can hide the bugs that need its absence.
+struct ScenarioPlan {
+  ClusterLayout layout;
+  NetworkConditions network;
+  MapConditions map;
+
+  size_t client_count = 0;
+  size_t workers_per_volume = 0;
+  uint32_t volume_block_count = 0;
+  /// Size of a volume that is written once at the start, to bring the disks close to full.
+  uint32_t filler_block_count = 0;
+  /// Clients start their requests close to the multiples of this period, so that they collide.
+  Duration burst_period{};
+  double write_probability = 0;
+  double cancel_probability = 0;
+  Duration io_timeout{};
+
+  Duration fault_phase{};
+  Duration operator_interval{};
+  size_t disks_per_drain = 0;
+  Duration fault_interval{};
+  Duration maximum_fault_duration{};
+  /// A kind can be listed several times, which makes it more frequent.
+  std::vector<FaultKind> fault_kinds;
+};
+
+ScenarioPlan draw_scenario_plan(Simulator& simulator);
+
+/// Sleeps for up to a few network round trips.
+WaitAwaiter sleep_for_jitter(Simulator& simulator, const ScenarioPlan& plan);
+/// Sleeps until shortly after the start of the next burst.
+Task<void> wait_for_burst(Simulator& simulator, const ScenarioPlan& plan);
+
+}  // namespace evac::simulation

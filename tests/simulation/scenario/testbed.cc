@@ -1,0 +1,95 @@
+#include "simulation/scenario/testbed.h"
+
+#include <fmt/ranges.h>
+
+namespace evac::simulation {
+
+namespace {
+
+std::string format_entry(const ExtentEntry& entry) {
+  return fmt::format("epoch={} current={} next={} retained={} evicted={}", entry.epoch,
+                     entry.current, entry.next.value_or(ReplicaSet{}), entry.retained,
+                     entry.evicted);
+}
+
+void log_change(const MapState& before, const KeyValue& change, Revision revision) {
+  if (change.value && change.key.starts_with(kPagePrefix)) {
+    ExtentId extent = *parse_page_key(change.key);
+    const ExtentPage page = *decode_record<ExtentPage>(*change.value);
+    for (const ExtentEntry& entry : page) {
+      if (const ExtentEntry* old = before.find_entry(extent); old == nullptr || *old != entry) {
+        log_message(LogLevel::debug, "revision={} extent={} {}", revision, extent,
+                    format_entry(entry));
+      }
+      ++extent.index;
+    }
+  } else if (change.value && change.key.starts_with(kDiskPrefix)) {
+    const DiskRecord disk = *decode_record<DiskRecord>(*change.value);
+    log_message(LogLevel::debug,
+                "revision={} {} address={} rack={} path={} presence={} is_slow={} is_flagged={} "
+                "instance={}",
+                revision, disk.id, disk.address, disk.rack, disk.path,
+                std::to_underlying(disk.presence), disk.is_slow, disk.is_flagged(),
+                disk.shard_instance);
+  } else if (change.key != kLeaderKey) {
+    log_message(LogLevel::debug, "revision={} key={} is_deleted={}", revision, change.key,
+                !change.value);
+  }
+}
+
+}  // namespace
+
+Testbed::Testbed(uint64_t seed)
+    : simulator(seed),
+      plan(draw_scenario_plan(simulator)),
+      fabric(simulator),
+      database(simulator, fabric),
+      monitor(simulator, map),
+      cluster(simulator, fabric, database, plan.layout,
+              [this](DiskSlot& slot, std::unique_ptr<BlockStore> store) {
+                image_uuids[slot.image] = store->get_uuid();
+                return create_observed_store(std::move(store), monitor);
+              }),
+      workload(simulator, plan, monitor, cluster.get_controller_addresses()) {
+  database.add_observer(std::bind_front(&Testbed::observe_commit, this));
+  for (size_t index = 0; index < plan.client_count; ++index) {
+    clients.emplace_back(
+        simulator, fabric, fmt::format("client-{}", index),
+        [this, index](Network& network) { return workload.run_client(network, index); });
+  }
+}
+
+void Testbed::observe_commit(const std::vector<KeyValue>& changes, Revision revision) {
+  std::map<ExtentId, ReplicaSet> moving;
+  for (const ExtentId extent : map.get_moving_extents()) {
+    moving[extent] = map.find_entry(extent)->current;
+  }
+  for (const KeyValue& change : changes) {
+    if (is_log_enabled(LogLevel::debug)) log_change(map, change, revision);
+    EVAC_CHECK(map.apply(change, revision).has_value());
+  }
+  monitor.check_all_blocks();
+  map_changed.notify_all();
+
+  DiskList removed_disks;
+  for (const auto& [extent, previous] : moving) {
+    const ExtentEntry* entry = map.find_entry(extent);
+    for (const DiskId disk : previous) {
+      if (entry != nullptr && !entry->has_member(disk)) removed_disks.push_back(disk);
+    }
+  }
+  if (removed_disks.empty()) return;
+  former_members = std::move(removed_disks);
+  cutover_committed.notify_all();
+}
+
+const DiskRecord* Testbed::find_record(const DiskSlot& slot) const {
+  const auto uuid = image_uuids.find(slot.image);
+  if (uuid == image_uuids.end()) return nullptr;
+  for (const auto& [id, record] : map.get_disks()) {
+    if (record.uuid == uuid->second) return &record;
+  }
+  return nullptr;
+}
+
+}  // namespace evac::simulation

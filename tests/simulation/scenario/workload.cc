@@ -1,0 +1,249 @@
+#include "simulation/scenario/workload.h"
+
+namespace evac::simulation {
+
+/// One opening of a volume by one client.
+struct Workload::Session {
+  TestVolume& volume;
+  /// `open_start` stays that of the client's first opening, whose generation later ones may share.
+  Attachment attachment;
+  std::shared_ptr<Volume> handle;
+  bool has_written = false;
+  bool is_fenced = false;
+};
+
+/// Covers consecutive blocks, from the segment `first_segment` of the first to the one before
+/// `end_segment` of the last.
+struct Workload::Request {
+  bool is_write = false;
+  bool is_trim = false;
+  size_t first_block = 0;
+  size_t block_count = 1;
+  size_t first_segment = 0;
+  size_t end_segment = kSegmentCount;
+};
+
+void Workload::add_volume(const VolumeRecord& record) {
+  volumes_.push_back({.record = record});
+  volumes_.back().histories.resize(record.size_bytes / kBlockSize);
+}
+
+Task<void> Workload::run_client(Network& network, size_t client_index) {
+  VolumeClient client(network, {.controllers = controllers_, .io_timeout = plan_.io_timeout});
+  TaskScope sessions;
+  for (size_t session_count = 0; !is_stopping_; co_await wait_for_burst(simulator_, plan_)) {
+    for (; session_count < volumes_.size(); ++session_count) {
+      sessions.spawn(run_session(client, volumes_[session_count], client_index));
+    }
+  }
+  co_await sessions.join();
+}
+
+bool Workload::try_stopping() {
+  is_stopping_ = true;
+  return active_count_ == 0;
+}
+
+Task<void> Workload::run_session(VolumeClient& client, TestVolume& volume, size_t client_index) {
+  const Duration start = simulator_.get_elapsed();
+  std::shared_ptr<Session> session;
+  TaskScope workers;
+  for (; !is_stopping_ && !volume.is_deleted; co_await wait_for_burst(simulator_, plan_)) {
+    if (session && !(session->is_fenced && volume.writer_index == client_index)) continue;
+    auto opened = std::make_shared<Session>(volume, Attachment{.open_start = start});
+    if (!co_await open_session(client, *opened)) continue;
+    if (std::exchange(session, std::move(opened))) continue;
+    for (size_t index = 0; index < plan_.workers_per_volume; ++index) {
+      workers.spawn(run_worker(session, client_index));
+    }
+  }
+  co_await workers.join();
+}
+
+Task<Result<void>> Workload::open_session(VolumeClient& client, Session& session) {
+  session.handle = EVAC_CO_TRY(co_await client.open_volume(session.volume.record.name));
+  session.attachment.open_end = simulator_.get_elapsed();
+  co_return {};
+}
+
+Task<void> Workload::run_worker(const std::shared_ptr<Session>& latest_session,
+                                size_t client_index) {
+  Random& random = simulator_.get_random();
+  const TestVolume& volume = latest_session->volume;
+  // After a deletion, a few more requests check that the volume does not read as zeros.
+  for (int deleted_count = 0; deleted_count < 3; deleted_count += volume.is_deleted ? 1 : 0) {
+    if (random.draw_bool(0.5)) co_await wait_for_burst(simulator_, plan_);
+    co_await sleep_for_jitter(simulator_, plan_);
+    if (is_stopping_) co_return;
+    const std::shared_ptr<Session> session = latest_session;
+    const bool may_write = volume.record.is_shared || volume.writer_index == client_index ||
+                           (session->has_written && !session->is_fenced);
+    Task<Result<void>> request = execute_request(
+        *session, draw_request(volume, may_write && random.draw_bool(plan_.write_probability)));
+    const bool is_cancelled = random.draw_bool(plan_.cancel_probability);
+    const Result<void> result = co_await run_with_timeout(
+        is_cancelled ? simulator_.draw_duration(50us, 100ms) : 1h, std::move(request));
+    if (!result && !is_cancelled) co_await wait_for_burst(simulator_, plan_);
+  }
+}
+
+Workload::Request Workload::draw_request(const TestVolume& volume, bool is_write) {
+  Random& random = simulator_.get_random();
+  const size_t block_count = volume.histories.size();
+  Request request{.is_write = is_write, .is_trim = is_write && random.draw_bool(0.1)};
+  request.first_block = random.draw_below(1 + random.draw_below(block_count));
+  if (random.draw_bool(0.1)) {
+    request.block_count = std::min(2 + random.draw_below(2), block_count - request.first_block);
+  }
+  if (!(is_write && volume.record.is_shared) && random.draw_bool(0.3)) {
+    request.first_segment = random.draw_below(kSegmentCount);
+    const size_t lowest_end = request.block_count == 1 ? request.first_segment + 1 : 1;
+    request.end_segment = lowest_end + random.draw_below(kSegmentCount + 1 - lowest_end);
+  }
+  return request;
+}
+
+Task<Result<void>> Workload::execute_request(Session& session, Request request) {
+  TestVolume& volume = session.volume;
+  std::vector<Operation*> operations;
+  uint64_t length = 0;
+  for (size_t index = 0; index < request.block_count; ++index) {
+    Operation& operation = volume.histories[request.first_block + index].emplace_back();
+    operation = {.is_write = request.is_write, .start = simulator_.get_elapsed()};
+    if (index == 0) operation.range.first = request.first_segment;
+    if (index + 1 == request.block_count) operation.range.end = request.end_segment;
+    if (request.is_write && !request.is_trim) operation.value.fill(++last_write_id_);
+    if (!volume.record.is_shared) operation.attachment = session.attachment;
+    length += operation.range.get_size();
+    operations.push_back(&operation);
+  }
+  ++active_count_;
+  const ScopeExit record_end([&] {
+    --active_count_;
+    for (size_t block = request.first_block; Operation * operation : operations) {
+      operation->end = simulator_.get_elapsed();
+      simulator_.add_to_trace(operation->value[operation->range.first]);
+      if (!is_log_enabled(LogLevel::debug)) continue;
+      log_message(LogLevel::debug, "volume={} block={}: {}", volume.record.id, block++,
+                  format_operation(*operation));
+    }
+  });
+
+  const bool is_success_required = is_success_required_;
+  const uint64_t offset = request.first_block * kBlockSize + kSegmentOffsets[request.first_segment];
+  const Result<void> result =
+      request.is_write
+          ? co_await execute_write(session, offset, length, operations, request.is_trim)
+          : co_await execute_read(session, offset, length, operations);
+  if (result) {
+    ++successful_count_;
+    for (Operation* operation : operations) operation->is_successful = true;
+    co_return result;
+  }
+  const ErrorCode code = result.error().code;
+  log_message(LogLevel::debug, "request failed: {}", result.error().message);
+  const bool is_fenced = code == ErrorCode::fenced && request.is_write && !volume.record.is_shared;
+  const bool is_unavailable =
+      is_transient(code) || code == ErrorCode::io_error || code == ErrorCode::no_space;
+  session.is_fenced |= is_fenced;
+  if (!is_fenced && !volume.is_deleted && (is_success_required || !is_unavailable)) {
+    simulator_.report_failure(fmt::format("request failed: volume={} offset={} is_write={}: {}",
+                                          volume.record.id, offset, request.is_write,
+                                          result.error().message));
+  }
+  co_return result;
+}
+
+Task<Result<void>> Workload::execute_read(Session& session, uint64_t offset, uint64_t length,
+                                          std::span<Operation* const> operations) {
+  const std::vector<Buffer> pieces = EVAC_CO_TRY(co_await session.handle->read(offset, length));
+  size_t size = 0;
+  for (const Buffer& piece : pieces) size += piece.size();
+  EVAC_CHECK(size == length);
+  const Buffer bytes = pieces.size() == 1 ? pieces[0] : Buffer::allocate(length);
+  for (std::byte* destination = bytes.data(); const Buffer& piece : pieces) {
+    if (pieces.size() > 1) destination = std::ranges::copy(piece.get_span(), destination).out;
+  }
+  for (size_t position = 0; Operation * operation : operations) {
+    const size_t part_size = operation->range.get_size();
+    const std::optional<BlockValue> value =
+        parse_segments(bytes.get_span().subspan(position, part_size), operation->range);
+    if (!value) {
+      simulator_.report_failure(
+          fmt::format("a read returned bytes that nobody wrote: volume={} offset={}",
+                      session.volume.record.id, offset + position));
+    }
+    operation->value = value.value_or(BlockValue{});
+    position += part_size;
+  }
+  co_return {};
+}
+
+Task<Result<void>> Workload::execute_write(Session& session, uint64_t offset, uint64_t length,
+                                           std::span<Operation* const> operations, bool is_trim) {
+  session.has_written = true;
+  if (is_trim) {
+    EVAC_CO_TRY(co_await session.handle->write_zeroes(offset, length));
+  } else {
+    const Buffer data = Buffer::allocate(length);
+    for (size_t position = 0; const Operation* operation : operations) {
+      const size_t part_size = operation->range.get_size();
+      fill_segments(data.get_span().subspan(position, part_size), operation->range,
+                    operation->value[0]);
+      position += part_size;
+    }
+    EVAC_CO_TRY(co_await session.handle->write(offset, data));
+  }
+  const uint32_t extent_blocks = plan_.layout.extent_blocks;
+  for (uint32_t block = offset / kBlockSize; const Operation* operation : operations) {
+    monitor_.record_acknowledgement(
+        {{session.volume.record.id, block / extent_blocks}, block % extent_blocks},
+        operation->value[0], operation->start);
+    ++block;
+  }
+  co_return {};
+}
+
+Task<void> Workload::verify_volumes(Network& network) {
+  VolumeClient client(network, {.controllers = controllers_});
+  for (TestVolume& volume : volumes_) {
+    if (volume.is_deleted) continue;
+    Session session{volume, {.open_start = simulator_.get_elapsed()}};
+    Result<void> result = co_await open_session(client, session);
+    for (size_t block = 0; block < volume.histories.size(); ++block) {
+      for (const bool is_write : {false, true, false}) {
+        co_await sleep_for_jitter(simulator_, plan_);
+        if (!result) break;
+        result = co_await execute_request(session, {.is_write = is_write, .first_block = block});
+      }
+    }
+    if (!result) {
+      simulator_.report_failure(fmt::format("a new client cannot use volume={}: {}",
+                                            volume.record.id, result.error().message));
+    }
+  }
+}
+
+Result<void> Workload::check_histories() const {
+  for (const TestVolume& volume : volumes_) {
+    for (size_t block = 0; const std::deque<Operation>& history : volume.histories) {
+      if (const Result<void> result = check_history({history.begin(), history.end()}); !result) {
+        return make_error(ErrorCode::corrupt, "volume={} block={}: {}", volume.record.id, block,
+                          result.error().message);
+      }
+      ++block;
+    }
+  }
+  return {};
+}
+
+Result<void> Workload::check_history(std::vector<Operation> operations) const {
+  for (const Duration time : double_loss_times_) {
+    EVAC_TRY(check_linearizability(truncate_history(operations, time)));
+    std::erase_if(operations,
+                  [&](const Operation& read) { return !read.is_write && read.start <= time; });
+  }
+  return check_linearizability(std::move(operations));
+}
+
+}  // namespace evac::simulation

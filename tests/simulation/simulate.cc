@@ -1,0 +1,131 @@
+// Runs a range of simulation seeds; see docs/simulation.md.
+
+#include <sys/mman.h>
+#include <sys/resource.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <CLI/CLI.hpp>
+#include <atomic>
+#include <map>
+#include <thread>
+
+#include "base/log.h"
+#include "base/result.h"
+#include "simulation/scenario/scenario.h"
+
+namespace evac::simulation {
+namespace {
+
+constexpr unsigned kMaximumJobCount = 1024;
+/// Ends a worker that loops without ever suspending.
+constexpr unsigned kSeedTimeoutSeconds = 600;
+
+struct Options {
+  uint64_t first_seed = 1;
+  uint64_t seed_count = 1;
+  unsigned job_count = std::min(std::thread::hardware_concurrency(), 8U);
+  uint64_t maximum_failures = 20;
+  bool checks_determinism = false;
+  bool is_verbose = false;
+};
+
+/// Shared between the worker processes. Workers are processes so that an abort ends only one seed.
+struct Progress {
+  std::atomic<uint64_t> started_count;
+  std::atomic<uint64_t> passed_count;
+  std::atomic<uint64_t> failed_count;
+  std::atomic<uint64_t> request_count;
+  std::atomic<uint64_t> cutover_count;
+  std::atomic<uint64_t> virtual_milliseconds;
+  std::array<std::atomic<uint64_t>, kMaximumJobCount> running_seeds;
+};
+
+void report_failed_seed(Progress& progress, uint64_t seed, std::string_view message) {
+  ++progress.failed_count;
+  fmt::print("FAILED seed={} {}\n", seed, message);
+  std::fflush(stdout);
+}
+
+void run_seed(const Options& options, Progress& progress, uint64_t seed) {
+  ScenarioResult result = run_scenario(seed);
+  if (options.checks_determinism && run_scenario(seed).trace_hash != result.trace_hash) {
+    result.failure = "a second run has another trace hash";
+  }
+  if (options.seed_count == 1) fmt::print("seed={} trace_hash={:016x}\n", seed, result.trace_hash);
+  progress.request_count += result.request_count;
+  progress.cutover_count += result.cutover_count;
+  progress.virtual_milliseconds += result.virtual_milliseconds;
+  if (result.failure) return report_failed_seed(progress, seed, *result.failure);
+  ++progress.passed_count;
+}
+
+pid_t start_worker(const Options& options, Progress& progress, unsigned job) {
+  const pid_t worker = ::fork();
+  EVAC_CHECK(worker >= 0);
+  if (worker != 0) return worker;
+  while (progress.failed_count < options.maximum_failures) {
+    const uint64_t index = progress.started_count++;
+    if (index >= options.seed_count) break;
+    progress.running_seeds[job] = options.first_seed + index;
+    ::alarm(kSeedTimeoutSeconds);
+    run_seed(options, progress, options.first_seed + index);
+  }
+  std::exit(0);
+}
+
+void print_summary(const Progress& progress) {
+  rusage usage{};
+  ::getrusage(RUSAGE_CHILDREN, &usage);
+  fmt::print("passed={} failed={} requests={} cutovers={} virtual_seconds={} cpu_seconds={}\n",
+             progress.passed_count.load(), progress.failed_count.load(),
+             progress.request_count.load(), progress.cutover_count.load(),
+             progress.virtual_milliseconds / 1000, usage.ru_utime.tv_sec + usage.ru_stime.tv_sec);
+}
+
+int run_seeds(const Options& options) {
+  void* memory =
+      ::mmap(nullptr, sizeof(Progress), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  EVAC_CHECK(memory != MAP_FAILED);
+  Progress& progress = *new (memory) Progress{};
+  std::map<pid_t, unsigned> jobs;
+  for (unsigned job = 0; job < std::min<uint64_t>(options.job_count, options.seed_count); ++job) {
+    jobs[start_worker(options, progress, job)] = job;
+  }
+  while (!jobs.empty()) {
+    int status = 0;
+    const unsigned job = jobs.extract(::wait(&status)).mapped();
+    if (status == 0) continue;
+    report_failed_seed(progress, progress.running_seeds[job],
+                       fmt::format("the worker ended with wait_status={}", status));
+    jobs[start_worker(options, progress, job)] = job;
+  }
+  print_summary(progress);
+  return progress.failed_count == 0 ? 0 : 1;
+}
+
+}  // namespace
+}  // namespace evac::simulation
+
+// NOLINTNEXTLINE(bugprone-exception-escape): only invalid option definitions throw.
+int main(int argc, char** argv) {
+  evac::simulation::Options options;
+  CLI::App app("Runs the production code under simulated faults, once for each seed.");
+  app.option_defaults()->always_capture_default();
+  app.add_option("--seed", options.first_seed, "First seed");
+  app.add_option("--count", options.seed_count, "Number of seeds")->check(CLI::PositiveNumber);
+  app.add_option("--jobs", options.job_count, "Worker processes")
+      ->check(CLI::Range(1U, evac::simulation::kMaximumJobCount));
+  app.add_option("--max-failures", options.maximum_failures, "Stop after this many failed seeds")
+      ->check(CLI::PositiveNumber);
+  app.add_flag("--check-determinism", options.checks_determinism,
+               "Run each seed twice and compare the trace hashes");
+  app.add_flag("--verbose", options.is_verbose, "Log every request, fault and map change");
+  try {
+    app.parse(argc, argv);
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? 0 : 2;
+  }
+  evac::configure_log("simulate", options.is_verbose ? evac::LogLevel::debug : evac::LogLevel::off);
+  return evac::simulation::run_seeds(options);
+}
