@@ -88,10 +88,13 @@ JournalPosition Metadata::complete_claim(const SlotClaim& claim) {
 
 Result<JournalPosition> Metadata::write_zero(BlockKey key, Version version,
                                              SpaceClass space_class) {
-  if (!index_.get_entry(key).has_data()) {
+  const IndexEntry previous = index_.get_entry(key);
+  if (previous.version == Version{}) {
     // Zero blocks leave room in the index for a data block in every slot; a repair can take half.
     const uint64_t data_size = layout_.slot_count * BlockIndex::kMaximumSnapshotSizePerBlock;
     EVAC_TRY(check_index_space(space_class == SpaceClass::repair ? data_size / 2 : data_size));
+  } else if (!previous.has_data()) {
+    EVAC_TRY(check_index_space(0));
   }
   return queue_put({key, {version, kZeroSlot}});
 }

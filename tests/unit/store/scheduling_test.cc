@@ -1,0 +1,117 @@
+#include <gtest/gtest.h>
+
+#include <numeric>
+
+#include "support/store_fixture.h"
+
+namespace evac {
+namespace {
+
+constexpr uint32_t kExtentBlocks = 256;
+constexpr uint32_t kExtentCount = 16;
+
+/// All times are virtual, so they are exact.
+class StoreSchedulingTest : public testing::Test, protected StoreFixture {
+ protected:
+  StoreSchedulingTest() : StoreFixture(kGiB, kExtentBlocks, DiskModel::hdd) {
+    EVAC_CHECK(reopen());
+    for (uint32_t extent = 0; extent < kExtentCount; ++extent) {
+      EVAC_CHECK(write_batch(make_extent(extent), make_data_blocks(0, kExtentBlocks, 1)));
+    }
+  }
+
+  void rewrite_random_blocks(int count) {
+    for (; count > 0; --count) {
+      const ExtentId extent =
+          make_extent(get_random().draw_below(1 + get_random().draw_below(kExtentCount)));
+      ASSERT_TRUE(
+          write(extent, make_data_block(get_random().draw_below(kExtentBlocks), ++counter_)));
+    }
+  }
+
+  Task<void> read_repeatedly(IoPriority priority, uint32_t block_count, uint64_t& total_count) {
+    std::vector<uint32_t> indices(block_count);
+    std::iota(indices.begin(), indices.end(), 0);
+    const ExtentId extent = make_extent(std::to_underlying(priority));
+    for (;;) total_count += (co_await store->read_blocks(extent, indices, priority)).size();
+  }
+
+  uint64_t counter_ = 1;
+};
+
+TEST_F(StoreSchedulingTest, WriteCostsAboutOneDeviceRequest) {
+  write_request_count = 0;
+  rewrite_random_blocks(2000);
+  EXPECT_LT(write_request_count, 2100);
+}
+
+TEST_F(StoreSchedulingTest, ReadsAgedExtentAlmostSequentially) {
+  rewrite_random_blocks(5000);
+  std::vector<uint32_t> indices(kExtentBlocks);
+  std::iota(indices.begin(), indices.end(), 0);
+  const TimePoint start_time = get_now();
+  EXPECT_EQ(runtime.run(store->read_blocks(make_extent(0), indices, IoPriority::evacuation)).size(),
+            kExtentBlocks);
+  EXPECT_LT(get_now() - start_time, 150ms);  // The transfer alone takes 119 ms.
+}
+
+TEST_F(StoreSchedulingTest, MergesQueuedWritesToHotBlock) {
+  Duration longest_latency{};
+  const auto write_once = [&](uint64_t counter) -> Task<void> {
+    const TimePoint start_time = get_now();
+    EXPECT_TRUE(co_await store->write_block(make_extent(0), make_data_block(0, counter),
+                                            IoPriority::client, SpaceClass::client));
+    longest_latency = std::max(longest_latency, get_now() - start_time);
+  };
+  TaskScope scope;
+  while (counter_ < 1000) {
+    scope.spawn(write_once(++counter_));
+    runtime.run_for(2ms);
+  }
+  runtime.run_for(40ms);
+  EXPECT_TRUE(scope.is_empty());
+  EXPECT_LT(longest_latency, 40ms);
+}
+
+TEST_F(StoreSchedulingTest, ClientWaitsForAtMostOneBackgroundPiece) {
+  uint64_t background_count = 0;
+  TaskScope scope;
+  scope.spawn(read_repeatedly(IoPriority::evacuation, 64, background_count));
+  for (int count = 0; count < 100; ++count) {
+    runtime.run_for(Duration(get_random().draw_below(50'000'000)));
+    const TimePoint start_time = get_now();
+    ASSERT_TRUE(read(make_extent(9), 0));
+    EXPECT_LT(get_now() - start_time, 18ms);
+  }
+  EXPECT_GT(background_count, 1000);
+}
+
+TEST_F(StoreSchedulingTest, NoClassStarvesUnderClientSaturation) {
+  uint64_t client_count = 0;
+  uint64_t repair_count = 0;
+  uint64_t evacuation_count = 0;
+  TaskScope scope;
+  for (int count = 0; count < 8; ++count)
+    scope.spawn(read_repeatedly(IoPriority::client, 1, client_count));
+  scope.spawn(read_repeatedly(IoPriority::repair, 16, repair_count));
+  scope.spawn(read_repeatedly(IoPriority::evacuation, 16, evacuation_count));
+  runtime.run_for(10s);
+  EXPECT_GT(client_count, 1000);  // Of 1181 on an otherwise idle disk.
+  EXPECT_GT(evacuation_count, 64);
+  EXPECT_GT(repair_count, 2 * evacuation_count);
+  EXPECT_EQ(store->get_statistics().client_queue_length, 8);
+}
+
+TEST_F(StoreSchedulingTest, ServiceTimeGrowsWhileDeviceHangs) {
+  rewrite_random_blocks(50);
+  EXPECT_NEAR(to_seconds(store->get_statistics().service_time), 0.0085, 0.001);
+  ASSERT_TRUE(store->get_device().inject_faults({.latency = 10s}));
+  uint64_t block_count = 0;
+  TaskScope scope;
+  scope.spawn(read_repeatedly(IoPriority::client, 1, block_count));
+  runtime.run_for(2s);
+  EXPECT_GE(store->get_statistics().service_time, 2s);
+}
+
+}  // namespace
+}  // namespace evac
