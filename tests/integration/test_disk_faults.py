@@ -136,6 +136,7 @@ def test_two_damaged_copies_are_never_served_and_are_repaired(cluster):
 def test_scrubber_repairs_a_block_that_nobody_reads(cluster):
     contents = create_filled_volume(cluster, "volume", MIB)
     damage_copies(cluster, contents, 1)
+    cluster.run("settings", "set", "--scrub-period", "5s")
     wait_until(lambda: len(find_stored_copies(cluster, contents)) >= 3, "3 copies", interval=2)
     assert_three_copies(cluster)
 

@@ -250,7 +250,7 @@ def test_rolled_back_etcd_member_with_a_lagging_one_does_not_roll_the_map_back(c
 
 
 def test_short_outage_copies_only_changed_blocks(start_cluster):
-    cluster = start_cluster(extent_size="8MiB")
+    cluster = start_cluster(extent_size="8MiB", grace_period="10m")
     contents = create_filled_volume(cluster, "volume", 32 * MIB)
     server, handle = find_replica_server(cluster, "volume"), cluster.connect("volume")
     moved_before = cluster.get_status()["blocks_moved_total"]
