@@ -41,7 +41,7 @@ run_sanitizer() {
 step_lint() { tools/lint.sh format python shell; }
 step_unit() { run_ctest release build; }
 step_spec() { [[ ! -f spec/check.sh ]] || spec/check.sh; }
-step_integration() { run_pytest tests/integration; }
+step_integration() { run_pytest tests/integration tests/history; }
 step_tidy() { tools/lint.sh tidy; }
 step_asan() { UBSAN_OPTIONS=print_stacktrace=1 run_sanitizer asan; }
 step_tsan() { run_sanitizer tsan; }
