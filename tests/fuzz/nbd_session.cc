@@ -10,10 +10,18 @@
 namespace evac::nbd {
 namespace {
 
-Task<Result<void>> serve_input(std::bitset<8> selector, std::string input) {
+/// Replaces one byte value by the request magic, which mutation alone rarely produces.
+std::string expand_input(std::span<const uint8_t> bytes) {
+  constexpr uint8_t kRequestMarker = 0xa5;
+  std::string input;
+  for (const uint8_t byte : bytes) {
+    input += byte == kRequestMarker ? "\x25\x60\x95\x13" : std::string(1, static_cast<char>(byte));
+  }
+  return input;
+}
+
+Task<Result<void>> serve_stream(std::bitset<8> selector, std::unique_ptr<Stream> stream) {
   MemoryCatalog catalog;
-  auto stream = std::make_unique<ScriptedStream>(std::move(input));
-  stream->close_input();
   Negotiation negotiation(std::move(stream));
   Result<std::shared_ptr<Volume>> volume = co_await catalog.open_volume(selector[0] ? "a" : "b");
   std::optional<SessionFeatures> features;
@@ -33,6 +41,17 @@ Task<Result<void>> serve_input(std::bitset<8> selector, std::string input) {
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   if (size == 0) return 0;
   evac::EventLoop loop;
-  std::ignore = loop.run(evac::nbd::serve_input(data[0], std::string(data + 1, data + size)));
+  auto stream =
+      std::make_unique<evac::ScriptedStream>(evac::nbd::expand_input({data + 1, size - 1}));
+  evac::ScriptedStream& input = *stream;
+  std::optional<evac::Result<void>> result;
+  evac::TaskScope tasks;
+  tasks.spawn(
+      evac::internal::store_result(evac::nbd::serve_stream(data[0], std::move(stream)), result));
+  // The end of the input cancels the requests in progress, so they run first.
+  while (loop.has_ready()) loop.run_round();
+  if (!result) input.close_input();
+  while (loop.has_ready()) loop.run_round();
+  EVAC_CHECK(result.has_value());
   return 0;
 }
