@@ -22,6 +22,7 @@ void LatencyMonitor::record_report(const ReportLatencyRequest& report) {
     intervals_.push_back({now});
   }
   merge_latencies(intervals_.back().latencies, report);
+  merge_latencies(new_reports_, report);
 }
 
 ReportLatencyRequest LatencyMonitor::merge_reports(TimePoint start_time) const {

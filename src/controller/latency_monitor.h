@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <utility>
 
 #include "protocol/client_messages.h"
 
@@ -12,6 +13,8 @@ class LatencyMonitor {
   void record_report(const ReportLatencyRequest& report);
   /// Merges the reports received at or after `start_time`.
   ReportLatencyRequest merge_reports(TimePoint start_time) const;
+  /// Merges the reports received since the previous call.
+  ReportLatencyRequest take_new_reports() { return std::exchange(new_reports_, {}); }
 
  private:
   struct Interval {
@@ -20,6 +23,7 @@ class LatencyMonitor {
   };
 
   std::deque<Interval> intervals_;
+  ReportLatencyRequest new_reports_;
 };
 
 }  // namespace evac

@@ -2,7 +2,7 @@
 
 #include "base/log.h"
 #include "controller/disk_supervisor.h"
-#include "controller/move_scheduler.h"
+#include "controller/throttle_driver.h"
 
 namespace evac {
 namespace {
@@ -38,9 +38,9 @@ Task<void> wait_for_vacancy(const ControllerState& controller, const LeaderRecor
 
 Task<void> act_as_leader(ControllerState& controller, VolumeService& volumes, LeaderRecord record) {
   MoveScheduler scheduler(controller);
-  const ScopeExit resign([&] { controller.copy_bytes_per_second.reset(); });
   TaskScope duties;
   duties.spawn(scheduler.run());
+  duties.spawn(drive_copy_throttle(controller, scheduler));
   duties.spawn(supervise_disks(controller));
   duties.spawn(volumes.collect_garbage());
   for (TimePoint renewal_time = get_now();

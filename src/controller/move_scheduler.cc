@@ -190,6 +190,14 @@ void MoveScheduler::defer_extent(ExtentId extent, const ExtentMove& move, const 
               "move failed: extent={} {}", extent, error.message);
 }
 
+bool MoveScheduler::has_executing_moves(bool is_throttled) const {
+  for (size_t index = 0; index < kUrgencyCount; ++index) {
+    const bool is_match = (static_cast<Urgency>(index) >= Urgency::one_flagged) == is_throttled;
+    if (is_match && running_counts_[index] > planning_counts_[index]) return true;
+  }
+  return false;
+}
+
 BlockedWork MoveScheduler::summarize_blocked_work() const {
   BlockedWork blocked;
   for (const auto& [extent, deferral] : deferrals_) {

@@ -12,6 +12,8 @@ class MoveScheduler {
 
   Task<void> run();
   BlockedWork summarize_blocked_work() const;
+  /// True if a move has a target and is, or is not, subject to the throttle.
+  bool has_executing_moves(bool is_throttled) const;
 
  private:
   struct RunningMove {

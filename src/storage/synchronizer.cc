@@ -230,8 +230,9 @@ class Synchronization {
         disk_.throttle_debt = static_cast<double>(byte_count);
         co_return {};
       }
-      co_await sleep_for(
-          std::min(kRecheckInterval, from_seconds(disk_.throttle_debt / rate) + 1us));
+      const bool is_repaid_soon = disk_.throttle_debt < rate * to_seconds(kRecheckInterval);
+      co_await sleep_for(is_repaid_soon ? from_seconds(disk_.throttle_debt / rate) + 1us
+                                        : kRecheckInterval);
     }
   }
 
