@@ -90,11 +90,12 @@ class RecordedVolume:
         report = check_files([recording.path])
         assert report.operation_counts.get("read_ok") == self._block_count, f"{self.name}: {report}"
 
-    def assert_valid_history(self, allow_errors: bool) -> None:
+    def assert_valid_history(self, allowed_failure: Outcome | None = None) -> None:
         report = check_files(recording.path for recording in self.recordings)
         assert not report.violations, f"{self.name}: {report.violations[:10]}"
         print(f"{self.name}: {report}")
-        assert allow_errors or report.error_count == 0, f"{self.name}: {report}"
+        outcomes = {Outcome[key.split("_")[1].upper()] for key in report.operation_counts}
+        assert outcomes <= {Outcome.OK, allowed_failure}, f"{self.name}: {report}"
 
 
 class RecordedLoad:
@@ -133,7 +134,10 @@ class RecordedLoad:
 
 @contextlib.contextmanager
 def record_load(
-    cluster: LocalCluster, volume_size: int = 12 * MIB, rate: int = 100, allow_errors: bool = False
+    cluster: LocalCluster,
+    volume_size: int = 12 * MIB,
+    rate: int = 100,
+    allowed_failure: Outcome | None = None,
 ) -> Iterator[RecordedLoad]:
     """Runs clients on filled volumes. On exit the clients must still progress, the cluster must
     return to three copies, every block must be readable, and the history must be linearizable.
@@ -154,15 +158,15 @@ def record_load(
     finally:
         load.stop_clients()
         for volume in load.volumes:
-            volume.assert_valid_history(allow_errors)
+            volume.assert_valid_history(allowed_failure)
 
 
 @contextlib.contextmanager
 def record_load_during_drains(
-    cluster: LocalCluster, allow_errors: bool = False
+    cluster: LocalCluster, allowed_failure: Outcome | None = None
 ) -> Iterator[RecordedLoad]:
     """`record_load` with continuous drains, for faults that must leave two copies."""
-    with record_load(cluster, allow_errors=allow_errors) as load:
+    with record_load(cluster, allowed_failure=allowed_failure) as load:
         set_disk_latency(cluster, "5ms")
         with require_two_copies(cluster), drain_continuously(cluster):
             yield load

@@ -5,6 +5,7 @@ import time
 
 import nbd
 import pytest
+from history.records import Outcome
 
 from background import require_two_copies, set_disk_latency, try_json_command
 from data_directories import damage_stored_copy, find_stored_copies, list_disk_files
@@ -70,7 +71,7 @@ def test_move_survives_death_of_disk(start_cluster, victim):
 
 @pytest.mark.parametrize("during_move", [False, True], ids=["at_rest", "during_move"])
 def test_two_replicas_lost_at_once_lose_no_acknowledged_write(cluster, during_move):
-    with record_load(cluster, allow_errors=True):
+    with record_load(cluster, allowed_failure=Outcome.ERROR):
         replica_ids = cluster.locate_block("ordinary", 0)["disks"]
         if during_move:
             start_slow_move(cluster, replica_ids[0])

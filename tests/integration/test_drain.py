@@ -67,7 +67,7 @@ def test_hot_block_survives_100_moves(start_cluster):
             recording.wait_for_exit()
     assert_three_copies(cluster)
     volume.read_all_blocks()
-    volume.assert_valid_history(allow_errors=False)
+    volume.assert_valid_history()
 
 
 @pytest.mark.parametrize("shared", [False, True], ids=["ordinary", "shared"])

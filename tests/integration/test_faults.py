@@ -7,6 +7,7 @@ import random
 import subprocess
 
 import pytest
+from history.records import Outcome
 
 from background import move_block, set_disk_latency, try_json_command, wait_for_move
 from commands import run_program
@@ -154,7 +155,7 @@ def test_io_continues_while_the_map_service_is_down(cluster, role, fault):
 
 @pytest.mark.parametrize("gateway", ["gateway-0", "gateway-1"])
 def test_gateway_killed_with_writes_in_flight(cluster, gateway):
-    with record_load_during_drains(cluster, allow_errors=True) as load:
+    with record_load_during_drains(cluster, allowed_failure=Outcome.DISCONNECTED) as load:
         for _ in range(4):
             with inject_fault(cluster, load, "kill", gateway):
                 pass
@@ -172,7 +173,7 @@ def test_controllers_killed_repeatedly_finish_a_drain(cluster):
 
 @pytest.mark.parametrize("stop_method", ["kill", "down"])
 def test_stopping_every_process_during_a_drain_loses_nothing(cluster, stop_method):
-    with record_load(cluster, allow_errors=True) as load:
+    with record_load(cluster, allowed_failure=Outcome.DISCONNECTED) as load:
         for _ in range(2):
             disk_id = cluster.locate_block("ordinary", 0)["disks"][0]
             set_disk_latency(cluster, "50ms")

@@ -86,6 +86,19 @@ def test_concurrent_partial_writes_to_one_block_are_all_kept(cluster):
             assert_contents(handles[0], b"".join(parts))
 
 
+def test_connections_opened_at_once_through_one_gateway_do_not_fence_each_other(cluster):
+    def connect_and_write(export):
+        client = NbdClient(export, DEFAULT_TIMEOUT)
+        for _ in range(3):
+            client.write_range(0, os.urandom(BLOCK_SIZE))
+        client.close()
+
+    with ThreadPoolExecutor(8) as executor:
+        for index in range(20):
+            export = parse_uri(cluster.create_volume(f"volume-{index}", MIB))
+            list(executor.map(connect_and_write, [export] * 8))
+
+
 def test_zeroed_blocks_stay_zero_when_a_replica_missed_the_request(cluster):
     contents = create_filled_volume(cluster, "volume", MIB)
     absent_id, *other_ids = cluster.locate_block("volume", 0)["disks"]
