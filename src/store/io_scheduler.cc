@@ -8,7 +8,7 @@ namespace evac::store {
 namespace {
 
 /// A sequential piece pays no seek, so small pieces cost no throughput and bound a client's wait.
-constexpr uint32_t kRotationalPieceSlots = 2;
+constexpr uint32_t kRotationalPieceSlots = 4;
 constexpr uint32_t kLargePieceSlots = 16;
 constexpr uint32_t kSolidStateBackgroundDepth = 4;
 /// The longest that clients keep all background streams waiting.
@@ -17,7 +17,7 @@ constexpr Duration kSolidStateFloorInterval = 20ms;
 /// The longest that higher background priorities keep a lower one waiting.
 constexpr Duration kStarvationInterval = 1s;
 /// Amortizes the seek of a starved stream on a rotational disk.
-constexpr uint32_t kStarvedQuantum = 7;
+constexpr uint32_t kStarvedQuantum = 3;
 constexpr int64_t kServiceTimeSampleCount = 8;
 /// An older average says little about the device, so the next sample replaces half of it.
 constexpr Duration kServiceTimeLifetime = 1s;

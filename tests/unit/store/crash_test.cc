@@ -47,6 +47,7 @@ class CrashScenario {
     for (int crash = 0; crash <= crash_count && !testing::Test::HasFailure(); ++crash) {
       const Result<void> opened = fixture_.reopen();
       ASSERT_TRUE(opened) << opened.error().message;
+      if (crash == 0) write_static_extents();
       // Without the check the next crash can come before the first commit.
       verify_recovery(crash == crash_count || random_.draw_bool(0.5));
       TaskScope clients;
@@ -66,6 +67,21 @@ class CrashScenario {
   }
   uint32_t draw_skewed(size_t bound) {
     return static_cast<uint32_t>(random_.draw_below(1 + random_.draw_below(bound)));
+  }
+
+  /// Adds unchanging zero blocks, so that a snapshot spans several commits.
+  void write_static_extents() {
+    if (fixture_.disk->size_bytes == 8 * kMiB) return;
+    const uint32_t extent_blocks = fixture_.options.extent_blocks;
+    for (uint32_t extent = 0; extent < 30'000 / (16 + 23 * extent_blocks); ++extent) {
+      std::vector<Block> blocks(extent_blocks);
+      for (uint32_t index = 0; index < extent_blocks; ++index) {
+        blocks[index] = {index, {UINT64_MAX, UINT64_MAX}};
+      }
+      const ExtentId id{VolumeId{extent % 2 * 2}, extent};
+      ASSERT_TRUE(fixture_.write_batch(id, std::move(blocks)));
+      static_digests_[id] = fixture_.store->get_summary(id).digest;
+    }
   }
 
   Task<void> run_client() {
@@ -163,6 +179,9 @@ class CrashScenario {
 
   void verify_recovery(bool reads_data) {
     EXPECT_TRUE(fixture_.store->list_corrupt_extents().empty());
+    for (const auto& [extent, digest] : static_digests_) {
+      ASSERT_EQ(fixture_.store->get_summary(extent).digest, digest);
+    }
     uint64_t data_block_count = 0;
     for (uint32_t extent = 0; extent < extents_.size(); ++extent) {
       ExpectedExtent& expected = extents_[extent];
@@ -189,6 +208,7 @@ class CrashScenario {
   Random random_;
   StoreFixture fixture_;
   std::vector<ExpectedExtent> extents_;
+  std::map<ExtentId, uint64_t> static_digests_;
   uint64_t counter_ = 0;
   uint64_t acknowledged_count_ = 0;
 };

@@ -168,6 +168,23 @@ TEST_F(StoreFaultTest, SurvivesDamageToOneCopyOfEveryMetadataPage) {
   EXPECT_EQ(read(extent_, 0)->version.minor, 200);
 }
 
+TEST_F(StoreFaultTest, IgnoresLeftoverPageOfTornCommit) {
+  commit_pages(1);
+  std::vector<Task<Result<void>>> writes;
+  writes.reserve(500);
+  for (uint32_t extent = 1; extent <= 500; ++extent) {
+    writes.push_back(store->write_block(make_extent(extent), make_zero_block(0, 1),
+                                        IoPriority::client, SpaceClass::client));
+  }
+  runtime.run(wait_for_all(std::move(writes)));
+  ASSERT_TRUE(disk->pages.contains(layout_.get_journal_offset(0, 2) / kPageSize));
+  for (const uint32_t copy : {0, 1}) corrupt_journal_copy(0, 1, copy);
+  ASSERT_TRUE(reopen());
+  ASSERT_TRUE(write(extent_, make_zero_block(1, 1)));
+  ASSERT_TRUE(reopen());
+  EXPECT_EQ(store->list_extents(), std::vector{extent_});
+}
+
 TEST_F(StoreFaultTest, RefusesDamageInMiddleOfJournal) {
   commit_pages(20);
   for (const uint32_t copy : {0, 1}) corrupt_journal_copy(0, 10, copy);

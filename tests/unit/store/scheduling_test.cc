@@ -81,7 +81,7 @@ TEST_F(StoreSchedulingTest, ClientWaitsForAtMostOneBackgroundPiece) {
     runtime.run_for(Duration(get_random().draw_below(50'000'000)));
     const TimePoint start_time = get_now();
     ASSERT_TRUE(read(make_extent(9), 0));
-    EXPECT_LT(get_now() - start_time, 18ms);
+    EXPECT_LT(get_now() - start_time, 19ms);  // Two seeks, and five slots of transfer.
   }
   EXPECT_GT(background_count, 1000);
 }
