@@ -1,7 +1,7 @@
 find_package(CLI11 REQUIRED)
 
 file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc)
-add_executable(evac EXCLUDE_FROM_ALL ${sources})
+add_executable(evac ${sources})
 set_source_files_properties(command.cc PROPERTIES COMPILE_DEFINITIONS
                             EVAC_VERSION="${PROJECT_VERSION}")
 

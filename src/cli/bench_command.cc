@@ -1,6 +1,5 @@
 #include <fmt/format.h>
 
-#include <boost/algorithm/string/predicate.hpp>
 #include <csignal>
 
 #include "bench/bench.h"
