@@ -60,6 +60,13 @@ bool is_at_risk(const Fleet& fleet, const ExtentEntry& entry) {
 
 std::optional<Urgency> classify_extent(const Fleet& fleet, const MapState& state, ExtentId extent,
                                        const ExtentEntry& entry) {
+  // A disk that has just failed or just registered is decided on once its record and its heartbeats
+  // agree. Acting earlier would copy whole extents for an outage of a second.
+  if (count_disks(fleet, entry.current, [&](const FleetDisk& disk) {
+        return disk.record.is_online() && !fleet.is_available(disk);
+      }) > 0) {
+    return std::nullopt;
+  }
   const Settings& settings = state.get_settings();
   const uint32_t online_count = count_in_worst_set(
       fleet, entry, [](const FleetDisk& disk) { return disk.record.is_online(); });
