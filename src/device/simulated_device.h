@@ -14,6 +14,8 @@ struct SimulatedFaults {
   /// Identifies the disk's synthetic telemetry.
   uint64_t telemetry_seed = 0;
   uint32_t degradation_level = 0;
+  /// Survives healing, so that each degradation is worse than all earlier ones.
+  uint32_t peak_degradation_level = 0;
   bool is_dead = false;
   double read_error_rate = 0;
   double write_error_rate = 0;

@@ -26,7 +26,6 @@ def test_disk_is_flagged_again_whenever_it_degrades_after_undrain(cluster):
     degrade_and_undrain()
 
 
-@pytest.mark.xfail(reason="`sim degrade` after `sim heal` repeats the acknowledged counters")
 def test_disk_is_flagged_again_when_it_heals_and_degrades_between_two_reports(cluster):
     disk_id = cluster.list_disk_ids()[0]
     cluster.run("sim", "degrade", disk_id)
