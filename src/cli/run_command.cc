@@ -4,6 +4,7 @@
 
 #include "cli/commands.h"
 #include "cli/output.h"
+#include "config/added_disks.h"
 #include "config/role_config.h"
 #include "config/text_file.h"
 #include "etcd/etcd_store.h"
@@ -17,17 +18,24 @@ struct RunOptions {
   bool is_check_only = false;
 };
 
-Task<Result<std::unique_ptr<BlockStore>>> open_store(DeviceOptions device_options,
-                                                     StoreOptions store_options) {
-  auto device = EVAC_CO_TRY(co_await open_device(std::move(device_options)));
-  co_return co_await open_block_store(std::move(device), store_options);
+Task<Result<std::unique_ptr<BlockStore>>> open_store(const StorageConfig& config,
+                                                     DiskSpecification disk, StoreOptions options) {
+  auto device = EVAC_CO_TRY(
+      co_await open_device({disk.path, disk.size_bytes, config.simulation_model, config.prewrite}));
+  auto store = EVAC_CO_TRY(co_await open_block_store(std::move(device), options));
+  if (!contains_disk_path(config.first_shard.disks, disk.path)) {
+    Result<void> result;
+    co_await EventLoop::get_current().run_blocking(
+        [&] { result = remember_added_disk(config.data_directory, store->get_uuid(), disk.path); });
+    EVAC_CO_TRY(result);
+  }
+  co_return store;
 }
 
 /// A fatal error of one shard ends the process, without waiting for the other threads.
 [[noreturn]] void run_shard(Network& network, const StorageConfig& config, uint32_t shard_index) {
   const StoreOpener opener = [&config](DiskSpecification disk, StoreOptions options) {
-    return open_store(
-        {std::move(disk.path), disk.size_bytes, config.simulation_model, config.prewrite}, options);
+    return open_store(config, std::move(disk), options);
   };
   EventLoop loop;
   const Error error =
@@ -36,7 +44,9 @@ Task<Result<std::unique_ptr<BlockStore>>> open_store(DeviceOptions device_option
   std::_Exit(EXIT_FAILURE);
 }
 
-Error run_role(Network& network, const StorageConfig& config) {
+Error run_role(Network& network, StorageConfig config) {
+  const Result<void> added = append_added_disks(config.data_directory, config.first_shard.disks);
+  if (!added) return added.error();
   std::vector<std::jthread> threads;
   for (uint32_t index = 1; index < config.first_shard.shard_count; ++index) {
     threads.emplace_back([&, index] { run_shard(network, config, index); });

@@ -75,6 +75,7 @@ StorageConfig read_storage_config(ConfigTable& table, const RoleConfig& common) 
                                               shard.advertised_address));
   }
   shard.controllers = read_addresses(table, "controllers");
+  config.data_directory = common.data_directory;
   shard.disks = read_disks(table, common.data_directory);
   shard.shard_count = get_default_shard_count(shard.disks.size());
   table.read_optional("threads", shard.shard_count, make_integer_parser(1, kMaximumThreadCount));

@@ -24,6 +24,7 @@ struct StorageConfig {
 
   /// The options of shard 0.
   ShardOptions first_shard;
+  std::filesystem::path data_directory;
   /// Absent for real disks.
   std::optional<DiskModel> simulation_model;
   bool prewrite = false;

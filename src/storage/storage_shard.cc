@@ -14,10 +14,12 @@ constexpr Duration kRestartDelay = 500ms;
 /// One registration of a shard's disks, from opening them until the map revokes one.
 class ShardInstance {
  public:
-  ShardInstance(Network& network, const StoreOpener& open_store, const ShardOptions& options)
+  ShardInstance(Network& network, const StoreOpener& open_store, const ShardOptions& options,
+                std::set<std::string>& added_paths)
       : network_(network),
         open_store_(open_store),
         options_(options),
+        added_paths_(added_paths),
         shard_(network, options.controllers),
         service_(shard_, server_) {
     server_.add_method(*this, &ShardInstance::add_disk);
@@ -81,6 +83,9 @@ class ShardInstance {
         disks.push_back({.path = record.path});
       }
     }
+    for (const std::string& path : added_paths_) {
+      if (paths.insert(path).second) disks.push_back({.path = path});
+    }
     return disks;
   }
 
@@ -142,6 +147,7 @@ class ShardInstance {
       co_return make_error(ErrorCode::conflict,
                            "path={} holds a removed disk; erase it to add it again", request.path);
     }
+    added_paths_.insert(request.path);
     co_await shard_.revision_advanced.wait_until(get_now() + kControllerTimeout,
                                                  [&] { return shard_.find_disk(id)->is_loaded; });
     co_return AddDiskRequest::Response{id};
@@ -156,6 +162,8 @@ class ShardInstance {
   Network& network_;
   const StoreOpener& open_store_;
   const ShardOptions& options_;
+  /// The disks that earlier instances of this shard added; a restored map may lack them.
+  std::set<std::string>& added_paths_;
   ShardState shard_;
   bool is_registered_ = false;
   TaskScope maintenance_;
@@ -166,8 +174,10 @@ class ShardInstance {
 }  // namespace
 
 Task<Error> run_storage_shard(Network& network, StoreOpener open_store, ShardOptions options) {
+  std::set<std::string> added_paths;
   while (true) {
-    const Result<void> result = co_await ShardInstance(network, open_store, options).run();
+    const Result<void> result =
+        co_await ShardInstance(network, open_store, options, added_paths).run();
     if (!result && result.error().code != ErrorCode::conflict) co_return result.error();
     log_message(LogLevel::warning,
                 "the map has revoked a disk or was restored; registering again: shard={}",

@@ -30,7 +30,7 @@ struct ShardOptions {
   std::string advertised_address;
   std::vector<std::string> controllers;
   /// The configured disks of the whole server. Disk i belongs to shard i % shard_count. Disks added
-  /// at run time are found through the map.
+  /// at run time are also found through the map.
   std::vector<DiskSpecification> disks;
 };
 
