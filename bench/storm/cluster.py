@@ -110,7 +110,8 @@ def open_cluster(options: Options, parent_directory: Path, **flags: object) -> I
     cluster = Cluster(options.binary, directory)
     flags = {"base_port": options.base_port, "extent_size": options.extent_size} | flags
     try:
-        cluster.run("cluster", "up", *format_flags(gateways=1, **flags))
+        # The first write to a page of a file costs far more than later ones.
+        cluster.run("cluster", "up", "--prewrite", *format_flags(gateways=1, **flags))
         # The scenarios fill disks unevenly on purpose.
         cluster.run("settings", "set", "--rebalancing=off")
         if options.latency_ratio is not None:

@@ -104,8 +104,9 @@ def open_fleet(
     disk_mebibytes = int(hot_file_bytes + 3 * cold_bytes / FINAL_FILL_LEVEL) // disk_count // MIB
     # The data is written without modelled delays, which saves minutes and gives the same layout.
     with open_cluster(
-        options, options.memory_directory, servers=server_count, racks=min(RACK_COUNT, server_count),
-        disks_per_server=DISKS_PER_SERVER, disk_size=f"{disk_mebibytes}MiB", threads=1, **flags,
+        options, options.memory_directory, servers=server_count, threads=1,
+        racks=min(RACK_COUNT, server_count), disks_per_server=DISKS_PER_SERVER,
+        disk_size=f"{disk_mebibytes}MiB", **flags,
     ) as cluster:
         ordinary_ids = list(cluster.list_disks())
         client_volumes = VolumeSet(cluster, "client", disk_count, client_bytes)

@@ -46,7 +46,7 @@ def run_waves(options: Options, wave_count: int) -> JsonObject:
             end_time = recording.mark_event("drained")
         healthy_count = len(fleet.ordinary_ids) - len(ordinary_ids)
         duration = end_time - start_time
-        figures = compare_latency(recording, start_time, end_time) | {
+        figures: JsonObject = compare_latency(recording, start_time, end_time) | {
             "healthy_disk_count": healthy_count,
             "drained_gb": flagged_bytes / 1e9,
             "drain_seconds": duration,
@@ -87,7 +87,7 @@ def run_exposure(options: Options) -> JsonObject:
             end_time, after = recording.mark_event("none exposed"), cluster.get_status()
             queued_bytes = fleet.count_used_bytes(archive_ids + late_ids)
             drained_time = cluster.wait_until_drained(archive_ids + late_ids)
-        figures = compare_latency(recording, start_time, end_time) | {
+        figures: JsonObject = compare_latency(recording, start_time, end_time) | {
             "exposed_extent_count": before["extents_at_risk"],
             "exposure_seconds": end_time - start_time,
             "cutovers_meanwhile": after["cutovers_total"] - before["cutovers_total"],
@@ -112,7 +112,7 @@ def run_one_disk(options: Options) -> JsonObject:
             fleet.cluster.run("disk", "drain", *disk_ids)
             end_time = fleet.cluster.wait_until_drained(disk_ids)
         rate = flagged_bytes / 1e6 / (end_time - start_time)
-        figures = compare_latency(recording, start_time, end_time) | {
+        figures: JsonObject = compare_latency(recording, start_time, end_time) | {
             "drained_gb": flagged_bytes / 1e9,
             "drain_seconds": end_time - start_time,
             "mb_per_second": rate,
@@ -135,7 +135,7 @@ def run_saturation(options: Options) -> JsonObject:
                 time.sleep(12)
                 fall_time = recording.mark_event("load falls")
             end_time = fleet.cluster.wait_until_drained(disk_ids)
-        figures = {
+        figures: JsonObject = {
             "saturated": recording.load.summarize_window(start_time, fall_time),
             "saturated_mb_per_second_per_disk":
                 recording.compute_copy_rate(start_time + 2, fall_time) / disk_count,
@@ -166,7 +166,7 @@ def run_server_death(options: Options) -> JsonObject:
             queued_bytes = fleet.count_used_bytes(disk_ids)
             end_time = cluster.wait_until_drained(disk_ids)
         samples = recording.select_samples(kill_time, end_time)
-        figures = compare_latency(recording, kill_time, repair_time) | {
+        figures: JsonObject = compare_latency(recording, kill_time, repair_time) | {
             "degraded_extent_count": max(sample["extents_degraded"] for sample in samples),
             "repair_seconds": repair_time - kill_time,
             "overtaken_gb": queued_bytes / 1e9,

@@ -107,11 +107,13 @@ class Recording:
     def select_samples(self, start_time: float, end_time: float) -> list[JsonObject]:
         return [sample for sample in self.samples if start_time <= sample["time"] <= end_time]
 
+    def find_nearest_sample(self, unix_time: float) -> JsonObject:
+        return min(self.samples, key=lambda sample: abs(float(sample["time"]) - unix_time))
+
     def compute_copy_rate(self, start_time: float, end_time: float) -> float:
         """Returns the MB/s that all disks together received, between two Unix times."""
-        first = min(self.samples, key=lambda sample: abs(sample["time"] - start_time))
-        last = min(self.samples, key=lambda sample: abs(sample["time"] - end_time))
-        duration = max(last["time"] - first["time"], SAMPLE_INTERVAL)
+        first, last = self.find_nearest_sample(start_time), self.find_nearest_sample(end_time)
+        duration: float = max(last["time"] - first["time"], SAMPLE_INTERVAL)
         return float(last["copied_bytes"] - first["copied_bytes"]) / duration / 1e6
 
     def build_series(self) -> JsonObject:

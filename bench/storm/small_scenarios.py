@@ -39,7 +39,7 @@ def run_hot_block(options: Options) -> JsonObject:
         volumes.verify_contents()
         baseline = recording.load.summarize_window(baseline_time, start_time - 0.25)
         during = recording.load.summarize_window(start_time, end_time + 0.25)
-    figures = {
+    figures: JsonObject = {
         "baseline": baseline,
         "during": during,
         "seconds_per_move": (end_time - start_time) / HOT_MOVE_COUNT,
@@ -142,7 +142,7 @@ def run_shared_device(options: Options) -> JsonObject:
                 cluster.run("disk", "undrain", disk_id)
             end_time = recording.mark_event("drained")
         volumes.verify_contents()
-        figures = compare_latency(recording, start_time, end_time) | {
+        figures: JsonObject = compare_latency(recording, start_time, end_time) | {
             "mb_per_second": recording.compute_copy_rate(start_time, end_time),
             "drain_seconds": end_time - start_time,
         }

@@ -227,7 +227,8 @@ class Synchronization {
       const Duration elapsed = now - std::exchange(disk_.throttle_time, now);
       disk_.throttle_debt = std::max(0.0, disk_.throttle_debt - rate * to_seconds(elapsed));
       if (disk_.throttle_debt < 1) {
-        disk_.throttle_debt = static_cast<double>(byte_count);
+        // The random factor, with a mean of 1, keeps the disks from copying at the same moments.
+        disk_.throttle_debt = static_cast<double>(byte_count) * 2 * get_random().draw_fraction();
         co_return {};
       }
       const bool is_repaid_soon = disk_.throttle_debt < rate * to_seconds(kRecheckInterval);
