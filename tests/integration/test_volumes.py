@@ -86,17 +86,21 @@ def test_concurrent_partial_writes_to_one_block_are_all_kept(cluster):
             assert_contents(handles[0], b"".join(parts))
 
 
-def test_connections_opened_at_once_through_one_gateway_do_not_fence_each_other(cluster):
-    def connect_and_write(export):
-        client = NbdClient(export, DEFAULT_TIMEOUT)
-        for _ in range(3):
-            client.write_range(0, os.urandom(BLOCK_SIZE))
-        client.close()
-
+@pytest.mark.parametrize("event", ["none", "gateway_restart", "other_writer"])
+def test_connections_opened_at_once_through_one_gateway_do_not_fence_each_other(cluster, event):
+    export = parse_uri(cluster.create_volume("volume", MIB))
     with ThreadPoolExecutor(8) as executor:
-        for index in range(20):
-            export = parse_uri(cluster.create_volume(f"volume-{index}", MIB))
-            list(executor.map(connect_and_write, [export] * 8))
+        for _ in range(5):
+            clients = list(executor.map(NbdClient, [export] * 8, [DEFAULT_TIMEOUT] * 8))
+            for client in clients * 2:
+                client.write_range(0, os.urandom(BLOCK_SIZE))
+            for client in clients:
+                client.close()
+            if event == "gateway_restart":
+                cluster.kill_processes("gateway-0")
+                cluster.start_process("gateway-0")
+            elif event == "other_writer":
+                cluster.connect("volume", gateway=1).pwrite(os.urandom(BLOCK_SIZE), 0)
 
 
 def test_zeroed_blocks_stay_zero_when_a_replica_missed_the_request(cluster):
