@@ -9,6 +9,7 @@ namespace evac {
 namespace {
 
 constexpr size_t kDisksInParallel = 256;
+constexpr const char* kNoteKind = "recovered";
 /// Clients may remember volumes that were created after the backup and left no data, so the ids
 /// that follow the known ones are skipped.
 constexpr uint32_t kSkippedVolumeIds = 65536;
@@ -45,6 +46,39 @@ std::vector<KeyValue> encode_backup(const MapBackup& backup, Revision base) {
     records.push_back(encode_record(make_volume_key(volume.id), volume));
   }
   return records;
+}
+
+std::vector<std::string> list_notes(const MapState& state) {
+  std::vector<std::string> notes;
+  for (const auto& [key, event] : state.get_events()) {
+    if (event.kind == kNoteKind) notes.push_back(event.message);
+  }
+  return notes;
+}
+
+/// Returns the record of a volume whose data ends in extent `extent_count - 1`, and a note if it
+/// differs from the backup.
+std::pair<VolumeRecord, std::string> reconcile_volume(const MapState& state, VolumeId id,
+                                                      uint64_t extent_count) {
+  const uint64_t extent_size = state.get_cluster()->get_extent_size();
+  const VolumeRecord* stored = state.find_volume(id);
+  // A shared volume orders its writes after any stored version, whichever kind the volume was.
+  VolumeRecord volume = stored != nullptr ? *stored
+                                          : VolumeRecord{.id = id,
+                                                         .name = fmt::format("recovered-{}", id),
+                                                         .is_shared = true,
+                                                         .state = VolumeState::ready};
+  if (extent_count == 0) {
+    return {volume,
+            fmt::format(
+                "volume '{}' has no data: it was never written, or was deleted after the backup",
+                volume.name)};
+  }
+  if (divide_rounding_up(volume.size_bytes, extent_size) >= extent_count) return {volume, ""};
+  volume.size_bytes = extent_count * extent_size;
+  return {volume,
+          fmt::format("volume '{}' was {} after the backup; its size is now {} bytes", volume.name,
+                      stored != nullptr ? "grown" : "created", volume.size_bytes)};
 }
 
 /// Returns an entry with every holder as a member. All replicas start unverified, so they
@@ -145,43 +179,27 @@ Task<Result<RecoveryService::Inventory>> RecoveryService::collect_inventory() {
   co_return inventory;
 }
 
-/// Adds and grows the volumes that have data beyond what the backup records.
-Task<Result<std::vector<std::string>>> RecoveryService::reconcile_volumes(
-    const Inventory& inventory, const RpcServer::Peer& peer) {
-  const uint64_t extent_size = controller_.get_map().get_cluster()->get_extent_size();
-  std::map<VolumeId, uint32_t> last_indices;
-  for (const auto& [extent, holders] : inventory) last_indices[extent.volume] = extent.index;
+/// Adds and grows the volumes that have data beyond what the backup records. The notes are events,
+/// so that a repeated request finds them.
+Task<Result<void>> RecoveryService::reconcile_volumes(const Inventory& inventory,
+                                                      const RpcServer::Peer& peer) {
+  std::map<VolumeId, uint32_t> extent_counts;
+  for (const auto& [id, volume] : controller_.get_map().get_volumes()) extent_counts[id] = 0;
+  for (const auto& [extent, holders] : inventory) extent_counts[extent.volume] = extent.index + 1;
 
-  std::vector<std::string> notes;
-  for (const auto& [id, volume] : controller_.get_map().get_volumes()) {
-    if (last_indices.contains(id)) continue;
-    notes.push_back(
-        fmt::format("volume '{}' has no data: it was never written, or was deleted "
-                    "after the backup",
-                    volume.name));
-  }
-  for (const auto& [id, last_index] : last_indices) {
-    const VolumeRecord* stored = controller_.get_map().find_volume(id);
-    if (stored != nullptr && stored->size_bytes > last_index * extent_size) continue;
-    // A shared volume orders its writes after any stored version, whichever kind the volume was.
-    VolumeRecord volume = stored != nullptr ? *stored
-                                            : VolumeRecord{.id = id,
-                                                           .name = fmt::format("recovered-{}", id),
-                                                           .is_shared = true,
-                                                           .state = VolumeState::ready};
-    volume.size_bytes = (uint64_t{last_index} + 1) * extent_size;
-    notes.push_back(fmt::format("volume '{}' was {} after the backup; its size is now {} bytes",
-                                volume.name, stored != nullptr ? "grown" : "created",
-                                volume.size_bytes));
+  for (const auto& [id, extent_count] : extent_counts) {
     EVAC_CO_TRY(co_await controller_.update_map(
         peer, [&](const MapState& state, Transaction& transaction) -> Result<void> {
           if (!is_recovering(state)) return {};
+          const auto [volume, note] = reconcile_volume(state, id, extent_count);
+          if (note.empty() || std::ranges::count(list_notes(state), note) > 0) return {};
           transaction.conditions.push_back(state.make_condition(kClusterKey));
-          add_guarded_change(transaction, state, encode_record(make_volume_key(volume.id), volume));
+          add_guarded_change(transaction, state, encode_record(make_volume_key(id), volume));
+          transaction.changes.push_back(encode_event(kNoteKind, DiskId::none, note));
           return {};
         }));
   }
-  co_return notes;
+  co_return {};
 }
 
 Task<Result<void>> RecoveryService::rebuild_entries(VolumeId volume, const Inventory& inventory,
@@ -210,9 +228,11 @@ Task<Result<void>> RecoveryService::rebuild_entries(VolumeId volume, const Inven
 Task<Result<ReconcileMapRequest::Response>> RecoveryService::reconcile_map(
     const ReconcileMapRequest& /*request*/, const RpcServer::Peer& peer) {
   EVAC_CO_TRY(co_await controller_.cache.catch_up());
-  if (!is_recovering(controller_.get_map())) co_return ReconcileMapRequest::Response{};
+  if (!is_recovering(controller_.get_map())) {
+    co_return ReconcileMapRequest::Response{list_notes(controller_.get_map())};
+  }
   const Inventory inventory = EVAC_CO_TRY(co_await collect_inventory());
-  ReconcileMapRequest::Response response{EVAC_CO_TRY(co_await reconcile_volumes(inventory, peer))};
+  EVAC_CO_TRY(co_await reconcile_volumes(inventory, peer));
 
   std::vector<VolumeId> volumes;
   for (const auto& [id, volume] : controller_.get_map().get_volumes()) volumes.push_back(id);
@@ -230,7 +250,7 @@ Task<Result<ReconcileMapRequest::Response>> RecoveryService::reconcile_map(
                                                                      kSkippedVolumeIds}));
         return {};
       }));
-  co_return response;
+  co_return ReconcileMapRequest::Response{list_notes(controller_.get_map())};
 }
 
 }  // namespace evac

@@ -21,8 +21,7 @@ class RecoveryService {
                                                             const RpcServer::Peer& peer);
 
   Task<Result<Inventory>> collect_inventory();
-  Task<Result<std::vector<std::string>>> reconcile_volumes(const Inventory& inventory,
-                                                           const RpcServer::Peer& peer);
+  Task<Result<void>> reconcile_volumes(const Inventory& inventory, const RpcServer::Peer& peer);
   Task<Result<void>> rebuild_entries(VolumeId volume, const Inventory& inventory,
                                      const RpcServer::Peer& peer);
 

@@ -114,7 +114,8 @@ struct MoveTotals {
 /// One line of `evac events`.
 struct EventRecord {
   WallTime time;
-  /// "flagged", "drained", "undrained", "offline", "online", "failed", "slow", "added", "removed".
+  /// "flagged", "drained", "undrained", "offline", "online", "failed", "slow", "added", "removed",
+  /// or "recovered", which concerns no disk.
   std::string kind;
   DiskId disk = DiskId::none;
   std::string message;
