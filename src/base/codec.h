@@ -136,6 +136,7 @@ class Decoder {
     for (unsigned shift = 0; shift < 64 && !body_.empty(); shift += 7) {
       const auto byte = static_cast<uint8_t>(body_.front());
       body_.remove_prefix(1);
+      if (shift == 63 && byte > 1) break;
       number |= static_cast<uint64_t>(byte & 0x7FU) << shift;
       if (byte < 0x80) return number;
     }
