@@ -100,6 +100,17 @@ std::vector<std::string> build_arguments(const EtcdMemberOptions& options, bool 
   };
 }
 
+void append_tls_arguments(const TlsFiles& files, std::vector<std::string>& arguments) {
+  for (const std::string prefix : {"--", "--peer-"}) {
+    arguments.push_back(prefix + "client-cert-auth=true");
+    arguments.push_back(prefix + "trusted-ca-file=" + files.authority_certificate.string());
+    arguments.push_back(prefix + "cert-file=" + files.certificate.string());
+    arguments.push_back(prefix + "key-file=" + files.private_key.string());
+  }
+  // The source address of a host with several interfaces can differ from its advertised one.
+  arguments.emplace_back("--experimental-peer-skip-client-san-verification=true");
+}
+
 }  // namespace
 
 Result<EtcdMemberOptions> normalize_options(EtcdMemberOptions options) {
@@ -118,12 +129,13 @@ Result<EtcdMemberOptions> normalize_options(EtcdMemberOptions options) {
   return options;
 }
 
-std::string format_url(const EtcdMemberOptions& /*options*/, const std::string& address) {
-  return "http://" + address;
+std::string format_url(const EtcdMemberOptions& options, const std::string& address) {
+  return (options.tls ? "https://" : "http://") + address;
 }
 
 Error execute_etcd(const EtcdMemberOptions& options, bool is_new_cluster) {
   std::vector<std::string> arguments = build_arguments(options, is_new_cluster);
+  if (options.tls) append_tls_arguments(*options.tls, arguments);
   std::vector<char*> argument_pointers(arguments.size() + 1);
   std::ranges::transform(arguments, argument_pointers.begin(),
                          [](std::string& argument) { return argument.data(); });

@@ -8,6 +8,7 @@
 #include "etcd/etcd_command.h"
 #include "etcd/start_guard.h"
 #include "net/tcp.h"
+#include "net/tls.h"
 
 namespace evac {
 namespace {
@@ -56,7 +57,13 @@ Result<FileDescriptor> start_promoter(Network& network, const EtcdMemberOptions&
 Result<void> launch_member(const EtcdMemberOptions& raw_options) {
   const EtcdMemberOptions options = EVAC_TRY(normalize_options(raw_options));
   DataDirectory directory = EVAC_TRY(DataDirectory::lock_directory(options.data_directory));
-  TcpNetwork network;
+  TcpNetwork tcp;
+  std::optional<TlsNetwork> tls;
+  if (options.tls) {
+    tls.emplace(tcp, EVAC_TRY(TlsContext::load_files(*options.tls)),
+                std::vector<std::string>{kEtcdRole});
+  }
+  Network& network = tls ? static_cast<Network&>(*tls) : tcp;
   const StartDecision decision =
       EVAC_TRY(EventLoop().run(wait_until_safe_to_start(network, options, directory)));
   const FileDescriptor promoter_socket = EVAC_TRY(start_promoter(network, options, directory));

@@ -1,12 +1,17 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "base/result.h"
+#include "net/tls_files.h"
 
 namespace evac {
+
+/// The role in the certificate of an etcd member.
+inline constexpr const char* kEtcdRole = "etcd";
 
 /// The advertised "host:port" addresses of one etcd member.
 struct EtcdMemberAddresses {
@@ -27,6 +32,9 @@ struct EtcdMemberOptions {
   std::vector<EtcdMemberAddresses> members;
   /// A path, or a name to look up in PATH.
   std::string etcd_binary = "etcd";
+  /// Enables mutual TLS on both ports. The certificate needs kEtcdRole and the advertised hosts.
+  /// Every certificate of the authority has full access, so give etcd an authority of its own.
+  std::optional<TlsFiles> tls;
 };
 
 /// Blocks until this member can start without endangering committed writes (see docs/etcd.md),

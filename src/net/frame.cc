@@ -25,6 +25,13 @@ uint32_t compute_header_checksum(const FrameHeader& header) {
       std::as_bytes(std::span(&header, 1)).first(offsetof(FrameHeader, header_checksum)));
 }
 
+Result<void> check_frame_size(size_t body_size, size_t payload_size) {
+  if (body_size <= kMaximumBodySize && payload_size <= kMaximumPayloadSize) return {};
+  return make_error(ErrorCode::invalid_argument,
+                    "frame too large: body_size={} (limit {}) payload_size={} (limit {})",
+                    body_size, kMaximumBodySize, payload_size, kMaximumPayloadSize);
+}
+
 Result<void> validate_header(const FrameHeader& header) {
   if (header.magic != kMagic) {
     return make_error(ErrorCode::invalid_argument, "malformed frame: magic={:#x}, expected {:#x}",
@@ -38,12 +45,7 @@ Result<void> validate_header(const FrameHeader& header) {
   if (header.header_checksum != compute_header_checksum(header)) {
     return make_error(ErrorCode::invalid_argument, "malformed frame: header checksum mismatch");
   }
-  if (header.body_size > kMaximumBodySize || header.payload_size > kMaximumPayloadSize) {
-    return make_error(ErrorCode::invalid_argument,
-                      "frame too large: body_size={} (limit {}) payload_size={} (limit {})",
-                      header.body_size, kMaximumBodySize, header.payload_size, kMaximumPayloadSize);
-  }
-  return {};
+  return check_frame_size(header.body_size, header.payload_size);
 }
 
 }  // namespace
@@ -68,6 +70,12 @@ Task<Result<Frame>> read_frame(StreamReader& reader) {
     EVAC_CO_TRY(co_await reader.read_exact(frame.payload.get_span()));
   }
   co_return frame;
+}
+
+Result<void> check_message_size(const Encoder& message) {
+  size_t payload_size = 0;
+  for (const Buffer& buffer : message.payload) payload_size += buffer.size();
+  return check_frame_size(message.body.size(), payload_size);
 }
 
 void write_frame(StreamWriter& writer, FrameKind kind, uint16_t method, uint64_t call_id,

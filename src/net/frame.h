@@ -32,6 +32,9 @@ struct Frame {
 /// Reads and validates one frame. A malformed frame is ErrorCode::invalid_argument.
 Task<Result<Frame>> read_frame(StreamReader& reader);
 
+/// Fails with ErrorCode::invalid_argument if the receiver would refuse `message` for its size.
+Result<void> check_message_size(const Encoder& message);
+
 void write_frame(StreamWriter& writer, FrameKind kind, uint16_t method, uint64_t call_id,
                  Encoder message);
 

@@ -3,6 +3,7 @@
 #include <sys/uio.h>
 
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 
@@ -10,6 +11,14 @@
 #include "base/task.h"
 
 namespace evac {
+
+/// The subject of a verified certificate: its organizational unit and its common name.
+struct PeerIdentity {
+  std::string role;
+  std::string name;
+
+  bool operator==(const PeerIdentity&) const = default;
+};
 
 /// A reliable byte stream. One read and one write may be pending at a time; both can be cancelled.
 class Stream {
@@ -20,6 +29,8 @@ class Stream {
   virtual Task<Result<size_t>> read_some(std::span<const iovec> buffers) = 0;
   /// Writes at least one byte.
   virtual Task<Result<size_t>> write_some(std::span<const iovec> buffers) = 0;
+  /// Absent unless the stream authenticates its peer.
+  virtual std::optional<PeerIdentity> get_peer_identity() const { return std::nullopt; }
 };
 
 Task<Result<void>> write_all(Stream& stream, std::span<const std::byte> bytes);

@@ -14,6 +14,7 @@ RpcClient::RpcClient(Network& network, std::string address)
     : network_(network), address_(std::move(address)) {}
 
 Task<Result<Frame>> RpcClient::exchange_frames(uint16_t method, Encoder request) {
+  EVAC_CO_TRY(check_message_size(request));
   request_reconnect();
   if (is_down()) co_return std::unexpected(last_error_);
 

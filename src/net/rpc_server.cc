@@ -14,7 +14,9 @@ constexpr size_t kMaximumBufferedBytes = 64 * kMiB;
 
 struct RpcServer::Connection : RpcPeer {
   explicit Connection(std::unique_ptr<Stream> accepted)
-      : stream(std::move(accepted)), reader(*stream), writer(*stream) {}
+      : stream(std::move(accepted)), reader(*stream), writer(*stream) {
+    identity = stream->get_peer_identity();
+  }
 
   void send_frame(FrameKind kind, uint16_t method, uint64_t call_id, Encoder message) {
     if (!is_connected) return;
@@ -102,17 +104,24 @@ Task<void> RpcServer::serve_connection(std::shared_ptr<Connection> connection) {
 
 Task<void> RpcServer::serve_request(std::shared_ptr<Connection> connection, Frame frame) {
   const size_t size = frame.body.size() + frame.payload.size();
-  const auto handler = handlers_.find(frame.method);
-  Result<Encoder> response =
-      handler == handlers_.end()
-          ? make_error(ErrorCode::invalid_argument, "unknown method={}", frame.method)
-          : co_await handler->second(frame, connection);
+  Result<Encoder> response = co_await dispatch_request(frame, connection);
   connection->send_frame(response ? FrameKind::response : FrameKind::error, frame.method,
                          frame.call_id,
                          response ? std::move(*response) : encode_message(response.error()));
   --connection->active_requests;
   connection->active_bytes -= size;
   connection->request_completed.notify_all();
+}
+
+Task<Result<Encoder>> RpcServer::dispatch_request(Frame& frame, const Peer& peer) {
+  if (authorizer_) EVAC_CO_TRY(authorizer_(*peer, frame.method));
+  const auto handler = handlers_.find(frame.method);
+  if (handler == handlers_.end()) {
+    co_return make_error(ErrorCode::invalid_argument, "unknown method={}", frame.method);
+  }
+  Result<Encoder> response = co_await handler->second(frame, peer);
+  if (response) EVAC_CO_TRY(check_message_size(*response));
+  co_return response;
 }
 
 }  // namespace evac

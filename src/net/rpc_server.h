@@ -11,6 +11,8 @@ namespace evac {
 /// The remote end of a server connection.
 struct RpcPeer {
   bool is_connected = true;
+  /// Absent on a connection without TLS.
+  std::optional<PeerIdentity> identity;
 };
 
 /// Dispatches requests to handlers, each in its own task. A handler runs to completion even if its
@@ -47,6 +49,10 @@ class RpcServer {
     });
   }
 
+  /// Runs before a request is decoded. Its error becomes the response, and the connection stays.
+  using Authorizer = std::function<Result<void>(const RpcPeer& peer, uint16_t method)>;
+  void set_authorizer(Authorizer authorizer) { authorizer_ = std::move(authorizer); }
+
   /// Starts accepting connections. Register the handlers first.
   void start(std::unique_ptr<Listener> listener);
 
@@ -56,9 +62,11 @@ class RpcServer {
   Task<void> accept_connections(std::unique_ptr<Listener> listener);
   Task<void> serve_connection(std::shared_ptr<Connection> connection);
   Task<void> serve_request(std::shared_ptr<Connection> connection, Frame frame);
+  Task<Result<Encoder>> dispatch_request(Frame& frame, const Peer& peer);
 
   boost::unordered_flat_map<uint16_t, std::function<Task<Result<Encoder>>(Frame&, const Peer&)>>
       handlers_;
+  Authorizer authorizer_;
   TaskScope tasks_;
 };
 

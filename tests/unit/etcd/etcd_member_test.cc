@@ -5,6 +5,8 @@
 
 #include "etcd/write_ahead_log.h"
 #include "etcd_cluster.h"
+#include "net/certificates.h"
+#include "net/tls.h"
 
 namespace evac {
 namespace {
@@ -138,6 +140,34 @@ TEST_F(EtcdMemberTest, RecoversWhenAnyMemberIsKilledDuringRejoin) {
     start_member(victim);
     expect_value_on_all_members(value);
   }
+}
+
+TEST_F(EtcdMemberTest, BootstrapsRejoinsAndRestartsWithMutualTls) {
+  const auto issue_files = [&](const std::string& authority, const std::string& role) {
+    const std::filesystem::path path = directory.get_path() / authority;
+    std::ignore = create_certificate_authority(path);
+    return issue_certificate(path, {{role, "name"}, {"127.0.0.1"}}, path / role).value();
+  };
+  common_options.tls = issue_files("own", kEtcdRole);
+  TlsNetwork tls(tcp, *TlsContext::load_files(issue_files("own", "controller")), {kEtcdRole});
+  network = &tls;
+  start_cluster();
+  ASSERT_TRUE(put_value("key", "value"));
+  kill_member(0);
+  start_member(0);
+  expect_value_on_all_members("value");
+  kill_cluster();
+  start_cluster();
+  expect_value_on_all_members("value");
+
+  TlsFiles foreign_files = issue_files("foreign", "controller");
+  foreign_files.authority_certificate = common_options.tls->authority_certificate;
+  TlsNetwork foreign(tcp, *TlsContext::load_files(foreign_files));
+  for (Network* rejected : std::array<Network*, 2>{&tcp, &foreign}) {
+    network = rejected;
+    EXPECT_FALSE(call_member(0, {"/v3/maintenance/status", "{}"}));
+  }
+  store.reset();
 }
 
 TEST_F(EtcdMemberTest, KeepsDataDirectoryOfAnotherCluster) {

@@ -1,0 +1,15 @@
+#pragma once
+
+#include <filesystem>
+
+namespace evac {
+
+/// The PEM files of one TLS endpoint.
+struct TlsFiles {
+  /// The only certificate authority that the endpoint trusts.
+  std::filesystem::path authority_certificate;
+  std::filesystem::path certificate;
+  std::filesystem::path private_key;
+};
+
+}  // namespace evac
