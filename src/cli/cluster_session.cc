@@ -2,10 +2,25 @@
 
 #include <set>
 
+#include "cli/local/process_control.h"
+
 namespace evac {
 namespace {
 
 Task<void> sleep_as_task(Duration duration) { co_await sleep_for(duration); }
+
+/// Returns a hint for a local cluster with stopped processes; otherwise an empty text.
+std::string describe_stopped_processes(const std::filesystem::path& cluster_path) {
+  const Result<ClusterLayout> layout = ClusterLayout::load(cluster_path);
+  if (!layout) return "";
+  const auto stopped_count =
+      std::ranges::count_if(layout->get_processes(),
+                            [](const LocalProcess& process) { return !find_process_id(process); });
+  if (stopped_count == 0) return "";
+  return fmt::format(
+      "\n{} of the cluster's {} processes are stopped; `evac cluster up` starts them.",
+      stopped_count, layout->get_processes().size());
+}
 
 }  // namespace
 
@@ -35,7 +50,11 @@ Result<std::vector<DiskSummary>> ClusterSession::find_disks(const std::vector<st
 Action make_cluster_action(std::function<Result<void>(Invocation&, ClusterSession&)> function) {
   return [function = std::move(function)](Invocation& invocation) -> Result<void> {
     ClusterSession session(EVAC_TRY(invocation.load_client_config()));
-    return function(invocation, session);
+    Result<void> result = function(invocation, session);
+    if (!result && result.error().code == ErrorCode::unavailable) {
+      result.error().message += describe_stopped_processes(invocation.cluster_path);
+    }
+    return result;
   };
 }
 

@@ -98,6 +98,12 @@ def test_start_directly_after_kill_starts_a_new_process(cluster):
         assert cluster.get_process(name)["pid"] not in (None, pid)
 
 
+def test_unreachable_server_is_explained(cluster):
+    cluster.kill_processes("storage-0")
+    result = cluster.run("disk", "add", "--server", "storage-0", expected_status=1)
+    assert "1 of the cluster's 14 processes are stopped" in result.stderr
+
+
 def test_down_ends_paused_processes_and_up_recreates_a_deleted_data_directory(cluster):
     cluster.create_volume("scans", "4MiB")
     data = os.urandom(64 * BLOCK_SIZE)
