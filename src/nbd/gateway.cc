@@ -10,7 +10,7 @@
 namespace evac {
 namespace {
 
-constexpr size_t kMaximumDefaultThreadCount = 8;
+constexpr size_t kMaximumDefaultThreadCount = 16;
 
 class ClusterCatalog final : public nbd::ExportCatalog {
  public:

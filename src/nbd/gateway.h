@@ -11,7 +11,7 @@ struct GatewayOptions {
   /// "host:port" on which NBD clients connect.
   std::string listen_address;
   VolumeClientOptions client;
-  /// Number of threads that serve volumes; 0 selects one per available core, at most 8.
+  /// Number of threads that serve volumes; 0 selects one per available core, at most 16.
   size_t thread_count = 0;
   /// A connection that has not selected an export within this time is closed.
   Duration negotiation_timeout = 60s;

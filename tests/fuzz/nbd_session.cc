@@ -1,6 +1,7 @@
 /// Feeds arbitrary bytes to the NBD server. The first byte selects the phase in which they arrive.
 
 #include <bitset>
+#include <map>
 
 #include "base/event_loop.h"
 #include "nbd/negotiation.h"
@@ -10,12 +11,17 @@
 namespace evac::nbd {
 namespace {
 
-/// Replaces one byte value by the request magic, which mutation alone rarely produces.
+/// Replaces a few byte values by the strings that mutation alone rarely produces.
 std::string expand_input(std::span<const uint8_t> bytes) {
-  constexpr uint8_t kRequestMarker = 0xa5;
+  using namespace std::string_literals;
+  static const std::map<uint8_t, std::string> expansions = {{0xa5, "\x25\x60\x95\x13"},
+                                                            {0xa6, "IHAVEOPT\0\0\0"s},
+                                                            {0xa7, "\0\0\0"s},
+                                                            {0xa8, "\0\0\0\1a"s},
+                                                            {0xa9, "\0\0\0\17base:allocation"s}};
   std::string input;
   for (const uint8_t byte : bytes) {
-    input += byte == kRequestMarker ? "\x25\x60\x95\x13" : std::string(1, static_cast<char>(byte));
+    input += expansions.contains(byte) ? expansions.at(byte) : std::string{static_cast<char>(byte)};
   }
   return input;
 }
