@@ -62,7 +62,8 @@ TEST_F(OpenDeviceTest, CompletesMoreConcurrentRequestsThanRingEntries) {
 
 TEST_F(OpenDeviceTest, ReopensAfterCancelledRequest) {
   std::unique_ptr<Device> device = open_disk();
-  (void)loop_.run(run_with_timeout(0s, device->write(0, {Buffer::allocate_zeroed(4 * kMiB)})));
+  std::ignore =
+      loop_.run(run_with_timeout(0s, device->write(0, {Buffer::allocate_zeroed(4 * kMiB)})));
   device.reset();
   EXPECT_TRUE(loop_.run(open_device(options_)));
 }

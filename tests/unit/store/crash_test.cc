@@ -8,6 +8,12 @@
 namespace evac {
 namespace {
 
+#ifdef EVAC_SANITIZED
+constexpr uint64_t kDefaultSeedCount = 20;
+#else
+constexpr uint64_t kDefaultSeedCount = 100;
+#endif
+
 /// What a block may hold after a crash.
 struct ExpectedBlock {
   /// The highest version that was acknowledged or reported since the last drop.
@@ -215,7 +221,8 @@ class CrashScenario {
 
 TEST(StoreCrashTest, MatchesReferenceModelAcrossPowerLosses) {
   const char* setting = std::getenv("EVAC_CRASH_SEED_COUNT");
-  const uint64_t seed_count = setting == nullptr ? 100 : std::strtoull(setting, nullptr, 10);
+  const uint64_t seed_count =
+      setting == nullptr ? kDefaultSeedCount : std::strtoull(setting, nullptr, 10);
   for (uint64_t seed = 0; seed < seed_count && !HasFailure(); ++seed) {
     SCOPED_TRACE(fmt::format("seed={}", seed));
     CrashScenario scenario(seed);
