@@ -1,0 +1,98 @@
+"""The cluster and the volumes that the data path benchmarks share."""
+
+import argparse
+import contextlib
+import os
+import shutil
+import subprocess
+import tempfile
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass, fields
+from pathlib import Path
+
+from cluster import MIB, Cluster, JsonObject, format_flags
+
+SERVER_COUNT = 6
+
+
+@dataclass(frozen=True)
+class Testbed:
+    binary: Path = Path("build/bin/evac")
+    memory_directory: Path = Path("/dev/shm")
+    disk_directory: Path = Path("/var/tmp")
+    base_port: int = 7400
+    seconds: int = 5
+    disks_per_server: int = 2
+    server_mib: int = 5120
+    volume_count: int = 8
+    volume_mib: int = 640
+    queue_depth: int = 32
+
+    def get_directory(self, medium: str) -> Path:
+        return self.memory_directory if medium == "tmpfs" else self.disk_directory
+
+
+def add_testbed_arguments(parser: argparse.ArgumentParser) -> None:
+    for field in fields(Testbed):
+        value_type = Path if isinstance(field.default, Path) else int
+        parser.add_argument(f"--{field.name.replace('_', '-')}", type=value_type,
+                            default=field.default, help="default: %(default)s")
+
+
+def make_testbed(arguments: argparse.Namespace) -> Testbed:
+    return Testbed(**{field.name: getattr(arguments, field.name) for field in fields(Testbed)})
+
+
+def print_figures(name: str, **figures: float) -> None:
+    """Prints one line of the report: the name, then KEY=VALUE pairs."""
+    pairs = (f"{key}={value:.0f}" if value >= 100 else f"{key}={value:.3g}"
+             for key, value in figures.items())
+    print(name, *pairs, flush=True)
+
+
+def read_cpu_seconds(pids: Iterable[int]) -> float:
+    """Returns the user and system time that the processes have used."""
+    rows = (Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split() for pid in pids)
+    return sum(int(row[11]) + int(row[12]) for row in rows) / os.sysconf("SC_CLK_TCK")
+
+
+def list_pids(cluster: Cluster, role: str | None = None) -> list[int]:
+    processes = cluster.list_processes().values()
+    return [process["pid"] for process in processes if role in (None, process["role"])]
+
+
+def run_load(cluster: Cluster, testbed: Testbed, **flags: object) -> JsonObject:
+    """Runs `evac bench`, which verifies every read, and returns its report."""
+    defaults = {"volume_count": testbed.volume_count, "queue_depth": testbed.queue_depth,
+                "duration": f"{testbed.seconds}s"}
+    arguments = format_flags(**(defaults | flags))
+    return dict(cluster.run_json("bench", "--quiet", "--prefilled", *arguments))
+
+
+def prefill_volumes(cluster: Cluster, volume_count: int, volume_mib: int) -> JsonObject:
+    flags = format_flags(volume_count=volume_count, volume_size=volume_mib * MIB)
+    return dict(cluster.run_json("bench", "--quiet", "--mode=prefill", *flags))
+
+
+@contextlib.contextmanager
+def open_empty_cluster(testbed: Testbed, medium: str, **flags: object) -> Iterator[Cluster]:
+    """Starts a cluster with prewritten disk files on `medium`, and deletes it on exit."""
+    directory = Path(tempfile.mkdtemp(prefix="evac-data-path-", dir=testbed.get_directory(medium)))
+    cluster = Cluster(testbed.binary, directory)
+    defaults = {"servers": SERVER_COUNT, "disks_per_server": testbed.disks_per_server,
+                "disk_size": f"{testbed.server_mib // testbed.disks_per_server}MiB",
+                "base_port": testbed.base_port}
+    try:
+        cluster.run("cluster", "up", "--prewrite", *format_flags(**(defaults | flags)))
+        cluster.run("settings", "set", "--rebalancing=off")
+        yield cluster
+    finally:
+        subprocess.run(cluster.make_command("cluster", "down"), capture_output=True)
+        shutil.rmtree(directory)
+
+
+@contextlib.contextmanager
+def open_filled_cluster(testbed: Testbed, medium: str) -> Iterator[Cluster]:
+    with open_empty_cluster(testbed, medium) as cluster:
+        prefill_volumes(cluster, testbed.volume_count, testbed.volume_mib)
+        yield cluster
