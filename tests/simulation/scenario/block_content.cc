@@ -5,38 +5,49 @@
 namespace evac::simulation {
 namespace {
 
-/// The word at `offset` of a block holds the write's id and, unless that is 0, the offset.
-constexpr uint64_t get_pattern_word(WriteId id, size_t offset) {
-  return id == 0 ? 0 : (offset << 32U) | id;
+/// A repeating pattern is checked with one memcmp. The period is coprime with the pages of a block,
+/// so all of its pages differ.
+constexpr size_t kPeriodWords = 17;
+using Pattern = std::array<uint64_t, kPeriodWords>;
+
+Pattern make_pattern(WriteId id, size_t segment) {
+  Pattern pattern{};
+  for (uint64_t index = 0; id != 0 && index < kPeriodWords; ++index) {
+    pattern[index] = ((segment * kPeriodWords + index) << 32U) | id;
+  }
+  return pattern;
+}
+
+template <typename Byte>
+std::span<Byte> slice_segment(std::span<Byte> bytes, SegmentRange range, size_t segment) {
+  return bytes.subspan(kSegmentOffsets[segment] - kSegmentOffsets[range.first],
+                       SegmentRange{segment, segment + 1}.get_size());
 }
 
 }  // namespace
 
 void fill_segments(std::span<std::byte> bytes, SegmentRange range, WriteId id) {
-  for (size_t offset = 0; offset < bytes.size(); offset += sizeof(uint64_t)) {
-    const uint64_t word = get_pattern_word(id, kSegmentOffsets[range.first] + offset);
-    std::memcpy(&bytes[offset], &word, sizeof word);
+  for (size_t segment = range.first; segment < range.end; ++segment) {
+    const std::span<std::byte> part = slice_segment(bytes, range, segment);
+    std::memcpy(part.data(), make_pattern(id, segment).data(), sizeof(Pattern));
+    for (size_t size = sizeof(Pattern); size < part.size(); size *= 2) {
+      std::memcpy(&part[size], part.data(), std::min(size, part.size() - size));
+    }
   }
 }
 
 std::optional<BlockValue> parse_segments(std::span<const std::byte> bytes, SegmentRange range) {
   if (bytes.size() != range.get_size()) return std::nullopt;
   BlockValue value{};
-  uint64_t difference = 0;
   for (size_t segment = range.first; segment < range.end; ++segment) {
-    const size_t start = kSegmentOffsets[segment];
-    const std::byte* data = &bytes[start - kSegmentOffsets[range.first]];
-    WriteId id = 0;
-    std::memcpy(&id, data, sizeof id);
-    const size_t size = kSegmentOffsets[segment + 1] - start;
-    for (size_t offset = 0; offset < size; offset += sizeof(uint64_t)) {
-      uint64_t word = 0;
-      std::memcpy(&word, data + offset, sizeof word);
-      difference |= word ^ get_pattern_word(id, start + offset);
+    const std::span<const std::byte> part = slice_segment(bytes, range, segment);
+    std::memcpy(&value[segment], part.data(), sizeof(WriteId));
+    const Pattern pattern = make_pattern(value[segment], segment);
+    if (std::memcmp(part.data(), pattern.data(), sizeof pattern) != 0 ||
+        std::memcmp(part.data(), &part[sizeof pattern], part.size() - sizeof pattern) != 0) {
+      return std::nullopt;
     }
-    value[segment] = id;
   }
-  if (difference != 0) return std::nullopt;
   return value;
 }
 

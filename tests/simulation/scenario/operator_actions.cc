@@ -73,8 +73,10 @@ Task<void> OperatorActions::run_random_action() {
   } else if (percentile < 70 && volumes.size() > kPermanentVolumeCount &&
              !volumes.back().is_deleted) {
     co_await delete_volume(volumes.back());
-  } else if (percentile < 70) {
+  } else if (percentile < 70 && !is_creating_volume_) {
+    is_creating_volume_ = true;
     std::ignore = co_await create_volume(random.draw_bool(0.5));
+    is_creating_volume_ = false;
   } else {
     simulator_.draw_element(volumes).writer_index = random.draw_below(testbed_.clients.size());
   }

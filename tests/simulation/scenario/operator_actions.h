@@ -43,6 +43,7 @@ class OperatorActions {
   ControllerClient& controllers_;
   std::vector<AddedDisk> unconfirmed_disks_;
   VolumeId filler_volume_ = VolumeId::none;
+  bool is_creating_volume_ = false;
   int volume_count_ = 0;
   int added_disk_count_ = 0;
 };
