@@ -1,6 +1,7 @@
 #include "store/page.h"
 
 #include <algorithm>
+#include <cstring>
 
 #include "base/checksum.h"
 
@@ -39,8 +40,8 @@ std::optional<std::string_view> get_page_payload(const Buffer& page, PageType ty
 }
 
 bool is_all_zero(const Buffer& buffer) {
-  return std::ranges::all_of(buffer.get_span(),
-                             [](std::byte byte) { return byte == std::byte{0}; });
+  return buffer.empty() || (buffer.data()[0] == std::byte{0} &&
+                            std::memcmp(buffer.data(), buffer.data() + 1, buffer.size() - 1) == 0);
 }
 
 }  // namespace evac::store
