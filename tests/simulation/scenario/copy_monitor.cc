@@ -9,6 +9,10 @@ std::string format_block(BlockAddress address) {
   return fmt::format("extent={} index={}", address.extent, address.index);
 }
 
+std::optional<BlockValue> parse_block(const Block& block) {
+  return block.data.empty() ? BlockValue{} : parse_segments(block.data.get_span(), {});
+}
+
 Version find_version(const std::map<BlockAddress, Version>& versions, BlockAddress address) {
   const auto found = versions.find(address);
   return found == versions.end() ? Version{} : found->second;
@@ -117,14 +121,24 @@ void CopyMonitor::observe_close(BlockStore& store) {
 void CopyMonitor::observe_write(ExtentId extent, const Block& block) {
   const BlockAddress address{extent, block.index};
   if (deleted_volumes_.contains(extent.volume)) return;
-  const std::optional<BlockValue> value =
-      block.data.empty() ? BlockValue{} : parse_segments(block.data.get_span(), {});
+  const std::optional<BlockValue> value = parse_block(block);
   log_message(LogLevel::debug, "writing block: {} version={} value={}", format_block(address),
               block.version, value.value_or(BlockValue{}));
   const auto [written, is_new] = blocks_[address].versions.try_emplace(
       block.version, simulator_.get_elapsed(), value.value_or(BlockValue{}), Duration::max());
   if (written->second.value != value) {
     simulator_.report_failure(fmt::format("one version has two contents: {} version={}",
+                                          format_block(address), block.version));
+  }
+}
+
+void CopyMonitor::observe_read(ExtentId extent, const Block& block) {
+  const BlockAddress address{extent, block.index};
+  if (deleted_volumes_.contains(extent.volume)) return;
+  const std::map<Version, WrittenVersion>& versions = blocks_[address].versions;
+  const auto written = versions.find(block.version);
+  if (written == versions.end() || written->second.value != parse_block(block)) {
+    simulator_.report_failure(fmt::format("a store returned wrong bytes: {} version={}",
                                           format_block(address), block.version));
   }
 }

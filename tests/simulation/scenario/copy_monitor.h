@@ -43,6 +43,7 @@ class CopyMonitor : public StoreObserver {
   void observe_open(BlockStore& store) override;
   void observe_close(BlockStore& store) override;
   void observe_write(ExtentId extent, const Block& block) override;
+  void observe_read(ExtentId extent, const Block& block) override;
   void observe_change(BlockStore& store, ExtentId extent) override;
   void observe_reservations(int count_change) override { reservation_count_ += count_change; }
 

@@ -157,12 +157,16 @@ Task<void> DiskFaults::wait_until_recorded(const Victim& victim, bool is_permane
 }
 
 Task<void> DiskFaults::wait_until_healthy() {
-  const Revision revision = testbed_.database.get_revision();
   // A status rests on heartbeats, so a single one can predate the fault.
   constexpr int kRequiredCount = 3;
+  constexpr int kToleratedCount = 6;
   for (int healthy_count = 0;
        healthy_count < kRequiredCount || !testbed_.monitor.try_ending_excuses();) {
+    if (healthy_count > kToleratedCount) {
+      simulator_.report_failure("health stays ok although an acknowledged write lacks a copy");
+    }
     co_await sleep_for(kPollInterval);
+    const Revision revision = testbed_.database.get_revision();
     const Result<ClusterStatus> status = co_await controllers_.call(GetStatusRequest{});
     const bool is_healthy =
         status && status->health == ClusterHealth::ok && status->revision >= revision;

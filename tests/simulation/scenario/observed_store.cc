@@ -43,12 +43,18 @@ class ObservedStore final : public BlockStore {
   void raise_map_revision(Revision revision) override { inner_->raise_map_revision(revision); }
 
   Task<Result<Block>> read_block(ExtentId extent, uint32_t index, IoPriority priority) override {
-    return observe_request(extent, inner_->read_block(extent, index, priority));
+    Result<Block> block =
+        co_await observe_request(extent, inner_->read_block(extent, index, priority));
+    if (block) observer_.observe_read(extent, *block);
+    co_return block;
   }
 
   Task<std::vector<Block>> read_blocks(ExtentId extent, std::vector<uint32_t> indices,
                                        IoPriority priority) override {
-    return observe_request(extent, inner_->read_blocks(extent, std::move(indices), priority));
+    std::vector<Block> blocks =
+        co_await observe_request(extent, inner_->read_blocks(extent, std::move(indices), priority));
+    for (const Block& block : blocks) observer_.observe_read(extent, block);
+    co_return blocks;
   }
 
   Task<Result<void>> write_block(ExtentId extent, Block block, IoPriority priority,

@@ -13,6 +13,7 @@ class StoreObserver {
   virtual void observe_close(BlockStore& store) = 0;
   /// `block` is about to be written.
   virtual void observe_write(ExtentId extent, const Block& block) = 0;
+  virtual void observe_read(ExtentId extent, const Block& block) = 0;
   /// A request to `extent` has ended, or the extent was dropped.
   virtual void observe_change(BlockStore& store, ExtentId extent) = 0;
   virtual void observe_reservations(int count_change) = 0;

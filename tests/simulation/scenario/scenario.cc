@@ -39,6 +39,8 @@ class Supervisor {
     testbed_.workload.require_success();
     co_await sleep_for(3 * testbed_.plan.burst_period);
     EVAC_CO_TRY(co_await wait_until_success("stop of clients", &Supervisor::check_clients_stopped));
+    // The verification rewrites every block, which would hide the damage that remains.
+    EVAC_CO_TRY(co_await wait_until_success("cleanup", &Supervisor::check_final_state));
     co_await testbed_.workload.verify_volumes(network_);
     co_return co_await wait_until_success("cleanup", &Supervisor::check_final_state);
   }
@@ -95,6 +97,9 @@ class Supervisor {
                              disk.extent_count);
       }
     }
+    if (!testbed_.monitor.try_ending_excuses()) {
+      co_return make_error(ErrorCode::corrupt, "an acknowledged write lacks its third copy");
+    }
     co_return {};
   }
 
@@ -109,9 +114,6 @@ class Supervisor {
     if (!report.errors.empty() || report.min_copies != kReplicaCount) {
       co_return make_error(ErrorCode::corrupt, "check_cluster: min_copies={} {}", report.min_copies,
                            fmt::join(report.errors, "; "));
-    }
-    if (!testbed_.monitor.try_ending_excuses()) {
-      co_return make_error(ErrorCode::corrupt, "an acknowledged write lacks its third copy");
     }
     co_return testbed_.monitor.check_space();
   }
