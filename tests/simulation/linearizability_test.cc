@@ -28,8 +28,12 @@ Operation make_read(WriteId id, int start, int end) {
   return make_read({id, id, id, id}, start, end);
 }
 
-bool is_linearizable(std::vector<Operation> operations) {
-  return check_linearizability(std::move(operations)).has_value();
+/// Also checks that both models of partial writes agree.
+bool is_linearizable(const std::vector<Operation>& operations) {
+  const bool is_valid = check_linearizability(operations, PartialWrites::atomic).has_value();
+  EXPECT_EQ(check_linearizability(operations, PartialWrites::read_then_write).has_value(),
+            is_valid);
+  return is_valid;
 }
 
 TEST(LinearizabilityTest, AcceptsEitherOrderOfConcurrentWrites) {
@@ -73,9 +77,23 @@ TEST(LinearizabilityTest, AcceptsLateEffectOfFailedWriteOnlyOnSharedVolume) {
   EXPECT_FALSE(is_linearizable(history));
 }
 
+TEST(LinearizabilityTest, LetsPartialWriteUndoOnlyFailedWriteFirstReadDuringIt) {
+  const std::vector undone = {make_failed_write(1, 1, 2), make_write(2, 5, 8, {0, 1}),
+                              make_read(1, 6, 7), make_read({2, 0, 0, 0}, 9, 10)};
+  EXPECT_FALSE(check_linearizability(undone, PartialWrites::atomic));
+  EXPECT_TRUE(check_linearizability(undone, PartialWrites::read_then_write));
+
+  std::vector read_earlier = undone;
+  read_earlier[2] = make_read(1, 3, 4);
+  EXPECT_FALSE(is_linearizable(read_earlier));
+  std::vector acknowledged = undone;
+  acknowledged[0] = make_write(1, 5, 8);
+  EXPECT_FALSE(is_linearizable(acknowledged));
+}
+
 TEST(LinearizabilityTest, NamesFirstViolatingOperation) {
-  const Result<void> result =
-      check_linearizability({make_write(1, 1, 2), make_read(5, 3, 4), make_read(6, 5, 6)});
+  const Result<void> result = check_linearizability(
+      {make_write(1, 1, 2), make_read(5, 3, 4), make_read(6, 5, 6)}, PartialWrites::atomic);
   ASSERT_FALSE(result);
   EXPECT_TRUE(result.error().message.contains("[5, 5, 5, 5]")) << result.error().message;
 }

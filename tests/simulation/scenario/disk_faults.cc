@@ -31,6 +31,12 @@ Task<void> DiskFaults::roll_back_disk() {
     MemoryDisk old_image = *victim.slot->image;
     co_await sleep_for(simulator_.draw_duration(10ms, testbed_.plan.fault_phase / 3));
     co_await wait_for_burst(simulator_, testbed_.plan);
+    // The answers that the disk gives now meet their peers' answers only after the rollback.
+    TaskScope delay;
+    if (simulator_.get_random().draw_bool(0.5)) {
+      delay.spawn(process_faults_.delay_other_requests(testbed_.get_server(*victim.slot)));
+      co_await sleep_for(simulator_.draw_duration(1ms, 50ms));
+    }
     log_message(LogLevel::debug, "fault: rolling back {}", victim.record.id);
     victim.record = testbed_.map.get_disks().at(victim.record.id);
     testbed_.monitor.record_data_loss(victim.record.uuid);

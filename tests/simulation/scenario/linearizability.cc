@@ -11,95 +11,95 @@
 namespace evac::simulation {
 namespace {
 
+BlockValue apply_value(const Operation& operation, BlockValue value) {
+  for (size_t segment = operation.range.first; segment < operation.range.end; ++segment) {
+    value[segment] = operation.value[segment];
+  }
+  return value;
+}
+
+bool is_partial_write(const Operation& operation) {
+  return operation.is_write && operation.range.get_size() < kBlockSize;
+}
+
+bool supersedes(const Operation& write, const Operation& abandoned) {
+  return write.is_write && write.is_successful && !abandoned.is_successful && write.attachment &&
+         abandoned.end < write.start && write.attachment->is_at_least(*abandoned.attachment);
+}
+
 /// The search of Wing and Gong with memoization. Unique write ids keep it nearly linear, because a
-/// value that a remaining read returned is never overwritten.
+/// value that a remaining read returned is never overwritten for good.
 class LinearizationSearch {
  public:
-  explicit LinearizationSearch(std::vector<Operation> operations)
-      : operations_(std::move(operations)) {
+  LinearizationSearch(std::vector<Operation> operations, PartialWrites model)
+      : operations_(std::move(operations)), model_(model) {
     std::erase_if(operations_,
                   [](const auto& read) { return !read.is_write && !read.is_successful; });
     for (const Operation& operation : operations_) count_reads(operation, 1);
-    std::erase_if(operations_, [&](const Operation& write) { return is_irrelevant(write); });
     std::ranges::sort(operations_, {}, &Operation::start);
+    for (const Operation& operation : operations_) is_unread_.push_back(is_unread(operation));
     is_removed_.resize(operations_.size());
   }
 
-  bool find_linearization(const BlockValue& state) {
-    uint64_t hash = removed_hash_;
-    for (const WriteId id : state) hash = mix_bits(hash + id);
-    if (!visited_.insert(hash).second) return false;
+  bool find_linearization() { return search_from({}); }
 
-    const std::vector<size_t> candidates = list_candidates();
-    if (candidates.empty()) return true;
-    for (const size_t index : candidates) {
+ private:
+  /// A value that only unsuccessful writes have replaced, and the latest time of that.
+  struct Base {
+    BlockValue value;
+    Duration replacement_time;
+  };
+  struct State {
+    BlockValue value{};
+    /// What a partial write may have read, apart from `value`.
+    std::vector<Base> bases;
+  };
+  /// The operations that may come next, the successful ones first, and the time by which one must.
+  struct Frontier {
+    std::vector<size_t> indices;
+    Duration deadline = Duration::max();
+  };
+
+  bool search_from(const State& state) {
+    if (!visited_.insert(compute_hash(state)).second) return false;
+    const Frontier frontier = find_frontier();
+    if (frontier.deadline == Duration::max()) return true;
+    for (const size_t index : frontier.indices) {
       const Operation& read = operations_[index];
-      if (!read.is_write && apply_value(read, state) == state) return try_operation(index, state);
+      if (!read.is_write && apply_value(read, state.value) == state.value) {
+        return try_operation(index, state);
+      }
     }
-    return std::ranges::any_of(candidates, [&](size_t index) {
-      return operations_[index].is_write && can_overwrite(operations_[index], state) &&
-             try_operation(index, state);
+    return std::ranges::any_of(frontier.indices, [&](size_t index) {
+      const Operation& write = operations_[index];
+      if (!write.is_write) return false;
+      if (!is_unread_[index] && try_write(index, state.value, state, frontier)) return true;
+      return is_partial_write(write) && std::ranges::any_of(state.bases, [&](const Base& base) {
+               return write.start <= base.replacement_time &&
+                      try_write(index, base.value, state, frontier);
+             });
     });
   }
 
- private:
-  static BlockValue apply_value(const Operation& operation, BlockValue state) {
-    for (size_t segment = operation.range.first; segment < operation.range.end; ++segment) {
-      state[segment] = operation.value[segment];
+  bool try_write(size_t index, const BlockValue& base, const State& state,
+                 const Frontier& frontier) {
+    State next{apply_value(operations_[index], base)};
+    if (!operations_[index].is_successful && model_ == PartialWrites::read_then_write &&
+        std::ranges::any_of(frontier.indices, [&](size_t other) {
+          return other != index && is_partial_write(operations_[other]);
+        })) {
+      next.bases = state.bases;
+      next.bases.push_back({state.value, frontier.deadline});
+      return try_operation(index, next);
     }
-    return state;
-  }
-
-  static bool supersedes(const Operation& write, const Operation& abandoned) {
-    return write.is_write && write.is_successful && !abandoned.is_successful && write.attachment &&
-           abandoned.end < write.start && write.attachment->is_at_least(*abandoned.attachment);
-  }
-
-  void count_reads(const Operation& operation, int increment) {
-    if (operation.is_write) return;
-    for (size_t segment = operation.range.first; segment < operation.range.end; ++segment) {
-      remaining_reads_[{operation.value[segment], segment}] += increment;
+    for (size_t segment = 0; segment < kSegmentCount; ++segment) {
+      const WriteId id = state.value[segment];
+      if (id != 0 && id != next.value[segment] && remaining_reads_[{id, segment}] > 0) return false;
     }
+    return try_operation(index, next);
   }
 
-  /// An unsuccessful write that nobody read can be assumed to have had no effect.
-  bool is_irrelevant(const Operation& write) {
-    if (write.is_successful) return false;
-    for (size_t segment = write.range.first; segment < write.range.end; ++segment) {
-      if (remaining_reads_[{write.value[segment], segment}] > 0) return false;
-    }
-    return true;
-  }
-
-  bool can_overwrite(const Operation& write, const BlockValue& state) {
-    for (size_t segment = write.range.first; segment < write.range.end; ++segment) {
-      if (state[segment] != 0 && remaining_reads_[{state[segment], segment}] > 0) return false;
-    }
-    return true;
-  }
-
-  /// Returns the operations that may come next, the successful ones first; none if only
-  /// unsuccessful ones remain.
-  std::vector<size_t> list_candidates() {
-    std::vector<size_t> candidates;
-    const Operation* first_ending = nullptr;
-    for (size_t index = 0; index < operations_.size(); ++index) {
-      const Operation& operation = operations_[index];
-      if (first_ending != nullptr && operation.start > first_ending->end) break;
-      if (is_removed_[index]) continue;
-      candidates.push_back(index);
-      if (operation.is_successful &&
-          (first_ending == nullptr || operation.end < first_ending->end)) {
-        first_ending = &operation;
-      }
-    }
-    if (first_ending == nullptr) return {};
-    std::ranges::partition(candidates,
-                           [&](size_t index) { return operations_[index].is_successful; });
-    return candidates;
-  }
-
-  bool try_operation(size_t index, const BlockValue& state) {
+  bool try_operation(size_t index, const State& next) {
     const Operation& operation = operations_[index];
     std::vector<size_t> removed = {index};
     for (size_t earlier = 0; earlier < index; ++earlier) {
@@ -109,10 +109,40 @@ class LinearizationSearch {
     }
     toggle_removed(removed);
     count_reads(operation, -1);
-    const bool is_found = find_linearization(apply_value(operation, state));
+    const bool is_found = search_from(next);
     count_reads(operation, 1);
     toggle_removed(removed);
     return is_found;
+  }
+
+  Frontier find_frontier() const {
+    Frontier frontier;
+    for (size_t index = 0; index < operations_.size(); ++index) {
+      const Operation& operation = operations_[index];
+      if (operation.start > frontier.deadline) break;
+      if (is_removed_[index]) continue;
+      frontier.indices.push_back(index);
+      if (operation.is_successful) frontier.deadline = std::min(frontier.deadline, operation.end);
+    }
+    std::ranges::partition(frontier.indices,
+                           [&](size_t index) { return operations_[index].is_successful; });
+    return frontier;
+  }
+
+  void count_reads(const Operation& operation, int increment) {
+    if (operation.is_write) return;
+    for (size_t segment = operation.range.first; segment < operation.range.end; ++segment) {
+      remaining_reads_[{operation.value[segment], segment}] += increment;
+    }
+  }
+
+  /// An unsuccessful write whose bytes nobody read can be assumed not to have stored them.
+  bool is_unread(const Operation& write) {
+    if (write.is_successful) return false;
+    for (size_t segment = write.range.first; segment < write.range.end; ++segment) {
+      if (remaining_reads_[{write.value[segment], segment}] > 0) return false;
+    }
+    return true;
   }
 
   void toggle_removed(const std::vector<size_t>& indices) {
@@ -122,7 +152,19 @@ class LinearizationSearch {
     }
   }
 
+  uint64_t compute_hash(const State& state) const {
+    uint64_t hash = removed_hash_;
+    for (const WriteId id : state.value) hash = mix_bits(hash + id + 1);
+    for (const Base& base : state.bases) {
+      for (const WriteId id : base.value)
+        hash = mix_bits(hash + id + base.replacement_time.count());
+    }
+    return hash;
+  }
+
   std::vector<Operation> operations_;
+  PartialWrites model_;
+  std::vector<bool> is_unread_;
   std::vector<bool> is_removed_;
   uint64_t removed_hash_ = 0;
   /// Keyed by write and segment.
@@ -145,9 +187,9 @@ std::string format_operation(const Operation& operation) {
                      to_seconds(operation.end), operation.is_successful);
 }
 
-Result<void> check_linearizability(std::vector<Operation> operations) {
-  const auto is_linearizable = [](std::vector<Operation> history) {
-    return LinearizationSearch(std::move(history)).find_linearization({});
+Result<void> check_linearizability(std::vector<Operation> operations, PartialWrites model) {
+  const auto is_linearizable = [&](std::vector<Operation> history) {
+    return LinearizationSearch(std::move(history), model).find_linearization();
   };
   if (is_linearizable(operations)) return {};
   std::ranges::sort(operations, {}, &Operation::end);

@@ -39,9 +39,16 @@ std::string format_operation(const Operation& operation);
 /// Returns the history as it was at `time`.
 std::vector<Operation> truncate_history(std::vector<Operation> operations, Duration time);
 
+enum class PartialWrites : uint8_t {
+  atomic,
+  /// A partial write reads the block at one instant and writes it at a later one. No successful
+  /// write comes in between, but an unsuccessful one can, and is then undone.
+  read_then_write,
+};
+
 /// Checks that the operations on one block, initially zeros, are linearizable. An unsuccessful
 /// write can take effect at any later time, except that on an ordinary volume it cannot overwrite a
 /// write that the same or a later attachment started after its end.
-Result<void> check_linearizability(std::vector<Operation> operations);
+Result<void> check_linearizability(std::vector<Operation> operations, PartialWrites model);
 
 }  // namespace evac::simulation

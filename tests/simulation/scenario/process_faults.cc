@@ -105,9 +105,20 @@ Task<void> ProcessFaults::slow_disk() {
   co_await sleep_for_fault();
 }
 
-WaitAwaiter ProcessFaults::sleep_for_fault() {
+Task<void> ProcessFaults::delay_other_requests(const Machine& server) {
+  HostList clients;
+  HostList servers;
+  for (const Machine& client : testbed_.clients) clients.push_back(client.get_host());
+  for (const Machine& other : testbed_.cluster.get_servers()) {
+    if (&other != &server) servers.push_back(other.get_host());
+  }
+  return block_links(std::move(clients), std::move(servers),
+                     simulator_.draw_duration(100ms, 400ms));
+}
+
+Duration ProcessFaults::draw_fault_duration() {
   const Duration maximum = testbed_.plan.maximum_fault_duration;
-  return sleep_for(simulator_.draw_duration(maximum / 100, maximum));
+  return simulator_.draw_duration(maximum / 100, maximum);
 }
 
 Task<void> ProcessFaults::hold_stopped(Machine& machine, StopKind kind) {
@@ -141,24 +152,26 @@ ProcessFaults::HostList ProcessFaults::list_hosts() {
 
 Task<void> ProcessFaults::hold_partition(HostList first_side, HostList second_side) {
   const uint64_t direction = simulator_.get_random().draw_below(4);
-  const bool blocks_forward = direction != 0;
-  const bool blocks_backward = direction != 1;
-  log_message(LogLevel::debug, "fault: partitioning {} from {} forward={} backward={}", first_side,
-              second_side, blocks_forward, blocks_backward);
+  const Duration duration = draw_fault_duration();
+  TaskScope directions;
+  if (direction != 0) directions.spawn(block_links(first_side, second_side, duration));
+  if (direction != 1) directions.spawn(block_links(second_side, first_side, duration));
+  co_await directions.join();
+}
+
+Task<void> ProcessFaults::block_links(HostList sources, HostList destinations, Duration duration) {
+  log_message(LogLevel::debug, "fault: blocking sources={} destinations={} duration={}s",
+              fmt::join(sources, ","), fmt::join(destinations, ","), to_seconds(duration));
   const auto change_links = [&](auto change_link) {
-    for (const std::string& first : first_side) {
-      for (const std::string& second : second_side) {
-        if (blocks_forward) (testbed_.fabric.*change_link)(first, second);
-        if (blocks_backward) (testbed_.fabric.*change_link)(second, first);
+    for (const std::string& source : sources) {
+      for (const std::string& destination : destinations) {
+        (testbed_.fabric.*change_link)(source, destination);
       }
     }
   };
   change_links(&NetworkFabric::block_link);
-  const ScopeExit heal([&] {
-    log_message(LogLevel::debug, "healing the partition of {} from {}", first_side, second_side);
-    change_links(&NetworkFabric::unblock_link);
-  });
-  co_await sleep_for_fault();
+  const ScopeExit heal([&] { change_links(&NetworkFabric::unblock_link); });
+  co_await sleep_for(duration);
 }
 
 }  // namespace evac::simulation

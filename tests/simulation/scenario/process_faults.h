@@ -24,18 +24,23 @@ class ProcessFaults {
   Task<void> lose_all_power();
   Task<void> slow_disk();
 
+  /// Holds back what the clients send to every server except `server`, but not for so long that
+  /// they give up their connections.
+  Task<void> delay_other_requests(const Machine& server);
   /// Waits for as long as one fault lasts.
-  WaitAwaiter sleep_for_fault();
-  Task<void> hold_stopped(Machine& machine, StopKind kind);
+  WaitAwaiter sleep_for_fault() { return sleep_for(draw_fault_duration()); }
 
  private:
   using HostList = std::vector<std::string>;
 
+  Duration draw_fault_duration();
+  Task<void> hold_stopped(Machine& machine, StopKind kind);
   Machine& draw_machine();
   std::vector<Machine*> list_machines();
   HostList list_hosts();
   /// Blocks both directions, or a random one.
   Task<void> hold_partition(HostList first_side, HostList second_side);
+  Task<void> block_links(HostList sources, HostList destinations, Duration duration);
 
   Testbed& testbed_;
   Simulator& simulator_;

@@ -64,6 +64,7 @@ ScenarioPlan draw_scenario_plan(Simulator& simulator) {
     plan.filler_block_count = block_capacity * (60 + simulator.get_random().draw_below(30)) / 100;
   }
   plan.write_probability = draw_option(simulator, {0.03, 0.15, 0.4, 0.7});
+  plan.trim_probability = draw_option(simulator, {0.1, 0.1, 0.6});
   plan.cancel_probability = draw_option(simulator, {0.0, 0.02, 0.2});
   plan.io_timeout = draw_option<Duration>(simulator, {300ms, 2s, 30s});
   plan.fault_phase = simulator.draw_duration(3s, 20s);

@@ -45,6 +45,7 @@ struct ScenarioPlan {
   /// Clients start their requests close to the multiples of this period, so that they collide.
   Duration burst_period{};
   double write_probability = 0;
+  double trim_probability = 0;
   double cancel_probability = 0;
   Duration io_timeout{};
 

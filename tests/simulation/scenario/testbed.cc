@@ -31,6 +31,10 @@ void log_change(const MapState& before, const KeyValue& change, Revision revisio
                 revision, disk.id, disk.address, disk.rack, disk.path,
                 std::to_underlying(disk.presence), disk.is_slow, disk.is_flagged(),
                 disk.shard_instance);
+  } else if (change.value && change.key.starts_with(kVolumePrefix)) {
+    const VolumeRecord volume = *decode_record<VolumeRecord>(*change.value);
+    log_message(LogLevel::debug, "revision={} volume={} name={} state={} generation={}", revision,
+                volume.id, volume.name, std::to_underlying(volume.state), volume.generation);
   } else if (change.key != kLeaderKey) {
     log_message(LogLevel::debug, "revision={} key={} is_deleted={}", revision, change.key,
                 !change.value);

@@ -51,7 +51,8 @@ Task<void> Workload::run_session(VolumeClient& client, TestVolume& volume, size_
   for (; !is_stopping_ && !volume.is_deleted; co_await wait_for_burst(simulator_, plan_)) {
     if (session && !(session->is_fenced && volume.writer_index == client_index)) continue;
     auto opened = std::make_shared<Session>(volume, Attachment{.open_start = start});
-    if (!co_await open_session(client, *opened)) continue;
+    // After a deletion, the name can belong to another volume.
+    if (!co_await open_session(client, *opened) || volume.is_deleted) continue;
     if (std::exchange(session, std::move(opened))) continue;
     for (size_t index = 0; index < plan_.workers_per_volume; ++index) {
       workers.spawn(run_worker(session, client_index));
@@ -90,7 +91,8 @@ Task<void> Workload::run_worker(const std::shared_ptr<Session>& latest_session,
 Workload::Request Workload::draw_request(const TestVolume& volume, bool is_write) {
   Random& random = simulator_.get_random();
   const size_t block_count = volume.histories.size();
-  Request request{.is_write = is_write, .is_trim = is_write && random.draw_bool(0.1)};
+  Request request{.is_write = is_write,
+                  .is_trim = is_write && random.draw_bool(plan_.trim_probability)};
   request.first_block = random.draw_below(1 + random.draw_below(block_count));
   if (random.draw_bool(0.1)) {
     request.block_count = std::min(2 + random.draw_below(2), block_count - request.first_block);
@@ -224,10 +226,11 @@ Task<void> Workload::verify_volumes(Network& network) {
   }
 }
 
-Result<void> Workload::check_histories() const {
+Result<void> Workload::check_histories(PartialWrites model) const {
   for (const TestVolume& volume : volumes_) {
     for (size_t block = 0; const std::deque<Operation>& history : volume.histories) {
-      if (const Result<void> result = check_history({history.begin(), history.end()}); !result) {
+      if (const Result<void> result = check_history({history.begin(), history.end()}, model);
+          !result) {
         return make_error(ErrorCode::corrupt, "volume={} block={}: {}", volume.record.id, block,
                           result.error().message);
       }
@@ -237,13 +240,13 @@ Result<void> Workload::check_histories() const {
   return {};
 }
 
-Result<void> Workload::check_history(std::vector<Operation> operations) const {
+Result<void> Workload::check_history(std::vector<Operation> operations, PartialWrites model) const {
   for (const Duration time : double_loss_times_) {
-    EVAC_TRY(check_linearizability(truncate_history(operations, time)));
+    EVAC_TRY(check_linearizability(truncate_history(operations, time), model));
     std::erase_if(operations,
                   [&](const Operation& read) { return !read.is_write && read.start <= time; });
   }
-  return check_linearizability(std::move(operations));
+  return check_linearizability(std::move(operations), model);
 }
 
 }  // namespace evac::simulation
