@@ -100,7 +100,7 @@ Task<Result<void>> VolumeHandle::zero_within_extent(uint64_t offset, uint64_t le
   // Skipping holes keeps the discard of a whole thin volume from storing a version for each block.
   BlockRegister::HoleMap holes;
   if (block_count >= std::min<size_t>(kMinimumBlocksForHoleQuery, blocks_->get_extent_blocks()) &&
-      !writer_->has_failed_write()) {
+      !writer_->has_unsettled_write(offset / kBlockSize, block_count)) {
     holes = EVAC_CO_TRY(
         co_await blocks_->find_holes(offset / kBlockSize, block_count, writer_->get_generation()));
   }

@@ -46,6 +46,12 @@ Task<void> VolumeWriter::store_generation() {
   }
 }
 
+bool VolumeWriter::has_unsettled_write(uint64_t first_block_number, uint64_t count) const {
+  return has_failed_write_ || std::ranges::any_of(queues_, [&](const auto& queue) {
+           return queue.first - first_block_number < count;
+         });
+}
+
 Task<Result<void>> VolumeWriter::write(uint64_t block_number, Patch patch) {
   if (!is_attached(generation_)) EVAC_CO_TRY(co_await attach(generation_));
   if (attach_result_ && !*attach_result_) co_return *attach_result_;

@@ -29,8 +29,9 @@ class VolumeWriter {
   Generation get_generation() const { return generation_; }
   /// The highest generation that this writer may have stored in the map.
   Generation get_requested_generation() const { return requested_generation_; }
-  /// A failed write can still take effect, so the state of the replicas is not final.
-  bool has_failed_write() const { return has_failed_write_; }
+  /// True if a write that has failed, or whose caller may have been cancelled, can still change one
+  /// of the `count` blocks from `first_block_number`.
+  bool has_unsettled_write(uint64_t first_block_number, uint64_t count) const;
 
   Task<Result<void>> write(uint64_t block_number, Patch patch);
 
