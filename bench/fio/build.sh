@@ -1,5 +1,6 @@
 #!/bin/bash
-# Builds the fio engine as BUILD_DIRECTORY/lib/libevac_fio.so, after ./build.sh.
+# Builds the fio engine as BUILD_DIRECTORY/lib/libevac_fio.so. It needs libevac, which
+# `./build.sh release evac_library` builds.
 # Usage: bench/fio/build.sh [BUILD_DIRECTORY]
 #
 # Debian ships no fio headers, so this downloads the source package of the installed fio from the
