@@ -31,8 +31,8 @@ struct VolumeClient::State {
       volume = {.blocks = std::make_shared<BlockRegister>(context, record.id,
                                                           response.cluster.extent_blocks)};
     }
-    // The earlier handles stay fenced if another writer has attached since their last write.
-    if (!volume.writer || record.generation > volume.writer->get_requested_generation()) {
+    // The earlier handles stay fenced if a later opener has attached.
+    if (!volume.writer || record.generation > volume.generation) {
       volume.writer =
           std::make_shared<VolumeWriter>(context, volume.blocks, record.id, record.is_shared);
     }

@@ -22,7 +22,8 @@ class VolumeClient {
   ~VolumeClient();
 
   /// Handles of one volume that are opened through one VolumeClient are one writer, unless another
-  /// writer has attached in between. Works without controllers for a volume opened before.
+  /// writer that opened it in between has attached. Works without controllers for a volume opened
+  /// before.
   Task<Result<std::shared_ptr<Volume>>> open_volume(std::string name);
 
   /// For the requests of protocol/admin_messages.h and protocol/client_messages.h.

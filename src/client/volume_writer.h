@@ -27,8 +27,6 @@ class VolumeWriter {
   }
   /// The generation of this writer's requests; Generation::none before the first write.
   Generation get_generation() const { return generation_; }
-  /// The highest generation that this writer may have stored in the map.
-  Generation get_requested_generation() const { return requested_generation_; }
   /// True if a write that has failed, or whose caller may have been cancelled, can still change one
   /// of the `count` blocks from `first_block_number`.
   bool has_unsettled_write(uint64_t first_block_number, uint64_t count) const;
