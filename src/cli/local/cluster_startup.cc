@@ -11,6 +11,7 @@ constexpr Duration kRequestTimeout = 500ms;
 /// The kernel closes the sockets of a process shortly after it releases its lock.
 constexpr Duration kPortReleaseTimeout = 500ms;
 constexpr Duration kListenTimeout = 60s;
+constexpr Duration kEtcdJoinTimeout = 3s;
 /// Applies to each shard, and includes the time to write new disk files in full.
 constexpr Duration kRegistrationTimeout = 5min;
 constexpr Duration kStalledRecoveryTimeout = 2s;
@@ -51,13 +52,14 @@ Result<void> wait_for_process(ClusterSession& session, const LocalProcess& proce
                     format_duration(timeout), result.error().message, format_log_tail(process));
 }
 
-Result<void> probe_listeners(ClusterSession& session, const LocalProcess& process) {
+Result<void> probe_listeners(ClusterSession& session, const LocalProcess& process,
+                             TimePoint start_time) {
   Result<void> status;
   for (const std::string& address : process.addresses) {
     const auto stream = session.get_loop().run(
         run_with_timeout(kRequestTimeout, session.get_network().connect(address)));
     // An etcd member that waits for its peers may listen on only one of its addresses.
-    if (stream && process.role == "etcd") return {};
+    if (stream && process.role == "etcd" && get_now() > start_time + kEtcdJoinTimeout) return {};
     if (!stream) status = std::unexpected(stream.error());
   }
   return status;
@@ -102,9 +104,10 @@ Result<void> check_ports(ClusterSession& session, std::span<const LocalProcess> 
 
 Result<void> start_processes(ClusterSession& session, std::span<const LocalProcess> processes) {
   for (const LocalProcess& process : processes) EVAC_TRY(spawn_process(process));
+  const TimePoint start_time = get_now();
   for (const LocalProcess& process : processes) {
     EVAC_TRY(wait_for_process(session, process, processes, kListenTimeout,
-                              [&] { return probe_listeners(session, process); }));
+                              [&] { return probe_listeners(session, process, start_time); }));
   }
   return {};
 }
