@@ -23,7 +23,8 @@ double ReplicaSelector::estimate_cost(DiskId disk, TimePoint now) {
   if (now < load.status_time + kHealthLifetime && load.is_unhealthy) cost += kUnhealthyCost;
   if (now < load.penalty_end) cost += kPenaltyCost;
   RpcClient* connection = directory_.find_connection(disk);
-  if (connection != nullptr && connection->is_down()) {
+  if (connection == nullptr) return cost + kPenaltyCost;
+  if (connection->is_down()) {
     connection->request_reconnect();
     cost += kDownCost;
   }

@@ -183,9 +183,10 @@ HeartbeatRequest::Response ShardService::make_update(const HeartbeatRequest& req
   for (const DiskReport& report : request.disks) {
     DiskInstruction& instruction = update.disks.emplace_back(report.disk);
     instruction.is_revoked = is_revoked(state, request, report.disk);
-    if (!instruction.is_revoked) {
-      instruction.is_flagged = state.find_disk(report.disk)->is_flagged();
-      instruction.is_slow = state.find_disk(report.disk)->is_slow;
+    if (const DiskRecord* record = state.find_disk(report.disk)) {
+      instruction.is_flagged = record->is_flagged();
+      instruction.is_slow = record->is_slow;
+      instruction.is_removed = record->presence == DiskPresence::removed;
     }
     update.is_snapshot |= !state.collect_changed_extents(report.disk, request.revision, extents);
   }

@@ -88,6 +88,7 @@ struct DiskInstruction {
   bool is_slow = false;
   /// The map records the disk as failed, removed or served by another process.
   bool is_revoked = false;
+  bool is_removed = false;
 };
 
 inline constexpr Duration kHeartbeatInterval = 200ms;

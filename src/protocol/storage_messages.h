@@ -27,7 +27,7 @@ struct ReplicaHeader {
 struct ReplicaStatus {
   /// The request was refused because the sender's entry is outdated as of `map_revision`.
   bool is_stale = false;
-  /// The newer entry, if the request is stale and the disk is still a member.
+  /// The newer entry, if the request is stale and the disk is, or recently was, a member.
   std::optional<ExtentEntry> newer_entry;
   /// The replica has been synchronized since its server started.
   bool is_verified = false;

@@ -70,11 +70,16 @@ void apply_map_update(ShardState& shard, const HeartbeatRequest::Response& updat
     disk.instruction = update.disks[index];
     disk.store->raise_map_revision(update.revision);
     for (const ExtentUpdate& extent : update.extents) {
+      if (extent.entry && disk.replicas.contains(extent.extent) &&
+          !extent.entry->has_member(disk.id)) {
+        disk.record_departure(extent.extent, {*extent.entry, update.revision});
+      }
       disk.apply_entry(extent.extent, extent.entry, update.is_snapshot);
     }
     if (update.is_snapshot) drop_unlisted_extents(disk, update.extents);
-    disk.is_loaded = true;
+    disk.is_loaded = !disk.instruction.is_removed;
   }
+  std::erase_if(shard.disks, [](const auto& disk) { return disk->instruction.is_removed; });
   shard.settings = update.settings;
   shard.revision = update.revision;
   shard.revision_advanced.notify_all();
@@ -124,9 +129,16 @@ Task<void> follow_controller(ShardState& shard, RpcClient& controller) {
     const HeartbeatRequest::Response& update = **outcome;
     if (update.copy_bytes_per_second) shard.copy_bytes_per_second = *update.copy_bytes_per_second;
     // The update covers only the disks of the request, and the view must never move backward.
-    if (update.disks.size() != shard.disks.size() || update.revision < shard.revision) continue;
+    if (update.revision < shard.revision ||
+        !std::ranges::equal(update.disks, shard.disks, {}, &DiskInstruction::disk,
+                            &HostedDisk::id)) {
+      continue;
+    }
     for (size_t index = 0; index < shard.disks.size(); ++index) {
-      if (update.disks[index].is_revoked && !shard.disks[index]->store->has_failed()) co_return;
+      const DiskInstruction& instruction = update.disks[index];
+      if (instruction.is_revoked && !instruction.is_removed &&
+          !shard.disks[index]->store->has_failed())
+        co_return;
     }
     apply_map_update(shard, update);
   }

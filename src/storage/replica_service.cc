@@ -25,8 +25,8 @@ ReplicaService::ReplicaService(ShardState& shard, RpcServer& server) : shard_(sh
   server.add_method(*this, &ReplicaService::inject_faults);
 }
 
-Result<HostedDisk*> ReplicaService::find_serving_disk(DiskId id) const {
-  HostedDisk* disk = shard_.find_disk(id);
+Result<std::shared_ptr<HostedDisk>> ReplicaService::find_serving_disk(DiskId id) const {
+  std::shared_ptr<HostedDisk> disk = shard_.find_disk(id);
   if (disk != nullptr && disk->is_serving()) return disk;
   const bool has_failed = disk != nullptr && disk->store->has_failed();
   return make_error(ErrorCode::unavailable, "{} {}", id,
@@ -40,7 +40,7 @@ Result<void> ReplicaService::validate_index(uint32_t index) const {
 }
 
 Task<Result<ReplicaService::Target>> ReplicaService::admit_request(const ReplicaHeader& header) {
-  Target target{EVAC_CO_TRY(find_serving_disk(header.disk)), nullptr, header.epoch};
+  Target target{EVAC_CO_TRY(find_serving_disk(header.disk)), header.extent, nullptr, header.epoch};
   while (true) {
     const auto found = target.disk->replicas.find(header.extent);
     target.replica = found != target.disk->replicas.end() ? found->second : nullptr;
@@ -69,6 +69,11 @@ ReplicaStatus ReplicaService::make_status(const Target& target) const {
   ReplicaStatus status{.is_stale = true, .map_revision = shard_.revision};
   if (target.replica && target.replica->entry.epoch > target.epoch) {
     status.newer_entry = target.replica->entry;
+  } else if (const auto departure = target.disk->departures.find(target.extent);
+             departure != target.disk->departures.end() &&
+             departure->second.entry.epoch > target.epoch) {
+    status.newer_entry = departure->second.entry;
+    status.map_revision = departure->second.revision;
   }
   return status;
 }
@@ -243,7 +248,7 @@ Task<Result<CheckExtentRequest::Response>> ReplicaService::check_extent(
 Task<Result<ListExtentsRequest::Response>> ReplicaService::list_extents(
     const ListExtentsRequest& request) {
   // A reconciliation asks before the disk is served.
-  const HostedDisk* disk = shard_.find_disk(request.disk);
+  const std::shared_ptr<HostedDisk> disk = shard_.find_disk(request.disk);
   if (disk == nullptr || disk->store->has_failed())
     co_return std::unexpected(find_serving_disk(request.disk).error());
   co_return ListExtentsRequest::Response{disk->store->list_extents()};
@@ -251,7 +256,7 @@ Task<Result<ListExtentsRequest::Response>> ReplicaService::list_extents(
 
 Task<Result<EmptyResponse>> ReplicaService::inject_faults(const InjectFaultsRequest& request) {
   // A dead disk accepts the request too, and stays dead.
-  if (HostedDisk* disk = shard_.find_disk(request.disk)) {
+  if (const std::shared_ptr<HostedDisk> disk = shard_.find_disk(request.disk)) {
     EVAC_CO_TRY(disk->store->get_device().inject_faults(request.faults));
     shard_.report_changed.notify_all();
     co_await yield_round();

@@ -15,13 +15,14 @@ class ReplicaService {
   struct Target {
     bool is_stale() const { return !replica || replica->entry.epoch != epoch; }
 
-    HostedDisk* disk = nullptr;
+    std::shared_ptr<HostedDisk> disk;
+    ExtentId extent;
     std::shared_ptr<Replica> replica;
     Epoch epoch = Epoch::none;
   };
 
   Task<Result<Target>> admit_request(const ReplicaHeader& header);
-  Result<HostedDisk*> find_serving_disk(DiskId id) const;
+  Result<std::shared_ptr<HostedDisk>> find_serving_disk(DiskId id) const;
   Result<void> validate_index(uint32_t index) const;
   Result<void> check_generation(const Target& target, const WriteBlockRequest& request);
   ReplicaStatus make_status(const Target& target) const;

@@ -4,6 +4,7 @@ namespace evac {
 namespace {
 
 constexpr Duration kRevisionTimeout = 250ms;
+constexpr size_t kMaximumDepartures = 1024;
 
 }  // namespace
 
@@ -22,6 +23,7 @@ void Replica::cancel_synchronization() {
 }
 
 HostedDisk::~HostedDisk() {
+  maintenance.cancel_all();
   for (const auto& [extent, replica] : replicas) replica->cancel_synchronization();
 }
 
@@ -55,6 +57,14 @@ void HostedDisk::apply_entry(ExtentId extent, const std::optional<ExtentEntry>& 
   }
 }
 
+void HostedDisk::record_departure(ExtentId extent, ObservedEntry observed) {
+  if (!departures.insert_or_assign(extent, std::move(observed)).second) return;
+  departure_order.push_back(extent);
+  if (departure_order.size() <= kMaximumDepartures) return;
+  departures.erase(departure_order.front());
+  departure_order.pop_front();
+}
+
 void HostedDisk::mark_verified(Replica& replica) {
   replica.is_verified = true;
   unverified_extents.erase(replica.extent);
@@ -68,9 +78,9 @@ std::vector<ExtentId> HostedDisk::list_degraded_extents() const {
   return extents;
 }
 
-HostedDisk* ShardState::find_disk(DiskId id) const {
+std::shared_ptr<HostedDisk> ShardState::find_disk(DiskId id) const {
   const auto found = std::ranges::find_if(disks, [&](const auto& disk) { return disk->id == id; });
-  return found != disks.end() ? found->get() : nullptr;
+  return found != disks.end() ? *found : nullptr;
 }
 
 Task<bool> ShardState::wait_for_revision(Revision target) {

@@ -57,6 +57,7 @@ struct HostedDisk {
   bool is_serving() const { return is_loaded && !store->has_failed(); }
   /// Applies the map's latest state of one extent, which creates, fences or drops the replica.
   void apply_entry(ExtentId extent, const std::optional<ExtentEntry>& entry, bool is_snapshot);
+  void record_departure(ExtentId extent, ObservedEntry observed);
   void mark_verified(Replica& replica);
   /// Returns the extents that need a synchronization: unverified, or with a corrupt block.
   std::vector<ExtentId> list_degraded_extents() const;
@@ -71,6 +72,10 @@ struct HostedDisk {
   boost::unordered_flat_map<ExtentId, std::shared_ptr<Replica>> replicas;
   /// The unverified replicas that are members of `current`.
   std::set<ExtentId> unverified_extents;
+  /// The entries with which the latest extents left this disk, oldest first. They redirect stale
+  /// clients without a controller.
+  boost::unordered_flat_map<ExtentId, ObservedEntry> departures;
+  std::deque<ExtentId> departure_order;
   Signal degraded;
 
   /// Bounds the blocks in transfer to this disk, separately for each IoPriority.
@@ -87,6 +92,7 @@ struct HostedDisk {
 
   uint64_t copied_block_count = 0;
   uint64_t client_request_count = 0;
+  TaskScope maintenance;
 };
 
 /// What the parts of one storage shard share.
@@ -96,7 +102,7 @@ struct ShardState {
         controllers(connections, controller_addresses),
         directory(controllers, connections) {}
 
-  HostedDisk* find_disk(DiskId id) const;
+  std::shared_ptr<HostedDisk> find_disk(DiskId id) const;
   /// Waits briefly for the view of the map to reach `target`, and returns whether it has.
   Task<bool> wait_for_revision(Revision target);
   /// Raises the known generation of `volume` to at least `generation`, and returns it.
@@ -118,7 +124,8 @@ struct ShardState {
   double copy_bytes_per_second = std::numeric_limits<double>::infinity();
   boost::unordered_flat_map<VolumeId, Generation> generations;
 
-  std::vector<std::unique_ptr<HostedDisk>> disks;
+  /// A removed disk is closed when its last request has ended.
+  std::vector<std::shared_ptr<HostedDisk>> disks;
 };
 
 }  // namespace evac

@@ -129,9 +129,9 @@ class ShardInstance {
       log_message(LogLevel::info, "serving disk: disk={} path={}", id,
                   disks[index].registration.path);
       shard_.directory.add_locations({{id, options_.advertised_address}});
-      shard_.disks.push_back(std::make_unique<HostedDisk>(id, std::move(*disks[index].store),
+      shard_.disks.push_back(std::make_shared<HostedDisk>(id, std::move(*disks[index].store),
                                                           response.start_revision));
-      maintenance_.spawn(maintain_disk(shard_, *shard_.disks.back()));
+      shard_.disks.back()->maintenance.spawn(maintain_disk(shard_, *shard_.disks.back()));
     }
     shard_.report_changed.notify_all();
     co_return response.disks;
@@ -148,8 +148,9 @@ class ShardInstance {
                            "path={} holds a removed disk; erase it to add it again", request.path);
     }
     added_paths_.insert(request.path);
+    const std::shared_ptr<HostedDisk> disk = shard_.find_disk(id);
     co_await shard_.revision_advanced.wait_until(get_now() + kControllerTimeout,
-                                                 [&] { return shard_.find_disk(id)->is_loaded; });
+                                                 [&] { return disk->is_loaded; });
     co_return AddDiskRequest::Response{id};
   }
 
@@ -166,7 +167,6 @@ class ShardInstance {
   std::set<std::string>& added_paths_;
   ShardState shard_;
   bool is_registered_ = false;
-  TaskScope maintenance_;
   RpcServer server_;
   ReplicaService service_;
 };
