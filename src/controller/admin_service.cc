@@ -47,7 +47,8 @@ Result<std::string> apply_action(const Fleet& fleet, const MapState& state, Disk
                           "wait for its drain or repair",
                           record.id, count);
       }
-      if (!record.is_flagged() && !record.is_lost()) {
+      if (!record.is_flagged() && !record.is_lost() &&
+          !fleet.get_disk(record.id).report.has_failed) {
         return make_error(ErrorCode::conflict, "cannot remove {}: it is neither drained nor failed",
                           record.id);
       }
