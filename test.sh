@@ -19,10 +19,11 @@ readonly basic_steps=(lint unit spec integration)
 readonly recompiling_steps=(tidy asan tsan fuzz)
 core_count=$(nproc)
 
-# Arguments: preset, build directory.
+# Arguments: preset, build directory, options of ctest.
 run_ctest() {
   ./build.sh "$1" evac test_programs
-  ctest --test-dir "$2" --parallel "$core_count" --output-on-failure --no-tests=error --timeout 900
+  ctest --test-dir "$2" --parallel "$core_count" --output-on-failure --no-tests=error \
+    --timeout 900 "${@:3}"
 }
 
 # Each worker runs a cluster of 14 processes.
@@ -33,8 +34,9 @@ run_pytest() {
   /usr/bin/python3 -m pytest --numprocesses "$worker_count" --durations 10 "$@"
 }
 
+# The simulation is 20 times slower here, so only its determinism test runs a few seeds.
 run_sanitizer() {
-  run_ctest "$1" "build-$1"
+  run_ctest "$1" "build-$1" --exclude-regex simulation_seeds
   EVAC_BINARY=build-$1/bin/evac run_pytest tests/integration/test_cli_lifecycle.py
 }
 
