@@ -76,8 +76,10 @@ int TlsStream::write_ciphertext(BIO* bio, const char* source, size_t size, size_
 
 Task<Result<void>> TlsStream::perform_handshake() {
   while (true) {
-    const bool is_complete = SSL_do_handshake(session_.get()) == 1;
-    if (!is_complete && !SSL_want_read(session_.get())) {
+    ERR_clear_error();
+    const int status = SSL_do_handshake(session_.get());
+    const bool is_complete = status == 1;
+    if (!is_complete && SSL_get_error(session_.get(), status) != SSL_ERROR_WANT_READ) {
       Error error = take_error();
       std::ignore = co_await send_output();  // The alert tells the peer the reason.
       co_return std::unexpected(std::move(error));
@@ -97,12 +99,13 @@ Task<Result<size_t>> TlsStream::read_some(std::span<const iovec> buffers) {
 }
 
 size_t TlsStream::decrypt_input(std::span<const iovec> buffers) {
+  ERR_clear_error();
   size_t total_size = 0;
   for (const iovec& buffer : buffers) {
     for (std::span<std::byte> rest = to_span(buffer); !rest.empty();) {
       size_t size = 0;
       if (SSL_read_ex(session_.get(), rest.data(), rest.size(), &size) != 1) {
-        if (!SSL_want_read(session_.get())) read_error_ = take_error();
+        if (SSL_get_error(session_.get(), 0) != SSL_ERROR_WANT_READ) read_error_ = take_error();
         return total_size;
       }
       rest = rest.subspan(size);
