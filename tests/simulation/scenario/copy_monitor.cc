@@ -70,12 +70,15 @@ void CopyMonitor::record_data_loss(Uuid disk) {
   disks_.at(disk).is_lost = true;
 }
 
-bool CopyMonitor::try_ending_excuses() {
+bool CopyMonitor::is_fully_replicated() {
   for (const auto& [address, block] : blocks_) {
     if (count_copies(address, block.acknowledged_version, false) < kReplicaCount) return false;
   }
-  for (auto& [uuid, disk] : disks_) disk.excused_versions.reset();
   return true;
+}
+
+void CopyMonitor::end_excuses() {
+  for (auto& [uuid, disk] : disks_) disk.excused_versions.reset();
 }
 
 Result<void> CopyMonitor::check_space() const {

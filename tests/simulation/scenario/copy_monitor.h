@@ -35,8 +35,9 @@ class CopyMonitor : public StoreObserver {
   void excuse_disk(Uuid disk);
   /// From now on the disk holds nothing, unless a store opens it again.
   void record_data_loss(Uuid disk);
-  /// Ends all excuses if every block has three copies without them.
-  bool try_ending_excuses();
+  /// True if every block has three copies without the excuses.
+  bool is_fully_replicated();
+  void end_excuses();
   /// Returns an error if an open store holds space that the map does not account for.
   Result<void> check_space() const;
 

@@ -167,7 +167,7 @@ Task<void> DiskFaults::wait_until_healthy() {
   constexpr int kRequiredCount = 3;
   constexpr int kToleratedCount = 6;
   for (int healthy_count = 0;
-       healthy_count < kRequiredCount || !testbed_.monitor.try_ending_excuses();) {
+       healthy_count < kRequiredCount || !testbed_.monitor.is_fully_replicated();) {
     if (healthy_count > kToleratedCount) {
       simulator_.report_failure("health stays ok although an acknowledged write lacks a copy");
     }
@@ -178,6 +178,7 @@ Task<void> DiskFaults::wait_until_healthy() {
         status && status->health == ClusterHealth::ok && status->revision >= revision;
     healthy_count = is_healthy ? healthy_count + 1 : 0;
   }
+  testbed_.monitor.end_excuses();
   log_message(LogLevel::debug, "the cluster is healthy again");
 }
 

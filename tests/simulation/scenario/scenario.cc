@@ -97,7 +97,7 @@ class Supervisor {
                              disk.extent_count);
       }
     }
-    if (!testbed_.monitor.try_ending_excuses()) {
+    if (!testbed_.monitor.is_fully_replicated()) {
       co_return make_error(ErrorCode::corrupt, "an acknowledged write lacks its third copy");
     }
     co_return {};

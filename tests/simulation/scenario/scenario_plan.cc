@@ -21,7 +21,8 @@ ClusterLayout draw_layout(Simulator& simulator) {
       draw_option(simulator, {DiskModel::none, DiskModel::none, DiskModel::ssd, DiskModel::hdd});
   layout.maximum_disk_latency = simulator.draw_duration(100us, 20ms);
   layout.disk_size = 8 * kMiB;
-  layout.extent_blocks = draw_option(simulator, {1, 2, 4, 8});
+  // Only large extents are synchronized by digest.
+  layout.extent_blocks = draw_option(simulator, {1, 2, 4, 8, 128});
   layout.settings.is_rebalancing_enabled = simulator.get_random().draw_bool(0.5);
   layout.settings.grace_period = draw_option<Duration>(simulator, {200ms, 2s, 10min});
   layout.settings.scrub_period = draw_option<Duration>(simulator, {10s, 14 * 24h});
@@ -59,7 +60,8 @@ ScenarioPlan draw_scenario_plan(Simulator& simulator) {
   plan.client_count = draw_option(simulator, {2, 3, 4});
   plan.workers_per_volume = draw_option(simulator, {1, 2, 3});
   plan.volume_block_count = draw_option(simulator, {1, 2, 4, 8, 12});
-  if (simulator.get_random().draw_bool(0.1) && plan.layout.disks_per_server == 1) {
+  if (simulator.get_random().draw_bool(0.1) && plan.layout.disks_per_server == 1 &&
+      plan.layout.extent_blocks * kBlockSize < plan.layout.disk_size) {
     const size_t block_capacity = plan.layout.server_count * plan.layout.disk_size / kBlockSize / 3;
     plan.filler_block_count = block_capacity * (60 + simulator.get_random().draw_below(30)) / 100;
   }

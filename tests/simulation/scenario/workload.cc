@@ -17,6 +17,8 @@ struct Workload::Session {
 struct Workload::Request {
   bool is_write = false;
   bool is_trim = false;
+  /// Asks whether one block is a hole, which counts as a read of zeros.
+  bool is_hole_query = false;
   size_t first_block = 0;
   size_t block_count = 1;
   size_t first_segment = 0;
@@ -94,7 +96,8 @@ Workload::Request Workload::draw_request(const TestVolume& volume, bool is_write
   Request request{.is_write = is_write,
                   .is_trim = is_write && random.draw_bool(plan_.trim_probability)};
   request.first_block = random.draw_below(1 + random.draw_below(block_count));
-  if (random.draw_bool(0.1)) {
+  request.is_hole_query = !is_write && random.draw_bool(0.1);
+  if (!request.is_hole_query && random.draw_bool(0.1)) {
     request.block_count = std::min(2 + random.draw_below(2), block_count - request.first_block);
   }
   if (!(is_write && volume.record.is_shared) && random.draw_bool(0.3)) {
@@ -133,27 +136,35 @@ Task<Result<void>> Workload::execute_request(Session& session, Request request) 
 
   const bool is_success_required = is_success_required_;
   const uint64_t offset = request.first_block * kBlockSize + kSegmentOffsets[request.first_segment];
-  const Result<void> result =
-      request.is_write
-          ? co_await execute_write(session, offset, length, operations, request.is_trim)
-          : co_await execute_read(session, offset, length, operations);
-  if (result) {
-    ++successful_count_;
-    for (Operation* operation : operations) operation->is_successful = true;
-    co_return result;
+  Result<void> result;
+  if (request.is_write) {
+    result = co_await execute_write(session, offset, length, operations, request.is_trim);
+  } else if (!request.is_hole_query) {
+    result = co_await execute_read(session, offset, length, operations);
+  } else if (const auto ranges = co_await session.handle->get_allocation(offset, length); !ranges) {
+    result = std::unexpected(ranges.error());
+  } else if (!ranges->front().is_hole) {
+    co_return {};
   }
-  const ErrorCode code = result.error().code;
-  log_message(LogLevel::debug, "request failed: {}", result.error().message);
-  const bool is_fenced = code == ErrorCode::fenced && request.is_write && !volume.record.is_shared;
-  const bool is_unavailable =
-      is_transient(code) || code == ErrorCode::io_error || code == ErrorCode::no_space;
-  session.is_fenced |= is_fenced;
-  if (!is_fenced && !volume.is_deleted && (is_success_required || !is_unavailable)) {
-    simulator_.report_failure(fmt::format("request failed: volume={} offset={} is_write={}: {}",
-                                          volume.record.id, offset, request.is_write,
-                                          result.error().message));
-  }
+  for (Operation* operation : operations) operation->is_successful = result.has_value();
+  successful_count_ += result ? 1 : 0;
+  if (!result) check_error(session, request, result.error(), is_success_required);
   co_return result;
+}
+
+void Workload::check_error(Session& session, const Request& request, const Error& error,
+                           bool is_success_required) {
+  log_message(LogLevel::debug, "request failed: {}", error.message);
+  const TestVolume& volume = session.volume;
+  const bool is_fenced =
+      error.code == ErrorCode::fenced && request.is_write && !volume.record.is_shared;
+  const bool is_unavailable = is_transient(error.code) || error.code == ErrorCode::io_error ||
+                              error.code == ErrorCode::no_space;
+  session.is_fenced |= is_fenced;
+  if (is_fenced || volume.is_deleted || (is_unavailable && !is_success_required)) return;
+  simulator_.report_failure(fmt::format("request failed: volume={} block={} is_write={}: {}",
+                                        volume.record.id, request.first_block, request.is_write,
+                                        error.message));
 }
 
 Task<Result<void>> Workload::execute_read(Session& session, uint64_t offset, uint64_t length,
