@@ -46,7 +46,7 @@ step_spec() { [[ ! -f spec/check.sh ]] || spec/check.sh; }
 step_integration() { run_pytest tests/integration tests/history; }
 step_tidy() { tools/lint.sh tidy; }
 step_asan() { UBSAN_OPTIONS=print_stacktrace=1 run_sanitizer asan; }
-step_tsan() { run_sanitizer tsan; }
+step_tsan() { TSAN_OPTIONS="suppressions='$PWD/tools/tsan_suppressions.txt'" run_sanitizer tsan; }
 step_fuzz() {
   ./build.sh fuzz fuzz_targets
   tools/fuzz.sh "${FUZZ_SECONDS:-20}"
