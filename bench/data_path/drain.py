@@ -5,7 +5,7 @@ import subprocess
 import time
 
 from cluster import BLOCK_SIZE, Cluster, format_flags, wait_until
-from testbed import Testbed, print_figures
+from testbed import Testbed
 
 LOAD_RATE = 5000
 BASELINE_SECONDS = 4
@@ -14,7 +14,7 @@ BASELINE_SECONDS = 4
 def drain_server(cluster: Cluster) -> tuple[float, float, float]:
     """Drains the fullest server. Returns the start time, the end time and the rate in MB/s."""
     disks = cluster.list_disks().values()
-    server = max(disks, key=lambda disk: disk["used_bytes"])["server"]
+    server = max(disks, key=lambda disk: int(disk["used_bytes"]))["server"]
     disk_ids = [disk["id"] for disk in disks if disk["server"] == server]
     moved_before = cluster.get_status()["blocks_moved_total"]
     start_time = time.time()
@@ -26,10 +26,10 @@ def drain_server(cluster: Cluster) -> tuple[float, float, float]:
     return start_time, end_time, moved_bytes / 1e6 / (end_time - start_time)
 
 
-def measure_idle_drain(name: str, cluster: Cluster) -> None:
+def measure_idle_drain(cluster: Cluster) -> dict[str, float]:
     # The throttle treats the cluster as loaded until the last latency reports have expired.
     time.sleep(2)
-    print_figures(name, mb_s=drain_server(cluster)[2])
+    return {"mb_s": drain_server(cluster)[2]}
 
 
 def compute_p99_ms(cluster: Cluster, report_path: str, start_time: float, end_time: float) -> float:
@@ -45,7 +45,7 @@ def compute_p99_ms(cluster: Cluster, report_path: str, start_time: float, end_ti
     raise ValueError(f"no request completed from start_time={start_time} to end_time={end_time}")
 
 
-def measure_loaded_drain(name: str, cluster: Cluster, testbed: Testbed, ratio: float) -> None:
+def measure_loaded_drain(cluster: Cluster, testbed: Testbed, ratio: float) -> dict[str, float]:
     """Drains under the open-loop mix, with `ratio` as the latency ratio."""
     cluster.run("settings", "set", f"--latency-ratio={ratio}")
     flags = format_flags(volume_count=testbed.volume_count, rate=LOAD_RATE, duration="10m",
@@ -62,4 +62,4 @@ def measure_loaded_drain(name: str, cluster: Cluster, testbed: Testbed, ratio: f
         raise RuntimeError(f"the load exited with status={load.returncode} during the drain")
     before = compute_p99_ms(cluster, str(report_path), start_time - BASELINE_SECONDS, start_time)
     during = compute_p99_ms(cluster, str(report_path), start_time, end_time)
-    print_figures(name, mb_s=rate, p99_before=before, p99=during)
+    return {"mb_s": rate, "p99_before": before, "p99": during}

@@ -7,6 +7,7 @@ from collections.abc import Callable
 
 from cluster import Cluster
 from drain import measure_idle_drain, measure_loaded_drain
+from faults import measure_faults
 from testbed import (SERVER_COUNT, Testbed, add_testbed_arguments, list_pids, make_testbed,
                      open_filled_cluster, print_figures, read_cpu_seconds, run_load)
 
@@ -68,14 +69,14 @@ def measure_idle(name: str, cluster: Cluster, testbed: Testbed) -> None:
 
 
 def measure_drain(name: str, cluster: Cluster, testbed: Testbed) -> None:
-    measure_loaded_drain(f"{name}.loaded", cluster, testbed, ratio=10)
-    measure_idle_drain(f"{name}.idle", cluster)
+    print_figures(f"{name}.loaded", **measure_loaded_drain(cluster, testbed, ratio=10))
+    print_figures(f"{name}.idle", **measure_idle_drain(cluster))
 
 
 SUITES: dict[str, Callable[[str, Cluster, Testbed], None]] = {
     "mix": measure_mix, "uniform": measure_uniform, "depth1": measure_depth_one,
     "nbd": measure_nbd, "sizes": measure_sizes, "idle": measure_idle,
-    "commands": measure_commands, "drain": measure_drain,
+    "commands": measure_commands, "drain": measure_drain, "faults": measure_faults,
 }
 
 

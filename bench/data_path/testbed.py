@@ -43,11 +43,13 @@ def make_testbed(arguments: argparse.Namespace) -> Testbed:
     return Testbed(**{field.name: getattr(arguments, field.name) for field in fields(Testbed)})
 
 
+def format_figure(value: float) -> str:
+    return f"{value:.0f}" if value >= 100 else f"{value:.3g}"
+
+
 def print_figures(name: str, **figures: float) -> None:
     """Prints one line of the report: the name, then KEY=VALUE pairs."""
-    pairs = (f"{key}={value:.0f}" if value >= 100 else f"{key}={value:.3g}"
-             for key, value in figures.items())
-    print(name, *pairs, flush=True)
+    print(name, *(f"{key}={format_figure(value)}" for key, value in figures.items()), flush=True)
 
 
 def read_cpu_seconds(pids: Iterable[int]) -> float:

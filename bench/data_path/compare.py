@@ -1,0 +1,150 @@
+#!/usr/bin/python3
+"""Measures evacstore, Ceph and the bare device alternately with fio; see docs/performance.md."""
+
+import argparse
+import contextlib
+import json
+import os
+import subprocess
+import sys
+import tempfile
+from collections import defaultdict
+from collections.abc import Iterator
+from dataclasses import dataclass
+from pathlib import Path
+
+from cluster import Cluster
+from drain import LOAD_RATE, measure_idle_drain, measure_loaded_drain
+from fio_load import MIX, READ, WRITE, FioTarget, run_fio
+from testbed import (SERVER_COUNT, Testbed, add_testbed_arguments, format_figure, list_pids,
+                     make_testbed, open_filled_cluster, run_load)
+
+Figures = dict[str, float]
+# The series that alternate, and for each the figures of one run.
+Runs = Iterator[tuple[str, Figures]]
+
+DRAIN_RATIOS = (1.25, 4, 1000)
+DEVICE_FILE_SIZE = "4G"
+
+
+@dataclass(frozen=True)
+class Ceph:
+    launcher: Path
+    directory: Path
+
+    def run(self, command: str, *arguments: str, **environment: object) -> str:
+        variables = {name: str(value) for name, value in environment.items()}
+        return subprocess.run([self.launcher, command, self.directory, *arguments], check=True,
+                              env=os.environ | variables, capture_output=True, text=True).stdout
+
+    def make_target(self, volume_count: int) -> FioTarget:
+        pids = [int(path.read_text().strip("\0\n")) for path in self.directory.glob("run/*.pid")]
+        # Upstream builds of Ceph link tcmalloc, and Debian's does not.
+        environment = {"CEPH_CONF": str(self.directory / "ceph.conf"),
+                       "LD_PRELOAD": "libtcmalloc_minimal.so.4",
+                       "TCMALLOC_MAX_TOTAL_THREAD_CACHE_BYTES": str(128 << 20)}
+        return FioTarget(["--ioengine=rbd", "--pool=rbd"],
+                         [f"--rbdname=image{index}" for index in range(volume_count)],
+                         pids, environment)
+
+
+@contextlib.contextmanager
+def open_ceph(launcher: Path, testbed: Testbed, medium: str) -> Iterator[Ceph]:
+    with tempfile.TemporaryDirectory(dir=testbed.get_directory(medium)) as directory:
+        ceph = Ceph(launcher, Path(directory).resolve())
+        try:
+            ceph.run("up", str(SERVER_COUNT), f"{testbed.server_mib}M",
+                     IMAGE_COUNT=testbed.volume_count, IMAGE_SIZE=f"{testbed.volume_mib}M")
+            yield ceph
+        finally:
+            ceph.run("down")
+
+
+def make_evac_target(cluster: Cluster, testbed: Testbed) -> FioTarget:
+    engine = testbed.binary.resolve().parent.parent / "lib/libevac_fio.so"
+    return FioTarget([f"--ioengine={engine}", f"--cluster={cluster.directory / 'cluster'}"],
+                     [f"--filename=bench-{index}" for index in range(testbed.volume_count)],
+                     list_pids(cluster))
+
+
+def make_device_target(path: Path, job_count: int) -> FioTarget:
+    subprocess.run(["fio", "--name=fill", f"--filename={path}", f"--size={DEVICE_FILE_SIZE}",
+                    "--rw=write", "--bs=4M", "--direct=1", "--end_fsync=1"], check=True,
+                   stdout=subprocess.DEVNULL)
+    return FioTarget(["--ioengine=io_uring", "--direct=1", "--sync=dsync"],
+                     [f"--filename={path}"] * job_count)
+
+
+def run_verified_mix(cluster: Cluster, testbed: Testbed) -> Runs:
+    for via in ("library", "nbd"):
+        report = run_load(cluster, testbed, via=via)
+        yield f"verified.{via}", {"ops": report["operations_per_second"],
+                                  "cpu_us": report["cpu_us_per_operation"]["total"]}
+
+
+def run_drains(cluster: Cluster, ceph: Ceph, device: FioTarget, testbed: Testbed) -> Runs:
+    for line in ceph.run("bench", "drain", FIXED_IOPS=LOAD_RATE, RUN_COUNT=1).splitlines():
+        result = json.loads(line)
+        yield f"drain.ceph.{result['max_backfills']}", {
+            "mb_s": result["moved_mb_per_second"], "p99_before": result["before"]["p99_us"] / 1000,
+            "p99": result["during"]["p99_us"] / 1000}
+    for ratio in DRAIN_RATIOS:
+        yield f"drain.evac.{ratio}", measure_loaded_drain(cluster, testbed, ratio)
+    yield "idle_drain.evac", measure_idle_drain(cluster)
+    # A copy reads and writes each byte, so two requests of 1 MiB copy 1 MiB.
+    copy = run_fio(device, ["--rw=randrw", "--bs=1M"], testbed.volume_count, 2, testbed.seconds)
+    yield "idle_drain.device", {"mb_s": copy["ops"] * (1 << 20) / 2e6}
+
+
+def run_workloads(targets: dict[str, FioTarget], testbed: Testbed) -> Runs:
+    for workload, options in (("mix", MIX), ("read", READ), ("write", WRITE)):
+        for name, target in targets.items():
+            figures = run_fio(target, options, testbed.volume_count, testbed.queue_depth,
+                              testbed.seconds)
+            yield f"{workload}.{name}", {key: figures[key] for key in ("ops", "cpu_us")}
+    for workload, options in (("read1", READ), ("write1", WRITE)):
+        for name, target in targets.items():
+            figures = run_fio(target, options, 1, 1, max(testbed.seconds // 2, 1))
+            yield f"{workload}.{name}", {"p50_us": figures["p50_us"]}
+
+
+def run_comparison(arguments: argparse.Namespace, testbed: Testbed) -> Runs:
+    medium = "tmpfs" if arguments.suite == "tmpfs" else "disk"
+    with (open_ceph(arguments.ceph_launcher.resolve(), testbed, medium) as ceph,
+          open_filled_cluster(testbed, medium) as cluster):
+        targets = {"ceph": ceph.make_target(testbed.volume_count),
+                   "evac": make_evac_target(cluster, testbed)}
+        if medium == "disk":
+            targets["device"] = make_device_target(cluster.directory / "device",
+                                                   testbed.volume_count)
+        # These come first, because fio's writes replace the data that they verify.
+        for _ in range(arguments.runs):
+            if arguments.suite == "drain":
+                yield from run_drains(cluster, ceph, targets["device"], testbed)
+            else:
+                yield from run_verified_mix(cluster, testbed)
+        for _ in range(0 if arguments.suite == "drain" else arguments.runs):
+            yield from run_workloads(targets, testbed)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("ceph_launcher", type=Path, help="the script that starts and drains Ceph")
+    parser.add_argument("suite", choices=["tmpfs", "disk", "drain"])
+    parser.add_argument("--runs", type=int, default=3, help="default: %(default)s")
+    add_testbed_arguments(parser)
+    arguments = parser.parse_args()
+    results: dict[str, dict[str, list[str]]] = defaultdict(lambda: defaultdict(list))
+    try:
+        for name, figures in run_comparison(arguments, make_testbed(arguments)):
+            print(".", end="", file=sys.stderr, flush=True)
+            for key, value in figures.items():
+                results[name][key].append(format_figure(value))
+    finally:
+        print(file=sys.stderr)
+        for name, columns in results.items():
+            print(name, *(f"{key}={'/'.join(values)}" for key, values in columns.items()))
+
+
+if __name__ == "__main__":
+    main()
