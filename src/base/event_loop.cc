@@ -1,5 +1,6 @@
 #include "base/event_loop.h"
 
+#include <liburing.h>
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
 #include <sys/prctl.h>
@@ -9,8 +10,15 @@
 #include <array>
 #include <thread>
 
+#include "base/experiment.h"
+
 namespace evac {
 namespace {
+
+struct RingRequest {
+  std::optional<int> result;
+  Signal completed;
+};
 
 uint64_t read_random_seed() {
   uint64_t seed = 0;
@@ -40,9 +48,71 @@ EventLoop::EventLoop()
   add_to_epoll(epoll_.get(), wakeup_.get(), EPOLLIN | EPOLLET, nullptr);
   // The default slack of 50 us is half the service time of a request to a solid-state disk.
   ::prctl(PR_SET_TIMERSLACK, 1000UL);
+  if (!has_socket_ring()) return;
+  ring_ = std::make_unique<io_uring>();
+  EVAC_CHECK(io_uring_queue_init(1024, ring_.get(),
+                                 IORING_SETUP_SINGLE_ISSUER | IORING_SETUP_DEFER_TASKRUN) == 0);
 }
 
-EventLoop::~EventLoop() = default;
+EventLoop::~EventLoop() {
+  if (ring_) io_uring_queue_exit(ring_.get());
+}
+
+bool EventLoop::has_socket_ring() {
+  static const bool is_enabled = is_experiment_enabled("ring_sockets");
+  return is_enabled;
+}
+
+Task<int> EventLoop::transfer_message(int socket, msghdr& message, bool is_write,
+                                      bool is_poll_first) {
+  RingRequest request;
+  io_uring_sqe* entry = io_uring_get_sqe(ring_.get());
+  EVAC_CHECK(entry != nullptr);
+  if (is_write) io_uring_prep_sendmsg(entry, socket, &message, MSG_NOSIGNAL);
+  if (!is_write) io_uring_prep_recvmsg(entry, socket, &message, 0);
+  if (is_poll_first) entry->ioprio |= IORING_RECVSEND_POLL_FIRST;
+  io_uring_sqe_set_data(entry, &request);
+  const ScopeExit cancel([&] {
+    if (request.result) return;
+    io_uring_sqe* cancellation = io_uring_get_sqe(ring_.get());
+    io_uring_prep_cancel(cancellation, &request, 0);
+    io_uring_sqe_set_data(cancellation, nullptr);
+    for (; !request.result; reap_ring()) io_uring_submit_and_wait(ring_.get(), 1);
+  });
+  co_await request.completed.wait();
+  co_return *request.result;
+}
+
+/// Returns true if epoll has events.
+bool EventLoop::wait_for_ring(Duration timeout) {
+  if (!std::exchange(is_epoll_armed_, true)) {
+    io_uring_sqe* entry = io_uring_get_sqe(ring_.get());
+    io_uring_prep_poll_add(entry, epoll_.get(), EPOLLIN);
+    io_uring_sqe_set_data(entry, this);
+  }
+  __kernel_timespec timeout_spec{.tv_sec = timeout / 1s, .tv_nsec = (timeout % 1s).count()};
+  io_uring_cqe* completion = nullptr;
+  if (timeout == 0s) {
+    io_uring_submit_and_get_events(ring_.get());
+  } else {
+    io_uring_submit_and_wait_timeout(ring_.get(), &completion, 1, &timeout_spec, nullptr);
+  }
+  reap_ring();
+  return !is_epoll_armed_;
+}
+
+void EventLoop::reap_ring() {
+  for (io_uring_cqe* completion = nullptr; io_uring_peek_cqe(ring_.get(), &completion) == 0;
+       io_uring_cqe_seen(ring_.get(), completion)) {
+    void* context = io_uring_cqe_get_data(completion);
+    if (context == this) {
+      is_epoll_armed_ = false;
+    } else if (auto* request = static_cast<RingRequest*>(context)) {
+      request->result = completion->res;
+      request->completed.notify_all();
+    }
+  }
+}
 
 EventLoop& EventLoop::get_current() { return dynamic_cast<EventLoop&>(Runtime::get_current()); }
 
@@ -72,12 +142,21 @@ void EventLoop::run_once(Duration timeout) {
 
 void EventLoop::poll_events(Duration maximum_timeout) {
   const std::optional<TimePoint> deadline = has_ready() ? TimePoint() : get_next_deadline();
-  const Duration timeout =
+  Duration timeout =
       deadline ? std::clamp(*deadline - get_now(), Duration(0), maximum_timeout) : maximum_timeout;
-  const timespec timeout_spec{.tv_sec = timeout / 1s, .tv_nsec = (timeout % 1s).count()};
+  if (ring_ && !wait_for_ring(std::exchange(timeout, 0s))) return;
   std::array<epoll_event, 256> events;
-  const int count =
-      ::epoll_pwait2(epoll_.get(), events.data(), events.size(), &timeout_spec, nullptr);
+  int count = 0;
+  static const bool is_spinning = is_experiment_enabled("busy_poll");
+  if (is_spinning) {
+    const TimePoint spin_end = get_now() + std::min<Duration>(timeout, 200us);
+    while (count == 0 && get_now() < spin_end)
+      count = ::epoll_wait(epoll_.get(), events.data(), events.size(), 0);
+    timeout -= std::min<Duration>(timeout, 200us);
+  }
+  const timespec timeout_spec{.tv_sec = timeout / 1s, .tv_nsec = (timeout % 1s).count()};
+  if (count == 0)
+    count = ::epoll_pwait2(epoll_.get(), events.data(), events.size(), &timeout_spec, nullptr);
   EVAC_CHECK(count >= 0 || errno == EINTR);
 
   bool has_posted_functions = false;

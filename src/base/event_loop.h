@@ -8,6 +8,9 @@
 #include "base/file_descriptor.h"
 #include "base/task_scope.h"
 
+struct io_uring;
+struct msghdr;
+
 namespace evac {
 
 /// The Runtime of real processes: one per thread, on epoll. It is the current runtime of the
@@ -71,7 +74,16 @@ class EventLoop final : public Runtime {
   /// Runs `function` on a new thread, for calls that block. Cancellation joins the thread.
   Task<void> run_blocking(std::move_only_function<void()> function);
 
+  /// Experiment "ring_sockets": the loop waits in io_uring, and sockets transfer through it.
+  static bool has_socket_ring();
+  Task<int> transfer_message(int socket, msghdr& message, bool is_write, bool is_poll_first);
+
  private:
+  bool wait_for_ring(Duration timeout);
+  void reap_ring();
+  std::unique_ptr<io_uring> ring_;
+  bool is_epoll_armed_ = false;
+
   void run_until_empty(const TaskScope& scope);
   void poll_events(Duration maximum_timeout);
   void run_posted_functions();

@@ -5,6 +5,8 @@
 #include <optional>
 #include <utility>
 
+#include "base/frame_pool.h"
+
 namespace evac {
 
 namespace internal {
@@ -34,7 +36,7 @@ struct TaskResult<void> {
 template <typename T>
 class [[nodiscard]] Task {
  public:
-  struct promise_type : internal::TaskResult<T> {
+  struct promise_type : internal::TaskResult<T>, PooledFrame {
     struct FinalAwaiter : std::suspend_always {
       std::coroutine_handle<> await_suspend(std::coroutine_handle<promise_type> self) noexcept {
         return self.promise().continuation;

@@ -4,7 +4,7 @@ namespace evac {
 
 /// A coroutine that is linked into a scope and destroys itself on completion.
 struct TaskScope::Root {
-  struct promise_type {
+  struct promise_type : PooledFrame {
     promise_type(TaskScope& owner, const Task<void>& /*task*/) : scope(owner) {}
     ~promise_type() {
       link.unlink();

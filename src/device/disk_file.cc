@@ -5,6 +5,7 @@
 #include <linux/magic.h>
 #include <sys/file.h>
 #include <sys/ioctl.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
 #include <sys/vfs.h>
@@ -15,6 +16,8 @@
 
 #include "base/ids.h"
 #include "base/signal.h"
+
+#include "base/experiment.h"
 
 namespace evac {
 namespace {
@@ -128,6 +131,21 @@ bool is_on_tmpfs(int descriptor) {
          ::fstatfs(descriptor, &file_system) == 0 && file_system.f_type == TMPFS_MAGIC;
 }
 
+void collapse_into_huge_pages(int descriptor, uint64_t size) {
+  constexpr int kCollapseAdvice = 25;  // MADV_COLLAPSE, which glibc 2.36 does not define.
+  constexpr size_t kHugePageSize = 2 * kMiB;
+  size_t reserved_size = size + kHugePageSize;
+  void* const reserved =
+      ::mmap(nullptr, reserved_size, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  if (reserved == MAP_FAILED) return;
+  void* aligned = reserved;
+  std::align(kHugePageSize, size, aligned, reserved_size);
+  if (::mmap(aligned, size, PROT_READ, MAP_SHARED | MAP_FIXED, descriptor, 0) != MAP_FAILED) {
+    ::madvise(aligned, size, kCollapseAdvice);
+  }
+  ::munmap(reserved, size + kHugePageSize);
+}
+
 }  // namespace
 
 Result<DiskFile> open_disk_file(const DeviceOptions& options) {
@@ -143,6 +161,8 @@ Result<DiskFile> open_disk_file(const DeviceOptions& options) {
   file.properties = EVAC_TRY(read_properties(descriptor, path));
   EVAC_TRY(lock_file(descriptor, path));
   file.is_in_memory = is_on_tmpfs(descriptor);
+  if (file.is_in_memory && is_experiment_enabled("huge_tmpfs"))
+    collapse_into_huge_pages(descriptor, file.properties.size_bytes);
   if (!file.is_in_memory) enable_direct_io(descriptor);
   // A killed process can have left a write in the drive's cache, which recovery must not report as
   // durable before it is.

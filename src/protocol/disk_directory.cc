@@ -29,6 +29,15 @@ RpcClient* DiskDirectory::find_connection(DiskId disk) const {
   return found != routes_.end() ? found->second.connection : nullptr;
 }
 
+DiskId DiskDirectory::find_standby(const ExtentEntry& entry, uint32_t seed) const {
+  DiskList candidates;
+  for (const auto& [disk, route] : routes_) {
+    if (!contains_disk(entry.current, disk) && !route.connection->is_down())
+      candidates.push_back(disk);
+  }
+  return candidates.empty() ? DiskId::none : candidates[seed % candidates.size()];
+}
+
 DiskPresence DiskDirectory::get_presence(DiskId disk) const {
   const auto found = routes_.find(disk);
   return found != routes_.end() ? found->second.presence : DiskPresence::online;

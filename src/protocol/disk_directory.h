@@ -36,6 +36,8 @@ class DiskDirectory {
 
   /// Returns null if the location is unknown.
   RpcClient* find_connection(DiskId disk) const;
+  /// Experiment "standby_disk": a reachable disk outside `entry`, in place of one from the map.
+  DiskId find_standby(const ExtentEntry& entry, uint32_t seed) const;
   DiskPresence get_presence(DiskId disk) const;
 
  private:

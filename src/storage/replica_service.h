@@ -30,6 +30,8 @@ class ReplicaService {
 
   Task<Result<ReadBlockRequest::Response>> read_block(const ReadBlockRequest& request);
   Task<Result<WriteBlockRequest::Response>> write_block(const WriteBlockRequest& request);
+  Task<Result<RelayWriteRequest::Response>> relay_write(const RelayWriteRequest& request);
+  Task<Result<WriteBlockRequest::Response>> write_standby(const StandbyWriteRequest& request);
   Task<Result<GetTableRequest::Response>> get_table(const GetTableRequest& request);
   Task<Result<FetchBlocksRequest::Response>> fetch_blocks(const FetchBlocksRequest& request);
   Task<Result<SynchronizeRequest::Response>> synchronize(const SynchronizeRequest& request);

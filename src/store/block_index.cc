@@ -4,6 +4,8 @@
 
 #include "base/checksum.h"
 
+#include "base/experiment.h"
+
 namespace evac::store {
 namespace {
 
@@ -67,6 +69,11 @@ IndexEntry ExtentIndex::set_entry(uint32_t index, IndexEntry entry) {
 }
 
 const ExtentIndex* BlockIndex::find_extent(ExtentId extent) const {
+  static const bool is_hashed = is_experiment_enabled("hash_index");
+  if (is_hashed) {
+    const auto it = extents_by_hash_.find(extent);
+    return it == extents_by_hash_.end() ? nullptr : it->second;
+  }
   const auto it = extents_.find(extent);
   return it == extents_.end() ? nullptr : &it->second;
 }
@@ -78,6 +85,7 @@ IndexEntry BlockIndex::get_entry(BlockKey key) const {
 
 IndexEntry BlockIndex::set_entry(BlockKey key, IndexEntry entry) {
   const auto [it, is_new] = extents_.try_emplace(key.extent);
+  if (is_new) extents_by_hash_.emplace(key.extent, &it->second);
   const IndexEntry previous = it->second.set_entry(key.index, entry);
   data_block_count_ += uint64_t{entry.has_data()} - uint64_t{previous.has_data()};
   snapshot_size_ += (is_new ? kSnapshotSizePerExtent : 0) +
@@ -97,6 +105,7 @@ void BlockIndex::erase_extent(ExtentId extent) {
     return true;
   });
   extents_.erase(it);
+  extents_by_hash_.erase(extent);
   corrupt_blocks_.erase(extent);
 }
 

@@ -2,6 +2,7 @@
 
 #include <bit>
 #include <boost/container/flat_map.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
 #include <memory>
 #include <set>
@@ -112,6 +113,8 @@ class BlockIndex {
   BlockInfo make_block_info(BlockKey key, IndexEntry entry) const;
 
   std::map<ExtentId, ExtentIndex> extents_;
+  /// The elements of `extents_` again, for lookups without a cache miss at each level of the tree.
+  boost::unordered_flat_map<ExtentId, const ExtentIndex*> extents_by_hash_;
   std::map<ExtentId, std::set<uint32_t>> corrupt_blocks_;
   uint64_t data_block_count_ = 0;
   uint64_t snapshot_size_ = 0;
