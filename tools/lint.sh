@@ -26,9 +26,10 @@ lint_shell() {
 }
 
 lint_tidy() {
-  # The release build has no compile commands for the fuzz targets, which include from tests/.
+  # The release build has no compile commands for the fuzz targets, so name their include paths.
   find_sources -name '*.cc' |
-    xargs -0 -P "$(nproc)" -n 1 clang-tidy-19 -p build --quiet --extra-arg="-I$PWD/tests" 2>&1 |
+    xargs -0 -P "$(nproc)" -n 1 clang-tidy-19 -p build --quiet \
+      --extra-arg="-I$PWD/src" --extra-arg="-I$PWD/tests" 2>&1 |
     sed '/^[0-9]* warnings\? generated\.$/d'
 }
 

@@ -23,19 +23,19 @@ class ConfigTable {
 
   /// Leaves `value` unchanged if `key` is absent.
   template <typename T, typename Parser>
-  void read_optional(std::string_view key, T& value, Parser parse) {
+  void read_optional(std::string_view key, T& value, const Parser& parse) {
     if (const auto text = read_text(key)) store_parsed(key, parse(*text), value);
   }
 
   template <typename T, typename Parser>
-  void read_required(std::string_view key, T& value, Parser parse) {
+  void read_required(std::string_view key, T& value, const Parser& parse) {
     require_key(key);
     read_optional(key, value, parse);
   }
 
   /// Appends the elements of the array `key`, if it is present.
   template <typename T, typename Parser>
-  void read_list(std::string_view key, std::vector<T>& values, Parser parse) {
+  void read_list(std::string_view key, std::vector<T>& values, const Parser& parse) {
     for (const std::string& text : read_texts(key)) {
       store_parsed(key, parse(text), values.emplace_back());
     }
