@@ -199,7 +199,7 @@ Task<Result<RelayWriteRequest::Response>> ReplicaService::relay_write(
 
 Task<Result<WriteBlockRequest::Response>> ReplicaService::write_standby(
     const StandbyWriteRequest& request) {
-  HostedDisk* disk = EVAC_CO_TRY(find_serving_disk(request.header.disk));
+  const auto disk = EVAC_CO_TRY(find_serving_disk(request.header.disk));
   EVAC_CO_TRY(validate_index(request.block.index));
   if (!is_intact(request.block)) co_return make_error(ErrorCode::retry, "checksum mismatch");
   EVAC_CO_TRY(co_await disk->store->write_block(request.header.extent, request.block,
