@@ -57,8 +57,8 @@ double CopyThrottle::update_rate(const Observation& observation) {
     confirmation_count_ = 0;
   }
 
-  is_probing_ = !is_idle && observation.has_throttled_moves &&
-                !observation.has_unthrottled_moves && (is_probing_ || is_probe_due(observation));
+  is_probing_ = !is_idle && observation.has_throttled_moves && !observation.has_unthrottled_moves &&
+                (is_probing_ || is_probe_due(observation));
   const bool is_quiet =
       is_probing_ || (!observation.has_throttled_moves && !observation.has_unthrottled_moves);
   if (std::exchange(was_quiet_, is_quiet) != is_quiet) {
@@ -138,9 +138,8 @@ void CopyThrottle::adjust_rate(Loop& loop, const Observation& observation) {
   }
   loop.headroom_count = error > 0.5 ? loop.headroom_count + 1 : 0;
   const double step = kGain * error * std::clamp(loop.headroom_count, 1U, kMaximumGainMultiplier);
-  const double maximum_rate =
-      std::max({loop.rate, kInitialBytesPerSecond,
-                kMaximumPeakMultiple * observation.peak_bytes_per_second});
+  const double maximum_rate = std::max({loop.rate, kInitialBytesPerSecond,
+                                        kMaximumPeakMultiple * observation.peak_bytes_per_second});
   loop.rate = std::clamp(loop.rate * std::exp(step),
                          std::min(get_minimum_rate(observation.target_disk_count), maximum_rate),
                          maximum_rate);

@@ -78,6 +78,7 @@ Task<void> Workload::run_worker(const std::shared_ptr<Session>& latest_session,
     if (random.draw_bool(0.5)) co_await wait_for_burst(simulator_, plan_);
     co_await sleep_for_jitter(simulator_, plan_);
     if (is_stopping_) co_return;
+    // NOLINTNEXTLINE(performance-unnecessary-copy-initialization): it is replaced while suspended.
     const std::shared_ptr<Session> session = latest_session;
     const bool may_write = volume.record.is_shared || volume.writer_index == client_index ||
                            (session->has_written && !session->is_fenced);

@@ -82,7 +82,8 @@ TEST_F(EtcdMemberTest, ColdStartKeepsWriteWhenOneMemberIsEmptyAndOneLags) {
 TEST_F(EtcdMemberTest, OperatorCanStartWithoutTheLostMember) {
   prepare_rollback();
   start_stale_members();
-  std::ofstream(get_data_directory(is_blocked(kLagging) ? kLagging : kRolledBack) / "force-start");
+  std::ofstream(get_data_directory(is_blocked(kLagging) ? kLagging : kRolledBack) / "force-start")
+      .close();
   EXPECT_EQ(load_values()["key"], "old");
 }
 
