@@ -19,7 +19,7 @@ constexpr Duration kWatchSilenceTimeout = 500ms;
 /// Time for a watch to deliver a revision that is known to exist. It doubles with every change of
 /// member, so that a long backlog can be delivered, and shrinks with every timely delivery.
 constexpr Duration kMinimumWatchLag = 150ms;
-constexpr Duration kMaximumWatchLag = 5s;
+constexpr Duration kMaximumWatchLag = 30s;
 constexpr Duration kWatchReconnectDelay = 20ms;
 
 std::string encode_map_key(const std::string& key) {

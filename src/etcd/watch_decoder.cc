@@ -4,9 +4,10 @@ namespace evac {
 
 /// The watch starts at the last known revision, not after it, because etcd accepts a watch at the
 /// compacted revision but has already dropped the deletions of that revision.
+/// It does not ask for fragments: etcd's time to split a response is quadratic in its events.
 std::string WatchDecoder::format_request() const {
   return fmt::format(R"({{"create_request":{{"key":"AA==","range_end":"AA==",)"
-                     R"("start_revision":"{}","fragment":true}}}})",
+                     R"("start_revision":"{}"}}}})",
                      base_revision_);
 }
 
@@ -22,7 +23,7 @@ Result<void> WatchDecoder::append_input(std::string_view bytes) {
 }
 
 std::optional<RevisionChanges> WatchDecoder::take_revision() {
-  if (revisions_.size() <= (is_last_revision_partial_ ? 1 : 0)) return std::nullopt;
+  if (revisions_.empty()) return std::nullopt;
   RevisionChanges revision = std::move(revisions_.front());
   revisions_.pop_front();
   return revision;
@@ -40,9 +41,7 @@ Result<void> WatchDecoder::decode_line(std::string_view line) {
   }
   const std::span<const Json> events = get_array(result, "events");
   if (events.empty()) return {};
-  is_last_revision_partial_ = true;
   for (const Json& event : events) EVAC_TRY(decode_event(event));
-  is_last_revision_partial_ = get_flag(result, "fragment");
   return {};
 }
 

@@ -23,7 +23,7 @@ class WatchDecoder {
   /// Decodes the next bytes of the body. ErrorCode::not_found means that history is missing; after
   /// any other error a new watch can continue.
   Result<void> append_input(std::string_view bytes);
-  /// Returns the oldest revision whose events have all arrived.
+  /// Returns the oldest decoded revision. After an error the last one can be incomplete.
   std::optional<RevisionChanges> take_revision();
 
  private:
@@ -34,8 +34,6 @@ class WatchDecoder {
   Revision last_revision_;
   std::string partial_line_;
   std::deque<RevisionChanges> revisions_;
-  /// The last message was a fragment, so its last revision can continue in the next one.
-  bool is_last_revision_partial_ = false;
 };
 
 }  // namespace evac

@@ -80,7 +80,7 @@ TEST_F(EtcdStoreTest, SnapshotVisitsEveryKeyOnce) {
   EXPECT_TRUE(load_values() == expected);
 }
 
-TEST_F(EtcdStoreTest, WatchDeliversWholeRevisionsOfFragmentedBacklog) {
+TEST_F(EtcdStoreTest, WatchDeliversWholeRevisionsOfLargeBacklog) {
   std::map<std::string, std::string> expected;
   for (size_t index = 0; index < 8 * Transaction::kMaximumSize; ++index) {
     expected[std::to_string(index)] = std::string(7000, 'v');
