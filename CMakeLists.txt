@@ -34,3 +34,5 @@ foreach(target_list IN LISTS target_lists)
     add_dependencies(test_programs ${targets})
   endif()
 endforeach()
+
+include(cmake/package.cmake)

@@ -7,7 +7,7 @@ cd "$(dirname "$0")/.." || exit 1
 
 # Prints the NUL-terminated paths of the source files that match the `find` expression.
 find_sources() {
-  find . \( -path './build*/*' -o -path ./dist -o -name '.?*' ! -name .ci \) -prune -o \
+  find . \( -path './build*/*' -o -path './dist*/*' -o -name '.?*' ! -name .ci \) -prune -o \
     -type f \( "$@" \) -print0 | sort -z
 }
 
@@ -22,7 +22,8 @@ lint_python() {
 }
 
 lint_shell() {
-  find_sources -name '*.sh' -o -path ./.ci/run | xargs -0 shellcheck
+  find_sources -name '*.sh' -o -name '*.bash' -o -path ./.ci/run -o -path ./packaging/evac-demo \
+    -o -path './packaging/debian/*' | xargs -0 shellcheck
 }
 
 lint_tidy() {
