@@ -104,7 +104,8 @@ std::vector<DiskLocation> ClientService::locate_disks(const auto& disks) const {
   std::vector<DiskLocation> locations;
   for (const DiskId disk : disks) {
     if (const DiskRecord* record = controller_.get_map().find_disk(disk)) {
-      locations.push_back({disk, record->address, record->presence});
+      locations.push_back(
+          {disk, record->address, record->presence, controller_.get_map().get_revision()});
     }
   }
   return locations;

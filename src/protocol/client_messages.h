@@ -15,6 +15,8 @@ struct DiskLocation {
   DiskId disk = DiskId::none;
   std::string address;
   DiskPresence presence = DiskPresence::online;
+  /// A revision at which the map recorded this.
+  Revision revision = Revision::none;
 };
 
 struct OpenVolumeRequest {

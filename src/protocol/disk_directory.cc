@@ -11,7 +11,8 @@ constexpr Duration kBackgroundLookupInterval = 200ms;
 
 void DiskDirectory::add_locations(const std::vector<DiskLocation>& locations) {
   for (const DiskLocation& location : locations) {
-    routes_[location.disk] = {&connections_.get_client(location.address), location.presence};
+    routes_[location.disk] = {&connections_.get_client(location.address), location.presence,
+                              location.revision};
   }
 }
 
@@ -38,9 +39,12 @@ DiskId DiskDirectory::find_standby(const ExtentEntry& entry, uint32_t seed) cons
   return candidates.empty() ? DiskId::none : candidates[seed % candidates.size()];
 }
 
-DiskPresence DiskDirectory::get_presence(DiskId disk) const {
+DiskPresence DiskDirectory::get_presence(DiskId disk, Revision minimum_revision) const {
   const auto found = routes_.find(disk);
-  return found != routes_.end() ? found->second.presence : DiskPresence::online;
+  if (found == routes_.end()) return DiskPresence::online;
+  const Route& route = found->second;
+  return route.revision >= minimum_revision ? route.presence
+                                            : std::min(route.presence, DiskPresence::offline);
 }
 
 void DiskDirectory::request_lookup(DiskId disk) {

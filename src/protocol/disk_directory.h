@@ -38,12 +38,15 @@ class DiskDirectory {
   RpcClient* find_connection(DiskId disk) const;
   /// Experiment "standby_disk": a reachable disk outside `entry`, in place of one from the map.
   DiskId find_standby(const ExtentEntry& entry, uint32_t seed) const;
-  DiskPresence get_presence(DiskId disk) const;
+  /// A disk that was lost as of a revision below `minimum_revision` may have returned since, so it
+  /// counts only as offline.
+  DiskPresence get_presence(DiskId disk, Revision minimum_revision) const;
 
  private:
   struct Route {
     RpcClient* connection = nullptr;
     DiskPresence presence = DiskPresence::online;
+    Revision revision = Revision::none;
   };
 
   void request_lookup(DiskId disk);

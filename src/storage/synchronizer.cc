@@ -72,8 +72,9 @@ class Synchronization {
   }
 
   bool is_sufficient(const Quorum& quorum) const {
-    return quorum.find_answer(disk_.id) != nullptr &&
-           quorum.can_synchronize([&](DiskId disk) { return shard_.directory.get_presence(disk); });
+    return quorum.find_answer(disk_.id) != nullptr && quorum.can_synchronize([&](DiskId disk) {
+      return shard_.directory.get_presence(disk, observed_.revision);
+    });
   }
 
   Task<Result<void>> collect_tables(uint32_t block_count) {
