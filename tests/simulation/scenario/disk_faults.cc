@@ -63,19 +63,23 @@ Task<void> DiskFaults::swap_disks() {
 }
 
 Task<void> DiskFaults::confirm_disk_failure() {
-  for (const Victim& victim : draw_victims(1)) {
-    log_message(LogLevel::debug, "fault: confirming the failure of {}", victim.record.id);
-    {
-      Machine& server = testbed_.get_server(*victim.slot);
-      server.stop_process(StopKind::power_loss);
-      const ScopeExit start([&] { server.start_process(); });
-      co_await sleep_for(1s);
-      std::ignore = co_await controllers_.call(
-          ChangeDisksRequest{DiskAction::mark_failed, {victim.record.id}}, 1s);
-      co_await process_faults_.sleep_for_fault();
-    }
-    co_await wait_until_healthy();
-  }
+  const std::vector<Victim> victims = draw_victims(1 + simulator_.get_random().draw_below(2));
+  if (victims.size() == 2) testbed_.workload.record_double_loss();
+  TaskScope outages;
+  for (const Victim& victim : victims) outages.spawn(hold_confirmed_failure(victim));
+  co_await outages.join();
+  co_await wait_until_healthy();
+}
+
+Task<void> DiskFaults::hold_confirmed_failure(const Victim& victim) {
+  log_message(LogLevel::debug, "fault: confirming the failure of {}", victim.record.id);
+  Machine& server = testbed_.get_server(*victim.slot);
+  server.stop_process(StopKind::power_loss);
+  const ScopeExit start([&] { server.start_process(); });
+  co_await sleep_for(1s);
+  std::ignore = co_await controllers_.call(
+      ChangeDisksRequest{DiskAction::mark_failed, {victim.record.id}}, 1s);
+  co_await process_faults_.sleep_for_fault();
 }
 
 Task<void> DiskFaults::fail_disk_requests() {

@@ -20,7 +20,8 @@ class DiskFaults {
   Task<void> roll_back_disk();
   /// Exchanges the disks of two slots, which may be in different servers.
   Task<void> swap_disks();
-  /// The operator marks a disk of a powered-off server as failed, and it returns nevertheless.
+  /// The operator marks one or two disks of powered-off servers as failed, and they return
+  /// nevertheless.
   Task<void> confirm_disk_failure();
   Task<void> fail_disk_requests();
   Task<void> corrupt_disk();
@@ -37,6 +38,7 @@ class DiskFaults {
   Task<void> kill_victims(std::vector<Victim> victims);
   /// Stops the server, calls `change_disk`, and restarts the server a while later.
   Task<void> restart_server(const Victim& victim, std::function<void()> change_disk);
+  Task<void> hold_confirmed_failure(const Victim& victim);
   Task<void> hold_injection(const Victim& victim, FaultInjection injection);
   Task<void> wait_until_recorded(const Victim& victim, bool is_permanent);
   Task<void> wait_until_healthy();
