@@ -15,6 +15,7 @@ from typing import Any
 MIB = 1 << 20
 BLOCK_SIZE = 64 << 10
 POLL_INTERVAL = 0.05
+DRAIN_TIMEOUT = 600
 
 JsonObject = dict[str, Any]
 
@@ -91,7 +92,7 @@ class Cluster:
             disks = self.list_disks()
             return all(disks[disk_id]["extent_count"] == 0 for disk_id in disk_ids)
 
-        return wait_until(is_drained, f"the drain of disk_ids={disk_ids}")
+        return wait_until(is_drained, f"the drain of disk_ids={disk_ids}", DRAIN_TIMEOUT)
 
     def set_disk_model(self, model: str) -> None:
         """Restarts the cluster. The data and its layout on the disks remain."""

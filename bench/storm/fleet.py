@@ -15,14 +15,13 @@ from cluster import MIB, Cluster, JsonObject, Options, open_cluster
 from recording import Recording, VolumeSet, record_load
 
 DISKS_PER_SERVER = 4
-RACK_COUNT = 10
 # One of this many disks is flagged: 400 of 12,000.
 STORM_DIVISOR = 30
 # 250,000 reads and 80,000 writes a second on 12,000 disks.
 OPERATIONS_PER_DISK = 27.5
 READ_SHARE = 250 / 330
 CLIENT_BYTES_PER_DISK = 12 * MIB
-FINAL_FILL_LEVEL = 0.76
+FINAL_FILL_LEVEL = 0.73
 # The file size of an archive disk per stored byte, with slot headers and unused slots.
 ARCHIVE_OVERHEAD = 1.15
 WARM_UP_SECONDS = 3
@@ -38,11 +37,10 @@ class Fleet:
     archive_groups: list[list[str]]
 
     def select_ordinary_disks(self, count: int) -> list[str]:
-        """Returns disks of different servers and racks, other than those of the archive disks."""
+        """Returns disks of different servers, other than those of the archive disks."""
         disks = self.cluster.list_disks()
         by_server = {disks[disk_id]["server"]: disk_id for disk_id in self.ordinary_ids}
-        indexes = [index for index in range(len(by_server)) if index % RACK_COUNT >= 2]
-        return [by_server[f"storage-{index}"] for index in indexes[:count]]
+        return [by_server[f"storage-{len(by_server) - 1 - index}"] for index in range(count)]
 
     def count_used_bytes(self, disk_ids: list[str]) -> int:
         disks = self.cluster.list_disks()
@@ -86,27 +84,29 @@ def add_archive_disks(cluster: Cluster, server: str, count: int, stored_bytes: i
 
 @contextlib.contextmanager
 def open_fleet(
-    options: Options, group_count: int = 1, group_size: int = 4, memory_share: float = 1,
+    options: Options, group_count: int = 1, group_size: int = 4, remaining_share: float = 1,
     **flags: object,
 ) -> Iterator[Fleet]:
-    """Yields a filled and aged fleet of `hdd` disks, and verifies all data afterwards."""
+    """Yields a filled and aged fleet of `hdd` disks, and verifies all data afterwards.
+
+    The data fits on `remaining_share` of the ordinary disks, less the share of a storm.
+    """
     server_count = -(-options.disk_count * (STORM_DIVISOR + 1) // STORM_DIVISOR // DISKS_PER_SERVER)
     disk_count = server_count * DISKS_PER_SERVER
     client_bytes = CLIENT_BYTES_PER_DISK * disk_count
     extra_bytes = client_bytes // 3
-    hot_file_bytes = 3 * (client_bytes + extra_bytes) / FINAL_FILL_LEVEL
+    fill_level = FINAL_FILL_LEVEL * remaining_share
+    hot_file_bytes = 3 * (client_bytes + extra_bytes) / fill_level
     cold_bytes = int(
-        memory_share * (options.memory_bytes - hot_file_bytes)
-        / (3 / FINAL_FILL_LEVEL + group_count * ARCHIVE_OVERHEAD)
+        (options.memory_bytes - hot_file_bytes) / (3 / fill_level + group_count * ARCHIVE_OVERHEAD)
     )
     if cold_bytes < disk_count * 4 * MIB:
         raise ValueError(f"memory_bytes={options.memory_bytes} is too little for {disk_count=}")
-    disk_mebibytes = int(hot_file_bytes + 3 * cold_bytes / FINAL_FILL_LEVEL) // disk_count // MIB
+    disk_mebibytes = int(hot_file_bytes + 3 * cold_bytes / fill_level) // disk_count // MIB
     # The data is written without modelled delays, which saves minutes and gives the same layout.
     with open_cluster(
-        options, options.memory_directory, servers=server_count, threads=1,
-        racks=min(RACK_COUNT, server_count), disks_per_server=DISKS_PER_SERVER,
-        disk_size=f"{disk_mebibytes}MiB", **flags,
+        options, options.memory_directory, servers=server_count,
+        disks_per_server=DISKS_PER_SERVER, disk_size=f"{disk_mebibytes}MiB", **flags,
     ) as cluster:
         ordinary_ids = list(cluster.list_disks())
         client_volumes = VolumeSet(cluster, "client", disk_count, client_bytes)

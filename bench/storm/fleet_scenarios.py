@@ -73,7 +73,7 @@ def run_two_waves(options: Options) -> JsonObject:
 
 def run_exposure(options: Options) -> JsonObject:
     """More flags expose extents while the work of earlier flags is queued."""
-    with open_fleet(options) as fleet:
+    with open_fleet(options, remaining_share=0.9) as fleet:
         cluster, archive_ids = fleet.cluster, fleet.archive_groups[0]
         late_ids = fleet.select_ordinary_disks(options.disk_count // 10)
         with fleet.record_client_load() as recording:

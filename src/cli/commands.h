@@ -12,6 +12,7 @@ void register_volume_commands(Command root);
 void register_health_commands(Command root);
 void register_disk_commands(Command root);
 void register_status_commands(Command root);
+void register_evacuation_commands(Command root);
 void register_settings_commands(Command root);
 void register_fsck_command(Command root);
 void register_map_commands(Command root);
@@ -27,6 +28,7 @@ inline constexpr std::array kCommandRegistrars = {
     register_health_commands,
     register_disk_commands,
     register_status_commands,
+    register_evacuation_commands,
     register_settings_commands,
     register_fsck_command,
     register_map_commands,

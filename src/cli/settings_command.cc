@@ -35,25 +35,9 @@ Result<void> update_settings(Invocation& invocation, ClusterSession& session,
   return {};
 }
 
-Action make_pause_action(bool is_paused) {
-  return make_cluster_action([=](Invocation& invocation, ClusterSession& session) -> Result<void> {
-    EVAC_TRY(session.call_controller(UpdateSettingsRequest{.is_evacuation_paused = is_paused}));
-    print_result(invocation, {{"evacuation_paused", is_paused}},
-                 is_paused ? "Evacuation is paused; repair of lost copies continues"
-                           : "Evacuation is running");
-    return {};
-  });
-}
-
 }  // namespace
 
 void register_settings_commands(Command root) {
-  Command evacuation = root.add_group("evacuation", "Pause and resume planned moves");
-  evacuation.add_command("pause", "Pause planned moves; repair of lost copies continues",
-                         {"evac evacuation pause"}, make_pause_action(true));
-  evacuation.add_command("resume", "Resume planned moves", {"evac evacuation resume"},
-                         make_pause_action(false));
-
   Command settings = root.add_command("settings", "Show or change the cluster-wide settings",
                                       {"evac settings", "evac settings set --grace-period 5m"},
                                       make_cluster_action(show_settings));

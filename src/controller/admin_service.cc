@@ -1,6 +1,7 @@
 #include "controller/admin_service.h"
 
 #include "controller/cluster_status.h"
+#include "controller/evacuation_plan.h"
 
 namespace evac {
 namespace {
@@ -88,6 +89,7 @@ AdminService::AdminService(ControllerState& controller, RpcServer& server)
   server.add_method(*this, &AdminService::set_disk_risk);
   server.add_method(*this, &AdminService::update_settings);
   server.add_method(*this, &AdminService::get_status);
+  server.add_method(*this, &AdminService::plan_evacuation);
   server.add_method(*this, &AdminService::list_events);
 }
 
@@ -107,6 +109,17 @@ Task<Result<ClusterStatus>> AdminService::get_status(const GetStatusRequest& /*r
   EVAC_CO_TRY(co_await prepare_fleet_read());
   EVAC_CO_TRY(controller_.check_reconciled());
   co_return compute_status(controller_);
+}
+
+Task<Result<EvacuationPlan>> AdminService::plan_evacuation(const PlanEvacuationRequest& request) {
+  EVAC_CO_TRY(co_await prepare_fleet_read());
+  EVAC_CO_TRY(controller_.check_reconciled());
+  for (const DiskId id : request.disks) {
+    if (EVAC_CO_TRY(find_disk(controller_.get_map(), id)).is_lost()) {
+      co_return make_error(ErrorCode::conflict, "{} has failed, so repair replaces its copies", id);
+    }
+  }
+  co_return compute_evacuation_plan(controller_.fleet, controller_.get_map(), request.disks);
 }
 
 Task<Result<EmptyResponse>> AdminService::change_disks(const ChangeDisksRequest& request,

@@ -18,6 +18,7 @@ class AdminService {
   Task<Result<Settings>> update_settings(const UpdateSettingsRequest& request,
                                          const RpcServer::Peer& peer);
   Task<Result<ClusterStatus>> get_status(const GetStatusRequest& request);
+  Task<Result<EvacuationPlan>> plan_evacuation(const PlanEvacuationRequest& request);
   Task<Result<ListEventsRequest::Response>> list_events(const ListEventsRequest& request);
 
  private:

@@ -6,7 +6,12 @@ namespace evac {
 namespace {
 
 constexpr double kMinimumBytesPerSecondPerDisk = 0.5e6;
-constexpr double kMinimumBytesPerSecondPerCluster = 24e6;
+constexpr double kMinimumBytesPerSecondPerCluster = 16e6;
+/// A drain starts at 1 MB/s per disk for each millisecond of baseline p99, within these bounds:
+/// the slower the clients' requests are anyway, the less a copy adds in proportion.
+constexpr double kInitialRatePerLatency = 1e9;
+constexpr double kMinimumInitialRate = 8e6;
+constexpr double kMaximumInitialRate = 24e6;
 /// With fewer operations a second, the cluster counts as idle.
 constexpr double kMinimumOperationRate = 20;
 constexpr Duration kLoadTimeConstant = 250ms;
@@ -51,11 +56,11 @@ double CopyThrottle::update_rate(const Observation& observation) {
   const bool is_idle =
       recent_operation_count_ < kMinimumOperationRate * to_seconds(kLoadTimeConstant);
   if (!baseline_time_) baseline_time_ = now;
-  if (observation.has_throttled_moves) last_throttled_time_ = now;
-  if (is_idle || now > last_throttled_time_ + kRateLifetime) {
-    for (Loop& loop : loops_) loop.rate = highest_rate_ = kInitialBytesPerSecond;
+  if (is_idle || !last_throttled_time_ || now > *last_throttled_time_ + kRateLifetime) {
+    for (Loop& loop : loops_) loop.rate = highest_rate_ = get_initial_rate();
     confirmation_count_ = 0;
   }
+  if (observation.has_throttled_moves) last_throttled_time_ = now;
 
   is_probing_ = !is_idle && observation.has_throttled_moves && !observation.has_unthrottled_moves &&
                 (is_probing_ || is_probe_due(observation));
@@ -79,6 +84,13 @@ double CopyThrottle::update_rate(const Observation& observation) {
 }
 
 double CopyThrottle::get_rate() const { return std::min(loops_[0].rate, loops_[1].rate); }
+
+double CopyThrottle::get_initial_rate() const {
+  const Duration p99 =
+      loops_[0].baseline.get_p99().value_or(loops_[1].baseline.get_p99().value_or(0s));
+  return std::clamp(to_seconds(p99) * kInitialRatePerLatency, kMinimumInitialRate,
+                    kMaximumInitialRate);
+}
 
 void CopyThrottle::update_load(const Observation& observation) {
   const Duration elapsed = observation.time - std::exchange(load_time_, observation.time);
@@ -124,7 +136,7 @@ void CopyThrottle::adjust_rate(Loop& loop, const Observation& observation) {
 
   if (loop.baseline.compare_measurement(window) == LatencyBaseline::Comparison::faster) {
     if (!load_drop_time_) load_drop_time_ = observation.time;
-    loop.rate = std::max(loop.rate, kInitialBytesPerSecond);
+    loop.rate = std::max(loop.rate, get_initial_rate());
     return;
   }
   const std::optional<Duration> p99 = loop.baseline.get_p99();
@@ -138,8 +150,8 @@ void CopyThrottle::adjust_rate(Loop& loop, const Observation& observation) {
   }
   loop.headroom_count = error > 0.5 ? loop.headroom_count + 1 : 0;
   const double step = kGain * error * std::clamp(loop.headroom_count, 1U, kMaximumGainMultiplier);
-  const double maximum_rate = std::max({loop.rate, kInitialBytesPerSecond,
-                                        kMaximumPeakMultiple * observation.peak_bytes_per_second});
+  const double maximum_rate = std::max(
+      {loop.rate, get_initial_rate(), kMaximumPeakMultiple * observation.peak_bytes_per_second});
   loop.rate = std::clamp(loop.rate * std::exp(step),
                          std::min(get_minimum_rate(observation.target_disk_count), maximum_rate),
                          maximum_rate);

@@ -11,9 +11,6 @@ namespace evac {
 /// The baseline is measured while no move runs. A long drain is interrupted for that by probes.
 class CopyThrottle {
  public:
-  /// The rate per target disk at which a drain under client load starts.
-  static constexpr double kInitialBytesPerSecond = 16e6;
-
   struct Observation {
     TimePoint time;
     /// Reported since the previous observation.
@@ -40,12 +37,13 @@ class CopyThrottle {
     LatencyBaseline baseline;
     LatencyHistogram window;
     TimePoint window_start;
-    double rate = kInitialBytesPerSecond;
+    double rate = 0;
     /// Consecutive windows with less than half of the permitted slow samples.
     uint32_t headroom_count = 0;
   };
 
   double get_rate() const;
+  double get_initial_rate() const;
   void restart_windows(TimePoint start_time);
   void measure_baseline(TimePoint now);
   void adjust_rate(Loop& loop, const Observation& observation);
@@ -57,12 +55,12 @@ class CopyThrottle {
   bool was_quiet_ = true;
   /// When the baseline was last measured, and the highest rate since.
   std::optional<TimePoint> baseline_time_;
-  double highest_rate_ = kInitialBytesPerSecond;
+  double highest_rate_ = 0;
   /// Consecutive probes that confirmed the baseline; each doubles the time to the next one.
   uint32_t confirmation_count_ = 0;
   /// When latency was first below the baseline although moves were running.
   std::optional<TimePoint> load_drop_time_;
-  TimePoint last_throttled_time_;
+  std::optional<TimePoint> last_throttled_time_;
   /// An exponentially decaying count of operations, as of `load_time_`.
   double recent_operation_count_ = 0;
   TimePoint load_time_;

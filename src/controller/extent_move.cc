@@ -18,12 +18,31 @@ PlacementRequest ExtentMove::make_placement_request() const {
   return {*size_bytes_, SpaceClass::planned_move, is_exposed ? 1U : 0U};
 }
 
-Task<Result<void>> ExtentMove::plan() {
+Task<Result<void>> ExtentMove::observe_extent() {
   observed_ = EVAC_CO_TRY(controller_.observe_entry(extent_));
   if (!size_bytes_) {
     size_bytes_ = EVAC_CO_TRY(co_await controller_.query_extent_size(extent_, observed_));
   }
+  co_return {};
+}
+
+Task<Result<void>> ExtentMove::plan() {
+  EVAC_CO_TRY(co_await observe_extent());
   co_return choose_target(DiskId::none);
+}
+
+Task<Result<void>> ExtentMove::plan_replacement(DiskId source, DiskId target) {
+  EVAC_CO_TRY(co_await observe_extent());
+  const ExtentEntry& entry = observed_.entry;
+  if (entry.is_moving() || !contains_disk(entry.current, source) || entry.has_member(target)) {
+    co_return make_error(ErrorCode::conflict, "extent={} has changed", extent_);
+  }
+  if (!has_room(controller_.fleet.get_disk(target), *size_bytes_, SpaceClass::planned_move)) {
+    co_return make_error(ErrorCode::no_space, "{} has no room for extent={}", target, extent_);
+  }
+  target_ = replace_disk(entry.current, source, target);
+  reserve_disks();
+  co_return {};
 }
 
 Result<void> ExtentMove::choose_target(DiskId excluded_disk) {

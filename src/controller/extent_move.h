@@ -20,7 +20,9 @@ class ExtentMove {
   /// Chooses the new write set and reserves space on it. ErrorCode::no_space if the extent is
   /// blocked for lack of a target.
   Task<Result<void>> plan();
-  /// Precondition: `plan` has succeeded.
+  /// Like `plan`, for a caller that has chosen the member to replace and its successor.
+  Task<Result<void>> plan_replacement(DiskId source, DiskId target);
+  /// Precondition: `plan` or `plan_replacement` has succeeded.
   Task<Result<void>> execute();
 
   Urgency get_urgency() const { return urgency_; }
@@ -34,6 +36,7 @@ class ExtentMove {
     Error error;
   };
 
+  Task<Result<void>> observe_extent();
   PlacementRequest make_placement_request() const;
   Result<void> choose_target(DiskId excluded_disk);
   void reserve_disks();

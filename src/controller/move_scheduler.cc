@@ -10,10 +10,6 @@ constexpr Duration kPollInterval = 50ms;
 constexpr Duration kRebuildInterval = 250ms;
 constexpr Duration kRebuildIntervalPerCandidate = 10us;
 
-/// Each urgency keeps about this much data in motion per disk, within the bounds below.
-constexpr uint64_t kMovingBytesPerDisk = 16 * kMiB;
-constexpr uint64_t kMinimumMovesPerDisk = 2;
-constexpr uint64_t kMaximumMovesPerDisk = 32;
 constexpr size_t kMaximumMoves = 32768;
 
 constexpr Duration kFirstRetryDelay = 50ms;
@@ -25,7 +21,9 @@ constexpr uint32_t kBlockingFailureCount = 8;
 }  // namespace
 
 Task<void> MoveScheduler::run() {
-  std::optional<std::pair<uint64_t, bool>> seen_conditions;
+  TaskScope rebalancing;
+  rebalancing.spawn(rebalancer_.run());
+  std::optional<std::tuple<uint64_t, bool, bool>> seen_conditions;
   TimePoint rebuild_time;
   TimePoint earliest_rebuild_time;
   while (true) {
@@ -39,9 +37,13 @@ Task<void> MoveScheduler::run() {
     }
     if (!controller_.fleet.has_heard_all() || !controller_.check_reconciled()) continue;
 
-    const std::pair conditions(controller_.fleet.get_condition_changes(),
-                               controller_.get_map().get_settings().is_evacuation_paused);
+    const Settings settings = controller_.get_map().get_settings();
+    const std::tuple conditions(controller_.fleet.get_condition_changes(),
+                                settings.is_evacuation_paused, settings.is_rebalancing_enabled);
     const bool have_conditions_changed = conditions != seen_conditions;
+    if (have_conditions_changed || !moves_.empty() || !deferrals_.empty()) {
+      rebalancer_.interrupt_moves();
+    }
     if (get_now() >= (have_conditions_changed ? earliest_rebuild_time : rebuild_time)) {
       seen_conditions = conditions;
       rebuild_queues(have_conditions_changed);
@@ -56,7 +58,8 @@ Task<void> MoveScheduler::run() {
 std::optional<Urgency> MoveScheduler::classify(ExtentId extent) const {
   const ExtentEntry* entry = controller_.get_map().find_entry(extent);
   if (entry == nullptr) return std::nullopt;
-  return classify_extent(controller_.fleet, controller_.get_map(), extent, *entry);
+  const auto urgency = classify_extent(controller_.fleet, controller_.get_map(), extent, *entry);
+  return urgency == Urgency::completion && rebalancer_.is_moving(extent) ? std::nullopt : urgency;
 }
 
 ExtentSet MoveScheduler::collect_candidates() {
@@ -123,9 +126,7 @@ size_t MoveScheduler::get_move_limit() const {
   const size_t disk_count = std::ranges::count_if(fleet.get_disks(), [&](const FleetDisk& disk) {
     return fleet.is_writable(disk) && !disk.record.is_flagged();
   });
-  const uint64_t moves_per_disk =
-      std::clamp(kMovingBytesPerDisk / controller_.get_map().get_cluster()->get_extent_size(),
-                 kMinimumMovesPerDisk, kMaximumMovesPerDisk);
+  const uint64_t moves_per_disk = get_moves_per_disk(*controller_.get_map().get_cluster());
   return std::min(std::max(disk_count, kReplicaCount) * moves_per_disk, kMaximumMoves);
 }
 
@@ -195,7 +196,16 @@ bool MoveScheduler::has_executing_moves(bool is_throttled) const {
     const bool is_match = (static_cast<Urgency>(index) >= Urgency::one_flagged) == is_throttled;
     if (is_match && running_counts_[index] > planning_counts_[index]) return true;
   }
-  return false;
+  return is_throttled && rebalancer_.has_moves();
+}
+
+uint64_t MoveScheduler::count_copies_to_replace(ExtentId extent) const {
+  const ExtentEntry* entry = controller_.get_map().find_entry(extent);
+  if (entry == nullptr) return 0;
+  return std::max<uint64_t>(1, std::ranges::count_if(entry->current, [&](DiskId disk) {
+                              const DiskRecord& record = controller_.fleet.get_disk(disk).record;
+                              return record.is_flagged() || !record.is_online();
+                            }));
 }
 
 BlockedWork MoveScheduler::summarize_blocked_work() const {
@@ -204,9 +214,10 @@ BlockedWork MoveScheduler::summarize_blocked_work() const {
     if (!deferral.obstacle) continue;
     if (blocked.extent_count++ == 0) blocked.reason = deferral.obstacle->message;
     if (deferral.obstacle->code == ErrorCode::no_space) {
-      blocked.byte_count += deferral.size_bytes.value_or(0);
+      blocked.byte_count += deferral.size_bytes.value_or(0) * count_copies_to_replace(extent);
     }
   }
+  blocked.byte_count = compute_required_capacity(controller_.fleet, blocked.byte_count);
   return blocked;
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "controller/extent_move.h"
+#include "controller/rebalancer.h"
 
 namespace evac {
 
@@ -8,7 +9,8 @@ namespace evac {
 /// first. It keeps no durable state, since the map shows what is left to do.
 class MoveScheduler {
  public:
-  explicit MoveScheduler(ControllerState& controller) : controller_(controller) {}
+  explicit MoveScheduler(ControllerState& controller)
+      : controller_(controller), rebalancer_(controller) {}
 
   Task<void> run();
   BlockedWork summarize_blocked_work() const;
@@ -43,9 +45,11 @@ class MoveScheduler {
   size_t get_move_limit() const;
   Task<void> run_move(ExtentId extent, RunningMove& running);
   void defer_extent(ExtentId extent, const ExtentMove& move, const Error& error);
+  uint64_t count_copies_to_replace(ExtentId extent) const;
   void erase_move(ExtentId extent);
 
   ControllerState& controller_;
+  Rebalancer rebalancer_;
   std::array<std::deque<ExtentId>, kUrgencyCount> queues_;
   std::array<size_t, kUrgencyCount> running_counts_{};
   std::array<size_t, kUrgencyCount> planning_counts_{};

@@ -14,6 +14,11 @@ constexpr double kElevatedRisk = 0.1;
 constexpr double kSharedBatchCost = 1.5;
 constexpr double kRandomCost = 1.0;
 
+/// Each urgency keeps about this much data in motion per disk, within the bounds below.
+constexpr uint64_t kMovingBytesPerDisk = 16 * kMiB;
+constexpr uint64_t kMinimumMovesPerDisk = 2;
+constexpr uint64_t kMaximumMovesPerDisk = 32;
+
 ReplicaSet make_replica_set(const DiskList& disks) {
   ReplicaSet set;
   std::ranges::partial_sort_copy(disks, set);
@@ -21,6 +26,41 @@ ReplicaSet make_replica_set(const DiskList& disks) {
 }
 
 }  // namespace
+
+double get_fill_level(const FleetDisk& disk) {
+  return static_cast<double>(disk.report.usage.used_bytes + disk.reserved_bytes) /
+         static_cast<double>(disk.record.capacity_bytes);
+}
+
+bool has_room(const FleetDisk& disk, uint64_t size_bytes, SpaceClass space_class) {
+  const StoreUsage& usage = disk.report.usage;
+  return usage.used_bytes + disk.reserved_bytes + size_bytes <=
+         usage.limit_bytes[std::to_underlying(space_class)];
+}
+
+bool has_elevated_risk(const FleetDisk& disk) { return disk.risk.risk >= kElevatedRisk; }
+
+uint64_t compute_required_capacity(const Fleet& fleet, uint64_t byte_count) {
+  for (const FleetDisk& disk : fleet.get_disks()) {
+    const StoreUsage& usage = disk.report.usage;
+    const uint64_t limit_bytes = usage.limit_bytes[std::to_underlying(SpaceClass::planned_move)];
+    if (limit_bytes == 0) continue;
+    return static_cast<uint64_t>(static_cast<unsigned __int128>(byte_count) * usage.capacity_bytes /
+                                 limit_bytes);
+  }
+  return byte_count;
+}
+
+uint64_t get_moves_per_disk(const ClusterRecord& cluster) {
+  return std::clamp(kMovingBytesPerDisk / cluster.get_extent_size(), kMinimumMovesPerDisk,
+                    kMaximumMovesPerDisk);
+}
+
+ReplicaSet replace_disk(ReplicaSet disks, DiskId source, DiskId target) {
+  std::ranges::replace(disks, source, target);
+  std::ranges::sort(disks);
+  return disks;
+}
 
 bool Placement::is_usable(const ExtentEntry& entry, DiskId disk) const {
   return fleet_.is_writable(fleet_.get_disk(disk)) && !contains_disk(entry.evicted, disk);
@@ -42,7 +82,7 @@ bool Placement::has_shared_server(const ReplicaSet& disks) const {
   return shares_server({disks[0]}, disks[1]) || shares_server({disks[0], disks[1]}, disks[2]);
 }
 
-size_t Placement::count_racks(const DiskList& disks) const {
+size_t Placement::count_racks(std::span<const DiskId> disks) const {
   DiskList distinct;
   for (const DiskId disk : disks) {
     if (!shares_rack(distinct, disk)) distinct.push_back(disk);
@@ -53,10 +93,8 @@ size_t Placement::count_racks(const DiskList& disks) const {
 bool Placement::is_eligible(const FleetDisk& disk, const DiskList& chosen,
                             const TargetFilter& filter) const {
   const DiskId id = disk.record.id;
-  const StoreUsage& usage = disk.report.usage;
   return fleet_.is_writable(disk) && (filter.allows_flagged || !disk.record.is_flagged()) &&
-         usage.used_bytes + disk.reserved_bytes + filter.size_bytes <=
-             usage.limit_bytes[std::to_underlying(filter.space_class)] &&
+         has_room(disk, filter.size_bytes, filter.space_class) &&
          !contains_disk(filter.excluded_disks, id) && !shares_server(chosen, id) &&
          (filter.allows_shared_rack || !shares_rack(chosen, id));
 }
@@ -84,8 +122,7 @@ bool Placement::add_best_target(DiskList& chosen, const TargetFilter& filter) co
   const auto consider_disk = [&](const FleetDisk& disk) {
     if (!is_eligible(disk, chosen, filter)) return;
     ++eligible_count;
-    const std::tuple cost(disk.risk.risk >= kElevatedRisk,
-                          filter.size_bytes > 0 ? disk.copy_count : 0,
+    const std::tuple cost(has_elevated_risk(disk), filter.size_bytes > 0 ? disk.copy_count : 0,
                           compute_fill_cost(disk, chosen), disk.record.id);
     best = std::min(cost, best.value_or(cost));
   };
@@ -105,7 +142,8 @@ void Placement::add_safe_targets(DiskList& chosen, TargetFilter filter, size_t r
   }
   filter.allows_shared_rack = true;
   while (chosen.size() < kReplicaCount &&
-         count_racks(chosen) + (kReplicaCount - chosen.size() - 1) >= rack_count &&
+         count_racks({chosen.data(), chosen.size()}) + (kReplicaCount - chosen.size() - 1) >=
+             rack_count &&
          add_best_target(chosen, filter)) {
   }
 }
@@ -120,6 +158,19 @@ void Placement::add_any_targets(DiskList& chosen, TargetFilter filter) const {
       }
     }
   }
+}
+
+std::optional<std::pair<DiskId, DiskId>> Placement::find_rack_replacement(
+    const ReplicaSet& disks) const {
+  const TargetFilter filter{state_.get_cluster()->get_extent_size(), SpaceClass::planned_move};
+  for (const DiskId source : disks) {
+    DiskList chosen(disks.begin(), disks.end());
+    chosen.erase(std::ranges::find(chosen, source));
+    if (!shares_rack(chosen, source)) continue;
+    if (!add_best_target(chosen, filter)) break;
+    return std::pair(source, chosen.back());
+  }
+  return std::nullopt;
 }
 
 Result<ReplicaSet> Placement::place_new_extent(const DiskList& holders) {
@@ -168,7 +219,7 @@ ReplicaSet Placement::choose_write_set(const ExtentEntry& entry,
   filter.excluded_disks.assign(entry.evicted.begin(), entry.evicted.end());
   filter.excluded_disks.push_back(request.excluded_disk);
   if (request.space_class == SpaceClass::planned_move) {
-    const size_t present_rack_count = count_racks({entry.current.begin(), entry.current.end()});
+    const size_t present_rack_count = count_racks(entry.current);
     add_safe_targets(chosen, filter, std::min(fleet_.get_rack_count(), present_rack_count));
   }
   keep_members(entry.current, can_stay);

@@ -14,6 +14,17 @@ struct PlacementRequest {
   DiskId excluded_disk = DiskId::none;
 };
 
+/// Returns the share of the disk that is used or reserved.
+double get_fill_level(const FleetDisk& disk);
+bool has_room(const FleetDisk& disk, uint64_t size_bytes, SpaceClass space_class);
+/// Such a disk is a target only when no other is eligible.
+bool has_elevated_risk(const FleetDisk& disk);
+/// Returns the disk capacity that planned moves need for `byte_count` of data.
+uint64_t compute_required_capacity(const Fleet& fleet, uint64_t byte_count);
+/// Returns the number of concurrent moves per target disk that keeps the disks busy.
+uint64_t get_moves_per_disk(const ClusterRecord& cluster);
+ReplicaSet replace_disk(ReplicaSet disks, DiskId source, DiskId target);
+
 /// Chooses disks for extents. Two copies never share a server. Within that limit it prefers, in
 /// this order, distinct racks, unflagged disks, few copies in progress, a low risk, a low fill
 /// level and distinct firmware batches. A planned move takes no flagged disk and gives up no rack.
@@ -32,6 +43,10 @@ class Placement {
   bool is_usable(const ExtentEntry& entry, DiskId disk) const;
   /// True if two of `disks` are in one server, which happens when a disk is moved.
   bool has_shared_server(const ReplicaSet& disks) const;
+  size_t count_racks(std::span<const DiskId> disks) const;
+  /// Returns a member of `disks` that shares a rack with another, and a disk in a further rack that
+  /// has room for a whole extent.
+  std::optional<std::pair<DiskId, DiskId>> find_rack_replacement(const ReplicaSet& disks) const;
 
  private:
   struct TargetFilter {
@@ -44,7 +59,6 @@ class Placement {
 
   bool shares_server(const DiskList& chosen, DiskId disk) const;
   bool shares_rack(const DiskList& chosen, DiskId disk) const;
-  size_t count_racks(const DiskList& disks) const;
   bool is_eligible(const FleetDisk& disk, const DiskList& chosen, const TargetFilter& filter) const;
   double compute_fill_cost(const FleetDisk& disk, const DiskList& chosen) const;
   bool add_best_target(DiskList& chosen, const TargetFilter& filter) const;

@@ -47,8 +47,8 @@ struct ExtentEntry {
   std::optional<ReplicaSet> next;
   /// Former values of `next` since the last cutover.
   std::vector<ReplicaSet> retained;
-  /// Healthy-looking disks that this transition avoids, because they refused a write of the extent
-  /// or are being rebalanced. Only placement reads it.
+  /// Healthy-looking disks that this transition avoids, because they refused a write of the extent.
+  /// Only placement reads it.
   std::vector<DiskId> evicted;
 };
 

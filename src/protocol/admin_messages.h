@@ -128,6 +128,37 @@ struct GetStatusRequest {
   using Response = ClusterStatus;
 };
 
+struct EvacuationPlan {
+  struct Target {
+    DiskId disk = DiskId::none;
+    uint64_t byte_count = 0;
+    /// The used share of the disk after the drain.
+    double fill_level = 0;
+  };
+
+  /// The disks to drain, and what they hold.
+  std::vector<DiskId> disks;
+  uint64_t byte_count = 0;
+  uint64_t extent_count = 0;
+  /// Extents with two or more copies on `disks`.
+  uint64_t exposed_extent_count = 0;
+  std::vector<Target> targets;
+  /// The time that the copies to `targets` take at the assumed rate.
+  Duration duration{};
+  double bytes_per_second_per_disk = 0;
+  /// Extents that would keep a flagged copy, and the capacity whose addition would unblock them.
+  uint64_t blocked_extent_count = 0;
+  uint64_t shortfall_bytes = 0;
+};
+
+/// Predicts the drain of the flagged disks together with `disks`.
+struct PlanEvacuationRequest {
+  static constexpr Method kMethod = Method::plan_evacuation;
+  using Response = EvacuationPlan;
+
+  std::vector<DiskId> disks;
+};
+
 struct ListEventsRequest {
   static constexpr Method kMethod = Method::list_events;
   struct Response {

@@ -15,6 +15,7 @@ constexpr uint32_t kSmallExtentBlocks = 64;
 /// A rotational disk pays one seek for each batch.
 constexpr size_t kRotationalBatchBlocks = 64;
 constexpr size_t kSolidStateBatchBlocks = 16;
+constexpr Duration kThrottledBatchInterval = 25ms;
 constexpr size_t kBatchesPerJob = 2;
 constexpr size_t kBatchesPerDisk = 4;
 constexpr size_t kMaximumUnscrubbedCopies = 65536;
@@ -163,21 +164,39 @@ class Synchronization {
     EVAC_CO_TRY(co_await store_blocks(std::move(zero_blocks)));
     std::ranges::sort(positions);
 
-    const size_t batch_size = disk_.store->get_device().get_properties().is_rotational
-                                  ? kRotationalBatchBlocks
-                                  : kSolidStateBatchBlocks;
-    co_return co_await run_concurrently(
-        divide_rounding_up(positions.size(), batch_size), kBatchesPerJob, [&](size_t batch_index) {
-          const std::span rest = std::span(positions).subspan(batch_index * batch_size);
-          std::vector<uint32_t> indices;
-          for (const uint32_t position : rest.first(std::min(rest.size(), batch_size))) {
-            indices.push_back(table.response.blocks[position].index);
-          }
-          return copy_batch(source, std::move(indices), batch_size * kBatchesPerDisk);
-        });
+    size_t next_index = 0;
+    const auto copy_batches = [&](size_t /*worker_index*/) -> Task<Result<void>> {
+      Result<void> result;
+      while (result && next_index < positions.size()) {
+        std::vector<uint32_t> indices(std::min(get_batch_size(), positions.size() - next_index));
+        for (uint32_t& index : indices)
+          index = table.response.blocks[positions[next_index++]].index;
+        result = co_await copy_batch(source, std::move(indices));
+      }
+      next_index = positions.size();
+      co_return result;
+    };
+    const size_t worker_count =
+        std::min<size_t>(kBatchesPerJob, divide_rounding_up(positions.size(), get_batch_size()));
+    co_return co_await run_concurrently(worker_count, worker_count, copy_batches);
   }
 
-  Task<Result<void>> copy_batch(DiskId source, std::vector<uint32_t> indices, size_t window_size) {
+  bool is_rotational() const { return disk_.store->get_device().get_properties().is_rotational; }
+
+  size_t get_maximum_batch_size() const {
+    return is_rotational() ? kRotationalBatchBlocks : kSolidStateBatchBlocks;
+  }
+
+  /// At a low rate, clients of a solid-state disk notice many small batches less than few large.
+  size_t get_batch_size() const {
+    if (is_rotational() || job_.priority <= IoPriority::exposed) return get_maximum_batch_size();
+    const double block_count =
+        shard_.copy_bytes_per_second * to_seconds(kThrottledBatchInterval) / kBlockSize;
+    return static_cast<size_t>(std::clamp<double>(block_count, 1, kSolidStateBatchBlocks));
+  }
+
+  Task<Result<void>> copy_batch(DiskId source, std::vector<uint32_t> indices) {
+    const size_t window_size = get_maximum_batch_size() * kBatchesPerDisk;
     Semaphore& window = disk_.copy_windows.try_emplace(job_.priority, window_size).first->second;
     const Semaphore::Permit permit = co_await window.acquire(indices.size());
     EVAC_CO_TRY(co_await wait_for_throttle(indices.size() * kBlockSize));
