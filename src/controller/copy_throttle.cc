@@ -165,7 +165,10 @@ bool CopyThrottle::is_probe_due(const Observation& observation) const {
   const bool has_baseline = loops_[0].baseline.get_p99() || loops_[1].baseline.get_p99();
   const bool has_rate_dropped = get_rate() * kSuspectRateDrop <= highest_rate_ ||
                                 get_rate() <= get_minimum_rate(observation.target_disk_count);
-  return (!has_baseline || has_rate_dropped) && age >= kEarlyProbeInterval * backoff;
+  const bool is_provisional =
+      loops_[0].baseline.is_provisional() || loops_[1].baseline.is_provisional();
+  return (!has_baseline || is_provisional || has_rate_dropped) &&
+         age >= kEarlyProbeInterval * backoff;
 }
 
 }  // namespace evac

@@ -5,6 +5,10 @@
 namespace evac {
 namespace {
 
+/// A restarted server gets this long to verify its replicas before they cancel the grace period of
+/// their peers. Otherwise a cold start repairs the extents of every server that starts a bit later.
+constexpr Duration kVerificationTime = 3s;
+
 bool is_degraded(const FleetDisk& disk, ExtentId extent) {
   const DiskReport& report = disk.report;
   return report.degraded_extent_count > report.degraded_extents.size() ||
@@ -38,7 +42,8 @@ bool needs_repair(const Fleet& fleet, const Settings& settings, ExtentId extent,
            (is_absent(disk) && now >= disk.absence_start + settings.grace_period);
   };
   const auto is_endangered = [&](const FleetDisk& disk) {
-    return is_flagged(disk) || (!is_absent(disk) && is_degraded(disk, extent));
+    return is_flagged(disk) || (!is_absent(disk) && is_degraded(disk, extent) &&
+                                now >= disk.registration_time + kVerificationTime);
   };
   return count_disks(fleet, entry.current, is_overdue) > 0 ||
          count_disks(fleet, entry.current, is_endangered) > 0;

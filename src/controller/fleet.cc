@@ -66,6 +66,7 @@ void Fleet::update_record(const DiskRecord& record) {
   if (is_absent(record) && !is_absent(previous)) disk.absence_start = get_now();
   if (previous.shard_instance != record.shard_instance) {
     // Until its first heartbeat, the new process counts as just heard from and wholly unverified.
+    disk.registration_time = get_now();
     disk.session = std::make_shared<ShardSession>();
     disk.session->heartbeat_tick = tick_;
     disk.report = {.usage = disk.report.usage, .degraded_extent_count = UINT32_MAX};

@@ -26,6 +26,8 @@ struct FleetDisk {
   uint32_t batch_number = 0;
   /// When this controller saw the disk become offline or slow.
   TimePoint absence_start;
+  /// When this controller saw the disk's present process register it.
+  TimePoint registration_time;
 
   /// Has no peer until the process that the record names has sent a heartbeat.
   std::shared_ptr<ShardSession> session = std::make_shared<ShardSession>();

@@ -49,7 +49,8 @@ LatencyBaseline::Comparison LatencyBaseline::compare_measurement(
 
 std::optional<Duration> LatencyBaseline::get_p99() const {
   if (pool_.get_count() < kMinimumSampleCount) return std::nullopt;
-  return pool_.get_quantile(0.99);
+  const double rank_deviation = std::sqrt(0.01 * 0.99 / static_cast<double>(pool_.get_count()));
+  return pool_.get_quantile(0.99 - rank_deviation);
 }
 
 }  // namespace evac

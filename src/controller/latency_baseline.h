@@ -22,8 +22,11 @@ class LatencyBaseline {
   Comparison add_measurement(const LatencyHistogram& measurement);
   /// Returns `similar` unless the difference is both substantial and statistically significant.
   Comparison compare_measurement(const LatencyHistogram& measurement) const;
-  /// Returns nothing while the pool has too few samples.
+  /// Returns an estimate that is one standard error low, so that few samples do not loosen the
+  /// limit; nothing while the pool has too few samples.
   std::optional<Duration> get_p99() const;
+  /// True if the pool has just been started, so that further measurements improve it much.
+  bool is_provisional() const { return !measurements_.empty() && measurements_.size() < 3; }
 
  private:
   std::deque<LatencyHistogram> measurements_;

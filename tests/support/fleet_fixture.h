@@ -1,0 +1,113 @@
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include "controller/fleet.h"
+#include "support/virtual_runtime.h"
+
+namespace evac {
+
+/// A Fleet and a map that a test changes directly. Extents are 1 MiB, and planned moves may fill
+/// 80% of a disk.
+class FleetFixture : public testing::Test {
+ protected:
+  static constexpr VolumeId kVolume{1};
+  static constexpr uint64_t kDiskSize = 100 * kMiB;
+
+  FleetFixture() {
+    tasks_.spawn(internal::store_result(cache_.run(), cache_result_));
+    runtime_.run_for(1ms);
+    store_.apply_change(encode_record(kClusterKey, ClusterRecord{.extent_blocks = 16}));
+    store_.apply_change(encode_record(make_volume_key(kVolume), VolumeRecord{kVolume, "volume"}));
+  }
+
+  const MapState& get_map() const { return cache_.get_state(); }
+
+  DiskId add_disk(int server, int rack) {
+    const DiskRecord record{.id = DiskId{static_cast<uint32_t>(fleet.get_disks().size() + 1)},
+                            .server = fmt::format("server-{}", server),
+                            .rack = fmt::format("rack-{}", rack),
+                            .shard_instance = get_random().draw_uuid(),
+                            .capacity_bytes = kDiskSize};
+    store_.apply_change(encode_record(make_disk_key(record.id), record));
+    const StoreUsage usage{kDiskSize, 0, {80 * kMiB, 87 * kMiB, 93 * kMiB}};
+    fleet.record_heartbeat(
+        {.shard_instance = record.shard_instance, .disks = {{.disk = record.id, .usage = usage}}},
+        peer_);
+    return record.id;
+  }
+
+  /// Adds `count` disks, each in its own server and rack.
+  void add_disks(int count) {
+    for (int index = 0; index < count; ++index) {
+      const auto number = static_cast<int>(fleet.get_disks().size() + 1);
+      add_disk(number, number);
+    }
+  }
+
+  void flag_disk(uint32_t number) {
+    DiskRecord record = fleet.get_disk(DiskId{number}).record;
+    record.drain_cause = DrainCause::operator_order;
+    store_.apply_change(encode_record(make_disk_key(record.id), record));
+  }
+
+  void advance_time(Duration duration) { runtime_.run_for(duration); }
+
+  void set_presence(uint32_t number, DiskPresence presence) {
+    DiskRecord record = fleet.get_disk(DiskId{number}).record;
+    record.presence = presence;
+    store_.apply_change(encode_record(make_disk_key(record.id), record));
+  }
+
+  void set_used_bytes(uint32_t number, uint64_t byte_count) {
+    fleet.get_disk(DiskId{number}).report.usage.used_bytes = byte_count;
+  }
+
+  static ReplicaSet make_set(uint32_t first, uint32_t second, uint32_t third) {
+    return {DiskId{first}, DiskId{second}, DiskId{third}};
+  }
+
+  /// Adds `count` full extents.
+  void add_extents(const ReplicaSet& disks, uint32_t count = 1) {
+    for (; count > 0; --count) {
+      const ExtentId extent{kVolume, get_map().get_extent_count(kVolume)};
+      const ExtentPage* stored = get_map().find_page(extent);
+      ExtentPage page = stored != nullptr ? *stored : ExtentPage();
+      page.push_back({Epoch::first, disks});
+      store_.apply_change(encode_record(make_page_key(extent), page));
+      for (const DiskId disk : disks) fleet.get_disk(disk).report.usage.used_bytes += kMiB;
+    }
+  }
+
+ private:
+  class ScriptedStore final : public MapStore {
+   public:
+    void apply_change(const KeyValue& change) { visitor_({change}, Revision{++revision_}); }
+
+    Task<Result<Revision>> commit(Transaction /*transaction*/) override {
+      co_return make_error(ErrorCode::unavailable, "the scripted store takes no transactions");
+    }
+    Task<Result<Revision>> get_revision() override { co_return Revision{revision_}; }
+    Task<Result<Revision>> load_snapshot(KeyVisitor /*visitor*/) override { return get_revision(); }
+    Task<Error> watch_changes(Revision /*revision*/, ChangeVisitor visitor) override {
+      visitor_ = std::move(visitor);
+      while (true) co_await sleep_for(1h);
+    }
+
+   private:
+    std::underlying_type_t<Revision> revision_ = 1;
+    ChangeVisitor visitor_;
+  };
+
+  VirtualRuntime runtime_;
+  ScriptedStore store_;
+  MapCache cache_{store_, Revision::none};
+  RpcServer::Peer peer_ = std::make_shared<RpcPeer>();
+  std::optional<Result<Revision>> cache_result_;
+  TaskScope tasks_;
+
+ protected:
+  Fleet fleet{cache_};
+};
+
+}  // namespace evac

@@ -1,0 +1,137 @@
+#include "controller/copy_throttle.h"
+
+#include <gtest/gtest.h>
+
+#include <cmath>
+#include <deque>
+
+#include "base/random.h"
+
+namespace evac {
+namespace {
+
+/// Clients whose latency is exponential, and grows with the copy rate of 300 ms earlier.
+class CopyThrottleTest : public testing::TestWithParam<uint64_t> {
+ protected:
+  static constexpr size_t kDiskCount = 100;
+
+  struct Outcome {
+    double p99_ratio = 0;
+    double mean_rate = 0;
+  };
+
+  Outcome run_for(Duration duration) {
+    LatencyHistogram total;
+    double rate_sum = 0;
+    for (auto tick = duration / 100ms; tick > 0; --tick) {
+      const bool is_copying = observation.has_throttled_moves;
+      const double copy_rate = is_copying ? std::min(rates_.front(), disk_limit) : 0;
+      observation.time += 100ms;
+      observation.peak_bytes_per_second = copy_rate;
+      observation.latencies = {};
+      for (int index = 0; index < operations_per_tick; ++index) {
+        const double mean_seconds = to_seconds(mean_latency) * (1 + copy_rate / doubling_rate);
+        const Duration latency = from_seconds(-mean_seconds * std::log1p(-random_.draw_fraction()));
+        (random_.draw_bool(0.76) ? observation.latencies.reads : observation.latencies.writes)
+            .record(latency);
+        total.record(latency);
+      }
+      rates_.pop_front();
+      rates_.push_back(throttle_.update_rate(observation));
+      rate_sum += copy_rate;
+    }
+    return {to_seconds(total.get_quantile(0.99)) / (to_seconds(mean_latency) * std::log(100)),
+            rate_sum / static_cast<double>(duration / 100ms)};
+  }
+
+  void start_drain() {
+    run_for(20s);
+    observation.has_throttled_moves = true;
+  }
+
+  double get_rate() const { return rates_.back(); }
+
+  CopyThrottle::Observation observation{.time = TimePoint(1h), .target_disk_count = kDiskCount};
+  int operations_per_tick = 330;
+  Duration mean_latency = 5ms;
+  /// The copy rate at which latency doubles, and the one that the disks cannot exceed.
+  double doubling_rate = 20e6;
+  double disk_limit = 200e6;
+
+ private:
+  Random random_{GetParam()};
+  CopyThrottle throttle_;
+  std::deque<double> rates_ = {0, 0, 0};
+};
+
+TEST_P(CopyThrottleTest, HoldsConfiguredRatioAndUsesMostOfIt) {
+  start_drain();
+  for (const double ratio : {1.25, 2.0}) {
+    observation.latency_ratio = ratio;
+    const Outcome outcome = run_for(120s);
+    EXPECT_LE(outcome.p99_ratio, ratio);
+    EXPECT_GE(outcome.mean_rate, 0.5 * (ratio - 1) * doubling_rate);
+  }
+}
+
+TEST_P(CopyThrottleTest, MeasuresBaselineWhenDrainIsAlreadyRunning) {
+  observation.has_throttled_moves = true;
+  run_for(15s);
+  EXPECT_LE(run_for(120s).p99_ratio, 1.25);
+}
+
+TEST_P(CopyThrottleTest, IsNotSlowedByNoiseOfFewSamples) {
+  operations_per_tick = 5;
+  doubling_rate = 1e12;
+  disk_limit = 20e6;
+  start_drain();
+  EXPECT_GE(run_for(120s).mean_rate, 0.6 * disk_limit);
+}
+
+TEST_P(CopyThrottleTest, RecoversFromRiseOfLoad) {
+  start_drain();
+  run_for(30s);
+  mean_latency *= 3;
+  run_for(15s);
+  const Outcome outcome = run_for(60s);
+  EXPECT_LE(outcome.p99_ratio, 1.25);
+  EXPECT_GE(outcome.mean_rate, 0.1 * doubling_rate);
+}
+
+TEST_P(CopyThrottleTest, ProgressesAtSaturationAndSpeedsUpWithinTwoSeconds) {
+  mean_latency = 200ms;
+  doubling_rate = 0.2e6;
+  start_drain();
+  run_for(10s);
+  const double saturated_rate = run_for(60s).mean_rate;
+  EXPECT_GE(saturated_rate, 0.6 * CopyThrottle::get_minimum_rate(kDiskCount));
+  EXPECT_LE(saturated_rate, 2 * CopyThrottle::get_minimum_rate(kDiskCount));
+
+  mean_latency = 5ms;
+  doubling_rate = 100e6;
+  run_for(2s);
+  EXPECT_GE(get_rate(), 10e6);
+}
+
+TEST_P(CopyThrottleTest, LowersBaselineAfterFallOfLoad) {
+  mean_latency = 50ms;
+  start_drain();
+  run_for(30s);
+  mean_latency = 5ms;
+  run_for(15s);
+  EXPECT_LE(run_for(60s).p99_ratio, 1.25);
+}
+
+TEST_P(CopyThrottleTest, RemovesLimitWithinTwoSecondsOfLastClientRequest) {
+  start_drain();
+  run_for(10s);
+  EXPECT_FALSE(std::isinf(get_rate()));
+  operations_per_tick = 0;
+  run_for(2s);
+  EXPECT_TRUE(std::isinf(get_rate()));
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, CopyThrottleTest, testing::Range<uint64_t>(0, 10));
+
+}  // namespace
+}  // namespace evac
