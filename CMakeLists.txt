@@ -6,7 +6,8 @@ include(cmake/dependencies.cmake)
 include(cmake/components.cmake)
 
 # A component may include headers only from the components that it lists, directly or transitively.
-evac_add_component(base fmt::fmt spdlog::spdlog Boost::headers PkgConfig::isal PkgConfig::uring Threads::Threads)
+evac_add_component(base fmt::fmt spdlog::spdlog Boost::headers PkgConfig::isal PkgConfig::uring Threads::Threads
+                   nlohmann_json::nlohmann_json)
 evac_add_component(net evac_base OpenSSL::SSL)
 evac_add_component(health evac_base nlohmann_json::nlohmann_json ZLIB::ZLIB ${CSV_LIBRARY})
 evac_add_component(device evac_health PkgConfig::uring)
@@ -19,6 +20,7 @@ evac_add_component(client evac_protocol)
 evac_add_component(controller evac_protocol)
 evac_add_component(nbd evac_client)
 evac_add_component(config evac_protocol tomlplusplus::tomlplusplus)
+evac_add_component(web evac_config)
 evac_add_component(bench evac_client evac_config PkgConfig::nbd)
 
 enable_testing()

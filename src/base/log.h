@@ -5,19 +5,27 @@
 #include <string>
 #include <string_view>
 
+/// One line on stderr for each record, whatever the arguments contain; see docs/monitoring.md.
 namespace evac {
 
 enum class LogLevel : uint8_t { debug, info, warning, error, off };
+enum class LogFormat : uint8_t { text, json };
 
-/// Sets the process name shown in every line and the lowest level written. Lines go to stderr.
-void configure_log(const std::string& process_name, LogLevel level);
+/// Sets the process name shown in every line and the lowest level written. Precondition: no other
+/// thread is logging.
+void configure_log(const std::string& process_name, LogLevel level,
+                   LogFormat format = LogFormat::text);
 bool is_log_enabled(LogLevel level);
-void write_log(LogLevel level, std::string_view message);
+void write_log(LogLevel level, fmt::string_view format, fmt::format_args arguments);
 
-/// Messages have the form "event in words: key=value key=value".
+/// `format` has the form "event in words: key={} key={}". A JSON record takes its fields from the
+/// placeholders of `format`, so the text of an argument cannot add or change a field.
 template <typename... Args>
 void log_message(LogLevel level, fmt::format_string<Args...> format, Args&&... args) {
-  if (is_log_enabled(level)) write_log(level, fmt::format(format, std::forward<Args>(args)...));
+  if (is_log_enabled(level)) write_log(level, format, fmt::make_format_args(args...));
 }
+
+/// Reports `cause` at any log level, and exits with status 1 without waiting for other threads.
+[[noreturn]] void exit_with_error(std::string_view cause);
 
 }  // namespace evac

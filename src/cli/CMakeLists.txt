@@ -11,4 +11,4 @@ if(NOT EVAC_SANITIZERS)
   target_link_libraries(evac PRIVATE ${MIMALLOC_LIBRARY})
 endif()
 target_link_libraries(evac PRIVATE evac_bench evac_config evac_controller evac_etcd evac_nbd
-                      evac_storage CLI11::CLI11)
+                      evac_storage evac_web CLI11::CLI11)

@@ -5,6 +5,8 @@
 #include "cli/drain_progress.h"
 #include "cli/local/cluster_layout.h"
 #include "cli/output.h"
+#include "config/risk_scores.h"
+#include "config/text_file.h"
 #include "protocol/storage_messages.h"
 
 namespace evac {
@@ -15,6 +17,7 @@ struct DiskOptions {
   std::string id;
   bool is_waiting = false;
   std::optional<double> risk;
+  std::string path;
 };
 
 struct AddOptions {
@@ -22,30 +25,6 @@ struct AddOptions {
   std::string address;
   AddDiskRequest request;
 };
-
-Json convert_to_json(const DiskSummary& disk) {
-  const DiskRecord& record = disk.record;
-  return {{"id", fmt::format("{}", record.id)},
-          {"server", record.server},
-          {"rack", record.rack},
-          {"firmware", record.firmware},
-          {"state", get_state_name(disk.state)},
-          {"risk", disk.risk.risk},
-          {"used_bytes", disk.used_bytes},
-          {"capacity_bytes", record.capacity_bytes},
-          {"extent_count", disk.extent_count},
-          {"model", record.model},
-          {"path", record.path},
-          {"address", record.address},
-          {"slow", record.is_slow},
-          {"copied_block_count", disk.copied_block_count},
-          {"client_request_count", disk.client_request_count},
-          {"read_errors", disk.faults.read_errors},
-          {"write_errors", disk.faults.write_errors},
-          {"checksum_errors", disk.faults.checksum_errors},
-          {"service_time_seconds", to_seconds(disk.service_time)},
-          {"risk_reasons", disk.risk.reasons}};
-}
 
 std::string describe_state(const DiskSummary& disk) {
   return fmt::format("{}{}", get_state_name(disk.state), disk.record.is_slow ? " (slow)" : "");
@@ -134,17 +113,24 @@ Result<void> wait_for_disks(Invocation& invocation, ClusterSession& session,
   return {};
 }
 
-Result<std::optional<double>> parse_risk(std::string_view text) {
-  if (text == "none") return std::nullopt;
-  return EVAC_TRY(parse_fraction(text));
-}
-
 Result<void> set_disk_risk(Invocation& invocation, ClusterSession& session,
                            const DiskOptions& options) {
   const DiskId disk = EVAC_TRY(parse_disk_id(options.id));
-  EVAC_TRY(session.call_controller(SetDiskRiskRequest{disk, options.risk}));
+  EVAC_TRY(session.call_controller(SetDiskRiskRequest{{{disk, options.risk}}}));
   print_change(invocation, options.risk ? "External risk set" : "External risk withdrawn",
                {options.id});
+  return {};
+}
+
+Result<void> import_risk_scores(Invocation& invocation, ClusterSession& session,
+                                const DiskOptions& options) {
+  const auto scores =
+      parse_risk_scores(EVAC_TRY(read_text_file(options.path, kMaximumRiskScoreBytes)));
+  if (!scores)
+    return make_error(scores.error().code, "{}: {}", options.path, scores.error().message);
+  EVAC_TRY(session.call_controller(SetDiskRiskRequest{*scores}, SetDiskRiskRequest::kTimeout));
+  print_result(invocation, {{"score_count", scores->size()}},
+               fmt::format("External risk scores imported: {}", scores->size()));
   return {};
 }
 
@@ -260,6 +246,13 @@ void register_disk_commands(Command root) {
       .add_option(id, options->id, parse_text)
       .add_option({"RISK", "", "A score in 0..1, or none to withdraw it", Presence::required},
                   options->risk, parse_risk);
+  group
+      .add_command("import-risk", "Set the external risk scores of many disks from a file",
+                   {"evac disk import-risk scores.csv", "model | evac disk import-risk /dev/stdin"},
+                   make_cluster_action(import_risk_scores, options))
+      .add_option(
+          {"FILE", "", "CSV or a JSON array, with the fields id and risk", Presence::required},
+          options->path, parse_text);
 }
 
 }  // namespace evac

@@ -3,15 +3,12 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <array>
 #include <cstdio>
 
 namespace evac {
 
 void print_result(const Invocation& invocation, const Json& document, std::string_view text) {
-  const std::string output = invocation.is_json
-                                 ? document.dump(2, ' ', false, Json::error_handler_t::replace)
-                                 : std::string(text);
+  const std::string output = invocation.is_json ? format_json(document, 2) : std::string(text);
   // run_command_line reports write errors.
   if (!output.empty()) std::puts(output.c_str());
 }
@@ -35,12 +32,6 @@ std::string format_table(std::vector<TableRow> rows) {
     line.erase(line.find_last_not_of(' ') + 1);
   }
   return fmt::to_string(fmt::join(lines, "\n"));
-}
-
-std::string_view get_state_name(DiskState state) {
-  constexpr std::array kNames = {"active", "draining", "drained", "offline", "failed"};
-  const size_t index = std::to_underlying(state);
-  return index < kNames.size() ? kNames[index] : "unknown";
 }
 
 std::string describe_client_latency(const ClusterStatus& status) {

@@ -1,15 +1,13 @@
 #pragma once
 
-#include <nlohmann/json.hpp>
 #include <string>
 #include <vector>
 
 #include "cli/command.h"
-#include "protocol/admin_messages.h"
+#include "web/admin_json.h"
 
 namespace evac {
 
-using Json = nlohmann::ordered_json;
 using TableRow = std::vector<std::string>;
 
 /// Prints `document` if --json was given, otherwise `text` as one or more lines, on stdout.
@@ -19,7 +17,6 @@ void print_result(const Invocation& invocation, const Json& document, std::strin
 /// cells can hold names that other users chose.
 std::string format_table(std::vector<TableRow> rows);
 
-std::string_view get_state_name(DiskState state);
 std::string describe_client_latency(const ClusterStatus& status);
 std::string describe_blocked_extents(const ClusterStatus& status);
 

@@ -40,8 +40,7 @@ Task<Result<std::unique_ptr<BlockStore>>> open_store(const StorageConfig& config
   EventLoop loop;
   const Error error =
       loop.run(run_storage_shard(network, opener, config.get_shard_options(shard_index)));
-  fmt::print(stderr, "evac: {}\n", error.message);
-  std::_Exit(EXIT_FAILURE);
+  exit_with_error(error.message);
 }
 
 Error run_role(Network& network, StorageConfig config) {
@@ -76,7 +75,7 @@ Result<void> run_process(Invocation& invocation, const RunOptions& options) {
                  fmt::format("The configuration of {} is valid", config.name));
     return {};
   }
-  configure_log(config.name, config.log_level);
+  configure_log(config.name, config.log_level, config.log_format);
   ::umask(S_IRWXG | S_IRWXO);
   EVAC_TRY(create_private_directory(config.data_directory));
   TcpNetwork network;

@@ -1,5 +1,3 @@
-#include <fmt/chrono.h>
-
 #include <map>
 
 #include "cli/cluster_session.h"
@@ -8,30 +6,6 @@
 
 namespace evac {
 namespace {
-
-std::string_view get_health_name(ClusterHealth health) {
-  if (health == ClusterHealth::ok) return "ok";
-  return health == ClusterHealth::degraded ? "degraded" : "critical";
-}
-
-Json convert_to_json(const ClusterStatus& status) {
-  return {{"health", get_health_name(status.health)},
-          {"min_copies", status.min_copies},
-          {"extents_at_risk", status.extents_at_risk},
-          {"extents_blocked", status.extents_blocked},
-          {"moves_active", status.moves_active},
-          {"cutovers_total", status.cutovers_total},
-          {"blocks_moved_total", status.blocks_moved_total},
-          {"extent_count", status.extent_count},
-          {"extents_degraded", status.extents_degraded},
-          {"blocked_reason", status.blocked_reason},
-          {"blocked_bytes", status.blocked_bytes},
-          {"evacuation_paused", status.settings.is_evacuation_paused},
-          {"read_p99_seconds", to_seconds(status.read_p99)},
-          {"write_p99_seconds", to_seconds(status.write_p99)},
-          {"leader", status.leader},
-          {"revision", std::to_underlying(status.revision)}};
-}
 
 std::vector<TableRow> describe_disks(const std::vector<DiskSummary>& disks) {
   std::map<DiskState, size_t> counts;
@@ -84,12 +58,8 @@ Result<void> list_events(Invocation& invocation, ClusterSession& session,
   std::vector<TableRow> rows = {{"TIME", "EVENT", "DISK", "MESSAGE"}};
   for (const EventRecord& event : EVAC_TRY(session.call_controller(ListEventsRequest{})).events) {
     if (selected_disk && event.disk != *selected_disk) continue;
-    const std::string time = fmt::format(
-        "{:%Y-%m-%dT%H:%M:%SZ}", fmt::gmtime(std::chrono::system_clock::to_time_t(event.time)));
-    const std::string disk = event.disk == DiskId::none ? "" : fmt::format("{}", event.disk);
-    document.push_back(
-        {{"time", time}, {"kind", event.kind}, {"disk", disk}, {"message", event.message}});
-    rows.push_back({time, event.kind, disk, event.message});
+    const Json& row = document.emplace_back(convert_to_json(event));
+    rows.push_back({row["time"], event.kind, row["disk"], event.message});
   }
   print_result(invocation, document, format_table(rows));
   return {};

@@ -160,6 +160,8 @@ Result<RoleConfig> load_role_config(const std::filesystem::path& path) {
 
   RoleConfig config;
   table.read_required("name", config.name, parse_text);
+  table.read_optional("log_format", config.log_format,
+                      make_enumeration_parser<LogFormat>({"text", "json"}));
   table.read_optional(
       "log_level", config.log_level,
       make_enumeration_parser<LogLevel>({"debug", "info", "warning", "error", "off"}));

@@ -38,6 +38,7 @@ struct ControllerConfig {
 struct RoleConfig {
   std::string name;
   LogLevel log_level = LogLevel::info;
+  LogFormat log_format = LogFormat::text;
   /// Absolute. Relative disk paths are resolved against it.
   std::filesystem::path data_directory;
   std::variant<StorageConfig, ControllerConfig, EtcdMemberOptions, GatewayOptions> role;

@@ -8,6 +8,7 @@ namespace {
 
 /// Each changed disk takes one key for its record and one for its event.
 constexpr size_t kDisksPerTransaction = Transaction::kMaximumSize / 2;
+constexpr size_t kConcurrentScoreCommits = 4;
 
 Result<DiskRecord> find_disk(const MapState& state, DiskId id) {
   const DiskRecord* record = state.find_disk(id);
@@ -63,6 +64,29 @@ Result<std::string> apply_action(const Fleet& fleet, const MapState& state, Disk
                                                                                           : "";
   }
   return make_error(ErrorCode::invalid_argument, "unknown action={}", std::to_underlying(action));
+}
+
+Result<void> validate_scores(const MapState& state, std::span<const ExternalRisk> scores) {
+  std::set<DiskId> disks;
+  for (const auto& [disk, risk] : scores) {
+    if (risk && !(*risk >= 0 && *risk <= 1)) {
+      return make_error(ErrorCode::invalid_argument, "risk={} of {} is outside 0..1", *risk, disk);
+    }
+    EVAC_TRY(find_disk(state, disk));
+    if (!disks.insert(disk).second) {
+      return make_error(ErrorCode::invalid_argument, "{} has more than one score", disk);
+    }
+  }
+  return {};
+}
+
+/// Skips a disk that was removed after the validation, which discards a score anyway.
+void add_score_change(const MapState& state, const ExternalRisk& score, Transaction& transaction) {
+  Result<DiskRecord> record = find_disk(state, score.disk);
+  if (!record || std::exchange(record->external_risk, score.risk) == score.risk) return;
+  record->acknowledged_external_risk =
+      std::min(record->acknowledged_external_risk, score.risk.value_or(0));
+  add_guarded_change(transaction, state, encode_record(make_disk_key(score.disk), *record));
 }
 
 Result<void> validate_settings(const Settings& settings) {
@@ -157,18 +181,23 @@ Task<Result<EmptyResponse>> AdminService::change_disks(const ChangeDisksRequest&
 
 Task<Result<EmptyResponse>> AdminService::set_disk_risk(const SetDiskRiskRequest& request,
                                                         const RpcServer::Peer& peer) {
-  if (request.risk && !(*request.risk >= 0 && *request.risk <= 1)) {
-    co_return make_error(ErrorCode::invalid_argument, "risk={} is outside 0..1", *request.risk);
-  }
-  EVAC_CO_TRY(co_await controller_.update_map(
-      peer, [&](const MapState& state, Transaction& transaction) -> Result<void> {
-        DiskRecord record = EVAC_TRY(find_disk(state, request.disk));
-        if (std::exchange(record.external_risk, request.risk) == request.risk) return {};
-        record.acknowledged_external_risk =
-            std::min(record.acknowledged_external_risk, request.risk.value_or(0));
-        add_guarded_change(transaction, state, encode_record(make_disk_key(record.id), record));
-        return {};
-      }));
+  EVAC_CO_TRY(co_await controller_.cache.catch_up());
+  EVAC_CO_TRY(validate_scores(controller_.get_map(), request.scores));
+  const auto commit_batch = [&](size_t batch_index) -> Task<Result<void>> {
+    const auto rest = std::span(request.scores).subspan(batch_index * Transaction::kMaximumSize);
+    EVAC_CO_TRY(co_await controller_.update_map(
+        peer, [&](const MapState& state, Transaction& transaction) -> Result<void> {
+          for (const ExternalRisk& score :
+               rest.first(std::min(rest.size(), Transaction::kMaximumSize))) {
+            add_score_change(state, score, transaction);
+          }
+          return {};
+        }));
+    co_return {};
+  };
+  EVAC_CO_TRY(co_await run_concurrently(
+      divide_rounding_up(request.scores.size(), Transaction::kMaximumSize), kConcurrentScoreCommits,
+      commit_batch));
   co_return EmptyResponse{};
 }
 

@@ -35,7 +35,10 @@ class DiskSupervisor {
       if (transaction.changes.empty()) continue;
       // A failed change is built again from the state that it then finds.
       if (co_await controller_.cache.commit(std::move(transaction))) {
-        for (const std::string& line : log_lines_) log_message(LogLevel::info, "{}", line);
+        for (const EventRecord& event : pending_log_events_) {
+          log_message(LogLevel::info, "disk event: kind={} disk={} detail={}", event.kind,
+                      event.disk, event.message);
+        }
       } else {
         is_backlogged = false;
       }
@@ -47,7 +50,7 @@ class DiskSupervisor {
     const MapState& state = controller_.get_map();
     const Duration slow_threshold = compute_slow_threshold();
     Transaction transaction;
-    log_lines_.clear();
+    pending_log_events_.clear();
     for (const FleetDisk& disk : fleet_.get_disks()) {
       if (transaction.changes.size() + kChangesPerDisk > Transaction::kMaximumSize) break;
       if (disk.record.is_lost()) continue;
@@ -78,7 +81,7 @@ class DiskSupervisor {
   }
 
   void add_event(const std::string& kind, const DiskRecord& record, const std::string& message) {
-    log_lines_.push_back(fmt::format("disk {}: disk={} {}", kind, record.id, message));
+    pending_log_events_.push_back({.kind = kind, .disk = record.id, .message = message});
     events_.push_back(encode_event(kind, record.id, message));
   }
 
@@ -165,7 +168,7 @@ class DiskSupervisor {
   const Fleet& fleet_;
   std::map<DiskId, Suspicion> suspicions_;
   std::vector<KeyValue> events_;
-  std::vector<std::string> log_lines_;
+  std::vector<EventRecord> pending_log_events_;
 };
 
 }  // namespace

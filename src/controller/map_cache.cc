@@ -31,7 +31,7 @@ Task<void> MapCache::follow_store() {
         [&](const KeyValue& key, Revision modified) { apply_change(loaded, key, modified); });
     if (!revision) {
       if (std::exchange(last_message, revision.error().message) != revision.error().message) {
-        log_message(LogLevel::warning, "cannot load the map: {}", last_message);
+        log_message(LogLevel::warning, "cannot load the map: cause={}", last_message);
       }
       continue;
     }
@@ -48,7 +48,7 @@ Task<void> MapCache::follow_store() {
           for (const KeyValue& change : changes) apply_change(state_, change, committed);
           if (!outcome_) publish_revision(committed);
         });
-    log_message(LogLevel::info, "reloading the map: {}", error.message);
+    log_message(LogLevel::info, "reloading the map: cause={}", error.message);
   }
 }
 

@@ -188,7 +188,7 @@ void MoveScheduler::defer_extent(ExtentId extent, const ExtentMove& move, const 
   log_message(deferral.failure_count == kBlockingFailureCount && error.code != ErrorCode::no_space
                   ? LogLevel::warning
                   : LogLevel::debug,
-              "move failed: extent={} {}", extent, error.message);
+              "move failed: extent={} cause={}", extent, error.message);
 }
 
 bool MoveScheduler::has_executing_moves(bool is_throttled) const {

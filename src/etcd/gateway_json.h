@@ -3,7 +3,7 @@
 #include <boost/json/value.hpp>
 #include <span>
 
-#include "etcd/http.h"
+#include "net/http.h"
 
 /// The JSON conventions of etcd's gateway: bytes are base64, 64-bit integers are strings, and
 /// false, zero and empty fields are omitted. An accessor returns the default value for a field

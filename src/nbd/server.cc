@@ -31,7 +31,7 @@ struct Selection {
 
 void log_abnormal_end(const Error& error) {
   if (error.code == ErrorCode::unavailable) return;
-  log_message(LogLevel::warning, "closing NBD connection: cause={:?}", error.message);
+  log_message(LogLevel::warning, "closing NBD connection: cause={}", error.message);
 }
 
 }  // namespace

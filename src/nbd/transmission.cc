@@ -160,7 +160,7 @@ class Session {
   void report_failure(const Request& request, const Error& error) {
     if (get_now() >= next_log_time_) {
       next_log_time_ = get_now() + kFailureLogInterval;
-      log_message(LogLevel::warning, "request failed: command={} offset={} length={}: {}",
+      log_message(LogLevel::warning, "request failed: command={} offset={} length={} cause={}",
                   request.command.value(), request.offset.value(), request.length.value(),
                   error.message);
     }

@@ -90,7 +90,7 @@ Task<void> RpcServer::serve_connection(std::shared_ptr<Connection> connection) {
     }
     if (!frame) {
       if (frame.error().code == ErrorCode::unavailable) co_return;
-      log_message(LogLevel::warning, "closing connection: {}", frame.error().message);
+      log_message(LogLevel::warning, "closing connection: cause={}", frame.error().message);
       connection->send_frame(FrameKind::error, 0, 0, encode_message(frame.error()));
       std::ignore = co_await run_with_timeout(1s, connection->flush_output());
       co_return;

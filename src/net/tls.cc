@@ -43,7 +43,7 @@ class TlsListener final : public Listener {
         co_await run_with_timeout(kHandshakeTimeout, context_.upgrade_server(std::move(stream)));
     if (!upgraded) {
       const bool is_rejected = upgraded.error().code == ErrorCode::permission_denied;
-      log_message(is_rejected ? LogLevel::warning : LogLevel::debug, "handshake failed: {}",
+      log_message(is_rejected ? LogLevel::warning : LogLevel::debug, "handshake failed: cause={}",
                   upgraded.error().message);
       co_return;
     }

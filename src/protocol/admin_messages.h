@@ -77,13 +77,21 @@ struct ChangeDisksRequest {
   std::vector<DiskId> disks;
 };
 
-struct SetDiskRiskRequest {
-  static constexpr Method kMethod = Method::set_disk_risk;
-  using Response = EmptyResponse;
-
+struct ExternalRisk {
   DiskId disk = DiskId::none;
   /// A score in 0..1 from the operator's own model; absent to withdraw it.
   std::optional<double> risk;
+};
+
+/// Validates all scores before it changes any. After a transient error, some may have been set.
+struct SetDiskRiskRequest {
+  static constexpr Method kMethod = Method::set_disk_risk;
+  using Response = EmptyResponse;
+  /// Allows for one commit for every Transaction::kMaximumSize scores.
+  static constexpr Duration kTimeout = 60s;
+
+  /// Each disk at most once.
+  std::vector<ExternalRisk> scores;
 };
 
 /// Absent fields keep their value.

@@ -29,7 +29,8 @@ Task<void> synchronize_degraded_replicas(ShardState& shard, HostedDisk& disk) {
               shard, disk, found->second, IoPriority::repair, DiskId::none, TimePoint::max());
           if (!result) {
             log_message(is_transient(result.error().code) ? LogLevel::debug : LogLevel::warning,
-                        "synchronization failed: disk={} {}", disk.id, result.error().message);
+                        "synchronization failed: disk={} cause={}", disk.id,
+                        result.error().message);
           }
           co_return {};
         });

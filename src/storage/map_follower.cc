@@ -120,7 +120,7 @@ Task<void> follow_controller(ShardState& shard, RpcClient& controller) {
       const Error& error = outcome->error();
       if (error.code == ErrorCode::conflict) co_return;
       if (!is_transient(error.code) && std::exchange(last_error, error.message) != error.message) {
-        log_message(LogLevel::error, "heartbeat refused: {}", error.message);
+        log_message(LogLevel::error, "heartbeat refused: cause={}", error.message);
       }
       co_await sleep_for(kRetryDelay);
       continue;

@@ -64,7 +64,8 @@ class ShardInstance {
     while (true) {
       auto response = co_await shard_.controllers.call(request, kControllerTimeout);
       if (response || !is_transient(response.error().code)) co_return response;
-      log_message(LogLevel::warning, "waiting for a controller: {}", response.error().message);
+      log_message(LogLevel::warning, "waiting for a controller: cause={}",
+                  response.error().message);
     }
   }
 
@@ -94,7 +95,7 @@ class ShardInstance {
         {.path = specification.path},
         co_await open_store_(specification, {shard_.cluster.id, shard_.cluster.extent_blocks})};
     if (!disk.store) {
-      log_message(LogLevel::error, "cannot open disk: path={} {}", specification.path,
+      log_message(LogLevel::error, "cannot open disk: path={} cause={}", specification.path,
                   disk.store.error().message);
       co_return disk;
     }

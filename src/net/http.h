@@ -7,7 +7,7 @@
 #include "base/ids.h"
 #include "net/network.h"
 
-/// The subset of HTTP/1.1 that etcd's JSON gateway and peer port need.
+/// The subset of HTTP/1.1 that etcd's JSON gateway and peer port and the web server need.
 namespace evac {
 
 /// Limit of a buffered body, or of one line of a streamed body.
@@ -17,7 +17,7 @@ inline constexpr size_t kMaximumHttpBodySize = 256 * kMiB;
 template <bool IsRequest>
 class HttpReader {
  public:
-  HttpReader();
+  explicit HttpReader(size_t maximum_body_size = kMaximumHttpBodySize);
 
   /// Reads from `stream` once. Malformed input is ErrorCode::unavailable.
   Task<Result<void>> receive_some(Stream& stream);
@@ -25,6 +25,8 @@ class HttpReader {
 
   bool is_header_complete() const { return parser_.is_header_done(); }
   bool is_complete() const { return parser_.is_done(); }
+  /// True if the declared or the buffered size of the body exceeds `maximum_body_size`.
+  bool is_body_too_large() const;
   /// True if the connection can carry another message.
   bool is_reusable() const { return is_complete() && parser_.keep_alive() && unparsed_.empty(); }
   auto& get_message() { return parser_.get(); }
@@ -33,6 +35,7 @@ class HttpReader {
   Result<void> parse_input();
 
   boost::beast::http::parser<IsRequest, boost::beast::http::string_body> parser_;
+  size_t maximum_body_size_;
   std::string unparsed_;
 };
 
@@ -50,6 +53,8 @@ struct HttpRequest {
 struct HttpResponse {
   unsigned status = 0;
   std::string body;
+  /// Additional header lines to send, each ending in CRLF.
+  std::string headers;
 };
 
 Task<Result<void>> send_http_request(Stream& stream, const std::string& host,

@@ -1,4 +1,4 @@
-#include "etcd/http.h"
+#include "net/http.h"
 
 #include "base/buffer.h"
 #include "base/codec.h"
@@ -13,7 +13,8 @@ constexpr size_t kReadSize = 64 * kKiB;
 }  // namespace
 
 template <bool IsRequest>
-HttpReader<IsRequest>::HttpReader() {
+HttpReader<IsRequest>::HttpReader(size_t maximum_body_size)
+    : maximum_body_size_(maximum_body_size) {
   parser_.body_limit(boost::none);  // The limit would count the consumed part of a streamed body.
 }
 
@@ -34,6 +35,12 @@ Task<Result<void>> HttpReader<IsRequest>::receive_all(Stream& stream) {
 }
 
 template <bool IsRequest>
+bool HttpReader<IsRequest>::is_body_too_large() const {
+  return is_header_complete() && (parser_.content_length().value_or(0) > maximum_body_size_ ||
+                                  parser_.get().body().size() > maximum_body_size_);
+}
+
+template <bool IsRequest>
 Result<void> HttpReader<IsRequest>::parse_input() {
   std::string_view input = unparsed_;
   boost::beast::error_code error;
@@ -41,13 +48,10 @@ Result<void> HttpReader<IsRequest>::parse_input() {
     // The header is parsed alone, because the body reserves its declared length.
     parser_.eager(is_header_complete());
     input.remove_prefix(parser_.put(boost::asio::buffer(input.data(), input.size()), error));
-    const uint64_t declared_size = is_header_complete() ? parser_.content_length().value_or(0) : 0;
-    if (declared_size > kMaximumHttpBodySize) error = boost::beast::http::error::body_limit;
+    if (is_body_too_large()) error = boost::beast::http::error::body_limit;
   }
   unparsed_.erase(0, unparsed_.size() - input.size());
-  if (unparsed_.size() > kReadSize || get_message().body().size() > kMaximumHttpBodySize) {
-    error = boost::beast::http::error::buffer_overflow;
-  }
+  if (unparsed_.size() > kReadSize) error = boost::beast::http::error::buffer_overflow;
   if (!error || error == boost::beast::http::error::need_more) return {};
   return make_error(ErrorCode::unavailable, "malformed HTTP message: {}", error.message());
 }
@@ -66,8 +70,8 @@ Task<Result<void>> send_http_request(Stream& stream, const std::string& host,
 
 Task<Result<void>> send_http_response(Stream& stream, const HttpResponse& response) {
   const std::string text =
-      fmt::format("HTTP/1.1 {} \r\nConnection: close\r\nContent-Length: {}\r\n\r\n{}",
-                  response.status, response.body.size(), response.body);
+      fmt::format("HTTP/1.1 {} \r\nConnection: close\r\n{}Content-Length: {}\r\n\r\n{}",
+                  response.status, response.headers, response.body.size(), response.body);
   co_return co_await write_all(stream, to_bytes(text));
 }
 

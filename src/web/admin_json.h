@@ -1,0 +1,23 @@
+#pragma once
+
+#include <nlohmann/json.hpp>
+#include <string>
+
+#include "protocol/admin_messages.h"
+
+/// The JSON documents that the command line and the HTTP interface share; see docs/cli.md.
+namespace evac {
+
+using Json = nlohmann::ordered_json;
+
+/// Replaces invalid UTF-8. A negative `indentation` gives a single line.
+std::string format_json(const Json& document, int indentation = -1);
+
+std::string_view get_state_name(DiskState state);
+std::string_view get_health_name(ClusterHealth health);
+
+Json convert_to_json(const DiskSummary& disk);
+Json convert_to_json(const ClusterStatus& status);
+Json convert_to_json(const EventRecord& event);
+
+}  // namespace evac
