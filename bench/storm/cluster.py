@@ -15,7 +15,7 @@ from typing import Any
 MIB = 1 << 20
 BLOCK_SIZE = 64 << 10
 POLL_INTERVAL = 0.05
-DRAIN_TIMEOUT = 600
+DRAIN_TIMEOUT = 180
 
 JsonObject = dict[str, Any]
 

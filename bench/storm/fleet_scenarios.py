@@ -5,7 +5,7 @@ import signal
 import time
 
 from cluster import JsonObject, Options, wait_until
-from fleet import READ_SHARE, STORM_DIVISOR, compare_latency, open_fleet
+from fleet import DISKS_PER_SERVER, READ_SHARE, STORM_DIVISOR, compare_latency, open_fleet
 from recording import Recording, run_load
 
 HDD_MB_PER_SECOND = 150
@@ -51,6 +51,9 @@ def run_waves(options: Options, wave_count: int) -> JsonObject:
             "drained_gb": flagged_bytes / 1e9,
             "drain_seconds": duration,
             "mb_per_second_per_disk": flagged_bytes / 1e6 / duration / healthy_count,
+            "middle_mb_per_second_per_disk": recording.compute_copy_rate(
+                start_time + duration / 4, end_time - duration / 4
+            ) / healthy_count,
         }
     return make_result(recording, figures, {
         "baseline read p99 <= 35 ms": figures["baseline"]["read_p99_ms"] <= 35,
@@ -151,7 +154,8 @@ def run_saturation(options: Options) -> JsonObject:
 
 def run_server_death(options: Options) -> JsonObject:
     """A server is killed at the peak of the storm. The grace period is 0, so that all is repair."""
-    with open_fleet(options, grace_period="0s") as fleet:
+    remaining_share = 1 - DISKS_PER_SERVER / options.disk_count
+    with open_fleet(options, remaining_share=remaining_share, grace_period="0s") as fleet:
         cluster, disk_ids = fleet.cluster, fleet.archive_groups[0]
         pid = cluster.list_processes()["storage-3"]["pid"]
         with fleet.record_client_load() as recording:
