@@ -93,7 +93,9 @@ uint32_t IoScheduler::get_piece_slots(IoPriority priority) const {
 
 StoreStatistics IoScheduler::get_statistics() const {
   const Duration oldest_age = requests_.empty() ? 0s : get_now() - requests_.front().start_time;
-  return {faults_, std::max(service_time_, oldest_age), client_stream_count_};
+  // An old value would make an idle disk the reference that hides a slow one.
+  const bool is_idle = get_now() - last_completion_time_ > kServiceTimeLifetime;
+  return {faults_, std::max(is_idle ? 0s : service_time_, oldest_age), client_stream_count_};
 }
 
 void IoScheduler::enqueue_stream(IoStream& stream) {
