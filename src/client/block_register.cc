@@ -12,6 +12,8 @@ constexpr Duration kFirstRetryDelay = 2ms;
 constexpr Duration kMaximumRetryDelay = 50ms;
 /// A write that has waited this long asks whether the replica that it waits for is slow.
 constexpr Duration kSlowWriteInterval = 300ms;
+/// The first such wait if a replica has said so itself.
+constexpr Duration kKnownSlowWriteDelay = 20ms;
 /// A pause of this process counts for at most this much of the I/O timeout.
 constexpr Duration kMaximumChargePerAttempt = 6s;
 /// How long an error that is probably permanent is retried. Space that was just freed is reported
@@ -315,7 +317,10 @@ Task<Result<void>> BlockRegister::attempt_write(Operation& operation, ReplicaRou
     std::ignore = co_await request_replacement(operation, *observed);
     round.notify_progress();
   };
-  TimePoint inquiry_time = operation.update_time + kSlowWriteInterval;
+  const bool has_slow_disk =
+      std::ranges::any_of(write_set, [&](DiskId disk) { return context_.selector.is_slow(disk); });
+  TimePoint inquiry_time =
+      operation.update_time + (has_slow_disk ? kKnownSlowWriteDelay : kSlowWriteInterval);
   while (!round.get_pending_disks().empty() && !round.get_redirect() &&
          std::ranges::none_of(write_set, has_failed)) {
     const bool is_overdue = !co_await round.wait_for_progress(inquiry_time);
@@ -326,9 +331,11 @@ Task<Result<void>> BlockRegister::attempt_write(Operation& operation, ReplicaRou
     if (latest->entry.epoch > entry.epoch || operation.elapsed > context_.io_timeout) break;
     if (!is_overdue) continue;
     inquiry_time = get_now() + kSlowWriteInterval;
-    const auto* slow_disk = std::ranges::find_if(write_set, is_missing);
-    if (slow_disk != write_set.end() && inquiries.is_empty()) {
-      blame_disk(*slow_disk, {ErrorCode::timeout});
+    const DiskId slow_disk = std::ranges::max(write_set, {}, [&](DiskId disk) {
+      return std::pair(is_missing(disk), context_.selector.is_slow(disk));
+    });
+    if (is_missing(slow_disk) && inquiries.is_empty()) {
+      blame_disk(slow_disk, {ErrorCode::timeout});
       inquiries.spawn(ask_about_slow_disk(std::move(latest)));
     }
   }

@@ -20,7 +20,9 @@ double ReplicaSelector::estimate_cost(DiskId disk, TimePoint now) {
   const Load& load = loads_[disk];
   double cost = load.pending_reads + get_random().draw_fraction();
   if (now < load.status_time + kQueueLengthLifetime) cost += load.queue_length;
-  if (now < load.status_time + kHealthLifetime && load.is_unhealthy) cost += kUnhealthyCost;
+  if (now < load.status_time + kHealthLifetime && (load.is_flagged || load.is_slow)) {
+    cost += kUnhealthyCost;
+  }
   if (now < load.penalty_end) cost += kPenaltyCost;
   RpcClient* connection = directory_.find_connection(disk);
   if (connection == nullptr) return cost + kPenaltyCost;
@@ -53,7 +55,8 @@ DiskId ReplicaSelector::select_version_source(DiskId first, DiskId second) {
 void ReplicaSelector::record_status(DiskId disk, const ReplicaStatus& status) {
   Load& load = loads_[disk];
   load.queue_length = status.queue_length;
-  load.is_unhealthy = status.is_unhealthy;
+  load.is_flagged = status.is_flagged;
+  load.is_slow = status.is_slow;
   load.status_time = get_now();
 }
 

@@ -18,6 +18,8 @@ class ReplicaSelector {
   void begin_read(DiskId disk) { ++loads_[disk].pending_reads; }
   void end_read(DiskId disk) { --loads_[disk].pending_reads; }
   void record_status(DiskId disk, const ReplicaStatus& status);
+  /// True if the last answer of `disk` said that the map records it as slow.
+  bool is_slow(DiskId disk) { return loads_[disk].is_slow; }
   /// Avoids for a while a disk that failed or was overtaken by a hedged request.
   void penalize_disk(DiskId disk);
 
@@ -29,7 +31,8 @@ class ReplicaSelector {
   struct Load {
     uint32_t pending_reads = 0;
     uint32_t queue_length = 0;
-    bool is_unhealthy = false;
+    bool is_flagged = false;
+    bool is_slow = false;
     TimePoint status_time;
     TimePoint penalty_end;
   };

@@ -37,7 +37,8 @@ struct ReplicaStatus {
   Revision peer_start_revision = Revision::none;
   /// Hints for the choice of a replica to read from.
   uint32_t queue_length = 0;
-  bool is_unhealthy = false;
+  bool is_flagged = false;
+  bool is_slow = false;
 };
 
 struct ReadBlockRequest {

@@ -66,7 +66,8 @@ ReplicaStatus ReplicaService::make_current_status(const Target& target) const {
           .map_revision = shard_.revision,
           .peer_start_revision = target.replica->peer_start_revision,
           .queue_length = disk.store->get_statistics().client_queue_length,
-          .is_unhealthy = disk.instruction.is_flagged || disk.instruction.is_slow};
+          .is_flagged = disk.instruction.is_flagged,
+          .is_slow = disk.instruction.is_slow};
 }
 
 ReplicaStatus ReplicaService::make_status(const Target& target) const {

@@ -126,7 +126,7 @@ class Synchronization {
     }
     std::ranges::sort(sources, {}, [&](DiskId disk) {
       const ReplicaStatus& status = tables_.get_tables().at(disk).response.status;
-      return std::tuple(disk != job_.preferred_source, status.is_unhealthy,
+      return std::tuple(disk != job_.preferred_source, status.is_slow, status.is_flagged,
                         !contains_disk(observed_.entry.current, disk), status.queue_length, disk);
     });
     return sources;

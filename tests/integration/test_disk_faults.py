@@ -216,3 +216,18 @@ def test_swapped_disks_are_recognised_or_refused_but_never_reformatted(cluster, 
     assert_contents(cluster.connect("volume"), contents)
     assert set(cluster.list_disk_ids()) == disk_ids
     assert_three_copies(cluster)
+
+
+def test_moderately_slow_disk_leaves_the_write_set(start_cluster):
+    cluster = start_cluster(grace_period="10m")
+    cluster.create_volume("volume", MIB)
+    handle = cluster.connect("volume")
+    slow_disk = cluster.locate_block("volume", 0)["disks"][0]
+    cluster.run("sim", "slow", slow_disk, "--latency", "150ms")
+
+    def has_left_write_set():
+        handle.pwrite(os.urandom(BLOCK_SIZE), 0)
+        location = cluster.locate_block("volume", 0)
+        return slow_disk not in location["next_disks" if location["moving"] else "disks"]
+
+    wait_until(has_left_write_set, f"a write set without {slow_disk}")
