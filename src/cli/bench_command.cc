@@ -17,6 +17,7 @@ enum class Transport : uint8_t { library, nbd };
 
 struct BenchArguments {
   bench::BenchOptions options;
+  TransportSecurity security;
   std::vector<std::string> volume_names;
   std::vector<std::string> uris;
   std::optional<uint64_t> volume_count;
@@ -82,11 +83,12 @@ Result<std::vector<VolumeRecord>> prepare_volumes(ClusterSession& session,
 
 /// An ordinary volume has one writer, so it uses one gateway; a shared volume uses all.
 std::vector<std::string> select_uris(const VolumeRecord& volume, size_t volume_index,
-                                     const std::vector<std::string>& gateways) {
+                                     const ClientConfig& config) {
+  const std::vector<std::string>& gateways = config.gateways;
   std::vector<std::string> uris;
   for (size_t index = 0; index < gateways.size(); ++index) {
     if (volume.is_shared || index == volume_index % gateways.size()) {
-      uris.push_back(fmt::format("nbd://{}/{}", gateways[index], volume.name));
+      uris.push_back(format_nbd_uri(config, index, volume.name));
     }
   }
   return uris;
@@ -100,9 +102,10 @@ Result<void> select_cluster_volumes(Invocation& invocation, BenchArguments& argu
     return make_error(ErrorCode::not_found, "--via nbd: the configuration lists no gateway");
   }
   arguments.options.client.controllers = config.controllers;
+  arguments.security = config.security;
   std::vector<bench::BenchVolume>& volumes = arguments.options.volumes;
   for (const VolumeRecord& volume : EVAC_TRY(prepare_volumes(session, arguments))) {
-    volumes.push_back({volume.name, uses_nbd ? select_uris(volume, volumes.size(), config.gateways)
+    volumes.push_back({volume.name, uses_nbd ? select_uris(volume, volumes.size(), config)
                                              : std::vector<std::string>()});
   }
   return {};
@@ -179,7 +182,7 @@ Result<void> run_benchmark(Invocation& invocation, BenchArguments& arguments) {
   for (const int signal_number : {SIGINT, SIGTERM}) {
     std::signal(signal_number, [](int) { is_stop_requested = true; });
   }
-  TcpNetwork network;
+  ClusterNetwork network(arguments.security, options.client.controllers);
   return print_report(invocation, EVAC_TRY(bench::run_bench(network, options, is_stop_requested)));
 }
 

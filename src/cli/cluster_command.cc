@@ -90,14 +90,19 @@ Result<void> check_new_directory(const ClusterLayout& layout) {
                            error_number);
 }
 
+Result<ClientConfig> prepare_start(const ClusterLayout& layout,
+                                   std::span<const LocalProcess> processes) {
+  EVAC_TRY(check_ports(processes));
+  EVAC_TRY(layout.write_missing_files());
+  return load_client_config(layout.get_directory());
+}
+
 /// Returns the number of started processes. After a failure none of them is left running.
 Result<size_t> start_stopped_processes(const ClusterLayout& layout, bool is_new) {
   std::vector<LocalProcess> stopped;
   std::ranges::copy_if(layout.get_processes(), std::back_inserter(stopped),
                        [](const LocalProcess& process) { return !find_process_id(process); });
-  ClusterSession session(layout.get_client_config());
-  EVAC_TRY(check_ports(session, stopped));
-  EVAC_TRY(layout.write_missing_files());
+  ClusterSession session(EVAC_TRY(prepare_start(layout, stopped)));
   Result<void> status = start_processes(session, stopped);
   if (status) status = wait_until_serving(session, layout);
   if (status && is_new) status = check_new_disks(session, layout);
@@ -171,9 +176,7 @@ Result<void> start_named_process(Invocation& invocation, const std::string& name
   const FileDescriptor lock = EVAC_TRY(lock_directory(layout.get_directory()));
   const bool was_running = find_process_id(processes[0]).has_value();
   if (!was_running) {
-    ClusterSession session(layout.get_client_config());
-    EVAC_TRY(check_ports(session, processes));
-    EVAC_TRY(layout.write_missing_files());
+    ClusterSession session(EVAC_TRY(prepare_start(layout, processes)));
     EVAC_TRY(start_processes(session, processes));
   }
   print_result(invocation, convert_to_json(processes[0], find_process_id(processes[0])),

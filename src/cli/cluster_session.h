@@ -3,7 +3,6 @@
 #include <functional>
 
 #include "cli/command.h"
-#include "net/tcp.h"
 #include "protocol/admin_messages.h"
 #include "protocol/controller_client.h"
 
@@ -14,6 +13,7 @@ class ClusterSession {
  public:
   explicit ClusterSession(ClientConfig config)
       : config_(std::move(config)),
+        network_(config_.security, config_.controllers),
         connections_(network_),
         controllers_(connections_, config_.controllers) {}
 
@@ -44,14 +44,13 @@ class ClusterSession {
 
   const ClientConfig& get_config() const { return config_; }
   EventLoop& get_loop() { return loop_; }
-  Network& get_network() { return network_; }
   RpcClientPool& get_connections() { return connections_; }
   ControllerClient& get_controllers() { return controllers_; }
 
  private:
   ClientConfig config_;
   EventLoop loop_;
-  TcpNetwork network_;
+  ClusterNetwork network_;
   RpcClientPool connections_;
   ControllerClient controllers_;
 };

@@ -18,6 +18,7 @@ void register_fsck_command(Command root);
 void register_map_commands(Command root);
 void register_bench_commands(Command root);
 void register_sim_commands(Command root);
+void register_certificates_commands(Command root);
 void register_run_command(Command root);
 
 /// In the order of `evac --help`.
@@ -34,6 +35,7 @@ inline constexpr std::array kCommandRegistrars = {
     register_map_commands,
     register_bench_commands,
     register_sim_commands,
+    register_certificates_commands,
     register_run_command,
 };
 // clang-format on

@@ -5,10 +5,11 @@
 #include "cli/commands.h"
 #include "cli/output.h"
 #include "config/added_disks.h"
+#include "config/credentials.h"
 #include "config/role_config.h"
 #include "config/text_file.h"
 #include "etcd/etcd_store.h"
-#include "net/tcp.h"
+#include "protocol/cluster_network.h"
 
 namespace evac {
 namespace {
@@ -43,9 +44,10 @@ Task<Result<std::unique_ptr<BlockStore>>> open_store(const StorageConfig& config
   exit_with_error(error.message);
 }
 
-Error run_role(Network& network, StorageConfig config) {
+Error run_role(const TransportSecurity& security, StorageConfig config) {
   const Result<void> added = append_added_disks(config.data_directory, config.first_shard.disks);
   if (!added) return added.error();
+  ClusterNetwork network(security, config.first_shard.controllers);
   std::vector<std::jthread> threads;
   for (uint32_t index = 1; index < config.first_shard.shard_count; ++index) {
     threads.emplace_back([&, index] { run_shard(network, config, index); });
@@ -53,18 +55,25 @@ Error run_role(Network& network, StorageConfig config) {
   run_shard(network, config, 0);
 }
 
-Error run_role(Network& network, const ControllerConfig& config) {
+Error run_role(const TransportSecurity& security, const ControllerConfig& config) {
+  const auto etcd_credentials = load_credentials(config.etcd_certificates);
+  if (!etcd_credentials) return etcd_credentials.error();
+  TcpNetwork tcp;
+  std::optional<TlsNetwork> tls;
+  if (*etcd_credentials) tls.emplace(tcp, **etcd_credentials, std::vector<std::string>{kEtcdRole});
+  ClusterNetwork network(security, {});
   EventLoop loop;
-  const std::unique_ptr<MapStore> store = create_etcd_store(network, config.etcd_addresses);
+  const std::unique_ptr<MapStore> store =
+      create_etcd_store(tls ? static_cast<Network&>(*tls) : tcp, config.etcd_addresses);
   return loop.run(run_controller(network, *store, config.options));
 }
 
-Error run_role(Network& /*network*/, const EtcdMemberOptions& options) {
+Error run_role(const TransportSecurity& /*security*/, const EtcdMemberOptions& options) {
   return run_etcd_member(options);
 }
 
-Error run_role(Network& network, const GatewayOptions& options) {
-  return run_gateway(network, options);
+Error run_role(const TransportSecurity& security, const GatewayOptions& options) {
+  return run_gateway(security, options);
 }
 
 /// Every role is crash-only, so SIGTERM and SIGINT keep their default action.
@@ -77,10 +86,11 @@ Result<void> run_process(Invocation& invocation, const RunOptions& options) {
   }
   configure_log(config.name, config.log_level, config.log_format);
   ::umask(S_IRWXG | S_IRWXO);
+  TransportSecurity security{EVAC_TRY(load_credentials(config.certificates))};
+  if (!security.tls && !config.is_network_trusted) security.admission = Admission::same_user;
   EVAC_TRY(create_private_directory(config.data_directory));
-  TcpNetwork network;
   return std::unexpected(
-      std::visit([&](const auto& role) { return run_role(network, role); }, config.role));
+      std::visit([&](const auto& role) { return run_role(security, role); }, config.role));
 }
 
 }  // namespace

@@ -38,20 +38,6 @@ Json convert_to_json(const VolumeRecord& volume) {
           {"shared", volume.is_shared}};
 }
 
-/// Encodes all but the unreserved characters of RFC 3986.
-std::string encode_uri_component(std::string_view text) {
-  std::string encoded;
-  for (const char letter : text) {
-    const auto byte = static_cast<unsigned char>(letter);
-    if (std::isalnum(byte) != 0 || std::string_view("-._~").contains(letter)) {
-      encoded += letter;
-    } else {
-      encoded += fmt::format("%{:02X}", byte);
-    }
-  }
-  return encoded;
-}
-
 Result<void> create_volume(Invocation& invocation, ClusterSession& session,
                            const VolumeOptions& options) {
   // Reports an unreachable cluster after the short default timeout.
@@ -111,8 +97,7 @@ Result<void> print_volume_uri(Invocation& invocation, ClusterSession& session,
     fmt::print(stderr, "evac: warning: cannot check that volume '{}' exists: {}\n", options.name,
                listing.error().message);
   }
-  const std::string uri = fmt::format("nbd://{}/{}", gateways[options.gateway_index],
-                                      encode_uri_component(options.name));
+  const std::string uri = format_nbd_uri(session.get_config(), options.gateway_index, options.name);
   print_result(invocation, {{"uri", uri}}, uri);
   return {};
 }

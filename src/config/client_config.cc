@@ -1,8 +1,26 @@
 #include "config/client_config.h"
 
 #include "config/config_table.h"
+#include "config/credentials.h"
 
 namespace evac {
+namespace {
+
+/// Encodes all but '/' and the unreserved characters of RFC 3986.
+std::string encode_uri_component(std::string_view text) {
+  std::string encoded;
+  for (const char letter : text) {
+    const auto byte = static_cast<unsigned char>(letter);
+    if (std::isalnum(byte) != 0 || std::string_view("-._~/").contains(letter)) {
+      encoded += letter;
+    } else {
+      encoded += fmt::format("%{:02X}", byte);
+    }
+  }
+  return encoded;
+}
+
+}  // namespace
 
 Result<ClientConfig> load_client_config(const std::filesystem::path& path) {
   std::error_code ignored_error;
@@ -20,8 +38,26 @@ Result<ClientConfig> load_client_config(const std::filesystem::path& path) {
   table->require_key("controllers");
   table->read_list("controllers", config.controllers, parse_address_text);
   table->read_list("gateways", config.gateways, parse_address_text);
+  table->read_path("certificates", config.certificates);
   EVAC_TRY(table->finish());
+  config.security.tls = EVAC_TRY(load_credentials(config.certificates));
   return config;
+}
+
+std::string format_nbd_uri(const ClientConfig& config, size_t gateway_index,
+                           std::string_view volume_name) {
+  const std::string location =
+      fmt::format("{}/{}", config.gateways.at(gateway_index), encode_uri_component(volume_name));
+  if (config.certificates.empty()) return "nbd://" + location;
+  return fmt::format("nbds://{}?tls-certificates={}", location,
+                     encode_uri_component(config.certificates.string()));
+}
+
+std::string format_client_config(const ClientConfig& config) {
+  std::string text = fmt::format("controllers = {}\ngateways = {}\n",
+                                 quote_toml(config.controllers), quote_toml(config.gateways));
+  if (config.certificates.empty()) return text;
+  return text + fmt::format("certificates = {}\n", quote_toml(config.certificates.string()));
 }
 
 }  // namespace evac

@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "base/result.h"
+#include "protocol/cluster_network.h"
 
 namespace evac {
 
@@ -16,9 +16,20 @@ struct ClientConfig {
   /// Never empty.
   std::vector<std::string> controllers;
   std::vector<std::string> gateways;
+  /// The credential directory; empty without TLS.
+  std::filesystem::path certificates;
+  /// Holds the loaded `certificates`.
+  TransportSecurity security;
 };
 
 /// `path` is a local cluster directory or a client configuration file.
 Result<ClientConfig> load_client_config(const std::filesystem::path& path);
+
+/// With TLS, the URI names the credential directory in the form that libnbd defines.
+std::string format_nbd_uri(const ClientConfig& config, size_t gateway_index,
+                           std::string_view volume_name);
+
+/// Returns the content of a client configuration file.
+std::string format_client_config(const ClientConfig& config);
 
 }  // namespace evac

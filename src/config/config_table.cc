@@ -177,6 +177,12 @@ std::filesystem::path ConfigTable::get_directory() const {
   return std::filesystem::absolute(document_->path).parent_path();
 }
 
+void ConfigTable::read_path(std::string_view key, std::filesystem::path& path) {
+  std::string text;
+  read_optional(key, text, parse_text);
+  if (!text.empty()) path = (get_directory() / text).lexically_normal();
+}
+
 Result<std::string> parse_text(std::string_view text) {
   if (text.empty()) return make_error(ErrorCode::invalid_argument, "the value is empty");
   return std::string(text);

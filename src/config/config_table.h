@@ -41,6 +41,9 @@ class ConfigTable {
     }
   }
 
+  /// Like read_optional, for a path that is absolute or starts at the directory of the file.
+  void read_path(std::string_view key, std::filesystem::path& path);
+
   /// Returns the tables of `[[key]]`.
   std::vector<ConfigTable> read_tables(std::string_view key);
   /// Returns the table `[key]`, if it is present.

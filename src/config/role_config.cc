@@ -9,7 +9,9 @@
 #include <set>
 
 #include "config/config_table.h"
+#include "config/credentials.h"
 #include "config/units.h"
+#include "net/socket_owner.h"
 
 namespace evac {
 namespace {
@@ -33,6 +35,26 @@ std::vector<std::string> read_addresses(ConfigTable& table, std::string_view key
   table.require_key(key);
   table.read_list(key, addresses, parse_address_text);
   return addresses;
+}
+
+void require_certificates(ConfigTable& table, const RoleConfig& common, std::string_view role,
+                          std::string_view reason) {
+  if (!common.certificates.empty() || common.is_network_trusted) return;
+  table.reject_key("certificates",
+                   fmt::format("{}, so it needs TLS: run `evac certificates issue {} {} "
+                               "--directory DIR` and set certificates = \"DIR/{}\", or set "
+                               "trusted_network = true to admit every peer without TLS",
+                               reason, role, common.name, common.name));
+}
+
+std::string read_listen_address(ConfigTable& table, const RoleConfig& common,
+                                std::string_view role) {
+  std::string address;
+  table.read_required("listen", address, parse_address_text);
+  if (!is_loopback_address(address)) {
+    require_certificates(table, common, role, address + " is not a loopback address");
+  }
+  return address;
 }
 
 std::vector<DiskSpecification> read_disks(ConfigTable& table,
@@ -65,7 +87,7 @@ StorageConfig read_storage_config(ConfigTable& table, const RoleConfig& common) 
   ShardOptions& shard = config.first_shard;
   shard.server = common.name;
   table.read_required("rack", shard.rack, parse_text);
-  table.read_required("listen", shard.listen_address, parse_address_text);
+  shard.listen_address = read_listen_address(table, common, "storage");
   shard.advertised_address = shard.listen_address;
   table.read_optional("advertise", shard.advertised_address, parse_address_text);
   if (shard.advertised_address.starts_with("0.0.0.0:") ||
@@ -90,8 +112,12 @@ ControllerConfig read_controller_config(ConfigTable& table, const RoleConfig& co
   ControllerConfig config;
   ControllerOptions& options = config.options;
   options.name = common.name;
-  table.read_required("listen", options.listen_address, parse_address_text);
+  options.listen_address = read_listen_address(table, common, "controller");
   config.etcd_addresses = read_addresses(table, "etcd");
+  if (!common.certificates.empty()) {
+    config.etcd_certificates = common.certificates / kEtcdCredentialsName;
+  }
+  table.read_path("etcd_certificates", config.etcd_certificates);
   uint64_t extent_size = options.extent_blocks * kBlockSize;
   table.read_optional("extent_size", extent_size, parse_extent_size);
   options.extent_blocks = extent_size / kBlockSize;
@@ -128,12 +154,14 @@ EtcdMemberOptions read_etcd_config(ConfigTable& table, const RoleConfig& common)
     table.reject_key("name", fmt::format("'{}' is not one of the members {}", options.name,
                                          fmt::join(names, ", ")));
   }
+  require_certificates(table, common, "etcd", "etcd admits every user, also on loopback");
+  if (!common.certificates.empty()) options.tls = get_credential_files(common.certificates);
   return options;
 }
 
-GatewayOptions read_gateway_config(ConfigTable& table) {
+GatewayOptions read_gateway_config(ConfigTable& table, const RoleConfig& common) {
   GatewayOptions options;
-  table.read_required("listen", options.listen_address, parse_address_text);
+  options.listen_address = read_listen_address(table, common, "gateway");
   options.client.controllers = read_addresses(table, "controllers");
   table.read_optional("threads", options.thread_count, make_integer_parser(1, kMaximumThreadCount));
   table.read_optional("io_timeout", options.client.io_timeout, parse_positive_duration);
@@ -167,6 +195,11 @@ Result<RoleConfig> load_role_config(const std::filesystem::path& path) {
       make_enumeration_parser<LogLevel>({"debug", "info", "warning", "error", "off"}));
   table.read_optional("data_directory", config.data_directory, parse_text);
   config.data_directory = (table.get_directory() / config.data_directory).lexically_normal();
+  table.read_path("certificates", config.certificates);
+  table.read_optional("trusted_network", config.is_network_trusted, parse_boolean);
+  if (config.is_network_trusted && !config.certificates.empty()) {
+    table.reject_key("trusted_network", "turns TLS off, which contradicts 'certificates'");
+  }
   switch (role) {
     case Role::storage:
       config.role = read_storage_config(table, config);
@@ -178,7 +211,7 @@ Result<RoleConfig> load_role_config(const std::filesystem::path& path) {
       config.role = read_etcd_config(table, config);
       break;
     case Role::gateway:
-      config.role = read_gateway_config(table);
+      config.role = read_gateway_config(table, config);
       break;
   }
   EVAC_TRY(table.finish());

@@ -33,6 +33,8 @@ struct StorageConfig {
 struct ControllerConfig {
   ControllerOptions options;
   std::vector<std::string> etcd_addresses;
+  /// The credential directory for etcd; empty without TLS.
+  std::filesystem::path etcd_certificates;
 };
 
 struct RoleConfig {
@@ -41,6 +43,10 @@ struct RoleConfig {
   LogFormat log_format = LogFormat::text;
   /// Absolute. Relative disk paths are resolved against it.
   std::filesystem::path data_directory;
+  /// The credential directory; empty without TLS.
+  std::filesystem::path certificates;
+  /// Without TLS, listeners accept every connection.
+  bool is_network_trusted = false;
   std::variant<StorageConfig, ControllerConfig, EtcdMemberOptions, GatewayOptions> role;
 };
 

@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "controller/placement.h"
+#include "protocol/access.h"
 
 namespace evac {
 namespace {
@@ -14,6 +15,20 @@ constexpr Duration kUnreachableTimeout = 1500ms;
 constexpr Duration kGenerationPropagationTimeout = 500ms;
 /// Room for growth on the disk that takes an extent from a full one.
 constexpr uint64_t kGrowthBytes = 4 * kBlockSize;
+/// Above what one client thread completes between two reports.
+constexpr uint64_t kMaximumReportedOperations = 1'000'000;
+
+Result<void> validate_histogram(const LatencyHistogram& histogram) {
+  uint64_t remaining_count = kMaximumReportedOperations;
+  for (const uint64_t count : histogram.bucket_counts) {
+    if (count > remaining_count) {
+      return make_error(ErrorCode::invalid_argument, "a latency report exceeds {} operations",
+                        kMaximumReportedOperations);
+    }
+    remaining_count -= count;
+  }
+  return {};
+}
 
 }  // namespace
 
@@ -28,6 +43,12 @@ ClientService::ClientService(ControllerState& controller, RpcServer& server)
   server.add_method(*this, &ClientService::list_volumes);
 }
 
+/// A volume that does not exist passes, so that its former client is told so.
+Result<void> ClientService::authorize_volume(const RpcPeer& peer, VolumeId id) const {
+  const VolumeRecord* volume = controller_.get_map().find_volume(id);
+  return volume != nullptr ? check_volume_access(peer.identity, volume->name) : Result<void>();
+}
+
 Task<Result<void>> ClientService::wait_for_map(Revision minimum_revision) {
   EVAC_CO_TRY(co_await controller_.cache.wait_for_revision(minimum_revision));
   if (!controller_.cache.is_fresh()) {
@@ -37,7 +58,8 @@ Task<Result<void>> ClientService::wait_for_map(Revision minimum_revision) {
 }
 
 Task<Result<OpenVolumeRequest::Response>> ClientService::open_volume(
-    const OpenVolumeRequest& request) {
+    const OpenVolumeRequest& request, const RpcServer::Peer& peer) {
+  EVAC_CO_TRY(check_volume_access(peer->identity, request.name));
   const auto find_volume = [&](const MapState& state) -> Result<VolumeRecord> {
     EVAC_TRY(controller_.check_reconciled());
     const VolumeRecord* volume = state.find_volume(request.name);
@@ -59,11 +81,13 @@ Task<Result<OpenVolumeRequest::Response>> ClientService::open_volume(
       state.get_revision()};
 }
 
-Task<Result<EmptyResponse>> ClientService::attach_volume(const AttachVolumeRequest& request) {
+Task<Result<EmptyResponse>> ClientService::attach_volume(const AttachVolumeRequest& request,
+                                                         const RpcServer::Peer& peer) {
   bool has_previous_writer = false;
   const Revision revision = EVAC_CO_TRY(co_await controller_.cache.update(
       [&](const MapState& state, Transaction& transaction) -> Result<void> {
         EVAC_TRY(controller_.check_reconciled());
+        EVAC_TRY(authorize_volume(*peer, request.volume));
         const VolumeRecord* stored = state.find_volume(request.volume);
         if (stored == nullptr || stored->state != VolumeState::ready) {
           return make_error(ErrorCode::not_found, "volume={} was deleted", request.volume);
@@ -129,8 +153,9 @@ Result<LookupExtentsRequest::Response> ClientService::collect_entries(ExtentId f
 }
 
 Task<Result<LookupExtentsRequest::Response>> ClientService::lookup_extents(
-    const LookupExtentsRequest& request) {
+    const LookupExtentsRequest& request, const RpcServer::Peer& peer) {
   EVAC_CO_TRY(co_await wait_for_map(request.minimum_revision));
+  EVAC_CO_TRY(authorize_volume(*peer, request.first.volume));
   co_return collect_entries(request.first, request.count);
 }
 
@@ -141,8 +166,9 @@ Task<Result<LookupDisksRequest::Response>> ClientService::lookup_disks(
 }
 
 Task<Result<ReplaceReplicaRequest::Response>> ClientService::replace_replica(
-    const ReplaceReplicaRequest& request) {
+    const ReplaceReplicaRequest& request, const RpcServer::Peer& peer) {
   EVAC_CO_TRY(co_await wait_for_map(request.minimum_revision));
+  EVAC_CO_TRY(authorize_volume(*peer, request.extent.volume));
   const ObservedEntry observed = EVAC_CO_TRY(controller_.observe_entry(request.extent));
   if (observed.entry.epoch == request.epoch &&
       contains_disk(observed.entry.get_write_set(), request.disk)) {
@@ -187,17 +213,21 @@ Task<Result<void>> ClientService::start_replacement(const ReplaceReplicaRequest&
 }
 
 Task<Result<EmptyResponse>> ClientService::report_latency(const ReportLatencyRequest& request) {
+  EVAC_CO_TRY(validate_histogram(request.reads));
+  EVAC_CO_TRY(validate_histogram(request.writes));
   controller_.latency.record_report(request);
   co_return EmptyResponse{};
 }
 
 Task<Result<ListVolumesRequest::Response>> ClientService::list_volumes(
-    const ListVolumesRequest& /*request*/) {
+    const ListVolumesRequest& /*request*/, const RpcServer::Peer& peer) {
   EVAC_CO_TRY(co_await controller_.prepare_read());
   const MapState& state = controller_.get_map();
   ListVolumesRequest::Response response{*state.get_cluster(), {}, state.get_revision()};
   for (const auto& [id, volume] : state.get_volumes()) {
-    if (volume.state == VolumeState::ready) response.volumes.push_back(volume);
+    if (volume.state == VolumeState::ready && check_volume_access(peer->identity, volume.name)) {
+      response.volumes.push_back(volume);
+    }
   }
   std::ranges::sort(response.volumes, {}, &VolumeRecord::name);
   co_return response;

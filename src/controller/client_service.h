@@ -10,15 +10,20 @@ class ClientService {
   ClientService(ControllerState& controller, RpcServer& server);
 
  private:
-  Task<Result<OpenVolumeRequest::Response>> open_volume(const OpenVolumeRequest& request);
-  Task<Result<EmptyResponse>> attach_volume(const AttachVolumeRequest& request);
-  Task<Result<LookupExtentsRequest::Response>> lookup_extents(const LookupExtentsRequest& request);
+  Task<Result<OpenVolumeRequest::Response>> open_volume(const OpenVolumeRequest& request,
+                                                        const RpcServer::Peer& peer);
+  Task<Result<EmptyResponse>> attach_volume(const AttachVolumeRequest& request,
+                                            const RpcServer::Peer& peer);
+  Task<Result<LookupExtentsRequest::Response>> lookup_extents(const LookupExtentsRequest& request,
+                                                              const RpcServer::Peer& peer);
   Task<Result<LookupDisksRequest::Response>> lookup_disks(const LookupDisksRequest& request);
   Task<Result<ReplaceReplicaRequest::Response>> replace_replica(
-      const ReplaceReplicaRequest& request);
+      const ReplaceReplicaRequest& request, const RpcServer::Peer& peer);
   Task<Result<EmptyResponse>> report_latency(const ReportLatencyRequest& request);
-  Task<Result<ListVolumesRequest::Response>> list_volumes(const ListVolumesRequest& request);
+  Task<Result<ListVolumesRequest::Response>> list_volumes(const ListVolumesRequest& request,
+                                                          const RpcServer::Peer& peer);
 
+  Result<void> authorize_volume(const RpcPeer& peer, VolumeId id) const;
   Task<Result<void>> wait_for_map(Revision minimum_revision);
   Task<Result<void>> start_replacement(const ReplaceReplicaRequest& request,
                                        const ObservedEntry& observed);

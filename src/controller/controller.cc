@@ -5,6 +5,7 @@
 #include "controller/leadership.h"
 #include "controller/recovery_service.h"
 #include "controller/shard_service.h"
+#include "protocol/access.h"
 
 namespace evac {
 namespace {
@@ -40,6 +41,10 @@ class Controller {
 
   /// Returns the revision base with which the controller has to start again.
   Task<Result<Revision>> run(std::unique_ptr<Listener> listener) {
+    server_->set_authorizer([this](const RpcPeer& peer, uint16_t method) -> Result<void> {
+      EVAC_TRY(check_method_access(peer, method));
+      return rate_limiter_.admit_request(peer, method);
+    });
     server_->start(std::move(listener));
     TaskScope tasks;
     tasks.spawn(state_.fleet.run());
@@ -55,6 +60,7 @@ class Controller {
 
   const ControllerOptions& options_;
   ControllerState state_;
+  CommitRateLimiter rate_limiter_;
   std::optional<RpcServer> server_{std::in_place};
   ShardService shard_service_;
   ClientService client_service_;

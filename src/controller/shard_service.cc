@@ -99,6 +99,11 @@ Task<Result<GetClusterRequest::Response>> ShardService::get_cluster(
 
 Task<Result<RegisterDisksRequest::Response>> ShardService::register_disks(
     const RegisterDisksRequest& request, const RpcServer::Peer& peer) {
+  if (peer->identity && peer->identity->name != request.server) {
+    co_return make_error(ErrorCode::permission_denied,
+                         "server name={} does not match its certificate, which has name={}",
+                         request.server, peer->identity->name);
+  }
   if (request.disks.size() > kMaximumDisksPerShard) {
     co_return make_error(ErrorCode::invalid_argument,
                          "a thread serves at most {} disks, not {}; configure more threads",
@@ -196,9 +201,15 @@ HeartbeatRequest::Response ShardService::make_update(const HeartbeatRequest& req
       extents.insert(all.begin(), all.end());
     }
   }
+  std::set<VolumeId> volumes;
   for (const ExtentId extent : extents) {
+    volumes.insert(extent.volume);
     const ExtentEntry* entry = state.find_entry(extent);
     update.extents.push_back({extent, entry != nullptr ? std::optional(*entry) : std::nullopt});
+  }
+  for (const VolumeId id : volumes) {
+    const VolumeRecord* volume = state.find_volume(id);
+    if (volume != nullptr) update.volume_names.push_back({id, volume->name});
   }
   for (const VolumeRecord* volume :
        state.list_attached_volumes(update.is_snapshot ? Revision::none : request.revision)) {

@@ -2,11 +2,11 @@
 
 #include "controller/placement.h"
 #include "controller/volume_entries.h"
+#include "map/names.h"
 
 namespace evac {
 namespace {
 
-constexpr size_t kMaximumNameLength = 128;
 constexpr uint64_t kSectorSize = 512;
 /// Bounds the memory of controllers and etcd members.
 constexpr uint64_t kMaximumVolumeExtents = 1U << 20U;
@@ -14,21 +14,6 @@ constexpr uint64_t kMaximumClusterExtents = 1U << 24U;
 constexpr Duration kGarbageInterval = 5s;
 /// A creation that has added no extent in this many intervals is abandoned.
 constexpr int kAbandonedIntervals = 6;
-
-Result<void> validate_name(const std::string& name) {
-  const auto is_allowed = [](char character) {
-    return std::isalnum(static_cast<unsigned char>(character)) != 0 ||
-           std::string_view("._-").contains(character);
-  };
-  if (!name.empty() && name.size() <= kMaximumNameLength && name[0] != '-' && name[0] != '.' &&
-      std::ranges::all_of(name, is_allowed)) {
-    return {};
-  }
-  return make_error(ErrorCode::invalid_argument,
-                    "invalid volume name '{}': use 1 to {} letters, digits, '.', '_' and '-', not "
-                    "starting with '.' or '-'",
-                    name, kMaximumNameLength);
-}
 
 Result<void> validate_size(const MapState& state, const VolumeRecord& volume, uint64_t size_bytes) {
   const uint64_t unit = volume.is_shared ? kBlockSize : kSectorSize;
@@ -73,7 +58,7 @@ VolumeService::VolumeService(ControllerState& controller, RpcServer& server)
 
 Task<Result<VolumeRecord>> VolumeService::create_volume(const CreateVolumeRequest& request,
                                                         const RpcServer::Peer& peer) {
-  EVAC_CO_TRY(validate_name(request.name));
+  EVAC_CO_TRY(validate_name("volume", request.name, kMaximumVolumeNameLength));
   if (!controller_.fleet.has_heard_all()) {
     co_return make_error(ErrorCode::retry, "the controller has not heard from all servers yet");
   }

@@ -174,7 +174,7 @@ Result<Client> Client::open(const std::string& cluster_path, const ClientOptions
   const auto config = EVAC_TRY(to_public_result(evac::load_client_config(cluster_path)));
   const evac::VolumeClientOptions client_options{.controllers = config.controllers,
                                                  .io_timeout = options.io_timeout};
-  return Client(std::make_shared<Executor>(client_options, options.is_polled));
+  return Client(std::make_shared<Executor>(client_options, config.security, options.is_polled));
 }
 
 Result<void> Client::create_volume(const std::string& name, uint64_t size_bytes,

@@ -31,7 +31,9 @@ class PollingScope {
 
 }  // namespace
 
-Executor::Executor(const evac::VolumeClientOptions& options, bool is_polled) {
+Executor::Executor(const evac::VolumeClientOptions& options,
+                   const evac::TransportSecurity& security, bool is_polled)
+    : network_(security, options.controllers) {
   if (is_polled) {
     polled_loop_.emplace();
     client_.emplace(network_, options);

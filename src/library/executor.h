@@ -5,7 +5,7 @@
 
 #include "base/event_loop_thread.h"
 #include "client/volume_client.h"
-#include "net/tcp.h"
+#include "protocol/cluster_network.h"
 
 namespace evacstore {
 
@@ -13,7 +13,8 @@ namespace evacstore {
 /// be created on any thread, because they start lazily. Destruction waits for all tasks.
 class Executor {
  public:
-  Executor(const evac::VolumeClientOptions& options, bool is_polled);
+  Executor(const evac::VolumeClientOptions& options, const evac::TransportSecurity& security,
+           bool is_polled);
   ~Executor();
 
   /// Only for use within tasks.
@@ -43,7 +44,7 @@ class Executor {
   std::optional<evac::EventLoopThread> thread_;
   bool is_polling_ = false;
   size_t completion_count_ = 0;
-  evac::TcpNetwork network_;
+  evac::ClusterNetwork network_;
   std::optional<evac::VolumeClient> client_;
   evac::TaskScope tasks_;
   /// Holds the task of the destructor, which waits until `tasks_` is empty.

@@ -39,13 +39,15 @@ class ClusterCatalog final : public nbd::ExportCatalog {
 
 }  // namespace
 
-Error run_gateway(Network& network, const GatewayOptions& options) {
+Error run_gateway(const TransportSecurity& security, const GatewayOptions& options) {
+  ClusterNetwork network(security, options.client.controllers);
   const size_t thread_count =
       options.thread_count != 0 ? options.thread_count
                                 : std::min(get_available_core_count(), kMaximumDefaultThreadCount);
   nbd::Server server(thread_count, options.negotiation_timeout,
                      [&] { return std::make_unique<ClusterCatalog>(network, options.client); });
-  if (Result<void> status = server.listen(options.listen_address); !status) return status.error();
+  const Result<void> status = server.listen(options.listen_address, security);
+  if (!status) return status.error();
   log_message(LogLevel::info, "gateway listening: address={} thread_count={}",
               options.listen_address, thread_count);
   while (true) ::pause();

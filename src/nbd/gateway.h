@@ -3,7 +3,7 @@
 #include <string>
 
 #include "client/volume_client.h"
-#include "net/network.h"
+#include "protocol/cluster_network.h"
 
 namespace evac {
 
@@ -17,10 +17,10 @@ struct GatewayOptions {
   Duration negotiation_timeout = 60s;
 };
 
-/// Exports every volume of the cluster over NBD; see docs/nbd.md. `network` carries the connections
-/// to the cluster and is shared by all threads. Creates its own event loops, blocks the calling
+/// Exports every volume of the cluster over NBD; see docs/nbd.md. `security` applies to both
+/// NBD and the connections to the cluster. Creates its own event loops, blocks the calling
 /// thread and returns only if the gateway cannot start. The gateway holds no state that must be
 /// saved, so the process may exit at any time.
-Error run_gateway(Network& network, const GatewayOptions& options);
+Error run_gateway(const TransportSecurity& security, const GatewayOptions& options);
 
 }  // namespace evac

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/runtime.h"
+#include "protocol/access.h"
 
 namespace evac::nbd {
 namespace {
@@ -73,11 +74,24 @@ Task<Result<void>> Negotiation::exchange_greetings() {
 Task<Result<std::string>> Negotiation::receive_export_request(ExportCatalog& catalog) {
   while (true) {
     const std::string data = EVAC_CO_TRY(co_await receive_option());
+    if (tls_ && !identity_ && option_ != Option::abort) {
+      EVAC_CO_TRY(co_await serve_plaintext_option(data));
+      continue;
+    }
     switch (option_) {
+      case Option::start_tls:
+        queue_error(tls_ ? OptionReply::error_invalid : OptionReply::error_policy,
+                    tls_ ? "TLS has already started" : "this gateway has no certificates");
+        break;
       case Option::export_name:
       case Option::info:
       case Option::go:
-        if (parse_export_request(data)) co_return export_name_;
+        if (parse_export_request(data)) {
+          const Result<void> access = authorize_export(export_name_);
+          if (access) co_return export_name_;
+          EVAC_CO_TRY(co_await answer_export_request(std::unexpected(access.error())));
+          break;
+        }
         if (option_ == Option::export_name) {
           co_return make_error(ErrorCode::invalid_argument, "export name length={} exceeds {}",
                                data.size(), kMaximumStringSize);
@@ -126,6 +140,30 @@ Task<Result<std::optional<SessionFeatures>>> Negotiation::answer_export_request(
                             .has_allocation_context = allocation_export_name_ == export_name_};
 }
 
+Task<Result<void>> Negotiation::serve_plaintext_option(std::string_view data) {
+  constexpr std::string_view kMessage = "this gateway requires TLS with a client certificate";
+  if (option_ == Option::export_name) {
+    co_return make_error(ErrorCode::permission_denied, "{}", kMessage);
+  }
+  if (option_ != Option::start_tls) {
+    queue_error(OptionReply::error_tls_required, kMessage);
+  } else if (require_empty_data(data)) {
+    queue_reply(OptionReply::acknowledgement);
+    EVAC_CO_TRY(co_await send_output());
+    stream_ = EVAC_CO_TRY(co_await tls_->upgrade_server(std::move(stream_)));
+    identity_ = stream_->get_peer_identity();
+  }
+  co_return co_await send_output();
+}
+
+Result<void> Negotiation::authorize_export(std::string_view name) const {
+  if (identity_ && identity_->role != kClientRole && identity_->role != kOperatorRole) {
+    return make_error(ErrorCode::permission_denied, "permission denied: role={} cannot use NBD",
+                      identity_->role);
+  }
+  return check_volume_access(identity_, name);
+}
+
 Task<Result<std::string>> Negotiation::receive_option() {
   // A client that sends options without pause must not occupy the thread.
   co_await yield_round();
@@ -166,7 +204,8 @@ Task<void> Negotiation::list_exports(ExportCatalog& catalog) {
   const Result<std::vector<std::string>> names = co_await catalog.list_names();
   if (!names) co_return queue_error(OptionReply::error_policy, names.error().message);
   for (const std::string& name : *names) {
-    queue_reply(OptionReply::server, encode(Uint32(name.size())) + name);
+    if (authorize_export(name))
+      queue_reply(OptionReply::server, encode(Uint32(name.size())) + name);
   }
   queue_reply(OptionReply::acknowledgement);
 }

@@ -6,7 +6,7 @@
 #include "nbd/export_catalog.h"
 #include "nbd/transmission.h"
 #include "nbd/wire_format.h"
-#include "net/network.h"
+#include "net/tls.h"
 
 namespace evac::nbd {
 
@@ -17,7 +17,10 @@ namespace evac::nbd {
 /// connection must be closed; a regular end of the session is ErrorCode::unavailable.
 class Negotiation {
  public:
-  explicit Negotiation(std::unique_ptr<Stream> stream) : stream_(std::move(stream)) {}
+  /// With `tls`, the client must start TLS first, and gets only the exports that its certificate
+  /// permits.
+  explicit Negotiation(std::unique_ptr<Stream> stream, std::optional<TlsContext> tls = {})
+      : stream_(std::move(stream)), tls_(std::move(tls)) {}
 
   Task<Result<void>> exchange_greetings();
   /// Serves options until one needs an export to be opened, and returns the name of that export.
@@ -31,6 +34,9 @@ class Negotiation {
 
  private:
   Task<Result<std::string>> receive_option();
+  /// Serves an option that precedes the required TLS handshake.
+  Task<Result<void>> serve_plaintext_option(std::string_view data);
+  Result<void> authorize_export(std::string_view name) const;
   /// Sets `export_name_`; returns false if `data` is malformed.
   bool parse_export_request(std::string_view data);
   Task<void> list_exports(ExportCatalog& catalog);
@@ -44,6 +50,9 @@ class Negotiation {
   Task<Result<void>> receive_exact(std::span<std::byte> destination);
 
   std::unique_ptr<Stream> stream_;
+  std::optional<TlsContext> tls_;
+  /// Present once TLS has started.
+  std::optional<PeerIdentity> identity_;
   std::string output_;
   /// The option being served.
   Option option_ = Option::abort;

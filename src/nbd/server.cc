@@ -10,9 +10,10 @@ namespace {
 
 /// Everything that moves between threads with a connection.
 struct Connection {
-  Connection(std::unique_ptr<Stream> stream, TimePoint deadline)
+  Connection(std::unique_ptr<Stream> stream, const std::optional<TlsContext>& tls,
+             TimePoint deadline)
       : socket(dynamic_cast<TcpStream&>(*stream)),
-        negotiation(std::move(stream)),
+        negotiation(std::move(stream), tls),
         negotiation_deadline(deadline) {}
 
   /// The transport beneath the stream that `negotiation` owns.
@@ -43,9 +44,10 @@ class Server::Worker {
     thread_.call([&] { catalog_ = create_catalog(); });
   }
 
-  Result<void> listen(const std::string& address) {
+  Result<void> listen(const std::string& address, const TransportSecurity& security) {
     return thread_.call([&]() -> Result<void> {
-      tasks_.spawn(accept_connections(EVAC_TRY(TcpNetwork().listen(address))));
+      tasks_.spawn(accept_connections(EVAC_TRY(TcpNetwork(security.admission).listen(address)),
+                                      security.tls));
       return {};
     });
   }
@@ -59,11 +61,11 @@ class Server::Worker {
   }
 
  private:
-  Task<void> accept_connections(std::unique_ptr<Listener> listener) {
+  Task<void> accept_connections(std::unique_ptr<Listener> listener, std::optional<TlsContext> tls) {
     while (true) {
       std::unique_ptr<Stream> stream = co_await listener->accept();
       tasks_.spawn(serve_connection(std::make_unique<Connection>(
-          std::move(stream), get_now() + server_.negotiation_timeout_)));
+          std::move(stream), tls, get_now() + server_.negotiation_timeout_)));
     }
   }
 
@@ -134,8 +136,8 @@ Server::~Server() {
   for (const auto& worker : workers_) worker->stop();
 }
 
-Result<void> Server::listen(const std::string& address) {
-  return workers_.front()->listen(address);
+Result<void> Server::listen(const std::string& address, const TransportSecurity& security) {
+  return workers_.front()->listen(address, security);
 }
 
 }  // namespace evac::nbd

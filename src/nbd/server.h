@@ -7,6 +7,7 @@
 #include "base/time.h"
 #include "nbd/export_catalog.h"
 #include "nbd/thread_assignment.h"
+#include "protocol/cluster_network.h"
 
 namespace evac::nbd {
 
@@ -20,7 +21,7 @@ class Server {
   Server(size_t thread_count, Duration negotiation_timeout, const CatalogFactory& create_catalog);
   ~Server();
 
-  Result<void> listen(const std::string& address);
+  Result<void> listen(const std::string& address, const TransportSecurity& security = {});
 
  private:
   class Worker;

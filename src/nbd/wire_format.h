@@ -50,6 +50,7 @@ enum class Option : uint32_t {
   export_name = 1,
   abort = 2,
   list = 3,
+  start_tls = 5,
   info = 6,
   go = 7,
   structured_reply = 8,
@@ -71,6 +72,7 @@ enum class OptionReply : uint32_t {
   error_unsupported = 0x80000001,
   error_policy = 0x80000002,
   error_invalid = 0x80000003,
+  error_tls_required = 0x80000005,
   error_unknown_export = 0x80000006,
   error_too_big = 0x80000009,
 };

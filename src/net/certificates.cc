@@ -55,6 +55,9 @@ Result<Credentials> create_credentials(const PeerIdentity& identity, Duration li
   X509_gmtime_adj(X509_getm_notAfter(certificate), lifetime / 1s);
   EVAC_TRY(add_subject_field(certificate, NID_organizationalUnitName, "role", identity.role));
   EVAC_TRY(add_subject_field(certificate, NID_commonName, "name", identity.name));
+  for (const std::string& volume : identity.volumes) {
+    EVAC_TRY(add_subject_field(certificate, NID_description, "volume", volume));
+  }
   return result;
 }
 
@@ -155,8 +158,9 @@ Result<TlsFiles> issue_certificate(const Path& authority_directory,
   const Credentials issued = EVAC_TRY(create_credentials(request.identity, request.lifetime));
   std::vector<std::pair<int, std::string>> extensions = {
       {NID_basic_constraints, "critical,CA:FALSE"},
-      {NID_key_usage, "critical,digitalSignature"},
-      {NID_ext_key_usage, "serverAuth,clientAuth"}};
+      // If this were critical, qemu would demand keyEncipherment, which ECDSA keys must not have.
+      {NID_key_usage, "digitalSignature"},
+      {NID_ext_key_usage, request.is_server ? "serverAuth,clientAuth" : "clientAuth"}};
   const std::string names = EVAC_TRY(format_alternative_names(request.hosts));
   if (!names.empty()) extensions.emplace_back(NID_subject_alt_name, names);
   EVAC_TRY(sign_certificate(issued.certificate.get(), authority, std::move(extensions)));

@@ -16,13 +16,15 @@ struct CertificateRequest {
   /// DNS names and IP addresses, for peers that check host names: etcd and NBD clients.
   std::vector<std::string> hosts;
   Duration lifetime = 5 * 365 * 24h;
+  /// Whether the certificate also authenticates a server, and not only a client.
+  bool is_server = true;
 };
 
 /// Writes a new authority, valid for 20 years, to `directory` as ca.crt and ca.key.
 Result<void> create_certificate_authority(const std::filesystem::path& directory);
 
-/// Writes `output_stem` + ".crt" and ".key": a certificate for both client and server use, signed
-/// by the authority in `authority_directory`.
+/// Writes `output_stem` + ".crt" and ".key": a certificate signed by the
+/// authority in `authority_directory`.
 Result<TlsFiles> issue_certificate(const std::filesystem::path& authority_directory,
                                    const CertificateRequest& request,
                                    const std::filesystem::path& output_stem);

@@ -6,16 +6,19 @@
 #include <optional>
 #include <span>
 #include <string>
+#include <vector>
 
 #include "base/result.h"
 #include "base/task.h"
 
 namespace evac {
 
-/// The subject of a verified certificate: its organizational unit and its common name.
+/// The subject of a verified certificate: its organizational unit, common name and descriptions.
 struct PeerIdentity {
   std::string role;
   std::string name;
+  /// The names of the volumes to which a client is restricted.
+  std::vector<std::string> volumes;
 
   bool operator==(const PeerIdentity&) const = default;
 };

@@ -7,6 +7,7 @@
 #include <sys/socket.h>
 
 #include "base/log.h"
+#include "net/socket_owner.h"
 
 #include "base/experiment.h"
 
@@ -64,14 +65,17 @@ Task<Result<std::unique_ptr<Stream>>> connect_to_address(const addrinfo& address
 
 class TcpListener final : public Listener {
  public:
-  explicit TcpListener(FileDescriptor socket) : socket_(std::move(socket)), watch_(socket_.get()) {}
+  TcpListener(FileDescriptor socket, Admission admission)
+      : socket_(std::move(socket)), watch_(socket_.get()), admission_(admission) {}
 
   Task<std::unique_ptr<Stream>> accept() override {
     while (true) {
       FileDescriptor socket(
           ::accept4(socket_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
-      if (socket.is_valid()) co_return std::make_unique<TcpStream>(std::move(socket));
-      if (errno == EAGAIN) {
+      if (socket.is_valid()) {
+        if (is_admitted(socket)) co_return std::make_unique<TcpStream>(std::move(socket));
+        co_await yield_round();
+      } else if (errno == EAGAIN) {
         co_await watch_.readable.wait();
       } else if (errno != ECONNABORTED) {
         log_message(LogLevel::warning, "accept failed: errno={}", errno);
@@ -81,8 +85,23 @@ class TcpListener final : public Listener {
   }
 
  private:
+  bool is_admitted(const FileDescriptor& connection) {
+    if (admission_ == Admission::all) return true;
+    const Result<uid_t> owner = find_peer_owner(connection);
+    if (owner && (*owner == 0 || *owner == ::geteuid())) return true;
+    const bool is_closed = !owner && owner.error().code == ErrorCode::not_found;
+    if (!is_closed && get_now() >= next_log_time_) {
+      next_log_time_ = get_now() + 1s;
+      log_message(LogLevel::warning, "refused a connection without TLS: {}",
+                  owner ? fmt::format("uid={} is another user", *owner) : owner.error().message);
+    }
+    return false;
+  }
+
   FileDescriptor socket_;
   EventLoop::Watch watch_;
+  Admission admission_;
+  TimePoint next_log_time_;
 };
 
 }  // namespace
@@ -168,7 +187,7 @@ Result<std::unique_ptr<Listener>> TcpNetwork::listen(const std::string& address)
     const int error_number = errno;
     return make_system_error(ErrorCode::unavailable, "cannot listen on " + address, error_number);
   }
-  return std::make_unique<TcpListener>(std::move(socket));
+  return std::make_unique<TcpListener>(std::move(socket), admission_);
 }
 
 }  // namespace evac

@@ -29,11 +29,24 @@ class TcpStream final : public Stream {
   std::optional<EventLoop::Watch> watch_;
 };
 
-/// Creates TcpStreams. Stateless, so threads may share it.
+/// Whose connections a listener accepts.
+enum class Admission : uint8_t {
+  all,
+  /// Only those from this host, opened by the user of this process or by root.
+  same_user,
+};
+
+/// Creates TcpStreams. Immutable, so threads may share it.
 class TcpNetwork final : public Network {
  public:
+  TcpNetwork() = default;
+  explicit TcpNetwork(Admission admission) : admission_(admission) {}
+
   Task<Result<std::unique_ptr<Stream>>> connect(std::string address) override;
   Result<std::unique_ptr<Listener>> listen(const std::string& address) override;
+
+ private:
+  Admission admission_ = Admission::all;
 };
 
 }  // namespace evac

@@ -21,13 +21,20 @@ std::span<std::byte> to_span(const iovec& buffer) {
   return {static_cast<std::byte*>(buffer.iov_base), buffer.iov_len};
 }
 
-std::string get_subject_field(const X509& certificate, int field) {
+std::vector<std::string> list_subject_values(const X509& certificate, int field) {
   const X509_NAME* subject = X509_get_subject_name(&certificate);
-  const int index = X509_NAME_get_index_by_NID(subject, field, -1);
-  if (index < 0) return {};
-  const ASN1_STRING* text = X509_NAME_ENTRY_get_data(X509_NAME_get_entry(subject, index));
-  return {reinterpret_cast<const char*>(ASN1_STRING_get0_data(text)),
-          static_cast<size_t>(ASN1_STRING_length(text))};
+  std::vector<std::string> values;
+  for (int index = -1; (index = X509_NAME_get_index_by_NID(subject, field, index)) >= 0;) {
+    const ASN1_STRING* text = X509_NAME_ENTRY_get_data(X509_NAME_get_entry(subject, index));
+    values.emplace_back(reinterpret_cast<const char*>(ASN1_STRING_get0_data(text)),
+                        ASN1_STRING_length(text));
+  }
+  return values;
+}
+
+std::string get_subject_field(const X509& certificate, int field) {
+  const std::vector<std::string> values = list_subject_values(certificate, field);
+  return values.empty() ? "" : values.front();
 }
 
 }  // namespace
@@ -197,7 +204,8 @@ Error TlsStream::take_error() const {
 std::optional<PeerIdentity> TlsStream::get_peer_identity() const {
   const X509& certificate = *SSL_get0_peer_certificate(session_.get());
   return PeerIdentity{get_subject_field(certificate, NID_organizationalUnitName),
-                      get_subject_field(certificate, NID_commonName)};
+                      get_subject_field(certificate, NID_commonName),
+                      list_subject_values(certificate, NID_description)};
 }
 
 }  // namespace evac

@@ -22,11 +22,19 @@ Task<Result<Frame>> ControllerClient::exchange_frames(uint16_t method, Encoder r
                                                       Duration timeout) {
   std::optional<Result<Frame>> answer;
   Error last_error{ErrorCode::timeout, "no answer"};
+  size_t rejection_count = 0;
   Signal attempt_ended;
   const auto call_controller = [&](size_t index) -> Task<void> {
     for (Duration delay = kFirstRetryDelay;; delay = std::min(2 * delay, kMaximumRetryDelay)) {
       Result<Frame> frame = co_await connections_[index]->exchange_frames(method, request);
       attempt_ended.notify_all();
+      // One controller with an expired or wrong certificate must not fail the request.
+      const bool is_handshake_rejected = !frame && connections_[index]->is_down() &&
+                                         frame.error().code == ErrorCode::permission_denied;
+      if (is_handshake_rejected && ++rejection_count < connections_.size()) {
+        last_error = std::move(frame).error();
+        co_return;
+      }
       if (frame || !is_transient(frame.error().code)) {
         preferred_index_ = index;
         if (!answer) answer = std::move(frame);

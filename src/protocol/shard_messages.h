@@ -81,6 +81,12 @@ struct VolumeGeneration {
   Generation generation = Generation::none;
 };
 
+/// A name can be reused after its volume is deleted, but an id keeps its name and is never reused.
+struct VolumeName {
+  VolumeId volume = VolumeId::none;
+  std::string name;
+};
+
 struct DiskInstruction {
   DiskId disk = DiskId::none;
   /// Clients should read from other replicas than a flagged or slow one.
@@ -107,6 +113,8 @@ struct HeartbeatRequest {
     Settings settings;
     /// The rate at which planned moves may write to each disk. Only the leader sets it.
     std::optional<double> copy_bytes_per_second;
+    /// The volumes of `extents`, for authorization.
+    std::vector<VolumeName> volume_names;
   };
 
   Uuid cluster_id;
@@ -114,7 +122,7 @@ struct HeartbeatRequest {
   /// The answer is at least as new as this revision, which the shard has reached.
   Revision revision = Revision::none;
   bool needs_snapshot = false;
-  /// The shard needs this revision even if nothing of its own changed.
+  /// The shard needs at least this revision even if nothing of its own changed.
   Revision awaited_revision = Revision::none;
   std::vector<DiskReport> disks;
 };

@@ -62,6 +62,9 @@ void drop_unlisted_extents(HostedDisk& disk, const std::vector<ExtentUpdate>& sn
 }
 
 void apply_map_update(ShardState& shard, const HeartbeatRequest::Response& update) {
+  for (const VolumeName& volume : update.volume_names) {
+    shard.volume_names[volume.volume] = volume.name;
+  }
   for (const VolumeGeneration& volume : update.generations) {
     shard.raise_generation(volume.volume, volume.generation);
   }

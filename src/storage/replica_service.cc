@@ -1,5 +1,6 @@
 #include "storage/replica_service.h"
 
+#include "protocol/access.h"
 #include "storage/scrubber.h"
 #include "storage/synchronizer.h"
 
@@ -17,6 +18,7 @@ Result<void> validate_priority(IoPriority priority) {
 }  // namespace
 
 ReplicaService::ReplicaService(ShardState& shard, RpcServer& server) : shard_(shard) {
+  server.set_authorizer(check_method_access);
   server.add_method(*this, &ReplicaService::read_block);
   server.add_method(*this, &ReplicaService::write_block);
   if (is_experiment_enabled("relay_writes")) server.add_method(*this, &ReplicaService::relay_write);
@@ -44,7 +46,8 @@ Result<void> ReplicaService::validate_index(uint32_t index) const {
                     index, shard_.cluster.extent_blocks);
 }
 
-Task<Result<ReplicaService::Target>> ReplicaService::admit_request(const ReplicaHeader& header) {
+Task<Result<ReplicaService::Target>> ReplicaService::admit_request(const ReplicaHeader& header,
+                                                                   const RpcPeer* peer) {
   Target target{EVAC_CO_TRY(find_serving_disk(header.disk)), header.extent, nullptr, header.epoch};
   while (true) {
     const auto found = target.disk->replicas.find(header.extent);
@@ -55,6 +58,9 @@ Task<Result<ReplicaService::Target>> ReplicaService::admit_request(const Replica
       co_return make_error(ErrorCode::retry, "map revision={} is behind request revision={}",
                            shard_.revision, header.map_revision);
     }
+  }
+  if (target.replica && peer != nullptr && is_restricted(peer->identity)) {
+    EVAC_CO_TRY(check_volume_access(peer->identity, shard_.volume_names[header.extent.volume]));
   }
   if (!target.is_stale()) shard_.raise_generation(header.extent.volume, header.generation);
   co_return target;
@@ -84,9 +90,9 @@ ReplicaStatus ReplicaService::make_status(const Target& target) const {
   return status;
 }
 
-Task<Result<ReadBlockRequest::Response>> ReplicaService::read_block(
-    const ReadBlockRequest& request) {
-  const Target target = EVAC_CO_TRY(co_await admit_request(request.header));
+Task<Result<ReadBlockRequest::Response>> ReplicaService::read_block(const ReadBlockRequest& request,
+                                                                    const RpcServer::Peer& peer) {
+  const Target target = EVAC_CO_TRY(co_await admit_request(request.header, peer.get()));
   EVAC_CO_TRY(validate_index(request.index));
   // Others can read the former writer's last writes, so the base of a partial write includes them.
   while (!target.is_stale() && target.replica->has_fenced_write(request.header.generation)) {
@@ -136,8 +142,8 @@ Result<void> ReplicaService::check_generation(const Target& target,
 }
 
 Task<Result<WriteBlockRequest::Response>> ReplicaService::write_block(
-    const WriteBlockRequest& request) {
-  const Target target = EVAC_CO_TRY(co_await admit_request(request.header));
+    const WriteBlockRequest& request, const RpcServer::Peer& peer) {
+  const Target target = EVAC_CO_TRY(co_await admit_request(request.header, peer.get()));
   EVAC_CO_TRY(validate_index(request.block.index));
   if (target.is_stale()) co_return WriteBlockRequest::Response{make_status(target)};
   EVAC_CO_TRY(check_generation(target, request));
@@ -174,7 +180,7 @@ Task<Result<WriteBlockRequest::Response>> ReplicaService::write_block(
 }
 
 Task<Result<RelayWriteRequest::Response>> ReplicaService::relay_write(
-    const RelayWriteRequest& request) {
+    const RelayWriteRequest& request, const RpcServer::Peer& sender) {
   const WriteBlockRequest local{request.header, request.block};
   std::vector<Task<Result<WriteBlockRequest::Response>>> writes;
   for (const DiskId peer : request.peers) {
@@ -186,7 +192,7 @@ Task<Result<RelayWriteRequest::Response>> ReplicaService::relay_write(
     // The forwarded requests are sent first.
     co_await yield_round();
     co_await yield_round();
-    co_return co_await write_block(local);
+    co_return co_await write_block(local, sender);
   };
   writes.push_back(write_locally());
   RelayWriteRequest::Response response;
@@ -208,13 +214,19 @@ Task<Result<WriteBlockRequest::Response>> ReplicaService::write_standby(
   co_return WriteBlockRequest::Response{};
 }
 
-Task<Result<GetTableRequest::Response>> ReplicaService::get_table(const GetTableRequest& request) {
+Task<Result<GetTableRequest::Response>> ReplicaService::get_table(const GetTableRequest& request,
+                                                                  const RpcServer::Peer& peer) {
+  if (request.peer_start_revision != Revision::none && peer->identity &&
+      peer->identity->role != kStorageRole) {
+    co_return make_error(ErrorCode::permission_denied, "role={} cannot send peer_start_revision={}",
+                         peer->identity->role, request.peer_start_revision);
+  }
   if (request.peer_start_revision > shard_.revision &&
       !co_await shard_.wait_for_revision(request.peer_start_revision)) {
     co_return make_error(ErrorCode::retry, "map revision={} is behind peer start revision={}",
                          shard_.revision, request.peer_start_revision);
   }
-  const Target target = EVAC_CO_TRY(co_await admit_request(request.header));
+  const Target target = EVAC_CO_TRY(co_await admit_request(request.header, peer.get()));
   EVAC_CO_TRY(validate_index(request.first_index));
   if (!target.is_stale()) {
     Replica& replica = *target.replica;

@@ -21,18 +21,23 @@ class ReplicaService {
     Epoch epoch = Epoch::none;
   };
 
-  Task<Result<Target>> admit_request(const ReplicaHeader& header);
+  /// `peer` may be omitted for a method that restricted clients cannot call.
+  Task<Result<Target>> admit_request(const ReplicaHeader& header, const RpcPeer* peer = nullptr);
   Result<std::shared_ptr<HostedDisk>> find_serving_disk(DiskId id) const;
   Result<void> validate_index(uint32_t index) const;
   Result<void> check_generation(const Target& target, const WriteBlockRequest& request);
   ReplicaStatus make_status(const Target& target) const;
   ReplicaStatus make_current_status(const Target& target) const;
 
-  Task<Result<ReadBlockRequest::Response>> read_block(const ReadBlockRequest& request);
-  Task<Result<WriteBlockRequest::Response>> write_block(const WriteBlockRequest& request);
-  Task<Result<RelayWriteRequest::Response>> relay_write(const RelayWriteRequest& request);
+  Task<Result<ReadBlockRequest::Response>> read_block(const ReadBlockRequest& request,
+                                                      const RpcServer::Peer& peer);
+  Task<Result<WriteBlockRequest::Response>> write_block(const WriteBlockRequest& request,
+                                                        const RpcServer::Peer& peer);
+  Task<Result<GetTableRequest::Response>> get_table(const GetTableRequest& request,
+                                                    const RpcServer::Peer& peer);
+  Task<Result<RelayWriteRequest::Response>> relay_write(const RelayWriteRequest& request,
+                                                        const RpcServer::Peer& sender);
   Task<Result<WriteBlockRequest::Response>> write_standby(const StandbyWriteRequest& request);
-  Task<Result<GetTableRequest::Response>> get_table(const GetTableRequest& request);
   Task<Result<FetchBlocksRequest::Response>> fetch_blocks(const FetchBlocksRequest& request);
   Task<Result<SynchronizeRequest::Response>> synchronize(const SynchronizeRequest& request);
   Task<Result<CheckExtentRequest::Response>> check_extent(const CheckExtentRequest& request);

@@ -84,15 +84,17 @@ std::shared_ptr<HostedDisk> ShardState::find_disk(DiskId id) const {
 }
 
 Task<bool> ShardState::wait_for_revision(Revision target) {
-  if (target > std::max(revision, awaited_revision)) {
-    awaited_revision = target;
-    report_changed.notify_all();
+  const TimePoint deadline = get_now() + kRevisionTimeout;
+  while (revision < target) {
+    // `target` comes from a client and may not exist, so the heartbeats only ask for any newer
+    // revision. They then restart at most once for each revision.
+    if (awaited_revision <= revision) {
+      awaited_revision = Revision{std::to_underlying(revision) + 1};
+      report_changed.notify_all();
+    }
+    if (!co_await revision_advanced.wait_until(deadline)) break;
   }
-  const bool has_reached = co_await revision_advanced.wait_until(
-      get_now() + kRevisionTimeout, [&] { return revision >= target; });
-  // A revision that does not exist must not keep later requests from being awaited.
-  if (!has_reached) awaited_revision = Revision::none;
-  co_return has_reached;
+  co_return revision >= target;
 }
 
 Generation ShardState::raise_generation(VolumeId volume, Generation generation) {

@@ -123,6 +123,8 @@ struct ShardState {
   Settings settings;
   double copy_bytes_per_second = std::numeric_limits<double>::infinity();
   boost::unordered_flat_map<VolumeId, Generation> generations;
+  /// Covers the volumes of all replicas.
+  boost::unordered_flat_map<VolumeId, std::string> volume_names;
 
   /// A removed disk is closed when its last request has ended.
   std::vector<std::shared_ptr<HostedDisk>> disks;

@@ -10,7 +10,7 @@ from typing import Any
 
 import nbd
 
-from commands import COMMAND_TIMEOUT, run_evac
+from commands import COMMAND_TIMEOUT, run_evac, run_program
 from polling import DEFAULT_TIMEOUT, wait_until
 from process_table import ProcessHandle, list_process_tree
 
@@ -59,6 +59,19 @@ class LocalCluster:
     def run_json(self, *arguments: object, expected_status: int | None = 0) -> Any:
         return json.loads(self.run(*arguments, "--json", expected_status=expected_status).stdout)
 
+    def run_etcdctl(
+        self, address: str, *arguments: object, identity: str = "controller-0/etcd"
+    ) -> subprocess.CompletedProcess[str]:
+        """Runs etcdctl with the credentials of `identity`; does not check the exit status."""
+        certificates = self.directory / "certificates"
+        return run_program(
+            "etcdctl", f"--endpoints=https://{address}",
+            f"--cacert={certificates}/etcd-0/ca-cert.pem",
+            f"--cert={certificates / identity}/client-cert.pem",
+            f"--key={certificates / identity}/client-key.pem",
+            *arguments, expected_status=None, environment={"ETCDCTL_API": "3"},
+        )
+
     def get_status(self) -> JsonObject:
         return dict(self.run_json("status"))
 
@@ -103,6 +116,7 @@ class LocalCluster:
     def connect(self, volume: str, gateway: int = 0) -> Any:
         """Returns a connected libnbd handle."""
         handle = nbd.NBD()
+        handle.set_uri_allow_local_file(True)
         handle.connect_uri(self.get_uri(volume, gateway))
         return handle
 

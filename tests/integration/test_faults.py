@@ -24,10 +24,7 @@ def query_etcd_voters(cluster):
     """Returns the status of each etcd member that answers, votes and knows a leader."""
     statuses = {}
     for member in cluster.list_processes("etcd"):
-        result = run_program(
-            "etcdctl", f"--endpoints={member['address']}", "endpoint", "status", "-w", "json",
-            expected_status=None, environment={"ETCDCTL_API": "3"},
-        )
+        result = cluster.run_etcdctl(member["address"], "endpoint", "status", "-w", "json")
         status = json.loads(result.stdout)[0]["Status"] if result.returncode == 0 else {}
         if status.get("leader") and not status.get("isLearner"):
             statuses[member["name"]] = status

@@ -1,13 +1,17 @@
 #include "cli/local/cluster_layout.h"
 
 #include "config/config_table.h"
+#include "config/credentials.h"
 #include "config/text_file.h"
 #include "config/units.h"
+#include "protocol/access.h"
 
 namespace evac {
 namespace {
 
 constexpr std::string_view kOptionsFileName = "cluster.toml";
+constexpr std::string_view kCertificateDirectoryName = "certificates";
+constexpr const char* kHost = "127.0.0.1";
 constexpr uint32_t kLayoutVersion = 1;
 constexpr uint32_t kEtcdCount = 3;
 constexpr uint32_t kControllerCount = 3;
@@ -70,7 +74,7 @@ void ClusterLayout::add_process(const std::string& role, uint32_t index, uint32_
   const std::string name = fmt::format("{}-{}", role, index);
   LocalProcess process{name, role, index, directory_ / name};
   for (uint32_t offset = port_offset; offset < port_offset + port_count; ++offset) {
-    process.addresses.push_back(fmt::format("127.0.0.1:{}", options_.base_port + offset));
+    process.addresses.push_back(fmt::format("{}:{}", kHost, options_.base_port + offset));
   }
   processes_.push_back(std::move(process));
 }
@@ -118,11 +122,9 @@ Result<ClusterLayout> ClusterLayout::load(const std::filesystem::path& directory
 Result<void> ClusterLayout::write_missing_files() const {
   // Written first, so that the next `cluster up` completes an interrupted creation.
   EVAC_TRY(write_if_missing(directory_ / kOptionsFileName, format_options()));
-  const ClientConfig client = get_client_config();
+  EVAC_TRY(issue_missing_credentials());
   EVAC_TRY(
-      write_if_missing(directory_ / kClientConfigName,
-                       fmt::format("controllers = {}\ngateways = {}\n",
-                                   quote_toml(client.controllers), quote_toml(client.gateways))));
+      write_if_missing(directory_ / kClientConfigName, format_client_config(make_client_config())));
   for (const LocalProcess& process : processes_) {
     EVAC_TRY(create_private_directory(process.directory));
     EVAC_TRY(write_if_missing(process.get_config_path(), format_process_config(process)));
@@ -140,8 +142,32 @@ Result<LocalProcess> ClusterLayout::find_process(std::string_view name,
                     role.empty() ? "" : " ", name);
 }
 
-ClientConfig ClusterLayout::get_client_config() const {
-  return {.controllers = get_addresses("controller"), .gateways = get_addresses("gateway")};
+std::filesystem::path ClusterLayout::get_certificate_directory() const {
+  return directory_ / kCertificateDirectoryName;
+}
+
+Result<void> ClusterLayout::issue_missing_credentials() const {
+  std::vector<CertificateRequest> requests;
+  if (options_.uses_tls) requests.push_back({{kOperatorRole, kOperatorRole}});
+  for (const LocalProcess& process : processes_) {
+    if (!options_.uses_tls && process.role != kEtcdRole && process.role != kControllerRole)
+      continue;
+    requests.push_back({{process.role, process.name}});
+    if (process.role == kEtcdRole || process.role == kGatewayRole) requests.back().hosts = {kHost};
+  }
+  for (const CertificateRequest& request : requests) {
+    Result<void> issued = issue_credentials(get_certificate_directory(), request);
+    if (!issued && issued.error().code != ErrorCode::already_exists) return issued;
+  }
+  return {};
+}
+
+ClientConfig ClusterLayout::make_client_config() const {
+  ClientConfig config{get_addresses("controller"), get_addresses("gateway")};
+  if (options_.uses_tls) {
+    config.certificates = std::filesystem::path(kCertificateDirectoryName) / kOperatorRole;
+  }
+  return config;
 }
 
 std::vector<std::filesystem::path> ClusterLayout::get_disk_paths(const LocalProcess& server) const {
@@ -176,6 +202,13 @@ std::string ClusterLayout::format_process_config(const LocalProcess& process) co
   std::string text = fmt::format("role = {}\nname = {}\ndata_directory = {}\n",
                                  quote_toml(process.role), quote_toml(process.name),
                                  quote_toml(process.get_data_directory().filename().string()));
+  const auto credentials = std::filesystem::path("..") / kCertificateDirectoryName / process.name;
+  if (options_.uses_tls || process.role == kEtcdRole) {
+    text += fmt::format("certificates = {}\n", quote_toml(credentials.string()));
+  } else if (process.role == kControllerRole) {
+    text += fmt::format("etcd_certificates = {}\n",
+                        quote_toml((credentials / kEtcdCredentialsName).string()));
+  }
   if (process.role == "etcd") return text + format_etcd_keys();
   text += fmt::format("listen = {}\n", quote_toml(process.addresses.front()));
   if (process.role == "controller") {

@@ -43,7 +43,7 @@ class ClusterLayout {
   const std::vector<LocalProcess>& get_processes() const { return processes_; }
   /// An empty `role` matches all roles.
   Result<LocalProcess> find_process(std::string_view name, std::string_view role = {}) const;
-  ClientConfig get_client_config() const;
+  std::filesystem::path get_certificate_directory() const;
   /// The disks that `server` is configured with.
   std::vector<std::filesystem::path> get_disk_paths(const LocalProcess& server) const;
 
@@ -53,6 +53,8 @@ class ClusterLayout {
   void add_process(const std::string& role, uint32_t index, uint32_t port_offset,
                    uint32_t port_count);
   std::vector<std::string> get_addresses(std::string_view role) const;
+  ClientConfig make_client_config() const;
+  Result<void> issue_missing_credentials() const;
   std::string format_options() const;
   std::string format_process_config(const LocalProcess& process) const;
   std::string format_storage_keys(const LocalProcess& process) const;

@@ -31,6 +31,12 @@ ClusterOptionField make_integer_field(std::string key, std::string value_name,
                     [](uint32_t value) { return std::to_string(value); });
 }
 
+ClusterOptionField make_flag_field(std::string key, std::string description,
+                                   bool ClusterOptions::* member) {
+  return make_field(std::move(key), "", std::move(description), member, parse_boolean,
+                    [](bool value) { return value ? "true" : "false"; });
+}
+
 }  // namespace
 
 std::string ClusterOptionField::get_option_name() const {
@@ -64,9 +70,10 @@ std::span<const ClusterOptionField> get_cluster_option_fields() {
           &Options::thread_count, 1, kMaximumThreadCount),
       make_field("grace_period", "DURATION", "Initial value of `evac settings set --grace-period`",
                  &Options::grace_period, parse_duration, format_exact_duration),
-      make_field("prewrite", "", "Write the disk files in full, which makes first writes faster",
-                 &Options::prewrite, parse_boolean,
-                 [](bool value) { return value ? "true" : "false"; })};
+      make_flag_field("prewrite", "Write the disk files in full, which makes first writes faster",
+                      &Options::prewrite),
+      make_flag_field("tls", "Use mutual TLS on all connections, NBD included",
+                      &Options::uses_tls)};
   return fields;
 }
 

@@ -1,5 +1,7 @@
 #include "cli/local/cluster_startup.h"
 
+#include <thread>
+
 #include "cli/local/process_control.h"
 #include "protocol/storage_messages.h"
 
@@ -19,13 +21,12 @@ constexpr Duration kStalledRecoveryTimeout = 2s;
 constexpr Duration kRecoveryTimeout = 15s;
 
 /// Calls `attempt` until it succeeds, fails permanently or `timeout` has passed.
-Result<void> retry_while_transient(ClusterSession& session, Duration timeout,
-                                   const std::function<Result<void>()>& attempt) {
+Result<void> retry_while_transient(Duration timeout, const std::function<Result<void>()>& attempt) {
   const TimePoint deadline = get_now() + timeout;
   while (true) {
     Result<void> result = attempt();
     if (result || !is_transient(result.error().code) || get_now() >= deadline) return result;
-    session.wait_for(kPollInterval);
+    std::this_thread::sleep_for(kPollInterval);
   }
 }
 
@@ -39,10 +40,10 @@ Result<void> check_running(std::span<const LocalProcess> processes) {
 }
 
 /// Repeats `probe` until it succeeds. Fails at once if one of `watched_processes` exits.
-Result<void> wait_for_process(ClusterSession& session, const LocalProcess& process,
+Result<void> wait_for_process(const LocalProcess& process,
                               std::span<const LocalProcess> watched_processes, Duration timeout,
                               const std::function<Result<void>()>& probe) {
-  Result<void> result = retry_while_transient(session, timeout, [&]() -> Result<void> {
+  Result<void> result = retry_while_transient(timeout, [&]() -> Result<void> {
     Result<void> probe_result = probe();
     if (!probe_result) EVAC_TRY(check_running(watched_processes));
     return probe_result;
@@ -54,10 +55,11 @@ Result<void> wait_for_process(ClusterSession& session, const LocalProcess& proce
 
 Result<void> probe_listeners(ClusterSession& session, const LocalProcess& process,
                              TimePoint start_time) {
+  TcpNetwork network;
   Result<void> status;
   for (const std::string& address : process.addresses) {
-    const auto stream = session.get_loop().run(
-        run_with_timeout(kRequestTimeout, session.get_network().connect(address)));
+    const auto stream =
+        session.get_loop().run(run_with_timeout(kRequestTimeout, network.connect(address)));
     // An etcd member that waits for its peers may listen on only one of its addresses.
     if (stream && process.role == "etcd" && get_now() > start_time + kEtcdJoinTimeout) return {};
     if (!stream) status = std::unexpected(stream.error());
@@ -88,11 +90,12 @@ Result<void> wait_for_recovery(ClusterSession& session) {
 
 }  // namespace
 
-Result<void> check_ports(ClusterSession& session, std::span<const LocalProcess> processes) {
+Result<void> check_ports(std::span<const LocalProcess> processes) {
+  const EventLoop loop;
   for (const LocalProcess& process : processes) {
     for (const std::string& address : process.addresses) {
-      EVAC_TRY(retry_while_transient(session, kPortReleaseTimeout, [&]() -> Result<void> {
-        const auto listener = session.get_network().listen(address);
+      EVAC_TRY(retry_while_transient(kPortReleaseTimeout, [&]() -> Result<void> {
+        const auto listener = TcpNetwork().listen(address);
         if (listener) return {};
         return make_error(ErrorCode::unavailable, "the port of {} is not available: {}",
                           process.name, listener.error().message);
@@ -106,7 +109,7 @@ Result<void> start_processes(ClusterSession& session, std::span<const LocalProce
   for (const LocalProcess& process : processes) EVAC_TRY(spawn_process(process));
   const TimePoint start_time = get_now();
   for (const LocalProcess& process : processes) {
-    EVAC_TRY(wait_for_process(session, process, processes, kListenTimeout,
+    EVAC_TRY(wait_for_process(process, processes, kListenTimeout,
                               [&] { return probe_listeners(session, process, start_time); }));
   }
   return {};
@@ -116,7 +119,7 @@ Result<void> wait_until_serving(ClusterSession& session, const ClusterLayout& la
   for (const LocalProcess& process : layout.get_processes()) {
     if (process.role != "storage") continue;
     for (const std::string& address : process.addresses) {
-      EVAC_TRY(wait_for_process(session, process, layout.get_processes(), kRegistrationTimeout,
+      EVAC_TRY(wait_for_process(process, layout.get_processes(), kRegistrationTimeout,
                                 [&] { return probe_shard(session, address); }));
     }
   }

@@ -6,7 +6,7 @@
 namespace evac {
 
 /// Fails if another program listens on a port of one of `processes`, which are stopped.
-Result<void> check_ports(ClusterSession& session, std::span<const LocalProcess> processes);
+Result<void> check_ports(std::span<const LocalProcess> processes);
 
 /// Starts `processes` and waits until each of them listens.
 Result<void> start_processes(ClusterSession& session, std::span<const LocalProcess> processes);

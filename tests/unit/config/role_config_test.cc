@@ -22,6 +22,7 @@ controllers = ["127.0.0.1:7000"]
 constexpr const char* kEtcdKeys = R"(role = "etcd"
 name = "b"
 data_directory = "/var/lib/etcd"
+certificates = "b"
 members = [{name = "a", client = "a:1", peer = "a:2"}, {name = "b", client = "b:1", peer = "b:2"},
 )";
 
@@ -79,7 +80,8 @@ size = "1GiB"
 
 TEST_F(ConfigTest, LoadsControllerSavedOnWindows) {
   const auto config = load_role<ControllerConfig>(
-      "\xef\xbb\xbfrole = 'Controller'\r\nname = 'c'\r\nlisten = 'c:1'\r\netcd = ['e:1']\r\n\r\n"
+      "\xef\xbb\xbfrole = 'Controller'\r\nname = 'c'\r\nlisten = '[::1]:1'\r\netcd = "
+      "['e:1']\r\n\r\n"
       "extent_size = '4 mib'\r\n[initial_settings]\r\nlatency_ratio = 1.5\r\ngrace_period = '1m'");
   EXPECT_THAT(config.etcd_addresses, ElementsAre("e:1"));
   EXPECT_EQ(config.options.extent_blocks, 64);
@@ -93,9 +95,9 @@ TEST_F(ConfigTest, RequiresThreeDistinctEtcdMembers) {
                 .members.back()
                 .peer_address,
             "c:2");
-  EXPECT_THAT(get_load_error(keys + "]"), HasSubstr(":4: key 'members': expected 3"));
+  EXPECT_THAT(get_load_error(keys + "]"), HasSubstr(":5: key 'members': expected 3"));
   EXPECT_THAT(get_load_error(keys + "{name = 'a', client = 'c:1', peer = 'c:2'}]"),
-              HasSubstr(":5: key 'name': 'a' is listed twice"));
+              HasSubstr(":6: key 'name': 'a' is listed twice"));
 }
 
 TEST_F(ConfigTest, ErrorsNameTheFileLineAndKey) {
@@ -120,6 +122,27 @@ TEST_F(ConfigTest, ErrorsNameTheFileLineAndKey) {
                 HasSubstr((directory_ / "role.toml").string() + expected));
   }
   EXPECT_THAT(get_load_error(""), HasSubstr("role.toml:1: key 'role': required"));
+}
+
+TEST_F(ConfigTest, RequiresTlsUnlessListenerIsLoopbackOrNetworkIsTrusted) {
+  for (const std::string keys :
+       {"role = 'storage'\nrack = 'r'\nadvertise = 'a:1'\ncontrollers = ['c:1']\n",
+        "role = 'controller'\netcd = ['e:1']\n", "role = 'gateway'\ncontrollers = ['c:1']\n"}) {
+    const auto get_error = [&](std::string_view host, std::string_view extra_keys) {
+      return get_load_error(
+          fmt::format("{}name = 'n'\nlisten = '{}:1'\n{}", keys, host, extra_keys));
+    };
+    for (const char* host : {"127.0.0.1", "127.8.9.10", "localhost", "[::1]"}) {
+      EXPECT_EQ(get_error(host, ""), "no error");
+    }
+    for (const char* host : {"0.0.0.0", "[::]", "10.0.0.1", "127.example.org"}) {
+      EXPECT_THAT(get_error(host, ""), HasSubstr("run `evac certificates issue "));
+      EXPECT_EQ(get_error(host, "certificates = 'n'"), "no error");
+      EXPECT_EQ(get_error(host, "trusted_network = true"), "no error");
+    }
+    EXPECT_THAT(get_error("10.0.0.1", "trusted_network = true\ncertificates = 'n'"),
+                HasSubstr("contradicts"));
+  }
 }
 
 TEST_F(ConfigTest, RefusesOversizedAndDeeplyNestedFiles) {

@@ -1,0 +1,81 @@
+#include "cli/commands.h"
+#include "cli/local/cluster_layout.h"
+#include "cli/output.h"
+#include "config/credentials.h"
+#include "config/text_file.h"
+#include "protocol/access.h"
+
+namespace evac {
+namespace {
+
+namespace fs = std::filesystem;
+
+struct IssueOptions {
+  CertificateRequest request;
+  std::string directory;
+};
+
+Result<fs::path> select_directory(Invocation& invocation, const IssueOptions& options) {
+  if (!options.directory.empty()) return options.directory;
+  if (!invocation.cluster_path.empty() && ClusterLayout::exists(invocation.cluster_path)) {
+    const ClusterLayout layout = EVAC_TRY(ClusterLayout::load(invocation.cluster_path));
+    if (layout.get_options().uses_tls) return layout.get_certificate_directory();
+  }
+  return invocation.make_usage_error(
+      "--directory is required, unless --cluster is a local cluster created with --tls");
+}
+
+Result<void> issue_identity(Invocation& invocation, const IssueOptions& options) {
+  const PeerIdentity& identity = options.request.identity;
+  if (const Result<void> validity = validate_certificate_request(options.request); !validity) {
+    return invocation.make_usage_error(validity.error().message);
+  }
+  const fs::path directory = EVAC_TRY(select_directory(invocation, options));
+  std::optional<ClientConfig> config;
+  if ((identity.role == kClientRole || identity.role == kOperatorRole) &&
+      !invocation.cluster_path.empty()) {
+    config = EVAC_TRY(invocation.load_client_config());
+    config->certificates = ".";
+  }
+  const bool is_new_authority = !has_authorities(directory);
+  EVAC_TRY(issue_credentials(directory, options.request));
+  const fs::path output_directory = directory / identity.name;
+  if (config) {
+    EVAC_TRY(write_text_file(output_directory / kClientConfigName, format_client_config(*config)));
+  }
+  print_result(invocation,
+               {{"directory", output_directory}, {"is_new_authority", is_new_authority}},
+               fmt::format("Issued the credentials of {} {} in {}{}", identity.role, identity.name,
+                           output_directory.string(),
+                           is_new_authority ? ", from a new certificate authority" : ""));
+  return {};
+}
+
+}  // namespace
+
+void register_certificates_commands(Command root) {
+  const auto options = std::make_shared<IssueOptions>();
+  CertificateRequest& request = options->request;
+  root.add_group("certificates", "Issue TLS credentials")
+      .add_command(
+          "issue", "Create the credential directory DIR/NAME, and on first use the authority",
+          {"evac certificates issue storage server-17 --directory pki",
+           "evac certificates issue gateway gateway-1 --directory pki --host 10.0.0.8",
+           "evac certificates issue client radiology --directory pki --volume scans archive"},
+          [options](Invocation& invocation) { return issue_identity(invocation, *options); })
+      .add_option({"ROLE", "", "storage, controller, etcd, gateway, operator or client",
+                   Presence::required},
+                  request.identity.role, parse_text)
+      .add_option({"NAME", "", "For a server, the `name` in its configuration", Presence::required},
+                  request.identity.name, parse_text)
+      .add_option({"--directory", "DIR", "Holds the authority (default: that of a local cluster)"},
+                  options->directory, parse_text)
+      .add_list({"--host", "HOST", "etcd and gateway: the addresses by which peers reach it"},
+                request.hosts)
+      .add_list({"--volume", "NAME", "client: the volumes that it may use"},
+                request.identity.volumes)
+      .add_option({"--lifetime", "DURATION", "Period of validity (default: 1825d)"},
+                  request.lifetime, parse_positive_duration);
+}
+
+}  // namespace evac

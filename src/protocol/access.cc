@@ -1,0 +1,77 @@
+#include "protocol/access.h"
+
+#include <algorithm>
+
+#include "protocol/method.h"
+
+namespace evac {
+namespace {
+
+bool is_permitted(std::string_view role, Method method) {
+  const bool is_operator = role == kOperatorRole;
+  const bool is_volume_user = is_operator || role == kClientRole || role == kGatewayRole;
+  const bool is_storage = role == kStorageRole;
+  const bool is_controller = role == kControllerRole;
+  switch (method) {
+    case Method::read_block:
+    case Method::write_block:
+    case Method::open_volume:
+    case Method::attach_volume:
+    case Method::lookup_extents:
+    case Method::replace_replica:
+    case Method::report_latency:
+    case Method::list_volumes:
+      return is_volume_user;
+    case Method::lookup_disks:
+      return is_volume_user || is_storage;
+    case Method::get_table:
+      return is_volume_user || is_storage || is_controller;
+    case Method::fetch_blocks:
+    case Method::get_cluster:
+    case Method::register_disks:
+    case Method::heartbeat:
+      return is_storage;
+    case Method::synchronize:
+    case Method::list_extents:
+      return is_controller || is_operator;
+    default:
+      return is_operator;
+  }
+}
+
+}  // namespace
+
+Result<void> check_method_access(const RpcPeer& peer, uint16_t method) {
+  if (!peer.identity || is_permitted(peer.identity->role, Method{method})) return {};
+  return make_error(ErrorCode::permission_denied,
+                    "permission denied: the certificate of name={} has role={}, which does not "
+                    "permit this request (method={})",
+                    peer.identity->name, peer.identity->role, method);
+}
+
+Result<void> check_volume_access(const std::optional<PeerIdentity>& identity,
+                                 std::string_view volume_name) {
+  if (!is_restricted(identity) || std::ranges::count(identity->volumes, volume_name) > 0) return {};
+  return make_error(ErrorCode::permission_denied,
+                    "permission denied: the certificate of name={} does not list this volume",
+                    identity->name);
+}
+
+Result<void> CommitRateLimiter::admit_request(const RpcPeer& peer, uint16_t method) {
+  constexpr std::array kLimitedMethods = {Method::open_volume, Method::attach_volume,
+                                          Method::replace_replica};
+  if (!is_restricted(peer.identity) || std::ranges::count(kLimitedMethods, Method{method}) == 0) {
+    return {};
+  }
+  constexpr Duration kTokenInterval = Duration(1s) / kRequestsPerSecond;
+  TimePoint& refill_time = refill_times_[peer.identity->name];
+  refill_time = std::max(refill_time, get_now());
+  if (refill_time >= get_now() + kBurstSize * kTokenInterval) {
+    return make_error(ErrorCode::retry, "client name={} exceeds {} map changes a second",
+                      peer.identity->name, kRequestsPerSecond);
+  }
+  refill_time += kTokenInterval;
+  return {};
+}
+
+}  // namespace evac

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <map>
+#include <string_view>
+
+#include "base/time.h"
+#include "net/rpc_server.h"
+
+/// What the holder of a certificate may do; see docs/security.md. A peer without an identity was
+/// admitted by a listener without TLS, and may do everything.
+namespace evac {
+
+inline constexpr const char* kStorageRole = "storage";
+inline constexpr const char* kControllerRole = "controller";
+inline constexpr const char* kGatewayRole = "gateway";
+inline constexpr const char* kOperatorRole = "operator";
+inline constexpr const char* kClientRole = "client";
+
+/// A method that the policy does not list is reserved for operators.
+Result<void> check_method_access(const RpcPeer& peer, uint16_t method);
+
+/// True if `identity` reaches only the volumes that it names.
+inline bool is_restricted(const std::optional<PeerIdentity>& identity) {
+  return identity && identity->role == kClientRole;
+}
+
+/// The error does not contain `volume_name`, which the peer may not know.
+Result<void> check_volume_access(const std::optional<PeerIdentity>& identity,
+                                 std::string_view volume_name);
+
+/// Limits, for each client name, the rate of the requests that can commit to the map.
+class CommitRateLimiter {
+ public:
+  static constexpr int kRequestsPerSecond = 200;
+  static constexpr int kBurstSize = 2000;
+
+  /// Returns a retry hint if `peer` has exceeded the rate.
+  Result<void> admit_request(const RpcPeer& peer, uint16_t method);
+
+ private:
+  /// The time at which each client's token bucket is full again.
+  std::map<std::string, TimePoint> refill_times_;
+};
+
+}  // namespace evac

@@ -1,0 +1,18 @@
+#include "protocol/cluster_network.h"
+
+#include "protocol/access.h"
+
+namespace evac {
+
+Task<Result<std::unique_ptr<Stream>>> ClusterNetwork::connect(std::string address) {
+  if (!tls_) co_return co_await tcp_.connect(std::move(address));
+  const bool is_controller = std::ranges::count(controller_addresses_, address) > 0;
+  TlsNetwork network(tcp_, *tls_, {is_controller ? kControllerRole : kStorageRole});
+  co_return co_await network.connect(std::move(address));
+}
+
+Result<std::unique_ptr<Listener>> ClusterNetwork::listen(const std::string& address) {
+  return tls_ ? TlsNetwork(tcp_, *tls_).listen(address) : tcp_.listen(address);
+}
+
+}  // namespace evac

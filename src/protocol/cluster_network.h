@@ -1,0 +1,34 @@
+#pragma once
+
+#include "net/tcp.h"
+#include "net/tls.h"
+
+namespace evac {
+
+/// How a process protects its connections; see docs/security.md.
+struct TransportSecurity {
+  /// Absent for plain TCP.
+  std::optional<TlsContext> tls;
+  Admission admission = Admission::all;
+};
+
+/// The network between clients, storage shards and controllers. With TLS, the server at one of
+/// `controller_addresses` must have the role of a controller, and any other that of a storage
+/// server. Threads may share it.
+class ClusterNetwork final : public Network {
+ public:
+  ClusterNetwork(TransportSecurity security, std::vector<std::string> controller_addresses)
+      : tcp_(security.admission),
+        tls_(std::move(security.tls)),
+        controller_addresses_(std::move(controller_addresses)) {}
+
+  Task<Result<std::unique_ptr<Stream>>> connect(std::string address) override;
+  Result<std::unique_ptr<Listener>> listen(const std::string& address) override;
+
+ private:
+  TcpNetwork tcp_;
+  std::optional<TlsContext> tls_;
+  std::vector<std::string> controller_addresses_;
+};
+
+}  // namespace evac
