@@ -70,6 +70,10 @@ class NbdTarget final : public Target {
                make_completion_callback(transfer), 0) < 0) {
       co_return make_error(ErrorCode::io_error, "{}", nbd_get_error());
     }
+    // With TLS, libnbd stops after one record although the socket is writable, so no event follows.
+    if ((nbd_aio_get_direction(handle_.get()) & LIBNBD_AIO_DIRECTION_WRITE) != 0) {
+      watch_.writable.notify_all();
+    }
     while (!transfer->error_number) co_await transfer->completed.wait();
     if (*transfer->error_number == 0) co_return {};
     co_return make_system_error(ErrorCode::io_error, "NBD error", *transfer->error_number);
