@@ -1,0 +1,84 @@
+"""A minimal client of the RPC wire format, for requests that `evac` never sends."""
+
+import socket
+import ssl
+import struct
+from pathlib import Path
+
+HEADER_FORMAT = "<4sBBHQIII"
+HEADER_SIZE = 32
+REQUEST_KIND, RESPONSE_KIND, ERROR_KIND, KEEPALIVE_KIND = 1, 2, 3, 4
+SOCKET_TIMEOUT = 30.0
+
+SUCCESS = -1
+INVALID_ARGUMENT = 0
+RETRY = 8
+PERMISSION_DENIED = 11
+
+
+def compute_crc32c(data: bytes) -> int:
+    checksum = 0xFFFFFFFF
+    for byte in data:
+        checksum ^= byte
+        for _ in range(8):
+            checksum = (checksum >> 1) ^ (0x82F63B78 if checksum & 1 else 0)
+    return checksum ^ 0xFFFFFFFF
+
+
+def encode_fields(*fields: int | str) -> bytes:
+    body = bytearray()
+    for field in fields:
+        if isinstance(field, str):
+            body += encode_fields(len(field)) + field.encode()
+            continue
+        while field >= 0x80:
+            body.append(field & 0x7F | 0x80)
+            field >>= 7
+        body.append(field)
+    return bytes(body)
+
+
+def create_tls_context(authority_directory: Path, identity: Path | None) -> ssl.SSLContext:
+    """Trusts the authority of `authority_directory`, and presents the certificate of `identity`."""
+    context = ssl.create_default_context(cafile=authority_directory / "ca-cert.pem")
+    context.check_hostname = False
+    if identity:
+        context.load_cert_chain(identity / "client-cert.pem", identity / "client-key.pem")
+    return context
+
+
+def split_address(address: str) -> tuple[str, int]:
+    host, port = address.rsplit(":", 1)
+    return host, int(port)
+
+
+class RpcConnection:
+    def __init__(self, address: str, context: ssl.SSLContext | None) -> None:
+        connection = socket.create_connection(split_address(address), SOCKET_TIMEOUT)
+        if context:
+            connection = context.wrap_socket(connection)
+        with connection:
+            self._stream = connection.makefile("rwb")
+
+    def send_request(self, method: int, *fields: int | str) -> None:
+        body = encode_fields(*fields)
+        header = struct.pack(
+            HEADER_FORMAT, b"EVAC", 1, REQUEST_KIND, method, 1, len(body), 0, compute_crc32c(body)
+        )
+        self._stream.write(header + struct.pack("<I", compute_crc32c(header)) + body)
+        self._stream.flush()
+
+    def receive_status(self) -> int:
+        """Returns the ErrorCode of the next answer, or SUCCESS."""
+        while True:
+            header = self._stream.read(HEADER_SIZE)
+            if len(header) < HEADER_SIZE:
+                raise ConnectionError("the server closed the connection")
+            _, _, kind, _, _, body_size, payload_size, _ = struct.unpack_from(HEADER_FORMAT, header)
+            body = self._stream.read(body_size + payload_size)
+            if kind != KEEPALIVE_KIND:
+                return body[0] if kind == ERROR_KIND else SUCCESS
+
+    def call(self, method: int, *fields: int | str) -> int:
+        self.send_request(method, *fields)
+        return self.receive_status()

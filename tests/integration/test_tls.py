@@ -1,0 +1,313 @@
+"""Authentication and authorization on a cluster with TLS."""
+
+import os
+import re
+import shutil
+import socket
+import stat
+
+import nbd
+import pytest
+
+from commands import EVAC_BINARY, REPOSITORY_ROOT, run_evac, run_program
+from conftest import open_cluster
+from local_cluster import BLOCK_SIZE, MIB
+from rpc_connection import (
+    INVALID_ARGUMENT,
+    PERMISSION_DENIED,
+    RETRY,
+    SUCCESS,
+    RpcConnection,
+    create_tls_context,
+    split_address,
+)
+
+METHODS = {
+    name: int(number)
+    for name, number in re.findall(
+        r"(\w+) = (\d+),", (REPOSITORY_ROOT / "src/protocol/method.h").read_text()
+    )
+}
+VOLUME_METHODS = {
+    "read_block", "write_block", "get_table", "open_volume", "attach_volume", "lookup_extents",
+    "lookup_disks", "replace_replica", "report_latency", "list_volumes",
+}
+SHARD_METHODS = {"fetch_blocks", "get_cluster", "register_disks", "heartbeat"}
+PERMITTED_METHODS = {
+    "alice": VOLUME_METHODS,
+    "gateway-0": VOLUME_METHODS,
+    "storage-0": SHARD_METHODS | {"get_table", "lookup_disks"},
+    "controller-0": {"get_table", "synchronize", "list_extents"},
+    "operator": METHODS.keys() - SHARD_METHODS,
+}
+SECRET = b"secret".ljust(BLOCK_SIZE, b".")
+UINT64_MAX = 2**64 - 1
+
+
+@pytest.fixture(scope="module")
+def tls_cluster(tmp_path_factory):
+    """The client alice may use the volumes own and reused; the volume other holds SECRET."""
+    with open_cluster(tmp_path_factory.mktemp("tls"), tls=True) as cluster:
+        for name in ("own", "other"):
+            cluster.create_volume(name, "4MiB")
+        cluster.connect("other").pwrite(SECRET, 0)
+        cluster.run("certificates", "issue", "client", "alice", "--volume", "own", "reused")
+        yield cluster
+        assert cluster.connect("other").pread(BLOCK_SIZE, 0) == SECRET
+
+
+def get_credentials(cluster, identity):
+    return cluster.directory / "certificates" / identity
+
+
+def run_as_alice(cluster, *arguments, **options):
+    return cluster.run(*arguments, "--cluster", get_credentials(cluster, "alice"), **options)
+
+
+def connect_rpc(cluster, address, identity):
+    credentials = get_credentials(cluster, identity) if identity else None
+    context = create_tls_context(get_credentials(cluster, "operator"), credentials)
+    return RpcConnection(address, context)
+
+
+def connect_controller(cluster, identity):
+    return connect_rpc(cluster, cluster.get_process("controller-0")["address"], identity)
+
+
+def get_volume_id(cluster, name):
+    return {row["name"]: row["id"] for row in cluster.run_json("volume", "list")}[name]
+
+
+def connect_replica(cluster, volume, identity):
+    """Returns a connection to a replica of the first extent, and the fields of a ReplicaHeader."""
+    location = cluster.locate_block(volume, 0)
+    disk = cluster.get_disk(location["disks"][0])
+    disk_number = int(disk["id"].removeprefix("disk-"))
+    header = (disk_number, get_volume_id(cluster, volume), 0, location["epoch"], 0, 0)
+    return connect_rpc(cluster, disk["address"], identity), header
+
+
+def make_uri(cluster, volume, identity):
+    address = cluster.get_process("gateway-0")["address"]
+    return f"nbds://{address}/{volume}?tls-certificates={get_credentials(cluster, identity)}"
+
+
+def test_keys_are_private(tls_cluster):
+    for path in (tls_cluster.directory / "certificates").rglob("*"):
+        if path.is_dir() or "key" in path.name:
+            assert stat.S_IMODE(path.stat().st_mode) & 0o077 == 0, path
+
+
+def test_qemu_writes_what_libnbd_reads(tls_cluster, tmp_path):
+    data = os.urandom(4 * MIB)
+    (tmp_path / "image").write_bytes(data)
+    host, port = split_address(tls_cluster.get_process("gateway-0")["address"])
+    credentials = get_credentials(tls_cluster, "alice")
+    run_program(
+        "qemu-img", "convert", "-n", "-f", "raw", tmp_path / "image",
+        "--object", f"tls-creds-x509,id=tls,endpoint=client,dir={credentials}",
+        "--target-image-opts", f"driver=nbd,host={host},port={port},export=own,tls-creds=tls",
+    )
+    uri = run_as_alice(tls_cluster, "volume", "uri", "own", "--gateway", 1).stdout.strip()
+    assert "with TLS" in run_program("nbdinfo", uri).stdout
+    run_program("nbdcopy", uri, tmp_path / "copy")
+    assert (tmp_path / "copy").read_bytes() == data
+
+
+@pytest.mark.parametrize("transport", ["library", "nbd"])
+def test_bench_uses_client_credentials(tls_cluster, transport):
+    options = ["bench", "--volume", "own", "--via", transport]
+    run_as_alice(tls_cluster, *options, "--mode", "prefill")
+    run_as_alice(tls_cluster, *options, "--prefilled", "--duration", "500ms")
+
+
+def test_c_interface_uses_credentials(tls_cluster):
+    program = EVAC_BINARY.with_name("library_c_example")
+    assert "hell" in run_program(program, tls_cluster.directory).stdout
+    result = run_program(program, get_credentials(tls_cluster, "alice"), expected_status=1)
+    assert "permission denied" in result.stdout + result.stderr
+
+
+def test_drain_and_fsck(tls_cluster):
+    disk_id = tls_cluster.locate_block("other", 0)["disks"][0]
+    tls_cluster.run("disk", "drain", disk_id, "--wait")
+    assert disk_id not in tls_cluster.locate_block("other", 0)["disks"]
+    assert tls_cluster.run_json("fsck")["errors"] == []
+
+
+def test_gateway_requires_tls_and_certificate(tls_cluster, tmp_path):
+    address = tls_cluster.get_process("gateway-0")["address"]
+    result = run_program("qemu-img", "info", f"nbd://{address}/own", expected_status=1)
+    assert "requires TLS" in result.stderr
+    old_client = nbd.NBD()
+    old_client.set_handshake_flags(0)
+    with pytest.raises(nbd.Error):
+        old_client.connect_uri(f"nbd://{address}/own")
+    shutil.copy(get_credentials(tls_cluster, "alice") / "ca-cert.pem", tmp_path)
+    run_program("nbdinfo", f"nbds://{address}/own?tls-certificates={tmp_path}", expected_status=1)
+
+
+def test_gateway_exports_only_permitted_volumes(tls_cluster):
+    listing = run_program("nbdinfo", "--list", make_uri(tls_cluster, "own", "alice")).stdout
+    assert re.findall(r'export="(\w+)"', listing) == ["own"]
+    for volume, identity in [("other", "alice"), ("absent", "alice"), ("own", "storage-0")]:
+        uri = make_uri(tls_cluster, volume, identity)
+        handle = nbd.NBD()
+        handle.set_uri_allow_local_file(True)
+        with pytest.raises(nbd.Error, match="policy"):
+            handle.connect_uri(uri)
+
+
+def test_client_sees_only_its_volumes_and_runs_no_operator_command(tls_cluster):
+    assert "other" not in run_as_alice(tls_cluster, "volume", "list").stdout
+    for command in ["status", "disk list", "volume delete own", "volume create new --size 1MiB"]:
+        result = run_as_alice(tls_cluster, *command.split(), expected_status=1)
+        assert "permission denied" in result.stderr
+
+
+@pytest.mark.parametrize("identity", PERMITTED_METHODS)
+@pytest.mark.parametrize("server", ["controller-0", "storage-0"])
+def test_roles_call_only_their_methods(tls_cluster, server, identity):
+    connection = connect_rpc(tls_cluster, tls_cluster.get_process(server)["address"], identity)
+    # No request decodes from this body, so a permitted method fails with INVALID_ARGUMENT.
+    statuses = {name: connection.call(number, 2**70) for name, number in METHODS.items()}
+    assert statuses == {
+        name: INVALID_ARGUMENT if name in PERMITTED_METHODS[identity] else PERMISSION_DENIED
+        for name in METHODS
+    }
+
+
+@pytest.mark.parametrize("volume, expected", [("own", SUCCESS), ("other", PERMISSION_DENIED)])
+def test_storage_server_checks_volume(tls_cluster, volume, expected):
+    connection, header = connect_replica(tls_cluster, volume, "alice")
+    assert connection.call(METHODS["read_block"], *header, 0, False) == expected
+    assert connection.call(METHODS["get_table"], *header, 0, 16, 0) == expected
+    zero_block = (0, 1, 1, 0, 0)
+    assert connection.call(METHODS["write_block"], *header, *zero_block, True) == expected
+
+
+def test_refused_request_does_not_fence_the_writer(tls_cluster):
+    writer = tls_cluster.connect("other")
+    writer.pwrite(SECRET, 0)
+    connection, header = connect_replica(tls_cluster, "other", "alice")
+    zero_block = (0, UINT64_MAX, 1, 0, 0)
+    status = connection.call(METHODS["write_block"], *header[:-1], UINT64_MAX, *zero_block, False)
+    assert status == PERMISSION_DENIED
+    writer.pwrite(SECRET, 0)
+
+
+def test_controller_checks_volume(tls_cluster):
+    connection = connect_controller(tls_cluster, "alice")
+    for volume, is_denied in [("own", False), ("other", True)]:
+        volume_id = get_volume_id(tls_cluster, volume)
+        for method, fields in {
+            "open_volume": [volume],
+            "attach_volume": [volume_id, 1],
+            "lookup_extents": [volume_id, 0, 1, 0],
+            "replace_replica": [volume_id, 0, 0, 0, 1, 0, 0],
+        }.items():
+            status = connection.call(METHODS[method], *fields)
+            assert status != INVALID_ARGUMENT
+            assert (status == PERMISSION_DENIED) == is_denied, (method, volume)
+
+
+def test_access_follows_the_name_after_deletion(tls_cluster):
+    for name, expected in [("reused", SUCCESS), ("next", PERMISSION_DENIED), ("reused", SUCCESS)]:
+        tls_cluster.create_volume(name, "1MiB")
+        tls_cluster.connect(name).pwrite(SECRET, 0)
+        connection, header = connect_replica(tls_cluster, name, "alice")
+        assert connection.call(METHODS["read_block"], *header, 0, False) == expected
+        tls_cluster.run("volume", "delete", name)
+
+
+def test_out_of_range_fields_are_refused(tls_cluster):
+    replica, header = connect_replica(tls_cluster, "own", "alice")
+    assert replica.call(METHODS["get_table"], *header, 0, 0, 1) == PERMISSION_DENIED
+    future_header = (*header[:3], UINT64_MAX, UINT64_MAX, 0)
+    assert replica.call(METHODS["read_block"], *future_header, 0, False) == RETRY
+    controller = connect_controller(tls_cluster, "alice")
+    assert controller.call(METHODS["report_latency"], 1, 100, 0) == SUCCESS
+    assert controller.call(METHODS["report_latency"], 2, 1, UINT64_MAX, 0) == INVALID_ARGUMENT
+
+
+def test_storage_server_registers_only_under_its_name(tls_cluster):
+    connection = connect_controller(tls_cluster, "storage-0")
+    fields = ("storage-1", "rack", 0, "address", 0, 0, 0, 0, 0)
+    assert connection.call(METHODS["register_disks"], *fields) == PERMISSION_DENIED
+
+
+@pytest.mark.parametrize("server", ["controller-0", "storage-0"])
+def test_server_requires_certificate_of_its_authority(tls_cluster, server):
+    address = tls_cluster.get_process(server)["address"]
+    with pytest.raises(OSError):
+        RpcConnection(address, None).call(METHODS["list_volumes"])
+    for identity in (None, "etcd-0"):
+        with pytest.raises(OSError):
+            connect_rpc(tls_cluster, address, identity).call(METHODS["list_volumes"])
+
+
+def test_client_checks_the_role_of_controllers(tls_cluster, tmp_path):
+    storage, controller = (
+        tls_cluster.get_process(name)["address"] for name in ("storage-0", "controller-0")
+    )
+    path = tmp_path / "client.toml"
+    certificates = f'certificates = "{get_credentials(tls_cluster, "operator")}"'
+    path.write_text(f'controllers = ["{storage}"]\n{certificates}')
+    result = run_evac("status", "--cluster", path, expected_status=1)
+    assert "has role=storage, expected controller" in result.stderr
+    path.write_text(f'controllers = ["{storage}", "{controller}"]\n{certificates}')
+    for _ in range(8):
+        run_evac("status", "--cluster", path)
+
+
+def test_etcd_admits_only_controllers_and_members(tls_cluster):
+    address = tls_cluster.get_process("etcd-0")["address"]
+    assert tls_cluster.run_etcdctl(address, "get", "key").returncode == 0
+    host, client_port = split_address(address)
+    members = get_credentials(tls_cluster, "etcd-0")
+
+    def fetch_version(port, identity):
+        context = create_tls_context(members, identity and get_credentials(tls_cluster, identity))
+        with context.wrap_socket(socket.create_connection((host, port), 30)) as connection:
+            connection.sendall(b"GET /version HTTP/1.0\r\n\r\n")
+            return connection.recv(4096)
+
+    for port in (client_port, client_port + 1):
+        assert b"200 OK" in fetch_version(port, "etcd-1")
+        for identity in (None, "alice", "operator", "storage-0", "gateway-0"):
+            with pytest.raises(OSError):
+                fetch_version(port, identity)
+
+
+@pytest.mark.parametrize(
+    "arguments, message",
+    [
+        ("admin a", "is not one of"),
+        ("client a", "needs at least one --volume"),
+        ("operator a --volume v", "takes no --volume"),
+        ("gateway a", "needs at least one --host"),
+        ("operator ../a", "invalid identity name"),
+        ("client a --volume v,w", "invalid volume name"),
+    ],
+)
+def test_invalid_certificate_request_creates_nothing(tmp_path, arguments, message):
+    command = ["certificates", "issue", *arguments.split(), "--directory", tmp_path / "pki"]
+    assert message in run_evac(*command, expected_status=2).stderr
+    assert os.listdir(tmp_path) == []
+
+
+def test_public_listener_needs_certificates_with_private_key(tmp_path, base_port):
+    path = tmp_path / "gateway.toml"
+    controllers = f'controllers = ["127.0.0.1:{base_port}"]\n'
+    keys = f'role = "gateway"\nname = "g"\nlisten = "0.0.0.0:{base_port + 1}"\n{controllers}'
+    path.write_text(keys)
+    result = run_evac("run", "--check", path, expected_status=1)
+    assert "evac certificates issue gateway g" in result.stderr
+    command = ["certificates", "issue", "gateway", "g", "--host", "g", "--directory", tmp_path]
+    run_evac(*command)
+    assert "already exists" in run_evac(*command, expected_status=1).stderr
+    path.write_text(keys + 'certificates = "g"')
+    run_evac("run", "--check", path)
+    (tmp_path / "g/client-key.pem").chmod(0o644)
+    (tmp_path / "client.toml").write_text(controllers + 'certificates = "g"')
+    assert "chmod 600" in run_evac("status", "--cluster", tmp_path, expected_status=1).stderr
