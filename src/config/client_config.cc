@@ -1,5 +1,8 @@
 #include "config/client_config.h"
 
+#include <sys/stat.h>
+#include <unistd.h>
+
 #include "config/config_table.h"
 #include "config/credentials.h"
 
@@ -18,6 +21,11 @@ std::string encode_uri_component(std::string_view text) {
     }
   }
   return encoded;
+}
+
+bool is_own_file(const std::filesystem::path& path) {
+  struct stat status{};
+  return ::stat(path.c_str(), &status) == 0 && status.st_uid == ::geteuid();
 }
 
 }  // namespace
@@ -41,6 +49,10 @@ Result<ClientConfig> load_client_config(const std::filesystem::path& path) {
   table->read_path("certificates", config.certificates);
   EVAC_TRY(table->finish());
   config.security.tls = EVAC_TRY(load_credentials(config.certificates));
+  // Root may also use the local cluster of another user.
+  if (is_directory && !config.security.tls && is_own_file(path)) {
+    config.security.admission = Admission::same_user;
+  }
   return config;
 }
 

@@ -59,20 +59,7 @@ Result<Query> make_peer_query(const FileDescriptor& socket) {
   return query;
 }
 
-}  // namespace
-
-bool is_loopback_address(std::string_view address) {
-  const Result<HostPort> parsed = parse_address(address);
-  if (!parsed) return false;
-  in_addr ipv4{};
-  if (::inet_pton(AF_INET, parsed->host.c_str(), &ipv4) == 1) {
-    return ntohl(ipv4.s_addr) >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET;
-  }
-  return parsed->host == "localhost" || parsed->host == "::1";
-}
-
-Result<uid_t> find_peer_owner(const FileDescriptor& socket) {
-  const Query query = EVAC_TRY(make_peer_query(socket));
+Result<uid_t> query_owner(const Query& query) {
   const FileDescriptor netlink(::socket(AF_NETLINK, SOCK_DGRAM | SOCK_CLOEXEC, NETLINK_SOCK_DIAG));
   Reply reply{};
   // The kernel queues the reply before `send` returns.
@@ -87,6 +74,28 @@ Result<uid_t> find_peer_owner(const FileDescriptor& socket) {
     return make_error(ErrorCode::not_found, "no process of this host holds the peer socket");
   }
   return reply.socket.idiag_uid;
+}
+
+}  // namespace
+
+bool is_loopback_address(std::string_view address) {
+  const Result<HostPort> parsed = parse_address(address);
+  if (!parsed) return false;
+  in_addr ipv4{};
+  if (::inet_pton(AF_INET, parsed->host.c_str(), &ipv4) == 1) {
+    return ntohl(ipv4.s_addr) >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET;
+  }
+  return parsed->host == "localhost" || parsed->host == "::1";
+}
+
+Result<uid_t> find_peer_owner(const FileDescriptor& socket) {
+  return query_owner(EVAC_TRY(make_peer_query(socket)));
+}
+
+Result<uid_t> find_listener_owner(const FileDescriptor& socket) {
+  Query query = EVAC_TRY(make_peer_query(socket));
+  query.request.id.idiag_dport = 0;
+  return query_owner(query);
 }
 
 }  // namespace evac

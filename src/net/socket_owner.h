@@ -13,5 +13,8 @@ bool is_loopback_address(std::string_view address);
 /// Asks the kernel (sock_diag) which user owns the other end of the loopback TCP connection
 /// `socket`. ErrorCode::not_found if that end is on another host or has been closed.
 Result<uid_t> find_peer_owner(const FileDescriptor& socket);
+/// Like find_peer_owner, for the listener to which `socket` has connected. The peer socket itself
+/// has no owner until it is accepted.
+Result<uid_t> find_listener_owner(const FileDescriptor& socket);
 
 }  // namespace evac

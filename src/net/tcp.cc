@@ -53,13 +53,25 @@ msghdr make_message(std::span<const iovec> buffers) {
   return {.msg_iov = const_cast<iovec*>(buffers.data()), .msg_iovlen = buffers.size()};
 }
 
-Task<Result<std::unique_ptr<Stream>>> connect_to_address(const addrinfo& address) {
+bool is_trusted_user(uid_t user) { return user == 0 || user == ::geteuid(); }
+
+/// Another user can bind the port of a stopped process.
+Result<void> check_listener_owner(const FileDescriptor& socket) {
+  const Result<uid_t> owner = find_listener_owner(socket);
+  if (!owner) return make_error(ErrorCode::unavailable, "{}", owner.error().message);
+  if (is_trusted_user(*owner)) return {};
+  return make_error(ErrorCode::unavailable, "the listener belongs to another user: uid={}", *owner);
+}
+
+Task<Result<std::unique_ptr<Stream>>> connect_to_address(const addrinfo& address,
+                                                         bool checks_owner) {
   FileDescriptor socket = EVAC_CO_TRY(create_socket(address));
   if (::connect(socket.get(), address.ai_addr, address.ai_addrlen) != 0 && errno != EINPROGRESS) {
     co_return make_system_error(ErrorCode::unavailable, "connect", errno);
   }
   auto stream = std::make_unique<TcpStream>(std::move(socket));
   EVAC_CO_TRY(co_await stream->finish_connect());
+  if (checks_owner) EVAC_CO_TRY(check_listener_owner(stream->get_socket()));
   co_return stream;
 }
 
@@ -88,7 +100,7 @@ class TcpListener final : public Listener {
   bool is_admitted(const FileDescriptor& connection) {
     if (admission_ == Admission::all) return true;
     const Result<uid_t> owner = find_peer_owner(connection);
-    if (owner && (*owner == 0 || *owner == ::geteuid())) return true;
+    if (owner && is_trusted_user(*owner)) return true;
     const bool is_closed = !owner && owner.error().code == ErrorCode::not_found;
     if (!is_closed && get_now() >= next_log_time_) {
       next_log_time_ = get_now() + 1s;
@@ -173,8 +185,9 @@ Task<Result<std::unique_ptr<Stream>>> TcpNetwork::connect(std::string address) {
     co_await EventLoop::get_current().run_blocking([&] { list = resolve_address(address, 0); });
   }
   if (!list) co_return std::unexpected(list.error());
+  const bool checks_owner = admission_ == Admission::same_user && is_loopback_address(address);
   for (const addrinfo* candidate = list->get();; candidate = candidate->ai_next) {
-    auto stream = co_await connect_to_address(*candidate);
+    auto stream = co_await connect_to_address(*candidate, checks_owner);
     if (stream || candidate->ai_next == nullptr) co_return stream;
   }
 }

@@ -15,6 +15,7 @@ class TcpStream final : public Stream {
 
   /// Waits until a non-blocking connect has completed.
   Task<Result<void>> finish_connect();
+  const FileDescriptor& get_socket() const { return socket_; }
 
   /// Removes the socket from its loop, so that another thread's loop can use it after `attach`.
   /// Precondition: no read or write is pending.
@@ -29,10 +30,11 @@ class TcpStream final : public Stream {
   std::optional<EventLoop::Watch> watch_;
 };
 
-/// Whose connections a listener accepts.
+/// The peers with which a network communicates.
 enum class Admission : uint8_t {
   all,
-  /// Only those from this host, opened by the user of this process or by root.
+  /// A listener accepts only local sockets of this process's user or of root, and a connection to
+  /// a loopback address must reach a listener of one of them.
   same_user,
 };
 

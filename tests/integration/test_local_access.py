@@ -62,6 +62,24 @@ def test_other_user_gets_no_answer_from_any_process(module_cluster):
     assert "is another user" in module_cluster.read_logs()["gateway-0/process.log"]
 
 
+@requires_root
+def test_listener_of_other_user_receives_nothing_on_port_of_stopped_server(module_cluster):
+    address = split_address(module_cluster.get_process("controller-0")["address"])
+    module_cluster.kill_processes("controller-0")
+    os.seteuid(pwd.getpwnam("nobody").pw_uid)
+    try:
+        listener = socket.create_server(address)
+    finally:
+        os.seteuid(0)
+    with listener:
+        listener.settimeout(30)
+        for _ in range(20):
+            with listener.accept()[0] as connection:
+                connection.settimeout(30)
+                assert connection.recv(4096) == b""
+    module_cluster.start_process("controller-0")
+
+
 def test_files_are_closed_to_other_users(module_cluster):
     paths = [module_cluster.directory, *module_cluster.directory.rglob("*")]
     assert any(path.suffix == ".img" for path in paths)

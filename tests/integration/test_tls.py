@@ -260,6 +260,13 @@ def test_client_checks_the_role_of_controllers(tls_cluster, tmp_path):
         run_evac("status", "--cluster", path)
 
 
+def test_client_without_certificates_is_told_to_configure_them(tls_cluster, tmp_path):
+    address = tls_cluster.get_process("controller-0")["address"]
+    (tmp_path / "client.toml").write_text(f'controllers = ["{address}"]')
+    result = run_evac("status", "--cluster", tmp_path, expected_status=1)
+    assert "set `certificates`" in result.stderr
+
+
 def test_etcd_admits_only_controllers_and_members(tls_cluster):
     address = tls_cluster.get_process("etcd-0")["address"]
     assert tls_cluster.run_etcdctl(address, "get", "key").returncode == 0
