@@ -41,12 +41,19 @@ FAULTS = {
 def list_etcd_leaders(cluster: Cluster) -> list[str]:
     """Returns an empty list unless every member answers and votes."""
     leader_names = []
+    credentials = cluster.directory / "certificates/controller-0/etcd"
+    environment = os.environ | {
+        "ETCDCTL_API": "3",
+        "ETCDCTL_CACERT": str(credentials / "ca-cert.pem"),
+        "ETCDCTL_CERT": str(credentials / "client-cert.pem"),
+        "ETCDCTL_KEY": str(credentials / "client-key.pem"),
+    }
     for name, process in cluster.list_processes().items():
         if process["role"] != "etcd":
             continue
         result = subprocess.run(
-            ["etcdctl", f"--endpoints={process['address']}", "endpoint", "status", "-w", "json"],
-            capture_output=True, env=os.environ | {"ETCDCTL_API": "3"},
+            ["etcdctl", f"--endpoints=https://{process['address']}", "endpoint", "status",
+             "-w", "json"], capture_output=True, env=environment,
         )
         status = json.loads(result.stdout)[0]["Status"] if result.returncode == 0 else {}
         if not status.get("leader") or status.get("isLearner"):

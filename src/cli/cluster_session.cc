@@ -52,10 +52,9 @@ Action make_cluster_action(std::function<Result<void>(Invocation&, ClusterSessio
     ClusterSession session(EVAC_TRY(invocation.load_client_config()));
     Result<void> result = function(invocation, session);
     if (!result && result.error().code == ErrorCode::unavailable) {
-      if (!session.get_config().security.tls && result.error().message.contains("by peer")) {
+      if (!session.get_config().security.tls && !ClusterLayout::exists(invocation.cluster_path)) {
         result.error().message +=
-            "\nA cluster closes connections without TLS if it has certificates or belongs to "
-            "another user; set `certificates` in the client configuration.";
+            "\nIf the cluster uses TLS, set `certificates` in the client configuration.";
       }
       result.error().message += describe_stopped_processes(invocation.cluster_path);
     }
