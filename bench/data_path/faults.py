@@ -1,5 +1,6 @@
 """Measures what clients see when one server or disk stops answering."""
 
+import json
 import os
 import signal
 import threading
@@ -16,8 +17,13 @@ def measure_fault(name: str, cluster: Cluster, testbed: Testbed,
                   inject_fault: Callable[[], object]) -> None:
     timer = threading.Timer(FAULT_DELAY_SECONDS, inject_fault)
     timer.start()
-    report = run_load(cluster, testbed, rate=LOAD_RATE, queue_depth=4096)
+    report = run_load(cluster, testbed, rate=LOAD_RATE, queue_depth=4096, interval="100ms")
     timer.join()
+    # The first requests also wait for connections and for the volumes to be attached.
+    report_path = cluster.directory / "load.json"
+    report_path.write_text(json.dumps(report))
+    report = cluster.run_json("bench", "merge", report_path,
+                              f"--from={report['start_time'] + FAULT_DELAY_SECONDS / 2:.3f}")
     print_figures(name, write_p999=report["writes"]["p999_ms"], stall=report["longest_stall_ms"])
 
 

@@ -9,7 +9,8 @@ from cluster import Cluster
 from drain import measure_idle_drain, measure_loaded_drain
 from faults import measure_faults
 from testbed import (SERVER_COUNT, Testbed, add_testbed_arguments, list_pids, make_testbed,
-                     open_filled_cluster, print_figures, read_cpu_seconds, run_load)
+                     open_empty_cluster, prefill_volumes, print_figures, read_cpu_seconds,
+                     run_load)
 
 READ: dict[str, object] = {"read_share": 1, "pattern": "uniform"}
 WRITE: dict[str, object] = {"read_share": 0, "pattern": "uniform"}
@@ -69,7 +70,7 @@ def measure_idle(name: str, cluster: Cluster, testbed: Testbed) -> None:
 
 
 def measure_drain(name: str, cluster: Cluster, testbed: Testbed) -> None:
-    print_figures(f"{name}.loaded", **measure_loaded_drain(cluster, testbed, ratio=10))
+    print_figures(f"{name}.loaded", **measure_loaded_drain(cluster, testbed, ratio=1000))
     print_figures(f"{name}.idle", **measure_idle_drain(cluster))
 
 
@@ -92,7 +93,9 @@ def main() -> None:
     for medium in ("tmpfs", "disk"):
         if not getattr(arguments, medium):
             continue
-        with open_filled_cluster(testbed, medium) as cluster:
+        with open_empty_cluster(testbed, medium) as cluster:
+            report = prefill_volumes(cluster, testbed.volume_count, testbed.volume_mib)
+            print_figures(f"{medium}.prefill", ops=report["operations_per_second"])
             for suite in getattr(arguments, medium):
                 SUITES[suite](f"{medium}.{suite}", cluster, testbed)
 

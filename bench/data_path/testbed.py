@@ -27,6 +27,8 @@ class Testbed:
     volume_count: int = 8
     volume_mib: int = 640
     queue_depth: int = 32
+    # 0 leaves the disk files as fallocate creates them.
+    prewrite: int = 1
 
     def get_directory(self, medium: str) -> Path:
         return self.memory_directory if medium == "tmpfs" else self.disk_directory
@@ -78,14 +80,15 @@ def prefill_volumes(cluster: Cluster, volume_count: int, volume_mib: int) -> Jso
 
 @contextlib.contextmanager
 def open_empty_cluster(testbed: Testbed, medium: str, **flags: object) -> Iterator[Cluster]:
-    """Starts a cluster with prewritten disk files on `medium`, and deletes it on exit."""
+    """Starts a cluster with its disk files on `medium`, and deletes it on exit."""
     directory = Path(tempfile.mkdtemp(prefix="evac-data-path-", dir=testbed.get_directory(medium)))
     cluster = Cluster(testbed.binary, directory)
     defaults = {"servers": SERVER_COUNT, "disks_per_server": testbed.disks_per_server,
                 "disk_size": f"{testbed.server_mib // testbed.disks_per_server}MiB",
                 "base_port": testbed.base_port}
     try:
-        cluster.run("cluster", "up", "--prewrite", *format_flags(**(defaults | flags)))
+        arguments = format_flags(**(defaults | flags)) + ["--prewrite"] * testbed.prewrite
+        cluster.run("cluster", "up", *arguments)
         cluster.run("settings", "set", "--rebalancing=off")
         yield cluster
     finally:

@@ -31,6 +31,14 @@ void add_to_epoll(int epoll, int descriptor, uint32_t events, void* context) {
   EVAC_CHECK(::epoll_ctl(epoll, EPOLL_CTL_ADD, descriptor, &event) == 0);
 }
 
+size_t read_events(int epoll, std::span<epoll_event> events, Duration timeout) {
+  const timespec timeout_spec{.tv_sec = timeout / 1s, .tv_nsec = (timeout % 1s).count()};
+  const int count =
+      ::epoll_pwait2(epoll, events.data(), static_cast<int>(events.size()), &timeout_spec, nullptr);
+  EVAC_CHECK(count >= 0 || errno == EINTR);
+  return std::max(count, 0);
+}
+
 }  // namespace
 
 EventLoop::Watch::Watch(int descriptor) : loop_(get_current()), descriptor_(descriptor) {
@@ -146,21 +154,10 @@ void EventLoop::poll_events(Duration maximum_timeout) {
       deadline ? std::clamp(*deadline - get_now(), Duration(0), maximum_timeout) : maximum_timeout;
   if (ring_ && !wait_for_ring(std::exchange(timeout, 0s))) return;
   std::array<epoll_event, 256> events;
-  int count = 0;
-  static const bool is_spinning = is_experiment_enabled("busy_poll");
-  if (is_spinning) {
-    const TimePoint spin_end = get_now() + std::min<Duration>(timeout, 200us);
-    while (count == 0 && get_now() < spin_end)
-      count = ::epoll_wait(epoll_.get(), events.data(), events.size(), 0);
-    timeout -= std::min<Duration>(timeout, 200us);
-  }
-  const timespec timeout_spec{.tv_sec = timeout / 1s, .tv_nsec = (timeout % 1s).count()};
-  if (count == 0)
-    count = ::epoll_pwait2(epoll_.get(), events.data(), events.size(), &timeout_spec, nullptr);
-  EVAC_CHECK(count >= 0 || errno == EINTR);
+  const size_t count = wait_for_events(events, timeout);
 
   bool has_posted_functions = false;
-  for (const epoll_event& event : std::span(events).first(std::max(count, 0))) {
+  for (const epoll_event& event : std::span(events).first(count)) {
     auto* watch = static_cast<Watch*>(event.data.ptr);
     if (watch == nullptr) {
       has_posted_functions = true;
@@ -178,6 +175,28 @@ void EventLoop::poll_events(Duration maximum_timeout) {
   }
   // Posted functions can destroy watches, so they run after the events have been dispatched.
   if (has_posted_functions) run_posted_functions();
+}
+
+size_t EventLoop::wait_for_events(std::span<epoll_event> events, Duration timeout) {
+  if (timeout == 0s) return read_events(epoll_.get(), events, 0s);
+  static const bool is_polling = is_experiment_enabled("busy_poll");
+  BusyPollPolicy& policy = is_disk_busy_ ? disk_poll_policy_ : network_poll_policy_;
+  const TimePoint start_time = get_now();
+  size_t count = 0;
+  Duration elapsed{};
+  if (is_polling && policy.expects_short_wait() && !contention_.is_contended(start_time)) {
+    for (; count == 0 && elapsed < std::min(timeout, BusyPollPolicy::kPollLimit);
+         elapsed = get_now() - start_time) {
+      count = read_events(epoll_.get(), events, 0s);
+    }
+  }
+  if (count == 0 && elapsed < timeout) {
+    count = read_events(epoll_.get(), events, timeout - elapsed);
+    elapsed = get_now() - start_time;
+  }
+  // A timer that expires soon says nothing about when the next event arrives.
+  if (count > 0 || elapsed > BusyPollPolicy::kPollLimit) policy.record_wait(elapsed);
+  return count;
 }
 
 void EventLoop::run_posted_functions() {

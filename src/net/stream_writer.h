@@ -26,6 +26,18 @@ class StreamWriter {
   Task<void> wait_until_at_most(size_t byte_count);
 
  private:
+  /// Suspends `run` until schedule_send resumes it.
+  struct SendAwaiter : std::suspend_always {
+    explicit SendAwaiter(StreamWriter& owner) : writer(owner) {}
+    SendAwaiter(const SendAwaiter&) = delete;
+    ~SendAwaiter() { writer.sender_ = nullptr; }
+    void await_suspend(std::coroutine_handle<> handle);
+
+    StreamWriter& writer;
+    Waiter waiter;
+  };
+
+  void schedule_send();
   void consume_bytes(size_t size);
 
   Stream& stream_;
@@ -35,7 +47,8 @@ class StreamWriter {
   size_t arena_used_ = 0;
   size_t queued_bytes_ = 0;
   bool has_failed_ = false;
-  Signal appended_;
+  /// Set while `run` waits for output or for its turn.
+  Waiter* sender_ = nullptr;
   Signal sent_;
 };
 

@@ -4,6 +4,8 @@
 
 #include "store/layout.h"
 
+#include "base/experiment.h"
+
 namespace evac::store {
 namespace {
 
@@ -11,6 +13,8 @@ namespace {
 constexpr uint32_t kRotationalPieceSlots = 4;
 constexpr uint32_t kLargePieceSlots = 16;
 constexpr uint32_t kSolidStateBackgroundDepth = 4;
+/// A disk counts as serving clients for this long after a client request.
+constexpr Duration kClientActivityTimeout = 200ms;
 /// The longest that clients keep all background streams waiting.
 constexpr Duration kRotationalFloorInterval = 200ms;
 constexpr Duration kSolidStateFloorInterval = 20ms;
@@ -83,12 +87,16 @@ void IoScheduler::Request::record_completion() const {
   scheduler_.last_completion_time_ = now;
 }
 
-IoScheduler::IoScheduler(Device& device)
-    : device_(device), background_depth_(is_rotational() ? 1 : kSolidStateBackgroundDepth) {}
+IoScheduler::IoScheduler(Device& device) : device_(device) {}
 
 uint32_t IoScheduler::get_piece_slots(IoPriority priority) const {
-  return is_rotational() && priority != IoPriority::client ? kRotationalPieceSlots
-                                                           : kLargePieceSlots;
+  return priority != IoPriority::client && is_background_limited() ? kRotationalPieceSlots
+                                                                   : kLargePieceSlots;
+}
+
+bool IoScheduler::is_background_limited() const {
+  static const bool is_enabled = is_experiment_enabled("small_pieces");
+  return is_rotational() || (is_enabled && get_now() < client_activity_end_);
 }
 
 StoreStatistics IoScheduler::get_statistics() const {
@@ -104,6 +112,7 @@ void IoScheduler::enqueue_stream(IoStream& stream) {
   if (is_continuing) remove_stream(stream);
   if (!stream.is_background()) {
     ++client_stream_count_;
+    client_activity_end_ = get_now() + kClientActivityTimeout;
   } else if (queue.streams.empty()) {
     queue.waiting_since = get_now();
   }
@@ -142,7 +151,9 @@ IoStream* IoScheduler::select_stream() {
   IoStream* const client = has_waiting_client() ? &queues_[0].streams.front() : nullptr;
   const auto is_waiting = [](const Queue& queue) { return !queue.streams.empty(); };
   auto* const highest = std::find_if(queues_.begin() + 1, queues_.end(), is_waiting);
-  if (highest == queues_.end() || granted_background_count_ >= background_depth_) return client;
+  if (highest == queues_.end() ||
+      granted_background_count_ >= (is_background_limited() ? 1 : kSolidStateBackgroundDepth))
+    return client;
 
   const TimePoint now = get_now();
   const Duration floor_interval =

@@ -83,13 +83,15 @@ class IoScheduler {
   };
 
   bool has_waiting_client() const { return !queues_[0].streams.empty(); }
+  /// True if background requests are small and sent one at a time, to bound the wait of clients.
+  bool is_background_limited() const;
   void enqueue_stream(IoStream& stream);
   void remove_stream(IoStream& stream);
   void dispatch_streams();
   IoStream* select_stream();
 
   Device& device_;
-  uint32_t background_depth_;
+  TimePoint client_activity_end_;
   std::array<Queue, kPriorityCount> queues_;
   uint32_t granted_count_ = 0;
   uint32_t granted_background_count_ = 0;
