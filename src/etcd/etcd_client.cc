@@ -7,7 +7,7 @@ namespace {
 
 constexpr Duration kCallTimeout = 4s;
 /// By RequestKind.
-constexpr std::array<Duration, 3> kMinimumHedgeDelays = {30ms, 30ms, 250ms};
+constexpr std::array<Duration, 3> kMinimumHedgeDelays = {30ms, 30ms, 1s};
 constexpr Duration kMaximumHedgeDelay = 1500ms;
 constexpr int kHedgeDelayFactor = 3;
 constexpr size_t kLatencySampleCount = 9;

@@ -1,6 +1,7 @@
 #include "etcd/etcd_store.h"
 
 #include "base/log.h"
+#include "base/semaphore.h"
 #include "etcd/etcd_client.h"
 #include "etcd/watch_decoder.h"
 
@@ -13,7 +14,8 @@ using RequestKind = EtcdClient::RequestKind;
 /// conditions fail can tell that the original was applied.
 constexpr uint64_t kCommitSlotCount = 1024;
 constexpr size_t kPageKeyCount = 2048;
-constexpr size_t kKeysPerRound = 256;
+constexpr size_t kScanConcurrency = 12;
+constexpr size_t kKeysPerRound = 128;
 /// A watch that is silent for this long is compared with a linearizable read.
 constexpr Duration kWatchSilenceTimeout = 500ms;
 /// Time for a watch to deliver a revision that is known to exist. It doubles with every change of
@@ -67,8 +69,9 @@ Result<Revision> get_commit_revision(const Json& response, std::string_view comm
                     get_header_revision(response));
 }
 
-Task<Result<void>> visit_page(const Json& page, ScanCursor& cursor,
-                              const MapStore::KeyVisitor& visitor) {
+/// Returns the ranges of the keys that `page` has omitted from `range`.
+Task<Result<std::vector<KeyRange>>> visit_page(const Json& page, const KeyRange& range,
+                                               const MapStore::KeyVisitor& visitor) {
   const std::span<const Json> messages = get_array(page, "kvs");
   std::string first_key;
   for (size_t index = 0; index < messages.size(); ++index) {
@@ -77,13 +80,12 @@ Task<Result<void>> visit_page(const Json& page, ScanCursor& cursor,
     visitor(*entry, Revision{get_integer(messages[index], "mod_revision")});
     if (index == 0) first_key = entry->key;
     if (index + 1 == messages.size() && get_flag(page, "more")) {
-      cursor.advance_past_page(first_key, entry->key);
-      co_return {};
+      const bool is_rest_small = get_integer(page, "count") <= 2 * kPageKeyCount;
+      co_return divide_remainder(range, is_rest_small ? std::string() : first_key, entry->key);
     }
     if ((index + 1) % kKeysPerRound == 0) co_await yield_round();
   }
-  cursor.advance_past_range();
-  co_return {};
+  co_return std::vector<KeyRange>();
 }
 
 class EtcdStore final : public MapStore {
@@ -110,19 +112,8 @@ class EtcdStore final : public MapStore {
 
   Task<Result<Revision>> load_snapshot(KeyVisitor visitor) override {
     const Revision revision = EVAC_CO_TRY(co_await get_revision());
-    for (ScanCursor cursor; !cursor.is_complete();) {
-      const std::string body =
-          fmt::format(R"({{"key":"{}","range_end":"{}","limit":"{}","revision":"{}"}})",
-                      encode_base64(cursor.get_range_start()),
-                      encode_base64(cursor.get_range_end()), kPageKeyCount, revision);
-      const Result<Json> page = co_await client_.call(RequestKind::scan, {"/v3/kv/range", body});
-      if (!page) {
-        const auto& [code, message] = page.error();
-        co_return make_error(code == ErrorCode::not_found ? ErrorCode::retry : code,
-                             "cannot load the map at revision={}: {}", revision, message);
-      }
-      EVAC_CO_TRY(co_await visit_page(*page, cursor, visitor));
-    }
+    Semaphore permits(kScanConcurrency);
+    EVAC_CO_TRY(co_await scan_range(get_map_range(), revision, visitor, permits));
     co_return revision;
   }
 
@@ -152,6 +143,29 @@ class EtcdStore final : public MapStore {
     Signal delivered;
   };
 
+  Task<Result<void>> scan_range(KeyRange range, Revision revision, const KeyVisitor& visitor,
+                                Semaphore& permits) {
+    const std::vector<KeyRange> rest =
+        EVAC_CO_TRY(co_await scan_page(range, revision, visitor, permits));
+    co_return co_await run_concurrently(rest.size(), kScanConcurrency, [&](size_t index) {
+      // The last ranges are the widest, so they start first.
+      return scan_range(rest[rest.size() - 1 - index], revision, visitor, permits);
+    });
+  }
+
+  Task<Result<std::vector<KeyRange>>> scan_page(const KeyRange& range, Revision revision,
+                                                const KeyVisitor& visitor, Semaphore& permits) {
+    const Semaphore::Permit permit = co_await permits.acquire();
+    const std::string body =
+        fmt::format(R"({{"key":"{}","range_end":"{}","limit":"{}","revision":"{}"}})",
+                    encode_base64(range.start), encode_base64(range.end), kPageKeyCount, revision);
+    const Result<Json> page = co_await client_.call(RequestKind::scan, {"/v3/kv/range", body});
+    if (page) co_return co_await visit_page(*page, range, visitor);
+    const auto& [code, message] = page.error();
+    co_return make_error(code == ErrorCode::not_found ? ErrorCode::retry : code,
+                         "cannot load the map at revision={}: {}", revision, message);
+  }
+
   void observe_revision(Revision revision) {
     known_revision_ = std::max(known_revision_, revision);
     revision_observed_.notify_all();
@@ -176,11 +190,15 @@ class EtcdStore final : public MapStore {
     for (HttpResponseReader reader; !reader.is_complete();) {
       EVAC_CO_TRY(co_await reader.receive_some(*stream));
       EVAC_CO_TRY(decoder.append_input(std::exchange(reader.get_message().body(), {})));
+      size_t key_count = 0;
       while (const std::optional<RevisionChanges> next = decoder.take_revision()) {
         watch.delivered_revision = next->revision;
         watch.delivery_time = get_now();
         watch.delivered.notify_all();
         watch.visitor(next->changes, next->revision);
+        key_count += next->changes.size();
+        if (key_count < kKeysPerRound) continue;
+        key_count = 0;
         co_await yield_round();
       }
     }

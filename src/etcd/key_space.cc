@@ -12,23 +12,26 @@ Result<std::optional<KeyValue>> decode_key_value(const Json& message) {
   return KeyValue{std::move(key), std::move(value)};
 }
 
-std::string ScanCursor::get_range_end() const {
-  std::string end = start_.substr(0, prefix_size_);
-  while (end.back() == '\xff') end.pop_back();
-  end.back() = static_cast<char>(end.back() + 1);
-  return end;
+KeyRange get_map_range() {
+  KeyRange range{std::string(kMapKeyPrefix), std::string(kMapKeyPrefix)};
+  ++range.end.back();
+  return range;
 }
 
-void ScanCursor::advance_past_page(std::string_view first_key, std::string_view last_key) {
+std::vector<KeyRange> divide_remainder(const KeyRange& range, std::string_view first_key,
+                                       std::string_view last_key) {
+  std::vector<KeyRange> ranges = {{std::string(kMapKeyPrefix).append(last_key) + '\0', range.end}};
   const auto common_size = std::ranges::mismatch(first_key, last_key).in1 - first_key.begin();
-  prefix_size_ = kMapKeyPrefix.size() + common_size;
-  start_ = std::string(kMapKeyPrefix).append(last_key) + '\0';
-}
-
-void ScanCursor::advance_past_range() {
-  start_ = get_range_end();
-  is_complete_ = !start_.starts_with(kMapKeyPrefix);
-  prefix_size_ = start_.size() - 1;
+  for (size_t size = common_size; size-- > 0;) {
+    const char next_character = static_cast<char>(last_key[size] + 1);
+    for (const char character : next_character + std::string("0123456789abcdef")) {
+      std::string boundary = std::string(kMapKeyPrefix).append(last_key, 0, size) + character;
+      if (boundary <= ranges.back().start || boundary >= range.end) continue;
+      ranges.back().end = boundary;
+      ranges.push_back({std::move(boundary), range.end});
+    }
+  }
+  return ranges;
 }
 
 }  // namespace evac

@@ -51,7 +51,8 @@ class MapStore {
   /// Returns a revision that is at least that of every commit completed before the call.
   virtual Task<Result<Revision>> get_revision() = 0;
 
-  /// Visits every key of a linearizable snapshot and returns the snapshot's revision.
+  /// Visits every key of a linearizable snapshot, in any order, and returns the snapshot's
+  /// revision.
   virtual Task<Result<Revision>> load_snapshot(KeyVisitor visitor) = 0;
 
   /// Visits every revision after `revision`, in order and without gaps, across failures of members.
