@@ -31,11 +31,14 @@ enum class ErrorCode : uint8_t {
   /// A compare-and-swap or a precondition failed, and nothing changed.
   conflict = 10,
   permission_denied = 11,
+  /// A controller sheds load; the caller tries another one, and retries with a long backoff.
+  overloaded = 12,
 };
 
 /// True if repeating the request later can succeed.
 constexpr bool is_transient(ErrorCode code) {
-  return code == ErrorCode::unavailable || code == ErrorCode::retry || code == ErrorCode::timeout;
+  return code == ErrorCode::unavailable || code == ErrorCode::retry || code == ErrorCode::timeout ||
+         code == ErrorCode::overloaded;
 }
 
 struct Error {

@@ -9,6 +9,7 @@ set_source_files_properties(command.cc PROPERTIES COMPILE_DEFINITIONS
 if(NOT EVAC_SANITIZERS)
   find_library(MIMALLOC_LIBRARY mimalloc REQUIRED)
   target_link_libraries(evac PRIVATE ${MIMALLOC_LIBRARY})
+  set_source_files_properties(run_command.cc PROPERTIES COMPILE_DEFINITIONS EVAC_HAS_MIMALLOC)
 endif()
 target_link_libraries(evac PRIVATE evac_bench evac_config evac_controller evac_etcd evac_nbd
                       evac_storage evac_web CLI11::CLI11)

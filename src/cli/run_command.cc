@@ -2,6 +2,10 @@
 
 #include <thread>
 
+#ifdef EVAC_HAS_MIMALLOC
+#include <mimalloc.h>
+#endif
+
 #include "cli/commands.h"
 #include "cli/output.h"
 #include "config/added_disks.h"
@@ -55,7 +59,15 @@ Error run_role(const TransportSecurity& security, StorageConfig config) {
   run_shard(network, config, 0);
 }
 
+/// A large map is accessed at random, so with 4 KiB pages most accesses miss the TLB.
+void use_huge_pages() {
+#ifdef EVAC_HAS_MIMALLOC
+  mi_option_enable(mi_option_large_os_pages);
+#endif
+}
+
 Error run_role(const TransportSecurity& security, const ControllerConfig& config) {
+  use_huge_pages();
   const auto etcd_credentials = load_credentials(config.etcd_certificates);
   if (!etcd_credentials) return etcd_credentials.error();
   TcpNetwork tcp;

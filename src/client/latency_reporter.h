@@ -20,6 +20,7 @@ class LatencyReporter {
   ControllerClient& controllers_;
   ReportLatencyRequest report_;
   bool is_report_scheduled_ = false;
+  TimePoint pause_end_;
   TaskScope tasks_;
 };
 

@@ -129,10 +129,13 @@ Task<Result<ListDisksRequest::Response>> AdminService::list_disks(
   co_return ListDisksRequest::Response{summarize_disks(controller_)};
 }
 
-Task<Result<ClusterStatus>> AdminService::get_status(const GetStatusRequest& /*request*/) {
+Task<Result<ClusterStatus>> AdminService::get_status(const GetStatusRequest& /*request*/,
+                                                     const RpcServer::Peer& peer) {
   EVAC_CO_TRY(co_await prepare_fleet_read());
   EVAC_CO_TRY(controller_.check_reconciled());
-  co_return compute_status(controller_);
+  const Semaphore::Permit permit = co_await status_computation_.acquire();
+  if (!peer->is_connected) co_return make_error(ErrorCode::unavailable, "the sender disconnected");
+  co_return co_await compute_status(controller_);
 }
 
 Task<Result<EvacuationPlan>> AdminService::plan_evacuation(const PlanEvacuationRequest& request) {

@@ -17,14 +17,16 @@ class AdminService {
                                             const RpcServer::Peer& peer);
   Task<Result<Settings>> update_settings(const UpdateSettingsRequest& request,
                                          const RpcServer::Peer& peer);
-  Task<Result<ClusterStatus>> get_status(const GetStatusRequest& request);
   Task<Result<EvacuationPlan>> plan_evacuation(const PlanEvacuationRequest& request);
+  Task<Result<ClusterStatus>> get_status(const GetStatusRequest& request,
+                                         const RpcServer::Peer& peer);
   Task<Result<ListEventsRequest::Response>> list_events(const ListEventsRequest& request);
 
  private:
   Task<Result<void>> prepare_fleet_read();
 
   ControllerState& controller_;
+  Semaphore status_computation_{1};
 };
 
 }  // namespace evac

@@ -15,6 +15,12 @@ constexpr Duration kUnreachableTimeout = 1500ms;
 constexpr Duration kGenerationPropagationTimeout = 500ms;
 /// Room for growth on the disk that takes an extent from a full one.
 constexpr uint64_t kGrowthBytes = 4 * kBlockSize;
+/// A lookup of more entries or disks costs more than its system calls.
+constexpr size_t kSmallLookupSize = 16;
+/// While the leader has this many moves, it refuses a share of the lookups. A client stays with the
+/// controller that answers instead, and loses one retry delay if there is none.
+constexpr size_t kBusyMoveCount = 2048;
+constexpr double kBusyRefusalShare = 0.25;
 /// Above what one client thread completes between two reports.
 constexpr uint64_t kMaximumReportedOperations = 1'000'000;
 
@@ -41,6 +47,10 @@ ClientService::ClientService(ControllerState& controller, RpcServer& server)
   server.add_method(*this, &ClientService::replace_replica);
   server.add_method(*this, &ClientService::report_latency);
   server.add_method(*this, &ClientService::list_volumes);
+  server.set_low_priority<OpenVolumeRequest>();
+  server.set_low_priority<LookupExtentsRequest>();
+  server.set_low_priority<LookupDisksRequest>();
+  server.set_low_priority<ReportLatencyRequest>();
 }
 
 /// A volume that does not exist passes, so that its former client is told so.
@@ -50,16 +60,29 @@ Result<void> ClientService::authorize_volume(const RpcPeer& peer, VolumeId id) c
 }
 
 Task<Result<void>> ClientService::wait_for_map(Revision minimum_revision) {
-  EVAC_CO_TRY(co_await controller_.cache.wait_for_revision(minimum_revision));
+  const MapState& state = controller_.get_map();
+  if (state.get_revision() < minimum_revision || !state.get_cluster()) {
+    EVAC_CO_TRY(co_await controller_.cache.wait_for_revision(minimum_revision));
+  }
   if (!controller_.cache.is_fresh()) {
     co_await controller_.cache.get_change_signal().wait_for(kOutdatedAnswerDelay);
   }
   co_return {};
 }
 
+Task<Result<Semaphore::Permit>> ClientService::admit_lookup(size_t item_count) {
+  if (controller_.running_move_count >= kBusyMoveCount &&
+      get_random().draw_bool(kBusyRefusalShare)) {
+    co_return make_error(ErrorCode::retry, "the leader is busy with moves");
+  }
+  if (item_count <= kSmallLookupSize) co_return Semaphore::Permit();
+  co_return co_await large_lookups_.admit_request();
+}
+
 Task<Result<OpenVolumeRequest::Response>> ClientService::open_volume(
     const OpenVolumeRequest& request, const RpcServer::Peer& peer) {
   EVAC_CO_TRY(check_volume_access(peer->identity, request.name));
+  const Semaphore::Permit permit = EVAC_CO_TRY(co_await volume_requests_.admit_request());
   const auto find_volume = [&](const MapState& state) -> Result<VolumeRecord> {
     EVAC_TRY(controller_.check_reconciled());
     const VolumeRecord* volume = state.find_volume(request.name);
@@ -83,6 +106,7 @@ Task<Result<OpenVolumeRequest::Response>> ClientService::open_volume(
 
 Task<Result<EmptyResponse>> ClientService::attach_volume(const AttachVolumeRequest& request,
                                                          const RpcServer::Peer& peer) {
+  Semaphore::Permit permit = EVAC_CO_TRY(co_await volume_requests_.admit_request());
   bool has_previous_writer = false;
   const Revision revision = EVAC_CO_TRY(co_await controller_.cache.update(
       [&](const MapState& state, Transaction& transaction) -> Result<void> {
@@ -111,21 +135,23 @@ Task<Result<EmptyResponse>> ClientService::attach_volume(const AttachVolumeReque
         add_guarded_change(transaction, state, encode_record(make_volume_key(volume.id), volume));
         return {};
       }));
+  permit.reset();
 
   // Not needed for safety: it makes the previous writer's next write fail on every extent.
   const TimePoint deadline = get_now() + kGenerationPropagationTimeout;
   const Fleet& fleet = controller_.fleet;
   for (size_t index = 0; has_previous_writer && index < fleet.get_disks().size(); ++index) {
     const FleetDisk& disk = fleet.get_disks()[index];
-    while (fleet.is_responsive(disk) && disk.session->revision < revision && get_now() < deadline) {
-      co_await sleep_for(1ms);
-    }
+    if (disk.session->revision >= revision) continue;
+    co_await fleet.wait_for_view(disk.record.id, revision, deadline);
+    if (get_now() >= deadline) break;
   }
   co_return EmptyResponse{};
 }
 
 std::vector<DiskLocation> ClientService::locate_disks(const auto& disks) const {
   std::vector<DiskLocation> locations;
+  locations.reserve(disks.size());
   for (const DiskId disk : disks) {
     if (const DiskRecord* record = controller_.get_map().find_disk(disk)) {
       locations.push_back(
@@ -140,9 +166,10 @@ Result<LookupExtentsRequest::Response> ClientService::collect_entries(ExtentId f
   const MapState& state = controller_.get_map();
   EVAC_TRY(controller_.observe_entry(first));
   LookupExtentsRequest::Response response{state.get_revision()};
-  boost::unordered_flat_set<DiskId> disks;
-  for (uint32_t offset = 0; offset < std::min(count, LookupExtentsRequest::kMaximumCount);
-       ++offset) {
+  count = std::min(count, LookupExtentsRequest::kMaximumCount);
+  response.entries.reserve(count);
+  boost::unordered_flat_set<DiskId> disks(kReplicaCount * count);
+  for (uint32_t offset = 0; offset < count; ++offset) {
     const ExtentEntry* entry = state.find_entry({first.volume, first.index + offset});
     if (entry == nullptr) break;
     response.entries.push_back(*entry);
@@ -156,12 +183,14 @@ Task<Result<LookupExtentsRequest::Response>> ClientService::lookup_extents(
     const LookupExtentsRequest& request, const RpcServer::Peer& peer) {
   EVAC_CO_TRY(co_await wait_for_map(request.minimum_revision));
   EVAC_CO_TRY(authorize_volume(*peer, request.first.volume));
+  const Semaphore::Permit permit = EVAC_CO_TRY(co_await admit_lookup(request.count));
   co_return collect_entries(request.first, request.count);
 }
 
 Task<Result<LookupDisksRequest::Response>> ClientService::lookup_disks(
     const LookupDisksRequest& request) {
   EVAC_CO_TRY(co_await wait_for_map(Revision::none));
+  const Semaphore::Permit permit = EVAC_CO_TRY(co_await admit_lookup(request.disks.size()));
   co_return LookupDisksRequest::Response{locate_disks(request.disks)};
 }
 
@@ -212,11 +241,11 @@ Task<Result<void>> ClientService::start_replacement(const ReplaceReplicaRequest&
       true);
 }
 
-Task<Result<EmptyResponse>> ClientService::report_latency(const ReportLatencyRequest& request) {
+Task<Result<ReportLatencyRequest::Response>> ClientService::report_latency(
+    const ReportLatencyRequest& request) {
   EVAC_CO_TRY(validate_histogram(request.reads));
   EVAC_CO_TRY(validate_histogram(request.writes));
-  controller_.latency.record_report(request);
-  co_return EmptyResponse{};
+  co_return ReportLatencyRequest::Response{controller_.latency.record_report(request)};
 }
 
 Task<Result<ListVolumesRequest::Response>> ClientService::list_volumes(

@@ -1,11 +1,14 @@
 #include "controller/cluster_status.h"
 
+#include <bitset>
+
 #include "controller/extent_condition.h"
 
 namespace evac {
 namespace {
 
 constexpr Duration kLatencyWindow = 5s;
+constexpr size_t kExtentsPerRound = 1024;
 
 DiskState get_disk_state(const Fleet& fleet, const FleetDisk& disk, size_t extent_count) {
   if (disk.record.is_lost() || disk.report.has_failed) return DiskState::failed;
@@ -15,39 +18,72 @@ DiskState get_disk_state(const Fleet& fleet, const FleetDisk& disk, size_t exten
   return is_empty ? DiskState::drained : DiskState::draining;
 }
 
-/// Returns the extents that can be degraded or at risk.
-ExtentSet collect_suspect_extents(const Fleet& fleet, const MapState& state) {
-  ExtentSet extents;
-  for (const FleetDisk& disk : fleet.get_disks()) {
-    const DiskReport& report = disk.report;
-    if (disk.record.is_flagged() || !fleet.is_available(disk) ||
-        report.degraded_extent_count > report.degraded_extents.size()) {
-      const ExtentSet& all = state.get_disk_extents(disk.record.id);
-      extents.insert(all.begin(), all.end());
-    } else {
-      extents.insert(report.degraded_extents.begin(), report.degraded_extents.end());
-    }
+/// Extents, as one bit mask for each page.
+class ExtentBitmap {
+ public:
+  /// Returns 1 if `extent` was not in the set, and otherwise 0.
+  uint32_t insert_extent(ExtentId extent) {
+    std::bitset<kEntriesPerPage>& page = pages_[get_page_start(extent)];
+    const bool was_present = page.test(extent.index % kEntriesPerPage);
+    page.set(extent.index % kEntriesPerPage);
+    return was_present ? 0 : 1;
   }
-  return extents;
+
+ private:
+  boost::unordered_flat_map<ExtentId, std::bitset<kEntriesPerPage>> pages_;
+};
+
+/// Visits the extents of the disks that can make one degraded or at risk. With many such extents,
+/// the counts span several revisions.
+Task<void> count_endangered_extents(const ControllerState& controller, ClusterStatus& status) {
+  const Fleet& fleet = controller.fleet;
+  const MapState& state = controller.get_map();
+  ExtentBitmap visited;
+  ExtentBitmap failing;
+  ExtentBitmap at_risk;
+  const auto count_degraded = [&](ExtentId extent) {
+    if (visited.insert_extent(extent) == 0) return;
+    const ExtentEntry* entry = state.find_entry(extent);
+    if (entry == nullptr) return;
+    const uint32_t copy_count = count_copies(fleet, extent, *entry);
+    status.min_copies = std::min(status.min_copies, copy_count);
+    status.extents_degraded += copy_count < kReplicaCount ? 1 : 0;
+  };
+  const auto count_at_risk = [&](ExtentId extent) {
+    // The first visit stands for one failing copy, which saves reading most entries.
+    if (failing.insert_extent(extent) == 1 || !is_at_risk(fleet, *state.find_entry(extent))) return;
+    status.extents_at_risk += at_risk.insert_extent(extent);
+  };
+  LoopSlicer slicer(kExtentsPerRound);
+  // NOLINTNEXTLINE(modernize-loop-convert): disks are added while this task is suspended.
+  for (size_t index = 0; index < fleet.get_disks().size(); ++index) {
+    const FleetDisk& disk = fleet.get_disks()[index];
+    const DiskReport& report = disk.report;
+    const bool is_wholly_degraded =
+        !fleet.is_available(disk) || report.degraded_extent_count > report.degraded_extents.size();
+    const bool is_failing = disk.record.is_flagged() || disk.record.is_lost();
+    size_t step_count = 1 + report.degraded_extents.size();
+    std::ranges::for_each(report.degraded_extents, count_degraded);
+    if (is_wholly_degraded || is_failing) {
+      const ExtentSet& extents = state.get_disk_extents(disk.record.id);
+      if (is_wholly_degraded) std::ranges::for_each(extents, count_degraded);
+      if (is_failing) std::ranges::for_each(extents, count_at_risk);
+      step_count += extents.size();
+    }
+    if (slicer.add_steps(step_count)) co_await yield_round();
+  }
 }
 
 }  // namespace
 
-ClusterStatus compute_status(const ControllerState& controller) {
+Task<ClusterStatus> compute_status(const ControllerState& controller) {
   const MapState& state = controller.get_map();
   ClusterStatus status{.min_copies = kReplicaCount,
                        .extent_count = state.get_extent_count(),
                        .moves_active = state.get_moving_extents().size(),
                        .settings = state.get_settings(),
                        .revision = state.get_revision()};
-  for (const ExtentId extent : collect_suspect_extents(controller.fleet, state)) {
-    const ExtentEntry* entry = state.find_entry(extent);
-    if (entry == nullptr) continue;
-    const uint32_t copy_count = count_copies(controller.fleet, extent, *entry);
-    status.min_copies = std::min(status.min_copies, copy_count);
-    status.extents_degraded += copy_count < kReplicaCount ? 1 : 0;
-    status.extents_at_risk += is_at_risk(controller.fleet, *entry) ? 1 : 0;
-  }
+  co_await count_endangered_extents(controller, status);
   for (const auto& [key, totals] : state.get_totals()) {
     status.cutovers_total += totals.cutover_count;
     status.blocks_moved_total += totals.block_count;
@@ -65,7 +101,7 @@ ClusterStatus compute_status(const ControllerState& controller) {
   if (status.min_copies < kReplicaCount || status.extents_blocked > 0) {
     status.health = status.min_copies < 2 ? ClusterHealth::critical : ClusterHealth::degraded;
   }
-  return status;
+  co_return status;
 }
 
 std::vector<DiskSummary> summarize_disks(const ControllerState& controller) {

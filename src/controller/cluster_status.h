@@ -6,7 +6,7 @@
 namespace evac {
 
 /// Takes time in proportion to the disks and to the extents of the unhealthy ones.
-ClusterStatus compute_status(const ControllerState& controller);
+Task<ClusterStatus> compute_status(const ControllerState& controller);
 
 std::vector<DiskSummary> summarize_disks(const ControllerState& controller);
 

@@ -4,6 +4,7 @@ namespace evac {
 namespace {
 
 constexpr Duration kCatchUpTimeout = 500ms;
+constexpr Duration kPushBacklogThreshold = 20ms;
 
 }  // namespace
 
@@ -44,6 +45,11 @@ Task<Result<Revision>> ControllerState::update_map(const RpcServer::Peer& peer,
           return make_error(ErrorCode::unavailable, "the sender disconnected");
         return builder(state, transaction);
       });
+}
+
+Task<void> ControllerState::wait_for_map_push(DiskId disk, Revision revision) const {
+  if (map_pushes.get_backlog() < kPushBacklogThreshold) co_return;
+  co_await fleet.wait_for_view(disk, revision, get_now() + 2 * kHeartbeatInterval);
 }
 
 Task<Result<void>> ControllerState::prepare_read() {

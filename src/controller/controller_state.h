@@ -1,5 +1,6 @@
 #pragma once
 
+#include "controller/admission.h"
 #include "controller/entry_committer.h"
 #include "controller/fleet.h"
 #include "controller/latency_monitor.h"
@@ -38,6 +39,9 @@ struct ControllerState {
   /// MapCache::update on behalf of `peer`. Nothing is committed once the peer has disconnected,
   /// because it has then sent the request to another controller, and may have undone it since.
   Task<Result<Revision>> update_map(const RpcServer::Peer& peer, MapCache::Builder builder);
+  /// While pushes of the map are backlogged, waits briefly until the shard of `disk` has reached
+  /// `revision`. A request that came earlier would make it poll all controllers at once.
+  Task<void> wait_for_map_push(DiskId disk, Revision revision) const;
   /// Waits for every completed commit if etcd answers promptly, and otherwise for a loaded map.
   Task<Result<void>> prepare_read();
 
@@ -46,6 +50,11 @@ struct ControllerState {
   Fleet fleet;
   EntryCommitter committer;
   LatencyMonitor latency;
+  /// Limits the heartbeats that are answered before their interval ends because the map changed.
+  /// Under a stream of commits, each answer then carries the changes of many.
+  RateLimiter map_pushes{500us, 256};
+  /// The ExtentMove objects of this controller; 0 unless it is the leader.
+  size_t running_move_count = 0;
   /// The rate at which planned moves may write to each disk; set while this is the leader.
   std::optional<double> copy_bytes_per_second;
 };

@@ -18,6 +18,10 @@ constexpr int kSlowFactor = 8;
 constexpr Duration kSlowConfirmationTime = 600ms;
 constexpr Duration kRecoveryConfirmationTime = 2s;
 
+/// Scoring a disk's telemetry copies its record, so a large fleet spreads that over several ticks.
+constexpr size_t kScoredDisksPerTick = 1024;
+constexpr size_t kDisksPerRound = 1024;
+
 constexpr size_t kMaximumEvents = 10000;
 /// The record of a disk and up to three events.
 constexpr size_t kChangesPerDisk = 4;
@@ -30,7 +34,8 @@ class DiskSupervisor {
   Task<void> run() {
     for (bool is_backlogged = false;;) {
       if (!is_backlogged) co_await sleep_for(Fleet::kTickInterval);
-      Transaction transaction = build_transaction();
+      ++pass_count_;
+      Transaction transaction = co_await build_transaction();
       is_backlogged = transaction.changes.size() + kChangesPerDisk > Transaction::kMaximumSize;
       if (transaction.changes.empty()) continue;
       // A failed change is built again from the state that it then finds.
@@ -46,14 +51,19 @@ class DiskSupervisor {
   }
 
  private:
-  Transaction build_transaction() {
+  Task<Transaction> build_transaction() {
     const MapState& state = controller_.get_map();
     const Duration slow_threshold = compute_slow_threshold();
     Transaction transaction;
     pending_log_events_.clear();
-    for (const FleetDisk& disk : fleet_.get_disks()) {
+    const size_t scoring_period = 1 + fleet_.get_disks().size() / kScoredDisksPerTick;
+    LoopSlicer slicer(kDisksPerRound);
+    for (size_t index = 0; index < fleet_.get_disks().size(); ++index) {
+      if (slicer.add_steps(1)) co_await yield_round();
+      const FleetDisk& disk = fleet_.get_disks()[index];
       if (transaction.changes.size() + kChangesPerDisk > Transaction::kMaximumSize) break;
       if (disk.record.is_lost()) continue;
+      if ((index + pass_count_) % scoring_period != 0 && is_steady(disk, slow_threshold)) continue;
       DiskRecord record = disk.record;
       events_.clear();
       update_presence(disk, record);
@@ -77,7 +87,14 @@ class DiskSupervisor {
          ++event) {
       add_guarded_change(transaction, state, {event->first});
     }
-    return transaction;
+    co_return transaction;
+  }
+
+  /// True if only telemetry can change the disk's record.
+  bool is_steady(const FleetDisk& disk, Duration slow_threshold) const {
+    return fleet_.is_writable(disk) && !disk.record.is_flagged() &&
+           disk.report.statistics.service_time <= slow_threshold &&
+           !suspicions_.contains(disk.record.id);
   }
 
   void add_event(const std::string& kind, const DiskRecord& record, const std::string& message) {
@@ -166,6 +183,7 @@ class DiskSupervisor {
 
   ControllerState& controller_;
   const Fleet& fleet_;
+  uint64_t pass_count_ = 0;
   std::map<DiskId, Suspicion> suspicions_;
   std::vector<KeyValue> events_;
   std::vector<EventRecord> pending_log_events_;

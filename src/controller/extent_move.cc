@@ -146,6 +146,9 @@ Task<std::optional<ExtentMove::Failure>> ExtentMove::synchronize_members() {
     --remaining_count;
     progressed.notify_all();
   };
+  for (const DiskId disk : observed_.entry.get_members()) {
+    co_await controller_.wait_for_map_push(disk, observed_.revision);
+  }
   TaskScope members;
   for (const DiskId disk : *target_) members.spawn(run_member(disk));
   while (remaining_count > 0 && !failure) co_await progressed.wait();

@@ -13,9 +13,14 @@ class ExtentMove {
   /// `size_bytes` saves the query of the size, if it is known.
   ExtentMove(ControllerState& controller, ExtentId extent, Urgency urgency,
              std::optional<uint64_t> size_bytes)
-      : controller_(controller), extent_(extent), urgency_(urgency), size_bytes_(size_bytes) {}
+      : controller_(controller), extent_(extent), urgency_(urgency), size_bytes_(size_bytes) {
+    ++controller_.running_move_count;
+  }
   ExtentMove(const ExtentMove&) = delete;
-  ~ExtentMove() { release_disks(); }
+  ~ExtentMove() {
+    --controller_.running_move_count;
+    release_disks();
+  }
 
   /// Chooses the new write set and reserves space on it. ErrorCode::no_space if the extent is
   /// blocked for lack of a target.

@@ -1,5 +1,6 @@
 #include "controller/fleet.h"
 
+#include "controller/admission.h"
 #include "controller/disk_risk.h"
 
 namespace evac {
@@ -10,13 +11,20 @@ constexpr Duration kResponsiveSilence = 400ms;
 constexpr Duration kWarmUpDuration = 1500ms;
 /// A tick that is this late shows that the process was paused, so shards may have disconnected.
 constexpr Duration kPauseThreshold = 400ms;
-constexpr uint64_t kTicksPerAssessment = 10;
+constexpr Duration kAssessmentInterval = 1s;
+constexpr size_t kDisksPerRound = 512;
 
 bool counts_as_batch_failure(const DiskRecord& record) {
   return record.presence == DiskPresence::failed || record.drain_cause == DrainCause::risk_score;
 }
 
 bool is_absent(const DiskRecord& record) { return !record.is_online() || record.is_slow; }
+
+uint64_t get_planned_room(const FleetDisk& disk) {
+  const StoreUsage& usage = disk.report.usage;
+  const uint64_t limit_bytes = usage.limit_bytes[std::to_underlying(SpaceClass::planned_move)];
+  return disk.record.is_flagged() ? 0 : limit_bytes - std::min(usage.used_bytes, limit_bytes);
+}
 
 }  // namespace
 
@@ -25,12 +33,13 @@ Fleet::Fleet(MapCache& cache) : cache_(cache) {
 }
 
 Task<void> Fleet::run() {
+  TaskScope assessment;
+  assessment.spawn(assess_disks());
   while (true) {
     const TimePoint tick_time = get_now() + kTickInterval;
     co_await sleep_until(tick_time);
     ++tick_;
     if (get_now() > tick_time + kPauseThreshold || !cache_.is_loaded()) warm_up_start_tick_ = tick_;
-    if (tick_ % kTicksPerAssessment == 0) assess_disks();
   }
 }
 
@@ -43,9 +52,7 @@ uint32_t Fleet::intern_name(const std::string& name) {
 }
 
 void Fleet::apply_changes(const MapState::Changes& changes) {
-  const uint64_t previous_condition_changes = condition_changes_;
   for (const DiskId id : changes.disk_records) update_record(*cache_.get_state().find_disk(id));
-  if (condition_changes_ != previous_condition_changes) count_racks();
 
   const auto wake_shard = [](const FleetDisk& disk) { disk.session->map_changed.notify_all(); };
   if (changes.affects_all_shards) std::ranges::for_each(disks_, wake_shard);
@@ -71,30 +78,41 @@ void Fleet::update_record(const DiskRecord& record) {
     disk.session->heartbeat_tick = tick_;
     disk.report = {.usage = disk.report.usage, .degraded_extent_count = UINT32_MAX};
   }
+  if (!is_new && !previous.is_lost() && --rack_sizes_[disk.rack_number] == 0) {
+    rack_sizes_.erase(disk.rack_number);
+  }
   disk.record = record;
   disk.server_number = intern_name(record.server);
   disk.rack_number = intern_name(record.rack);
+  if (!record.is_lost()) ++rack_sizes_[disk.rack_number];
   disk.batch_number = intern_name(record.model + '\n' + record.firmware);
   disk.risk = assess_disk(record, get_risk_context(disk));
 }
 
-void Fleet::count_racks() {
-  boost::unordered_flat_set<uint32_t> racks;
-  for (const FleetDisk& disk : disks_) {
-    if (!disk.record.is_lost()) racks.insert(disk.rack_number);
+Task<void> Fleet::assess_disks() {
+  for (LoopSlicer slicer(kDisksPerRound);;) {
+    co_await sleep_for(kAssessmentInterval);
+    boost::unordered_flat_map<uint32_t, Batch> batches;
+    // NOLINTNEXTLINE(modernize-loop-convert): disks are added while this task is suspended.
+    for (size_t index = 0; index < disks_.size(); ++index) {
+      FleetDisk& disk = disks_[index];
+      if (disk.record.presence == DiskPresence::removed) continue;
+      ++batches[disk.batch_number].size;
+      batches[disk.batch_number].failure_count += counts_as_batch_failure(disk.record) ? 1 : 0;
+      if (slicer.add_steps(1)) co_await yield_round();
+    }
+    batches_ = std::move(batches);
+    uint64_t largest_room = 0;
+    // NOLINTNEXTLINE(modernize-loop-convert): as above.
+    for (size_t index = 0; index < disks_.size(); ++index) {
+      FleetDisk& disk = disks_[index];
+      disk.risk = assess_disk(disk.record, get_risk_context(disk));
+      if (is_writable(disk)) largest_room = std::max(largest_room, get_planned_room(disk));
+      if (slicer.add_steps(1)) co_await yield_round();
+    }
+    largest_planned_room_ = largest_room;
+    std::erase_if(sessions_, [](const auto& element) { return element.second.expired(); });
   }
-  rack_count_ = racks.size();
-}
-
-void Fleet::assess_disks() {
-  batches_.clear();
-  for (const FleetDisk& disk : disks_) {
-    if (disk.record.presence == DiskPresence::removed) continue;
-    ++batches_[disk.batch_number].size;
-    batches_[disk.batch_number].failure_count += counts_as_batch_failure(disk.record) ? 1 : 0;
-  }
-  for (FleetDisk& disk : disks_) disk.risk = assess_disk(disk.record, get_risk_context(disk));
-  std::erase_if(sessions_, [](const auto& element) { return element.second.expired(); });
 }
 
 RiskContext Fleet::get_risk_context(const FleetDisk& disk) const {
@@ -114,17 +132,28 @@ std::shared_ptr<ShardSession> Fleet::record_heartbeat(const HeartbeatRequest& re
   if (!peer->is_connected) return session;
   session->peer = peer;
   session->heartbeat_tick = tick_;
+  ++session->heartbeat_count;
+  session->heartbeat_received.notify_all();
   if (!request.needs_snapshot) session->revision = request.revision;
   for (const DiskReport& report : request.disks) {
-    const DiskRecord* record = cache_.get_state().find_disk(report.disk);
-    if (record == nullptr || record->shard_instance != request.shard_instance) continue;
+    if (report.disk == DiskId::none || std::to_underlying(report.disk) > disks_.size()) continue;
     FleetDisk& disk = get_disk(report.disk);
+    if (disk.record.shard_instance != request.shard_instance) continue;
     disk.session = session;
-    std::optional<HealthSample> health = report.health ? report.health : disk.report.health;
+    std::optional<HealthSample> health;
+    if (!report.health) health = std::move(disk.report.health);
     disk.report = report;
-    disk.report.health = std::move(health);
+    if (!report.health) disk.report.health = std::move(health);
   }
   return session;
+}
+
+Task<void> Fleet::wait_for_view(DiskId id, Revision revision, TimePoint deadline) const {
+  const FleetDisk& disk = get_disk(id);
+  const std::shared_ptr<ShardSession> session = disk.session;
+  while (is_responsive(disk) && session->revision < revision &&
+         co_await session->heartbeat_received.wait_until(deadline)) {
+  }
 }
 
 Duration Fleet::get_silence(const FleetDisk& disk) const {

@@ -15,6 +15,9 @@ struct ShardSession {
   Revision revision = Revision::none;
   /// Notified when the map has changed in a way that concerns the shard.
   Signal map_changed;
+  Signal heartbeat_received;
+  /// A shard has abandoned every heartbeat but its latest.
+  uint64_t heartbeat_count = 0;
 };
 
 /// Everything that a controller knows about one disk.
@@ -60,8 +63,13 @@ class Fleet {
   /// Element i has id i + 1.
   const std::deque<FleetDisk>& get_disks() const { return disks_; }
   /// The number of racks with a disk that is not lost.
-  size_t get_rack_count() const { return rack_count_; }
+  size_t get_rack_count() const { return rack_sizes_.size(); }
+  /// The most that a planned move can add to any unflagged disk, as of up to a second ago.
+  uint64_t get_largest_planned_room() const { return largest_planned_room_; }
   RiskContext get_risk_context(const FleetDisk& disk) const;
+
+  /// Waits until the shard of a responsive disk reports `revision`, or until `deadline`.
+  Task<void> wait_for_view(DiskId id, Revision revision, TimePoint deadline) const;
 
   /// Time since the last heartbeat that covered the disk, or since the warm-up began.
   Duration get_silence(const FleetDisk& disk) const;
@@ -93,15 +101,16 @@ class Fleet {
   void apply_changes(const MapState::Changes& changes);
   void update_record(const DiskRecord& record);
   uint32_t intern_name(const std::string& name);
-  void assess_disks();
-  void count_racks();
+  Task<void> assess_disks();
 
   MapCache& cache_;
   std::deque<FleetDisk> disks_;
   std::map<Uuid, std::weak_ptr<ShardSession>> sessions_;
   std::map<std::string, uint32_t> name_numbers_;
   boost::unordered_flat_map<uint32_t, Batch> batches_;
-  size_t rack_count_ = 0;
+  /// By rack number: the disks that are not lost.
+  boost::unordered_flat_map<uint32_t, uint32_t> rack_sizes_;
+  uint64_t largest_planned_room_ = UINT64_MAX;
   uint64_t tick_ = 0;
   uint64_t warm_up_start_tick_ = 0;
   uint64_t condition_changes_ = 0;

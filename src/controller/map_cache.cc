@@ -41,6 +41,7 @@ Task<void> MapCache::follow_store() {
     }
     if (outcome_) co_return;
     state_ = std::move(loaded);
+    load_time_ = get_now();
     // An empty store may be at revision 0, which stands for a state that is not loaded.
     publish_revision(std::max(*revision, Revision{1}));
     const Error error = co_await store_.watch_changes(

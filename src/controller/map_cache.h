@@ -30,6 +30,7 @@ class MapCache {
   /// True if a change arrived recently. The leader commits several times a second, so otherwise
   /// this copy may be outdated.
   bool is_fresh() const;
+  TimePoint get_load_time() const { return load_time_; }
   Signal& get_change_signal() { return changed_; }
 
   /// Waits briefly until the state has reached `revision`; otherwise ErrorCode::retry.
@@ -54,6 +55,7 @@ class MapCache {
   RebasedMapStore store_;
   Revision revision_base_;
   MapState state_;
+  TimePoint load_time_;
   TimePoint change_time_;
   std::vector<Listener> listeners_;
   /// The result of `run`. The state is not published once it is set.

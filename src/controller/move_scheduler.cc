@@ -11,6 +11,9 @@ constexpr Duration kRebuildInterval = 250ms;
 constexpr Duration kRebuildIntervalPerCandidate = 10us;
 
 constexpr size_t kMaximumMoves = 32768;
+/// More moves started at once would fill the thread's ready queue, and delay heartbeats.
+constexpr size_t kMaximumPlanningMoves = 512;
+constexpr size_t kExtentsPerRound = 2048;
 
 constexpr Duration kFirstRetryDelay = 50ms;
 constexpr Duration kMaximumRetryDelay = 2s;
@@ -28,13 +31,7 @@ Task<void> MoveScheduler::run() {
   TimePoint earliest_rebuild_time;
   while (true) {
     co_await progressed_.wait_for(kPollInterval);
-    for (const ExtentId extent : std::exchange(ended_moves_, {})) {
-      erase_move(extent);
-      if (deferrals_.contains(extent)) continue;
-      if (const auto urgency = classify(extent)) {
-        queues_[std::to_underlying(*urgency)].push_back(extent);
-      }
-    }
+    erase_ended_moves();
     if (!controller_.fleet.has_heard_all() || !controller_.check_reconciled()) continue;
 
     const Settings settings = controller_.get_map().get_settings();
@@ -46,12 +43,22 @@ Task<void> MoveScheduler::run() {
     }
     if (get_now() >= (have_conditions_changed ? earliest_rebuild_time : rebuild_time)) {
       seen_conditions = conditions;
-      rebuild_queues(have_conditions_changed);
+      co_await rebuild_queues(have_conditions_changed);
       const Duration pause = kRebuildIntervalPerCandidate * candidate_count_;
       earliest_rebuild_time = get_now() + pause / 4;
       rebuild_time = get_now() + kRebuildInterval + pause;
     }
     start_moves();
+  }
+}
+
+void MoveScheduler::erase_ended_moves() {
+  for (const ExtentId extent : std::exchange(ended_moves_, {})) {
+    erase_move(extent);
+    if (deferrals_.contains(extent)) continue;
+    if (const auto urgency = classify(extent)) {
+      queues_[std::to_underlying(*urgency)].push_back(extent);
+    }
   }
 }
 
@@ -62,45 +69,81 @@ std::optional<Urgency> MoveScheduler::classify(ExtentId extent) const {
   return urgency == Urgency::completion && rebalancer_.is_moving(extent) ? std::nullopt : urgency;
 }
 
-ExtentSet MoveScheduler::collect_candidates() {
+Task<void> MoveScheduler::find_misplaced_extents() {
   const Fleet& fleet = controller_.fleet;
   const MapState& state = controller_.get_map();
-  if (std::exchange(scanned_relocation_count_, fleet.get_relocation_count()) !=
-      fleet.get_relocation_count()) {
-    const Placement placement(fleet, state);
-    misplaced_extents_.clear();
-    for (const auto& [volume, record] : state.get_volumes()) {
-      for (ExtentId extent{volume, 0}; const ExtentEntry* entry = state.find_entry(extent);
-           ++extent.index) {
-        if (placement.has_shared_server(entry->current)) misplaced_extents_.insert(extent);
-      }
+  const Placement placement(fleet, state);
+  const uint64_t relocation_count = fleet.get_relocation_count();
+  ExtentSet misplaced;
+  LoopSlicer slicer(kExtentsPerRound);
+  for (ExtentId extent{}; extent.volume <= state.get_last_volume_id();) {
+    if (const ExtentEntry* entry = state.find_entry(extent)) {
+      if (placement.has_shared_server(entry->current)) misplaced.insert(extent);
+      ++extent.index;
+    } else {
+      extent = {VolumeId{std::to_underlying(extent.volume) + 1}, 0};
     }
+    if (slicer.add_steps(1)) co_await yield_round();
   }
-  ExtentSet candidates = state.get_moving_extents();
-  candidates.insert(misplaced_extents_.begin(), misplaced_extents_.end());
-  for (const FleetDisk& disk : fleet.get_disks()) {
-    if (disk.record.is_online() && !disk.record.is_slow && !disk.record.is_flagged()) continue;
-    const ExtentSet& extents = state.get_disk_extents(disk.record.id);
-    candidates.insert(extents.begin(), extents.end());
-  }
-  return candidates;
+  misplaced_extents_ = std::move(misplaced);
+  scanned_relocation_count_ = relocation_count;
 }
 
-void MoveScheduler::rebuild_queues(bool have_conditions_changed) {
+Task<std::vector<ExtentId>> MoveScheduler::collect_candidates() {
+  const Fleet& fleet = controller_.fleet;
+  const MapState& state = controller_.get_map();
+  if (scanned_relocation_count_ != fleet.get_relocation_count() && misplacement_scan_.is_empty()) {
+    misplacement_scan_.spawn(find_misplaced_extents());
+  }
+  std::vector<ExtentId> candidates(misplaced_extents_.begin(), misplaced_extents_.end());
+  const auto add_candidates = [&](const ExtentSet& extents) {
+    candidates.insert(candidates.end(), extents.begin(), extents.end());
+    return extents.size();
+  };
+  add_candidates(state.get_moving_extents());
+  LoopSlicer slicer(8 * kExtentsPerRound);
+  // NOLINTNEXTLINE(modernize-loop-convert): disks are added while this task is suspended.
+  for (size_t index = 0; index < fleet.get_disks().size(); ++index) {
+    const DiskRecord& record = fleet.get_disks()[index].record;
+    if (record.is_online() && !record.is_slow && !record.is_flagged()) continue;
+    if (slicer.add_steps(add_candidates(state.get_disk_extents(record.id)))) co_await yield_round();
+  }
+  co_return candidates;
+}
+
+/// An extent can be queued more than once; start_moves checks each element again.
+Task<void> MoveScheduler::rebuild_queues(bool have_conditions_changed) {
   if (have_conditions_changed) cancel_outdated_moves();
   move_limit_ = get_move_limit();
-  for (std::deque<ExtentId>& queue : queues_) queue.clear();
-  const TimePoint now = get_now();
-  std::map<ExtentId, Deferral> previous_deferrals = std::exchange(deferrals_, {});
-  const ExtentSet candidates = collect_candidates();
+  const std::vector<ExtentId> candidates = co_await collect_candidates();
   candidate_count_ = candidates.size();
+  std::array<std::deque<ExtentId>, kUrgencyCount> queues;
+  const TimePoint now = get_now();
+  LoopSlicer slicer(kExtentsPerRound);
   for (const ExtentId extent : candidates) {
+    if (slicer.add_steps(1)) {
+      co_await yield_round();
+      erase_ended_moves();
+      if (!have_conditions_changed) start_moves();
+    }
     const std::optional<Urgency> urgency = classify(extent);
-    if (!urgency) continue;
-    auto deferral = previous_deferrals.extract(extent);
-    const bool is_due = !deferral || have_conditions_changed || now >= deferral.mapped().retry_time;
-    if (deferral) deferrals_.insert(std::move(deferral));
-    if (is_due && !moves_.contains(extent)) queues_[std::to_underlying(*urgency)].push_back(extent);
+    if (!urgency || moves_.contains(extent)) continue;
+    const auto deferral = deferrals_.find(extent);
+    if (deferral != deferrals_.end() && have_conditions_changed) deferral->second.retry_time = now;
+    if (deferral == deferrals_.end() || now >= deferral->second.retry_time) {
+      // A random order spreads the moves over all disks.
+      std::deque<ExtentId>& queue = queues[std::to_underlying(*urgency)];
+      queue.push_back(extent);
+      std::swap(queue.back(), queue[get_random().draw_below(queue.size())]);
+    }
+  }
+  queues_ = std::move(queues);
+  for (auto deferral = deferrals_.begin(); deferral != deferrals_.end();) {
+    const ExtentId extent = deferral->first;
+    deferral = classify(extent) ? std::next(deferral) : deferrals_.erase(deferral);
+    if (!slicer.add_steps(1)) continue;
+    co_await yield_round();
+    deferral = deferrals_.upper_bound(extent);
   }
 }
 
@@ -134,10 +177,13 @@ void MoveScheduler::start_moves() {
   for (size_t index = 0; index < kUrgencyCount; ++index) {
     const auto urgency = static_cast<Urgency>(index);
     std::deque<ExtentId>& queue = queues_[index];
-    for (; !queue.empty() && running_counts_[index] < move_limit_; queue.pop_front()) {
+    for (; !queue.empty() && running_counts_[index] < move_limit_ &&
+           planning_counts_[index] < kMaximumPlanningMoves;
+         queue.pop_front()) {
       const ExtentId extent = queue.front();
       if (moves_.contains(extent) || classify(extent) != urgency) continue;
       const auto deferral = deferrals_.find(extent);
+      if (deferral != deferrals_.end() && get_now() < deferral->second.retry_time) continue;
       // A blocked extent is usually blocked again, which then costs no request.
       const bool reuses_size =
           deferral != deferrals_.end() && deferral->second.failure_count % 8 != 0;
@@ -156,9 +202,8 @@ void MoveScheduler::start_moves() {
 Task<void> MoveScheduler::run_move(ExtentId extent, RunningMove& running) {
   Result<void> result = co_await running.move.plan();
   running.is_planning = false;
-  if (--planning_counts_[std::to_underlying(running.move.get_urgency())] == 0) {
-    progressed_.notify_all();
-  }
+  --planning_counts_[std::to_underlying(running.move.get_urgency())];
+  progressed_.notify_all();
   if (result) {
     const auto deferral = deferrals_.find(extent);
     if (deferral != deferrals_.end() && deferral->second.obstacle &&

@@ -38,8 +38,10 @@ class MoveScheduler {
   };
 
   std::optional<Urgency> classify(ExtentId extent) const;
-  ExtentSet collect_candidates();
-  void rebuild_queues(bool have_conditions_changed);
+  Task<void> find_misplaced_extents();
+  Task<std::vector<ExtentId>> collect_candidates();
+  void erase_ended_moves();
+  Task<void> rebuild_queues(bool have_conditions_changed);
   void cancel_outdated_moves();
   void start_moves();
   size_t get_move_limit() const;
@@ -62,6 +64,7 @@ class MoveScheduler {
   std::vector<ExtentId> ended_moves_;
   Signal progressed_;
   std::map<ExtentId, std::unique_ptr<RunningMove>> moves_;
+  TaskScope misplacement_scan_;
 };
 
 }  // namespace evac

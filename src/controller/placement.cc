@@ -7,6 +7,8 @@ namespace {
 /// eligible disks is nearly as good.
 constexpr size_t kExhaustiveFleetSize = 256;
 constexpr size_t kSampleSize = 16;
+/// New extents are placed by the thousand, and have no copies in progress to balance.
+constexpr size_t kNewExtentSampleSize = 5;
 /// Disks at or above this risk are targets only when no other is eligible.
 constexpr double kElevatedRisk = 0.1;
 /// The cost of sharing a firmware batch, and the random part of a cost, in extents. Random choices
@@ -127,7 +129,13 @@ bool Placement::add_best_target(DiskList& chosen, const TargetFilter& filter) co
     best = std::min(cost, best.value_or(cost));
   };
   if (disks.size() > kExhaustiveFleetSize) {
-    for (size_t draw = 0; draw < kExhaustiveFleetSize && eligible_count < kSampleSize; ++draw) {
+    // In a full fleet, every blocked extent would otherwise examine all disks at each retry.
+    if (filter.space_class == SpaceClass::planned_move &&
+        filter.size_bytes > fleet_.get_largest_planned_room()) {
+      return false;
+    }
+    const size_t sample_size = filter.size_bytes > 0 ? kSampleSize : kNewExtentSampleSize;
+    for (size_t draw = 0; draw < kExhaustiveFleetSize && eligible_count < sample_size; ++draw) {
       consider_disk(disks[get_random().draw_below(disks.size())]);
     }
   }

@@ -6,11 +6,17 @@ namespace {
 /// A registration changes up to three keys for each disk, and one more.
 constexpr size_t kMaximumDisksPerShard = (Transaction::kMaximumSize - 1) / 3;
 
-const DiskRecord* find_disk_by_uuid(const MapState& state, Uuid uuid) {
-  for (const auto& [id, record] : state.get_disks()) {
-    if (record.uuid == uuid) return &record;
+/// A snapshot of more extents takes over half a millisecond.
+constexpr size_t kLargeSnapshotExtents = 2048;
+/// Long enough for a shard to learn a later revision from another controller.
+constexpr Duration kSnapshotAvoidanceTime = 2 * kHeartbeatInterval;
+
+size_t count_extents(const MapState& state, const HeartbeatRequest& request) {
+  size_t extent_count = 0;
+  for (const DiskReport& report : request.disks) {
+    extent_count += state.get_disk_extents(report.disk).size();
   }
-  return nullptr;
+  return extent_count;
 }
 
 bool is_revoked(const MapState& state, const HeartbeatRequest& request, DiskId disk) {
@@ -21,15 +27,15 @@ bool is_revoked(const MapState& state, const HeartbeatRequest& request, DiskId d
 /// Marks the disks as failed whose slots now hold another disk or none that is readable.
 void add_missing_disks(const RegisterDisksRequest& request, const std::vector<DiskId>& present,
                        const MapState& state, Transaction& transaction) {
-  for (const auto& [id, stored] : state.get_disks()) {
-    if (stored.server != request.server || stored.is_lost() || contains_disk(present, id) ||
-        std::ranges::find(request.disks, stored.path, &DiskRegistration::path) ==
+  for (const DiskRecord* stored : state.list_server_disks(request.server)) {
+    if (stored->is_lost() || contains_disk(present, stored->id) ||
+        std::ranges::find(request.disks, stored->path, &DiskRegistration::path) ==
             request.disks.end()) {
       continue;
     }
-    DiskRecord record = stored;
+    DiskRecord record = *stored;
     record.presence = DiskPresence::failed;
-    add_guarded_change(transaction, state, encode_record(make_disk_key(id), record));
+    add_guarded_change(transaction, state, encode_record(make_disk_key(record.id), record));
   }
 }
 
@@ -39,7 +45,7 @@ Result<std::vector<DiskId>> add_registrations(const RegisterDisksRequest& reques
   std::vector<DiskId> ids;
   auto last_number = static_cast<uint32_t>(state.get_disks().size());
   for (const DiskRegistration& disk : request.disks) {
-    const DiskRecord* stored = disk.uuid ? find_disk_by_uuid(state, *disk.uuid) : nullptr;
+    const DiskRecord* stored = disk.uuid ? state.find_disk(*disk.uuid) : nullptr;
     // A disk that has seen a map, but that this one does not know, missed a reconciliation. It may
     // hold the only copy of some data, which serving it would free.
     const bool is_foreign = stored == nullptr && disk.map_revision != Revision::none &&
@@ -89,10 +95,8 @@ Task<Result<GetClusterRequest::Response>> ShardService::get_cluster(
     const GetClusterRequest& request) {
   EVAC_CO_TRY(co_await controller_.cache.catch_up());
   GetClusterRequest::Response response{*controller_.get_map().get_cluster()};
-  for (const auto& [id, record] : controller_.get_map().get_disks()) {
-    if (record.server == request.server && record.presence != DiskPresence::removed) {
-      response.disks.push_back(record);
-    }
+  for (const DiskRecord* record : controller_.get_map().list_server_disks(request.server)) {
+    if (record->presence != DiskPresence::removed) response.disks.push_back(*record);
   }
   co_return response;
 }
@@ -109,13 +113,14 @@ Task<Result<RegisterDisksRequest::Response>> ShardService::register_disks(
                          "a thread serves at most {} disks, not {}; configure more threads",
                          kMaximumDisksPerShard, request.disks.size());
   }
+  const Semaphore::Permit admission = EVAC_CO_TRY(co_await registrations_.admit_request());
   Semaphore::Permit permit;
   for (const DiskRegistration& disk : request.disks) {
     if (disk.map_revision > controller_.get_map().get_revision()) {
       EVAC_CO_TRY(co_await controller_.cache.verify_no_rollback(
           disk.map_revision, fmt::format("server={} path={}", request.server, disk.path)));
     }
-    if (!permit && disk.uuid && find_disk_by_uuid(controller_.get_map(), *disk.uuid) == nullptr) {
+    if (!permit && disk.uuid && controller_.get_map().find_disk(*disk.uuid) == nullptr) {
       permit = co_await id_allocation_.acquire();
     }
   }
@@ -162,20 +167,41 @@ Task<Result<HeartbeatRequest::Response>> ShardService::answer_heartbeat(
     co_return make_error(ErrorCode::conflict, "the map was restored");
   }
 
-  const bool has_news = request.needs_snapshot ||
-                        std::ranges::any_of(request.disks,
-                                            [&](const DiskReport& report) {
-                                              return controller_.get_map().has_changed_extents(
-                                                  report.disk, request.revision);
-                                            }) ||
-                        !controller_.get_map().list_attached_volumes(request.revision).empty();
-  if (!has_news && request.awaited_revision > request.revision) {
-    co_await cache.get_change_signal().wait_until(
-        deadline, [&] { return has_reached(request.awaited_revision); });
-  } else if (!has_news) {
-    co_await session->map_changed.wait_until(deadline);
+  const bool is_before_log = request.revision < controller_.get_map().get_load_revision();
+  if ((request.needs_snapshot || is_before_log) &&
+      count_extents(controller_.get_map(), request) > kLargeSnapshotExtents) {
+    if (!request.needs_snapshot && get_now() < cache.get_load_time() + kSnapshotAvoidanceTime) {
+      co_return make_error(ErrorCode::retry, "the controller has just loaded the map");
+    }
+    const Semaphore::Permit permit = EVAC_CO_TRY(co_await snapshots_.admit_request());
+    co_return make_update(request);
+  }
+  if (!request.needs_snapshot && !co_await wait_for_news(request, *session, deadline)) {
+    co_return make_error(ErrorCode::retry, "the heartbeat was superseded");
   }
   co_return make_update(request);
+}
+
+Task<bool> ShardService::wait_for_news(const HeartbeatRequest& request, ShardSession& session,
+                                       TimePoint deadline) {
+  const uint64_t heartbeat_count = session.heartbeat_count;
+  const MapState& state = controller_.get_map();
+  if (request.awaited_revision > request.revision) {
+    co_await controller_.cache.get_change_signal().wait_until(
+        deadline, [&] { return state.get_revision() >= request.awaited_revision; });
+    co_return session.heartbeat_count == heartbeat_count;
+  }
+  const auto has_changed = [&](const DiskReport& report) {
+    return state.has_changed_extents(report.disk, request.revision);
+  };
+  if (std::ranges::any_of(request.disks, has_changed) ||
+      !state.list_attached_volumes(request.revision).empty() ||
+      co_await session.map_changed.wait_until(deadline)) {
+    if (session.heartbeat_count != heartbeat_count) co_return false;
+    const TimePoint push_time = controller_.map_pushes.reserve_event(deadline);
+    if (push_time > get_now()) co_await sleep_until(push_time);
+  }
+  co_return session.heartbeat_count == heartbeat_count;
 }
 
 HeartbeatRequest::Response ShardService::make_update(const HeartbeatRequest& request) const {
@@ -185,6 +211,7 @@ HeartbeatRequest::Response ShardService::make_update(const HeartbeatRequest& req
                                     .settings = state.get_settings(),
                                     .copy_bytes_per_second = controller_.copy_bytes_per_second};
   ExtentSet extents;
+  update.disks.reserve(request.disks.size());
   for (const DiskReport& report : request.disks) {
     DiskInstruction& instruction = update.disks.emplace_back(report.disk);
     instruction.is_revoked = is_revoked(state, request, report.disk);
@@ -196,12 +223,14 @@ HeartbeatRequest::Response ShardService::make_update(const HeartbeatRequest& req
     update.is_snapshot |= !state.collect_changed_extents(report.disk, request.revision, extents);
   }
   if (update.is_snapshot) {
+    extents.reserve(count_extents(state, request));
     for (const DiskReport& report : request.disks) {
       const ExtentSet& all = state.get_disk_extents(report.disk);
       extents.insert(all.begin(), all.end());
     }
   }
   std::set<VolumeId> volumes;
+  update.extents.reserve(extents.size());
   for (const ExtentId extent : extents) {
     volumes.insert(extent.volume);
     const ExtentEntry* entry = state.find_entry(extent);

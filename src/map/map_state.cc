@@ -54,12 +54,19 @@ Result<void> MapState::apply_record(const KeyValue& change) {
     return assign_record<Settings>(change, settings_);
   }
   if (change.key.starts_with(kDiskPrefix) && change.value) {
-    DiskRecord record = EVAC_TRY(decode_record<DiskRecord>(*change.value));
-    const DiskId id = record.id;
-    disks_[id] = std::move(record);
-    changes_.disk_records.insert(id);
+    store_disk(EVAC_TRY(decode_record<DiskRecord>(*change.value)));
   }
   return {};
+}
+
+void MapState::store_disk(DiskRecord record) {
+  DiskRecord& stored = disks_[record.id];
+  disks_by_server_.erase({stored.server, record.id});
+  stored = std::move(record);
+  disks_by_id_[stored.id] = &stored;
+  disks_by_uuid_.emplace(stored.uuid, stored.id);
+  disks_by_server_.emplace(stored.server, stored.id);
+  changes_.disk_records.insert(stored.id);
 }
 
 Result<void> MapState::apply_volume(const KeyValue& change, Revision revision) {
@@ -103,13 +110,14 @@ Result<void> MapState::apply_page(const KeyValue& change, Revision revision) {
 void MapState::index_entry(ExtentId extent, const ExtentEntry* before, const ExtentEntry* after,
                            Revision revision) {
   const DiskList members = after != nullptr ? after->get_members() : DiskList();
-  for (const DiskId disk : before != nullptr ? before->get_members() : DiskList()) {
+  const DiskList former_members = before != nullptr ? before->get_members() : DiskList();
+  for (const DiskId disk : former_members) {
     if (contains_disk(members, disk)) continue;
     disk_indexes_[disk].extents.erase(extent);
     log_change(disk, extent, revision);
   }
   for (const DiskId disk : members) {
-    disk_indexes_[disk].extents.insert(extent);
+    if (!contains_disk(former_members, disk)) disk_indexes_[disk].extents.insert(extent);
     log_change(disk, extent, revision);
   }
   if (after != nullptr && after->is_moving()) {
@@ -124,6 +132,7 @@ void MapState::log_change(DiskId disk, ExtentId extent, Revision revision) {
   changes_.disk_extents.insert(disk);
   DiskIndex& index = disk_indexes_[disk];
   index.log.emplace_back(revision, extent);
+  index.last_change = revision;
   while (index.log.size() > std::max(kMinimumLogLength, kTotalLogLength / disk_indexes_.size())) {
     index.log_start = index.log.front().first;
     index.log.pop_front();
@@ -144,7 +153,24 @@ Transaction::Condition MapState::make_condition(std::string_view key) const {
   return {std::string(key), revision != nullptr ? *revision : Revision::none};
 }
 
-const DiskRecord* MapState::find_disk(DiskId id) const { return find_value(disks_, id); }
+const DiskRecord* MapState::find_disk(DiskId id) const {
+  const DiskRecord* const* record = find_value(disks_by_id_, id);
+  return record != nullptr ? *record : nullptr;
+}
+
+const DiskRecord* MapState::find_disk(Uuid uuid) const {
+  const DiskId* id = find_value(disks_by_uuid_, uuid);
+  return id != nullptr ? find_disk(*id) : nullptr;
+}
+
+std::vector<const DiskRecord*> MapState::list_server_disks(const std::string& server) const {
+  std::vector<const DiskRecord*> records;
+  for (auto element = disks_by_server_.lower_bound({server, DiskId::none});
+       element != disks_by_server_.end() && element->first == server; ++element) {
+    records.push_back(find_disk(element->second));
+  }
+  return records;
+}
 
 const VolumeRecord* MapState::find_volume(VolumeId id) const { return find_value(volumes_, id); }
 
@@ -187,7 +213,7 @@ const ExtentSet& MapState::get_disk_extents(DiskId disk) const {
 bool MapState::collect_changed_extents(DiskId disk, Revision revision, ExtentSet& extents) const {
   if (revision < load_revision_) return false;
   const DiskIndex* index = find_value(disk_indexes_, disk);
-  if (index == nullptr) return true;
+  if (index == nullptr || index->last_change <= revision) return true;
   if (revision < index->log_start) return false;
   for (const auto& [change_revision, extent] : std::views::reverse(index->log)) {
     if (change_revision <= revision) break;
@@ -198,7 +224,7 @@ bool MapState::collect_changed_extents(DiskId disk, Revision revision, ExtentSet
 
 bool MapState::has_changed_extents(DiskId disk, Revision revision) const {
   const DiskIndex* index = find_value(disk_indexes_, disk);
-  return index != nullptr && !index->log.empty() && index->log.back().first > revision;
+  return index != nullptr && index->last_change > revision;
 }
 
 }  // namespace evac

@@ -24,6 +24,10 @@ class MapState {
     bool affects_all_shards = false;
   };
 
+  MapState() = default;
+  MapState(MapState&&) = default;
+  MapState& operator=(MapState&&) = default;
+
   /// Applies the state of one key. While the state is being loaded, no change log is kept.
   Result<void> apply(const KeyValue& change, Revision revision);
   /// Declares that all changes up to `revision` have been applied; the first call ends loading.
@@ -31,6 +35,8 @@ class MapState {
   Changes take_changes() { return std::exchange(changes_, {}); }
 
   Revision get_revision() const { return revision_; }
+  /// The change log starts at this revision.
+  Revision get_load_revision() const { return load_revision_; }
   /// Returns the condition that `key` has not changed since this state.
   Transaction::Condition make_condition(std::string_view key) const;
 
@@ -44,6 +50,9 @@ class MapState {
 
   const std::map<DiskId, DiskRecord>& get_disks() const { return disks_; }
   const DiskRecord* find_disk(DiskId id) const;
+  const DiskRecord* find_disk(Uuid uuid) const;
+  /// In the order of their ids.
+  std::vector<const DiskRecord*> list_server_disks(const std::string& server) const;
 
   const std::map<VolumeId, VolumeRecord>& get_volumes() const { return volumes_; }
   const VolumeRecord* find_volume(VolumeId id) const;
@@ -74,10 +83,12 @@ class MapState {
     /// Oldest first; complete for the revisions after `log_start`.
     std::deque<std::pair<Revision, ExtentId>> log;
     Revision log_start = Revision::none;
+    Revision last_change = Revision::none;
   };
 
   Result<void> apply_page(const KeyValue& change, Revision revision);
   Result<void> apply_volume(const KeyValue& change, Revision revision);
+  void store_disk(DiskRecord record);
   Result<void> apply_record(const KeyValue& change);
   void index_entry(ExtentId extent, const ExtentEntry* before, const ExtentEntry* after,
                    Revision revision);
@@ -96,6 +107,10 @@ class MapState {
   std::map<std::string, MoveTotals> totals_;
   std::map<std::string, EventRecord> events_;
   std::map<DiskId, DiskRecord> disks_;
+  /// Indexes of `disks_`, whose elements are never erased.
+  boost::unordered_flat_map<DiskId, const DiskRecord*> disks_by_id_;
+  std::map<Uuid, DiskId> disks_by_uuid_;
+  std::set<std::pair<std::string, DiskId>> disks_by_server_;
   std::map<VolumeId, VolumeRecord> volumes_;
   std::map<std::string, VolumeId> volume_ids_;
   std::set<std::pair<Revision, VolumeId>> volumes_by_revision_;

@@ -9,6 +9,8 @@ namespace {
 /// A connection is not read while it has this many requests in progress or bytes buffered.
 constexpr size_t kMaximumActiveRequests = 1024;
 constexpr size_t kMaximumBufferedBytes = 64 * kMiB;
+/// The low-priority requests that a connection may start after one turn.
+constexpr size_t kRequestsPerTurn = 16;
 
 }  // namespace
 
@@ -52,6 +54,7 @@ struct RpcServer::Connection : RpcPeer {
   StreamWriter writer;
   size_t active_requests = 0;
   size_t active_bytes = 0;
+  size_t low_priority_count = 0;
   uint64_t sent_frame_count = 0;
   Signal request_received;
   Signal request_completed;
@@ -98,6 +101,11 @@ Task<void> RpcServer::serve_connection(std::shared_ptr<Connection> connection) {
     ++connection->active_requests;
     connection->active_bytes += frame->body.size() + frame->payload.size();
     connection->request_received.notify_all();
+    if (low_priority_methods_.contains(frame->method) &&
+        ++connection->low_priority_count % kRequestsPerTurn == 0) {
+      const Semaphore::Permit turn = co_await turns_.acquire();
+      co_await yield_round();
+    }
     tasks_.spawn(serve_request(connection, std::move(*frame)));
   }
 }

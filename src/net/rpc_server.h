@@ -1,8 +1,10 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <boost/unordered/unordered_flat_set.hpp>
 #include <functional>
 
+#include "base/semaphore.h"
 #include "base/task_scope.h"
 #include "net/frame.h"
 
@@ -53,6 +55,13 @@ class RpcServer {
   using Authorizer = std::function<Result<void>(const RpcPeer& peer, uint16_t method)>;
   void set_authorizer(Authorizer authorizer) { authorizer_ = std::move(authorizer); }
 
+  /// Connections take turns to start requests of this type, a few in each scheduler round, and are
+  /// not read while they wait. However many arrive, they hardly delay the other connections.
+  template <typename Request>
+  void set_low_priority() {
+    low_priority_methods_.insert(std::to_underlying(Request::kMethod));
+  }
+
   /// Starts accepting connections. Register the handlers first.
   void start(std::unique_ptr<Listener> listener);
 
@@ -67,6 +76,8 @@ class RpcServer {
   boost::unordered_flat_map<uint16_t, std::function<Task<Result<Encoder>>(Frame&, const Peer&)>>
       handlers_;
   Authorizer authorizer_;
+  boost::unordered_flat_set<uint16_t> low_priority_methods_;
+  Semaphore turns_{8};
   TaskScope tasks_;
 };
 

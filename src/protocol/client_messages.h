@@ -84,7 +84,10 @@ struct ReplaceReplicaRequest {
 /// Latencies of the block operations that one client completed since its last report.
 struct ReportLatencyRequest {
   static constexpr Method kMethod = Method::report_latency;
-  using Response = EmptyResponse;
+  struct Response {
+    /// The client records nothing for about this long, which samples a large number of clients.
+    Duration pause{};
+  };
 
   LatencyHistogram reads;
   LatencyHistogram writes;

@@ -1,17 +1,28 @@
 #include "protocol/controller_client.h"
 
+#include "protocol/method.h"
+
 namespace evac {
 namespace {
 
 constexpr Duration kHedgeDelay = 100ms;
+/// A lookup is hedged only after this long while its controller answers other lookups. That
+/// controller is busy, and duplicates would overload the others.
+constexpr Duration kBusyHedgeDelay = 2s;
 constexpr Duration kFirstRetryDelay = 10ms;
 constexpr Duration kMaximumRetryDelay = 200ms;
+/// At this delay, the retries of 10,000 clients take a tenth of a controller's time.
+constexpr Duration kMaximumOverloadDelay = 2s;
+/// A request that is refused for overload is retried this long, whatever its timeout. A caller that
+/// repeated it would start again with the shortest delay.
+constexpr Duration kOverloadTimeout = 20s;
 
 }  // namespace
 
 ControllerClient::ControllerClient(RpcClientPool& connections,
                                    const std::vector<std::string>& addresses)
-    : preferred_index_(get_random().draw_below(addresses.size())) {
+    : lookup_answer_times_(addresses.size()),
+      preferred_index_(get_random().draw_below(addresses.size())) {
   EVAC_CHECK(!addresses.empty());
   for (const std::string& address : addresses) {
     connections_.push_back(&connections.get_client(address));
@@ -24,8 +35,12 @@ Task<Result<Frame>> ControllerClient::exchange_frames(uint16_t method, Encoder r
   Error last_error{ErrorCode::timeout, "no answer"};
   size_t rejection_count = 0;
   Signal attempt_ended;
+  const TimePoint start_time = get_now();
+  const size_t first_index = preferred_index_;
+  const bool is_lookup = method == std::to_underlying(Method::lookup_extents);
+  TimePoint deadline = start_time + timeout;
   const auto call_controller = [&](size_t index) -> Task<void> {
-    for (Duration delay = kFirstRetryDelay;; delay = std::min(2 * delay, kMaximumRetryDelay)) {
+    for (Duration delay = kFirstRetryDelay;;) {
       Result<Frame> frame = co_await connections_[index]->exchange_frames(method, request);
       attempt_ended.notify_all();
       // One controller with an expired or wrong certificate must not fail the request.
@@ -36,31 +51,40 @@ Task<Result<Frame>> ControllerClient::exchange_frames(uint16_t method, Encoder r
         co_return;
       }
       if (frame || !is_transient(frame.error().code)) {
-        preferred_index_ = index;
+        if (is_lookup) lookup_answer_times_[index] = get_now();
+        if (index != first_index) preferred_index_ = index;
         if (!answer) answer = std::move(frame);
         co_return;
       }
+      const bool is_overloaded = frame.error().code == ErrorCode::overloaded;
+      if (is_overloaded) deadline = std::max(deadline, start_time + kOverloadTimeout);
       // A reason given by a controller says more than a refused connection.
       if (last_error.code != ErrorCode::retry) last_error = std::move(frame).error();
       co_await sleep_for(delay / 2 + Duration(get_random().draw_below(delay.count())));
+      delay = is_overloaded ? std::min(8 * delay, kMaximumOverloadDelay)
+                            : std::min(2 * delay, kMaximumRetryDelay);
     }
   };
 
-  const TimePoint deadline = get_now() + timeout;
-  const size_t first_index = preferred_index_;
   TaskScope attempts;
   for (size_t count = 0; !answer && get_now() < deadline; ++count) {
     const bool has_untried_controller = count < connections_.size();
     if (has_untried_controller) {
       attempts.spawn(call_controller((first_index + count) % connections_.size()));
     }
-    co_await attempt_ended.wait_until(
-        has_untried_controller ? std::min(deadline, get_now() + kHedgeDelay) : deadline);
+    const auto is_busy = [&] {
+      return is_lookup && get_now() < lookup_answer_times_[first_index] + kHedgeDelay &&
+             get_now() < std::min(deadline, start_time + kBusyHedgeDelay);
+    };
+    while (!co_await attempt_ended.wait_until(
+               has_untried_controller ? std::min(deadline, get_now() + kHedgeDelay) : deadline) &&
+           !answer && is_busy()) {
+    }
   }
   if (answer) co_return std::move(*answer);
   co_return make_error(ErrorCode::unavailable,
                        "no controller completed the request within timeout={:.3g}s: {}",
-                       to_seconds(timeout), last_error.message);
+                       to_seconds(deadline - start_time), last_error.message);
 }
 
 }  // namespace evac

@@ -13,7 +13,8 @@ class ControllerClient {
  public:
   ControllerClient(RpcClientPool& connections, const std::vector<std::string>& addresses);
 
-  /// Retries while controllers are unavailable or give a retry hint, for at most `timeout`.
+  /// Retries while controllers are unavailable or give a retry hint, for at most `timeout`; longer
+  /// if a controller reports overload.
   template <typename Request>
   Task<Result<typename Request::Response>> call(Request request, Duration timeout = 10s) {
     const Frame frame = EVAC_CO_TRY(co_await exchange_frames(std::to_underlying(Request::kMethod),
@@ -28,7 +29,9 @@ class ControllerClient {
   Task<Result<Frame>> exchange_frames(uint16_t method, Encoder request, Duration timeout);
 
   std::vector<RpcClient*> connections_;
-  /// The controller that answered last.
+  /// When each controller last answered a lookup of extents.
+  std::vector<TimePoint> lookup_answer_times_;
+  /// The controller that last answered in place of the preferred one.
   size_t preferred_index_;
 };
 
