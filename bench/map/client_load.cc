@@ -1,0 +1,179 @@
+#include <cmath>
+
+#include "client/extent_cache.h"
+#include "map/map_load.h"
+#include "net/tcp.h"
+#include "protocol/admin_messages.h"
+
+namespace evac::map_load {
+namespace {
+
+constexpr Duration kTimeout = 2min;
+
+struct Recording {
+  template <typename T>
+  void record_result(TimePoint start_time, const Result<T>& result) {
+    latencies.record(get_now() - start_time);
+    if (!result && error_count++ == 0) first_error = result.error().message;
+  }
+
+  void print() const {
+    print_line({{"bucket_counts", latencies.bucket_counts},
+                {"bucket_limits_ms", list_bucket_limits()},
+                {"error_count", error_count},
+                {"first_error", first_error}});
+  }
+
+  std::vector<double> list_bucket_limits() const {
+    std::vector<double> limits(latencies.bucket_counts.size());
+    for (size_t index = 0; index < limits.size(); ++index) {
+      limits[index] = to_seconds(LatencyHistogram::get_upper_bound(index)) * 1000;
+    }
+    return limits;
+  }
+
+  LatencyHistogram latencies;
+  uint64_t error_count = 0;
+  std::string first_error;
+};
+
+/// The part of a client that talks to controllers.
+struct Client {
+  Client(Network& network, const Options& options)
+      : connections(network), controllers(connections, options.controllers), latency(controllers) {}
+
+  RpcClientPool connections;
+  ControllerClient controllers;
+  LatencyReporter latency;
+};
+
+std::deque<Client> create_clients(Network& network, const Options& options) {
+  std::deque<Client> clients;
+  while (clients.size() < options.client_count) clients.emplace_back(network, options);
+  return clients;
+}
+
+std::string make_volume_name(size_t index) { return fmt::format("volume-{}", index); }
+
+ExtentId draw_extent(const Options& options) {
+  return {VolumeId{static_cast<uint32_t>(get_random().draw_below(options.volume_count)) + 1},
+          static_cast<uint32_t>(get_random().draw_below(options.extents_per_volume))};
+}
+
+Task<Result<LookupExtentsRequest::Response>> look_up_entries(Client& client, ExtentId first,
+                                                             uint32_t count, Duration timeout) {
+  auto response =
+      EVAC_CO_TRY(co_await client.controllers.call(LookupExtentsRequest{first, count}, timeout));
+  const auto is_valid = [](const ExtentEntry& entry) {
+    return entry.epoch != Epoch::none && entry.current[0] != DiskId::none &&
+           std::ranges::is_sorted(entry.current, std::less_equal());
+  };
+  if (response.entries.size() == count && std::ranges::all_of(response.entries, is_valid) &&
+      response.disks.size() >= kReplicaCount) {
+    co_return response;
+  }
+  co_return make_error(ErrorCode::corrupt, "wrong answer for extent={} count={}", first, count);
+}
+
+Task<void> time_lookup(Client& client, ExtentId extent, TimePoint start_time,
+                       Recording& recording) {
+  const auto response = co_await look_up_entries(client, extent, 1, kTimeout);
+  recording.record_result(start_time, response);
+  client.latency.record_read(from_seconds(0.008 + 0.02 * get_random().draw_fraction()));
+}
+
+/// Sends what VolumeClient::open_volume and a first write send, with the same timeouts.
+Task<Result<void>> start_client(Client& client, const Options& options, size_t index) {
+  const auto opened = EVAC_CO_TRY(co_await client.controllers.call(
+      OpenVolumeRequest{make_volume_name(get_random().draw_below(options.volume_count))}));
+  const uint32_t count = std::min(options.extents_per_volume, LookupExtentsRequest::kMaximumCount);
+  for (const TimePoint deadline = get_now() + kTimeout;;) {
+    const auto response = co_await look_up_entries(client, {opened.volume.id, 0}, count, 1s);
+    if (response) break;
+    if (!is_transient(response.error().code) || get_now() > deadline) {
+      co_return std::unexpected(response.error());
+    }
+  }
+  if (index % 10 != 0) co_return {};
+  const auto attached =
+      co_await client.controllers.call(AttachVolumeRequest{opened.volume.id, opened.generation});
+  if (attached || attached.error().code == ErrorCode::fenced) co_return {};
+  co_return std::unexpected(attached.error());
+}
+
+Task<void> time_replacement(Client& client, ExtentId extent, Recording& recording) {
+  const auto before = co_await look_up_entries(client, extent, 1, kTimeout);
+  if (!before) co_return recording.record_result(get_now(), before);
+  const ExtentEntry& entry = before->entries[0];
+  const TimePoint start_time = get_now();
+  auto after = co_await client.controllers.call(ReplaceReplicaRequest{
+      extent, entry.epoch, before->revision, entry.get_write_set()[0], ErrorCode::io_error});
+  if (after && after->entries.at(0).epoch <= entry.epoch) {
+    after = make_error(ErrorCode::corrupt, "the entry of extent={} did not change", extent);
+  }
+  recording.record_result(start_time, after);
+}
+
+}  // namespace
+
+Task<Result<void>> create_volumes(const Options& options) {
+  TcpNetwork network;
+  Client client(network, options);
+  // One controller, because concurrent creations conflict.
+  RpcClient& controller = *client.controllers.get_connections().front();
+  for (size_t index = 0; index < options.volume_count; ++index) {
+    const CreateVolumeRequest request{make_volume_name(index), options.extents_per_volume * kGiB,
+                                      false, get_random().draw_uuid()};
+    if (!co_await controller.call(request)) {
+      EVAC_CO_TRY(co_await client.controllers.call(request, kTimeout));
+    }
+  }
+  co_return {};
+}
+
+Task<Result<void>> send_lookups(const Options& options) {
+  TcpNetwork network;
+  std::deque<Client> clients = create_clients(network, options);
+  Recording recording;
+  TaskScope lookups;
+  const TimePoint end_time = get_now() + from_seconds(options.duration_seconds);
+  for (TimePoint time = get_now(); time < end_time;
+       time += from_seconds(-std::log1p(-get_random().draw_fraction()) / options.lookup_rate)) {
+    if (time > get_now()) co_await sleep_until(time);
+    lookups.spawn(time_lookup(clients[get_random().draw_below(clients.size())],
+                              draw_extent(options), time, recording));
+  }
+  co_await lookups.join();
+  recording.print();
+  co_return {};
+}
+
+Task<Result<void>> reconnect_clients(const Options& options) {
+  TcpNetwork network;
+  std::deque<Client> clients = create_clients(network, options);
+  Recording recording;
+  const TimePoint start_time = get_now();
+  EVAC_CO_TRY(co_await run_concurrently(
+      clients.size(), clients.size(), [&](size_t index) -> Task<Result<void>> {
+        recording.record_result(start_time, co_await start_client(clients[index], options, index));
+        co_return {};
+      }));
+  recording.print();
+  co_return {};
+}
+
+Task<Result<void>> replace_replicas(const Options& options) {
+  TcpNetwork network;
+  Client client(network, options);
+  Recording recording;
+  TaskScope replacements;
+  for (const TimePoint end_time = get_now() + from_seconds(options.duration_seconds);
+       get_now() < end_time; co_await sleep_for(100ms)) {
+    replacements.spawn(time_replacement(client, draw_extent(options), recording));
+  }
+  co_await replacements.join();
+  recording.print();
+  co_return {};
+}
+
+}  // namespace evac::map_load

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <nlohmann/json.hpp>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "base/task.h"
+
+/// The loads of the map benchmark. Each prints JSON lines for bench/map/run.py.
+namespace evac::map_load {
+
+struct Options {
+  std::vector<std::string> controllers;
+
+  /// This process runs the servers from `first_server`.
+  uint32_t first_server = 0;
+  uint32_t server_count = 0;
+  uint32_t shards_per_server = 1;
+  /// Server i listens on this port and the following ones, at a loopback address of its own.
+  uint32_t shard_port = 0;
+  /// Copies that each server completes in a second; 0 for no limit.
+  double copy_rate = 0;
+
+  uint32_t volume_count = 0;
+  uint32_t extents_per_volume = 0;
+  uint32_t client_count = 1;
+  double lookup_rate = 0;
+  double duration_seconds = 0;
+};
+
+void print_line(const nlohmann::json& line);
+
+/// Runs stand-in servers and prints their counters, until the process is killed.
+Task<Result<void>> run_servers(const Options& options);
+Task<Result<void>> create_volumes(const Options& options);
+/// Sends lookups of single entries in an open loop, and the latency reports of busy clients.
+Task<Result<void>> send_lookups(const Options& options);
+/// Starts all clients at once with cold caches. Each opens a volume and loads all of its entries.
+Task<Result<void>> reconnect_clients(const Options& options);
+/// Has a replica replaced ten times a second, as after a write error.
+Task<Result<void>> replace_replicas(const Options& options);
+
+}  // namespace evac::map_load

@@ -1,0 +1,238 @@
+#!/usr/bin/python3
+"""Measures the map service at fleet size and prints one JSON line per phase; see docs/sizing.md."""
+
+import argparse
+import itertools
+import json
+import os
+import resource
+import tempfile
+import time
+from collections import Counter
+from collections.abc import Callable
+from pathlib import Path
+
+from service import JsonObject, MapService, measure_wait
+
+DISKS_PER_SERVER = 20
+CLIENT_PROCESS_COUNT = 5
+ROLE_NAMES = [f"{role}-{index}" for role in ("controller", "etcd") for index in range(3)]
+
+
+def summarize_recordings(recordings: list[JsonObject]) -> JsonObject:
+    counts: Counter[float] = Counter()
+    for recording in recordings:
+        counts.update(dict(zip(recording["bucket_limits_ms"], recording["bucket_counts"])))
+    limits = sorted(counts)
+    ranks = list(itertools.accumulate(counts[limit] for limit in limits))
+    summary: JsonObject = {"count": ranks[-1]}
+    for name, quantile in (("p50_ms", 0.5), ("p99_ms", 0.99), ("max_ms", 1)):
+        limit = next(limit for limit, rank in zip(limits, ranks) if rank >= quantile * ranks[-1])
+        summary[name] = round(limit, 2)
+    if error_count := sum(recording["error_count"] for recording in recordings):
+        summary["errors"] = [error_count, max(each["first_error"] for each in recordings)]
+    return summary
+
+
+class RollingStorm:
+    """Keeps one in thirty disks draining, and returns drained disks to service."""
+
+    def __init__(self, service: MapService) -> None:
+        self.service = service
+        self.disk_count = service.options.server_count * DISKS_PER_SERVER
+        self.batches: list[list[str]] = []
+        self.batch_index = 0
+        self.status_seconds: list[float] = []
+        self.cutover_total = self.refill_total = self.read_status()["cutovers_total"]
+
+    def read_status(self) -> JsonObject:
+        start_time = time.monotonic()
+        status = self.service.run_json("status")
+        self.status_seconds.append(time.monotonic() - start_time)
+        if status is None:
+            raise RuntimeError("`evac status` failed")
+        return dict(status)
+
+    def continue_storm(self) -> None:
+        status = self.read_status()
+        self.cutover_total = status["cutovers_total"]
+        if self.cutover_total < self.refill_total:
+            return
+        self.batch_index += 1
+        numbers = range(self.batch_index % 30 + 1, self.disk_count + 1, 30)
+        self.batches.append([f"disk-{number}" for number in numbers])
+        self.service.run_json("disk", "drain", *self.batches[-1])
+        self.refill_total += status["extent_count"] * (0.07 if len(self.batches) == 1 else 0.1)
+        if len(self.batches) > 3:
+            self.service.run_json("disk", "undrain", *self.batches.pop(0))
+
+    def end_storm(self) -> None:
+        for batch in self.batches:
+            self.service.run_json("disk", "undrain", *batch)
+        measure_wait(lambda: self.read_status()["moves_active"] == 0)
+
+
+def start_lookups(service: MapService, seconds: float) -> None:
+    for index in range(CLIENT_PROCESS_COUNT):
+        service.start_load(
+            f"lookups-{index}",
+            "lookups",
+            client_count=service.options.lookup_client_count // CLIENT_PROCESS_COUNT,
+            lookup_rate=service.options.lookup_rate / CLIENT_PROCESS_COUNT,
+            duration_seconds=seconds,
+        )
+
+
+def measure_idle(service: MapService) -> JsonObject:
+    time.sleep(5)
+    return {}
+
+
+def measure_lookups(service: MapService) -> JsonObject:
+    start_lookups(service, 10)
+    return {"lookups": summarize_recordings(service.wait_for_loads("lookups"))}
+
+
+def measure_cutovers(service: MapService) -> JsonObject:
+    seconds = service.options.cutover_seconds
+    storm = RollingStorm(service)
+    start_total = storm.cutover_total
+    start_time = time.monotonic()
+    start_lookups(service, seconds)
+    service.start_load("replace", "replace", duration_seconds=seconds)
+    etcd_sizes: list[int] = []
+    while (elapsed := time.monotonic() - start_time) < seconds:
+        if elapsed >= 60 * len(etcd_sizes):
+            etcd_sizes.append(service.get_etcd_size_mib())
+        time.sleep(1 if storm.batches else 0)
+        storm.continue_storm()
+    result = {
+        "cutovers_per_minute": round((storm.cutover_total - start_total) / elapsed * 60),
+        "lookups": summarize_recordings(service.wait_for_loads("lookups")),
+        "replacements": summarize_recordings(service.wait_for_loads("replace")),
+        "status_max_seconds": round(max(storm.status_seconds), 2),
+        "etcd_mib_by_minute": etcd_sizes + [service.get_etcd_size_mib()],
+    }
+    storm.end_storm()
+    return result
+
+
+def measure_failover(service: MapService) -> JsonObject:
+    """Kills the leader during a storm, and starts it again."""
+    storm = RollingStorm(service)
+    storm.continue_storm()
+    time.sleep(5)
+    leader = storm.read_status()["leader"]
+    snapshot_count = service.get_shard_counter("snapshot_count")
+    election_count = service.count_log_lines("elected as leader")
+    service.kill_processes(leader)
+    election = measure_wait(lambda: service.count_log_lines("elected as leader") > election_count)
+    total = storm.read_status()["cutovers_total"]
+    resumption = measure_wait(lambda: storm.read_status()["cutovers_total"] > total)
+    service.start_role(leader)
+    start = measure_wait(lambda: service.run_json("status", controller_index=int(leader[-1])))
+    storm.end_storm()
+    return {
+        "election_seconds": election,
+        "first_cutover_seconds": round(election + storm.status_seconds[3] + resumption, 2),
+        "start_seconds": start,
+        "snapshot_count": service.get_shard_counter("snapshot_count") - snapshot_count,
+    }
+
+
+def measure_reconnection(service: MapService) -> JsonObject:
+    service.start_load("replace", "replace", duration_seconds=10)
+    time.sleep(0.5)
+    client_count = service.options.cold_client_count // CLIENT_PROCESS_COUNT
+    for index in range(CLIENT_PROCESS_COUNT):
+        service.start_load(f"reconnect-{index}", "reconnect", client_count=client_count)
+    return {
+        "clients": summarize_recordings(service.wait_for_loads("reconnect")),
+        "replacements": summarize_recordings(service.wait_for_loads("replace")),
+    }
+
+
+def measure_server_start(service: MapService) -> JsonObject:
+    return {"start_seconds": service.start_servers(service.options.cutover_limit / 60)}
+
+
+def create_map(service: MapService) -> JsonObject:
+    if service.run_json("status")["extent_count"] == 0:
+        service.start_load("volumes", "volumes")
+        service.wait_for_loads("volumes")
+    return {"extent_count": service.run_json("status")["extent_count"]}
+
+
+PHASES = {
+    "idle": measure_idle,
+    "lookups": measure_lookups,
+    "cutovers": measure_cutovers,
+    "reconnect": measure_reconnection,
+    "failover": measure_failover,
+    "restart-servers": measure_server_start,
+}
+
+
+def run_phase(service: MapService, name: str, phase: Callable[[MapService], JsonObject]) -> None:
+    def count_incidents() -> Counter[str]:
+        texts = ("elected as leader", "disk offline", "reloading the map")
+        return Counter({text: service.count_log_lines(text) for text in texts})
+
+    incidents = count_incidents()
+    cpu_seconds = [service.get_cpu_seconds(role) for role in ROLE_NAMES]
+    start_time = time.monotonic()
+    result = phase(service)
+    seconds = time.monotonic() - start_time
+    result |= count_incidents() - incidents
+    result["seconds"] = round(seconds, 1)
+    result["cores"] = [
+        round(max(0, service.get_cpu_seconds(role) - before) / seconds, 2)
+        for role, before in zip(ROLE_NAMES, cpu_seconds)
+    ]
+    result["peak_mib"] = max(service.get_peak_memory_mib(role) for role in ROLE_NAMES[:3])
+    result["load"] = round(os.getloadavg()[0])
+    print(name, json.dumps(result, separators=(",", ":")), flush=True)
+
+
+def parse_options() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--phases", nargs="+", choices=list(PHASES), default=list(PHASES))
+    parser.add_argument("--binary-directory", type=Path, default=Path("build/bin"))
+    parser.add_argument("--directory", type=Path, help="keeps the map and the logs for later runs")
+    parser.add_argument("--base-port", type=int, default=8000)
+    parser.add_argument("--server-count", type=int, default=600, help="a multiple of 6")
+    parser.add_argument("--shards-per-server", type=int, default=1)
+    parser.add_argument("--volume-count", type=int, default=1000)
+    parser.add_argument("--extents-per-volume", type=int, default=3726)
+    parser.add_argument("--cutover-seconds", type=float, default=600)
+    parser.add_argument(
+        "--cutover-limit", type=float, default=560000, help="copies a minute of the stand-in disks"
+    )
+    parser.add_argument("--lookup-rate", type=float, default=100000)
+    parser.add_argument("--lookup-client-count", type=int, default=1000)
+    parser.add_argument("--cold-client-count", type=int, default=10000)
+    return parser.parse_args()
+
+
+def main() -> None:
+    options = parse_options()
+    _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
+    with tempfile.TemporaryDirectory(prefix="evac-map-") as temporary_directory:
+        directory = options.directory or Path(temporary_directory)
+        directory.mkdir(exist_ok=True)
+        service = MapService(options, directory)
+        try:
+            for role in ROLE_NAMES:
+                service.start_role(role)
+            measure_wait(lambda: service.run_json("settings", "set", "--rebalancing=off"))
+            run_phase(service, "first-start", measure_server_start)
+            run_phase(service, "create", create_map)
+            for name in options.phases:
+                run_phase(service, name, PHASES[name])
+        finally:
+            service.kill_processes("")
+
+
+if __name__ == "__main__":
+    main()
