@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Usage: tools/lint.sh [format|python|shell|tidy]...
+# Usage: tools/lint.sh [format|python|shell|javascript|tidy]...
 # Runs the named linters, or all of them. `tidy` needs build/compile_commands.json.
 # shellcheck disable=SC2317 # The linters are called by name.
 set -uo pipefail
@@ -26,6 +26,11 @@ lint_shell() {
     -o -path './packaging/debian/*' | xargs -0 shellcheck
 }
 
+lint_javascript() {
+  # Debian's eslint has its modules there, which only Debian's own Node.js searches by default.
+  find_sources -name '*.js' | NODE_PATH=/usr/share/nodejs xargs -0 eslint --format unix
+}
+
 lint_tidy() {
   # The release build has no compile commands for the fuzz targets, so name their include paths.
   find_sources -name '*.cc' |
@@ -34,11 +39,11 @@ lint_tidy() {
     sed '/^[0-9]* warnings\? generated\.$/d'
 }
 
-(($# > 0)) || set -- format python shell tidy
+(($# > 0)) || set -- format python shell javascript tidy
 status=0
 for linter in "$@"; do
   if ! declare -F "lint_$linter" >/dev/null; then
-    echo "unknown linter '$linter': expected format, python, shell or tidy" >&2
+    echo "unknown linter '$linter': expected format, python, shell, javascript or tidy" >&2
     exit 2
   fi
   if ! "lint_$linter"; then

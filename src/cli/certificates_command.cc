@@ -32,7 +32,8 @@ Result<void> issue_identity(Invocation& invocation, const IssueOptions& options)
   }
   const fs::path directory = EVAC_TRY(select_directory(invocation, options));
   std::optional<ClientConfig> config;
-  if ((identity.role == kClientRole || identity.role == kOperatorRole) &&
+  if ((identity.role == kClientRole || identity.role == kOperatorRole ||
+       identity.role == kMonitorRole) &&
       !invocation.cluster_path.empty()) {
     config = EVAC_TRY(invocation.load_client_config());
     config->certificates = ".";
@@ -63,15 +64,16 @@ void register_certificates_commands(Command root) {
            "evac certificates issue gateway gateway-1 --directory pki --host 10.0.0.8",
            "evac certificates issue client radiology --directory pki --volume scans archive"},
           [options](Invocation& invocation) { return issue_identity(invocation, *options); })
-      .add_option({"ROLE", "", "storage, controller, etcd, gateway, operator or client",
+      .add_option({"ROLE", "", "storage, controller, etcd, gateway, operator, monitor or client",
                    Presence::required},
                   request.identity.role, parse_text)
       .add_option({"NAME", "", "For a server, the `name` in its configuration", Presence::required},
                   request.identity.name, parse_text)
       .add_option({"--directory", "DIR", "Holds the authority (default: that of a local cluster)"},
                   options->directory, parse_text)
-      .add_list({"--host", "HOST", "etcd and gateway: the addresses by which peers reach it"},
-                request.hosts)
+      .add_list(
+          {"--host", "HOST", "etcd, gateway and controller: the addresses by which peers reach it"},
+          request.hosts)
       .add_list({"--volume", "NAME", "client: the volumes that it may use"},
                 request.identity.volumes)
       .add_option({"--lifetime", "DURATION", "Period of validity (default: 1825d)"},

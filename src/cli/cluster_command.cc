@@ -124,10 +124,12 @@ Result<void> start_cluster(Invocation& invocation, UpOptions& given) {
       EVAC_TRY(is_new ? new_layout : load_matching_cluster(invocation, given));
   if (is_new) EVAC_TRY(check_new_directory(layout));
   const size_t started_count = EVAC_TRY(start_stopped_processes(layout, is_new));
-  print_result(invocation,
-               {{"directory", layout.get_directory()}, {"started_count", started_count}},
-               fmt::format("The cluster in {} is serving; started {} of its {} processes",
-                           directory.string(), started_count, layout.get_processes().size()));
+  const std::string url = EVAC_TRY(layout.find_process("controller-0")).url;
+  print_result(
+      invocation,
+      {{"directory", layout.get_directory()}, {"started_count", started_count}, {"url", url}},
+      fmt::format("The cluster in {} is serving; started {} of its {} processes\nWeb page: {}",
+                  directory.string(), started_count, layout.get_processes().size(), url));
   return {};
 }
 
@@ -151,6 +153,7 @@ Json convert_to_json(const LocalProcess& process, std::optional<pid_t> pid) {
           {"role", process.role},
           {"pid", pid ? Json(*pid) : Json()},
           {"address", process.addresses.front()},
+          {"url", process.url.empty() ? Json() : Json(process.url)},
           {"data_directory", process.get_data_directory()},
           {"config_path", process.get_config_path()},
           {"log_path", process.get_log_path()}};

@@ -14,6 +14,7 @@
 #include "config/text_file.h"
 #include "etcd/etcd_store.h"
 #include "protocol/cluster_network.h"
+#include "web/web_server.h"
 
 namespace evac {
 namespace {
@@ -73,7 +74,12 @@ Error run_role(const TransportSecurity& security, const ControllerConfig& config
   TcpNetwork tcp;
   std::optional<TlsNetwork> tls;
   if (*etcd_credentials) tls.emplace(tcp, **etcd_credentials, std::vector<std::string>{kEtcdRole});
-  ClusterNetwork network(security, {});
+  ClusterNetwork network(security, {config.options.listen_address});
+  std::optional<WebServer> web_server;
+  if (!config.web.listen_address.empty()) {
+    const Result<void> started = web_server.emplace().start(network, config.web);
+    if (!started) return started.error();
+  }
   EventLoop loop;
   const std::unique_ptr<MapStore> store =
       create_etcd_store(tls ? static_cast<Network&>(*tls) : tcp, config.etcd_addresses);
@@ -101,8 +107,9 @@ Result<void> run_process(Invocation& invocation, const RunOptions& options) {
   TransportSecurity security{EVAC_TRY(load_credentials(config.certificates))};
   if (!security.tls && !config.is_network_trusted) security.admission = Admission::same_user;
   EVAC_TRY(create_private_directory(config.data_directory));
-  return std::unexpected(
-      std::visit([&](const auto& role) { return run_role(security, role); }, config.role));
+  const Error error =
+      std::visit([&](const auto& role) { return run_role(security, role); }, config.role);
+  exit_with_error(error.message);
 }
 
 }  // namespace

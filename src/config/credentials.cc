@@ -97,15 +97,19 @@ Result<std::optional<TlsContext>> load_credentials(const fs::path& credential_di
 }
 
 Result<void> validate_certificate_request(const CertificateRequest& request) {
-  constexpr std::array kRoles = {kStorageRole, kControllerRole, kEtcdRole,
-                                 kGatewayRole, kOperatorRole,   kClientRole};
+  constexpr std::array kRoles = {kStorageRole,  kControllerRole, kEtcdRole,  kGatewayRole,
+                                 kOperatorRole, kMonitorRole,    kClientRole};
   const PeerIdentity& identity = request.identity;
   if (std::ranges::count(kRoles, identity.role) == 0) {
     return make_error(ErrorCode::invalid_argument, "role '{}' is not one of {}", identity.role,
                       fmt::join(kRoles, ", "));
   }
   EVAC_TRY(validate_name("identity", identity.name, kMaximumIdentityNameLength));
-  EVAC_TRY(check_role_option(request, "--host", !request.hosts.empty(), {kEtcdRole, kGatewayRole}));
+  // Only the HTTP clients of a controller check its host name.
+  if (identity.role != kControllerRole) {
+    EVAC_TRY(
+        check_role_option(request, "--host", !request.hosts.empty(), {kEtcdRole, kGatewayRole}));
+  }
   EVAC_TRY(check_role_option(request, "--volume", !identity.volumes.empty(), {kClientRole}));
   if (identity.volumes.size() > kMaximumVolumeCount) {
     return make_error(ErrorCode::invalid_argument, "volume count={} exceeds {}",
@@ -146,7 +150,7 @@ Result<void> issue_credentials(const fs::path& certificate_directory,
       EVAC_TRY(write_identity(authorities / kEtcdAuthorityName, adjusted,
                               output / kEtcdCredentialsName));
     }
-    adjusted.is_server = role != kClientRole && role != kOperatorRole;
+    adjusted.is_server = role != kClientRole && role != kOperatorRole && role != kMonitorRole;
     return write_identity(
         authorities / (role == kEtcdRole ? kEtcdAuthorityName : kClusterAuthorityName), adjusted,
         output);

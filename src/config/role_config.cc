@@ -108,11 +108,25 @@ StorageConfig read_storage_config(ConfigTable& table, const RoleConfig& common) 
   return config;
 }
 
+WebOptions read_web_options(ConfigTable& table, const RoleConfig& common,
+                            const ControllerOptions& controller) {
+  WebOptions options{.controller_name = controller.name,
+                     .controller_address = controller.listen_address};
+  table.read_optional("http_listen", options.listen_address, parse_address_text);
+  table.read_list("http_host_names", options.host_names, parse_text);
+  if (!options.listen_address.empty() && !is_loopback_address(options.listen_address)) {
+    require_certificates(table, common, "controller",
+                         options.listen_address + " is not a loopback address");
+  }
+  return options;
+}
+
 ControllerConfig read_controller_config(ConfigTable& table, const RoleConfig& common) {
   ControllerConfig config;
   ControllerOptions& options = config.options;
   options.name = common.name;
   options.listen_address = read_listen_address(table, common, "controller");
+  config.web = read_web_options(table, common, options);
   config.etcd_addresses = read_addresses(table, "etcd");
   if (!common.certificates.empty()) {
     config.etcd_certificates = common.certificates / kEtcdCredentialsName;

@@ -12,6 +12,7 @@
 #include "etcd/etcd_member.h"
 #include "nbd/gateway.h"
 #include "storage/storage_shard.h"
+#include "web/web_options.h"
 
 /// The files of `evac run`; see docs/configuration.md.
 namespace evac {
@@ -32,6 +33,7 @@ struct StorageConfig {
 
 struct ControllerConfig {
   ControllerOptions options;
+  WebOptions web;
   std::vector<std::string> etcd_addresses;
   /// The credential directory for etcd; empty without TLS.
   std::filesystem::path etcd_certificates;

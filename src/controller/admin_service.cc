@@ -187,20 +187,20 @@ Task<Result<EmptyResponse>> AdminService::set_disk_risk(const SetDiskRiskRequest
   EVAC_CO_TRY(co_await controller_.cache.catch_up());
   EVAC_CO_TRY(validate_scores(controller_.get_map(), request.scores));
   const auto commit_batch = [&](size_t batch_index) -> Task<Result<void>> {
-    const auto rest = std::span(request.scores).subspan(batch_index * Transaction::kMaximumSize);
+    const auto rest = std::span(request.scores).subspan(batch_index * kDisksPerTransaction);
     EVAC_CO_TRY(co_await controller_.update_map(
         peer, [&](const MapState& state, Transaction& transaction) -> Result<void> {
           for (const ExternalRisk& score :
-               rest.first(std::min(rest.size(), Transaction::kMaximumSize))) {
+               rest.first(std::min(rest.size(), kDisksPerTransaction))) {
             add_score_change(state, score, transaction);
           }
           return {};
         }));
     co_return {};
   };
-  EVAC_CO_TRY(co_await run_concurrently(
-      divide_rounding_up(request.scores.size(), Transaction::kMaximumSize), kConcurrentScoreCommits,
-      commit_batch));
+  EVAC_CO_TRY(
+      co_await run_concurrently(divide_rounding_up(request.scores.size(), kDisksPerTransaction),
+                                kConcurrentScoreCommits, commit_batch));
   co_return EmptyResponse{};
 }
 

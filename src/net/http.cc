@@ -71,7 +71,8 @@ Task<Result<void>> send_http_request(Stream& stream, const std::string& host,
 Task<Result<void>> send_http_response(Stream& stream, const HttpResponse& response) {
   const std::string text =
       fmt::format("HTTP/1.1 {} \r\nConnection: close\r\n{}Content-Length: {}\r\n\r\n{}",
-                  response.status, response.headers, response.body.size(), response.body);
+                  response.status, response.headers, response.body.size(),
+                  response.is_body_omitted ? std::string_view() : response.body);
   co_return co_await write_all(stream, to_bytes(text));
 }
 

@@ -55,6 +55,8 @@ struct HttpResponse {
   std::string body;
   /// Additional header lines to send, each ending in CRLF.
   std::string headers;
+  /// Only the size of `body` is sent, as in the response to HEAD.
+  bool is_body_omitted = false;
 };
 
 Task<Result<void>> send_http_request(Stream& stream, const std::string& host,

@@ -33,7 +33,13 @@ bool is_permitted(std::string_view role, Method method) {
       return is_storage;
     case Method::synchronize:
     case Method::list_extents:
+    // A controller sends the next four to itself on behalf of its HTTP clients.
+    case Method::set_disk_risk:
       return is_controller || is_operator;
+    case Method::get_status:
+    case Method::list_disks:
+    case Method::list_events:
+      return is_controller || is_operator || role == kMonitorRole;
     default:
       return is_operator;
   }

@@ -14,6 +14,7 @@ inline constexpr const char* kStorageRole = "storage";
 inline constexpr const char* kControllerRole = "controller";
 inline constexpr const char* kGatewayRole = "gateway";
 inline constexpr const char* kOperatorRole = "operator";
+inline constexpr const char* kMonitorRole = "monitor";
 inline constexpr const char* kClientRole = "client";
 
 /// A method that the policy does not list is reserved for operators.

@@ -87,7 +87,7 @@ struct ExternalRisk {
 struct SetDiskRiskRequest {
   static constexpr Method kMethod = Method::set_disk_risk;
   using Response = EmptyResponse;
-  /// Allows for one commit for every Transaction::kMaximumSize scores.
+  /// A request for a whole fleet takes hundreds of commits.
   static constexpr Duration kTimeout = 60s;
 
   /// Each disk at most once.

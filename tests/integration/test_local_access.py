@@ -12,6 +12,7 @@ from pathlib import Path
 import pytest
 
 from commands import EVAC_BINARY, run_program
+from http_interface import HttpInterface
 from polling import wait_until
 from rpc_connection import split_address
 
@@ -26,7 +27,7 @@ with socket.create_connection((sys.argv[1], int(sys.argv[2])), 30) as connection
         answer = connection.recv(4096)
     except ConnectionError:
         answer = b""
-print(answer.startswith((b"EVAC", b"NBDMAGIC")) or b" 200 " in answer or b" 503 " in answer)
+print(answer.startswith((b"EVAC", b"NBDMAGIC")) or answer[9:12] in (b"200", b"403", b"503"))
 """
 
 
@@ -56,6 +57,9 @@ def test_other_user_gets_no_answer_from_any_process(module_cluster):
             assert not is_served("nobody", host, port + 1), process["name"]
         else:
             assert is_served("root", host, port), process["name"]
+    interface = HttpInterface(module_cluster)
+    assert not is_served("nobody", interface.host, interface.port)
+    assert is_served("root", interface.host, interface.port)
     uri = module_cluster.create_volume("private", "1MiB")
     run_program("nbdinfo", uri)
     run_program(*get_user_prefix("nobody"), "nbdinfo", uri, expected_status=1)

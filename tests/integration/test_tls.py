@@ -33,11 +33,13 @@ VOLUME_METHODS = {
     "lookup_disks", "replace_replica", "report_latency", "list_volumes",
 }
 SHARD_METHODS = {"fetch_blocks", "get_cluster", "register_disks", "heartbeat"}
+MONITOR_METHODS = {"get_status", "list_disks", "list_events"}
 PERMITTED_METHODS = {
+    "prometheus": MONITOR_METHODS,
     "alice": VOLUME_METHODS,
     "gateway-0": VOLUME_METHODS,
     "storage-0": SHARD_METHODS | {"get_table", "lookup_disks"},
-    "controller-0": {"get_table", "synchronize", "list_extents"},
+    "controller-0": MONITOR_METHODS | {"get_table", "synchronize", "list_extents", "set_disk_risk"},
     "operator": METHODS.keys() - SHARD_METHODS,
 }
 SECRET = b"secret".ljust(BLOCK_SIZE, b".")
@@ -52,6 +54,7 @@ def tls_cluster(tmp_path_factory):
             cluster.create_volume(name, "4MiB")
         cluster.connect("other").pwrite(SECRET, 0)
         cluster.run("certificates", "issue", "client", "alice", "--volume", "own", "reused")
+        cluster.run("certificates", "issue", "monitor", "prometheus")
         yield cluster
         assert cluster.connect("other").pread(BLOCK_SIZE, 0) == SECRET
 

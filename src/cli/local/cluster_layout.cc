@@ -20,6 +20,7 @@ constexpr uint32_t kFirmwareBatchCount = 5;
 // Offsets from the base port. Gaps are left for further listeners of each role.
 constexpr uint32_t kEtcdPortOffset = 0;
 constexpr uint32_t kControllerPortOffset = 10;
+constexpr uint32_t kHttpPortOffset = 15;
 constexpr uint32_t kGatewayPortOffset = 20;
 constexpr uint32_t kStoragePortOffset = 100;
 constexpr uint32_t kPortRangeSize = 500;
@@ -60,6 +61,11 @@ ClusterLayout::ClusterLayout(std::filesystem::path directory, const ClusterOptio
   }
   for (uint32_t index = 0; index < kControllerCount; ++index) {
     add_process("controller", index, kControllerPortOffset + index, 1);
+    LocalProcess& controller = processes_.back();
+    controller.http_address =
+        fmt::format("{}:{}", kHost, options.base_port + kHttpPortOffset + index);
+    controller.url =
+        fmt::format("{}://{}/", options.uses_tls ? "https" : "http", controller.http_address);
   }
   for (uint32_t index = 0; index < options.server_count; ++index) {
     add_process("storage", index, get_server_port_offset(options, index), options.thread_count);
@@ -153,7 +159,7 @@ Result<void> ClusterLayout::issue_missing_credentials() const {
     if (!options_.uses_tls && process.role != kEtcdRole && process.role != kControllerRole)
       continue;
     requests.push_back({{process.role, process.name}});
-    if (process.role == kEtcdRole || process.role == kGatewayRole) requests.back().hosts = {kHost};
+    if (process.role != kStorageRole) requests.back().hosts = {kHost};
   }
   for (const CertificateRequest& request : requests) {
     Result<void> issued = issue_credentials(get_certificate_directory(), request);
@@ -212,6 +218,7 @@ std::string ClusterLayout::format_process_config(const LocalProcess& process) co
   if (process.role == "etcd") return text + format_etcd_keys();
   text += fmt::format("listen = {}\n", quote_toml(process.addresses.front()));
   if (process.role == "controller") {
+    text += fmt::format("http_listen = {}\n", quote_toml(process.http_address));
     return text +
            fmt::format("etcd = {}\nextent_size = {}\n\n[initial_settings]\ngrace_period = {}\n",
                        quote_toml(get_addresses("etcd")),

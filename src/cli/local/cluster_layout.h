@@ -22,8 +22,11 @@ struct LocalProcess {
   /// Position among the processes of the role.
   uint32_t index = 0;
   std::filesystem::path directory;
-  /// Every address on which it listens. Storage: one per shard. etcd: client, then peer.
+  /// Its listeners besides HTTP. Storage: one per shard. etcd: client, then peer.
   std::vector<std::string> addresses;
+  /// A controller's HTTP listener, which is bound before the others; empty for other roles.
+  std::string http_address;
+  std::string url;
 };
 
 /// The files, processes and ports of a local cluster; see docs/cli.md.

@@ -93,7 +93,9 @@ Result<void> wait_for_recovery(ClusterSession& session) {
 Result<void> check_ports(std::span<const LocalProcess> processes) {
   const EventLoop loop;
   for (const LocalProcess& process : processes) {
-    for (const std::string& address : process.addresses) {
+    std::vector<std::string> addresses = process.addresses;
+    if (!process.http_address.empty()) addresses.push_back(process.http_address);
+    for (const std::string& address : addresses) {
       EVAC_TRY(retry_while_transient(kPortReleaseTimeout, [&]() -> Result<void> {
         const auto listener = TcpNetwork().listen(address);
         if (listener) return {};

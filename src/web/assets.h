@@ -1,0 +1,17 @@
+#pragma once
+
+#include <array>
+#include <string_view>
+
+namespace evac {
+
+struct Asset {
+  std::string_view path;
+  std::string_view media_type;
+  std::string_view content;
+};
+
+/// The files of src/web/assets.
+extern const std::array<Asset, 3> kAssets;
+
+}  // namespace evac

@@ -1,0 +1,346 @@
+// Renders /api/v1/overview. Data enters the page only as text nodes and property values.
+'use strict';
+
+const POLL_INTERVAL_MS = 2000;
+const FETCH_TIMEOUT_MS = 15000;
+const BLOCK_SIZE = 65536;
+const ELEVATED_RISK = 0.2;
+const HIGH_RISK = 0.5;
+const DENSE_DISK_COUNT = 600;
+const MAXIMUM_DRAIN_ROWS = 200;
+const CATEGORY_LABELS = {
+  low: 'active',
+  elevated: `risk ≥ ${ELEVATED_RISK}`,
+  high: `risk ≥ ${HIGH_RISK}`,
+  draining: 'draining',
+  drained: 'drained',
+  offline: 'offline',
+  failed: 'failed',
+};
+
+const collator = new Intl.Collator('en', {numeric: true});
+// The grid is rebuilt only when `layoutKey` changes; otherwise only changed cells are touched.
+const grid = {layoutKey: null, cells: new Map()};
+const renderedContent = new WeakMap();
+let overview = null;
+let selectedDiskId = null;
+
+const findElement = (selector) => document.querySelector(selector);
+
+function createElement(tag, className, ...children) {
+  const element = document.createElement(tag);
+  element.className = className;
+  element.append(...children);
+  return element;
+}
+
+function createSvgElement(tag, attributes, ...children) {
+  const element = document.createElementNS('http://www.w3.org/2000/svg', tag);
+  for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, value);
+  element.append(...children);
+  return element;
+}
+
+function createRow(...cells) {
+  return createElement('tr', '', ...cells.map((cell) => createElement('td', '', cell)));
+}
+
+function createDiskButton(id, className, ...children) {
+  const button = createElement('button', className, ...children);
+  button.dataset.disk = id;
+  return button;
+}
+
+const createMutedText = (text) => createElement('span', 'muted', text);
+
+// Keeps the nodes, and with them the focus and the text selection, while `data` is unchanged.
+function renderIfChanged(selector, data, createChildren) {
+  const element = findElement(selector);
+  const content = JSON.stringify(data);
+  if (renderedContent.get(element) === content) return;
+  renderedContent.set(element, content);
+  element.replaceChildren(...createChildren(data));
+}
+
+const formatCount = (count) => count.toLocaleString('en');
+const formatClock = (date) => date.toLocaleTimeString('en-GB');
+const roundForDisplay = (value) => Number(value.toPrecision(3));
+
+function formatSize(bytes) {
+  const units = ['B', 'KiB', 'MiB', 'GiB', 'TiB', 'PiB'];
+  const index = Math.min(Math.floor(Math.log2(Math.max(bytes, 1)) / 10), units.length - 1);
+  return `${roundForDisplay(bytes / 1024 ** index)} ${units[index]}`;
+}
+
+function formatLatency(seconds) {
+  if (seconds === 0) return '–';
+  return seconds < 1 ? `${roundForDisplay(seconds * 1000)} ms` : `${roundForDisplay(seconds)} s`;
+}
+
+function formatDuration(seconds) {
+  if (seconds < 60) return `${seconds} s`;
+  if (seconds < 3600) return `${Math.floor(seconds / 60)} min ${seconds % 60} s`;
+  return `${Math.floor(seconds / 3600)} h ${Math.floor(seconds % 3600 / 60)} min`;
+}
+
+function formatEventTime(text) {
+  const date = new Date(text);
+  const isToday = date.toDateString() === new Date().toDateString();
+  return isToday ? formatClock(date) : `${date.toLocaleDateString('sv')} ${formatClock(date)}`;
+}
+
+function getCompletedPercent(drain) {
+  if (drain.total_extents === 0) return 100;
+  return Math.floor(100 * (1 - drain.remaining_extents / drain.total_extents));
+}
+
+function describeRemainingTime(drain, isPaused) {
+  if (drain.remaining_extents === 0) return 'done';
+  if (isPaused) return 'paused';
+  return drain.remaining_seconds === null ? 'waiting' : formatDuration(drain.remaining_seconds);
+}
+
+function getCategory(disk) {
+  if (disk.state !== 'active') return disk.state;
+  if (disk.risk >= HIGH_RISK) return 'high';
+  return disk.risk >= ELEVATED_RISK ? 'elevated' : 'low';
+}
+
+function renderTile(selector, value, caption, severity = '') {
+  findElement(selector).className = severity;
+  findElement(`${selector} strong`).textContent = value;
+  findElement(`${selector} p`).textContent = caption;
+}
+
+function renderBanner(selector, text) {
+  const banner = findElement(selector);
+  banner.hidden = text === '';
+  if (banner.textContent !== text) banner.textContent = text;
+}
+
+function renderHealth(health) {
+  findElement('#health').textContent = health;
+  findElement('#health').className = `badge ${health}`;
+}
+
+function renderStatus({status, drain, controller, time}) {
+  renderHealth(status.health);
+  findElement('#source').textContent =
+    `Leader ${status.leader || 'none'} · from ${controller} at ${formatClock(new Date(time * 1000))}`;
+  const isBlocked = status.extents_blocked > 0;
+  const capacity = status.blocked_bytes ? ` Capacity to add: ${formatSize(status.blocked_bytes)}.` : '';
+  renderBanner('#blocked', isBlocked ? `Moves are blocked: ${status.blocked_reason}.${capacity}` : '');
+  findElement('#paused').hidden = !status.evacuation_paused;
+
+  renderTile('#copies', status.min_copies,
+    `${formatCount(status.extents_degraded)} of ${formatCount(status.extent_count)} extents degraded`,
+    ['critical', 'critical', 'degraded', 'ok'][status.min_copies]);
+  renderTile('#exposure', formatCount(status.extents_at_risk), 'extents with 2+ copies at risk',
+    status.extents_at_risk > 0 ? 'high' : 'ok');
+  if (drain.remaining_extents === 0) {
+    renderTile('#remaining', '–', 'no drain is running');
+  } else {
+    renderTile('#remaining', describeRemainingTime(drain, status.evacuation_paused),
+      `${getCompletedPercent(drain)}% done, ${formatCount(drain.remaining_extents)} extents left`);
+  }
+  renderTile('#moves', formatCount(status.moves_active),
+    `${formatSize(status.blocks_moved_total * BLOCK_SIZE)} in ${formatCount(status.cutovers_total)} cutovers`);
+  renderTile('#blocked-moves', formatCount(status.extents_blocked), 'extents without a safe target',
+    isBlocked ? 'critical' : 'ok');
+  renderTile('#latency', formatLatency(Math.max(status.read_p99_seconds, status.write_p99_seconds)),
+    `read ${formatLatency(status.read_p99_seconds)}, write ${formatLatency(status.write_p99_seconds)}`);
+}
+
+// Returns [key, items] pairs in the natural order of the keys.
+function groupByField(items, field) {
+  const groups = new Map();
+  for (const item of items) {
+    if (!groups.has(item[field])) groups.set(item[field], []);
+    groups.get(item[field]).push(item);
+  }
+  return [...groups].sort(([left], [right]) => collator.compare(left, right));
+}
+
+function buildGrid(disks) {
+  grid.cells = new Map(disks.map((disk) => [disk.id, createDiskButton(disk.id, '')]));
+  const createServer = ([, members]) =>
+    createElement('div', 'server', ...members.map((disk) => grid.cells.get(disk.id)));
+  const racks = groupByField(disks, 'rack').map(([rack, members]) =>
+    createElement('div', 'rack', createElement('h3', '', rack),
+      createElement('div', 'servers', ...groupByField(members, 'server').map(createServer))));
+  findElement('#racks').classList.toggle('dense', disks.length > DENSE_DISK_COUNT);
+  findElement('#racks').replaceChildren(...(racks.length ? racks : [createMutedText('No disks')]));
+}
+
+// Every word of the filter must occur in one of the disk's fields.
+function filterDisks(disks) {
+  const words = findElement('#filter').value.toLowerCase().split(/\s+/);
+  return disks.filter(({id, server, rack, firmware, state}) => {
+    const text = `${id} ${server} ${rack} ${firmware} ${state}`.toLowerCase();
+    return words.every((word) => text.includes(word));
+  });
+}
+
+function renderDisks() {
+  if (overview === null) return;
+  const disks = filterDisks(overview.disks);
+  const layoutKey = JSON.stringify(disks.map((disk) => [disk.id, disk.server, disk.rack]));
+  if (grid.layoutKey !== layoutKey) buildGrid(disks);
+  grid.layoutKey = layoutKey;
+  const counts = new Map(Object.keys(CATEGORY_LABELS).map((category) => [category, 0]));
+  for (const disk of disks) {
+    const category = getCategory(disk);
+    counts.set(category, counts.get(category) + 1);
+    const cell = grid.cells.get(disk.id);
+    const className = `disk ${category}${disk.id === selectedDiskId ? ' selected' : ''}`;
+    const title = `${disk.id} on ${disk.server}: ${disk.state}, risk ${disk.risk.toFixed(2)}`;
+    if (cell.className !== className) cell.className = className;
+    if (cell.title !== title) cell.title = title;
+    if (disk.drain) cell.style.setProperty('--remaining', `${100 - getCompletedPercent(disk.drain)}%`);
+  }
+  findElement('#legend').replaceChildren(...[...counts].map(([category, count]) =>
+    createElement('span', '', createElement('i', `disk ${category}`),
+      `${CATEGORY_LABELS[category]}: ${formatCount(count)}`)));
+}
+
+function createDrainRow(disk, isPaused) {
+  const percent = getCompletedPercent(disk.drain);
+  const bar = createElement('span', `bar ${disk.state}`);
+  bar.style.setProperty('--completed', `${percent}%`);
+  return createRow(createDiskButton(disk.id, '', disk.id),
+    createMutedText(disk.state === 'failed' ? 'repair' : `risk ${disk.risk.toFixed(2)}`), bar,
+    `${percent}%`, createMutedText(describeRemainingTime(disk.drain, isPaused && disk.state !== 'failed')));
+}
+
+function renderDrains({disks, status}) {
+  const drains = disks.filter((disk) => disk.drain);
+  const running = drains.filter((disk) => disk.drain.remaining_extents > 0)
+    .sort((left, right) => (right.state === 'failed') - (left.state === 'failed'));
+  const completed = drains.filter((disk) => disk.drain.remaining_extents === 0);
+  const omission = drains.length > MAXIMUM_DRAIN_ROWS ? `; the first ${MAXIMUM_DRAIN_ROWS} are shown` : '';
+  findElement('#drain-count').textContent =
+    `${formatCount(running.length)} running, ${formatCount(completed.length)} done${omission}`;
+  const shown = [...running, ...completed].slice(0, MAXIMUM_DRAIN_ROWS);
+  renderIfChanged('#drains', [shown, status.evacuation_paused],
+    () => shown.map((disk) => createDrainRow(disk, status.evacuation_paused)));
+}
+
+function createEventRows(events, hasDiskColumn) {
+  return events.map((event) => createRow(
+    createMutedText(formatEventTime(event.time)),
+    createElement('span', `badge ${event.kind}`, event.kind),
+    ...(hasDiskColumn ? [event.disk && createDiskButton(event.disk, '', event.disk)] : []),
+    event.message));
+}
+
+function renderChart(samples) {
+  const [left, right, top, bottom] = [56, 476, 8, 148];
+  const series = {read: 'read_p99_seconds', write: 'write_p99_seconds'};
+  const peak = Math.max(1e-3, ...samples.map((sample) => Math.max(sample[series.read], sample[series.write])));
+  const magnitude = 10 ** Math.floor(Math.log10(peak));
+  const maximum = magnitude * [1, 2, 4, 6, 8, 10].find((factor) => factor * magnitude >= peak * 0.999);
+  const endTime = samples[samples.length - 1].time;
+  const startTime = Math.min(samples[0].time, endTime - 30);
+  const getX = (time) => left + (right - left) * (time - startTime) / (endTime - startTime);
+  const getY = (seconds) => bottom - (bottom - top) * seconds / maximum;
+  const createLabel = (x, y, anchor, text) => createSvgElement('text', {x, y, 'text-anchor': anchor}, text);
+
+  const elements = [0, maximum / 2, maximum].flatMap((seconds) => [
+    createSvgElement('line', {x1: left, x2: right, y1: getY(seconds), y2: getY(seconds)}),
+    createLabel(left - 8, getY(seconds) + 4, 'end', seconds === 0 ? '0' : formatLatency(seconds)),
+  ]);
+  for (const [time, anchor] of [[startTime, 'start'], [(startTime + endTime) / 2, 'middle'], [endTime, 'end']]) {
+    elements.push(createLabel(getX(time), bottom + 18, anchor, formatClock(new Date(time * 1000))));
+  }
+  for (const [name, field] of Object.entries(series)) {
+    // A sample without traffic is a gap in the line.
+    const commands = samples.map((sample, index) => {
+      if (sample[field] === 0) return '';
+      const point = `${getX(sample.time).toFixed(1)} ${getY(sample[field]).toFixed(1)}`;
+      return index > 0 && samples[index - 1][field] > 0 ? `L${point}` : `M${point}h0`;
+    });
+    elements.push(createSvgElement('path', {class: name, d: commands.join('')}));
+  }
+  findElement('#chart').replaceChildren(...elements);
+}
+
+async function fetchJson(path) {
+  const response = await fetch(path, {signal: AbortSignal.timeout(FETCH_TIMEOUT_MS)});
+  const body = await response.json();
+  if (!response.ok) throw new Error(body.error);
+  return body;
+}
+
+function listProperties(disk) {
+  return [
+    ['State', disk.state + (disk.slow ? ' (slow)' : '')],
+    ['Risk', disk.risk.toFixed(3)],
+    ['Server', `${disk.server} in ${disk.rack}`],
+    ['Path', disk.path],
+    ['Model', `${disk.model}, firmware ${disk.firmware}`],
+    ['Space', `${formatSize(disk.used_bytes)} of ${formatSize(disk.capacity_bytes)}`],
+    ['Extents', formatCount(disk.extent_count)],
+    ['Service time', formatLatency(disk.service_time_seconds)],
+    ['Errors', `${disk.read_errors} read, ${disk.write_errors} write, ${disk.checksum_errors} checksum`],
+  ];
+}
+
+function renderDetails(properties, reasons, events) {
+  renderIfChanged('#properties', properties, (rows) => rows.map((row) => createRow(...row)));
+  renderIfChanged('#reasons', reasons, (lines) => lines.map((line) => createElement('li', '', line)));
+  renderIfChanged('#disk-events', events, () => createEventRows(events, false));
+}
+
+async function refreshDetails() {
+  const id = selectedDiskId;
+  if (id === null) return;
+  try {
+    const disk = await fetchJson(`api/v1/disks/${encodeURIComponent(id)}`);
+    if (id === selectedDiskId) renderDetails(listProperties(disk), disk.risk_reasons, disk.events);
+  } catch (error) {
+    if (id === selectedDiskId) renderDetails([['Error', error.message]], [], []);
+  }
+}
+
+// `id` is null to close the details.
+function selectDisk(id) {
+  selectedDiskId = id;
+  findElement('#details').hidden = id === null;
+  findElement('#details h2').textContent = id;
+  renderDetails([], [], []);
+  renderDisks();
+  refreshDetails();
+}
+
+function renderOverview(latestOverview) {
+  overview = latestOverview;
+  renderStatus(overview);
+  renderDisks();
+  renderDrains(overview);
+  renderChart(overview.latencies);
+  renderIfChanged('#events', overview.events, (events) => createEventRows(events, true));
+}
+
+async function refreshPage() {
+  let failure = '';
+  try {
+    renderOverview(await fetchJson('api/v1/overview'));
+  } catch (error) {
+    failure = `Cannot update this page: ${error.message}`;
+    renderHealth('unknown');
+  }
+  renderBanner('#error', failure);
+  findElement('main').classList.toggle('stale', failure !== '');
+  await refreshDetails();
+  setTimeout(refreshPage, POLL_INTERVAL_MS);
+}
+
+document.addEventListener('click', ({target}) => {
+  if (target.dataset.disk) selectDisk(target.dataset.disk);
+});
+document.addEventListener('keydown', ({key}) => {
+  if (key === 'Escape') selectDisk(null);
+});
+findElement('#close').addEventListener('click', () => selectDisk(null));
+findElement('#filter').addEventListener('input', renderDisks);
+refreshPage();

@@ -1,0 +1,13 @@
+#pragma once
+
+#include <string>
+
+#include "web/cluster_monitor.h"
+
+namespace evac {
+
+/// Returns the Prometheus text format, version 0.0.4. `snapshot` is null if the controller cannot
+/// report the state of the cluster; then only the metrics of the controller itself are present.
+std::string format_metrics(std::string_view controller_name, const ClusterSnapshot* snapshot);
+
+}  // namespace evac

@@ -1,0 +1,175 @@
+"""The controller's web page in headless Chromium."""
+
+import json
+import os
+import shutil
+import threading
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
+
+import pytest
+from selenium import webdriver
+from selenium.webdriver.chrome.service import Service
+from selenium.webdriver.common.by import By
+from selenium.webdriver.common.keys import Keys
+
+from http_interface import HttpInterface
+from local_cluster import MIB
+from polling import wait_until
+
+CHROMIUM_FLAGS = [
+    "--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-sync",
+    "--disable-background-networking", "--disable-component-update", "--window-size=1440,1000",
+]
+MARKUP = '<img src="x"><b>&amp;'
+DISK_COUNT = 12000
+
+
+@pytest.fixture(scope="module")
+def module_browser(tmp_path_factory):
+    options = webdriver.ChromeOptions()
+    options.binary_location = shutil.which("chromium")
+    flags = [*CHROMIUM_FLAGS, f"--user-data-dir={tmp_path_factory.mktemp('chromium')}"]
+    for flag in flags + (["--no-sandbox"] if os.geteuid() == 0 else []):
+        options.add_argument(flag)
+    options.set_capability("goog:loggingPrefs", {"browser": "SEVERE"})
+    with webdriver.Chrome(service=Service(shutil.which("chromedriver")), options=options) as driver:
+        yield driver
+
+
+@pytest.fixture
+def browser(module_browser):
+    """Fails the test after a script error or a violation of the content security policy."""
+    yield module_browser
+    module_browser.get("about:blank")
+    assert [row for row in module_browser.get_log("browser") if row["source"] != "network"] == []
+
+
+def count_elements(browser, selector):
+    return browser.execute_script("return document.querySelectorAll(arguments[0]).length", selector)
+
+
+def wait_for_count(browser, selector, expected_count):
+    description = f"{selector=} {expected_count=}"
+    wait_until(lambda: count_elements(browser, selector) == expected_count, description)
+
+
+def wait_for_text(browser, selector, expected_text):
+    script = "const e = document.querySelector(arguments[0]); return e.hidden ? '' : e.innerText"
+    wait_until(
+        lambda: expected_text in browser.execute_script(script, selector),
+        f"{selector=} {expected_text=}",
+    )
+
+
+def click_disk(browser, disk_id):
+    browser.find_element(By.CSS_SELECTOR, f'#racks [data-disk="{disk_id}"]').click()
+
+
+def test_page_follows_a_drain(browser, start_cluster):
+    cluster = start_cluster(servers=3, disks_per_server=1, racks=3)
+    config_path = Path(cluster.get_process("storage-0")["config_path"])
+    cluster.kill_processes("storage-0")
+    config_path.write_text(config_path.read_text().replace('"rack-0"', json.dumps(MARKUP)))
+    cluster.start_process("storage-0")
+    cluster.create_volume("data", "4MiB")
+    handle = cluster.connect("data")
+    browser.get(HttpInterface(cluster).url)
+
+    def has_write_latency():
+        handle.pwrite(b"x" * 4 * MIB, 0)
+        return count_elements(browser, '#chart path.write[d*="L"]')
+
+    wait_until(has_write_latency, "a line of the write p99")
+    wait_for_text(browser, "#health", "ok")
+    wait_for_text(browser, "#racks", MARKUP)
+
+    (disk_id,) = cluster.list_disk_ids("storage-0")
+    cluster.run("disk", "set-risk", disk_id, 0.9)
+    wait_for_count(browser, "#racks .draining", 1)
+    wait_for_text(browser, "#blocked-moves strong", "4")
+    wait_for_text(browser, "#blocked", cluster.get_status()["blocked_reason"])
+    wait_for_text(browser, "#remaining", "0% done, 4 extents left")
+    click_disk(browser, disk_id)
+    wait_for_text(browser, "#reasons", "external score 0.90")
+    wait_for_text(browser, "#properties", f"storage-0 in {MARKUP}")
+    assert count_elements(browser, "img, b") == 0
+
+    cluster.run("disk", "add", "--server", "storage-0")
+    wait_for_count(browser, "#racks .drained", 1)
+    wait_for_text(browser, "#drains", "100%")
+    wait_for_text(browser, "#events", "drained")
+    wait_for_count(browser, "#blocked[hidden]", 1)
+
+    cluster.kill_processes("controller-0")
+    wait_for_text(browser, "#error", "Cannot update")
+    wait_for_text(browser, "#health", "unknown")
+    cluster.start_process("controller-0")
+    wait_for_count(browser, "#error[hidden]", 1)
+
+
+def create_large_overview(overview):
+    """Replaces the disks of a real document by 100 racks of 10 servers; a tenth is draining."""
+    disks = []
+    for index in range(DISK_COUNT):
+        disk = overview["disks"][0] | {
+            "id": f"disk-{index + 1}",
+            "server": f"server-{index // 12}",
+            "rack": f"rack-{index // 120}",
+        }
+        if index % 10 == 0:
+            drain = {"total_extents": 4000, "remaining_extents": 1000, "remaining_seconds": 5400}
+            disk |= {"state": "draining", "risk": 0.8, "drain": drain}
+        disks.append(disk)
+    return overview | {
+        "disks": disks,
+        "status": overview["status"] | {"extents_blocked": 5, "blocked_reason": MARKUP},
+        "events": [overview["events"][0] | {"message": MARKUP}] * 100,
+    }
+
+
+@pytest.fixture
+def large_cluster_mock(start_cluster):
+    """Serves a controller's page with the mutable document `overview`."""
+    interface = HttpInterface(start_cluster(servers=3, disks_per_server=1, racks=3))
+    overview = create_large_overview(interface.wait_for_overview(disk_count=3))
+
+    class MockHandler(BaseHTTPRequestHandler):
+        def do_GET(self):
+            path = "/api/v1/disks/disk-1" if self.path.startswith("/api/v1/disks/") else self.path
+            response = interface.send_request("GET", path)
+            text = json.dumps(overview) if self.path == "/api/v1/overview" else response.text
+            self.send_response(response.status)
+            self.send_header("Content-Type", response.headers["Content-Type"])
+            self.end_headers()
+            self.wfile.write(text.encode())
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), MockHandler) as server:
+        threading.Thread(target=server.serve_forever).start()
+        yield f"http://127.0.0.1:{server.server_port}/", overview
+        server.shutdown()
+
+
+def test_page_shows_12000_disks(browser, large_cluster_mock):
+    url, overview = large_cluster_mock
+    browser.get(url)
+    wait_for_count(browser, "#racks .disk", DISK_COUNT)
+    assert count_elements(browser, ".rack") == 100
+    assert count_elements(browser, "#drains tr") == 200
+    wait_for_text(browser, "#drain-count", "1,200 running")
+    wait_for_text(browser, "#drains tr", "1 h 30 min")
+    wait_for_text(browser, "#blocked", MARKUP)
+    wait_for_text(browser, "#events", MARKUP)
+    assert count_elements(browser, "img, b") == 0
+
+    # An update keeps the cell; a replaced element would raise StaleElementReferenceException.
+    cell = browser.find_element(By.CSS_SELECTOR, f'#racks [data-disk="disk-{DISK_COUNT}"]')
+    overview["disks"][-1]["state"] = "failed"
+    wait_until(lambda: "failed" in cell.get_attribute("class"), "the failed state")
+    cell.click()
+    wait_for_text(browser, "#details", f"disk-{DISK_COUNT}")
+    cell.send_keys(Keys.ESCAPE)
+    wait_for_count(browser, "#details[hidden]", 1)
+
+    browser.find_element(By.ID, "filter").send_keys("RACK-42 draining")
+    wait_for_count(browser, "#racks .disk", 12)
