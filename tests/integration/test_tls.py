@@ -189,6 +189,24 @@ def test_storage_server_checks_volume(tls_cluster, volume, expected):
     assert connection.call(METHODS["write_block"], *header, *zero_block, True) == expected
 
 
+def test_restarted_server_checks_volume_without_controllers(tls_cluster):
+    server = tls_cluster.get_disk(tls_cluster.locate_block("other", 0)["disks"][0])["server"]
+    tls_cluster.kill_processes(server)
+    tls_cluster.start_all()
+    tls_cluster.wait_until_healthy()
+    replicas = {name: connect_replica(tls_cluster, name, "alice") for name in ("own", "other")}
+    controllers = tls_cluster.list_process_names("controller")
+    tls_cluster.pause_processes(*controllers)
+    try:
+        statuses = {
+            name: connection.call(METHODS["read_block"], *header, 0, False)
+            for name, (connection, header) in replicas.items()
+        }
+    finally:
+        tls_cluster.resume_processes(*controllers)
+    assert statuses == {"own": SUCCESS, "other": PERMISSION_DENIED}
+
+
 def test_refused_request_does_not_fence_the_writer(tls_cluster):
     writer = tls_cluster.connect("other")
     writer.pwrite(SECRET, 0)
