@@ -1,0 +1,53 @@
+# Authentication, authorization and local users
+
+## Where a client's rights are recorded
+
+| Option | For | Against |
+|---|---|---|
+| Volume names in the certificate | No state; issued before the volume exists; works while controllers are down | Changing or revoking needs a new certificate |
+| Volume ids in the certificate | A reused name grants nothing | Issuing needs a running cluster, and recreating a volume a new certificate |
+| Access lists in the map | Revocable at once | Every shard follows all lists; one more record to restore |
+| Tokens signed by a controller at open | Shards need no names | A shared key, expiry by clock, and bytes in every request |
+
+Chosen: names. Requests carry ids, so each map update to a shard also names the volumes of its
+extents. The shard maps id to name, never the reverse: ids are not reused, so a reused name cannot
+point to old data. The check follows the wait for the map, because a new volume is unknown before,
+and precedes the generation update, or a refused request would fence the real writer.
+
+The policy reserves unlisted methods for operators, so a new method is closed by default.
+
+## Fields of permitted requests
+
+- The shard copied a request's map revision into its heartbeats and restarted them for each higher
+  value. Rising revisions that do not exist could thus cancel every heartbeat before its answer and
+  freeze the shard's view. Found by reading, not reproduced. The heartbeats now ask only for the
+  next revision, so they restart at most once for each real one.
+- `is_write_back` admits a block into the repair reserve. Verifying it with the peers was rejected:
+  it adds a round trip to reads, and a write to a new member, which must not be limited either, has
+  the same effect. It is bounded by the size of the client's volumes, and listed as a limit.
+- Latency reports are only checked for plausibility. Weighting them by the requests that shards
+  count per client would close the rest; it is not built.
+
+## Other local users
+
+| Option | Outcome |
+|---|---|
+| TLS always | The costs below on every local run, and fio and qemu accept no TLS URI as it is |
+| Unix sockets | `cluster ps` promises TCP addresses |
+| A secret in the first frame | Not possible for NBD; readable by whoever binds a free port |
+| The socket's owner from `sock_diag` | Chosen: one netlink exchange per connection, nothing per request |
+
+The kernel reports uid 0 for a socket whose owner has closed it, so "connect, send, close" would
+pass as root. Such a socket has no inode, which the check requires. The first version checked only
+at accept; another user could then bind the port of a killed controller and answer heartbeats, so
+connections now also check the listener's owner. etcd can do neither, so it always uses TLS. It
+admits every certificate of its authority, hence a second authority.
+
+## Interoperation
+
+- qemu 7.2 has no `nbds` scheme and fio 3.33 does not let libnbd read paths from a URI, so no TLS
+  URI works in all three programs. `volume uri` prints the form of libnbd.
+- Under TLS, libnbd stops a write after one record and waits for writability. With edge-triggered
+  events that never came, and `evac bench --via nbd` hung on its first write.
+- A rejected handshake was a permanent error, so one controller with an expired certificate would
+  have failed a third of all requests. It now counts only if every controller rejects.
