@@ -4,6 +4,7 @@
 import argparse
 import itertools
 import json
+import math
 import os
 import resource
 import tempfile
@@ -41,9 +42,11 @@ class RollingStorm:
         self.service = service
         self.disk_count = service.options.server_count * DISKS_PER_SERVER
         self.batches: list[list[str]] = []
-        self.batch_index = 0
         self.status_seconds: list[float] = []
-        self.cutover_total = self.refill_total = self.read_status()["cutovers_total"]
+        status = self.read_status()
+        self.cutover_total = self.refill_total = status["cutovers_total"]
+        # Skips the disks that earlier storms have emptied.
+        self.batch_index = math.ceil(20 * self.cutover_total / status["extent_count"])
 
     def read_status(self) -> JsonObject:
         start_time = time.monotonic()

@@ -16,7 +16,7 @@ SERVER_PROCESS_COUNT = 6
 JsonObject = dict[str, Any]
 
 
-def measure_wait(condition: Callable[[], object], timeout: float = 300) -> float:
+def measure_wait(condition: Callable[[], object], timeout: float = 90) -> float:
     """Returns the seconds until `condition` holds."""
     start_time = time.monotonic()
     while not condition():
@@ -56,7 +56,7 @@ class MapService:
             )
         for name, text in configs.items():
             (self.directory / f"{name}.toml").write_text(
-                f'name = "{name}"\ndata_directory = "{name}"\n{text}'
+                f'name = "{name}"\ndata_directory = "{name}"\ntrusted_network = true\n{text}'
             )
         for index, addresses in enumerate(
             [[address] for address in self.controller_addresses] + [self.controller_addresses]
