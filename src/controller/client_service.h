@@ -1,6 +1,7 @@
 #pragma once
 
 #include "controller/controller_state.h"
+#include "controller/placement.h"
 
 namespace evac {
 
@@ -26,6 +27,9 @@ class ClientService {
   Result<void> authorize_volume(const RpcPeer& peer, VolumeId id) const;
   Task<Result<void>> wait_for_map(Revision minimum_revision);
   Task<Result<Semaphore::Permit>> admit_lookup(size_t item_count);
+  Result<ReplicaSet> choose_set(const ExtentEntry& entry, const PlacementRequest& request) const;
+  Task<Result<ReplicaSet>> choose_set_with_space(const ReplaceReplicaRequest& request,
+                                                 const ObservedEntry& observed);
   Task<Result<void>> start_replacement(const ReplaceReplicaRequest& request,
                                        const ObservedEntry& observed);
   Result<LookupExtentsRequest::Response> collect_entries(ExtentId first, uint32_t count) const;
@@ -36,6 +40,7 @@ class ClientService {
   AdmissionQueue large_lookups_{1, 80ms};
   /// Opening and attaching, which commit to etcd.
   AdmissionQueue volume_requests_{16, 80ms};
+  TaskScope reservations_;
 };
 
 }  // namespace evac

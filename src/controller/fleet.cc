@@ -156,6 +156,12 @@ Task<void> Fleet::wait_for_view(DiskId id, Revision revision, TimePoint deadline
   }
 }
 
+Task<void> Fleet::refresh_report(DiskId id) {
+  const std::shared_ptr<ShardSession> session = get_disk(id).session;
+  session->map_changed.notify_all();
+  co_await session->heartbeat_received.wait_for(kHeartbeatInterval);
+}
+
 Duration Fleet::get_silence(const FleetDisk& disk) const {
   return (tick_ - std::max(disk.session->heartbeat_tick, warm_up_start_tick_)) * kTickInterval;
 }

@@ -57,6 +57,9 @@ class Fleet {
   std::shared_ptr<ShardSession> record_heartbeat(const HeartbeatRequest& request,
                                                  const RpcServer::Peer& peer);
 
+  /// Ends the open heartbeat of the disk's shard, and waits briefly for the next one.
+  Task<void> refresh_report(DiskId id);
+
   /// Disks are never erased, so references stay valid.
   FleetDisk& get_disk(DiskId id);
   const FleetDisk& get_disk(DiskId id) const;
