@@ -23,7 +23,14 @@ std::vector<MissingBlock> find_missing_blocks(const ExtentEntry& entry, const Ta
   std::vector<MissingBlock> missing_blocks;
   for (const uint32_t index : tables.get_written_indices()) {
     const BlockInfo local = local_table.get_block(index);
-    MissingBlock missing{index, tables.get_quorum(entry, index).get_synchronization_floor()};
+    const Quorum quorum = tables.get_quorum(entry, index);
+    MissingBlock missing{index, quorum.get_synchronization_floor()};
+    // Under the quorum rule a higher version is neither saved nor visible. It can stem from a write
+    // that this disk refused for lack of space, which copying would move into the reserve.
+    if (quorum.get_read_floor() && local.version >= missing.floor &&
+        local.state != BlockState::corrupt) {
+      continue;
+    }
     for (const DiskId disk : source_order) {
       const BlockInfo block = tables.get_tables().at(disk).get_block(index);
       const bool is_useful = block.version > local.version ||

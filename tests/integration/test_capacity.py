@@ -120,3 +120,14 @@ def test_write_is_not_acknowledged_with_two_servers(start_cluster):
     handle.pwrite(contents, 0)
     assert_three_copies(cluster)
     assert_contents(cluster.connect("volume", gateway=1), contents)
+
+
+def test_refused_writes_leave_no_stuck_move_when_racks_fill_unevenly(start_cluster):
+    # Two of the four servers share a rack, so the other two are full while those are half empty.
+    cluster = start_cluster(servers=4, racks=3)
+    cluster.create_volume("volume", 512 * MIB)
+    handle, data = cluster.connect("volume"), os.urandom(MIB)
+    with pytest.raises(nbd.Error, match="ENOSPC"):
+        for offset in range(0, 512 * MIB, MIB):
+            handle.pwrite(data, offset)
+    assert_three_copies(cluster)
