@@ -5,8 +5,9 @@
 namespace evac::store {
 namespace {
 
-constexpr uint64_t kPlannedMovePercent = 82;
-constexpr uint64_t kClientPercent = 87;
+constexpr uint64_t kPlannedMovePermille = 820;
+/// Seven eighths, so that whole extents can reach it on a small disk.
+constexpr uint64_t kClientPermille = 875;
 /// Never filled by new blocks, because an overwrite needs a slot before it frees one.
 constexpr uint64_t kMinimumSpareSlots = 4;
 constexpr uint64_t kMaximumSpareSlots = 256;
@@ -35,10 +36,10 @@ SpaceAccount::SpaceAccount(const Layout& layout, const BlockIndex& index)
   const uint64_t spare_count =
       std::clamp<uint64_t>(layout.slot_count / 128, kMinimumSpareSlots, kMaximumSpareSlots);
   const uint64_t repair_limit = (layout.slot_count - spare_count) * kBlockSize;
-  const auto get_limit = [&](uint64_t percent) {
-    return std::min(capacity_bytes_ * percent / 100 / kBlockSize * kBlockSize, repair_limit);
+  const auto get_limit = [&](uint64_t permille) {
+    return std::min(capacity_bytes_ * permille / 1000 / kBlockSize * kBlockSize, repair_limit);
   };
-  limit_bytes_ = {get_limit(kPlannedMovePercent), get_limit(kClientPercent), repair_limit};
+  limit_bytes_ = {get_limit(kPlannedMovePermille), get_limit(kClientPermille), repair_limit};
 }
 
 StoreUsage SpaceAccount::get_usage() const {
