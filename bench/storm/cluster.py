@@ -96,12 +96,16 @@ class Cluster:
 
     def set_disk_model(self, model: str) -> None:
         """Restarts the cluster. The data and its layout on the disks remain."""
+        grace_seconds = self.run_json("settings")["grace_period_seconds"]
+        # A large `hdd` disk starts more slowly than a local cluster's grace period allows.
+        self.run("settings", "set", "--grace-period=1h")
         self.run("cluster", "down")
         for path in self.directory.glob("cluster/storage-*/config.toml"):
             text = re.sub(r'(simulated_disk_model = )"\w+"', rf'\1"{model}"', path.read_text())
             path.write_text(text)
         self.run("cluster", "up")
         self.wait_until_healthy()
+        self.run("settings", "set", f"--grace-period={grace_seconds:.0f}s")
 
 
 @contextlib.contextmanager
