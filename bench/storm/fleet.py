@@ -21,7 +21,7 @@ STORM_DIVISOR = 30
 OPERATIONS_PER_DISK = 27.5
 READ_SHARE = 250 / 330
 CLIENT_BYTES_PER_DISK = 12 * MIB
-FINAL_FILL_LEVEL = 0.73
+FINAL_FILL_LEVEL = 0.75
 # The file size of an archive disk per stored byte, with slot headers and unused slots.
 ARCHIVE_OVERHEAD = 1.15
 WARM_UP_SECONDS = 3
@@ -95,7 +95,8 @@ def open_fleet(
     disk_count = server_count * DISKS_PER_SERVER
     client_bytes = CLIENT_BYTES_PER_DISK * disk_count
     extra_bytes = client_bytes // 3
-    fill_level = FINAL_FILL_LEVEL * remaining_share
+    # The ordinary disks in the archive disks' servers hold no cold data at first.
+    fill_level = FINAL_FILL_LEVEL * remaining_share * (1 - group_count / server_count)
     hot_file_bytes = 3 * (client_bytes + extra_bytes) / fill_level
     cold_bytes = int(
         (options.memory_bytes - hot_file_bytes) / (3 / fill_level + group_count * ARCHIVE_OVERHEAD)
