@@ -243,14 +243,16 @@ Task<Result<void>> BlockRegister::request_replacement(const Operation& operation
        .failure_duration = is_isolated ? 0s : operation.elapsed - operation.obstacle_start});
 }
 
-Task<Result<Buffer>> BlockRegister::read(uint64_t block_number, Generation generation) {
+Task<Result<Buffer>> BlockRegister::read(uint64_t block_number, Generation generation,
+                                         BlockRange range) {
   Operation operation = start_operation(block_number, generation, false);
   const TimePoint start_time = operation.update_time;
   Block block = EVAC_CO_TRY(
       co_await retry_attempts<Block>(operation, [&](ReplicaRound& round) -> Task<Result<Block>> {
-        co_return co_await ReadAttempt(round, context_.selector, operation.index).run();
+        co_return co_await ReadAttempt(round, context_.selector, operation.index, range).run();
       }));
   context_.latency.record_read(get_now() - start_time);
+  if (block.data.size() > range.length) co_return block.data.slice(range.offset, range.length);
   co_return std::move(block.data);
 }
 

@@ -25,8 +25,8 @@ class BlockRegister {
   Task<Result<void>> preload_map(uint64_t size_bytes, Revision revision);
   uint32_t get_extent_blocks() const { return extent_blocks_; }
 
-  /// Returns kBlockSize bytes, or an empty buffer for zeros.
-  Task<Result<Buffer>> read(uint64_t block_number, Generation generation);
+  /// Returns the bytes of `range`, or an empty buffer for zeros.
+  Task<Result<Buffer>> read(uint64_t block_number, Generation generation, BlockRange range = {});
   /// Returns a version that is at least that of every completed operation on the block.
   Task<Result<Version>> query_version(uint64_t block_number);
   /// `data` is kBlockSize bytes, or empty for zeros.

@@ -79,11 +79,14 @@ void ReadAttempt::request_block(DiskId disk, bool is_version_only) {
     content_requested_.push_back(disk);
     selector_.begin_read(disk);
   }
-  round_.send(disk, ReadBlockRequest{.index = index_, .is_version_only = is_version_only},
-              [this, disk, is_version_only](ReadBlockRequest::Response& response) {
-                if (!is_version_only) content_answered_.push_back(disk);
-                accept_response(disk, response);
-              });
+  round_.send(
+      disk, ReadBlockRequest{.index = index_, .is_version_only = is_version_only, .range = range_},
+      [this, disk, is_version_only, length = range_.length](ReadBlockRequest::Response& response) {
+        const bool is_content_awaited = !is_version_only && length == range_.length;
+        if (is_content_awaited) content_answered_.push_back(disk);
+        response.has_content &= is_content_awaited;
+        accept_response(disk, response);
+      });
 }
 
 void ReadAttempt::accept_response(DiskId disk, ReadBlockRequest::Response& response) {
@@ -95,7 +98,8 @@ void ReadAttempt::accept_response(DiskId disk, ReadBlockRequest::Response& respo
   }
   // Keeping usable content bounds the attempt while the block is being rewritten.
   const bool is_better = !content_ || (block.version > content_->version && !has_usable_content());
-  if (response.has_content && is_better && block.index == index_ && is_intact(block)) {
+  if (response.has_content && is_better && block.index == index_ &&
+      is_intact(block, range_.length)) {
     content_ = std::move(block);
   }
 }
@@ -117,7 +121,19 @@ void ReadAttempt::request_other_content() {
   }
 }
 
+void ReadAttempt::request_whole_block() {
+  range_ = {};
+  content_.reset();
+  for (const DiskId disk : std::exchange(content_requested_, {})) selector_.end_read(disk);
+  // The disks that have answered come first, because the others may hang.
+  std::ranges::partition(
+      ranking_, [&](DiskId disk) { return !contains_disk(round_.get_pending_disks(), disk); });
+  content_answered_.clear();
+  request_other_content();
+}
+
 void ReadAttempt::write_back() {
+  if (!range_.is_whole()) return request_whole_block();
   if (std::exchange(has_written_back_, true)) return;
   for (const DiskId disk : ranking_) {
     if (quorum_.is_holder(disk, content_->version)) continue;

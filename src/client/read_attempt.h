@@ -9,11 +9,16 @@ namespace evac {
 class ReadAttempt {
  public:
   /// The round must not deliver responses after this object is destroyed.
-  ReadAttempt(ReplicaRound& round, ReplicaSelector& selector, uint32_t index)
-      : round_(round), selector_(selector), index_(index), quorum_(round.get_entry()) {}
+  ReadAttempt(ReplicaRound& round, ReplicaSelector& selector, uint32_t index, BlockRange range)
+      : round_(round),
+        selector_(selector),
+        index_(index),
+        range_(range),
+        quorum_(round.get_entry()) {}
   ReadAttempt(const ReadAttempt&) = delete;
   ~ReadAttempt();
 
+  /// The data is the requested range, the whole block, or empty for zeros.
   /// ErrorCode::corrupt if all of `current` answered and none could supply the data.
   Task<Result<Block>> run();
 
@@ -24,12 +29,15 @@ class ReadAttempt {
   void accept_response(DiskId disk, ReadBlockRequest::Response& response);
   void request_remaining_versions();
   void request_other_content();
+  void request_whole_block();
   void write_back();
   void continue_attempt(bool is_overdue);
 
   ReplicaRound& round_;
   ReplicaSelector& selector_;
   uint32_t index_;
+  /// Becomes the whole block if that has to be written back.
+  BlockRange range_;
   Quorum quorum_;
   /// `current`, best first, followed by the other members of `next`.
   DiskList ranking_;

@@ -62,10 +62,11 @@ Task<Result<std::vector<Buffer>>> VolumeHandle::read(uint64_t offset, size_t len
   EVAC_CO_TRY(co_await run_concurrently(
       buffers.size(), kBlocksInParallel, [&](size_t index) -> Task<Result<void>> {
         const SplitRange::Piece piece = range.get_piece(index);
-        const Buffer block =
-            EVAC_CO_TRY(co_await blocks_->read(piece.unit_number, writer_->get_generation()));
-        buffers[index] = (block.empty() ? get_zero_block() : block)
-                             .slice(piece.offset % kBlockSize, piece.length);
+        const BlockRange part{static_cast<uint32_t>(piece.offset % kBlockSize),
+                              static_cast<uint32_t>(piece.length)};
+        Buffer data =
+            EVAC_CO_TRY(co_await blocks_->read(piece.unit_number, writer_->get_generation(), part));
+        buffers[index] = data.empty() ? get_zero_block().slice(0, part.length) : std::move(data);
         co_return {};
       }));
   co_return buffers;

@@ -53,6 +53,8 @@ struct ReadBlockRequest {
   ReplicaHeader header;
   uint32_t index = 0;
   bool is_version_only = false;
+  /// The response's data and checksum cover only this range.
+  BlockRange range;
 };
 
 struct WriteBlockRequest {

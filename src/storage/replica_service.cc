@@ -15,6 +15,20 @@ Result<void> validate_priority(IoPriority priority) {
                     std::to_underlying(priority));
 }
 
+Result<void> validate_range(BlockRange range) {
+  if (range.length > 0 && uint64_t{range.offset} + range.length <= kBlockSize) return {};
+  return make_error(ErrorCode::invalid_argument, "offset={} length={} is not within a block",
+                    range.offset, range.length);
+}
+
+/// The store has verified the whole block, so the new checksum only has to cover the transfer.
+Block slice_block(Block block, BlockRange range) {
+  if (block.data.empty() || range.is_whole()) return block;
+  block.data = block.data.slice(range.offset, range.length);
+  block.checksum = compute_crc32c(block.data.get_span());
+  return block;
+}
+
 }  // namespace
 
 ReplicaService::ReplicaService(ShardState& shard, RpcServer& server) : shard_(shard) {
@@ -94,6 +108,7 @@ Task<Result<ReadBlockRequest::Response>> ReplicaService::read_block(const ReadBl
                                                                     const RpcServer::Peer& peer) {
   const Target target = EVAC_CO_TRY(co_await admit_request(request.header, peer.get()));
   EVAC_CO_TRY(validate_index(request.index));
+  EVAC_CO_TRY(validate_range(request.range));
   // Others can read the former writer's last writes, so the base of a partial write includes them.
   while (!target.is_stale() && target.replica->has_fenced_write(request.header.generation)) {
     co_await target.replica->write_completed.wait();
@@ -114,7 +129,7 @@ Task<Result<ReadBlockRequest::Response>> ReplicaService::read_block(const ReadBl
     response.status.is_verified &= was_verified;
     if (target.is_stale()) co_return response;
     response.has_content = block.has_value();
-    if (block) response.block = std::move(*block);
+    if (block) response.block = slice_block(std::move(*block), request.range);
     if (!block) target.disk->degraded.notify_all();
   }
   if (!response.has_content) {

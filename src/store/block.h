@@ -17,9 +17,17 @@ struct Block {
   Buffer data;
 };
 
-/// True if the data of `block` has a valid size and matches its checksum.
-inline bool is_intact(const Block& block) {
-  return block.data.empty() || (block.data.size() == kBlockSize &&
+/// A range of bytes within a block.
+struct BlockRange {
+  bool is_whole() const { return length == kBlockSize; }
+
+  uint32_t offset = 0;
+  uint32_t length = kBlockSize;
+};
+
+/// True if the data of `block` is empty, or has `expected_size` and matches its checksum.
+inline bool is_intact(const Block& block, size_t expected_size = kBlockSize) {
+  return block.data.empty() || (block.data.size() == expected_size &&
                                 compute_crc32c(block.data.get_span()) == block.checksum);
 }
 

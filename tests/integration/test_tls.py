@@ -183,7 +183,7 @@ def test_roles_call_only_their_methods(tls_cluster, server, identity):
 @pytest.mark.parametrize("volume, expected", [("own", SUCCESS), ("other", PERMISSION_DENIED)])
 def test_storage_server_checks_volume(tls_cluster, volume, expected):
     connection, header = connect_replica(tls_cluster, volume, "alice")
-    assert connection.call(METHODS["read_block"], *header, 0, False) == expected
+    assert connection.call(METHODS["read_block"], *header, 0, False, 0, 4096) == expected
     assert connection.call(METHODS["get_table"], *header, 0, 16, 0) == expected
     zero_block = (0, 1, 1, 0, 0)
     assert connection.call(METHODS["write_block"], *header, *zero_block, True) == expected
@@ -199,7 +199,7 @@ def test_restarted_server_checks_volume_without_controllers(tls_cluster):
     tls_cluster.pause_processes(*controllers)
     try:
         statuses = {
-            name: connection.call(METHODS["read_block"], *header, 0, False)
+            name: connection.call(METHODS["read_block"], *header, 0, False, 0, 4096)
             for name, (connection, header) in replicas.items()
         }
     finally:
@@ -237,7 +237,7 @@ def test_access_follows_the_name_after_deletion(tls_cluster):
         tls_cluster.create_volume(name, "1MiB")
         tls_cluster.connect(name).pwrite(SECRET, 0)
         connection, header = connect_replica(tls_cluster, name, "alice")
-        assert connection.call(METHODS["read_block"], *header, 0, False) == expected
+        assert connection.call(METHODS["read_block"], *header, 0, False, 0, 4096) == expected
         tls_cluster.run("volume", "delete", name)
 
 
@@ -245,7 +245,7 @@ def test_out_of_range_fields_are_refused(tls_cluster):
     replica, header = connect_replica(tls_cluster, "own", "alice")
     assert replica.call(METHODS["get_table"], *header, 0, 0, 1) == PERMISSION_DENIED
     future_header = (*header[:3], UINT64_MAX, UINT64_MAX, 0)
-    assert replica.call(METHODS["read_block"], *future_header, 0, False) == RETRY
+    assert replica.call(METHODS["read_block"], *future_header, 0, False, 0, 4096) == RETRY
     controller = connect_controller(tls_cluster, "alice")
     assert controller.call(METHODS["report_latency"], 1, 100, 0) == SUCCESS
     assert controller.call(METHODS["report_latency"], 2, 1, UINT64_MAX, 0) == INVALID_ARGUMENT
