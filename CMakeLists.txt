@@ -6,7 +6,7 @@ include(cmake/dependencies.cmake)
 include(cmake/components.cmake)
 
 # A component may include headers only from the components that it lists, directly or transitively.
-evac_add_component(base fmt::fmt spdlog::spdlog Boost::headers PkgConfig::isal PkgConfig::uring Threads::Threads
+evac_add_component(base fmt::fmt spdlog::spdlog Boost::headers PkgConfig::isal Threads::Threads
                    nlohmann_json::nlohmann_json)
 evac_add_component(net evac_base OpenSSL::SSL)
 evac_add_component(health evac_base nlohmann_json::nlohmann_json ZLIB::ZLIB ${CSV_LIBRARY})

@@ -1,6 +1,5 @@
 #include "base/event_loop.h"
 
-#include <liburing.h>
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
 #include <sys/prctl.h>
@@ -10,15 +9,8 @@
 #include <array>
 #include <thread>
 
-#include "base/experiment.h"
-
 namespace evac {
 namespace {
-
-struct RingRequest {
-  std::optional<int> result;
-  Signal completed;
-};
 
 uint64_t read_random_seed() {
   uint64_t seed = 0;
@@ -56,71 +48,9 @@ EventLoop::EventLoop()
   add_to_epoll(epoll_.get(), wakeup_.get(), EPOLLIN | EPOLLET, nullptr);
   // The default slack of 50 us is half the service time of a request to a solid-state disk.
   ::prctl(PR_SET_TIMERSLACK, 1000UL);
-  if (!has_socket_ring()) return;
-  ring_ = std::make_unique<io_uring>();
-  EVAC_CHECK(io_uring_queue_init(1024, ring_.get(),
-                                 IORING_SETUP_SINGLE_ISSUER | IORING_SETUP_DEFER_TASKRUN) == 0);
 }
 
-EventLoop::~EventLoop() {
-  if (ring_) io_uring_queue_exit(ring_.get());
-}
-
-bool EventLoop::has_socket_ring() {
-  static const bool is_enabled = is_experiment_enabled("ring_sockets");
-  return is_enabled;
-}
-
-Task<int> EventLoop::transfer_message(int socket, msghdr& message, bool is_write,
-                                      bool is_poll_first) {
-  RingRequest request;
-  io_uring_sqe* entry = io_uring_get_sqe(ring_.get());
-  EVAC_CHECK(entry != nullptr);
-  if (is_write) io_uring_prep_sendmsg(entry, socket, &message, MSG_NOSIGNAL);
-  if (!is_write) io_uring_prep_recvmsg(entry, socket, &message, 0);
-  if (is_poll_first) entry->ioprio |= IORING_RECVSEND_POLL_FIRST;
-  io_uring_sqe_set_data(entry, &request);
-  const ScopeExit cancel([&] {
-    if (request.result) return;
-    io_uring_sqe* cancellation = io_uring_get_sqe(ring_.get());
-    io_uring_prep_cancel(cancellation, &request, 0);
-    io_uring_sqe_set_data(cancellation, nullptr);
-    for (; !request.result; reap_ring()) io_uring_submit_and_wait(ring_.get(), 1);
-  });
-  co_await request.completed.wait();
-  co_return *request.result;
-}
-
-/// Returns true if epoll has events.
-bool EventLoop::wait_for_ring(Duration timeout) {
-  if (!std::exchange(is_epoll_armed_, true)) {
-    io_uring_sqe* entry = io_uring_get_sqe(ring_.get());
-    io_uring_prep_poll_add(entry, epoll_.get(), EPOLLIN);
-    io_uring_sqe_set_data(entry, this);
-  }
-  __kernel_timespec timeout_spec{.tv_sec = timeout / 1s, .tv_nsec = (timeout % 1s).count()};
-  io_uring_cqe* completion = nullptr;
-  if (timeout == 0s) {
-    io_uring_submit_and_get_events(ring_.get());
-  } else {
-    io_uring_submit_and_wait_timeout(ring_.get(), &completion, 1, &timeout_spec, nullptr);
-  }
-  reap_ring();
-  return !is_epoll_armed_;
-}
-
-void EventLoop::reap_ring() {
-  for (io_uring_cqe* completion = nullptr; io_uring_peek_cqe(ring_.get(), &completion) == 0;
-       io_uring_cqe_seen(ring_.get(), completion)) {
-    void* context = io_uring_cqe_get_data(completion);
-    if (context == this) {
-      is_epoll_armed_ = false;
-    } else if (auto* request = static_cast<RingRequest*>(context)) {
-      request->result = completion->res;
-      request->completed.notify_all();
-    }
-  }
-}
+EventLoop::~EventLoop() = default;
 
 EventLoop& EventLoop::get_current() { return dynamic_cast<EventLoop&>(Runtime::get_current()); }
 
@@ -150,9 +80,8 @@ void EventLoop::run_once(Duration timeout) {
 
 void EventLoop::poll_events(Duration maximum_timeout) {
   const std::optional<TimePoint> deadline = has_ready() ? TimePoint() : get_next_deadline();
-  Duration timeout =
+  const Duration timeout =
       deadline ? std::clamp(*deadline - get_now(), Duration(0), maximum_timeout) : maximum_timeout;
-  if (ring_ && !wait_for_ring(std::exchange(timeout, 0s))) return;
   std::array<epoll_event, 256> events;
   const size_t count = wait_for_events(events, timeout);
 
@@ -179,12 +108,11 @@ void EventLoop::poll_events(Duration maximum_timeout) {
 
 size_t EventLoop::wait_for_events(std::span<epoll_event> events, Duration timeout) {
   if (timeout == 0s) return read_events(epoll_.get(), events, 0s);
-  static const bool is_polling = is_experiment_enabled("busy_poll");
   BusyPollPolicy& policy = is_disk_busy_ ? disk_poll_policy_ : network_poll_policy_;
   const TimePoint start_time = get_now();
   size_t count = 0;
   Duration elapsed{};
-  if (is_polling && policy.expects_short_wait() && !contention_.is_contended(start_time)) {
+  if (policy.expects_short_wait() && !contention_.is_contended(start_time)) {
     for (; count == 0 && elapsed < std::min(timeout, BusyPollPolicy::kPollLimit);
          elapsed = get_now() - start_time) {
       count = read_events(epoll_.get(), events, 0s);

@@ -11,8 +11,6 @@
 #include "base/task_scope.h"
 
 struct epoll_event;
-struct io_uring;
-struct msghdr;
 
 namespace evac {
 
@@ -80,16 +78,7 @@ class EventLoop final : public Runtime {
   /// Runs `function` on a new thread, for calls that block. Cancellation joins the thread.
   Task<void> run_blocking(std::move_only_function<void()> function);
 
-  /// Experiment "ring_sockets": the loop waits in io_uring, and sockets transfer through it.
-  static bool has_socket_ring();
-  Task<int> transfer_message(int socket, msghdr& message, bool is_write, bool is_poll_first);
-
  private:
-  bool wait_for_ring(Duration timeout);
-  void reap_ring();
-  std::unique_ptr<io_uring> ring_;
-  bool is_epoll_armed_ = false;
-
   void run_until_empty(const TaskScope& scope);
   void poll_events(Duration maximum_timeout);
   /// Returns the number of events stored in `events`.

@@ -3,7 +3,6 @@
 #include <array>
 #include <utility>
 
-#include "base/experiment.h"
 #include "base/ids.h"
 
 namespace evac {
@@ -14,7 +13,7 @@ constexpr size_t kSizeClassCount = 64;
 #ifdef EVAC_SANITIZED
 constexpr size_t kMaximumPooledBytes = 0;  // Pooling would hide use-after-free.
 #else
-const size_t kMaximumPooledBytes = is_experiment_enabled("frame_pool") ? 4 * kMiB : 0;
+constexpr size_t kMaximumPooledBytes = 4 * kMiB;
 #endif
 
 struct FreeFrame {

@@ -3,8 +3,6 @@
 #include "client/read_attempt.h"
 #include "protocol/table_set.h"
 
-#include "base/experiment.h"
-
 namespace evac {
 namespace {
 
@@ -76,51 +74,6 @@ Task<Result<BlockRegister::HoleMap>> attempt_hole_query(ReplicaRound& round, uin
     }
   }
   co_return holes;
-}
-
-/// Returns true if the write is saved.
-Task<bool> attempt_relayed_write(ReplicaRound& round, const Block& block) {
-  const ReplicaSet& disks = round.get_entry().current;
-  const size_t first = get_random().draw_below(kReplicaCount);
-  const std::vector peers = {disks[(first + 1) % 3], disks[(first + 2) % 3]};
-  Quorum quorum(round.get_entry());
-  round.send(
-      disks[first], RelayWriteRequest{.block = block, .peers = peers},
-      [&](const RelayWriteRequest::Response& response) {
-        for (size_t index = 0; index < kReplicaCount; ++index) {
-          const ReplicaStatus& status = response.peer_statuses.at(index);
-          if (status.is_stale) continue;
-          quorum.record_answer(make_answer(disks[(first + 1 + index) % 3], status, block.version));
-        }
-      });
-  co_await round.wait_for_responses();
-  co_return quorum.is_saved(block.version);
-}
-
-/// Succeeds once any three of `current` and `standby` have the block. UNSAFE: no recovery reads
-/// the standby's copy.
-Task<Result<void>> attempt_standby_write(ReplicaRound& round, const Block& block,
-                                         const DiskDirectory& directory) {
-  size_t copy_count = 0;
-  const auto count_copy = [&](const WriteBlockRequest::Response&) { ++copy_count; };
-  for (const DiskId disk : round.get_entry().current)
-    round.send(disk, WriteBlockRequest{.block = block}, count_copy);
-  TimePoint hedge_time = get_now() + 5ms;
-  bool has_hedged = false;
-  while (!round.get_pending_disks().empty() && !round.get_redirect()) {
-    const bool is_overdue = !co_await round.wait_for_progress(hedge_time);
-    if (copy_count >= kReplicaCount) co_return {};
-    if (is_overdue || (!has_hedged && !round.get_failures().empty())) {
-      // The map would name a standby on a fourth server; here, a second draw replaces a bad one.
-      has_hedged = true;
-      hedge_time = get_now() + 5ms;
-      const DiskId standby =
-          directory.find_standby(round.get_entry(), static_cast<uint32_t>(get_random()()));
-      if (standby == DiskId::none || contains_disk(round.get_pending_disks(), standby)) continue;
-      round.send(standby, StandbyWriteRequest{.block = block}, count_copy);
-    }
-  }
-  co_return std::unexpected(round.describe_failure());
 }
 
 }  // namespace
@@ -289,13 +242,6 @@ Task<Result<void>> BlockRegister::write(uint64_t block_number, Version version, 
 Task<Result<void>> BlockRegister::attempt_write(Operation& operation, ReplicaRound& round,
                                                 const Block& block) {
   const ExtentEntry& entry = round.get_entry();
-  static const bool is_relayed = is_experiment_enabled("relay_writes");
-  if (is_relayed && !entry.is_moving() && co_await attempt_relayed_write(round, block))
-    co_return {};
-  static const bool has_standby = is_experiment_enabled("standby_disk");
-  if (has_standby && !entry.is_moving()) {
-    co_return co_await attempt_standby_write(round, block, context_.directory);
-  }
   Quorum quorum(entry);
   for (const DiskId disk : entry.get_active_members()) {
     round.send(disk, WriteBlockRequest{.block = block},

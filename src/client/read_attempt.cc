@@ -1,7 +1,5 @@
 #include "client/read_attempt.h"
 
-#include "base/experiment.h"
-
 namespace evac {
 
 ReadAttempt::~ReadAttempt() {
@@ -15,15 +13,7 @@ Task<Result<Block>> ReadAttempt::run() {
   const ExtentEntry& entry = round_.get_entry();
   ranking_ = selector_.rank_disks({entry.current.begin(), entry.current.end()});
   request_block(ranking_[0], false);
-  static const bool is_leased = is_experiment_enabled("leased_reads");
-  if (is_leased && !entry.is_moving()) {
-    // The fast path of a lease holder, without the lease: UNSAFE.
-    co_await round_.wait_for_responses();
-    if (content_) co_return std::move(*content_);
-  }
-  static const bool is_sharing = is_experiment_enabled("share_send");
-  request_block(
-      is_sharing ? selector_.select_version_source(ranking_[1], ranking_[2]) : ranking_[1], true);
+  request_block(ranking_[1], true);
   if (entry.is_moving()) {
     for (const DiskId disk : *entry.next) {
       if (!contains_disk(ranking_, disk)) ranking_.push_back(disk);

@@ -42,16 +42,6 @@ DiskList ReplicaSelector::rank_disks(DiskList disks) {
   return disks;
 }
 
-DiskId ReplicaSelector::select_version_source(DiskId first, DiskId second) {
-  const auto has_unsent_output = [&](DiskId disk) {
-    const RpcClient* connection = directory_.find_connection(disk);
-    return connection != nullptr && connection->has_unsent_output();
-  };
-  const bool is_second_cheaper = !has_unsent_output(first) && has_unsent_output(second) &&
-                                 estimate_cost(second, get_now()) < kUnhealthyCost;
-  return is_second_cheaper ? second : first;
-}
-
 void ReplicaSelector::record_status(DiskId disk, const ReplicaStatus& status) {
   Load& load = loads_[disk];
   load.queue_length = status.queue_length;

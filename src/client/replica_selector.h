@@ -11,8 +11,6 @@ class ReplicaSelector {
 
   /// Returns `disks`, best first.
   DiskList rank_disks(DiskList disks);
-  /// Returns `second` if a request to it needs no system call of its own, else `first`.
-  DiskId select_version_source(DiskId first, DiskId second);
 
   /// Counts a data read until `end_read`.
   void begin_read(DiskId disk) { ++loads_[disk].pending_reads; }

@@ -17,8 +17,6 @@
 #include "base/ids.h"
 #include "base/signal.h"
 
-#include "base/experiment.h"
-
 namespace evac {
 namespace {
 
@@ -131,6 +129,8 @@ bool is_on_tmpfs(int descriptor) {
          ::fstatfs(descriptor, &file_system) == 0 && file_system.f_type == TMPFS_MAGIC;
 }
 
+/// A transfer then looks up one page of the file instead of 17. Without kernel support or free huge
+/// pages, the file stays as it is.
 void collapse_into_huge_pages(int descriptor, uint64_t size) {
   constexpr int kCollapseAdvice = 25;  // MADV_COLLAPSE, which glibc 2.36 does not define.
   constexpr size_t kHugePageSize = 2 * kMiB;
@@ -161,9 +161,11 @@ Result<DiskFile> open_disk_file(const DeviceOptions& options) {
   file.properties = EVAC_TRY(read_properties(descriptor, path));
   EVAC_TRY(lock_file(descriptor, path));
   file.is_in_memory = is_on_tmpfs(descriptor);
-  if (file.is_in_memory && is_experiment_enabled("huge_tmpfs"))
+  if (file.is_in_memory) {
     collapse_into_huge_pages(descriptor, file.properties.size_bytes);
-  if (!file.is_in_memory) enable_direct_io(descriptor);
+  } else {
+    enable_direct_io(descriptor);
+  }
   // A killed process can have left a write in the drive's cache, which recovery must not report as
   // durable before it is.
   if (::fdatasync(descriptor) != 0) return make_file_error("flush", path);

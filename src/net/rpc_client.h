@@ -31,7 +31,6 @@ class RpcClient {
   Task<Result<Frame>> exchange_frames(uint16_t method, Encoder request);
 
   const std::string& get_address() const { return address_; }
-  bool has_unsent_output() const { return writer_ != nullptr && writer_->get_queued_bytes() > 0; }
   /// True from a failure of the connection until the server answers again.
   bool is_down() const { return down_since_.has_value(); }
   Duration get_downtime() const { return is_down() ? get_now() - *down_since_ : Duration(0); }

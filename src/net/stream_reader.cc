@@ -4,14 +4,12 @@
 
 #include "base/runtime.h"
 
-#include "base/experiment.h"
-
 namespace evac {
 namespace {
 
 /// A stream that never blocks yields after this many bytes, so that other streams are served and
 /// the received data is processed while it is in the CPU cache.
-const uint64_t kBytesPerRound = (is_experiment_enabled("short_rounds") ? 64 : 512) * kKiB;
+constexpr uint64_t kBytesPerRound = kBlockSize;
 
 }  // namespace
 

@@ -5,8 +5,6 @@
 
 #include "base/ids.h"
 
-#include "base/experiment.h"
-
 namespace evac {
 namespace {
 
@@ -49,8 +47,7 @@ void StreamWriter::SendAwaiter::await_suspend(std::coroutine_handle<> handle) {
 
 void StreamWriter::schedule_send() {
   if (sender_ == nullptr) return;
-  static const bool is_eager = is_experiment_enabled("eager_send");
-  if (is_eager && queued_bytes_ >= kBlockSize) {
+  if (queued_bytes_ >= kBlockSize) {
     sender_->ListHook::unlink();
     sender_->runtime->add_urgent(*sender_);
   } else if (!sender_->ListHook::is_linked()) {

@@ -8,7 +8,8 @@
 
 namespace evac {
 
-/// Queues output and sends everything queued in one scheduler round with one system call.
+/// Queues output. The small messages of one scheduler round share one system call. A block is sent
+/// before any other coroutine runs, while it is in the CPU cache.
 class StreamWriter {
  public:
   explicit StreamWriter(Stream& stream) : stream_(stream) {}

@@ -1,6 +1,5 @@
 #include "net/tcp.h"
 
-#include <fcntl.h>
 #include <netdb.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
@@ -8,8 +7,6 @@
 
 #include "base/log.h"
 #include "net/socket_owner.h"
-
-#include "base/experiment.h"
 
 namespace evac {
 namespace {
@@ -38,8 +35,6 @@ Result<FileDescriptor> create_socket(const addrinfo& address) {
   if (!socket.is_valid()) return make_system_error(ErrorCode::unavailable, "socket", errno);
   // Also set on outgoing sockets, whose ephemeral port must not block a later listener.
   set_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
-  if (is_experiment_enabled("reno"))
-    ::setsockopt(socket.get(), IPPROTO_TCP, TCP_CONGESTION, "reno", 4);
   return socket;
 }
 
@@ -127,7 +122,6 @@ TcpStream::TcpStream(FileDescriptor socket) : socket_(std::move(socket)) {
 }
 
 Task<Result<size_t>> TcpStream::read_some(std::span<const iovec> buffers) {
-  if (EventLoop::has_socket_ring()) co_return co_await transfer_with_ring(false, buffers);
   while (true) {
     if (!watch_->is_readable) co_await watch_->readable.wait();
     msghdr message = make_message(buffers);
@@ -145,7 +139,6 @@ Task<Result<size_t>> TcpStream::read_some(std::span<const iovec> buffers) {
 }
 
 Task<Result<size_t>> TcpStream::write_some(std::span<const iovec> buffers) {
-  if (EventLoop::has_socket_ring()) co_return co_await transfer_with_ring(true, buffers);
   while (true) {
     if (!watch_->is_writable) co_await watch_->writable.wait();
     const msghdr message = make_message(buffers);
@@ -154,19 +147,6 @@ Task<Result<size_t>> TcpStream::write_some(std::span<const iovec> buffers) {
     if (errno != EAGAIN) co_return make_system_error(ErrorCode::unavailable, "send", errno);
     watch_->is_writable = false;
   }
-}
-
-Task<Result<size_t>> TcpStream::transfer_with_ring(bool is_write, std::span<const iovec> buffers) {
-  if (watch_) {
-    watch_.reset();
-    ::fcntl(socket_.get(), F_SETFL, 0);
-  }
-  msghdr message = make_message(buffers);
-  const int size = co_await EventLoop::get_current().transfer_message(
-      socket_.get(), message, is_write, !is_write && is_drained_);
-  if (!is_write) is_drained_ = std::cmp_less(size, get_total_size(buffers));
-  if (size > 0) co_return size;
-  co_return make_system_error(ErrorCode::unavailable, "transfer", size == 0 ? ECONNRESET : -size);
 }
 
 Task<Result<void>> TcpStream::finish_connect() {

@@ -23,9 +23,6 @@ class TcpStream final : public Stream {
   void attach() { watch_.emplace(socket_.get()); }
 
  private:
-  Task<Result<size_t>> transfer_with_ring(bool is_write, std::span<const iovec> buffers);
-
-  bool is_drained_ = false;
   FileDescriptor socket_;
   std::optional<EventLoop::Watch> watch_;
 };

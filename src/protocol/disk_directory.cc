@@ -30,15 +30,6 @@ RpcClient* DiskDirectory::find_connection(DiskId disk) const {
   return found != routes_.end() ? found->second.connection : nullptr;
 }
 
-DiskId DiskDirectory::find_standby(const ExtentEntry& entry, uint32_t seed) const {
-  DiskList candidates;
-  for (const auto& [disk, route] : routes_) {
-    if (!contains_disk(entry.current, disk) && !route.connection->is_down())
-      candidates.push_back(disk);
-  }
-  return candidates.empty() ? DiskId::none : candidates[seed % candidates.size()];
-}
-
 DiskPresence DiskDirectory::get_presence(DiskId disk, Revision minimum_revision) const {
   const auto found = routes_.find(disk);
   if (found == routes_.end()) return DiskPresence::online;

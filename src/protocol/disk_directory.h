@@ -36,8 +36,6 @@ class DiskDirectory {
 
   /// Returns null if the location is unknown.
   RpcClient* find_connection(DiskId disk) const;
-  /// Experiment "standby_disk": a reachable disk outside `entry`, in place of one from the map.
-  DiskId find_standby(const ExtentEntry& entry, uint32_t seed) const;
   /// A disk that was lost as of a revision below `minimum_revision` may have returned since, so it
   /// counts only as offline.
   DiskPresence get_presence(DiskId disk, Revision minimum_revision) const;

@@ -17,8 +17,6 @@ enum class Method : uint16_t {
   add_disk = 8,
   inject_faults = 9,
   probe_shard = 10,
-  relay_write = 98,
-  standby_write = 99,
 
   // Served by controllers, for storage shards.
   get_cluster = 100,

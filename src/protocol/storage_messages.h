@@ -69,28 +69,6 @@ struct WriteBlockRequest {
   bool is_write_back = false;
 };
 
-/// Experiment "relay_writes": the receiver stores the block and forwards it to `peers`.
-struct RelayWriteRequest {
-  static constexpr Method kMethod = Method::relay_write;
-  struct Response {
-    ReplicaStatus status;
-    std::vector<ReplicaStatus> peer_statuses;
-  };
-
-  ReplicaHeader header;
-  Block block;
-  std::vector<DiskId> peers;
-};
-
-/// Experiment "standby_disk": the receiver stores the block although it is no member.
-struct StandbyWriteRequest {
-  static constexpr Method kMethod = Method::standby_write;
-  using Response = WriteBlockRequest::Response;
-
-  ReplicaHeader header;
-  Block block;
-};
-
 /// Returns the version table after the writes admitted before the request have completed.
 struct GetTableRequest {
   static constexpr Method kMethod = Method::get_table;

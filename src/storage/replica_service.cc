@@ -4,8 +4,6 @@
 #include "storage/scrubber.h"
 #include "storage/synchronizer.h"
 
-#include "base/experiment.h"
-
 namespace evac {
 namespace {
 
@@ -35,9 +33,6 @@ ReplicaService::ReplicaService(ShardState& shard, RpcServer& server) : shard_(sh
   server.set_authorizer(check_method_access);
   server.add_method(*this, &ReplicaService::read_block);
   server.add_method(*this, &ReplicaService::write_block);
-  if (is_experiment_enabled("relay_writes")) server.add_method(*this, &ReplicaService::relay_write);
-  if (is_experiment_enabled("standby_disk"))
-    server.add_method(*this, &ReplicaService::write_standby);
   server.add_method(*this, &ReplicaService::get_table);
   server.add_method(*this, &ReplicaService::fetch_blocks);
   server.add_method(*this, &ReplicaService::synchronize);
@@ -192,41 +187,6 @@ Task<Result<WriteBlockRequest::Response>> ReplicaService::write_block(
   // A newer writer that read the block meanwhile did not see this write.
   EVAC_CO_TRY(check_generation(target, request));
   co_return WriteBlockRequest::Response{make_current_status(target)};
-}
-
-Task<Result<RelayWriteRequest::Response>> ReplicaService::relay_write(
-    const RelayWriteRequest& request, const RpcServer::Peer& sender) {
-  const WriteBlockRequest local{request.header, request.block};
-  std::vector<Task<Result<WriteBlockRequest::Response>>> writes;
-  for (const DiskId peer : request.peers) {
-    WriteBlockRequest forwarded = local;
-    forwarded.header.disk = peer;
-    writes.push_back(shard_.directory.call(std::move(forwarded)));
-  }
-  const auto write_locally = [&]() -> Task<Result<WriteBlockRequest::Response>> {
-    // The forwarded requests are sent first.
-    co_await yield_round();
-    co_await yield_round();
-    co_return co_await write_block(local, sender);
-  };
-  writes.push_back(write_locally());
-  RelayWriteRequest::Response response;
-  for (const auto& result : co_await wait_for_all(std::move(writes))) {
-    if (!result) co_return std::unexpected(result.error());
-    response.peer_statuses.push_back(result->status);
-  }
-  response.status = response.peer_statuses.back();
-  co_return response;
-}
-
-Task<Result<WriteBlockRequest::Response>> ReplicaService::write_standby(
-    const StandbyWriteRequest& request) {
-  const auto disk = EVAC_CO_TRY(find_serving_disk(request.header.disk));
-  EVAC_CO_TRY(validate_index(request.block.index));
-  if (!is_intact(request.block)) co_return make_error(ErrorCode::retry, "checksum mismatch");
-  EVAC_CO_TRY(co_await disk->store->write_block(request.header.extent, request.block,
-                                                IoPriority::client, SpaceClass::repair));
-  co_return WriteBlockRequest::Response{};
 }
 
 Task<Result<GetTableRequest::Response>> ReplicaService::get_table(const GetTableRequest& request,

@@ -35,9 +35,6 @@ class ReplicaService {
                                                         const RpcServer::Peer& peer);
   Task<Result<GetTableRequest::Response>> get_table(const GetTableRequest& request,
                                                     const RpcServer::Peer& peer);
-  Task<Result<RelayWriteRequest::Response>> relay_write(const RelayWriteRequest& request,
-                                                        const RpcServer::Peer& sender);
-  Task<Result<WriteBlockRequest::Response>> write_standby(const StandbyWriteRequest& request);
   Task<Result<FetchBlocksRequest::Response>> fetch_blocks(const FetchBlocksRequest& request);
   Task<Result<SynchronizeRequest::Response>> synchronize(const SynchronizeRequest& request);
   Task<Result<CheckExtentRequest::Response>> check_extent(const CheckExtentRequest& request);

@@ -4,8 +4,6 @@
 
 #include "base/checksum.h"
 
-#include "base/experiment.h"
-
 namespace evac::store {
 namespace {
 
@@ -69,13 +67,8 @@ IndexEntry ExtentIndex::set_entry(uint32_t index, IndexEntry entry) {
 }
 
 const ExtentIndex* BlockIndex::find_extent(ExtentId extent) const {
-  static const bool is_hashed = is_experiment_enabled("hash_index");
-  if (is_hashed) {
-    const auto it = extents_by_hash_.find(extent);
-    return it == extents_by_hash_.end() ? nullptr : it->second;
-  }
-  const auto it = extents_.find(extent);
-  return it == extents_.end() ? nullptr : &it->second;
+  const auto it = extents_by_hash_.find(extent);
+  return it == extents_by_hash_.end() ? nullptr : it->second;
 }
 
 IndexEntry BlockIndex::get_entry(BlockKey key) const {

@@ -4,13 +4,11 @@
 
 #include "store/layout.h"
 
-#include "base/experiment.h"
-
 namespace evac::store {
 namespace {
 
 /// A sequential piece pays no seek, so small pieces cost no throughput and bound a client's wait.
-constexpr uint32_t kRotationalPieceSlots = 4;
+constexpr uint32_t kSmallPieceSlots = 4;
 constexpr uint32_t kLargePieceSlots = 16;
 constexpr uint32_t kSolidStateBackgroundDepth = 4;
 /// A disk counts as serving clients for this long after a client request.
@@ -90,13 +88,12 @@ void IoScheduler::Request::record_completion() const {
 IoScheduler::IoScheduler(Device& device) : device_(device) {}
 
 uint32_t IoScheduler::get_piece_slots(IoPriority priority) const {
-  return priority != IoPriority::client && is_background_limited() ? kRotationalPieceSlots
+  return priority != IoPriority::client && is_background_limited() ? kSmallPieceSlots
                                                                    : kLargePieceSlots;
 }
 
 bool IoScheduler::is_background_limited() const {
-  static const bool is_enabled = is_experiment_enabled("small_pieces");
-  return is_rotational() || (is_enabled && get_now() < client_activity_end_);
+  return is_rotational() || get_now() < client_activity_end_;
 }
 
 StoreStatistics IoScheduler::get_statistics() const {
