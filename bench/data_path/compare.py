@@ -23,7 +23,7 @@ Figures = dict[str, float]
 # The series that alternate, and for each the figures of one run.
 Runs = Iterator[tuple[str, Figures]]
 
-DRAIN_RATIOS = (1.25, 4, 1000)
+DRAIN_RATIOS = (3, 1000)
 DEVICE_FILE_SIZE = "4G"
 
 
@@ -109,7 +109,7 @@ def run_workloads(targets: dict[str, FioTarget], testbed: Testbed) -> Runs:
 
 
 def run_comparison(arguments: argparse.Namespace, testbed: Testbed) -> Runs:
-    medium = "tmpfs" if arguments.suite == "tmpfs" else "disk"
+    medium = arguments.medium
     with (open_ceph(arguments.ceph_launcher.resolve(), testbed, medium) as ceph,
           open_filled_cluster(testbed, medium) as cluster):
         targets = {"ceph": ceph.make_target(testbed.volume_count),
@@ -119,18 +119,17 @@ def run_comparison(arguments: argparse.Namespace, testbed: Testbed) -> Runs:
                                                    testbed.volume_count)
         # These come first, because fio's writes replace the data that they verify.
         for _ in range(arguments.runs):
-            if arguments.suite == "drain":
-                yield from run_drains(cluster, ceph, targets["device"], testbed)
-            else:
-                yield from run_verified_mix(cluster, testbed)
-        for _ in range(0 if arguments.suite == "drain" else arguments.runs):
+            yield from run_verified_mix(cluster, testbed)
+        for _ in range(arguments.runs if medium == "disk" else 0):
+            yield from run_drains(cluster, ceph, targets["device"], testbed)
+        for _ in range(arguments.runs):
             yield from run_workloads(targets, testbed)
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("ceph_launcher", type=Path, help="the script that starts and drains Ceph")
-    parser.add_argument("suite", choices=["tmpfs", "disk", "drain"])
+    parser.add_argument("medium", choices=["tmpfs", "disk"])
     parser.add_argument("--runs", type=int, default=3, help="default: %(default)s")
     add_testbed_arguments(parser)
     arguments = parser.parse_args()
