@@ -1,0 +1,66 @@
+# Deterministic simulation
+
+## Problem
+
+The Spin model checks the rules, and the black-box tests check real processes, but neither runs the
+production code through many thousands of fault interleavings that can be replayed.
+
+## Design
+
+| Choice | Reason |
+|---|---|
+| Each seed enables a subset of the faults | A fault that is always present hides the bugs that need its absence |
+| Requests come in bursts, and faults aim at bursts and map commits | Most virtual time is idle, and a run has only about 1,300 requests |
+| A wrapper around each `BlockStore` | It sees versions and contents, so the copy count needs no hook in the production code |
+| A destroyed disk counts for what it once held, and the bound stays three | A bound lowered to two would accept a lost copy on any other disk |
+| Worker processes | An abort ends one seed and names it |
+
+Measured on a loaded machine: 0.10 to 0.23 s of CPU per seed, and 1.5 s under ASan with UBSan.
+Two byte loops took 24% of it, in the checker and in `is_all_zero`; both are now `memcmp`.
+
+## Bugs found
+
+| Bug | Failed seeds (measured) |
+|---|---|
+| A new writer's partial write read its base while the former writer's refused write was still being stored, and undid it after others had read it | 3 of 4,000 |
+| A repair never reconsidered evicted disks, so an extent stayed at two copies after space was freed | 1 of 2,000 |
+| A trim skipped a hole that a cancelled, queued write then filled | About 1 in 1,200 |
+| A synchronization trusted a cached `failed` from before the disk's return | None; found by reading the code |
+
+After the first three fixes, seeds 501 to 30,500 passed on 7ff8ba8. After the fourth, seeds 1 to 1,000
+and 100,001 to 116,000 passed on f04087c.
+
+## Open
+
+- **A partial write can undo an unacknowledged write** that a concurrent read returned, in 21 of
+  30,000 runs. It needs that write on too few replicas for the base read to see it. Refusing
+  write-backs below a promised version would block reads whenever one replica is down, and copies
+  would have to obey the promise too; that is consensus. No acknowledged write is affected. The
+  checker tries the atomic model first, then one with exactly this exception, and counts the runs.
+- **A delayed duplicate of a volume creation** can apparently create the volume again, empty, after
+  its deletion, if the sender keeps its connections open. Two of 5,000 runs read zeros through the
+  name of a deleted volume. The workload now opens no name after its deletion.
+
+## Planted bugs
+
+The first list showed gaps in the checks:
+
+| Missed bug | Why | Added check |
+|---|---|---|
+| A restarted replica is verified at once | The final verification rewrote every block | `health` must not stay `ok` without three copies; fsck runs before the rewrite |
+| The store skips the data checksum | The client's own checksum hid it | Every block that a store returns is compared |
+
+Random partitions also missed two bugs that Spin found, in 4,000 seeds: both need former members
+that have not heard of a cutover. A fault that isolates them at the commit finds one of the two.
+
+Four planted bugs were not caught by 800 seeds, and are not in the list; `spec/checks.txt` has a
+counterexample for the last three rules.
+
+- An answer from before a rollback counts toward a quorum.
+- A shared volume's version query ignores `next`.
+- A replica does not take the generation from stored versions.
+- A replica does not check the generation when a write completes. The first fix above may have made
+  this check redundant.
+
+Two early catches were false: the failures came from the workload (a full cluster, and probably the
+name of a deleted volume). Read the message of a catch, not only its seed.
