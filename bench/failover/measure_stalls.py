@@ -41,7 +41,7 @@ FAULTS = {
 def list_etcd_leaders(cluster: Cluster) -> list[str]:
     """Returns an empty list unless every member answers and votes."""
     leader_names = []
-    credentials = cluster.directory / "certificates/controller-0/etcd"
+    credentials = cluster.directory / "cluster/certificates/controller-0/etcd"
     environment = os.environ | {
         "ETCDCTL_API": "3",
         "ETCDCTL_CACERT": str(credentials / "ca-cert.pem"),
