@@ -51,3 +51,18 @@ admits every certificate of its authority, hence a second authority.
   events that never came, and `evac bench --via nbd` hung on its first write.
 - A rejected handshake was a permanent error, so one controller with an expired certificate would
   have failed a third of all requests. It now counts only if every controller rejects.
+
+## Cost of TLS
+
+`openssl speed` measures 3.3 GB/s for AES-128-GCM, which is 20 us per block. The default mix moves
+1.48 blocks per operation, each encrypted and decrypted, so the cipher alone adds 59 us through the
+library and 99 us through NBD (extrapolated). Measured medians, plain and TLS:
+
+| Load average | Library, CPU per operation | NBD, CPU per operation |
+|---|---|---|
+| 155 to 325 | 190 us, 410 us | 284 us, 585 us |
+| 28 to 64 | 127 us, 268 us | 209 us, 460 us |
+
+The addition is about 2.5 times the cipher's. It has not been profiled. Candidates are the copies
+through OpenSSL's record buffers and the other
+work on the machine. Kernel TLS was not tried.
