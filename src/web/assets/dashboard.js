@@ -9,7 +9,7 @@ const HIGH_RISK = 0.5;
 const DENSE_DISK_COUNT = 600;
 const MAXIMUM_DRAIN_ROWS = 200;
 const CATEGORY_LABELS = {
-  low: 'active',
+  low: 'low risk',
   elevated: `risk ≥ ${ELEVATED_RISK}`,
   high: `risk ≥ ${HIGH_RISK}`,
   draining: 'draining',
