@@ -178,7 +178,7 @@ PHASES = {
 
 def run_phase(service: MapService, name: str, phase: Callable[[MapService], JsonObject]) -> None:
     def count_incidents() -> Counter[str]:
-        texts = ("elected as leader", "disk offline", "reloading the map")
+        texts = ("elected as leader", "kind=offline", "reloading the map")
         return Counter({text: service.count_log_lines(text) for text in texts})
 
     incidents = count_incidents()
