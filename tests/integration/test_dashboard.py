@@ -110,6 +110,7 @@ def test_page_follows_a_drain(browser, start_cluster):
 
 def create_large_overview(overview):
     """Replaces the disks of a real document by 100 racks of 10 servers; a tenth is draining."""
+    drain = {"total_extents": 4000, "remaining_extents": 1000, "remaining_seconds": 5400}
     disks = []
     for index in range(DISK_COUNT):
         disk = overview["disks"][0] | {
@@ -118,11 +119,11 @@ def create_large_overview(overview):
             "rack": f"rack-{index // 120}",
         }
         if index % 10 == 0:
-            drain = {"total_extents": 4000, "remaining_extents": 1000, "remaining_seconds": 5400}
             disk |= {"state": "draining", "risk": 0.8, "drain": drain}
         disks.append(disk)
     return overview | {
         "disks": disks,
+        "drain": drain | {"total_extents": 4800000, "remaining_extents": 1200000},
         "status": overview["status"] | {"extents_blocked": 5, "blocked_reason": MARKUP},
         "events": [overview["events"][0] | {"message": MARKUP}] * 100,
     }

@@ -203,16 +203,19 @@ function renderDisks() {
       `${CATEGORY_LABELS[category]}: ${formatCount(count)}`)));
 }
 
-function createDrainRow(disk, isPaused) {
+// A queued disk speeds up when the others complete, so `totalSeconds` bounds its estimate.
+function createDrainRow(disk, isPaused, totalSeconds) {
+  const seconds = disk.drain.remaining_seconds;
+  const drain = {...disk.drain, remaining_seconds: seconds === null ? null : Math.min(seconds, totalSeconds)};
   const percent = getCompletedPercent(disk.drain);
   const bar = createElement('span', `bar ${disk.state}`);
   bar.style.setProperty('--completed', `${percent}%`);
   return createRow(createDiskButton(disk.id, '', disk.id),
     createMutedText(disk.state === 'failed' ? 'repair' : `risk ${disk.risk.toFixed(2)}`), bar,
-    `${percent}%`, createMutedText(describeRemainingTime(disk.drain, isPaused && disk.state !== 'failed')));
+    `${percent}%`, createMutedText(describeRemainingTime(drain, isPaused && disk.state !== 'failed')));
 }
 
-function renderDrains({disks, status}) {
+function renderDrains({disks, status, drain}) {
   const drains = disks.filter((disk) => disk.drain);
   const running = drains.filter((disk) => disk.drain.remaining_extents > 0)
     .sort((left, right) => (right.state === 'failed') - (left.state === 'failed'));
@@ -221,8 +224,8 @@ function renderDrains({disks, status}) {
   findElement('#drain-count').textContent =
     `${formatCount(running.length)} running, ${formatCount(completed.length)} done${omission}`;
   const shown = [...running, ...completed].slice(0, MAXIMUM_DRAIN_ROWS);
-  renderIfChanged('#drains', [shown, status.evacuation_paused],
-    () => shown.map((disk) => createDrainRow(disk, status.evacuation_paused)));
+  renderIfChanged('#drains', [shown, status.evacuation_paused, drain],
+    () => shown.map((disk) => createDrainRow(disk, status.evacuation_paused, drain.remaining_seconds)));
 }
 
 function createEventRows(events, hasDiskColumn) {
