@@ -16,9 +16,11 @@ lint_format() {
     xargs -0 -P "$(nproc)" -n 16 clang-format-19 --dry-run --Werror
 }
 
+# mypy checks each directory alone, because scripts in different ones may have the same name.
 lint_python() {
   find_sources -name '*.py' | xargs -0 /usr/bin/python3 -m flake8 &&
-    find_sources -name '*.py' ! -path './tests/*' | xargs -0 -r /usr/bin/python3 -m mypy
+    find_sources -name '*.py' ! -path './tests/*' | xargs -0 dirname -z | sort -zu |
+    xargs -0 -n 1 /usr/bin/python3 -m mypy
 }
 
 lint_shell() {
