@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sys/epoll.h>
+
 #include <functional>
 #include <mutex>
 #include <span>
@@ -9,8 +11,6 @@
 #include "base/busy_poll_policy.h"
 #include "base/file_descriptor.h"
 #include "base/task_scope.h"
-
-struct epoll_event;
 
 namespace evac {
 
