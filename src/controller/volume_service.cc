@@ -11,6 +11,8 @@ constexpr uint64_t kSectorSize = 512;
 /// Bounds the memory of controllers and etcd members.
 constexpr uint64_t kMaximumVolumeExtents = 1U << 20U;
 constexpr uint64_t kMaximumClusterExtents = 1U << 24U;
+/// A delayed duplicate of a creation must not create a deleted volume again.
+constexpr size_t kRememberedDeletions = 1024;
 constexpr Duration kGarbageInterval = 5s;
 /// A creation that has added no extent in this many intervals is abandoned.
 constexpr int kAbandonedIntervals = 6;
@@ -66,6 +68,10 @@ Task<Result<VolumeRecord>> VolumeService::create_volume(const CreateVolumeReques
   EVAC_CO_TRY(co_await controller_.update_map(
       peer, [&](const MapState& state, Transaction& transaction) -> Result<void> {
         EVAC_TRY(controller_.check_reconciled());
+        if (std::ranges::count(state.get_deleted_creations(), request.creation_id) > 0) {
+          return make_error(ErrorCode::not_found,
+                            "volume '{}' was created and has been deleted since", request.name);
+        }
         if (const VolumeRecord* existing = state.find_volume(request.name)) {
           id = existing->id;
           // An interrupted creation is continued by any request for the same volume.
@@ -144,6 +150,10 @@ Task<Result<EmptyResponse>> VolumeService::delete_volume(const DeleteVolumeReque
         if (Result<VolumeRecord> volume = find_live_volume(state, request.volume)) {
           volume->state = VolumeState::deleting;
           add_volume_change(transaction, state, *volume);
+          std::vector<Uuid> creations = state.get_deleted_creations();
+          if (creations.size() == kRememberedDeletions) creations.erase(creations.begin());
+          creations.push_back(volume->creation_id);
+          add_guarded_change(transaction, state, encode_record(kDeletedVolumesKey, creations));
         }
         return {};
       }));

@@ -22,6 +22,8 @@ inline constexpr std::string_view kSettingsKey = "settings";
 inline constexpr std::string_view kLeaderKey = "leader";
 /// Holds the last VolumeId.
 inline constexpr std::string_view kVolumeCounterKey = "volume_counter";
+/// Holds the creation ids of the volumes deleted last, oldest first.
+inline constexpr std::string_view kDeletedVolumesKey = "deleted_volumes";
 /// Rewritten to obtain a revision that nobody else has.
 inline constexpr std::string_view kSequenceKey = "sequence";
 inline constexpr std::string_view kDiskPrefix = "disks/";

@@ -46,6 +46,9 @@ Result<void> MapState::apply(const KeyValue& change, Revision revision) {
 Result<void> MapState::apply_record(const KeyValue& change) {
   if (change.key == kLeaderKey) return assign_record<LeaderRecord>(change, leader_);
   if (change.key == kClusterKey) return assign_record<ClusterRecord>(change, cluster_);
+  if (change.key == kDeletedVolumesKey) {
+    return assign_record<std::vector<Uuid>>(change, deleted_creations_);
+  }
   if (change.key == kVolumeCounterKey) return assign_record<VolumeId>(change, last_volume_id_);
   if (change.key.starts_with(kTotalsPrefix)) return assign_element(change, totals_);
   if (change.key.starts_with(kEventPrefix)) return assign_element(change, events_);

@@ -43,6 +43,7 @@ class MapState {
   const std::optional<ClusterRecord>& get_cluster() const { return cluster_; }
   const Settings& get_settings() const { return settings_; }
   const std::optional<LeaderRecord>& get_leader() const { return leader_; }
+  const std::vector<Uuid>& get_deleted_creations() const { return deleted_creations_; }
   VolumeId get_last_volume_id() const { return last_volume_id_; }
   const std::map<std::string, MoveTotals>& get_totals() const { return totals_; }
   /// By key, which is in the order of time.
@@ -104,6 +105,7 @@ class MapState {
   Settings settings_;
   std::optional<LeaderRecord> leader_;
   VolumeId last_volume_id_ = VolumeId::none;
+  std::vector<Uuid> deleted_creations_;
   std::map<std::string, MoveTotals> totals_;
   std::map<std::string, EventRecord> events_;
   std::map<DiskId, DiskRecord> disks_;

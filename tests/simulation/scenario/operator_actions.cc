@@ -25,7 +25,8 @@ Task<Result<void>> OperatorActions::create_volume(bool is_shared) {
 Task<Result<void>> OperatorActions::fill_disks(Network& network) {
   const uint64_t size = testbed_.plan.filler_block_count * kBlockSize;
   if (size == 0) co_return {};
-  const CreateVolumeRequest request{.name = "filler", .size_bytes = size};
+  const CreateVolumeRequest request{
+      .name = "filler", .size_bytes = size, .creation_id = get_random().draw_uuid()};
   filler_volume_ = EVAC_CO_TRY(co_await controllers_.call(request)).id;
   testbed_.monitor.forget_volume(filler_volume_);
   VolumeClient client(network, {.controllers = testbed_.cluster.get_controller_addresses()});

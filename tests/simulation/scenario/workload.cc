@@ -53,8 +53,7 @@ Task<void> Workload::run_session(VolumeClient& client, TestVolume& volume, size_
   for (; !is_stopping_ && !volume.is_deleted; co_await wait_for_burst(simulator_, plan_)) {
     if (session && !(session->is_fenced && volume.writer_index == client_index)) continue;
     auto opened = std::make_shared<Session>(volume, Attachment{.open_start = start});
-    // After a deletion, the name can belong to another volume.
-    if (!co_await open_session(client, *opened) || volume.is_deleted) continue;
+    if (!co_await open_session(client, *opened)) continue;
     if (std::exchange(session, std::move(opened))) continue;
     for (size_t index = 0; index < plan_.workers_per_volume; ++index) {
       workers.spawn(run_worker(session, client_index));
