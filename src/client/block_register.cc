@@ -12,6 +12,12 @@ constexpr Duration kMaximumRetryDelay = 50ms;
 constexpr Duration kSlowWriteInterval = 300ms;
 /// The first such wait if a replica has said so itself.
 constexpr Duration kKnownSlowWriteDelay = 20ms;
+/// A disk that the controllers find healthy is replaced once its connection has been down for
+/// kUnreachableTimeout and this write has left time to reconnect, which is a partial network
+/// partition, or once it has refused this write for kRefusalTimeout.
+constexpr Duration kUnreachableTimeout = 250ms;
+constexpr Duration kReconnectTime = 100ms;
+constexpr Duration kRefusalTimeout = 1500ms;
 /// A pause of this process counts for at most this much of the I/O timeout.
 constexpr Duration kMaximumChargePerAttempt = 6s;
 /// How long an error that is probably permanent is retried. Space that was just freed is reported
@@ -187,13 +193,17 @@ Task<Result<void>> BlockRegister::request_replacement(const Operation& operation
                              const RpcClient* connection = context_.directory.find_connection(disk);
                              return connection == nullptr || connection->is_down();
                            }) > 1;
+  const Duration failure_duration = operation.elapsed - operation.obstacle_start;
+  const RpcClient* connection = context_.directory.find_connection(operation.obstacle->disk);
+  const bool is_unreachable = connection != nullptr && failure_duration >= kReconnectTime &&
+                              connection->get_downtime() >= kUnreachableTimeout;
   return cache_.replace_replica(
       {.extent = operation.extent,
        .epoch = observed.entry.epoch,
        .minimum_revision = observed.revision,
        .disk = operation.obstacle->disk,
        .cause = operation.obstacle->error.code,
-       .failure_duration = is_isolated ? 0s : operation.elapsed - operation.obstacle_start});
+       .is_persistent = !is_isolated && (is_unreachable || failure_duration >= kRefusalTimeout)});
 }
 
 Task<Result<Buffer>> BlockRegister::read(uint64_t block_number, Generation generation,

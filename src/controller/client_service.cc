@@ -8,9 +8,6 @@ namespace {
 
 /// An outdated map is safe to serve, but a controller with a current one should answer first.
 constexpr Duration kOutdatedAnswerDelay = 250ms;
-/// A disk that this controller finds healthy is replaced once a client has failed to reach it for
-/// this long, which happens in a partial network partition.
-constexpr Duration kUnreachableTimeout = 1500ms;
 constexpr Duration kGenerationPropagationTimeout = 500ms;
 /// A lookup of more entries or disks costs more than its system calls.
 constexpr size_t kSmallLookupSize = 16;
@@ -262,9 +259,9 @@ Task<Result<void>> ClientService::start_replacement(const ReplaceReplicaRequest&
                                                     const ObservedEntry& observed) {
   const Fleet& fleet = controller_.fleet;
   const bool is_writable = fleet.is_writable(fleet.get_disk(request.disk));
-  const bool is_refusing =
-      request.cause == ErrorCode::no_space || request.cause == ErrorCode::io_error ||
-      (request.cause != ErrorCode::timeout && request.failure_duration >= kUnreachableTimeout);
+  const bool is_refusing = request.cause == ErrorCode::no_space ||
+                           request.cause == ErrorCode::io_error ||
+                           (request.cause != ErrorCode::timeout && request.is_persistent);
   if (is_writable && !is_refusing) co_return {};
 
   const ReplicaSet target =

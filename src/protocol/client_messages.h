@@ -77,8 +77,8 @@ struct ReplaceReplicaRequest {
   DiskId disk = DiskId::none;
   /// What the replica answered: no_space, io_error or unavailable; timeout if nothing yet.
   ErrorCode cause = ErrorCode::unavailable;
-  /// How long the client's write has been failing.
-  Duration failure_duration{};
+  /// The failure has lasted, and the client reaches the other members.
+  bool is_persistent = false;
 };
 
 /// Latencies of the block operations that one client completed since its last report.
