@@ -8,6 +8,7 @@ namespace {
 
 /// A live shard sends a heartbeat every kHeartbeatInterval.
 constexpr Duration kResponsiveSilence = 400ms;
+constexpr uint64_t kMapSilenceTicks = 10;
 constexpr Duration kWarmUpDuration = 1500ms;
 /// A tick that is this late shows that the process was paused, so shards may have disconnected.
 constexpr Duration kPauseThreshold = 400ms;
@@ -52,6 +53,8 @@ uint32_t Fleet::intern_name(const std::string& name) {
 }
 
 void Fleet::apply_changes(const MapState::Changes& changes) {
+  // A controller that was cut off from the map was probably cut off from the shards too.
+  if (tick_ - std::exchange(change_tick_, tick_) > kMapSilenceTicks) warm_up_start_tick_ = tick_;
   for (const DiskId id : changes.disk_records) update_record(*cache_.get_state().find_disk(id));
 
   const auto wake_shard = [](const FleetDisk& disk) { disk.session->map_changed.notify_all(); };

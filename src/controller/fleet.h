@@ -84,7 +84,7 @@ class Fleet {
   bool is_writable(const FleetDisk& disk) const {
     return is_available(disk) && !disk.record.is_slow;
   }
-  /// False shortly after this controller started or was paused, when
+  /// False shortly after this controller started, was paused or was cut off, when
   /// silence says nothing about a shard.
   bool is_warmed_up() const;
   /// True if the warm-up is over, or every disk that the map records as online is responsive.
@@ -116,6 +116,7 @@ class Fleet {
   uint64_t largest_planned_room_ = UINT64_MAX;
   uint64_t tick_ = 0;
   uint64_t warm_up_start_tick_ = 0;
+  uint64_t change_tick_ = 0;
   uint64_t condition_changes_ = 0;
   uint64_t relocation_count_ = 0;
 };
