@@ -40,7 +40,8 @@ and 100,001 to 116,000 passed on f04087c.
 - **A delayed duplicate of a volume creation** can apparently create the volume again, empty, after
   its deletion, if the sender keeps its connections open. Two of 5,000 runs read zeros through the
   name of a deleted volume. The map now remembers the creation ids of the last 1,024 deleted
-  volumes, and the workload again uses a volume that it opens during the deletion.
+  volumes, and the workload again uses a volume that it opens during the deletion. The cause is
+  still unconfirmed: with that workload, 6,000 seeds passed both with and without the change.
 
 ## Planted bugs
 

@@ -13,6 +13,7 @@ from background import drain_continuously, move_block
 from data_directories import find_stored_copies
 from local_cluster import BLOCK_SIZE, MIB
 from polling import DEFAULT_TIMEOUT, wait_until
+from rpc_connection import SUCCESS, RpcConnection
 from volume_data import assert_contents, assert_three_copies, create_filled_volume, get_used_bytes
 
 
@@ -207,3 +208,13 @@ def test_hdd_model_charges_a_seek_for_each_random_read(start_cluster):
         handle.pread(BLOCK_SIZE, block_index * BLOCK_SIZE)
     # Half, because the layout can make some of these reads contiguous.
     assert time.monotonic() - start_time >= 0.008 * len(block_indexes) / 2
+
+
+def test_delayed_duplicate_of_creation_does_not_revive_a_deleted_volume(cluster):
+    create_volume_method, creation_id = 300, (12345, 67890)
+    request = (create_volume_method, "revived", MIB, False, *creation_id)
+    connection = RpcConnection(cluster.list_processes("controller")[0]["address"], None)
+    wait_until(lambda: connection.call(*request) == SUCCESS, "the creation")
+    cluster.run("volume", "delete", "revived")
+    assert connection.call(*request) != SUCCESS
+    assert cluster.run_json("volume", "list") == []

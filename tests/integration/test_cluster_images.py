@@ -1,0 +1,93 @@
+"""Clusters written by released versions must keep opening.
+
+An image holds the disk files and an etcd snapshot. To add one for a new format version:
+
+    EVAC_NEW_IMAGE=tests/data/cluster-NAME.tar.xz python3 -m pytest -k write_new_image
+"""
+
+import os
+import shutil
+import tarfile
+import tomllib
+from pathlib import Path
+
+import pytest
+
+from commands import REPOSITORY_ROOT, run_program
+from local_cluster import BLOCK_SIZE, MIB
+from volume_data import assert_contents, assert_three_copies
+
+IMAGE_OPTIONS = {"servers": 5, "disks_per_server": 1, "racks": 5, "extent_size": "1MiB"}
+VOLUME_SIZE = 4 * MIB
+SNAPSHOT_NAME = "map.snapshot"
+
+
+def make_block(label):
+    return label.encode().ljust(32, b".") * (BLOCK_SIZE // 32)
+
+
+def list_changes(volume):
+    """Returns (offset, data) pairs with a rewrite, a partial write and a zeroed block."""
+    changes = [(index * BLOCK_SIZE, make_block(f"{volume} {index}")) for index in range(40)]
+    changes += [(3 * BLOCK_SIZE, make_block("rewritten")), (5 * BLOCK_SIZE, bytes(BLOCK_SIZE))]
+    return changes + ([(BLOCK_SIZE + 4096, b"partial." * 512)] if volume == "ordinary" else [])
+
+
+def compute_contents(volume):
+    contents = bytearray(VOLUME_SIZE)
+    for offset, data in list_changes(volume):
+        contents[offset:offset + len(data)] = data
+    return bytes(contents)
+
+
+def restore_etcd_member(process, snapshot_path):
+    members = tomllib.loads(Path(process["config_path"]).read_text())["members"]
+    peer_urls = {member["name"]: f"https://{member['peer']}" for member in members}
+    shutil.rmtree(process["data_directory"])
+    run_program(
+        "etcdctl", "snapshot", "restore", snapshot_path,
+        f"--name={process['name']}",
+        f"--data-dir={process['data_directory']}",
+        f"--initial-advertise-peer-urls={peer_urls[process['name']]}",
+        "--initial-cluster=" + ",".join(f"{name}={url}" for name, url in peer_urls.items()),
+    )
+
+
+@pytest.mark.skipif("EVAC_NEW_IMAGE" not in os.environ, reason="EVAC_NEW_IMAGE is not set")
+def test_write_new_image(start_cluster, tmp_path):
+    cluster = start_cluster(**IMAGE_OPTIONS)
+    for volume in ("ordinary", "shared"):
+        cluster.create_volume(volume, VOLUME_SIZE, shared=volume == "shared")
+        handle = cluster.connect(volume)
+        for offset, data in list_changes(volume):
+            handle.pwrite(data, offset) if any(data) else handle.zero(len(data), offset)
+    cluster.run("disk", "drain", cluster.locate_block("ordinary", 0)["disks"][0], "--wait")
+    cluster.kill_processes(*cluster.list_process_names("storage"))
+    address = cluster.list_processes("etcd")[0]["address"]
+    saved = cluster.run_etcdctl(address, "snapshot", "save", tmp_path / SNAPSHOT_NAME)
+    assert saved.returncode == 0, saved.stderr
+    with tarfile.open(os.environ["EVAC_NEW_IMAGE"], "w:xz") as image:
+        image.add(tmp_path / SNAPSHOT_NAME, SNAPSHOT_NAME)
+        for process in cluster.list_processes("storage"):
+            image.add(process["data_directory"], process["name"])
+
+
+@pytest.mark.parametrize("name", ["format-1"])
+def test_image_opens_with_its_data_and_stays_writable(start_cluster, tmp_path, name):
+    cluster = start_cluster(**IMAGE_OPTIONS)
+    cluster.stop_all()
+    shutil.unpack_archive(REPOSITORY_ROOT / f"tests/data/cluster-{name}.tar.xz", tmp_path / "image")
+    for process in cluster.list_processes("etcd"):
+        restore_etcd_member(process, tmp_path / "image" / SNAPSHOT_NAME)
+    for process in cluster.list_processes("storage"):
+        shutil.rmtree(process["data_directory"])
+        shutil.move(tmp_path / "image" / process["name"], process["data_directory"])
+
+    cluster.start_all()
+    assert_three_copies(cluster)
+    assert sorted(disk["state"] for disk in cluster.list_disks()) == ["active"] * 4 + ["drained"]
+    for volume in ("ordinary", "shared"):
+        handle = cluster.connect(volume)
+        assert_contents(handle, compute_contents(volume))
+        handle.pwrite(make_block("new"), 0)
+        assert_contents(cluster.connect(volume, gateway=1), make_block("new"))
