@@ -13,6 +13,7 @@ import tempfile
 from collections.abc import Callable
 from pathlib import Path
 
+import block_moves
 import fleet_scenarios
 import small_scenarios
 from cluster import JsonObject, Options
@@ -28,6 +29,7 @@ SCENARIOS: dict[str, Callable[[Options], JsonObject]] = {
     "server-death": fleet_scenarios.run_server_death,
     "few-targets": small_scenarios.run_few_targets,
     "shared-device": small_scenarios.run_shared_device,
+    "block-moves": block_moves.run_block_moves,
 }
 REPOSITORY_ROOT = Path(__file__).resolve().parents[2]
 
