@@ -25,6 +25,9 @@ TimePoint RateLimiter::reserve_event(TimePoint deadline) {
   return time;
 }
 
-Duration RateLimiter::get_backlog() const { return std::max(next_time_ - get_now(), Duration(0)); }
+Duration RateLimiter::get_backlog() const {
+  const TimePoint now = get_now();
+  return std::max(next_time_, now) - now;
+}
 
 }  // namespace evac

@@ -39,7 +39,7 @@ class RateLimiter {
  private:
   Duration interval_;
   Duration burst_duration_;
-  TimePoint next_time_;
+  TimePoint next_time_ = TimePoint::min();
 };
 
 /// Divides a long loop into scheduler rounds: `if (slicer.add_steps(1)) co_await yield_round();`

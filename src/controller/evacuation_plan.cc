@@ -23,6 +23,7 @@ class Planner {
       fleet_.get_disk(disk).record.drain_cause = DrainCause::operator_order;
     }
     std::vector<ReplicaSet> sample = collect_extents();
+    fleet_.update_largest_planned_room();
     // Like the scheduler: three flagged copies, then two, down to one; then the last ones.
     for (size_t flagged_count = kReplicaCount; flagged_count > 0; --flagged_count) {
       for (ReplicaSet& disks : sample) {

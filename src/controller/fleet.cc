@@ -24,7 +24,7 @@ bool is_absent(const DiskRecord& record) { return !record.is_online() || record.
 uint64_t get_planned_room(const FleetDisk& disk) {
   const StoreUsage& usage = disk.report.usage;
   const uint64_t limit_bytes = usage.limit_bytes[std::to_underlying(SpaceClass::planned_move)];
-  return disk.record.is_flagged() ? 0 : limit_bytes - std::min(usage.used_bytes, limit_bytes);
+  return limit_bytes - std::min(usage.used_bytes + disk.reserved_bytes, limit_bytes);
 }
 
 }  // namespace
@@ -105,16 +105,24 @@ Task<void> Fleet::assess_disks() {
       if (slicer.add_steps(1)) co_await yield_round();
     }
     batches_ = std::move(batches);
-    uint64_t largest_room = 0;
     // NOLINTNEXTLINE(modernize-loop-convert): as above.
     for (size_t index = 0; index < disks_.size(); ++index) {
       FleetDisk& disk = disks_[index];
       disk.risk = assess_disk(disk.record, get_risk_context(disk));
-      if (is_writable(disk)) largest_room = std::max(largest_room, get_planned_room(disk));
       if (slicer.add_steps(1)) co_await yield_round();
     }
-    largest_planned_room_ = largest_room;
+    update_largest_planned_room();
     std::erase_if(sessions_, [](const auto& element) { return element.second.expired(); });
+  }
+}
+
+void Fleet::update_largest_planned_room() {
+  largest_planned_room_ = 0;
+  for (const FleetDisk& disk : disks_) {
+    const uint64_t room = get_planned_room(disk);
+    if (room > largest_planned_room_ && is_writable(disk) && !disk.record.is_flagged()) {
+      largest_planned_room_ = room;
+    }
   }
 }
 

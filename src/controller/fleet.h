@@ -67,8 +67,10 @@ class Fleet {
   const std::deque<FleetDisk>& get_disks() const { return disks_; }
   /// The number of racks with a disk that is not lost.
   size_t get_rack_count() const { return rack_sizes_.size(); }
-  /// The most that a planned move can add to any unflagged disk, as of up to a second ago.
+  /// The most that a planned move can add to any unflagged disk, as of the last update, which is
+  /// at most a second old.
   uint64_t get_largest_planned_room() const { return largest_planned_room_; }
+  void update_largest_planned_room();
   RiskContext get_risk_context(const FleetDisk& disk) const;
 
   /// Waits until the shard of a responsive disk reports `revision`, or until `deadline`.

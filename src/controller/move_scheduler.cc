@@ -115,6 +115,7 @@ Task<std::vector<ExtentId>> MoveScheduler::collect_candidates() {
 Task<void> MoveScheduler::rebuild_queues(bool have_conditions_changed) {
   if (have_conditions_changed) cancel_outdated_moves();
   move_limit_ = get_move_limit();
+  controller_.fleet.update_largest_planned_room();
   const std::vector<ExtentId> candidates = co_await collect_candidates();
   candidate_count_ = candidates.size();
   std::array<std::deque<ExtentId>, kUrgencyCount> queues;
@@ -227,6 +228,10 @@ void MoveScheduler::defer_extent(ExtentId extent, const ExtentMove& move, const 
   deferral.retry_time =
       get_now() + std::min(delay, kMaximumRetryDelay) + kRetryDelayPerDeferral * deferrals_.size();
   deferral.size_bytes = move.get_size();
+  if (error.code == ErrorCode::no_space &&
+      move.get_size() <= controller_.fleet.get_largest_planned_room()) {
+    controller_.fleet.update_largest_planned_room();
+  }
   const bool is_blocked = error.code == ErrorCode::no_space || error.code == ErrorCode::corrupt ||
                           deferral.failure_count >= kBlockingFailureCount;
   deferral.obstacle = is_blocked ? std::optional(error) : std::nullopt;
