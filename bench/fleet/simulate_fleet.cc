@@ -33,7 +33,7 @@ struct Options {
   double flag_minutes = 0;
   double copy_megabytes = 20;
   double transfer_megabytes = 40;
-  double speedup = 10;
+  double speedup = 20;
 };
 
 class FleetSimulation {

@@ -107,7 +107,7 @@ def measure_cutovers(service: MapService) -> JsonObject:
     while (elapsed := time.monotonic() - start_time) < seconds:
         if elapsed >= 60 * len(etcd_sizes):
             etcd_sizes.append(service.get_etcd_size_mib())
-        time.sleep(1 if storm.batches else 0)
+        time.sleep(3 if storm.batches else 0)
         storm.continue_storm()
     result = {
         "cutovers_per_minute": round((storm.cutover_total - start_total) / elapsed * 60),
@@ -209,7 +209,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--extents-per-volume", type=int, default=3726)
     parser.add_argument("--cutover-seconds", type=float, default=600)
     parser.add_argument(
-        "--cutover-limit", type=float, default=560000, help="copies a minute of the stand-in disks"
+        "--cutover-limit", type=float, default=600000, help="copies a minute of the stand-in disks"
     )
     parser.add_argument("--lookup-rate", type=float, default=100000)
     parser.add_argument("--lookup-client-count", type=int, default=1000)

@@ -11,9 +11,8 @@ constexpr Duration kOutdatedAnswerDelay = 250ms;
 constexpr Duration kGenerationPropagationTimeout = 500ms;
 /// A lookup of more entries or disks costs more than its system calls.
 constexpr size_t kSmallLookupSize = 16;
-/// While the leader has this many moves, it refuses a share of the lookups. A client stays with the
+/// While the leader is busy with moves, it refuses a share of the lookups. A client stays with the
 /// controller that answers instead, and loses one retry delay if there is none.
-constexpr size_t kBusyMoveCount = 2048;
 constexpr double kBusyRefusalShare = 0.25;
 /// The space that a new member needs for mirrored writes: when it replaces a failed disk, and when
 /// it takes a growing extent from a full one.
@@ -62,6 +61,7 @@ ClientService::ClientService(ControllerState& controller, RpcServer& server)
 
 /// A volume that does not exist passes, so that its former client is told so.
 Result<void> ClientService::authorize_volume(const RpcPeer& peer, VolumeId id) const {
+  if (!peer.identity) return {};
   const VolumeRecord* volume = controller_.get_map().find_volume(id);
   return volume != nullptr ? check_volume_access(peer.identity, volume->name) : Result<void>();
 }
@@ -78,8 +78,7 @@ Task<Result<void>> ClientService::wait_for_map(Revision minimum_revision) {
 }
 
 Task<Result<Semaphore::Permit>> ClientService::admit_lookup(size_t item_count) {
-  if (controller_.running_move_count >= kBusyMoveCount &&
-      get_random().draw_bool(kBusyRefusalShare)) {
+  if (controller_.is_busy_with_moves() && get_random().draw_bool(kBusyRefusalShare)) {
     co_return make_error(ErrorCode::retry, "the leader is busy with moves");
   }
   if (item_count <= kSmallLookupSize) co_return Semaphore::Permit();

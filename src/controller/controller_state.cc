@@ -5,8 +5,15 @@ namespace {
 
 constexpr Duration kCatchUpTimeout = 500ms;
 constexpr Duration kPushBacklogThreshold = 20ms;
+constexpr Duration kBatchInterval = 200ms;
 
 }  // namespace
+
+TimePoint ControllerState::get_batch_time(DiskId disk) const {
+  const Duration phase(mix_bits(fleet.get_disk(disk).server_number) % kBatchInterval.count());
+  const TimePoint now = get_now();
+  return now + kBatchInterval - (now.time_since_epoch() + phase) % kBatchInterval;
+}
 
 Result<void> ControllerState::check_reconciled() const {
   if (!get_map().get_cluster()->is_recovering) return {};

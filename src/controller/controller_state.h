@@ -18,11 +18,17 @@ struct ControllerState {
   /// Valid until the caller suspends.
   const MapState& get_map() const { return cache.get_state(); }
 
+  bool is_busy_with_moves() const { return running_move_count >= 2048; }
+  /// Returns the next time at which a busy leader sends to the server of `disk`. The requests that
+  /// wait for it share one system call, and so do most of their answers.
+  TimePoint get_batch_time(DiskId disk) const;
+
   /// Sends a request to one replica of `observed`. A refusal as stale is ErrorCode::conflict.
   template <typename Request>
   Task<Result<typename Request::Response>> call_replica(DiskId disk, ExtentId extent,
                                                         const ObservedEntry& observed,
                                                         Request request) {
+    if (is_busy_with_moves()) co_await sleep_until(get_batch_time(disk));
     request.header = {disk, extent, observed.entry.epoch, observed.revision};
     RpcClient& connection = connections.get_client(fleet.get_disk(disk).record.address);
     auto response = EVAC_CO_TRY(co_await connection.call(request));

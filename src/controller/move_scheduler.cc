@@ -12,7 +12,7 @@ constexpr Duration kRebuildIntervalPerCandidate = 10us;
 
 constexpr size_t kMaximumMoves = 32768;
 /// More moves started at once would fill the thread's ready queue, and delay heartbeats.
-constexpr size_t kMaximumPlanningMoves = 512;
+constexpr size_t kMaximumPlanningMoves = 1536;
 constexpr size_t kExtentsPerRound = 2048;
 
 constexpr Duration kFirstRetryDelay = 50ms;
