@@ -62,6 +62,8 @@ double CopyThrottle::update_rate(const Observation& observation) {
   }
   if (observation.has_throttled_moves) last_throttled_time_ = now;
 
+  track_unthrottled_moves(observation);
+
   is_probing_ = !is_idle && observation.has_throttled_moves && !observation.has_unthrottled_moves &&
                 (is_probing_ || is_probe_due(observation));
   const bool is_quiet =
@@ -103,6 +105,20 @@ void CopyThrottle::restart_windows(TimePoint start_time) {
   for (Loop& loop : loops_) {
     loop.window = {};
     loop.window_start = start_time;
+  }
+}
+
+/// The throttled moves yield to the latency that unthrottled ones cause, but only while those run.
+void CopyThrottle::track_unthrottled_moves(const Observation& observation) {
+  for (Loop& loop : loops_) {
+    if (observation.has_unthrottled_moves) {
+      if (!loop.suspended_rate) loop.suspended_rate = loop.rate;
+    } else if (const std::optional<double> rate = std::exchange(loop.suspended_rate, {});
+               rate && *rate > loop.rate) {
+      loop.rate = *rate;
+      loop.window = {};
+      loop.window_start = std::max(loop.window_start, observation.time);
+    }
   }
 }
 

@@ -38,6 +38,8 @@ class CopyThrottle {
     LatencyHistogram window;
     TimePoint window_start;
     double rate = 0;
+    /// The rate at which the running unthrottled moves began.
+    std::optional<double> suspended_rate;
     /// Consecutive windows with less than half of the permitted slow samples.
     uint32_t headroom_count = 0;
   };
@@ -45,6 +47,7 @@ class CopyThrottle {
   double get_rate() const;
   double get_initial_rate() const;
   void restart_windows(TimePoint start_time);
+  void track_unthrottled_moves(const Observation& observation);
   void measure_baseline(TimePoint now);
   void adjust_rate(Loop& loop, const Observation& observation);
   bool is_probe_due(const Observation& observation) const;

@@ -83,7 +83,7 @@ struct HostedDisk {
   /// Bytes that planned moves have copied ahead of the permitted rate, as of `throttle_time`.
   double throttle_debt = 0;
   TimePoint throttle_time;
-  /// The last time at which a copy read from or wrote to this disk.
+  /// The last time at which a copy read from, wrote to or waited to write to this disk.
   TimePoint last_copy_time;
   /// Copied extents that the scrubber has not read back yet.
   std::deque<ExtentId> unscrubbed_copies;

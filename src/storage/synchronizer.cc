@@ -244,6 +244,8 @@ class Synchronization {
       }
       const double rate = shard_.copy_bytes_per_second;
       if (job_.priority == IoPriority::exposed || std::isinf(rate)) co_return {};
+      // Otherwise the scrubber would use the latency budget that the throttle has freed.
+      disk_.last_copy_time = now;
       const Duration elapsed = now - std::exchange(disk_.throttle_time, now);
       disk_.throttle_debt = std::max(0.0, disk_.throttle_debt - rate * to_seconds(elapsed));
       if (disk_.throttle_debt < 1) {

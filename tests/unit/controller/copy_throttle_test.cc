@@ -122,6 +122,20 @@ TEST_P(CopyThrottleTest, LowersBaselineAfterFallOfLoad) {
   EXPECT_LE(run_for(60s).p99_ratio, 1.25);
 }
 
+TEST_P(CopyThrottleTest, YieldsToRepairAndResumesAtOnceAfterIt) {
+  start_drain();
+  run_for(5s);
+  const double previous_rate = get_rate();
+  observation.has_unthrottled_moves = true;
+  mean_latency *= 2;
+  run_for(10s);
+  EXPECT_EQ(get_rate(), CopyThrottle::get_minimum_rate(kDiskCount));
+  observation.has_unthrottled_moves = false;
+  mean_latency /= 2;
+  run_for(100ms);
+  EXPECT_EQ(get_rate(), previous_rate);
+}
+
 TEST_P(CopyThrottleTest, RemovesLimitWithinTwoSecondsOfLastClientRequest) {
   start_drain();
   run_for(10s);
