@@ -21,6 +21,6 @@ separately. The gateway passed a 7 MB backlog without fragments.
 ## Open
 
 - Commits reached 19,400 keys/s in one run, and 12,800 in the run in which the watch worked.
-- A snapshot of 256,000 keys takes 7.5 to 13 s, with one page in flight. Concurrent ranges are untried.
+- A snapshot of 256,000 keys takes 7.5 to 13 s, with one page in flight. For concurrent ranges, see map-service-scale.md.
 - The event loop was late by up to 469 ms. An unfragmented response of up to 1,000 revisions is
   parsed in one step; how much of the delay is that, and how much CPU contention, is not known.
