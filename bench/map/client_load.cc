@@ -9,6 +9,10 @@ namespace evac::map_load {
 namespace {
 
 constexpr Duration kTimeout = 2min;
+/// As in ExtentCache.
+constexpr Duration kLookupTimeout = 1s;
+/// A real client's lookups are bounded by its queue depth. Further ones count as errors.
+constexpr size_t kMaximumPendingLookups = 64;
 
 struct Recording {
   template <typename T>
@@ -45,6 +49,7 @@ struct Client {
   RpcClientPool connections;
   ControllerClient controllers;
   LatencyReporter latency;
+  size_t pending_count = 0;
 };
 
 std::deque<Client> create_clients(Network& network, const Options& options) {
@@ -77,7 +82,13 @@ Task<Result<LookupExtentsRequest::Response>> look_up_entries(Client& client, Ext
 
 Task<void> time_lookup(Client& client, ExtentId extent, TimePoint start_time,
                        Recording& recording) {
-  const auto response = co_await look_up_entries(client, extent, 1, kTimeout);
+  if (client.pending_count == kMaximumPendingLookups) {
+    co_return recording.record_result<void>(
+        start_time - kLookupTimeout, make_error(ErrorCode::overloaded, "too many pending lookups"));
+  }
+  ++client.pending_count;
+  const auto response = co_await look_up_entries(client, extent, 1, kLookupTimeout);
+  --client.pending_count;
   recording.record_result(start_time, response);
   client.latency.record_read(from_seconds(0.008 + 0.02 * get_random().draw_fraction()));
 }
@@ -88,7 +99,8 @@ Task<Result<void>> start_client(Client& client, const Options& options, size_t i
       OpenVolumeRequest{make_volume_name(get_random().draw_below(options.volume_count))}));
   const uint32_t count = std::min(options.extents_per_volume, LookupExtentsRequest::kMaximumCount);
   for (const TimePoint deadline = get_now() + kTimeout;;) {
-    const auto response = co_await look_up_entries(client, {opened.volume.id, 0}, count, 1s);
+    const auto response =
+        co_await look_up_entries(client, {opened.volume.id, 0}, count, kLookupTimeout);
     if (response) break;
     if (!is_transient(response.error().code) || get_now() > deadline) {
       co_return std::unexpected(response.error());
