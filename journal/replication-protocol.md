@@ -60,3 +60,23 @@ Both skipped the answers of `next` where no data seemed to need them: a read of 
 and the version query of a shared write. But those answers are also what reveals a cutover. Two
 lagging members of the old `current` then returned zeros for a block written after the cutover, or
 let a writer with a slow clock choose too low a version. Neither needs a fault.
+
+## Entries that reached only some members
+
+"Fences come from the map" left a gap that a black-box test found under heavy load: all controllers
+died during a drain after one shard, and through its redirect the client, had learned a new entry.
+The other members could never learn it, so the extent stalled until a controller returned.
+
+Options: the lagging shard asks its peers (fails if only the client knows the entry, and a new member
+knows no peers); controllers sign entries (a secret to distribute, a MAC in every lookup); the client
+offers the entry. Chosen: the offer, because the danger of a client's message, a dropped replica
+created again, is excluded by comparing revisions. For one extent it is the step that the Spin model
+already has, a view that advances to any committed epoch; the model does not separate the generation
+from that step. Redirects now also carry the members' addresses, which needed a controller too.
+
+## Refused writes in a full disk's reserve
+
+With two of three members full, a refused write stayed on the third. The move that followed copied
+the highest version into the full disks' repair reserve, the client's retry then succeeded, and after
+a few extents the reserve was gone and the move stuck. The first guess, a target chosen by an outdated
+usage report, was a real weakness but not the cause. Synchronization now leaves a block at the floor.

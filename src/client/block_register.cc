@@ -36,6 +36,19 @@ const Error* find_final_error(const ReplicaRound& round) {
   return nullptr;
 }
 
+/// Returns true if one of `disks`, which lag behind `observed`, has accepted it.
+Task<bool> offer_entry(DiskDirectory& directory, ExtentId extent, const ObservedEntry& observed,
+                       const DiskList& disks) {
+  bool is_accepted = false;
+  ReplicaRound round(directory, extent, observed);
+  for (const DiskId disk : disks) {
+    round.send(disk, OfferEntryRequest{.entry = observed.entry},
+               [&](const auto&) { is_accepted = true; });
+  }
+  co_await round.wait_for_responses();
+  co_return is_accepted;
+}
+
 Task<Result<Version>> attempt_version_query(ReplicaRound& round, uint32_t index) {
   Quorum quorum(round.get_entry());
   for (const DiskId disk : round.get_entry().get_active_members()) {
@@ -105,6 +118,8 @@ struct BlockRegister::Operation {
   std::optional<ReplicaRound::Failure> obstacle;
   /// Value of `elapsed` when `obstacle` first named its disk.
   Duration obstacle_start{};
+  /// The entry of this epoch was just offered with success, so the next attempt needs no recovery.
+  Epoch offered_epoch = Epoch::none;
 };
 
 BlockRegister::Operation BlockRegister::start_operation(uint64_t block_number,
@@ -140,7 +155,17 @@ Task<Result<T>> BlockRegister::retry_attempts(Operation& operation, Attempt atte
     if (result) co_return result;
     if (const Error* error = find_final_error(*round)) co_return std::unexpected(*error);
     const std::optional<ReplicaStatus> redirect = round->get_redirect();
+    DiskList lagging_disks;
+    for (const ReplicaRound::Failure& failure : round->get_failures()) {
+      if (failure.error.code == ErrorCode::retry && !redirect)
+        lagging_disks.push_back(failure.disk);
+    }
     round.reset();
+    if (!lagging_disks.empty() && operation.offered_epoch != observed->entry.epoch &&
+        co_await offer_entry(context_.directory, operation.extent, *observed, lagging_disks)) {
+      operation.offered_epoch = observed->entry.epoch;
+      continue;
+    }
     EVAC_CO_TRY(co_await recover(operation, *observed, redirect, std::move(result).error()));
   }
 }
@@ -154,8 +179,10 @@ Task<Result<void>> BlockRegister::recover(Operation& operation, const ObservedEn
     return cache_.find_entry(extent_index)->entry.epoch > observed.entry.epoch;
   };
   if (redirect && redirect->newer_entry) {
+    context_.directory.add_unknown_locations(redirect->locations);
     cache_.store_entry(extent_index, {*redirect->newer_entry, redirect->map_revision});
   }
+  operation.offered_epoch = Epoch::none;
   operation.update_elapsed();
   Result<void> lookup;
   if (!has_newer_entry()) {

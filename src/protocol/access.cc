@@ -15,6 +15,7 @@ bool is_permitted(std::string_view role, Method method) {
   switch (method) {
     case Method::read_block:
     case Method::write_block:
+    case Method::offer_entry:
     case Method::open_volume:
     case Method::attach_volume:
     case Method::lookup_extents:

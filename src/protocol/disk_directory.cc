@@ -16,6 +16,27 @@ void DiskDirectory::add_locations(const std::vector<DiskLocation>& locations) {
   }
 }
 
+void DiskDirectory::add_unknown_locations(const std::vector<DiskLocation>& locations) {
+  for (const DiskLocation& location : locations) {
+    if (!routes_.contains(location.disk)) add_locations({location});
+  }
+}
+
+void DiskDirectory::prefetch_locations(const DiskList& disks) {
+  for (const DiskId disk : disks) {
+    if (!routes_.contains(disk)) request_lookup(disk);
+  }
+}
+
+std::vector<DiskLocation> DiskDirectory::list_known_locations(const DiskList& disks) const {
+  std::vector<DiskLocation> locations;
+  for (const DiskId disk : disks) {
+    if (const RpcClient* connection = find_connection(disk))
+      locations.push_back({disk, connection->get_address()});
+  }
+  return locations;
+}
+
 Task<void> DiskDirectory::refresh_locations(DiskList disks) {
   if (disks.empty()) co_return;
   for (const DiskId disk : disks) request_lookup(disk);

@@ -31,6 +31,11 @@ class DiskDirectory {
   }
 
   void add_locations(const std::vector<DiskLocation>& locations);
+  /// Adds only the disks whose location is unknown, since a peer's may be older than a known one.
+  void add_unknown_locations(const std::vector<DiskLocation>& locations);
+  /// Looks up the unknown ones of `disks` in the background.
+  void prefetch_locations(const DiskList& disks);
+  std::vector<DiskLocation> list_known_locations(const DiskList& disks) const;
   /// Waits for one lookup of `disks`, which may fail.
   Task<void> refresh_locations(DiskList disks);
 

@@ -17,6 +17,7 @@ enum class Method : uint16_t {
   add_disk = 8,
   inject_faults = 9,
   probe_shard = 10,
+  offer_entry = 11,
 
   // Served by controllers, for storage shards.
   get_cluster = 100,

@@ -6,6 +6,7 @@
 
 #include "device/device.h"
 #include "map/extent_entry.h"
+#include "protocol/client_messages.h"
 #include "protocol/method.h"
 #include "store/block.h"
 
@@ -29,6 +30,8 @@ struct ReplicaStatus {
   bool is_stale = false;
   /// The newer entry, if the request is stale and the disk is, or recently was, a member.
   std::optional<ExtentEntry> newer_entry;
+  /// The locations of its members, as far as the shard knows them.
+  std::vector<DiskLocation> locations;
   /// The replica has been synchronized since its server started.
   bool is_verified = false;
   /// The shard's view of the map.
@@ -67,6 +70,18 @@ struct WriteBlockRequest {
   Block block;
   /// A reader propagates a version that it found on another replica.
   bool is_write_back = false;
+};
+
+/// Passes the entry of `header` to a replica whose shard hears from no controller. ErrorCode::retry
+/// if the shard does, and so learns the entry from the map.
+struct OfferEntryRequest {
+  static constexpr Method kMethod = Method::offer_entry;
+  struct Response {
+    ReplicaStatus status;
+  };
+
+  ReplicaHeader header;
+  ExtentEntry entry;
 };
 
 /// Returns the version table after the writes admitted before the request have completed.

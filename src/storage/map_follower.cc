@@ -48,14 +48,15 @@ HeartbeatRequest make_heartbeat(const ShardState& shard, bool includes_health) {
 }
 
 /// Frees what the disk holds of the extents that a snapshot does not assign to it.
-void drop_unlisted_extents(HostedDisk& disk, const std::vector<ExtentUpdate>& snapshot) {
+void drop_unlisted_extents(HostedDisk& disk, const HeartbeatRequest::Response& snapshot) {
   boost::unordered_flat_set<ExtentId> listed;
-  for (const ExtentUpdate& update : snapshot) listed.insert(update.extent);
+  for (const ExtentUpdate& update : snapshot.extents) listed.insert(update.extent);
   std::vector<ExtentId> unlisted;
   for (const auto& [extent, replica] : disk.replicas) {
     if (!listed.contains(extent)) unlisted.push_back(extent);
   }
-  for (const ExtentId extent : unlisted) disk.apply_entry(extent, std::nullopt, true);
+  for (const ExtentId extent : unlisted)
+    disk.apply_entry(extent, std::nullopt, snapshot.revision, true);
   for (const ExtentId extent : disk.store->list_extents()) {
     if (!disk.replicas.contains(extent)) disk.store->drop_extent(extent);
   }
@@ -77,12 +78,18 @@ void apply_map_update(ShardState& shard, const HeartbeatRequest::Response& updat
           !extent.entry->has_member(disk.id)) {
         disk.record_departure(extent.extent, {*extent.entry, update.revision});
       }
-      disk.apply_entry(extent.extent, extent.entry, update.is_snapshot);
+      disk.apply_entry(extent.extent, extent.entry, update.revision, update.is_snapshot);
     }
-    if (update.is_snapshot) drop_unlisted_extents(disk, update.extents);
+    if (update.is_snapshot) drop_unlisted_extents(disk, update);
     disk.is_loaded = !disk.instruction.is_removed;
   }
   std::erase_if(shard.disks, [](const auto& disk) { return disk->instruction.is_removed; });
+  // A redirect names the locations of the new members, so that it works without a controller.
+  for (const ExtentUpdate& extent : update.extents) {
+    if (extent.entry && extent.entry->is_moving())
+      shard.directory.prefetch_locations(extent.entry->get_members());
+  }
+  if (update.revision > shard.revision) shard.advance_time = get_now();
   shard.settings = update.settings;
   shard.revision = update.revision;
   shard.revision_advanced.notify_all();

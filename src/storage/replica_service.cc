@@ -7,6 +7,9 @@
 namespace evac {
 namespace {
 
+/// Above the interval at which the leader commits, plus that of heartbeats.
+constexpr Duration kMapSilence = 600ms;
+
 Result<void> validate_priority(IoPriority priority) {
   if (priority > IoPriority::client && priority <= IoPriority::scrub) return {};
   return make_error(ErrorCode::invalid_argument, "priority={} is no background priority",
@@ -33,6 +36,7 @@ ReplicaService::ReplicaService(ShardState& shard, RpcServer& server) : shard_(sh
   server.set_authorizer(check_method_access);
   server.add_method(*this, &ReplicaService::read_block);
   server.add_method(*this, &ReplicaService::write_block);
+  server.add_method(*this, &ReplicaService::offer_entry);
   server.add_method(*this, &ReplicaService::get_table);
   server.add_method(*this, &ReplicaService::fetch_blocks);
   server.add_method(*this, &ReplicaService::synchronize);
@@ -90,12 +94,15 @@ ReplicaStatus ReplicaService::make_status(const Target& target) const {
   ReplicaStatus status{.is_stale = true, .map_revision = shard_.revision};
   if (target.replica && target.replica->entry.epoch > target.epoch) {
     status.newer_entry = target.replica->entry;
+    status.map_revision = std::max(shard_.revision, target.replica->offer_revision);
   } else if (const auto departure = target.disk->departures.find(target.extent);
              departure != target.disk->departures.end() &&
              departure->second.entry.epoch > target.epoch) {
     status.newer_entry = departure->second.entry;
     status.map_revision = departure->second.revision;
   }
+  if (status.newer_entry)
+    status.locations = shard_.directory.list_known_locations(status.newer_entry->get_members());
   return status;
 }
 
@@ -189,6 +196,29 @@ Task<Result<WriteBlockRequest::Response>> ReplicaService::write_block(
   co_return WriteBlockRequest::Response{make_current_status(target)};
 }
 
+Task<Result<OfferEntryRequest::Response>> ReplicaService::offer_entry(
+    const OfferEntryRequest& request, const RpcServer::Peer& peer) {
+  const ReplicaHeader& header = request.header;
+  const std::shared_ptr<HostedDisk> disk = EVAC_CO_TRY(find_serving_disk(header.disk));
+  const auto name = shard_.volume_names.find(header.extent.volume);
+  if (name != shard_.volume_names.end())
+    EVAC_CO_TRY(check_volume_access(peer->identity, name->second));
+  // An entry that is not newer than the view could create a replica again that the map has dropped.
+  if (get_now() < shard_.advance_time + kMapSilence || header.map_revision <= shard_.revision ||
+      (name == shard_.volume_names.end() && is_restricted(peer->identity))) {
+    co_return make_error(ErrorCode::retry, "the entry of extent={} has to come from the map",
+                         header.extent);
+  }
+  if (request.entry.epoch != header.epoch || !request.entry.has_member(disk->id)) {
+    co_return make_error(ErrorCode::invalid_argument, "the entry does not name {} at epoch={}",
+                         disk->id, header.epoch);
+  }
+  disk->apply_entry(header.extent, request.entry, header.map_revision, true);
+  Replica& replica = *disk->replicas.at(header.extent);
+  replica.offer_revision = std::max(replica.offer_revision, header.map_revision);
+  co_return OfferEntryRequest::Response{};
+}
+
 Task<Result<GetTableRequest::Response>> ReplicaService::get_table(const GetTableRequest& request,
                                                                   const RpcServer::Peer& peer) {
   if (request.peer_start_revision != Revision::none && peer->identity &&
@@ -251,6 +281,11 @@ Task<Result<SynchronizeRequest::Response>> ReplicaService::synchronize(
     const SynchronizeRequest& request) {
   const Target target = EVAC_CO_TRY(co_await admit_request(request.header));
   EVAC_CO_TRY(validate_priority(request.priority));
+  // A cutover must not make a replica current whose shard lacks the volume's generation.
+  if (target.replica && !co_await shard_.wait_for_revision(target.replica->offer_revision)) {
+    co_return make_error(ErrorCode::retry, "map revision={} is behind the offered entry",
+                         shard_.revision);
+  }
   if (target.is_stale()) co_return SynchronizeRequest::Response{make_status(target)};
   const Result<SynchronizationProgress> progress =
       co_await synchronize_replica(shard_, *target.disk, target.replica, request.priority,

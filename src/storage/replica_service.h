@@ -33,6 +33,8 @@ class ReplicaService {
                                                       const RpcServer::Peer& peer);
   Task<Result<WriteBlockRequest::Response>> write_block(const WriteBlockRequest& request,
                                                         const RpcServer::Peer& peer);
+  Task<Result<OfferEntryRequest::Response>> offer_entry(const OfferEntryRequest& request,
+                                                        const RpcServer::Peer& peer);
   Task<Result<GetTableRequest::Response>> get_table(const GetTableRequest& request,
                                                     const RpcServer::Peer& peer);
   Task<Result<FetchBlocksRequest::Response>> fetch_blocks(const FetchBlocksRequest& request);

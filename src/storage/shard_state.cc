@@ -28,8 +28,9 @@ HostedDisk::~HostedDisk() {
 }
 
 void HostedDisk::apply_entry(ExtentId extent, const std::optional<ExtentEntry>& entry,
-                             bool is_snapshot) {
+                             Revision revision, bool is_snapshot) {
   const auto found = replicas.find(extent);
+  if (found != replicas.end() && revision < found->second->offer_revision) return;
   if (!entry || !entry->has_member(id)) {
     if (found == replicas.end()) return;
     found->second->cancel_synchronization();

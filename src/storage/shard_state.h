@@ -40,6 +40,8 @@ struct Replica {
   ExtentId extent;
   /// Its epoch is the fence; Epoch::none once the replica has been dropped.
   ExtentEntry entry;
+  /// The revision of `entry` if a client offered it; older states of the map do not apply then.
+  Revision offer_revision = Revision::none;
   bool is_verified = false;
   Revision peer_start_revision = Revision::none;
   /// Oldest first.
@@ -55,8 +57,9 @@ struct HostedDisk {
   ~HostedDisk();
 
   bool is_serving() const { return is_loaded && !store->has_failed(); }
-  /// Applies the map's latest state of one extent, which creates, fences or drops the replica.
-  void apply_entry(ExtentId extent, const std::optional<ExtentEntry>& entry, bool is_snapshot);
+  /// Applies the state of one extent at `revision`, which creates, fences or drops the replica.
+  void apply_entry(ExtentId extent, const std::optional<ExtentEntry>& entry, Revision revision,
+                   bool is_snapshot);
   void record_departure(ExtentId extent, ObservedEntry observed);
   void mark_verified(Replica& replica);
   /// Returns the extents that need a synchronization: unverified, or with a corrupt block.
@@ -118,6 +121,8 @@ struct ShardState {
   Revision revision = Revision::none;
   Revision awaited_revision = Revision::none;
   Signal revision_advanced;
+  /// When a controller last answered with a revision above the view's.
+  TimePoint advance_time;
   /// Restarts the open heartbeats, because their requests are outdated.
   Signal report_changed;
   Settings settings;

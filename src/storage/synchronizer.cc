@@ -28,7 +28,7 @@ class Synchronization {
         disk_(disk),
         replica_(replica),
         job_(job),
-        observed_{replica.entry, shard.revision} {}
+        observed_{replica.entry, std::max(shard.revision, replica.offer_revision)} {}
 
   Task<Result<void>> run() {
     if (shard_.cluster.extent_blocks > kSmallExtentBlocks) {

@@ -307,3 +307,17 @@ def test_random_fault_sequence(cluster):
                 load.wait_for_progress(generator.randint(1, 60))
             load.wait_for_progress(generator.randint(1, 30))
             wait_for_recovery(cluster)
+
+
+def test_member_that_missed_an_entry_serves_while_the_controllers_are_down(start_cluster):
+    cluster = start_cluster(grace_period="10m")
+    create_filled_volume(cluster, "volume", MIB)
+    handle, block = cluster.connect("volume"), os.urandom(BLOCK_SIZE)
+    disk_ids = cluster.locate_block("volume", 0)["disks"]
+    lagging_server, other_server = (cluster.get_disk(disk_id)["server"] for disk_id in disk_ids[:2])
+    cluster.pause_processes(lagging_server)
+    cluster.wait_for_disk_state(disk_ids[0], "offline")
+    handle.pwrite(block, 0)
+    cluster.kill_processes(*cluster.list_process_names("controller"), other_server)
+    cluster.resume_processes(lagging_server)
+    assert handle.pread(BLOCK_SIZE, 0) == block

@@ -30,7 +30,7 @@ METHODS = {
 }
 VOLUME_METHODS = {
     "read_block", "write_block", "get_table", "open_volume", "attach_volume", "lookup_extents",
-    "lookup_disks", "replace_replica", "report_latency", "list_volumes",
+    "lookup_disks", "replace_replica", "report_latency", "list_volumes", "offer_entry",
 }
 SHARD_METHODS = {"fetch_blocks", "get_cluster", "register_disks", "heartbeat"}
 MONITOR_METHODS = {"get_status", "list_disks", "list_events"}
