@@ -1,0 +1,53 @@
+# Source and size of copies
+
+## Problem
+
+A copy can be read from the flagged disk or from the extent's peers, in network batches of any size.
+The size of each disk request within a batch is a separate decision, in
+[io-scheduling.md](io-scheduling.md), and the layout is in [disk-layout.md](disk-layout.md).
+
+All figures are **measured** with `bench/storm/run.py --disk-count 30`, on 32 cores shared with other
+work (load average 30 to 300, the benchmark at a higher priority). Rates repeat within about 10%
+there, but p99 ratios scatter from 1.06 to 1.38 and do not separate the variants. Variants ran
+alternately, and each is a one-line change: the sort key in `ExtentMove::reserve_disks`,
+`kRotationalBatchBlocks`, or `kMovingBytesPerDisk`.
+
+## Source
+
+`--scenarios one-disk --memory-gib 12`: 2 GB on one flagged disk.
+
+| Source | MB/s in each run |
+|---|---|
+| The flagged disk | 72, 75 |
+| **The peer with fewer copies in progress** | 342, 458 |
+
+The flagged disk gives half of its sequential rate whatever the fleet's size, and is the disk least
+likely to survive being read. Peers scale with the fleet. Their cost is that healthy disks read as
+much as they write, which halves the rate of a storm per disk; but 400 flagged disks at 75 MB/s would
+supply only 2.6 MB/s per healthy disk. The flagged disk remains the source of last resort.
+
+## Batch size and concurrency
+
+`--scenarios storm --latency-ratio 100`. MB/s per healthy disk over the whole drain.
+
+| Variant | Each run |
+|---|---|
+| Batches of 1 MiB | 11.3, 11.7, 11.4 |
+| **Batches of 4 MiB, four moves per disk** | 17.4, 16.1, 18.6 |
+| Batches of 4 MiB, eight moves per disk | 16.1, 17.7 |
+
+A batch costs a seek at its source, and a seek and a commit at its target. More moves per disk gain
+nothing beyond the noise, and keep more extents in a transition, where a write goes to four disks.
+
+## A benchmark that fits in memory
+
+Thirty seconds at 18 MB/s on 120 disks is 65 GB. With 1/30 of evenly filled disks flagged, that needs
+2 TB of disk files. Draining and refilling disks in turn would last forever, but leaves some disks
+with twice the client load and others with none. The benchmark therefore enlarges only the flagged
+disks, which still takes five bytes of memory for each byte moved.
+
+Restarting the cluster to switch from `none` to `hdd` started repairs in two ways, and moved up to two
+thirds of the cold data before the measurement. Replicas that had not been verified yet cancelled the
+grace period of servers that started a second later: a product bug; they now do so only after 3 s.
+And a large disk's recovery probably outlasted the local grace period of 15 s, which the benchmark
+now raises for the restart.

@@ -1,0 +1,64 @@
+# Fixed throttle against feedback
+
+## Problem
+
+On one rotational disk, strict priority with small sequential pieces already keeps p99 near 1.15x at
+full speed ([io-scheduling.md](io-scheduling.md)). Priority cannot see what disks share: a CPU, a
+network, a device beneath several disk files. There, the safe rate is a tenth or less. No single
+constant suits both.
+
+## Measurements
+
+**Measured** with `bench/storm/run.py`. "Busy" runs shared 32 cores with other work. No limit is
+`--latency-ratio 100`, and the fixed rate replaces the result of `CopyThrottle::update_rate`.
+
+| Scenario | Policy | Rate | p99 ratio, read / write |
+|---|---|---|---|
+| `storm`, 120 disks | No limit | 15.2 MB/s per disk | 1.17 / 1.17 |
+| | **Feedback** | 15.1, 14.4, 14.7 | 1.13 / 1.09, 1.13 / 1.06, 1.07 / 1.12 |
+| `storm`, 31 disks, busy | No limit | 17.4, 16.1, 18.6 | 1.30 / 1.15, 1.38 / 1.35, 1.16 / 1.06 |
+| | Fixed 10 MB/s | 9.0 | 1.20 / 1.06 |
+| | **Feedback** | 18.8 | 1.17 / 1.14 |
+| `shared-device`, 12 disks | **Feedback**, first version | 28 MB/s in total | 1.26 / 1.18 |
+
+A fixed rate that is safe on the shared device, 2.5 MB/s per disk, would make the storm six times
+slower. Feedback costs the storm nothing measurable, so it is the only policy.
+
+## Design of the loop
+
+- **The controlled value is the share of requests above the limit, not p99.** A window of 300 requests
+  has a p99 that is one of its three slowest samples. The count above a threshold is unbiased, so an
+  integrator on it averages noise out and makes the long-run share 1%.
+- **Reads and writes have a loop each.** The minimum of two noisy errors is biased downward.
+- **Baselines are compared at p90 and pooled.** One second on 120 disks has eight writes beyond p99,
+  which is an error of about 8% against a budget of 25%. A probe therefore replaces the pool only if
+  its p90 differs by 10% and by three standard deviations.
+- **Probes stop the copies.** A probe at the lowest rate would count that rate's harm as baseline.
+
+## What went wrong
+
+- **All disks copied at the same moments.** At the lowest rate, every disk released its 4 MiB batch
+  together, every 8 s: the fleet's rate alternated between 0 and 330 MB/s, and p99 tripled in the
+  bursts. The wait after a batch is now random, with the same mean.
+- **A baseline from one probe let the ratio reach 1.27** in 2 of 10 seeds of the unit test's model.
+  Lowering the estimate by one standard error fixed that, but in 2 other seeds the rate then fell to
+  a third of the possible. Repeating the probe until the pool has three measurements fixed both.
+- **The loop took the latency of repair for its own.** After 2 s of unthrottled moves it was at the
+  floor, and the remaining 1 to 2 GB took 20 s instead of one. It now restores its rate when they end.
+- **The scrubber took over what the throttle gave up.** It reads fresh copies at 8 MiB/s once a disk
+  has had no copy for 2 s, which at a low rate is always. Read p99 stayed at 27 to 31 ms, against a
+  baseline of 24 ms, while almost nothing was copied. A copy that waits now keeps the scrubber off too.
+- **One starting rate, 16 MB/s,** was below what rotational disks allow and far above what a shared
+  device does, where the first half second had a p99 of 16 ms against 1.3 ms. It now depends on the
+  baseline.
+- **1 MiB batches and a floor of 24 MB/s per cluster** missed the ratio on the shared device (1.26 at
+  28 MB/s). The floor is now 16 MB/s, and batches shrink with the rate. The two changes were not
+  measured separately.
+
+## Known weaknesses
+
+- Copies in progress take up to a second to finish on a rotational disk, so a strong overload is
+  answered several times before the first answer shows. On a machine whose CPUs were oversubscribed,
+  the rate fell tenfold within 2 s and the drain ended before it had recovered.
+- A baseline that changes within seconds, such as that of a device shared with compilers, cannot be
+  followed. The rate then stays near the floor.
