@@ -24,13 +24,23 @@ bool is_leader(const ControllerState& controller, const LeaderRecord& own) {
   return leader && leader->instance == own.instance;
 }
 
+/// Returns the revision of the leader's last renewal or cutover. A leader that is saturated with
+/// moves renews late, and its successor would have more to do.
+Revision get_last_activity(const MapState& state) {
+  Revision revision = state.make_condition(kLeaderKey).revision;
+  for (const auto& [key, totals] : state.get_totals()) {
+    revision = std::max(revision, state.make_condition(key).revision);
+  }
+  return revision;
+}
+
 Task<void> wait_for_vacancy(const ControllerState& controller, const LeaderRecord& own) {
   Revision renewal = Revision::none;
   for (int missed_count = 0; missed_count < kMissedRenewalLimit; ++missed_count) {
     // A record with this controller's name is left from its previous process.
     const std::optional<LeaderRecord>& leader = controller.get_map().get_leader();
     if (!leader || leader->name == own.name) co_return;
-    const Revision latest = controller.get_map().make_condition(kLeaderKey).revision;
+    const Revision latest = get_last_activity(controller.get_map());
     if (std::exchange(renewal, latest) != latest) missed_count = 0;
     co_await sleep_for(kRenewalInterval);
   }

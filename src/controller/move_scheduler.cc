@@ -13,6 +13,8 @@ constexpr Duration kRebuildIntervalPerCandidate = 10us;
 constexpr size_t kMaximumMoves = 32768;
 /// More moves started at once would fill the thread's ready queue, and delay heartbeats.
 constexpr size_t kMaximumPlanningMoves = 1536;
+/// A busy leader starts no move while a ready task waits longer than this for the thread.
+constexpr Duration kMaximumQueueingDelay = 5ms;
 constexpr size_t kExtentsPerRound = 2048;
 
 constexpr Duration kFirstRetryDelay = 50ms;
@@ -48,8 +50,15 @@ Task<void> MoveScheduler::run() {
       earliest_rebuild_time = get_now() + pause / 4;
       rebuild_time = get_now() + kRebuildInterval + pause;
     }
-    start_moves();
+    if (!co_await is_thread_saturated()) start_moves();
   }
+}
+
+Task<bool> MoveScheduler::is_thread_saturated() const {
+  if (!controller_.is_busy_with_moves()) co_return false;
+  const TimePoint start_time = get_now();
+  co_await sleep_until(start_time);
+  co_return get_now() > start_time + kMaximumQueueingDelay;
 }
 
 void MoveScheduler::erase_ended_moves() {
@@ -125,7 +134,7 @@ Task<void> MoveScheduler::rebuild_queues(bool have_conditions_changed) {
     if (slicer.add_steps(1)) {
       co_await yield_round();
       erase_ended_moves();
-      if (!have_conditions_changed) start_moves();
+      if (!have_conditions_changed && !co_await is_thread_saturated()) start_moves();
     }
     const std::optional<Urgency> urgency = classify(extent);
     if (!urgency || moves_.contains(extent)) continue;

@@ -43,6 +43,7 @@ class MoveScheduler {
   void erase_ended_moves();
   Task<void> rebuild_queues(bool have_conditions_changed);
   void cancel_outdated_moves();
+  Task<bool> is_thread_saturated() const;
   void start_moves();
   size_t get_move_limit() const;
   Task<void> run_move(ExtentId extent, RunningMove& running);
