@@ -2,6 +2,10 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
+
+#include "base/random.h"
+
 namespace evac::simulation {
 namespace {
 
@@ -89,6 +93,84 @@ TEST(LinearizabilityTest, LetsPartialWriteUndoOnlyFailedWriteFirstReadDuringIt) 
   std::vector acknowledged = undone;
   acknowledged[0] = make_write(1, 5, 8);
   EXPECT_FALSE(is_linearizable(acknowledged));
+}
+
+bool is_valid_with_double_loss(const std::vector<Operation>& operations, int loss_time) {
+  return check_history(operations, PartialWrites::read_then_write, std::array{Duration(loss_time)})
+      .has_value();
+}
+
+TEST(DoubleLossTest, AcceptsLossOfUnacknowledgedWriteOnlyAtThatInstant) {
+  const std::vector history = {make_write(1, 1, 2), make_failed_write(2, 3, 4), make_read(2, 5, 6),
+                               make_read(1, 8, 9)};
+  EXPECT_TRUE(is_valid_with_double_loss(history, 7));
+  EXPECT_FALSE(is_valid_with_double_loss(history, 4));
+  EXPECT_FALSE(is_valid_with_double_loss(history, 10));
+}
+
+TEST(DoubleLossTest, RejectsStaleReadThatSpansLoss) {
+  EXPECT_FALSE(is_valid_with_double_loss({make_write(1, 1, 2), make_read(0, 3, 6)}, 4));
+  std::vector superseded = {make_failed_write(1, 1, 2), make_write(2, 3, 4), make_read(1, 5, 8)};
+  for (Operation& operation : superseded) operation.attachment = Attachment{};
+  EXPECT_FALSE(is_valid_with_double_loss(superseded, 6));
+}
+
+TEST(DoubleLossTest, RejectsLossOfLaterOfTwoConcurrentAcknowledgedWrites) {
+  EXPECT_FALSE(is_valid_with_double_loss(
+      {make_write(1, 1, 4), make_write(2, 2, 3), make_read(2, 5, 6), make_read(1, 8, 9)}, 7));
+}
+
+/// Promises 1 and 2, stated without a search: true if a segment of `read` is unwritten, or older
+/// than a write that was acknowledged before `read` started.
+bool is_stale_read(const Operation& read, const std::vector<Operation>& writes) {
+  for (size_t segment = 0; segment < kSegmentCount; ++segment) {
+    const auto covers_segment = [&](const Operation& write) {
+      return write.range.first <= segment && segment < write.range.end;
+    };
+    const auto is_source = [&](const Operation& source) {
+      return covers_segment(source) && source.value[segment] == read.value[segment] &&
+             source.start <= read.end && std::ranges::none_of(writes, [&](const Operation& later) {
+               return covers_segment(later) && later.is_successful && source.is_successful &&
+                      source.end < later.start && later.end < read.start;
+             });
+    };
+    if (std::ranges::none_of(writes, is_source)) return true;
+  }
+  return false;
+}
+
+TEST(CheckerExceptionsTest, RejectEveryRandomHistoryWithStaleRead) {
+  constexpr int kWriteCount = 4;
+  Random random(1);
+  const auto draw_integer = [&](size_t limit) {
+    return static_cast<int>(random.draw_below(limit));
+  };
+  int stale_count = 0;
+  int exception_count = 0;
+  for (int trial = 0; trial < 100'000; ++trial) {
+    std::vector writes = {make_write(0, -2, -1)};
+    for (WriteId id = 1; id <= kWriteCount; ++id) {
+      constexpr std::array<SegmentRange, 3> kRanges = {{{}, {0, 2}, {2, 4}}};
+      const int start = draw_integer(16);
+      writes.push_back(make_write(id, start, start + draw_integer(6), kRanges[draw_integer(3)]));
+      writes.back().is_successful = random.draw_bool(0.5);
+    }
+    std::vector history = writes;
+    bool has_stale_read = false;
+    for (int index = 0; index < 2; ++index) {
+      const WriteId left = draw_integer(kWriteCount + 1);
+      const WriteId right = random.draw_bool(0.5) ? left : draw_integer(kWriteCount + 1);
+      const int start = draw_integer(24);
+      history.push_back(make_read({left, left, right, right}, start, start + draw_integer(6)));
+      has_stale_read |= is_stale_read(history.back(), writes);
+    }
+    const bool is_valid = is_valid_with_double_loss(history, draw_integer(30));
+    ASSERT_FALSE(is_valid && has_stale_read) << "trial=" << trial;
+    stale_count += has_stale_read ? 1 : 0;
+    exception_count += is_valid && !check_linearizability(history, PartialWrites::atomic) ? 1 : 0;
+  }
+  EXPECT_GT(stale_count, 0);
+  EXPECT_GT(exception_count, 0);
 }
 
 TEST(LinearizabilityTest, NamesFirstViolatingOperation) {

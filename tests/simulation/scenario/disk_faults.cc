@@ -12,8 +12,9 @@ constexpr Duration kPollInterval = 250ms;
 Task<void> DiskFaults::kill_disk() { return kill_victims(draw_victims(1)); }
 
 Task<void> DiskFaults::kill_two_disks() {
-  testbed_.workload.record_double_loss();
-  co_await kill_victims(draw_victims(2));
+  std::vector<Victim> victims = draw_victims(2);
+  if (victims.size() == 2) testbed_.workload.record_double_loss();
+  co_await kill_victims(std::move(victims));
 }
 
 Task<void> DiskFaults::empty_disk() {

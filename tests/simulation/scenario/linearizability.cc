@@ -172,13 +172,29 @@ class LinearizationSearch {
   boost::unordered_flat_set<uint64_t> visited_;
 };
 
-}  // namespace
-
+/// Returns the history as it was at `time`.
 std::vector<Operation> truncate_history(std::vector<Operation> operations, Duration time) {
   std::erase_if(operations, [&](const Operation& operation) { return operation.start > time; });
   for (Operation& operation : operations) operation.is_successful &= operation.end <= time;
   return operations;
 }
+
+/// True if a segment of `read` may stem from a write that was not acknowledged at `time`.
+bool has_unacknowledged_source(const Operation& read, const std::vector<Operation>& operations,
+                               Duration time) {
+  return std::ranges::any_of(operations, [&](const Operation& write) {
+    if (!write.is_write || write.start > time || (write.is_successful && write.end <= time)) {
+      return false;
+    }
+    const size_t end = std::min(read.range.end, write.range.end);
+    for (size_t segment = std::max(read.range.first, write.range.first); segment < end; ++segment) {
+      if (read.value[segment] == write.value[segment]) return true;
+    }
+    return false;
+  });
+}
+
+}  // namespace
 
 std::string format_operation(const Operation& operation) {
   return fmt::format("{} segments={}..{} value={} start={:.6f} end={:.6f} successful={}",
@@ -198,6 +214,30 @@ Result<void> check_linearizability(std::vector<Operation> operations, PartialWri
   });
   return make_error(ErrorCode::corrupt, "history is not linearizable at {}",
                     format_operation(*first_violation));
+}
+
+Result<void> check_history(std::vector<Operation> operations, PartialWrites model,
+                           std::span<const Duration> double_loss_times) {
+  for (const Duration time : double_loss_times) {
+    std::vector<Operation> before_loss = operations;
+    std::erase_if(before_loss, [&](const auto& read) { return !read.is_write && read.end > time; });
+    EVAC_TRY(check_linearizability(before_loss, model));
+
+    const auto is_exempt = [&](const Operation& read) {
+      return !read.is_write && read.start <= time &&
+             has_unacknowledged_source(read, before_loss, time);
+    };
+    for (const Operation& read : operations) {
+      if (read.end <= time || !is_exempt(read)) continue;
+      // This read spans the loss, so neither of the other checks covers it.
+      std::vector<Operation> history = before_loss;
+      std::erase_if(history, is_exempt);
+      history.push_back(read);
+      EVAC_TRY(check_linearizability(std::move(history), model));
+    }
+    std::erase_if(operations, is_exempt);
+  }
+  return check_linearizability(std::move(operations), model);
 }
 
 }  // namespace evac::simulation

@@ -36,9 +36,6 @@ struct Operation {
 
 std::string format_operation(const Operation& operation);
 
-/// Returns the history as it was at `time`.
-std::vector<Operation> truncate_history(std::vector<Operation> operations, Duration time);
-
 enum class PartialWrites : uint8_t {
   atomic,
   /// A partial write reads the block at one instant and writes it at a later one. No successful
@@ -50,5 +47,11 @@ enum class PartialWrites : uint8_t {
 /// write can take effect at any later time, except that on an ordinary volume it cannot overwrite a
 /// write that the same or a later attachment started after its end.
 Result<void> check_linearizability(std::vector<Operation> operations, PartialWrites model);
+
+/// Like check_linearizability for a run in which two disks died at each of `double_loss_times`,
+/// which ascend. Both copies of a write that was not acknowledged by then may be gone, so a read
+/// that returned such a write does not constrain the reads that end after the loss.
+Result<void> check_history(std::vector<Operation> operations, PartialWrites model,
+                           std::span<const Duration> double_loss_times);
 
 }  // namespace evac::simulation

@@ -240,7 +240,8 @@ Task<void> Workload::verify_volumes(Network& network) {
 Result<void> Workload::check_histories(PartialWrites model) const {
   for (const TestVolume& volume : volumes_) {
     for (size_t block = 0; const std::deque<Operation>& history : volume.histories) {
-      if (const Result<void> result = check_history({history.begin(), history.end()}, model);
+      if (const Result<void> result =
+              check_history({history.begin(), history.end()}, model, double_loss_times_);
           !result) {
         return make_error(ErrorCode::corrupt, "volume={} block={}: {}", volume.record.id, block,
                           result.error().message);
@@ -249,15 +250,6 @@ Result<void> Workload::check_histories(PartialWrites model) const {
     }
   }
   return {};
-}
-
-Result<void> Workload::check_history(std::vector<Operation> operations, PartialWrites model) const {
-  for (const Duration time : double_loss_times_) {
-    EVAC_TRY(check_linearizability(truncate_history(operations, time), model));
-    std::erase_if(operations,
-                  [&](const Operation& read) { return !read.is_write && read.start <= time; });
-  }
-  return check_linearizability(std::move(operations), model);
 }
 
 }  // namespace evac::simulation

@@ -38,8 +38,7 @@ class Workload {
   /// Reads, writes and rereads every block through a new client.
   Task<void> verify_volumes(Network& network);
 
-  /// Two disks died at this instant. Both copies of an unacknowledged write that a read has
-  /// returned may be gone, so reads before and after it are checked separately.
+  /// Two disks died at this instant; see check_history.
   void record_double_loss() { double_loss_times_.push_back(simulator_.get_elapsed()); }
   Result<void> check_histories(PartialWrites model) const;
   uint64_t get_successful_count() const { return successful_count_; }
@@ -59,7 +58,6 @@ class Workload {
                                   std::span<Operation* const> operations);
   Task<Result<void>> execute_write(Session& session, uint64_t offset, uint64_t length,
                                    std::span<Operation* const> operations, bool is_trim);
-  Result<void> check_history(std::vector<Operation> operations, PartialWrites model) const;
 
   Simulator& simulator_;
   const ScenarioPlan& plan_;
