@@ -53,11 +53,16 @@ ExtentCache::Entry ExtentCache::find_entry(uint32_t index) const {
 }
 
 Task<Result<void>> ExtentCache::refresh_entry(uint32_t index, Revision minimum_revision) {
-  const uint32_t count = find_entry(index) ? 1 : kEntriesPerMiss;
-  const uint32_t first = index / count * count;
-  return share_lookup(
-      {first, DiskId::none},
-      LookupExtentsRequest{{volume_, first}, count, std::max(minimum_revision, volume_revision_)});
+  const Revision revision = std::max(minimum_revision, volume_revision_);
+  if (!find_entry(index)) {
+    const uint32_t first = index / kEntriesPerMiss * kEntriesPerMiss;
+    EVAC_CO_TRY(co_await share_lookup(
+        {first, DiskId::none}, LookupExtentsRequest{{volume_, first}, kEntriesPerMiss, revision}));
+    // A recovered volume can end before `index`, which only a lookup of that entry reports.
+    if (find_entry(index)) co_return {};
+  }
+  co_return co_await share_lookup({index, DiskId::none},
+                                  LookupExtentsRequest{{volume_, index}, 1, revision});
 }
 
 Task<Result<void>> ExtentCache::replace_replica(ReplaceReplicaRequest request) {

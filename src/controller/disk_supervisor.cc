@@ -72,7 +72,7 @@ class DiskSupervisor {
         update_slowness(disk, slow_threshold, record);
         has_changed = update_risk(disk, record);
       }
-      if (record.is_flagged() && !record.is_drain_recorded &&
+      if (record.is_flagged() && !record.is_drain_recorded && controller_.check_reconciled() &&
           state.get_disk_extents(record.id).empty()) {
         record.is_drain_recorded = true;
         add_event("drained", record, "the map records no copy on the disk");

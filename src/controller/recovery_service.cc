@@ -63,11 +63,14 @@ std::pair<VolumeRecord, std::string> reconcile_volume(const MapState& state, Vol
   const uint64_t extent_size = state.get_cluster()->get_extent_size();
   const VolumeRecord* stored = state.find_volume(id);
   // A shared volume orders its writes after any stored version, whichever kind the volume was.
-  VolumeRecord volume = stored != nullptr ? *stored
-                                          : VolumeRecord{.id = id,
-                                                         .name = fmt::format("recovered-{}", id),
-                                                         .is_shared = true,
-                                                         .state = VolumeState::ready};
+  // The generation fences the writers that still use it as an ordinary volume.
+  const VolumeRecord recovered{
+      .id = id,
+      .name = fmt::format("recovered-{}", id),
+      .is_shared = true,
+      .state = VolumeState::ready,
+      .generation = Generation{std::to_underlying(state.get_cluster()->revision_base)}};
+  VolumeRecord volume = stored != nullptr ? *stored : recovered;
   if (extent_count == 0) {
     return {volume,
             fmt::format(
@@ -83,9 +86,14 @@ std::pair<VolumeRecord, std::string> reconcile_volume(const MapState& state, Vol
 
 /// Returns an entry with every holder as a member. All replicas start unverified, so they
 /// synchronize to the highest version that any holder has before they count toward a read.
-Result<ExtentEntry> make_recovered_entry(Placement& placement, Epoch epoch,
-                                         const DiskList& holders) {
-  ExtentEntry entry{epoch, EVAC_TRY(placement.place_new_extent(holders))};
+/// Failed disks stand for the missing copies, because two empty members could synchronize with each
+/// other while the only holder is offline.
+Result<ExtentEntry> make_recovered_entry(Placement& placement, Epoch epoch, const DiskList& holders,
+                                         const DiskList& failed_disks) {
+  DiskList candidates = holders;
+  if (!holders.empty())
+    candidates.insert(candidates.end(), failed_disks.begin(), failed_disks.end());
+  ExtentEntry entry{epoch, EVAC_TRY(placement.place_new_extent(candidates))};
   for (const DiskId disk : holders) {
     if (entry.has_member(disk)) continue;
     ReplicaSet disks = {entry.current[0], entry.current[1], disk};
@@ -94,6 +102,18 @@ Result<ExtentEntry> make_recovered_entry(Placement& placement, Epoch epoch,
     entry.next = entry.current;
   }
   return entry;
+}
+
+/// Makes `transaction` exclude the registration of a disk outside `listed_disks`, whose data the
+/// entries would not record.
+Result<void> guard_inventory(const MapState& state, const std::set<DiskId>& listed_disks,
+                             Transaction& transaction) {
+  for (const auto& [id, disk] : state.get_disks()) {
+    if (disk.is_lost() || listed_disks.contains(id)) continue;
+    return make_error(ErrorCode::retry, "{} has registered during the reconciliation", id);
+  }
+  add_guarded_change(transaction, state, encode_record(kSequenceKey, get_random().draw_uuid()));
+  return {};
 }
 
 }  // namespace
@@ -154,10 +174,14 @@ Task<Result<EmptyResponse>> RecoveryService::restore_map(const RestoreMapRequest
 }
 
 Task<Result<RecoveryService::Inventory>> RecoveryService::collect_inventory() {
+  Inventory inventory;
   std::vector<DiskRecord> disks;
   std::vector<DiskId> missing;
   for (const FleetDisk& disk : controller_.fleet.get_disks()) {
+    if (disk.record.presence == DiskPresence::failed)
+      inventory.failed_disks.push_back(disk.record.id);
     if (disk.record.is_lost()) continue;
+    inventory.listed_disks.insert(disk.record.id);
     disks.push_back(disk.record);
     if (!controller_.fleet.is_available(disk)) missing.push_back(disk.record.id);
   }
@@ -167,13 +191,12 @@ Task<Result<RecoveryService::Inventory>> RecoveryService::collect_inventory() {
                          "`evac disk fail`",
                          fmt::join(missing, ", "));
   }
-  Inventory inventory;
   EVAC_CO_TRY(co_await run_concurrently(
       disks.size(), kDisksInParallel, [&](size_t index) -> Task<Result<void>> {
         const DiskRecord& disk = disks[index];
         const auto response = EVAC_CO_TRY(co_await controller_.connections.get_client(disk.address)
                                               .call(ListExtentsRequest{disk.id}));
-        for (const ExtentId extent : response.extents) inventory[extent].push_back(disk.id);
+        for (const ExtentId extent : response.extents) inventory.holders[extent].push_back(disk.id);
         co_return {};
       }));
   co_return inventory;
@@ -185,7 +208,9 @@ Task<Result<void>> RecoveryService::reconcile_volumes(const Inventory& inventory
                                                       const RpcServer::Peer& peer) {
   std::map<VolumeId, uint32_t> extent_counts;
   for (const auto& [id, volume] : controller_.get_map().get_volumes()) extent_counts[id] = 0;
-  for (const auto& [extent, holders] : inventory) extent_counts[extent.volume] = extent.index + 1;
+  for (const auto& [extent, holders] : inventory.holders) {
+    extent_counts[extent.volume] = extent.index + 1;
+  }
 
   for (const auto& [id, extent_count] : extent_counts) {
     EVAC_CO_TRY(co_await controller_.update_map(
@@ -213,13 +238,16 @@ Task<Result<void>> RecoveryService::rebuild_entries(VolumeId volume, const Inven
           const VolumeRecord* record = state.find_volume(volume);
           if (record != nullptr && record->state == VolumeState::ready) {
             EVAC_TRY(add_missing_entries(state, *record, transaction, [&](ExtentId extent) {
-              const auto holders = inventory.find(extent);
+              const auto holders = inventory.holders.find(extent);
               return make_recovered_entry(
-                  placement, epoch, holders != inventory.end() ? holders->second : DiskList());
+                  placement, epoch,
+                  holders != inventory.holders.end() ? holders->second : DiskList(),
+                  inventory.failed_disks);
             }));
           }
           has_added = !transaction.changes.empty();
-          return {};
+          return has_added ? guard_inventory(state, inventory.listed_disks, transaction)
+                           : Result<void>();
         }));
   }
   co_return {};
@@ -248,7 +276,7 @@ Task<Result<ReconcileMapRequest::Response>> RecoveryService::reconcile_map(
         add_guarded_change(transaction, state,
                            encode_record(kVolumeCounterKey, VolumeId{std::to_underlying(last_id) +
                                                                      kSkippedVolumeIds}));
-        return {};
+        return guard_inventory(state, inventory.listed_disks, transaction);
       }));
   co_return ReconcileMapRequest::Response{list_notes(controller_.get_map())};
 }

@@ -11,8 +11,13 @@ class RecoveryService {
   RecoveryService(ControllerState& controller, RpcServer& server);
 
  private:
-  /// For each extent that has blocks, the disks that hold some.
-  using Inventory = std::map<ExtentId, DiskList>;
+  struct Inventory {
+    /// For each extent that has blocks, the disks that hold some.
+    std::map<ExtentId, DiskList> holders;
+    /// The disks whose extents `holders` covers.
+    std::set<DiskId> listed_disks;
+    DiskList failed_disks;
+  };
 
   Task<Result<MapBackup>> back_up_map(const BackupMapRequest& request);
   Task<Result<EmptyResponse>> restore_map(const RestoreMapRequest& request,

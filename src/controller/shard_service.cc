@@ -44,12 +44,14 @@ Result<std::vector<DiskId>> add_registrations(const RegisterDisksRequest& reques
                                               const MapState& state, Transaction& transaction) {
   std::vector<DiskId> ids;
   auto last_number = static_cast<uint32_t>(state.get_disks().size());
+  const bool accepts_used_disks =
+      state.get_cluster()->is_recovering && state.get_extent_count() == 0;
   for (const DiskRegistration& disk : request.disks) {
     const DiskRecord* stored = disk.uuid ? state.find_disk(*disk.uuid) : nullptr;
     // A disk that has seen a map, but that this one does not know, missed a reconciliation. It may
     // hold the only copy of some data, which serving it would free.
-    const bool is_foreign = stored == nullptr && disk.map_revision != Revision::none &&
-                            !state.get_cluster()->is_recovering;
+    const bool is_foreign =
+        stored == nullptr && disk.map_revision != Revision::none && !accepts_used_disks;
     if (!disk.uuid || is_foreign ||
         (stored != nullptr && stored->presence == DiskPresence::removed)) {
       ids.push_back(DiskId::none);
@@ -78,6 +80,10 @@ Result<std::vector<DiskId>> add_registrations(const RegisterDisksRequest& reques
     record.presence = DiskPresence::online;
     add_guarded_change(transaction, state, encode_record(make_disk_key(record.id), record));
     ids.push_back(record.id);
+  }
+  // Conflicts with a reconciliation that has committed entries since `state`.
+  if (accepts_used_disks && last_number > state.get_disks().size()) {
+    transaction.conditions.push_back(state.make_condition(kSequenceKey));
   }
   return ids;
 }

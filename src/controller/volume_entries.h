@@ -6,8 +6,8 @@
 
 namespace evac {
 
-/// Leaves room for one condition on the volume's record.
-inline constexpr size_t kPagesPerTransaction = Transaction::kMaximumSize - 1;
+/// Leaves room for one condition on the volume's record and one more guarded key.
+inline constexpr size_t kPagesPerTransaction = Transaction::kMaximumSize - 2;
 
 /// Adds to `transaction` as many as fit of the entries that `volume` lacks for its size.
 Result<void> add_missing_entries(const MapState& state, const VolumeRecord& volume,

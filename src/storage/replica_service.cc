@@ -143,14 +143,13 @@ Task<Result<ReadBlockRequest::Response>> ReplicaService::read_block(const ReadBl
 Result<void> ReplicaService::check_generation(const Target& target,
                                               const WriteBlockRequest& request) {
   const ReplicaHeader& header = request.header;
-  if (request.is_write_back) return {};
-  Generation latest = shard_.raise_generation(header.extent.volume, header.generation);
-  if (header.generation != Generation::none) {
-    // The stored version remembers a writer whose generation has not reached the map.
-    const Version stored =
-        target.disk->store->get_block_info(header.extent, request.block.index).version;
-    latest = shard_.raise_generation(header.extent.volume, Generation{stored.major});
-  }
+  // The writers of a shared volume have no generation, though a recovered one has it in the map.
+  if (request.is_write_back || header.generation == Generation::none) return {};
+  // The stored version remembers a writer whose generation has not reached the map.
+  const Version stored =
+      target.disk->store->get_block_info(header.extent, request.block.index).version;
+  const Generation latest = shard_.raise_generation(
+      header.extent.volume, std::max(header.generation, Generation{stored.major}));
   if (header.generation == latest) return {};
   return make_error(ErrorCode::fenced,
                     "write refused: another writer has attached to volume={} (generation={} is "
