@@ -55,8 +55,8 @@ The first list showed gaps in the checks:
 Random partitions also missed two bugs that Spin found, in 4,000 seeds: both need former members
 that have not heard of a cutover. A fault that isolates them at the commit finds one of the two.
 
-Four planted bugs were not caught by 800 seeds, and are not in the list; `spec/checks.txt` has a
-counterexample for the last three rules.
+Four planted bugs were not caught by 800 seeds. Each now has a scripted test in
+`protocol_rules_test.cc`; `spec/checks.txt` has a counterexample for the last three rules.
 
 - An answer from before a rollback counts toward a quorum.
 - A shared volume's version query ignores `next`.
@@ -66,3 +66,32 @@ counterexample for the last three rules.
 
 Two early catches were false: the failures came from the workload (a full cluster, and probably the
 name of a deleted volume). Read the message of a catch, not only its seed.
+
+## Independent review of the checker's exceptions
+
+| Exception | Verdict |
+|---|---|
+| `undone_write` | Sound. Every successful write discards the older bases, so a partial write always starts from a value that includes the latest acknowledged write. |
+| Reads across a two-disk loss | Too weak, and tightened. |
+
+The second exception hid two kinds of violation. A read in progress at the loss was dropped from both
+halves of the check, so it could return anything. And all earlier reads were forgotten, so the later
+of two concurrent acknowledged writes could be lost. It also applied when the fault found fewer than
+two victims. Now only a read that returned a write unacknowledged at the loss is exempt, and only
+from the order with later reads.
+
+`linearizability_test.cc` has both histories. It also compares the checker, with both exceptions on,
+against a direct statement of promises 1 and 2 on 100,000 random histories.
+
+## Scripted map recovery
+
+Random seeds never lose the map. Reading the recovery code found five bugs, each reproduced in
+`map_recovery_test.cc` before its fix.
+
+| Bug | Fix |
+|---|---|
+| With two failed disks, the two empty members of a rebuilt entry synchronized with each other while the only holder was offline, and reads returned zeros | Failed disks fill the entry, and ordinary repair replaces them |
+| An unknown disk that registered after entries were rebuilt was served, which frees its data | It is refused; registration and reconciliation conflict on one key |
+| The writer of a volume created after the backup was not fenced, and fenced every writer of `recovered-ID` | The record gets a generation; writes without one skip the check |
+| A read beyond the recovered size of a grown volume repeated its lookup forever | A lookup of the entry itself follows, and reports `not_found` |
+| A draining disk got its `drained` event from a restored map without entries | No such event before the reconciliation |

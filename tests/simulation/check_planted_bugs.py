@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Builds each bug of planted_bugs.toml in a scratch copy and prints a seed that catches it."""
+"""Builds each bug of planted_bugs.toml in a scratch copy and prints what catches it."""
 
 import argparse
 import os
@@ -16,7 +16,7 @@ REPOSITORY = SIMULATION_DIRECTORY.parents[1]
 
 
 def build_simulation(directory: Path, job_count: int) -> None:
-    command = ["ninja", "-C", "build", f"-j{job_count}", "simulate"]
+    command = ["ninja", "-C", "build", f"-j{job_count}", "simulate", "simulation_test"]
     result = subprocess.run(command, cwd=directory, capture_output=True, text=True)
     if result.returncode != 0:
         sys.exit(f"the build failed:\n{result.stdout}")
@@ -30,6 +30,19 @@ def run_seeds(program: Path, first_seed: int, seed_count: int, job_count: int) -
     return {int(seed): text for seed, text in re.findall(r"FAILED seed=(\d+) (.*)", output)}
 
 
+def passes_test(program: Path, test_name: str) -> bool:
+    command = [str(program), f"--gtest_filter={test_name}"]
+    return subprocess.run(command, capture_output=True).returncode == 0
+
+
+def check_directed_test(directory: Path, test_name: str) -> str:
+    if passes_test(directory / "build/bin/simulation_test", test_name):
+        return f"MISSED by test={test_name}"
+    if not passes_test(directory / "unmodified_test", test_name):
+        return f"INCONCLUSIVE: test={test_name} also fails without the bug"
+    return f"caught by test={test_name}"
+
+
 def check_bug(directory: Path, bug: dict[str, str], seed_count: int, job_count: int) -> str:
     path = directory / bug["file"]
     source = path.read_text()
@@ -38,6 +51,8 @@ def check_bug(directory: Path, bug: dict[str, str], seed_count: int, job_count: 
     path.write_text(source.replace(bug["old"], bug["new"]))
     build_simulation(directory, job_count)
     path.write_text(source)
+    if "test" in bug:
+        return check_directed_test(directory, bug["test"])
     failures = run_seeds(directory / "build/bin/simulate", 1, seed_count, job_count)
     if not failures:
         return f"MISSED by seed_count={seed_count}"
@@ -65,6 +80,7 @@ def main() -> int:
                        stdout=subprocess.DEVNULL)
         build_simulation(directory, arguments.jobs)
         shutil.copy(directory / "build/bin/simulate", directory / "unmodified")
+        shutil.copy(directory / "build/bin/simulation_test", directory / "unmodified_test")
         for name in arguments.names or bugs:
             outcome = check_bug(directory, bugs[name], arguments.count, arguments.jobs)
             print(f"{name}: {outcome}", flush=True)

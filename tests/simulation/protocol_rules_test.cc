@@ -1,0 +1,150 @@
+// Directed tests of the rules in docs/protocol.md whose removal random seeds do not detect.
+
+#include "client/block_register.h"
+#include "net/rpc_server.h"
+#include "simulation/scripted_cluster.h"
+
+namespace evac::simulation {
+namespace {
+
+constexpr Generation kFormerWriter{5};
+constexpr Generation kLatestWriter{6};
+
+/// Sends requests directly to the replicas of one extent.
+class ReplicaRulesTest : public ScriptedClusterTest {
+ protected:
+  Task<Result<void>> create_extent(VolumeClient& client) {
+    extent = {EVAC_CO_TRY(co_await create_volume(client, "volume")).id, 0};
+    entry = *map.find_entry(extent);
+    co_await sleep_for(kStartTime);
+    co_return {};
+  }
+
+  template <typename Request>
+  Task<Result<typename Request::Response>> call_replica(VolumeClient& client, DiskId disk,
+                                                        Generation generation, Request request) {
+    request.header = {disk, extent, entry.epoch, Revision{1}, generation};
+    RpcClient& connection = client.get_connections().get_client(map.find_disk(disk)->address);
+    co_return co_await connection.call(request);
+  }
+
+  Task<Result<WriteBlockRequest::Response>> write_block(VolumeClient& client, DiskId disk,
+                                                        Generation generation) {
+    const Buffer data = Buffer::allocate_zeroed(kBlockSize);
+    const Block block{
+        0, {std::to_underlying(generation), 1}, compute_crc32c(data.get_span()), data};
+    return call_replica(client, disk, generation, WriteBlockRequest{.block = block});
+  }
+
+  Task<void> restart_server(VolumeClient& client, DiskId disk) {
+    get_server(disk).stop_process(StopKind::kill);
+    get_server(disk).start_process();
+    co_await sleep_for(kStartTime);
+    RpcClient& connection = client.get_connections().get_client(map.find_disk(disk)->address);
+    while (!co_await connection.call(ProbeShardRequest{})) co_await sleep_for(100ms);
+  }
+
+  ExtentId extent;
+  ExtentEntry entry;
+};
+
+TEST_F(ReplicaRulesTest, DiscountsAnswerThatPrecedesRestartOfItsReplica) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await create_extent(client));
+    Quorum quorum(entry);
+    const Version version{std::to_underlying(kLatestWriter), 1};
+    for (const DiskId disk : entry.current) {
+      const auto response = EVAC_CO_TRY(co_await write_block(client, disk, kLatestWriter));
+      quorum.record_answer(make_answer(disk, response.status, version));
+      if (disk == entry.current[0]) co_await restart_server(client, disk);
+    }
+    EXPECT_FALSE(quorum.is_saved(version));
+
+    const auto retry = EVAC_CO_TRY(co_await write_block(client, entry.current[0], kLatestWriter));
+    quorum.record_answer(make_answer(entry.current[0], retry.status, version));
+    EXPECT_TRUE(quorum.is_saved(version));
+    co_return {};
+  });
+}
+
+TEST_F(ReplicaRulesTest, FencesWriterByStoredVersionAfterRestart) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await create_extent(client));
+    const DiskId disk = entry.current[0];
+    EVAC_CO_TRY(co_await write_block(client, disk, kLatestWriter));
+    co_await restart_server(client, disk);
+    const auto response = co_await write_block(client, disk, kFormerWriter);
+    EXPECT_TRUE(!response && response.error().code == ErrorCode::fenced);
+    co_return {};
+  });
+}
+
+TEST_F(ReplicaRulesTest, RefusesWriteWhoseWriterIsFencedWhileItExecutes) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await create_extent(client));
+    const DiskId disk = entry.current[0];
+    // Both requests use one connection, so the write is admitted first.
+    const auto read_as_latest_writer = [&]() -> Task<void> {
+      const auto read = co_await call_replica(client, disk, kLatestWriter, ReadBlockRequest{});
+      EXPECT_TRUE(read && read->block.version.major == std::to_underlying(kFormerWriter));
+    };
+    TaskScope reader;
+    reader.spawn(read_as_latest_writer());
+    const auto response = co_await write_block(client, disk, kFormerWriter);
+    EXPECT_TRUE(!response && response.error().code == ErrorCode::fenced);
+    co_await reader.join();
+    co_return {};
+  });
+}
+
+/// The controller and the replicas of an extent whose former members have missed a cutover and a
+/// later write. The new members answer last.
+struct MissedCutoverServer {
+  static constexpr const char* kAddress = "client:1";
+  static constexpr ReplicaSet kFormerMembers = {DiskId{1}, DiskId{2}, DiskId{3}};
+  static constexpr ReplicaSet kNewMembers = {DiskId{4}, DiskId{5}, DiskId{6}};
+  static constexpr Version kLatestVersion{2, 1};
+
+  Task<Result<LookupExtentsRequest::Response>> lookup_extents(
+      const LookupExtentsRequest& /*request*/) {
+    LookupExtentsRequest::Response response{Revision{1}, {moving_entry}};
+    for (const DiskId disk : moving_entry.get_members()) response.disks.push_back({disk, kAddress});
+    co_return response;
+  }
+
+  Task<Result<ReadBlockRequest::Response>> read_block(const ReadBlockRequest& request) {
+    if (contains_disk(kFormerMembers, request.header.disk)) {
+      co_return ReadBlockRequest::Response{.status = {.is_verified = true}, .block = {0, {1, 1}}};
+    }
+    co_await sleep_for(10ms);
+    co_return ReadBlockRequest::Response{
+        .status = {.is_stale = request.header.epoch == moving_entry.epoch,
+                   .newer_entry = moving_entry.cut_over(),
+                   .is_verified = true,
+                   .map_revision = Revision{2}},
+        .block = {0, kLatestVersion}};
+  }
+
+  ExtentEntry moving_entry =
+      ExtentEntry{Epoch::first, kFormerMembers}.start_transition(kNewMembers);
+};
+
+using VersionQueryTest = ScriptedTest;
+
+TEST_F(VersionQueryTest, FindsWriteThatFollowsCutoverWhichFormerMembersMissed) {
+  run_script([](Network& network) -> Task<Result<void>> {
+    MissedCutoverServer handlers;
+    RpcServer server;
+    server.add_method(handlers, &MissedCutoverServer::lookup_extents);
+    server.add_method(handlers, &MissedCutoverServer::read_block);
+    server.start(EVAC_CO_TRY(network.listen(MissedCutoverServer::kAddress)));
+    ClientContext context(network, {.controllers = {MissedCutoverServer::kAddress}});
+    BlockRegister blocks(context, VolumeId{1}, 1);
+    const Version version = EVAC_CO_TRY(co_await blocks.query_version(0));
+    EXPECT_EQ(version, MissedCutoverServer::kLatestVersion);
+    co_return {};
+  });
+}
+
+}  // namespace
+}  // namespace evac::simulation
