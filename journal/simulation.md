@@ -95,3 +95,7 @@ Random seeds never lose the map. Reading the recovery code found five bugs, each
 | The writer of a volume created after the backup was not fenced, and fenced every writer of `recovered-ID` | The record gets a generation; writes without one skip the check |
 | A read beyond the recovered size of a grown volume repeated its lookup forever | A lookup of the entry itself follows, and reports `not_found` |
 | A draining disk got its `drained` event from a restored map without entries | No such event before the reconciliation |
+
+Open: if every copy of one block is corrupt or lost, no new member can synchronize that extent.
+Together with two failed disks, the other blocks of the extent then stay unavailable. This follows
+from reading `Synchronization::run`, and has no test.
