@@ -12,7 +12,7 @@ import nbd
 
 from commands import COMMAND_TIMEOUT, run_evac, run_program
 from polling import DEFAULT_TIMEOUT, wait_until
-from process_table import ProcessHandle, list_process_tree
+from process_table import ProcessHandle, has_running_thread, list_process_tree
 
 KIB = 1024
 MIB = 1024 * KIB
@@ -161,15 +161,18 @@ class LocalCluster:
             assert handle.wait_for_exit(DEFAULT_TIMEOUT), f"pid={handle.pid} did not exit"
 
     def pause_processes(self, *names: str) -> None:
-        self._signal_process_trees(names, signal.SIGSTOP)
+        """Returns once every thread has stopped; under load, some run on after SIGSTOP."""
+        pids = self._signal_process_trees(names, signal.SIGSTOP)
+        wait_until(lambda: not any(map(has_running_thread, pids)), f"the stop of pids={pids}")
 
     def resume_processes(self, *names: str) -> None:
         self._signal_process_trees(names, signal.SIGCONT)
 
-    def _signal_process_trees(self, names: tuple[str, ...], signal_number: int) -> None:
-        for root_pid in self._get_pids(names):
-            for pid in list_process_tree(root_pid):
-                self._open_handle(pid).send_signal(signal_number)
+    def _signal_process_trees(self, names: tuple[str, ...], signal_number: int) -> list[int]:
+        pids = [pid for root_pid in self._get_pids(names) for pid in list_process_tree(root_pid)]
+        for pid in pids:
+            self._open_handle(pid).send_signal(signal_number)
+        return pids
 
     def _get_pids(self, names: tuple[str, ...]) -> list[int]:
         pids = {process["name"]: process["pid"] for process in self.list_processes()}

@@ -17,6 +17,15 @@ def list_process_tree(pid: int) -> list[int]:
     return pids
 
 
+def has_running_thread(pid: int) -> bool:
+    """Returns whether a thread of `pid` has neither stopped nor exited."""
+    for status_path in Path(f"/proc/{pid}/task").glob("*/status"):
+        with contextlib.suppress(OSError):
+            if status_path.read_text().partition("\nState:\t")[2][:1] not in "TZX":
+                return True
+    return False
+
+
 class ProcessHandle:
     """A pidfd, which cannot refer to a later process that reuses the pid."""
 
