@@ -33,8 +33,10 @@ supply only 2.6 MB/s per healthy disk. The flagged disk remains the source of la
 | Variant | Each run |
 |---|---|
 | Batches of 1 MiB | 11.3, 11.7, 11.4 |
-| **Batches of 4 MiB, four moves per disk** | 17.4, 16.1, 18.6 |
+| **Batches of 4 MiB, four moves per disk** | 17.4, 16.1, 18.6, 17.0 |
 | Batches of 4 MiB, eight moves per disk | 16.1, 17.7 |
+| Extents of 16 MiB, batches of 4 MiB | 15.1 |
+| Extents of 16 MiB, batches of 8 MiB (the protocol's limit) | 16.1 |
 
 A batch costs a seek at its source, and a seek and a commit at its target. More moves per disk gain
 nothing beyond the noise, and keep more extents in a transition, where a write goes to four disks.

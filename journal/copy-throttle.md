@@ -16,7 +16,7 @@ constant suits both.
 |---|---|---|---|
 | `storm`, 120 disks | No limit | 15.2 MB/s per disk | 1.17 / 1.17 |
 | | **Feedback** | 15.1, 14.4, 14.7 | 1.13 / 1.09, 1.13 / 1.06, 1.07 / 1.12 |
-| `storm`, 31 disks, busy | No limit | 17.4, 16.1, 18.6 | 1.30 / 1.15, 1.38 / 1.35, 1.16 / 1.06 |
+| `storm`, 31 disks, busy | No limit | 17.4, 16.1, 18.6, 17.0 | 1.30 / 1.15, 1.38 / 1.35, 1.16 / 1.06, 1.31 / 1.26 |
 | | Fixed 10 MB/s | 9.0 | 1.20 / 1.06 |
 | | **Feedback** | 18.8 | 1.17 / 1.14 |
 | `shared-device`, 12 disks | **Feedback**, first version | 28 MB/s in total | 1.26 / 1.18 |
@@ -48,6 +48,8 @@ slower. Feedback costs the storm nothing measurable, so it is the only policy.
 - **The scrubber took over what the throttle gave up.** It reads fresh copies at 8 MiB/s once a disk
   has had no copy for 2 s, which at a low rate is always. Read p99 stayed at 27 to 31 ms, against a
   baseline of 24 ms, while almost nothing was copied. A copy that waits now keeps the scrubber off too.
+- **A fall of load during a probe left the rate at the floor,** because the probe had already replaced
+  the baseline that would have shown the fall. Such a probe now restores the starting rate.
 - **One starting rate, 16 MB/s,** was below what rotational disks allow and far above what a shared
   device does, where the first half second had a p99 of 16 ms against 1.3 ms. It now depends on the
   baseline.

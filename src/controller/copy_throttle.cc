@@ -123,6 +123,7 @@ void CopyThrottle::track_unthrottled_moves(const Observation& observation) {
 }
 
 void CopyThrottle::measure_baseline(TimePoint now) {
+  const double initial_rate = get_initial_rate();
   bool is_confirmed = true;
   for (Loop& loop : loops_) {
     const LatencyBaseline::Comparison comparison = loop.baseline.add_measurement(loop.window);
@@ -130,6 +131,8 @@ void CopyThrottle::measure_baseline(TimePoint now) {
     // The rate was lowered for latency that the moves did not cause.
     if (comparison == LatencyBaseline::Comparison::slower) {
       loop.rate = std::max(loop.rate, highest_rate_ / 2);
+    } else if (comparison == LatencyBaseline::Comparison::faster) {
+      loop.rate = std::max(loop.rate, initial_rate);
     }
   }
   if (std::exchange(is_probing_, false)) {

@@ -113,6 +113,21 @@ TEST_P(CopyThrottleTest, ProgressesAtSaturationAndSpeedsUpWithinTwoSeconds) {
   EXPECT_GE(get_rate(), 10e6);
 }
 
+TEST_P(CopyThrottleTest, SpeedsUpWhenLoadFallsDuringProbe) {
+  mean_latency = 200ms;
+  doubling_rate = 0.2e6;
+  start_drain();
+  run_for(30s);
+  while (get_rate() == 0) run_for(100ms);
+  while (get_rate() > 0) run_for(100ms);
+  run_for(100ms * GetParam());
+
+  mean_latency = 5ms;
+  doubling_rate = 100e6;
+  run_for(2s);
+  EXPECT_GE(get_rate(), 10e6);
+}
+
 TEST_P(CopyThrottleTest, LowersBaselineAfterFallOfLoad) {
   mean_latency = 50ms;
   start_drain();
