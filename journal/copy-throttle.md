@@ -18,11 +18,11 @@ constant suits both.
 | | **Feedback** | 15.1, 14.4, 14.7 | 1.13 / 1.09, 1.13 / 1.06, 1.07 / 1.12 |
 | `storm`, 31 disks, busy | No limit | 17.4, 16.1, 18.6, 17.0 | 1.30 / 1.15, 1.38 / 1.35, 1.16 / 1.06, 1.31 / 1.26 |
 | | Fixed 10 MB/s | 9.0 | 1.20 / 1.06 |
-| | **Feedback** | 18.8 | 1.17 / 1.14 |
+| | **Feedback** | 18.8; 9.1 at a load average of 100 | 1.17 / 1.14; 1.34 / 1.37 |
 | `shared-device`, 12 disks | **Feedback**, first version | 28 MB/s in total | 1.26 / 1.18 |
 
 A fixed rate that is safe on the shared device, 2.5 MB/s per disk, would make the storm six times
-slower. Feedback costs the storm nothing measurable, so it is the only policy.
+slower. On a quiet machine, feedback costs the storm little (15.2 against 14.4 to 15.1 MB/s), so it is the only policy.
 
 ## Design of the loop
 
