@@ -1,5 +1,6 @@
 #include "base/event_loop.h"
 
+#include <sys/epoll.h>
 #include <sys/eventfd.h>
 #include <sys/prctl.h>
 #include <sys/random.h>
@@ -20,14 +21,6 @@ uint64_t read_random_seed() {
 void add_to_epoll(int epoll, int descriptor, uint32_t events, void* context) {
   epoll_event event{.events = events, .data = {.ptr = context}};
   EVAC_CHECK(::epoll_ctl(epoll, EPOLL_CTL_ADD, descriptor, &event) == 0);
-}
-
-size_t read_events(int epoll, std::span<epoll_event> events, Duration timeout) {
-  const timespec timeout_spec{.tv_sec = timeout / 1s, .tv_nsec = (timeout % 1s).count()};
-  const int count =
-      ::epoll_pwait2(epoll, events.data(), static_cast<int>(events.size()), &timeout_spec, nullptr);
-  EVAC_CHECK(count >= 0 || errno == EINTR);
-  return std::max(count, 0);
 }
 
 }  // namespace
@@ -81,11 +74,14 @@ void EventLoop::poll_events(Duration maximum_timeout) {
   const std::optional<TimePoint> deadline = has_ready() ? TimePoint() : get_next_deadline();
   const Duration timeout =
       deadline ? std::clamp(*deadline - get_now(), Duration(0), maximum_timeout) : maximum_timeout;
+  const timespec timeout_spec{.tv_sec = timeout / 1s, .tv_nsec = (timeout % 1s).count()};
   std::array<epoll_event, 256> events;
-  const size_t count = wait_for_events(events, timeout);
+  const int count =
+      ::epoll_pwait2(epoll_.get(), events.data(), events.size(), &timeout_spec, nullptr);
+  EVAC_CHECK(count >= 0 || errno == EINTR);
 
   bool has_posted_functions = false;
-  for (const epoll_event& event : std::span(events).first(count)) {
+  for (const epoll_event& event : std::span(events).first(std::max(count, 0))) {
     auto* watch = static_cast<Watch*>(event.data.ptr);
     if (watch == nullptr) {
       has_posted_functions = true;
@@ -103,27 +99,6 @@ void EventLoop::poll_events(Duration maximum_timeout) {
   }
   // Posted functions can destroy watches, so they run after the events have been dispatched.
   if (has_posted_functions) run_posted_functions();
-}
-
-size_t EventLoop::wait_for_events(std::span<epoll_event> events, Duration timeout) {
-  if (timeout == 0s) return read_events(epoll_.get(), events, 0s);
-  BusyPollPolicy& policy = is_disk_busy_ ? disk_poll_policy_ : network_poll_policy_;
-  const TimePoint start_time = get_now();
-  size_t count = 0;
-  Duration elapsed{};
-  if (policy.expects_short_wait() && !contention_.is_contended(start_time)) {
-    for (; count == 0 && elapsed < std::min(timeout, BusyPollPolicy::kPollLimit);
-         elapsed = get_now() - start_time) {
-      count = read_events(epoll_.get(), events, 0s);
-    }
-  }
-  if (count == 0 && elapsed < timeout) {
-    count = read_events(epoll_.get(), events, timeout - elapsed);
-    elapsed = get_now() - start_time;
-  }
-  // A timer that expires soon says nothing about when the next event arrives.
-  if (count > 0 || elapsed > BusyPollPolicy::kPollLimit) policy.record_wait(elapsed);
-  return count;
 }
 
 void EventLoop::run_posted_functions() {

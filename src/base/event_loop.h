@@ -1,14 +1,10 @@
 #pragma once
 
-#include <sys/epoll.h>
-
 #include <functional>
 #include <mutex>
-#include <span>
 #include <type_traits>
 #include <vector>
 
-#include "base/busy_poll_policy.h"
 #include "base/file_descriptor.h"
 #include "base/task_scope.h"
 
@@ -69,9 +65,6 @@ class EventLoop final : public Runtime {
   /// then on, every use of the loop needs a Runtime::Activation.
   void deactivate() { activation_.reset(); }
 
-  /// Waits with and without a disk transfer in progress differ in length, so each has a policy.
-  void set_disk_busy(bool is_disk_busy) { is_disk_busy_ = is_disk_busy; }
-
   /// Queues `function` to run on the loop's thread. The only thread-safe member.
   void post(std::move_only_function<void()> function);
 
@@ -81,17 +74,11 @@ class EventLoop final : public Runtime {
  private:
   void run_until_empty(const TaskScope& scope);
   void poll_events(Duration maximum_timeout);
-  /// Returns the number of events stored in `events`.
-  size_t wait_for_events(std::span<epoll_event> events, Duration timeout);
   void run_posted_functions();
 
   std::optional<Activation> activation_;
   FileDescriptor epoll_;
   FileDescriptor wakeup_;
-  bool is_disk_busy_ = false;
-  BusyPollPolicy disk_poll_policy_;
-  BusyPollPolicy network_poll_policy_;
-  ContentionDetector contention_;
   std::mutex posted_mutex_;
   std::vector<std::move_only_function<void()>> posted_;
 };

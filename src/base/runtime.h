@@ -58,8 +58,6 @@ class Runtime {
   Random& get_random() { return random_; }
 
   void add_ready(Waiter& waiter) { ready_.push_back(waiter); }
-  /// Queues `waiter` to resume before all other ready coroutines.
-  void add_urgent(Waiter& waiter) { ready_.push_front(waiter); }
   /// Queues `waiter` to resume once the ready queue has emptied or this round has ended.
   void add_deferred(Waiter& waiter) { deferred_.push_back(waiter); }
   void add_timer(Waiter& waiter) { timers_.insert(waiter); }

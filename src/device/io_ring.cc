@@ -70,7 +70,6 @@ Task<void> IoRing::execute(std::shared_ptr<FileTransfer> transfer) {
   io_uring_sqe_set_data(entry, transfer.get());
   transfer->self = transfer;
   ++transfer_count_;
-  loop_.set_disk_busy(true);
   queued_.notify_all();
   while (!transfer->result) co_await transfer->completed.wait();
 }
@@ -102,7 +101,7 @@ void IoRing::reap_completions() {
     transfer->result = completion->res;
     transfer->completed.notify_all();
     io_uring_cqe_seen(&ring_, completion);
-    loop_.set_disk_busy(--transfer_count_ > 0);
+    --transfer_count_;
   }
 }
 

@@ -50,7 +50,6 @@ class IoRing {
   Task<void> run_completions();
   void reap_completions();
 
-  EventLoop& loop_ = EventLoop::get_current();
   io_uring ring_;
   size_t transfer_count_ = 0;
   Signal queued_;

@@ -9,7 +9,7 @@ namespace {
 
 /// A stream that never blocks yields after this many bytes, so that other streams are served and
 /// the received data is processed while it is in the CPU cache.
-constexpr uint64_t kBytesPerRound = kBlockSize;
+constexpr uint64_t kBytesPerRound = 512 * kKiB;
 
 }  // namespace
 

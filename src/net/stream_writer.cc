@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <vector>
 
-#include "base/ids.h"
-
 namespace evac {
 namespace {
 
@@ -35,30 +33,14 @@ void StreamWriter::append_buffer(Buffer buffer) {
   if (buffer.empty() || has_failed_) return;
   queued_bytes_ += buffer.size();
   queue_.push_back(std::move(buffer));
-  schedule_send();
-}
-
-void StreamWriter::SendAwaiter::await_suspend(std::coroutine_handle<> handle) {
-  waiter.handle = handle;
-  waiter.runtime = &Runtime::get_current();
-  writer.sender_ = &waiter;
-  if (!writer.queue_.empty()) waiter.runtime->add_deferred(waiter);
-}
-
-void StreamWriter::schedule_send() {
-  if (sender_ == nullptr) return;
-  if (queued_bytes_ >= kBlockSize) {
-    sender_->ListHook::unlink();
-    sender_->runtime->add_urgent(*sender_);
-  } else if (!sender_->ListHook::is_linked()) {
-    sender_->runtime->add_deferred(*sender_);
-  }
+  appended_.notify_all();
 }
 
 Task<Error> StreamWriter::run() {
   std::vector<iovec> buffers;
   while (true) {
-    co_await SendAwaiter(*this);
+    while (queue_.empty()) co_await appended_.wait();
+    co_await yield_round();
     buffers.clear();
     for (size_t index = 0; index < std::min(queue_.size(), kMaximumBuffersPerWrite); ++index) {
       buffers.push_back({queue_[index].data(), queue_[index].size()});

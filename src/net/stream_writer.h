@@ -8,8 +8,7 @@
 
 namespace evac {
 
-/// Queues output. The small messages of one scheduler round share one system call. A block is sent
-/// before any other coroutine runs, while it is in the CPU cache.
+/// Queues output and sends everything queued in one scheduler round with one system call.
 class StreamWriter {
  public:
   explicit StreamWriter(Stream& stream) : stream_(stream) {}
@@ -27,18 +26,6 @@ class StreamWriter {
   Task<void> wait_until_at_most(size_t byte_count);
 
  private:
-  /// Suspends `run` until schedule_send resumes it.
-  struct SendAwaiter : std::suspend_always {
-    explicit SendAwaiter(StreamWriter& owner) : writer(owner) {}
-    SendAwaiter(const SendAwaiter&) = delete;
-    ~SendAwaiter() { writer.sender_ = nullptr; }
-    void await_suspend(std::coroutine_handle<> handle);
-
-    StreamWriter& writer;
-    Waiter waiter;
-  };
-
-  void schedule_send();
   void consume_bytes(size_t size);
 
   Stream& stream_;
@@ -48,8 +35,7 @@ class StreamWriter {
   size_t arena_used_ = 0;
   size_t queued_bytes_ = 0;
   bool has_failed_ = false;
-  /// Set while `run` waits for output or for its turn.
-  Waiter* sender_ = nullptr;
+  Signal appended_;
   Signal sent_;
 };
 
