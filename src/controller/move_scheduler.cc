@@ -184,12 +184,15 @@ size_t MoveScheduler::get_move_limit() const {
 }
 
 void MoveScheduler::start_moves() {
+  // While many shards look silent, the queues can hold millions of undecided extents.
+  LoopSlicer slicer(kExtentsPerRound);
   for (size_t index = 0; index < kUrgencyCount; ++index) {
     const auto urgency = static_cast<Urgency>(index);
     std::deque<ExtentId>& queue = queues_[index];
     for (; !queue.empty() && running_counts_[index] < move_limit_ &&
            planning_counts_[index] < kMaximumPlanningMoves;
          queue.pop_front()) {
+      if (slicer.add_steps(1)) return;
       const ExtentId extent = queue.front();
       if (moves_.contains(extent) || classify(extent) != urgency) continue;
       const auto deferral = deferrals_.find(extent);
