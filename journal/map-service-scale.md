@@ -29,7 +29,7 @@ The machine was too loaded to measure each change alone, so most figures are for
 | Scans yield; disks are indexed by id, stored id and server | `status` and queue rebuilds no longer block the thread. |
 | Twelve concurrent ranges in a snapshot; huge pages | A start took 50 s at load average 80 before, and takes 4 to 6 s on an idle machine. |
 | A busy leader refuses a quarter of its lookups | Clients settle on the other controllers. |
-| A busy leader sends to each server every 200 ms | `sendmsg` was 30% of its time. Before: 211,000 to 284,000 cutovers a minute. |
+| A busy leader sends to each server every 200 ms | `sendmsg` was 30% of its time. Before: 211,000 to 284,000 cutovers a minute; not measured since on an idle machine. |
 | No search for a target while no disk has room | In a full fleet, each of 370,000 blocked extents examined 12,000 disks. |
 
 ## What did not work
@@ -40,6 +40,11 @@ The machine was too loaded to measure each change alone, so most figures are for
   every search exhaustive.
 - Sampling 5 disks instead of 16 for a new extent showed no gain: creating the map took 218 s before
   (load average 55) and after (load average 99).
+- Starved of CPU, with over a million queued extents, a leader made no cutover for a minute. Late
+  heartbeats leave extents undecided, `start_moves` discarded the whole queue without yielding, and
+  that made more heartbeats late. Each round now examines 2,048 elements. Before that was found, the
+  leader got two other guards, which did not end the stall: it starts no moves while its ready queue
+  is long, and its cutovers count as renewals.
 
 ## What remains
 
