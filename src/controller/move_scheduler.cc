@@ -14,7 +14,7 @@ constexpr size_t kMaximumMoves = 32768;
 /// More moves started at once would fill the thread's ready queue, and delay heartbeats.
 constexpr size_t kMaximumPlanningMoves = 1536;
 /// A busy leader starts no move while a ready task waits longer than this for the thread.
-constexpr Duration kMaximumQueueingDelay = 5ms;
+constexpr Duration kMaximumQueueingDelay = 25ms;
 constexpr size_t kExtentsPerRound = 2048;
 
 constexpr Duration kFirstRetryDelay = 50ms;
