@@ -59,7 +59,7 @@ known disks instead of the map, and no recovery reads the standby's copies, so i
 | SIGSTOP of a server | 512 / 307 / 573 | 59 / 40 / 64 | 547 / 311 / 578 | 59 / 45 / 66 |
 | SIGKILL of a server | 87 / 56 / 68 | 58 / 48 / 45 | 89 / 59 / 70 | 64 / 52 / 45 |
 
-The floor of about 60 ms is a flaw of this measurement: it included the first requests of the load
+The floor of about 60 ms is probably a flaw of this measurement: it included the first requests of the load
 generator, which wait for connections and for the volumes to be attached. It hides any gain for the
 slow disk and the killed server. The benchmark now skips the first half second.
 

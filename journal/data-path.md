@@ -1,0 +1,82 @@
+# Speed of the data path
+
+The goal was a sixth of Ceph's CPU time and four times its throughput. Both were missed, and the
+changes below gain little over the [first complete commit](first-complete-commit.md).
+[docs/performance.md](../docs/performance.md) has the figures and the machine.
+
+## Roofline
+
+`bench/data_path/roofline.py` times the bare transfers with as many threads as the benchmark has.
+One run, measured; the checksum is computed from 40 GB/s.
+
+| Step | CPU, us | Per read | Per write |
+|---|---|---|---|
+| 64 KiB from or to tmpfs | 16 | 1 | 3 |
+| 64 KiB over loopback TCP, with its small message in the other direction | 46 | 1 | 3 |
+| A small request and response | 21 | 1 | 0 |
+| CRC32C of 64 KiB | 1.7 | 2 | 4 |
+| Total, us | | 87 | 192 |
+
+The mix therefore costs 112 us in transfers alone, and the data path takes 134 to 155 us with
+verification. A sixth of Ceph is about 125 us. 330,000 operations a second on 32 cores allow 97 us,
+which is below what these transfers cost. Getting there needs fewer copies, not faster code around
+them. In profiles of the mix, two thirds of a server's time is in the kernel, the largest entry is the
+kernel's copy, and no function of this project exceeds 3%.
+
+More parallelism makes it worse, which suggests that memory traffic is the limit (1,000 operations a
+second, and CPU us): 6 shards 68-91 at 129-173; 12 shards 107-123 at 150-170; 24 shards 92-113 at
+174-198; 18 shards and 14 clients 103-119 at 227-244; queue depth 128, 82-89 at 196-209. The default
+number of threads stayed.
+
+## Each change by itself
+
+The switches are in commit `e209696` (`EVAC_EXPERIMENTS=NAME`). Measured with `measure.py --seconds 2
+--server-mib 1280 --volume-mib 160 --tmpfs mix --disk`, in three alternating rounds.
+
+| Change | 1,000 operations a second | CPU, us | Decision |
+|---|---|---|---|
+| None | 122 / 85 / 105 | 154 / 213 / 175 | |
+| `huge_tmpfs`: disk files on tmpfs in huge pages | 134 / 86 / 112 | 142 / 208 / 163 | Kept; no effect on real disks |
+| `frame_pool`: LIFO pool of coroutine frames | 127 / 93 / 105 | 147 / 195 / 174 | Kept |
+| `hash_index`: hash lookup of extents | 130 / 89 / 105 | 147 / 202 / 174 | Kept |
+| `reno` instead of BBR | 121 / 101 / 103 | 155 / 182 / 178 | Removed |
+| `share_send`: version queries join a pending send | 118 / 97 / 105 | 158 / 190 / 173 | Removed |
+
+The kept three were no slower in any round and each removes an entry of the profile, but their gains
+of 0 to 10% are smaller than the spread between rounds. A later series, on top of them:
+
+| Change | 1,000 operations a second | CPU, us | Decision |
+|---|---|---|---|
+| None | 109 / 130 / 139 | 155 / 144 / 134 | |
+| `busy_poll`: poll up to 250 us while waits are short | 118 / 138 / 135 | 157 / 140 / 142 | Removed |
+| `eager_send`: send a block before anything else runs | 108 / 128 / 123 | 159 / 146 / 149 | Removed |
+| `short_rounds`: yield after each received block | 104 / 130 / 126 | 165 / 147 / 147 | Removed |
+| All three | 120 / 125 / 114 | 160 / 154 / 166 | |
+
+Two kept changes have no figure of their own from the quiet machine:
+
+- A partial read transfers only its range, which is a sixteenth of the bytes for 4 KiB. Such a read
+  takes 48 us of CPU time, where a whole block took 100 us.
+- Copies use one request of 272 KiB instead of four of 1,088 KiB while a solid-state disk serves
+  clients. The first complete commit drained at 630 to 780 MB/s with a client p99 of 58 to 72 ms.
+
+## Wrong guesses
+
+- **BBR's pacing.** On a loaded machine, `reno` seemed to gain 57%. On the quiet one it gained nothing.
+- **Keeping blocks in the CPU cache.** The loss at queue depth 128 suggested processing each block to
+  completion. It cost throughput, probably because it gives up batching of system calls and wake-ups.
+- **Busy polling.** Unconditional polling saved about 30 us at depth 1 on tmpfs. The adaptive version
+  gained little on the disk, and with it a read from the disk took 370 us of CPU time instead of 230.
+
+## Causes of the misses
+
+| Miss | Cause |
+|---|---|
+| CPU time and throughput | The roofline above. fio's figures are lower than those of `evac bench`; the library copies each block once more and does not use mimalloc, but that share was not measured. |
+| Depth 1 | A request to tmpfs already takes 170 us (read) and 300 us (write), mostly in waking threads, while the disk takes 90 and 150 us. The three copies of a write also share one disk. |
+| NBD | One more transfer of every block, 46 us, on a machine that transfers already limit |
+| Loaded drain | The throttle starts at 16 MB/s per disk whatever the latency ratio, and needs about 3 s to reach the disk's limit, which is most of a 2 GB drain. |
+| 4 KiB writes | The unit of replication is 64 KiB: one read and three whole writes |
+
+Not tried: zero-copy sends, receiving into the caller's buffer, and avoiding the first write to a
+`fallocate`d page without `--prewrite`, whose cost was not measured (`measure.py --prewrite 0`).
