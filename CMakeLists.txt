@@ -6,6 +6,7 @@ include(cmake/dependencies.cmake)
 include(cmake/components.cmake)
 
 # A component may include headers only from the components that it lists, directly or transitively.
+# tools/check_includes.py enforces this.
 evac_add_component(base fmt::fmt spdlog::spdlog Boost::headers PkgConfig::isal Threads::Threads
                    nlohmann_json::nlohmann_json)
 evac_add_component(net evac_base OpenSSL::SSL)
@@ -21,6 +22,7 @@ evac_add_component(controller evac_protocol)
 evac_add_component(nbd evac_client)
 evac_add_component(config evac_protocol tomlplusplus::tomlplusplus)
 evac_add_component(web evac_config)
+evac_add_component(role evac_controller evac_etcd evac_nbd evac_storage evac_web)
 evac_add_component(bench evac_client evac_config PkgConfig::nbd)
 
 enable_testing()

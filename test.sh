@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Usage: ./test.sh [STEP...]
 # Installs the missing Debian packages, builds, and runs the steps:
-#   lint         clang-format, flake8, mypy, shellcheck and eslint
+#   lint         clang-format, component dependencies, flake8, mypy, shellcheck and eslint
 #   unit         the C++ unit tests and the deterministic simulation
 #   spec         the Spin model of the protocol
 #   integration  black-box tests of real processes; PYTEST_ADDOPTS passes options to pytest
@@ -40,7 +40,7 @@ run_sanitizer() {
   EVAC_BINARY=build-$1/bin/evac run_pytest tests/integration/test_cli_lifecycle.py
 }
 
-step_lint() { tools/lint.sh format python shell javascript; }
+step_lint() { tools/lint.sh format includes python shell javascript; }
 step_unit() { run_ctest release build; }
 step_spec() { [[ ! -f spec/check.sh ]] || spec/check.sh; }
 step_integration() { run_pytest tests/integration tests/history; }

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Usage: tools/lint.sh [format|python|shell|javascript|tidy]...
+# Usage: tools/lint.sh [format|includes|python|shell|javascript|tidy]...
 # Runs the named linters, or all of them. `tidy` needs build/compile_commands.json.
 # shellcheck disable=SC2317 # The linters are called by name.
 set -uo pipefail
@@ -15,6 +15,8 @@ lint_format() {
   find_sources -name '*.cc' -o -name '*.h' -o -name '*.c' |
     xargs -0 -P "$(nproc)" -n 16 clang-format-19 --dry-run --Werror
 }
+
+lint_includes() { /usr/bin/python3 tools/check_includes.py; }
 
 # mypy checks each directory alone, because scripts in different ones may have the same name.
 lint_python() {
@@ -41,11 +43,11 @@ lint_tidy() {
     sed '/^[0-9]* warnings\? generated\.$/d'
 }
 
-(($# > 0)) || set -- format python shell javascript tidy
+(($# > 0)) || set -- format includes python shell javascript tidy
 status=0
 for linter in "$@"; do
   if ! declare -F "lint_$linter" >/dev/null; then
-    echo "unknown linter '$linter': expected format, python, shell, javascript or tidy" >&2
+    echo "unknown linter '$linter': expected format, includes, python, shell, javascript or tidy" >&2
     exit 2
   fi
   if ! "lint_$linter"; then

@@ -11,5 +11,4 @@ if(NOT EVAC_SANITIZERS)
   target_link_libraries(evac PRIVATE ${MIMALLOC_LIBRARY})
   set_source_files_properties(run_command.cc PROPERTIES COMPILE_DEFINITIONS EVAC_HAS_MIMALLOC)
 endif()
-target_link_libraries(evac PRIVATE evac_bench evac_config evac_controller evac_etcd evac_nbd
-                      evac_storage evac_web CLI11::CLI11)
+target_link_libraries(evac PRIVATE evac_bench evac_role CLI11::CLI11)

@@ -8,12 +8,12 @@
 
 #include "cli/commands.h"
 #include "cli/output.h"
-#include "config/added_disks.h"
 #include "config/credentials.h"
-#include "config/role_config.h"
 #include "config/text_file.h"
 #include "etcd/etcd_store.h"
 #include "protocol/cluster_network.h"
+#include "role/added_disks.h"
+#include "role/role_config.h"
 #include "web/web_server.h"
 
 namespace evac {

@@ -1,7 +1,7 @@
 #include "cli/cluster_session.h"
 #include "cli/commands.h"
 #include "cli/output.h"
-#include "config/role_config.h"
+#include "role/role_config.h"
 
 namespace evac {
 namespace {

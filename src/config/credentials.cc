@@ -6,7 +6,6 @@
 #include <functional>
 
 #include "config/text_file.h"
-#include "etcd/etcd_member.h"
 #include "map/names.h"
 #include "protocol/access.h"
 

@@ -10,9 +10,6 @@
 
 namespace evac {
 
-/// The role in the certificate of an etcd member.
-inline constexpr const char* kEtcdRole = "etcd";
-
 /// The advertised "host:port" addresses of one etcd member.
 struct EtcdMemberAddresses {
   std::string name;

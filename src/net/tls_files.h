@@ -4,6 +4,9 @@
 
 namespace evac {
 
+/// The role in the certificate of an etcd member.
+inline constexpr const char* kEtcdRole = "etcd";
+
 /// The PEM files of one TLS endpoint.
 struct TlsFiles {
   /// The only certificate authority that the endpoint trusts.

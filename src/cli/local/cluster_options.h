@@ -4,7 +4,7 @@
 #include <span>
 #include <string>
 
-#include "config/role_config.h"
+#include "role/role_config.h"
 
 namespace evac {
 

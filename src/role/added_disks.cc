@@ -1,4 +1,4 @@
-#include "config/added_disks.h"
+#include "role/added_disks.h"
 
 #include <algorithm>
 #include <climits>

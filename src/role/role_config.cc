@@ -1,4 +1,4 @@
-#include "config/role_config.h"
+#include "role/role_config.h"
 
 #include <fmt/format.h>
 #include <sched.h>
