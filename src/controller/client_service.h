@@ -1,7 +1,7 @@
 #pragma once
 
 #include "controller/controller_state.h"
-#include "controller/placement.h"
+#include "controller/replica_replacer.h"
 
 namespace evac {
 
@@ -27,11 +27,6 @@ class ClientService {
   Result<void> authorize_volume(const RpcPeer& peer, VolumeId id) const;
   Task<Result<void>> wait_for_map(Revision minimum_revision);
   Task<Result<Semaphore::Permit>> admit_lookup(size_t item_count);
-  Result<ReplicaSet> choose_set(const ExtentEntry& entry, const PlacementRequest& request) const;
-  Task<Result<ReplicaSet>> choose_set_with_space(const ReplaceReplicaRequest& request,
-                                                 const ObservedEntry& observed);
-  Task<Result<void>> start_replacement(const ReplaceReplicaRequest& request,
-                                       const ObservedEntry& observed);
   Result<LookupExtentsRequest::Response> collect_entries(ExtentId first, uint32_t count) const;
   std::vector<DiskLocation> locate_disks(const auto& disks) const;
 
@@ -40,7 +35,7 @@ class ClientService {
   AdmissionQueue large_lookups_{1, 80ms};
   /// Opening and attaching, which commit to etcd.
   AdmissionQueue volume_requests_{16, 80ms};
-  TaskScope reservations_;
+  ReplicaReplacer replacer_;
 };
 
 }  // namespace evac
