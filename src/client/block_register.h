@@ -1,6 +1,7 @@
 #pragma once
 
 #include "client/extent_cache.h"
+#include "client/hole_query.h"
 #include "protocol/replica_round.h"
 
 namespace evac {
@@ -9,13 +10,6 @@ namespace evac {
 /// I/O timeout. A block number counts from the start of the volume.
 class BlockRegister {
  public:
-  /// Which blocks of a range within one extent are known to read as zeros.
-  struct HoleMap {
-    std::vector<bool> is_hole;
-    /// Every replica answered, so the holes are as durable as an acknowledged write.
-    bool is_saved = false;
-  };
-
   BlockRegister(ClientContext& context, VolumeId volume, uint32_t extent_blocks)
       : context_(context),
         volume_(volume),

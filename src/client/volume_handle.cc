@@ -99,7 +99,7 @@ Task<Result<void>> VolumeHandle::zero_within_extent(uint64_t offset, uint64_t le
   const SplitRange range{offset, length};
   const size_t block_count = range.get_piece_count();
   // Skipping holes keeps the discard of a whole thin volume from storing a version for each block.
-  BlockRegister::HoleMap holes;
+  HoleMap holes;
   if (block_count >= std::min<size_t>(kMinimumBlocksForHoleQuery, blocks_->get_extent_blocks()) &&
       !writer_->has_unsettled_write(offset / kBlockSize, block_count)) {
     holes = EVAC_CO_TRY(
@@ -117,8 +117,7 @@ Task<Result<std::vector<AllocationRange>>> VolumeHandle::get_allocation(uint64_t
                                                                         uint64_t length) {
   EVAC_CO_TRY(validate_range(offset, length));
   const SplitRange extents{offset, length, blocks_->get_extent_blocks() * kBlockSize};
-  std::vector<BlockRegister::HoleMap> maps(
-      std::min(extents.get_piece_count(), kMaximumExtentsPerAllocationQuery));
+  std::vector<HoleMap> maps(std::min(extents.get_piece_count(), kMaximumExtentsPerAllocationQuery));
   EVAC_CO_TRY(co_await run_concurrently(
       maps.size(), kExtentsInParallel, [&](size_t index) -> Task<Result<void>> {
         const SplitRange::Piece piece = extents.get_piece(index);
@@ -131,7 +130,7 @@ Task<Result<std::vector<AllocationRange>>> VolumeHandle::get_allocation(uint64_t
   const SplitRange blocks{offset, length};
   std::vector<AllocationRange> ranges;
   size_t block_index = 0;
-  for (const BlockRegister::HoleMap& map : maps) {
+  for (const HoleMap& map : maps) {
     for (const bool is_hole : map.is_hole) {
       if (ranges.empty() || ranges.back().is_hole != is_hole) ranges.push_back({0, is_hole});
       ranges.back().length += blocks.get_piece(block_index++).length;

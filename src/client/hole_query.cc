@@ -1,0 +1,37 @@
+#include "client/hole_query.h"
+
+#include "protocol/table_set.h"
+
+namespace evac {
+
+Task<Result<HoleMap>> attempt_hole_query(ReplicaRound& round, uint32_t first_index,
+                                         uint32_t count) {
+  constexpr Duration kStragglerTimeout = 50ms;
+  const ExtentEntry& entry = round.get_entry();
+  const DiskList members = entry.get_active_members();
+  TableSet tables;
+  tables.request_tables(round, members, {.first_index = first_index, .block_count = count});
+  while (!round.get_pending_disks().empty() && !round.get_redirect()) {
+    const bool has_quorum = tables.get_quorum(entry).has_read_quorum();
+    const TimePoint deadline = has_quorum ? get_now() + kStragglerTimeout : TimePoint::max();
+    if (!co_await round.wait_for_progress(deadline)) break;
+  }
+  if (!tables.get_quorum(entry).has_read_quorum()) {
+    co_return std::unexpected(round.describe_failure());
+  }
+  HoleMap holes{std::vector(count, true), tables.get_tables().size() == entry.get_members().size()};
+  for (const uint32_t index : tables.get_written_indices()) {
+    const Quorum quorum = tables.get_quorum(entry, index);
+    const Version version = quorum.get_highest_version();
+    const bool is_zero = std::ranges::all_of(tables.get_tables(), [&](const auto& element) {
+      const BlockInfo block = element.second.get_block(index);
+      return block.version == version && block.state == BlockState::zero;
+    });
+    if (index - first_index < count) {
+      holes.is_hole[index - first_index] = is_zero && quorum.is_visible(version);
+    }
+  }
+  co_return holes;
+}
+
+}  // namespace evac

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <vector>
+
+#include "protocol/replica_round.h"
+
+namespace evac {
+
+/// Which blocks of a range within one extent are known to read as zeros.
+struct HoleMap {
+  std::vector<bool> is_hole;
+  /// Every replica answered, so the holes are as durable as an acknowledged write.
+  bool is_saved = false;
+};
+
+/// One attempt, at one epoch, to find the holes among `count` blocks from `first_index`.
+/// The round must not deliver responses after the task completes.
+Task<Result<HoleMap>> attempt_hole_query(ReplicaRound& round, uint32_t first_index, uint32_t count);
+
+}  // namespace evac
