@@ -10,6 +10,7 @@
 #include "etcd/etcd_store.h"
 #include "etcd/gateway_json.h"
 #include "net/tcp.h"
+#include "support/temporary_directory.h"
 #include "unit/net/test_support.h"
 
 namespace evac {

@@ -6,7 +6,7 @@
 
 #include "health/backing_device.h"
 #include "health/command_runner.h"
-#include "unit/health/temporary_directory.h"
+#include "support/temporary_directory.h"
 
 namespace evac {
 namespace {

@@ -1,31 +1,10 @@
 #pragma once
 
-#include <unistd.h>
-
-#include <cstdlib>
-#include <filesystem>
 #include <functional>
 
 #include "net/tcp.h"
 
 namespace evac {
-
-/// A new directory that is deleted with this object.
-class TemporaryDirectory {
- public:
-  TemporaryDirectory() {
-    std::string pattern = std::filesystem::temp_directory_path() / "evac-test-XXXXXX";
-    EVAC_CHECK(::mkdtemp(pattern.data()) != nullptr);
-    path_ = pattern;
-  }
-  TemporaryDirectory(const TemporaryDirectory&) = delete;
-  ~TemporaryDirectory() { std::filesystem::remove_all(path_); }
-
-  const std::filesystem::path& get_path() const { return path_; }
-
- private:
-  std::filesystem::path path_;
-};
 
 /// Returns a loopback address with an unused port below the ephemeral range. Needs an EventLoop.
 inline std::string find_free_address() {

@@ -12,16 +12,26 @@
 
 namespace evac {
 
+/// A new directory that is deleted with this object.
+class TemporaryDirectory {
+ public:
+  TemporaryDirectory() {
+    std::string pattern = testing::TempDir() + "evac-test-XXXXXX";
+    EVAC_CHECK(::mkdtemp(pattern.data()) != nullptr);
+    path_ = pattern;
+  }
+  TemporaryDirectory(const TemporaryDirectory&) = delete;
+  ~TemporaryDirectory() { std::filesystem::remove_all(path_); }
+
+  const std::filesystem::path& get_path() const { return path_; }
+
+ private:
+  std::filesystem::path path_;
+};
+
 /// A fixture with a directory that is deleted after the test.
 class TemporaryDirectoryTest : public testing::Test {
  protected:
-  TemporaryDirectoryTest() {
-    std::string path = testing::TempDir() + "evac-health-XXXXXX";
-    EVAC_CHECK(::mkdtemp(path.data()) != nullptr);
-    directory = path;
-  }
-  ~TemporaryDirectoryTest() override { std::filesystem::remove_all(directory); }
-
   /// Returns the path of the file.
   std::string write_file(const std::string& name, std::string_view text) const {
     std::filesystem::create_directories((directory / name).parent_path());
@@ -29,7 +39,8 @@ class TemporaryDirectoryTest : public testing::Test {
     return directory / name;
   }
 
-  std::filesystem::path directory;
+  TemporaryDirectory directory_owner;
+  const std::filesystem::path directory = directory_owner.get_path();
 };
 
 }  // namespace evac
