@@ -47,7 +47,6 @@ class ScriptedStream final : public Stream {
     is_output_blocked_ = is_blocked;
     changed_.notify_all();
   }
-  size_t get_unread_size() const { return input_.size() - consumed_size_; }
 
   std::string output;
 

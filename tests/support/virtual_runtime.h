@@ -25,6 +25,14 @@ class VirtualRuntime final : public Runtime {
     return std::move(*result);
   }
 
+  void run(Task<void> task) {
+    const auto await_task = [&]() -> Task<bool> {
+      co_await std::move(task);
+      co_return true;
+    };
+    run(await_task());
+  }
+
   void run_for(Duration duration) {
     const TimePoint deadline = now_ + duration;
     for (run_round(); now_ < deadline; run_round()) advance_clock(deadline);

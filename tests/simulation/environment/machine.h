@@ -21,8 +21,6 @@ class Machine {
   Machine(const Machine&) = delete;
 
   const std::string& get_host() const { return host_; }
-  /// Null while the machine is stopped.
-  Process* get_process() const { return process_.get(); }
 
   void stop_process(StopKind kind);
   /// Undoes one stop_process; the last one starts a new process.

@@ -3,32 +3,12 @@
 #include <gmock/gmock.h>
 
 #include "support/memory_volume.h"
+#include "support/virtual_runtime.h"
 
 namespace evac::bench {
 namespace {
 
 using testing::HasSubstr;
-
-/// Time advances only when no coroutine is ready.
-class VirtualRuntime final : public Runtime {
- public:
-  VirtualRuntime() : Runtime(1) {}
-
-  TimePoint get_now() const override { return now_; }
-  WallTime get_wall_time() const override { return WallTime(now_.time_since_epoch()); }
-
-  void run_task(Task<void> task) {
-    TaskScope scope;
-    scope.spawn(std::move(task));
-    for (run_round(); !scope.is_empty(); run_round()) {
-      if (!has_ready()) now_ = std::max(now_, get_next_deadline().value());
-    }
-  }
-
- private:
-  TimePoint now_{1000s};
-  Activation activation_{*this};
-};
 
 Duration draw_delay() { return 1us * get_random().draw_below(2000); }
 
@@ -52,7 +32,7 @@ class VolumeDriverTest : public testing::Test {
         std::make_unique<Verifier>("volume", VerificationOptions(), SequenceFloors(),
                                    get_random()(), get_now().time_since_epoch().count()),
         collector);
-    runtime.run_task(driver.run(is_stop_requested));
+    runtime.run(driver.run(is_stop_requested));
     return collector.access_report([](const Report& report) { return report; });
   }
 
@@ -64,7 +44,7 @@ class VolumeDriverTest : public testing::Test {
     };
   }
 
-  VirtualRuntime runtime;
+  VirtualRuntime runtime{1};
   std::shared_ptr<MemoryVolume> volume = std::make_shared<MemoryVolume>(9 * kBlockSize);
   std::atomic<bool> is_stop_requested = false;
 };
@@ -97,6 +77,7 @@ TEST_F(VolumeDriverTest, VerifiesWholePrefillWithAnotherRequestSize) {
 }
 
 TEST_F(VolumeDriverTest, MeasuresOpenLoopLatencyFromScheduledTime) {
+  const WallTime stall_start = get_wall_time() + 2s;
   stall_for_one_second(get_now() + 2s);
   const Report report = run_workload({.read_share = 1, .rate = 200, .queue_depth = 1});
   const Statistics total = report.get_total();
@@ -104,7 +85,7 @@ TEST_F(VolumeDriverTest, MeasuresOpenLoopLatencyFromScheduledTime) {
   // A tenth of the arrivals fall into the stall, although only one request is sent during it.
   EXPECT_GT(total.reads.get_quantile(0.96), 400ms);
   EXPECT_NEAR(to_seconds(total.longest_stall), 1, 0.05);
-  EXPECT_EQ(report.intervals.at(WallTime(1002s)).reads.latencies.get_count(), 0);
+  EXPECT_EQ(report.intervals.at(stall_start).reads.latencies.get_count(), 0);
   EXPECT_EQ(report.unsent_count, 0);
 }
 

@@ -2,6 +2,7 @@
 
 #include "net/certificates.h"
 #include "rpc_fixture.h"
+#include "support/temporary_directory.h"
 
 namespace evac {
 namespace {

@@ -5,6 +5,7 @@
 #include "config/client_config.h"
 #include "config/config_table.h"
 #include "config/text_file.h"
+#include "support/temporary_directory.h"
 
 namespace evac {
 namespace {
@@ -28,13 +29,6 @@ members = [{name = "a", client = "a:1", peer = "a:2"}, {name = "b", client = "b:
 
 class ConfigTest : public testing::Test {
  protected:
-  void SetUp() override {
-    std::string name = testing::TempDir() + "evac-config-XXXXXX";
-    ASSERT_NE(::mkdtemp(name.data()), nullptr);
-    directory_ = name;
-  }
-  void TearDown() override { std::filesystem::remove_all(directory_); }
-
   std::filesystem::path write_file(const std::string& text, std::string_view name = "role.toml") {
     EXPECT_TRUE(write_text_file(directory_ / name, text));
     return directory_ / name;
@@ -50,7 +44,8 @@ class ConfigTest : public testing::Test {
     return config ? "no error" : config.error().message;
   }
 
-  std::filesystem::path directory_;
+  TemporaryDirectory directory_owner_;
+  const std::filesystem::path directory_ = directory_owner_.get_path();
 };
 
 TEST_F(ConfigTest, LoadsStorageWithRealDisksByDefault) {
