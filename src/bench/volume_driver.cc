@@ -47,8 +47,9 @@ Task<void> VolumeDriver::run(const std::atomic<bool>& is_stop_requested) {
   publish_statistics();
   collector_.access_report([&](Report& report) {
     report.end_time = std::max(report.end_time, collector_.to_wall_time(get_now()));
-    if (is_timed)
+    if (is_timed) {
       report.unsent_count += static_cast<uint64_t>(to_seconds(backlog) * workload_.rate);
+    }
     report.is_incomplete |= !is_timed && generated_count_ < unit_count_;
   });
 }

@@ -66,8 +66,9 @@ Result<void> show_disk(Invocation& invocation, ClusterSession& session,
     const bool is_ordered = record.drain_cause == DrainCause::operator_order;
     rows.push_back({"Drain cause", is_ordered ? "operator order" : "risk score"});
   }
-  if (record.external_risk)
+  if (record.external_risk) {
     rows.push_back({"External risk", fmt::to_string(*record.external_risk)});
+  }
   rows.push_back({"Risk", fmt::format("{:.3f}", disk.risk.risk)});
   for (const std::string& reason : disk.risk.reasons) rows.push_back({"", reason});
   print_result(invocation, convert_to_json(disk), format_table(rows));
@@ -126,8 +127,9 @@ Result<void> import_risk_scores(Invocation& invocation, ClusterSession& session,
                                 const DiskOptions& options) {
   const auto scores =
       parse_risk_scores(EVAC_TRY(read_text_file(options.path, kMaximumRiskScoreBytes)));
-  if (!scores)
+  if (!scores) {
     return make_error(scores.error().code, "{}: {}", options.path, scores.error().message);
+  }
   EVAC_TRY(session.call_controller(SetDiskRiskRequest{*scores}, SetDiskRiskRequest::kTimeout));
   print_result(invocation, {{"score_count", scores->size()}},
                fmt::format("External risk scores imported: {}", scores->size()));

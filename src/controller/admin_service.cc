@@ -172,8 +172,9 @@ Task<Result<EmptyResponse>> AdminService::change_disks(const ChangeDisksRequest&
             if (transaction.conditions.size() == kDisksPerTransaction) continue;
             batch.push_back(id);
             add_guarded_change(transaction, state, encode_record(make_disk_key(id), record));
-            if (!event.empty())
+            if (!event.empty()) {
               transaction.changes.push_back(encode_event(event, id, "by operator order"));
+            }
           }
           return {};
         }));
@@ -228,8 +229,9 @@ Task<Result<ListEventsRequest::Response>> AdminService::list_events(
     const ListEventsRequest& /*request*/) {
   EVAC_CO_TRY(co_await controller_.prepare_read());
   ListEventsRequest::Response response;
-  for (const auto& [key, event] : controller_.get_map().get_events())
+  for (const auto& [key, event] : controller_.get_map().get_events()) {
     response.events.push_back(event);
+  }
   co_return response;
 }
 

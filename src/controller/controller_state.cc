@@ -48,8 +48,9 @@ Task<Result<Revision>> ControllerState::update_map(const RpcServer::Peer& peer,
                                                    MapCache::Builder builder) {
   co_return co_await cache.update(
       [&](const MapState& state, Transaction& transaction) -> Result<void> {
-        if (!peer->is_connected)
+        if (!peer->is_connected) {
           return make_error(ErrorCode::unavailable, "the sender disconnected");
+        }
         return builder(state, transaction);
       });
 }

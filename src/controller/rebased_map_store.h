@@ -13,8 +13,9 @@ class RebasedMapStore final : public MapStore {
 
   Task<Result<Revision>> commit(Transaction transaction) override {
     for (Transaction::Condition& condition : transaction.conditions) {
-      if (condition.revision != Revision::none)
+      if (condition.revision != Revision::none) {
         condition.revision = subtract_base(condition.revision);
+      }
     }
     co_return add_base(EVAC_CO_TRY(co_await store_.commit(std::move(transaction))));
   }

@@ -91,8 +91,9 @@ std::pair<VolumeRecord, std::string> reconcile_volume(const MapState& state, Vol
 Result<ExtentEntry> make_recovered_entry(Placement& placement, Epoch epoch, const DiskList& holders,
                                          const DiskList& failed_disks) {
   DiskList candidates = holders;
-  if (!holders.empty())
+  if (!holders.empty()) {
     candidates.insert(candidates.end(), failed_disks.begin(), failed_disks.end());
+  }
   ExtentEntry entry{epoch, EVAC_TRY(placement.place_new_extent(candidates))};
   for (const DiskId disk : holders) {
     if (entry.has_member(disk)) continue;
@@ -178,8 +179,9 @@ Task<Result<RecoveryService::Inventory>> RecoveryService::collect_inventory() {
   std::vector<DiskRecord> disks;
   std::vector<DiskId> missing;
   for (const FleetDisk& disk : controller_.fleet.get_disks()) {
-    if (disk.record.presence == DiskPresence::failed)
+    if (disk.record.presence == DiskPresence::failed) {
       inventory.failed_disks.push_back(disk.record.id);
+    }
     if (disk.record.is_lost()) continue;
     inventory.listed_disks.insert(disk.record.id);
     disks.push_back(disk.record);
@@ -264,8 +266,9 @@ Task<Result<ReconcileMapRequest::Response>> RecoveryService::reconcile_map(
 
   std::vector<VolumeId> volumes;
   for (const auto& [id, volume] : controller_.get_map().get_volumes()) volumes.push_back(id);
-  for (const VolumeId volume : volumes)
+  for (const VolumeId volume : volumes) {
     EVAC_CO_TRY(co_await rebuild_entries(volume, inventory, peer));
+  }
   EVAC_CO_TRY(co_await controller_.update_map(
       peer, [&](const MapState& state, Transaction& transaction) -> Result<void> {
         ClusterRecord cluster = *state.get_cluster();

@@ -168,8 +168,9 @@ Task<Result<HeartbeatRequest::Response>> ShardService::answer_heartbeat(
     const auto is_served = [&](const DiskReport& report) {
       return !is_revoked(controller_.get_map(), request, report.disk);
     };
-    if (std::ranges::all_of(request.disks, is_served))
+    if (std::ranges::all_of(request.disks, is_served)) {
       co_return std::unexpected(reconciled.error());
+    }
     co_return make_error(ErrorCode::conflict, "the map was restored");
   }
 

@@ -70,10 +70,11 @@ HealthSample SimulatedDevice::get_health_sample() {
 
 Result<void> SimulatedDevice::inject_faults(const FaultInjection& injection) {
   SimulatedFaults faults = faults_;
-  if (injection.heal)
+  if (injection.heal) {
     faults = {.telemetry_seed = faults.telemetry_seed,
               .peak_degradation_level = faults.peak_degradation_level,
               .is_dead = faults.is_dead};
+  }
   if (injection.degrade) faults.degradation_level = ++faults.peak_degradation_level;
   faults.is_dead |= injection.fail;
   EVAC_TRY(assign_rate(faults.read_error_rate, injection.read_error_rate, "read_error_rate"));

@@ -124,8 +124,9 @@ RiskAssessment assess_risk(const HealthHistory& history, const RiskContext& cont
 
   double risk = accumulator.get_risk();
   if (history.is_flagged) {
-    if (risk < kFlagRisk)
+    if (risk < kFlagRisk) {
       accumulator.add_reason(0, "still flagged: the evidence was higher before");
+    }
     risk = std::max(risk, kFlagRisk);
   } else if (!history.acknowledgement) {
     risk = std::min(risk, kMaximumUnflaggedRisk);

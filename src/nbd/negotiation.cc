@@ -204,8 +204,9 @@ Task<void> Negotiation::list_exports(ExportCatalog& catalog) {
   const Result<std::vector<std::string>> names = co_await catalog.list_names();
   if (!names) co_return queue_error(OptionReply::error_policy, names.error().message);
   for (const std::string& name : *names) {
-    if (authorize_export(name))
+    if (authorize_export(name)) {
       queue_reply(OptionReply::server, encode(Uint32(name.size())) + name);
+    }
   }
   queue_reply(OptionReply::acknowledgement);
 }

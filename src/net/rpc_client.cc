@@ -31,8 +31,9 @@ Task<Result<Frame>> RpcClient::exchange_frames(uint16_t method, Encoder request)
 }
 
 void RpcClient::request_reconnect() {
-  if (connection_.is_empty() && get_now() >= next_connect_time_)
+  if (connection_.is_empty() && get_now() >= next_connect_time_) {
     connection_.spawn(run_connection());
+  }
 }
 
 void RpcClient::send_request(PendingCall& call) {

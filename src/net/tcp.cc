@@ -154,8 +154,9 @@ Task<Result<void>> TcpStream::finish_connect() {
   int error_number = 0;
   socklen_t size = sizeof error_number;
   ::getsockopt(socket_.get(), SOL_SOCKET, SO_ERROR, &error_number, &size);
-  if (error_number != 0)
+  if (error_number != 0) {
     co_return make_system_error(ErrorCode::unavailable, "connect", error_number);
+  }
   co_return {};
 }
 

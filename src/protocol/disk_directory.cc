@@ -31,8 +31,9 @@ void DiskDirectory::prefetch_locations(const DiskList& disks) {
 std::vector<DiskLocation> DiskDirectory::list_known_locations(const DiskList& disks) const {
   std::vector<DiskLocation> locations;
   for (const DiskId disk : disks) {
-    if (const RpcClient* connection = find_connection(disk))
+    if (const RpcClient* connection = find_connection(disk)) {
       locations.push_back({disk, connection->get_address()});
+    }
   }
   return locations;
 }

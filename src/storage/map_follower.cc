@@ -55,8 +55,9 @@ void drop_unlisted_extents(HostedDisk& disk, const HeartbeatRequest::Response& s
   for (const auto& [extent, replica] : disk.replicas) {
     if (!listed.contains(extent)) unlisted.push_back(extent);
   }
-  for (const ExtentId extent : unlisted)
+  for (const ExtentId extent : unlisted) {
     disk.apply_entry(extent, std::nullopt, snapshot.revision, true);
+  }
   for (const ExtentId extent : disk.store->list_extents()) {
     if (!disk.replicas.contains(extent)) disk.store->drop_extent(extent);
   }
@@ -86,8 +87,9 @@ void apply_map_update(ShardState& shard, const HeartbeatRequest::Response& updat
   std::erase_if(shard.disks, [](const auto& disk) { return disk->instruction.is_removed; });
   // A redirect names the locations of the new members, so that it works without a controller.
   for (const ExtentUpdate& extent : update.extents) {
-    if (extent.entry && extent.entry->is_moving())
+    if (extent.entry && extent.entry->is_moving()) {
       shard.directory.prefetch_locations(extent.entry->get_members());
+    }
   }
   if (update.revision > shard.revision) shard.advance_time = get_now();
   shard.settings = update.settings;
@@ -147,8 +149,9 @@ Task<void> follow_controller(ShardState& shard, RpcClient& controller) {
     for (size_t index = 0; index < shard.disks.size(); ++index) {
       const DiskInstruction& instruction = update.disks[index];
       if (instruction.is_revoked && !instruction.is_removed &&
-          !shard.disks[index]->store->has_failed())
+          !shard.disks[index]->store->has_failed()) {
         co_return;
+      }
     }
     apply_map_update(shard, update);
   }

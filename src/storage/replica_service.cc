@@ -101,8 +101,9 @@ ReplicaStatus ReplicaService::make_status(const Target& target) const {
     status.newer_entry = departure->second.entry;
     status.map_revision = departure->second.revision;
   }
-  if (status.newer_entry)
+  if (status.newer_entry) {
     status.locations = shard_.directory.list_known_locations(status.newer_entry->get_members());
+  }
   return status;
 }
 
@@ -200,8 +201,9 @@ Task<Result<OfferEntryRequest::Response>> ReplicaService::offer_entry(
   const ReplicaHeader& header = request.header;
   const std::shared_ptr<HostedDisk> disk = EVAC_CO_TRY(find_serving_disk(header.disk));
   const auto name = shard_.volume_names.find(header.extent.volume);
-  if (name != shard_.volume_names.end())
+  if (name != shard_.volume_names.end()) {
     EVAC_CO_TRY(check_volume_access(peer->identity, name->second));
+  }
   // An entry that is not newer than the view could create a replica again that the map has dropped.
   if (get_now() < shard_.advance_time + kMapSilence || header.map_revision <= shard_.revision ||
       (name == shard_.volume_names.end() && is_restricted(peer->identity))) {
@@ -311,8 +313,9 @@ Task<Result<ListExtentsRequest::Response>> ReplicaService::list_extents(
     const ListExtentsRequest& request) {
   // A reconciliation asks before the disk is served.
   const std::shared_ptr<HostedDisk> disk = shard_.find_disk(request.disk);
-  if (disk == nullptr || disk->store->has_failed())
+  if (disk == nullptr || disk->store->has_failed()) {
     co_return std::unexpected(find_serving_disk(request.disk).error());
+  }
   co_return ListExtentsRequest::Response{disk->store->list_extents()};
 }
 

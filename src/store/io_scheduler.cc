@@ -77,8 +77,9 @@ void IoScheduler::Request::record_completion() const {
   if (scheduler_.is_rotational() && is_sequential_) return;
   const TimePoint now = get_now();
   Duration sample = now - start_time;
-  if (!scheduler_.is_rotational())
+  if (!scheduler_.is_rotational()) {
     sample /= std::max<int64_t>(static_cast<int64_t>(size_ / kSlotSize), 1);
+  }
   const bool is_stale = now - scheduler_.last_completion_time_ > kServiceTimeLifetime;
   scheduler_.service_time_ +=
       (sample - scheduler_.service_time_) / (is_stale ? 2 : kServiceTimeSampleCount);
@@ -149,8 +150,9 @@ IoStream* IoScheduler::select_stream() {
   const auto is_waiting = [](const Queue& queue) { return !queue.streams.empty(); };
   auto* const highest = std::find_if(queues_.begin() + 1, queues_.end(), is_waiting);
   if (highest == queues_.end() ||
-      granted_background_count_ >= (is_background_limited() ? 1 : kSolidStateBackgroundDepth))
+      granted_background_count_ >= (is_background_limited() ? 1 : kSolidStateBackgroundDepth)) {
     return client;
+  }
 
   const TimePoint now = get_now();
   const Duration floor_interval =
@@ -164,8 +166,9 @@ IoStream* IoScheduler::select_stream() {
   Queue& queue = starved == queues_.end() ? *highest : *starved;
   IoStream& stream = queue.streams.front();
   stream.is_quantum_forced_ = client != nullptr;
-  if (is_rotational() && (client != nullptr || &queue != highest))
+  if (is_rotational() && (client != nullptr || &queue != highest)) {
     stream.quantum_ = kStarvedQuantum;
+  }
   queue.waiting_since = last_background_grant_time_ = now;
   return &stream;
 }

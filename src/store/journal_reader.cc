@@ -113,8 +113,9 @@ Task<Result<void>> JournalReader::replay_half(uint32_t half, JournalPageHeader f
   Buffer chunk;
   while (tail.page_index < layout_.half_page_count) {
     const uint32_t chunk_index = tail.page_index % kChunkPages;
-    if (chunk_index == 0)
+    if (chunk_index == 0) {
       chunk = co_await read_chunk(half, tail.page_index, layout_.half_page_count);
+    }
     std::optional<StoredPage> page;
     if (!chunk.empty()) page = parse_page(chunk.slice(chunk_index * kPagePairSize, kPageSize));
     if (!page || !continues_journal(*page)) {

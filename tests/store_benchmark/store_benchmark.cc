@@ -112,8 +112,9 @@ class CopyBenchmark {
       const ExtentId source = make_extent(draw_block(false) / size);
       const ExtentId target{VolumeId{2}, target_count_++};
       // Keeps the disk from filling up in a long run.
-      if (target.index >= kBlockCount / size)
+      if (target.index >= kBlockCount / size) {
         store.drop_extent({target.volume, target.index - kBlockCount / size});
+      }
       std::vector<uint32_t> indices;
       for (const BlockInfo& info : store.get_table(source, 0, size)) {
         indices.push_back(info.index);

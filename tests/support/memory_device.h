@@ -95,8 +95,9 @@ class MemoryDevice final : public Device {
     uint64_t page_index = offset / kPageSize;
     for (const Buffer& buffer : buffers) {
       for (size_t position = 0; position < buffer.size(); position += kPageSize, ++page_index) {
-        if (random_.draw_bool(fraction))
+        if (random_.draw_bool(fraction)) {
           disk_->pages[page_index] = buffer.slice(position, kPageSize);
+        }
       }
     }
   }

@@ -156,8 +156,9 @@ Result<void> ClusterLayout::issue_missing_credentials() const {
   std::vector<CertificateRequest> requests;
   if (options_.uses_tls) requests.push_back({{kOperatorRole, kOperatorRole}});
   for (const LocalProcess& process : processes_) {
-    if (!options_.uses_tls && process.role != kEtcdRole && process.role != kControllerRole)
+    if (!options_.uses_tls && process.role != kEtcdRole && process.role != kControllerRole) {
       continue;
+    }
     requests.push_back({{process.role, process.name}});
     if (process.role != kStorageRole) requests.back().hosts = {kHost};
   }

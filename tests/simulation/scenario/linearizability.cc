@@ -156,8 +156,9 @@ class LinearizationSearch {
     uint64_t hash = removed_hash_;
     for (const WriteId id : state.value) hash = mix_bits(hash + id + 1);
     for (const Base& base : state.bases) {
-      for (const WriteId id : base.value)
+      for (const WriteId id : base.value) {
         hash = mix_bits(hash + id + base.replacement_time.count());
+      }
     }
     return hash;
   }

@@ -133,8 +133,9 @@ TEST_F(BlockStoreTest, ZeroBlocksCannotExhaustSpaceForData) {
   uint32_t extent = 1000;
   for (; result; ++extent) {
     std::vector<Block> blocks(kExtentBlocks);
-    for (uint32_t index = 0; index < kExtentBlocks; ++index)
+    for (uint32_t index = 0; index < kExtentBlocks; ++index) {
       blocks[index] = make_zero_block(index, 1);
+    }
     result = write_batch(make_extent(extent), blocks);
   }
   EXPECT_EQ(result.error().code, ErrorCode::no_space);

@@ -59,8 +59,9 @@ class CrashScenario {
       TaskScope clients;
       for (int count = draw_one({1, 4, 16}); count > 0; --count) clients.spawn(run_client());
       const uint64_t end_counter = counter_ + draw_one({3, 30, 300});
-      while (counter_ < end_counter)
+      while (counter_ < end_counter) {
         fixture_.runtime.run_for(Duration(random_.draw_below(2'000'000)));
+      }
     }
   }
 

@@ -88,8 +88,9 @@ TEST_F(StoreFaultTest, LosesNothingAtErrorRateOfOneHalf) {
     ASSERT_TRUE(write_batch(extent_, make_data_blocks(0, 32, counter)));
     for (const Block& block : make_data_blocks(32, 32, counter)) ASSERT_TRUE(write(extent_, block));
     ASSERT_TRUE(reopen());
-    for (uint32_t index = 0; index < 64; ++index)
+    for (uint32_t index = 0; index < 64; ++index) {
       ASSERT_EQ(read(extent_, index).value().version.minor, counter);
+    }
   }
   EXPECT_GT(store->get_statistics().faults.read_errors, 0);
 }
@@ -114,8 +115,9 @@ TEST_F(StoreFaultTest, OpensAndServesNoWrongDataUnderSilentCorruption) {
 }
 
 TEST_F(StoreFaultTest, MarksBlockCorruptWhenDamagedArmedWriteExposesReusedSlot) {
-  for (uint64_t counter = 1; counter <= 2; ++counter)
+  for (uint64_t counter = 1; counter <= 2; ++counter) {
     ASSERT_TRUE(write(extent_, make_data_block(0, counter)));
+  }
   ASSERT_TRUE(write(extent_, make_zero_block(9, 1)));
   const uint64_t journaled_offset = find_slot_offset(0, 2);
   ASSERT_TRUE(write(extent_, make_data_block(0, 3)));
@@ -130,8 +132,9 @@ TEST_F(StoreFaultTest, MarksBlockCorruptWhenDamagedArmedWriteExposesReusedSlot) 
 
 TEST_F(StoreFaultTest, AvoidsSlotThatCannotBeWritten) {
   intercept_request = [&](bool is_write, uint64_t offset, uint64_t /*size*/) -> Result<void> {
-    if (is_write && offset == layout_.get_slot_offset(0))
+    if (is_write && offset == layout_.get_slot_offset(0)) {
       return make_error(ErrorCode::io_error, "bad");
+    }
     return {};
   };
   ASSERT_TRUE(write(extent_, make_data_block(0, 1)));

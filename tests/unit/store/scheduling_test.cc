@@ -91,8 +91,9 @@ TEST_F(StoreSchedulingTest, NoClassStarvesUnderClientSaturation) {
   uint64_t repair_count = 0;
   uint64_t evacuation_count = 0;
   TaskScope scope;
-  for (int count = 0; count < 8; ++count)
+  for (int count = 0; count < 8; ++count) {
     scope.spawn(read_repeatedly(IoPriority::client, 1, client_count));
+  }
   scope.spawn(read_repeatedly(IoPriority::repair, 16, repair_count));
   scope.spawn(read_repeatedly(IoPriority::evacuation, 16, evacuation_count));
   runtime.run_for(10s);
