@@ -41,10 +41,10 @@ void Verifier::acknowledge_write(uint64_t offset, uint64_t sequence) {
     }
   }
   history.writes.erase(kept_end, history.writes.end());
-  forget_superseded_writes();
+  erase_superseded_writes();
 }
 
-void Verifier::forget_superseded_writes() {
+void Verifier::erase_superseded_writes() {
   const uint64_t oldest_tick = pending_reads_.empty() ? kNever : pending_reads_.front().start_tick;
   while (!superseded_writes_.empty() && superseded_writes_.front().tick < oldest_tick) {
     superseded_writes_.pop_front();

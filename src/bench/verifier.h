@@ -74,7 +74,7 @@ class Verifier {
                                uint64_t read_tick) const;
   Result<void> check_earlier_write(uint64_t offset, const SectorHeader& header,
                                    const UnitHistory& history, uint64_t read_tick) const;
-  void forget_superseded_writes();
+  void erase_superseded_writes();
 
   uint64_t volume_tag_;
   VerificationOptions options_;

@@ -236,7 +236,7 @@ void register_disk_commands(Command root) {
                    "evac disk undrain disk-1",
                    make_change_function(DiskAction::undrain, "Returned to service"));
   register_add_command(group);
-  add_list_command("remove", "Forget drained or failed disks", "evac disk remove disk-1",
+  add_list_command("remove", "Unregister drained or failed disks", "evac disk remove disk-1",
                    make_change_function(DiskAction::remove, "Removed"));
   add_list_command("fail", "Confirm that offline disks are powered off or destroyed",
                    "evac disk fail disk-1",

@@ -1,6 +1,5 @@
 #include <sys/resource.h>
 
-#include <array>
 #include <csignal>
 
 #include "cli/commands.h"

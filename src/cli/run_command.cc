@@ -32,7 +32,7 @@ Task<Result<std::unique_ptr<BlockStore>>> open_store(const StorageConfig& config
   if (!contains_disk_path(config.first_shard.disks, disk.path)) {
     Result<void> result;
     co_await EventLoop::get_current().run_blocking(
-        [&] { result = remember_added_disk(config.data_directory, store->get_uuid(), disk.path); });
+        [&] { result = record_added_disk(config.data_directory, store->get_uuid(), disk.path); });
     EVAC_CO_TRY(result);
   }
   co_return store;

@@ -197,15 +197,16 @@ class ClusterChecker {
     if (!stored) co_return {};  // Reported for each extent that the disk should hold.
     std::erase_if(stored->extents,
                   [&](ExtentId extent) { return recorded_.contains({disk.id, extent}); });
-    std::set<ExtentId> suspects;
+    std::set<ExtentId> unrecorded_extents;
     for (const ExtentId extent : stored->extents) {
-      if (!EVAC_CO_TRY(co_await is_recorded(disk.id, extent))) suspects.insert(extent);
+      if (!EVAC_CO_TRY(co_await is_recorded(disk.id, extent))) unrecorded_extents.insert(extent);
     }
-    if (suspects.empty()) co_return {};
+    if (unrecorded_extents.empty()) co_return {};
     co_await sleep_for(kSettleTime);
     stored = co_await connection.call(ListExtentsRequest{disk.id});
     for (const ExtentId extent : stored ? stored->extents : std::vector<ExtentId>()) {
-      if (suspects.contains(extent) && !EVAC_CO_TRY(co_await is_recorded(disk.id, extent))) {
+      if (unrecorded_extents.contains(extent) &&
+          !EVAC_CO_TRY(co_await is_recorded(disk.id, extent))) {
         add_error(
             fmt::format("{} holds extent={}, which the map does not record", disk.id, extent));
       }

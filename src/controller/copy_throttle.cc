@@ -66,16 +66,16 @@ double CopyThrottle::update_rate(const Observation& observation) {
 
   is_probing_ = !is_idle && observation.has_throttled_moves && !observation.has_unthrottled_moves &&
                 (is_probing_ || is_probe_due(observation));
-  const bool is_quiet =
+  const bool is_copy_idle =
       is_probing_ || (!observation.has_throttled_moves && !observation.has_unthrottled_moves);
-  if (std::exchange(was_quiet_, is_quiet) != is_quiet) {
-    restart_windows(is_quiet ? now + kSettlingTime : now);
+  if (std::exchange(was_copy_idle_, is_copy_idle) != is_copy_idle) {
+    restart_windows(is_copy_idle ? now + kSettlingTime : now);
   } else if (now > loops_[0].window_start) {
     loops_[0].window.merge(observation.latencies.reads);
     loops_[1].window.merge(observation.latencies.writes);
   }
 
-  if (!is_quiet) {
+  if (!is_copy_idle) {
     for (Loop& loop : loops_) adjust_rate(loop, observation);
     highest_rate_ = std::max(highest_rate_, get_rate());
   } else if (now >= loops_[0].window_start + kMeasurementTime) {

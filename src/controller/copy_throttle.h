@@ -55,7 +55,7 @@ class CopyThrottle {
 
   std::array<Loop, 2> loops_;
   bool is_probing_ = false;
-  bool was_quiet_ = true;
+  bool was_copy_idle_ = true;
   /// When the baseline was last measured, and the highest rate since.
   std::optional<TimePoint> baseline_time_;
   double highest_rate_ = 0;

@@ -219,9 +219,9 @@ Task<void> MoveScheduler::run_move(ExtentId extent, RunningMove& running) {
   progressed_.notify_all();
   if (result) {
     const auto deferral = deferrals_.find(extent);
-    if (deferral != deferrals_.end() && deferral->second.obstacle &&
-        deferral->second.obstacle->code == ErrorCode::no_space) {
-      deferral->second.obstacle.reset();
+    if (deferral != deferrals_.end() && deferral->second.blocking_error &&
+        deferral->second.blocking_error->code == ErrorCode::no_space) {
+      deferral->second.blocking_error.reset();
     }
     result = co_await running.move.execute();
   }
@@ -246,7 +246,7 @@ void MoveScheduler::defer_extent(ExtentId extent, const ExtentMove& move, const 
   }
   const bool is_blocked = error.code == ErrorCode::no_space || error.code == ErrorCode::corrupt ||
                           deferral.failure_count >= kBlockingFailureCount;
-  deferral.obstacle = is_blocked ? std::optional(error) : std::nullopt;
+  deferral.blocking_error = is_blocked ? std::optional(error) : std::nullopt;
   log_message(deferral.failure_count == kBlockingFailureCount && error.code != ErrorCode::no_space
                   ? LogLevel::warning
                   : LogLevel::debug,
@@ -273,9 +273,9 @@ uint64_t MoveScheduler::count_copies_to_replace(ExtentId extent) const {
 BlockedWork MoveScheduler::summarize_blocked_work() const {
   BlockedWork blocked;
   for (const auto& [extent, deferral] : deferrals_) {
-    if (!deferral.obstacle) continue;
-    if (blocked.extent_count++ == 0) blocked.reason = deferral.obstacle->message;
-    if (deferral.obstacle->code == ErrorCode::no_space) {
+    if (!deferral.blocking_error) continue;
+    if (blocked.extent_count++ == 0) blocked.reason = deferral.blocking_error->message;
+    if (deferral.blocking_error->code == ErrorCode::no_space) {
       blocked.byte_count += deferral.size_bytes.value_or(0) * count_copies_to_replace(extent);
     }
   }

@@ -34,7 +34,7 @@ class MoveScheduler {
     uint32_t failure_count = 0;
     std::optional<uint64_t> size_bytes;
     /// Set if waiting alone will not help.
-    std::optional<Error> obstacle;
+    std::optional<Error> blocking_error;
   };
 
   std::optional<Urgency> classify(ExtentId extent) const;

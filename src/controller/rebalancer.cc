@@ -29,14 +29,14 @@ Task<void> Rebalancer::run() {
     }
     if (!has_moves()) continue;
     while (has_moves()) co_await sleep_for(kRoundInterval / 10);
-    if (completed_count_ == 0) next_round_time_ = get_now() + kQuietTime;
+    if (completed_count_ == 0) next_round_time_ = get_now() + kIdleTime;
   }
 }
 
 void Rebalancer::interrupt_moves() {
   moves_.cancel_all();
   moving_extents_.clear();
-  next_round_time_ = get_now() + kQuietTime;
+  next_round_time_ = get_now() + kIdleTime;
 }
 
 Task<void> Rebalancer::run_move(RebalanceSelector::Proposal proposal) {

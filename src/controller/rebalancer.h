@@ -16,20 +16,20 @@ class Rebalancer {
       : controller_(controller), selector_(controller.fleet, controller.get_map()) {}
 
   Task<void> run();
-  /// Abandons the running moves, and starts none until the fleet has been quiet for a while.
+  /// Abandons the running moves, and starts none until the fleet has been idle for kIdleTime.
   void interrupt_moves();
   bool is_moving(ExtentId extent) const { return moving_extents_.contains(extent); }
   bool has_moves() const { return !moving_extents_.empty(); }
 
  private:
-  static constexpr Duration kQuietTime = 15s;
+  static constexpr Duration kIdleTime = 15s;
 
   Task<void> run_move(RebalanceSelector::Proposal proposal);
   bool accept_move(const RebalanceSelector::Proposal& proposal, uint64_t size_bytes);
 
   ControllerState& controller_;
   RebalanceSelector selector_;
-  TimePoint next_round_time_ = get_now() + kQuietTime;
+  TimePoint next_round_time_ = get_now() + kIdleTime;
   ExtentSet moving_extents_;
   /// The fill levels that the moves which this round has accepted so far will leave.
   std::map<DiskId, double> fill_levels_;

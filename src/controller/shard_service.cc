@@ -183,14 +183,14 @@ Task<Result<HeartbeatRequest::Response>> ShardService::answer_heartbeat(
     const Semaphore::Permit permit = EVAC_CO_TRY(co_await snapshots_.admit_request());
     co_return make_update(request);
   }
-  if (!request.needs_snapshot && !co_await wait_for_news(request, *session, deadline)) {
+  if (!request.needs_snapshot && !co_await wait_for_update(request, *session, deadline)) {
     co_return make_error(ErrorCode::retry, "the heartbeat was superseded");
   }
   co_return make_update(request);
 }
 
-Task<bool> ShardService::wait_for_news(const HeartbeatRequest& request, ShardSession& session,
-                                       TimePoint deadline) {
+Task<bool> ShardService::wait_for_update(const HeartbeatRequest& request, ShardSession& session,
+                                         TimePoint deadline) {
   const uint64_t heartbeat_count = session.heartbeat_count;
   const MapState& state = controller_.get_map();
   if (request.awaited_revision > request.revision) {

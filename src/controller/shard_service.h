@@ -17,8 +17,8 @@ class ShardService {
   Task<Result<HeartbeatRequest::Response>> answer_heartbeat(const HeartbeatRequest& request,
                                                             const RpcServer::Peer& peer);
   /// Returns false if the shard has sent another heartbeat meanwhile.
-  Task<bool> wait_for_news(const HeartbeatRequest& request, ShardSession& session,
-                           TimePoint deadline);
+  Task<bool> wait_for_update(const HeartbeatRequest& request, ShardSession& session,
+                             TimePoint deadline);
   HeartbeatRequest::Response make_update(const HeartbeatRequest& request) const;
 
   ControllerState& controller_;

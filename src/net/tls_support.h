@@ -6,7 +6,7 @@
 
 #include "base/result.h"
 
-/// OpenSSL helpers of tls.cc and certificates.cc.
+/// OpenSSL utilities of tls.cc and certificates.cc.
 namespace evac {
 
 template <auto Free>

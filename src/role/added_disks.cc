@@ -18,8 +18,8 @@ bool contains_disk_path(const std::vector<DiskSpecification>& disks, const std::
   return std::ranges::find(disks, path, &DiskSpecification::path) != disks.end();
 }
 
-Result<void> remember_added_disk(const std::filesystem::path& data_directory, Uuid disk,
-                                 const std::string& path) {
+Result<void> record_added_disk(const std::filesystem::path& data_directory, Uuid disk,
+                               const std::string& path) {
   EVAC_TRY(create_private_directory(data_directory / kDirectoryName));
   return write_text_file(data_directory / kDirectoryName / fmt::format("{}", disk), path);
 }

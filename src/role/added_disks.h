@@ -9,10 +9,10 @@
 namespace evac {
 
 /// Thread-safe for distinct disks.
-Result<void> remember_added_disk(const std::filesystem::path& data_directory, Uuid disk,
-                                 const std::string& path);
+Result<void> record_added_disk(const std::filesystem::path& data_directory, Uuid disk,
+                               const std::string& path);
 
-/// Appends the remembered disks that still exist and that `disks` does not name.
+/// Appends the recorded disks that still exist and that `disks` does not name.
 Result<void> append_added_disks(const std::filesystem::path& data_directory,
                                 std::vector<DiskSpecification>& disks);
 

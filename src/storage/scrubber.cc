@@ -8,7 +8,7 @@ constexpr double kMinimumBytesPerSecond = 1 * kMiB;
 /// The rate for fresh copies, and for a disk on which damage has been found.
 constexpr double kUrgentBytesPerSecond = 8 * kMiB;
 /// The scrubber leaves a disk to the copies until it has had none for this long.
-constexpr Duration kCopyQuietTime = 2s;
+constexpr Duration kDelayAfterCopy = 2s;
 constexpr Duration kIdleInterval = 1s;
 /// A disk that takes less than this to scrub is scrubbed this often, whatever the scrub period.
 constexpr Duration kMaximumPassInterval = 1h;
@@ -42,7 +42,7 @@ Task<std::vector<uint32_t>> scrub_extent(const ShardState& shard, HostedDisk& di
     if (get_bytes_per_second) {
       const auto byte_count = static_cast<double>(indices.size() * kBlockSize);
       co_await sleep_for(from_seconds(byte_count / get_bytes_per_second()));
-      while (get_now() < disk.last_copy_time + kCopyQuietTime) co_await sleep_for(kIdleInterval);
+      while (get_now() < disk.last_copy_time + kDelayAfterCopy) co_await sleep_for(kIdleInterval);
     }
     for (const Block& block :
          co_await disk.store->read_blocks(extent, indices, IoPriority::scrub)) {

@@ -80,7 +80,7 @@ class BlockStore {
   virtual Result<std::unique_ptr<Reservation>> reserve_space(ExtentId extent, uint32_t block_count,
                                                              SpaceClass space_class) = 0;
 
-  /// Forgets the extent at once and fails its incomplete writes. It may be written again
+  /// Removes the extent at once and fails its incomplete writes. It may be written again
   /// immediately, and starts empty. The deletion becomes durable in the background, before the
   /// space is reused and before any later write to the extent completes.
   virtual void drop_extent(ExtentId extent) = 0;

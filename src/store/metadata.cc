@@ -100,7 +100,7 @@ Result<JournalPosition> Metadata::write_zero(BlockKey key, Version version,
 }
 
 void Metadata::drop_extent(ExtentId extent) {
-  allocator_.forget_extent(extent);
+  allocator_.erase_home_zone(extent);
   PendingDrop drop;
   const ExtentIndex* entries = index_.find_extent(extent);
   bool has_records = entries != nullptr;

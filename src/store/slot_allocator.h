@@ -36,7 +36,7 @@ class SlotAllocator {
 
   void take_slot(uint32_t slot);
   void free_slot(uint32_t slot);
-  void forget_extent(ExtentId extent) { home_zones_.erase(extent); }
+  void erase_home_zone(ExtentId extent) { home_zones_.erase(extent); }
 
  private:
   struct Zone {

@@ -110,7 +110,7 @@ def test_finds_one_stale_read_among_a_million_operations_on_one_block():
     assert "write_id=399999" in violation
 
 
-def test_clock_error_excuses_only_reordering_within_that_error():
+def test_clock_error_permits_only_reordering_within_that_error():
     operations = [make_write(1, 0, 10), make_read(0, 20, 30)]
     assert check_history(operations, clock_error_ns=9).violations
     assert not check_history(operations, clock_error_ns=10).violations

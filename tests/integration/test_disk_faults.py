@@ -47,8 +47,8 @@ def test_dead_disk_is_repaired_and_stays_dead(cluster):
         assert cluster.get_disk(disk["id"])["state"] == "failed"
 
 
-@pytest.mark.parametrize("victim", ["target", "source"])
-def test_move_survives_death_of_disk(start_cluster, victim):
+@pytest.mark.parametrize("failed_role", ["target", "source"])
+def test_move_survives_death_of_disk(start_cluster, failed_role):
     # With four disks, the target is the one disk that holds no copy.
     cluster = start_cluster(servers=4, racks=4, disks_per_server=1, extent_size="4MiB")
     with record_load(cluster, volume_size=4 * MIB) as load, require_two_copies(cluster):
@@ -56,7 +56,7 @@ def test_move_survives_death_of_disk(start_cluster, victim):
         used_before = get_used_bytes(cluster)
         replica_ids = cluster.locate_block("ordinary", 0)["disks"]
         (target_id,) = set(cluster.list_disk_ids()) - set(replica_ids)
-        dead_disk = cluster.get_disk(target_id if victim == "target" else replica_ids[1])
+        dead_disk = cluster.get_disk(target_id if failed_role == "target" else replica_ids[1])
         start_slow_move(cluster, replica_ids[0])
         cluster.run("sim", "fail", dead_disk["id"])
         cluster.wait_for_disk_state(dead_disk["id"], "failed")

@@ -8,8 +8,8 @@ from polling import wait_until
 from recorded_load import record_load
 from volume_data import assert_contents, assert_three_copies, create_filled_volume, get_used_bytes
 
-# Longer than the time for which the fleet must be quiet before rebalancing starts.
-QUIET_SECONDS = 17
+# Longer than the time for which the fleet must be idle before rebalancing starts.
+IDLE_SECONDS = 17
 PLANNED_FILL_LIMIT = 0.82
 
 
@@ -97,7 +97,7 @@ def test_rebalancing_fills_a_new_disk_and_then_stops(start_cluster):
     with record_load(cluster), require_two_copies(cluster):
         cluster.run("evacuation", "pause")
         new_id = cluster.run("disk", "add", "--server", "storage-0").stdout.strip()
-        time.sleep(QUIET_SECONDS)
+        time.sleep(IDLE_SECONDS)
         assert cluster.get_disk(new_id)["extent_count"] == 0
         cluster.run("evacuation", "resume")
 

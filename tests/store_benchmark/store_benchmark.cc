@@ -5,7 +5,6 @@
 #include <cmath>
 #include <ctime>
 #include <filesystem>
-#include <numeric>
 
 #include "base/event_loop.h"
 #include "support/store_fixture.h"

@@ -50,7 +50,7 @@ std::optional<Version> CopyMonitor::find_write_version(const BlockRecord& block,
   return std::nullopt;
 }
 
-void CopyMonitor::forget_volume(VolumeId volume) {
+void CopyMonitor::remove_volume(VolumeId volume) {
   deleted_volumes_.insert(volume);
   std::erase_if(blocks_, [&](const auto& block) { return block.first.extent.volume == volume; });
 }
@@ -59,14 +59,14 @@ void CopyMonitor::check_all_blocks() {
   for (const auto& [address, block] : blocks_) check_block(address, block);
 }
 
-void CopyMonitor::excuse_disk(Uuid disk) {
+void CopyMonitor::exempt_disk(Uuid disk) {
   DiskContents& contents = disks_.at(disk);
-  if (!contents.excused_versions) contents.excused_versions.emplace();
-  update_excused_versions(contents);
+  if (!contents.exempt_versions) contents.exempt_versions.emplace();
+  update_exempt_versions(contents);
 }
 
 void CopyMonitor::record_data_loss(Uuid disk) {
-  excuse_disk(disk);
+  exempt_disk(disk);
   disks_.at(disk).is_lost = true;
 }
 
@@ -77,8 +77,8 @@ bool CopyMonitor::is_fully_replicated() {
   return true;
 }
 
-void CopyMonitor::end_excuses() {
-  for (auto& [uuid, disk] : disks_) disk.excused_versions.reset();
+void CopyMonitor::clear_exemptions() {
+  for (auto& [uuid, disk] : disks_) disk.exempt_versions.reset();
 }
 
 Result<void> CopyMonitor::check_space() const {
@@ -114,7 +114,7 @@ void CopyMonitor::observe_open(BlockStore& store) {
 
 void CopyMonitor::observe_close(BlockStore& store) {
   DiskContents& disk = disks_.at(store.get_uuid());
-  update_excused_versions(disk);
+  update_exempt_versions(disk);
   for (const auto& [address, block] : blocks_) {
     disk.closed_versions[address] = get_durable_version(disk, address);
   }
@@ -147,7 +147,7 @@ void CopyMonitor::observe_read(ExtentId extent, const Block& block) {
 }
 
 void CopyMonitor::observe_change(BlockStore& store, ExtentId extent) {
-  update_excused_versions(disks_.at(store.get_uuid()));
+  update_exempt_versions(disks_.at(store.get_uuid()));
   for (auto block = blocks_.lower_bound({extent, 0});
        block != blocks_.end() && block->first.extent == extent; ++block) {
     check_block(block->first, block->second);
@@ -157,33 +157,33 @@ void CopyMonitor::observe_change(BlockStore& store, ExtentId extent) {
 Version CopyMonitor::get_durable_version(const DiskContents& disk, BlockAddress address) {
   if (disk.store == nullptr) return find_version(disk.closed_versions, address);
   const BlockInfo info = disk.store->get_block_info(address.extent, address.index);
-  return info.state == BlockState::corrupt && !disk.excused_versions ? Version{} : info.version;
+  return info.state == BlockState::corrupt && !disk.exempt_versions ? Version{} : info.version;
 }
 
-void CopyMonitor::update_excused_versions(DiskContents& disk) {
-  if (!disk.excused_versions) return;
+void CopyMonitor::update_exempt_versions(DiskContents& disk) {
+  if (!disk.exempt_versions) return;
   for (const auto& [address, block] : blocks_) {
-    Version& version = (*disk.excused_versions)[address];
+    Version& version = (*disk.exempt_versions)[address];
     version = std::max(version, get_durable_version(disk, address));
   }
 }
 
-size_t CopyMonitor::count_copies(BlockAddress address, Version version, bool counts_excused) {
+size_t CopyMonitor::count_copies(BlockAddress address, Version version, bool counts_exempt) {
   if (version == Version{}) return kReplicaCount;
   const ExtentEntry* entry = map_.find_entry(address.extent);
   if (entry == nullptr) return 0;
   size_t copy_count = 0;
   for (const DiskId id : entry->get_members()) {
     const DiskContents& disk = disks_.at(map_.get_disks().at(id).uuid);
-    if (disk.is_lost || (disk.excused_versions && counts_excused)) continue;
+    if (disk.is_lost || (disk.exempt_versions && counts_exempt)) continue;
     const bool is_corrupt =
         disk.store != nullptr &&
         disk.store->get_block_info(address.extent, address.index).state == BlockState::corrupt;
     if (!is_corrupt && get_durable_version(disk, address) >= version) ++copy_count;
   }
   for (const auto& [uuid, disk] : disks_) {
-    if (!disk.excused_versions || !counts_excused) continue;
-    if (std::max(find_version(*disk.excused_versions, address),
+    if (!disk.exempt_versions || !counts_exempt) continue;
+    if (std::max(find_version(*disk.exempt_versions, address),
                  get_durable_version(disk, address)) >= version) {
       ++copy_count;
     }

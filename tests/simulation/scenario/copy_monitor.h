@@ -21,23 +21,23 @@ struct BlockAddress {
 /// Checks, at every acknowledgement and after every step of a store or of the map, that the latest
 /// acknowledged write of each block is durable on three disks that the map records.
 ///
-/// A disk whose data the test itself destroys is *excused*: it counts as a copy of whatever it has
-/// ever held, even outside the map. With one excused disk, two real copies thus remain.
+/// A disk whose data the test itself destroys is *exempt*: it counts as a copy of whatever it has
+/// ever held, even outside the map. With one exempt disk, two real copies thus remain.
 class CopyMonitor : public StoreObserver {
  public:
   CopyMonitor(Simulator& simulator, const MapState& map) : simulator_(simulator), map_(map) {}
 
   /// The write `id`, which a client started at `start`, has just been acknowledged.
   void record_acknowledgement(BlockAddress address, WriteId id, Duration start);
-  void forget_volume(VolumeId volume);
+  void remove_volume(VolumeId volume);
   void check_all_blocks();
 
-  void excuse_disk(Uuid disk);
+  void exempt_disk(Uuid disk);
   /// From now on the disk holds nothing, unless a store opens it again.
   void record_data_loss(Uuid disk);
-  /// True if every block has three copies without the excuses.
+  /// True if every block has three copies without the exemptions.
   bool is_fully_replicated();
-  void end_excuses();
+  void clear_exemptions();
   /// Returns an error if an open store holds space that the map does not account for.
   Result<void> check_space() const;
 
@@ -66,15 +66,15 @@ class CopyMonitor : public StoreObserver {
     bool is_lost = false;
     /// What the store reported when it was closed.
     std::map<BlockAddress, Version> closed_versions;
-    /// Present while the disk is excused: the highest versions that it has reported.
-    std::optional<std::map<BlockAddress, Version>> excused_versions;
+    /// Present while the disk is exempt: the highest versions that it has reported.
+    std::optional<std::map<BlockAddress, Version>> exempt_versions;
   };
 
   static std::optional<Version> find_write_version(const BlockRecord& block, WriteId id,
                                                    Duration start);
   static Version get_durable_version(const DiskContents& disk, BlockAddress address);
-  void update_excused_versions(DiskContents& disk);
-  size_t count_copies(BlockAddress address, Version version, bool counts_excused);
+  void update_exempt_versions(DiskContents& disk);
+  size_t count_copies(BlockAddress address, Version version, bool counts_exempt);
   void check_block(BlockAddress address, const BlockRecord& block);
 
   Simulator& simulator_;

@@ -9,133 +9,133 @@ constexpr Duration kPollInterval = 250ms;
 
 }  // namespace
 
-Task<void> DiskFaults::kill_disk() { return kill_victims(draw_victims(1)); }
+Task<void> DiskFaults::kill_disk() { return kill_targets(draw_targets(1)); }
 
 Task<void> DiskFaults::kill_two_disks() {
-  std::vector<Victim> victims = draw_victims(2);
-  if (victims.size() == 2) testbed_.workload.record_double_loss();
-  co_await kill_victims(std::move(victims));
+  std::vector<Target> targets = draw_targets(2);
+  if (targets.size() == 2) testbed_.workload.record_double_loss();
+  co_await kill_targets(std::move(targets));
 }
 
 Task<void> DiskFaults::empty_disk() {
-  for (const Victim& victim : draw_victims(1)) {
-    log_message(LogLevel::debug, "fault: emptying {}", victim.record.id);
-    testbed_.monitor.record_data_loss(victim.record.uuid);
-    co_await restart_server(victim, [&] { testbed_.cluster.replace_disk(*victim.slot); });
-    co_await wait_until_recorded(victim, true);
+  for (const Target& target : draw_targets(1)) {
+    log_message(LogLevel::debug, "fault: emptying {}", target.record.id);
+    testbed_.monitor.record_data_loss(target.record.uuid);
+    co_await restart_server(target, [&] { testbed_.cluster.replace_disk(*target.slot); });
+    co_await wait_until_recorded(target, true);
     co_await wait_until_healthy();
   }
 }
 
 Task<void> DiskFaults::roll_back_disk() {
-  for (Victim& victim : draw_victims(1)) {
-    MemoryDisk old_image = *victim.slot->image;
+  for (Target& target : draw_targets(1)) {
+    MemoryDisk old_image = *target.slot->image;
     co_await sleep_for(simulator_.draw_duration(10ms, testbed_.plan.fault_phase / 3));
     co_await wait_for_burst(simulator_, testbed_.plan);
     // The answers that the disk gives now meet their peers' answers only after the rollback.
     TaskScope delay;
     if (simulator_.get_random().draw_bool(0.5)) {
-      delay.spawn(process_faults_.delay_other_requests(testbed_.get_server(*victim.slot)));
+      delay.spawn(process_faults_.delay_other_requests(testbed_.get_server(*target.slot)));
       co_await sleep_for(simulator_.draw_duration(1ms, 50ms));
     }
-    log_message(LogLevel::debug, "fault: rolling back {}", victim.record.id);
-    victim.record = testbed_.map.get_disks().at(victim.record.id);
-    testbed_.monitor.record_data_loss(victim.record.uuid);
-    co_await restart_server(victim, [&] { *victim.slot->image = std::move(old_image); });
-    co_await wait_until_recorded(victim, false);
+    log_message(LogLevel::debug, "fault: rolling back {}", target.record.id);
+    target.record = testbed_.map.get_disks().at(target.record.id);
+    testbed_.monitor.record_data_loss(target.record.uuid);
+    co_await restart_server(target, [&] { *target.slot->image = std::move(old_image); });
+    co_await wait_until_recorded(target, false);
     co_await wait_until_healthy();
   }
 }
 
 Task<void> DiskFaults::swap_disks() {
-  const std::vector<Victim> victims = draw_victims(2);
-  if (victims.size() < 2) co_return;
-  log_message(LogLevel::debug, "fault: swapping {} and {}", victims[0].record.id,
-              victims[1].record.id);
+  const std::vector<Target> targets = draw_targets(2);
+  if (targets.size() < 2) co_return;
+  log_message(LogLevel::debug, "fault: swapping {} and {}", targets[0].record.id,
+              targets[1].record.id);
   TaskScope restarts;
-  restarts.spawn(restart_server(victims[0], [] {}));
-  restarts.spawn(restart_server(victims[1], [&] {
-    std::swap(victims[0].slot->image, victims[1].slot->image);
-    std::swap(victims[0].slot->faults.telemetry_seed, victims[1].slot->faults.telemetry_seed);
+  restarts.spawn(restart_server(targets[0], [] {}));
+  restarts.spawn(restart_server(targets[1], [&] {
+    std::swap(targets[0].slot->image, targets[1].slot->image);
+    std::swap(targets[0].slot->faults.telemetry_seed, targets[1].slot->faults.telemetry_seed);
   }));
   co_await restarts.join();
-  for (const Victim& victim : victims) co_await wait_until_recorded(victim, false);
+  for (const Target& target : targets) co_await wait_until_recorded(target, false);
   co_await wait_until_healthy();
 }
 
 Task<void> DiskFaults::confirm_disk_failure() {
-  const std::vector<Victim> victims = draw_victims(1 + simulator_.get_random().draw_below(2));
-  if (victims.size() == 2) testbed_.workload.record_double_loss();
+  const std::vector<Target> targets = draw_targets(1 + simulator_.get_random().draw_below(2));
+  if (targets.size() == 2) testbed_.workload.record_double_loss();
   TaskScope outages;
-  for (const Victim& victim : victims) outages.spawn(hold_confirmed_failure(victim));
+  for (const Target& target : targets) outages.spawn(hold_confirmed_failure(target));
   co_await outages.join();
   co_await wait_until_healthy();
 }
 
-Task<void> DiskFaults::hold_confirmed_failure(const Victim& victim) {
-  log_message(LogLevel::debug, "fault: confirming the failure of {}", victim.record.id);
-  Machine& server = testbed_.get_server(*victim.slot);
+Task<void> DiskFaults::hold_confirmed_failure(const Target& target) {
+  log_message(LogLevel::debug, "fault: confirming the failure of {}", target.record.id);
+  Machine& server = testbed_.get_server(*target.slot);
   server.stop_process(StopKind::power_loss);
   const ScopeExit start([&] { server.start_process(); });
   co_await sleep_for(1s);
   std::ignore = co_await controllers_.call(
-      ChangeDisksRequest{DiskAction::mark_failed, {victim.record.id}}, 1s);
+      ChangeDisksRequest{DiskAction::mark_failed, {target.record.id}}, 1s);
   co_await process_faults_.sleep_for_fault();
 }
 
 Task<void> DiskFaults::fail_disk_requests() {
-  for (const Victim& victim : draw_victims(1)) {
+  for (const Target& target : draw_targets(1)) {
     constexpr std::array kRates = {0.0, 0.05, 0.5, 1.0};
-    co_await hold_injection(victim, {.read_error_rate = simulator_.draw_element(kRates),
+    co_await hold_injection(target, {.read_error_rate = simulator_.draw_element(kRates),
                                      .write_error_rate = simulator_.draw_element(kRates)});
     co_await wait_until_healthy();
   }
 }
 
 Task<void> DiskFaults::corrupt_disk() {
-  for (const Victim& victim : draw_victims(1)) {
-    MemoryDisk& image = *victim.slot->image;
+  for (const Target& target : draw_targets(1)) {
+    MemoryDisk& image = *target.slot->image;
     for (uint64_t count = simulator_.get_random().draw_below(20); count > 0; --count) {
       const uint64_t page_index = simulator_.draw_element(image.pages).first;
       image.corrupt_byte(page_index * kPageSize + simulator_.get_random().draw_below(kPageSize));
     }
     constexpr std::array kRates = {0.0, 0.05, 0.5, 1.0};
-    co_await hold_injection(victim, {.corruption_rate = simulator_.draw_element(kRates)});
+    co_await hold_injection(target, {.corruption_rate = simulator_.draw_element(kRates)});
     // The damage can stay latent for any time, so only the death of the disk ends this fault.
     co_await sleep_for(simulator_.draw_duration(1s, 60s));
-    co_await kill_victims({victim});
+    co_await kill_targets({target});
   }
 }
 
-std::vector<DiskFaults::Victim> DiskFaults::draw_victims(size_t count) {
-  std::vector<Victim> victims;
+std::vector<DiskFaults::Target> DiskFaults::draw_targets(size_t count) {
+  std::vector<Target> targets;
   for (DiskSlot& slot : testbed_.cluster.get_slots()) {
     const DiskRecord* record = testbed_.find_record(slot);
-    if (record != nullptr && !slot.faults.is_dead) victims.push_back({&slot, *record});
+    if (record != nullptr && !slot.faults.is_dead) targets.push_back({&slot, *record});
   }
-  std::ranges::shuffle(victims, simulator_.get_random());
-  victims.resize(std::min(count, victims.size()));
-  return victims;
+  std::ranges::shuffle(targets, simulator_.get_random());
+  targets.resize(std::min(count, targets.size()));
+  return targets;
 }
 
-Task<void> DiskFaults::kill_victims(std::vector<Victim> victims) {
-  for (const Victim& victim : victims) {
-    log_message(LogLevel::debug, "fault: killing {}", victim.record.id);
-    testbed_.monitor.record_data_loss(victim.record.uuid);
-    testbed_.cluster.inject_faults(*victim.slot, {.fail = true});
+Task<void> DiskFaults::kill_targets(std::vector<Target> targets) {
+  for (const Target& target : targets) {
+    log_message(LogLevel::debug, "fault: killing {}", target.record.id);
+    testbed_.monitor.record_data_loss(target.record.uuid);
+    testbed_.cluster.inject_faults(*target.slot, {.fail = true});
   }
-  for (const Victim& victim : victims) {
-    co_await wait_until_recorded(victim, true);
+  for (const Target& target : targets) {
+    co_await wait_until_recorded(target, true);
     if (simulator_.get_random().draw_bool(0.5)) continue;
     co_await process_faults_.sleep_for_fault();
-    log_message(LogLevel::debug, "replacing {}", victim.record.id);
-    co_await restart_server(victim, [&] { testbed_.cluster.replace_disk(*victim.slot); });
+    log_message(LogLevel::debug, "replacing {}", target.record.id);
+    co_await restart_server(target, [&] { testbed_.cluster.replace_disk(*target.slot); });
   }
   co_await wait_until_healthy();
 }
 
-Task<void> DiskFaults::restart_server(const Victim& victim, std::function<void()> change_disk) {
-  Machine& server = testbed_.get_server(*victim.slot);
+Task<void> DiskFaults::restart_server(const Target& target, std::function<void()> change_disk) {
+  Machine& server = testbed_.get_server(*target.slot);
   server.stop_process(simulator_.get_random().draw_bool(0.5) ? StopKind::kill
                                                              : StopKind::power_loss);
   const ScopeExit start([&] { server.start_process(); });
@@ -143,25 +143,25 @@ Task<void> DiskFaults::restart_server(const Victim& victim, std::function<void()
   co_await process_faults_.sleep_for_fault();
 }
 
-Task<void> DiskFaults::hold_injection(const Victim& victim, FaultInjection injection) {
+Task<void> DiskFaults::hold_injection(const Target& target, FaultInjection injection) {
   log_message(LogLevel::debug,
               "fault: {} read_error_rate={} write_error_rate={} corruption_rate={}",
-              victim.record.id, injection.read_error_rate.value_or(0),
+              target.record.id, injection.read_error_rate.value_or(0),
               injection.write_error_rate.value_or(0), injection.corruption_rate.value_or(0));
-  testbed_.monitor.excuse_disk(victim.record.uuid);
-  testbed_.cluster.inject_faults(*victim.slot, injection);
+  testbed_.monitor.exempt_disk(target.record.uuid);
+  testbed_.cluster.inject_faults(*target.slot, injection);
   const ScopeExit heal([&] {
     testbed_.cluster.inject_faults(
-        *victim.slot, {.read_error_rate = 0, .write_error_rate = 0, .corruption_rate = 0});
+        *target.slot, {.read_error_rate = 0, .write_error_rate = 0, .corruption_rate = 0});
   });
   co_await process_faults_.sleep_for_fault();
 }
 
-Task<void> DiskFaults::wait_until_recorded(const Victim& victim, bool is_permanent) {
+Task<void> DiskFaults::wait_until_recorded(const Target& target, bool is_permanent) {
   while (true) {
-    const DiskRecord& record = testbed_.map.get_disks().at(victim.record.id);
+    const DiskRecord& record = testbed_.map.get_disks().at(target.record.id);
     const bool is_registered_again =
-        record.shard_instance != victim.record.shard_instance && victim.slot->device != nullptr;
+        record.shard_instance != target.record.shard_instance && target.slot->device != nullptr;
     if (record.is_lost() || (!is_permanent && is_registered_again)) co_return;
     co_await sleep_for(kPollInterval);
   }
@@ -183,7 +183,7 @@ Task<void> DiskFaults::wait_until_healthy() {
         status && status->health == ClusterHealth::ok && status->revision >= revision;
     healthy_count = is_healthy ? healthy_count + 1 : 0;
   }
-  testbed_.monitor.end_excuses();
+  testbed_.monitor.clear_exemptions();
   log_message(LogLevel::debug, "the cluster is healthy again");
 }
 

@@ -28,19 +28,19 @@ class DiskFaults {
 
  private:
   /// A disk, and its map record when the fault began.
-  struct Victim {
+  struct Target {
     DiskSlot* slot;
     DiskRecord record;
   };
 
   /// Chooses up to `count` different, registered disks that are alive.
-  std::vector<Victim> draw_victims(size_t count);
-  Task<void> kill_victims(std::vector<Victim> victims);
+  std::vector<Target> draw_targets(size_t count);
+  Task<void> kill_targets(std::vector<Target> targets);
   /// Stops the server, calls `change_disk`, and restarts the server a while later.
-  Task<void> restart_server(const Victim& victim, std::function<void()> change_disk);
-  Task<void> hold_confirmed_failure(const Victim& victim);
-  Task<void> hold_injection(const Victim& victim, FaultInjection injection);
-  Task<void> wait_until_recorded(const Victim& victim, bool is_permanent);
+  Task<void> restart_server(const Target& target, std::function<void()> change_disk);
+  Task<void> hold_confirmed_failure(const Target& target);
+  Task<void> hold_injection(const Target& target, FaultInjection injection);
+  Task<void> wait_until_recorded(const Target& target, bool is_permanent);
   Task<void> wait_until_healthy();
 
   Testbed& testbed_;

@@ -28,7 +28,7 @@ Task<Result<void>> OperatorActions::fill_disks(Network& network) {
   const CreateVolumeRequest request{
       .name = "filler", .size_bytes = size, .creation_id = get_random().draw_uuid()};
   filler_volume_ = EVAC_CO_TRY(co_await controllers_.call(request)).id;
-  testbed_.monitor.forget_volume(filler_volume_);
+  testbed_.monitor.remove_volume(filler_volume_);
   VolumeClient client(network, {.controllers = testbed_.cluster.get_controller_addresses()});
   const std::shared_ptr<Volume> volume = EVAC_CO_TRY(co_await client.open_volume(request.name));
   const Result<void> result = co_await volume->write(0, Buffer::allocate_zeroed(size));
@@ -83,7 +83,7 @@ Task<void> OperatorActions::run_random_action() {
   }
 }
 
-Task<void> OperatorActions::remove_obstacles() {
+Task<void> OperatorActions::restore_cluster_health() {
   co_await set_evacuation_paused(false);
   if (filler_volume_ != VolumeId::none) {
     std::ignore = co_await controllers_.call(DeleteVolumeRequest{filler_volume_}, kRequestTimeout);
@@ -135,7 +135,7 @@ Task<void> OperatorActions::send_addition(AddedDisk disk) {
 Task<void> OperatorActions::delete_volume(TestVolume& volume) {
   log_message(LogLevel::debug, "operator: deleting volume={}", volume.record.id);
   volume.is_deleted = true;
-  testbed_.monitor.forget_volume(volume.record.id);
+  testbed_.monitor.remove_volume(volume.record.id);
   std::ignore = co_await controllers_.call(DeleteVolumeRequest{volume.record.id}, kRequestTimeout);
 }
 

@@ -23,7 +23,7 @@ class OperatorActions {
   /// Does one step of what a cluster needs from its operator to become healthy: resumes the
   /// evacuation, deletes the filler volume, repeats requests whose outcome is unknown, and provides
   /// three racks that have a usable disk.
-  Task<void> remove_obstacles();
+  Task<void> restore_cluster_health();
 
  private:
   /// The address of a shard and a path.

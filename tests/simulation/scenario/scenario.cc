@@ -77,7 +77,7 @@ class Supervisor {
   }
 
   Task<Result<void>> check_recovery() {
-    co_await actions_.remove_obstacles();
+    co_await actions_.restore_cluster_health();
     const Revision revision = testbed_.database.get_revision();
     const ClusterStatus status = EVAC_CO_TRY(co_await controllers_.call(GetStatusRequest{}));
     if (status.health != ClusterHealth::ok || status.moves_active != 0 ||

@@ -38,17 +38,17 @@ class EtcdBenchmark : public EtcdClusterTest {
     }
   }
 
-  /// Sends `signal_number` to `victim` while it is the member that the store uses.
-  void measure_failover(std::string_view label, size_t victim, int signal_number) {
+  /// Sends `signal_number` to `failed_index` while it is the member that the store uses.
+  void measure_failover(std::string_view label, size_t failed_index, int signal_number) {
     const auto& members = common_options.members;
-    store = create_etcd_store(
-        tcp, {members[victim].client_address, members[(victim + 1) % kMemberCount].client_address,
-              members[(victim + 2) % kMemberCount].client_address});
+    store = create_etcd_store(tcp, {members[failed_index].client_address,
+                                    members[(failed_index + 1) % kMemberCount].client_address,
+                                    members[(failed_index + 2) % kMemberCount].client_address});
     for (int count = 0; count < 10; ++count) ASSERT_TRUE(put_value("key", "before"));
-    signal_member(victim, signal_number);
+    signal_member(failed_index, signal_number);
     print_time(label, [&] { EXPECT_TRUE(put_value("key", "after")); });
-    kill_member(victim);
-    start_member(victim);
+    kill_member(failed_index);
+    start_member(failed_index);
     print_time("rejoin", [&] { wait_until_complete(); });
   }
 };

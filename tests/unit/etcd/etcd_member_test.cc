@@ -131,14 +131,15 @@ TEST_F(EtcdMemberTest, RecoversWhenAnyMemberIsKilledDuringRejoin) {
     const std::string value = std::to_string(round);
     wait_until([&] { return put_value("key", value).has_value(); });
     const size_t rejoining = (find_leader() + 1) % kMemberCount;
-    const size_t victim = (rejoining + round) % kMemberCount;
+    const size_t failed_index = (rejoining + round) % kMemberCount;
     const Duration delay = 1ms * get_random().draw_below(400);
-    SCOPED_TRACE(fmt::format("rejoining={} victim={} delay={}ms", rejoining, victim, delay / 1ms));
+    SCOPED_TRACE(fmt::format("rejoining={} failed_index={} delay={}ms", rejoining, failed_index,
+                             delay / 1ms));
     kill_member(rejoining);
     start_member(rejoining);
     run_for(loop, delay);
-    kill_member(victim);
-    start_member(victim);
+    kill_member(failed_index);
+    start_member(failed_index);
     expect_value_on_all_members(value);
   }
 }

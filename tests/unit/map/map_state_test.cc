@@ -53,7 +53,7 @@ TEST_F(MapStateTest, ReportsIncompleteLogForRevisionBeforeLoad) {
   EXPECT_FALSE(state.collect_changed_extents(DiskId{1}, Revision{4}, changed));
 }
 
-TEST_F(MapStateTest, ForgetsDeletedPage) {
+TEST_F(MapStateTest, ErasesDeletedPage) {
   EXPECT_EQ(state.make_condition(make_page_key(kExtent)).revision, Revision{5});
   ASSERT_TRUE(state.apply({make_page_key(kExtent)}, Revision{6}));
   EXPECT_EQ(state.find_entry(kExtent), nullptr);

@@ -1,7 +1,5 @@
 #include <gtest/gtest.h>
 
-#include <numeric>
-
 #include "support/store_fixture.h"
 
 namespace evac {
