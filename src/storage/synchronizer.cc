@@ -169,8 +169,9 @@ class Synchronization {
       Result<void> result;
       while (result && next_index < positions.size()) {
         std::vector<uint32_t> indices(std::min(get_batch_size(), positions.size() - next_index));
-        for (uint32_t& index : indices)
+        for (uint32_t& index : indices) {
           index = table.response.blocks[positions[next_index++]].index;
+        }
         result = co_await copy_batch(source, std::move(indices));
       }
       next_index = positions.size();
