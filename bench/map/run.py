@@ -13,7 +13,8 @@ from collections import Counter
 from collections.abc import Callable
 from pathlib import Path
 
-from service import JsonObject, MapService, measure_wait
+from cluster import JsonObject
+from service import MapService, measure_wait
 
 DISKS_PER_SERVER = 20
 CLIENT_PROCESS_COUNT = 5

@@ -10,24 +10,16 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
-MIB = 1 << 20
-SERVER_PROCESS_COUNT = 6
+from cluster import MIB, JsonObject, format_flags, wait_until
 
-JsonObject = dict[str, Any]
+SERVER_PROCESS_COUNT = 6
 
 
 def measure_wait(condition: Callable[[], object], timeout: float = 90) -> float:
     """Returns the seconds until `condition` holds."""
     start_time = time.monotonic()
-    while not condition():
-        if time.monotonic() > start_time + timeout:
-            raise TimeoutError(f"{condition} did not hold within timeout={timeout}s")
-        time.sleep(0.05)
+    wait_until(condition, str(condition), timeout)
     return round(time.monotonic() - start_time, 2)
-
-
-def format_flags(**flags: object) -> list[str]:
-    return [f"--{name.replace('_', '-')}={value}" for name, value in flags.items()]
 
 
 class MapService:

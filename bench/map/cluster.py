@@ -1,0 +1,1 @@
+../storm/cluster.py
