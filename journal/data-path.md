@@ -73,9 +73,9 @@ Two kept changes have no figure of their own from the quiet machine:
 | Miss | Cause |
 |---|---|
 | CPU time and throughput | The roofline above. fio's figures are lower than those of `evac bench`; the library copies each block once more and does not use mimalloc, but that share was not measured. |
-| Depth 1 | A request to tmpfs already takes 170 us (read) and 300 us (write), mostly in waking threads, while the disk takes 90 and 150 us. The three copies of a write also share one disk. |
+| Depth 1 | A request to tmpfs already takes 170 us (read) and 300 us (write), probably most of it in waking threads, while the disk takes 90 and 150 us. The three copies of a write also share one disk. |
 | NBD | One more transfer of every block, 46 us, on a machine that transfers already limit |
-| Loaded drain | The throttle starts at 16 MB/s per disk whatever the latency ratio, and needs about 3 s to reach the disk's limit, which is most of a 2 GB drain. |
+| Loaded drain | The throttle starts at 16 MB/s per disk whatever the latency ratio, and by its constants needs about 3 s to reach the disk's limit, which is most of a 2 GB drain. |
 | 4 KiB writes | The unit of replication is 64 KiB: one read and three whole writes |
 
 Not tried: zero-copy sends, receiving into the caller's buffer, and avoiding the first write to a
