@@ -20,8 +20,11 @@ constant suits both.
 | | Fixed 10 MB/s | 9.0 | 1.20 / 1.06 |
 | | **Feedback** | 18.8; 9.1 at a load average of 100 | 1.17 / 1.14; 1.34 / 1.37 |
 | `shared-device`, 12 disks | **Feedback**, first version | 28 MB/s in total | 1.26 / 1.18 |
+| | **Feedback** | 22 MB/s in total | 1.14 / 1.23 |
+| `shared-device`, busy | No limit | 183 MB/s in total | 6.3 / 12.1 |
+| | **Feedback** | 13 MB/s in total | 6.9 / 3.2 |
 
-A fixed rate that is safe on the shared device, 2.5 MB/s per disk, would make the storm six times
+A fixed rate that is safe on the shared device, 2 MB/s per disk, would make the storm seven times
 slower. On a quiet machine, feedback costs the storm little (15.2 against 14.4 to 15.1 MB/s), so it is the only policy.
 
 ## Design of the loop
@@ -59,6 +62,8 @@ slower. On a quiet machine, feedback costs the storm little (15.2 against 14.4 t
 
 ## Known weaknesses
 
+- The only 12 s storm on 120 disks had a ratio of 1.55 / 1.62 and still copied 14 MB/s per disk. Its
+  host was contended. Whether the cause is that, the unthrottled exposed moves or a slow loop is open.
 - Copies in progress take up to a second to finish on a rotational disk, so a strong overload is
   answered several times before the first answer shows. On a machine whose CPUs were oversubscribed,
   the rate fell tenfold within 2 s and the drain ended before it had recovered.
