@@ -1,0 +1,103 @@
+#!/usr/bin/python3
+"""Runs one phase of the load of one client machine, which also runs a gateway.
+
+`evac bench` drives the machine's volumes through the library. Beside it, tests/history records the
+operations on one more volume through the gateway. The exit status is 1 if any check fails.
+"""
+
+import argparse
+import gzip
+import json
+import subprocess
+import sys
+from pathlib import Path
+
+from commands import run_evac
+
+# 250,000 reads and 80,000 writes a second on 600 servers.
+OPERATIONS_PER_SERVER = 550
+READ_SHARE = 250 / 330
+VOLUMES_PER_SERVER = 2
+HISTORY_BLOCK_COUNT = 2048
+HISTORY_CLIENT_COUNT = 4
+PHASES = ("prefill", "mixed", "saturate", "verify")
+TESTS_DIRECTORY = Path(__file__).resolve().parents[2] / "tests"
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
+    )
+    add = parser.add_argument
+    add("phase", choices=PHASES)
+    add("--index", type=int, required=True, help="among the client machines, from 0")
+    add("--output-directory", type=Path, required=True, help="for the reports")
+    add("--state-directory", type=Path, required=True, help="for the histories and bench's state")
+    add("--server-count", type=int, default=10, help="servers whose load this machine generates")
+    add("--volume-size", default="600MiB")
+    add("--thread-count", type=int, default=4)
+    add("--duration", type=int, default=120, help="seconds of the phases mixed and saturate")
+    return parser.parse_args()
+
+
+def run_bench(arguments: argparse.Namespace) -> bool:
+    phase_flags = {
+        "prefill": ["--mode=prefill", "--request-size=1MiB", "--queue-depth=2"],
+        "mixed": [f"--rate={OPERATIONS_PER_SERVER * arguments.server_count}"],
+        "saturate": ["--pattern=uniform", "--queue-depth=32"],
+        "verify": ["--mode=verify", "--request-size=1MiB", "--queue-depth=2"],
+    }[arguments.phase]
+    if arguments.phase in ("mixed", "saturate"):
+        phase_flags += [f"--duration={arguments.duration}s", f"--read-share={READ_SHARE}"]
+    result = subprocess.run([
+        "evac", "bench", "--quiet", "--json", "--interval=500ms", *phase_flags,
+        f"--volume-prefix=load{arguments.index}", f"--volume-size={arguments.volume_size}",
+        f"--volume-count={VOLUMES_PER_SERVER * arguments.server_count}",
+        f"--threads={arguments.thread_count}", f"--state={arguments.state_directory}/bench.state",
+    ], stdout=subprocess.PIPE)
+    if result.stdout:
+        path = arguments.output_directory / f"{arguments.phase}.json.gz"
+        path.write_bytes(gzip.compress(result.stdout, compresslevel=3))
+        report = json.loads(result.stdout)
+        keys = ("duration_seconds", "bytes_per_second", "errors", "wrong_reads", "longest_stall_ms")
+        print(arguments.phase, *(f"{key}={report[key]:.0f}" for key in keys), *report["messages"])
+    return result.returncode == 0
+
+
+def start_recorder(arguments: argparse.Namespace) -> subprocess.Popen[bytes]:
+    """The volumes of machines with an odd index are shared, which selects the other write path."""
+    volume = f"history{arguments.index}"
+    if arguments.phase == "prefill":
+        flags = ["--shared"] if arguments.index % 2 else []
+        run_evac("volume", "create", volume, f"--size={HISTORY_BLOCK_COUNT * 64}KiB", *flags)
+    uri = run_evac("volume", "uri", volume).strip()
+    client_flag = "--reader" if arguments.phase == "verify" else "--writer"
+    is_sequential = arguments.phase in ("prefill", "verify")
+    return subprocess.Popen([
+        sys.executable, "-m", "history.recorder", f"--block-count={HISTORY_BLOCK_COUNT}",
+        f"--output={arguments.state_directory.resolve()}/{arguments.phase}.history",
+        f"--first-client-id={PHASES.index(arguments.phase) * HISTORY_CLIENT_COUNT}",
+        f"--seed={arguments.index}", *[client_flag, uri] * HISTORY_CLIENT_COUNT,
+        *(["--pattern=sequential", "--duration=600"] if is_sequential
+          else ["--rate=10", f"--duration={arguments.duration}"]),
+    ], cwd=TESTS_DIRECTORY)
+
+
+def check_history(arguments: argparse.Namespace) -> bool:
+    paths = arguments.state_directory.resolve().glob("*.history")
+    with (arguments.output_directory / "history.json").open("w") as output:
+        command = [sys.executable, "-m", "history.checker", *map(str, paths)]
+        return subprocess.run(command, stdout=output, cwd=TESTS_DIRECTORY).returncode == 0
+
+
+def run_phase() -> bool:
+    arguments = parse_arguments()
+    recorder = start_recorder(arguments)
+    outcomes = [run_bench(arguments), recorder.wait() == 0]
+    if arguments.phase == "verify":
+        outcomes.append(check_history(arguments))
+    return all(outcomes)
+
+
+if __name__ == "__main__":
+    sys.exit(0 if run_phase() else 1)
