@@ -65,6 +65,7 @@ Task<Result<VolumeRecord>> VolumeService::create_volume(const CreateVolumeReques
     co_return make_error(ErrorCode::retry, "the controller has not heard from all servers yet");
   }
   VolumeId id = VolumeId::none;
+  Semaphore::Permit permit = co_await id_allocation_.acquire();
   EVAC_CO_TRY(co_await controller_.update_map(
       peer, [&](const MapState& state, Transaction& transaction) -> Result<void> {
         EVAC_TRY(controller_.check_reconciled());
@@ -100,6 +101,7 @@ Task<Result<VolumeRecord>> VolumeService::create_volume(const CreateVolumeReques
         add_volume_change(transaction, state, volume);
         return {};
       }));
+  permit.reset();
   VolumeRecord volume = EVAC_CO_TRY(co_await extend_volume(id, request.size_bytes, peer));
   if (volume.creation_id == request.creation_id) co_return volume;
   co_return make_error(ErrorCode::already_exists, "volume '{}' already exists", request.name);

@@ -27,6 +27,8 @@ class VolumeService {
   Task<Result<void>> erase_volume(VolumeId id);
 
   ControllerState& controller_;
+  /// Creations take ids from one counter, so all but one of the concurrent commits would conflict.
+  Semaphore id_allocation_{1};
 };
 
 }  // namespace evac
