@@ -1,5 +1,8 @@
 #!/usr/bin/python3
-"""Writes client.toml and one ROLE.toml for each role of one machine."""
+"""Writes client.toml and one ROLE.toml for each role of one machine.
+
+TLS is off, so the machines must be on a network of their own.
+"""
 
 import argparse
 import json
@@ -84,7 +87,9 @@ def make_configs(arguments: argparse.Namespace) -> dict[str, dict[str, object]]:
     for role in arguments.roles:
         name = f"{role}-{arguments.index}"
         data_directory = str(arguments.data_directory.resolve() / name)
-        common_keys = {"role": role, "name": name, "data_directory": data_directory}
+        common_keys = {
+            "role": role, "name": name, "data_directory": data_directory, "trusted_network": True,
+        }
         configs[role] = common_keys | role_keys[role]
     return configs
 
