@@ -5,11 +5,12 @@ import argparse
 import gzip
 import json
 import statistics
+import subprocess
 import tempfile
 from collections import Counter, defaultdict
 from pathlib import Path
 
-from commands import JsonObject, query_evac, read_records
+from commands import JsonObject, read_records
 
 BLOCK_SIZE = 64 << 10
 WARM_UP_SECONDS = 5
@@ -21,7 +22,9 @@ def list_files(directories: list[Path], name: str) -> list[Path]:
 
 
 def merge_reports(paths: list[Path], *flags: str) -> JsonObject:
-    return dict(query_evac("bench", "merge", *paths, *flags))
+    """The exit status is ignored, since it is 1 for any report with a failed request."""
+    command = ["evac", "bench", "merge", "--json", *map(str, paths), *flags]
+    return dict(json.loads(subprocess.run(command, stdout=subprocess.PIPE).stdout))
 
 
 def summarize_load(report: JsonObject) -> JsonObject:
