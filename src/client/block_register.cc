@@ -108,8 +108,7 @@ Task<Result<void>> BlockRegister::preload_map(uint64_t size_bytes, Revision revi
 template <typename T, typename Attempt>
 Task<Result<T>> BlockRegister::retry_attempts(Operation& operation, Attempt attempt) {
   while (true) {
-    const ExtentCache::Entry observed = cache_.find_entry(operation.extent.index);
-    if (!observed) {
+    if (!cache_.find_entry(operation.extent.index)) {
       const Result<void> lookup = co_await cache_.refresh_entry(operation.extent.index);
       operation.update_elapsed();
       if (!lookup && (is_final(lookup.error().code) || operation.elapsed > context_.io_timeout)) {
@@ -117,6 +116,12 @@ Task<Result<T>> BlockRegister::retry_attempts(Operation& operation, Attempt atte
       }
       continue;
     }
+    Semaphore::Permit permit = co_await context_.attempts.acquire();
+    // The wait for the permit is no evidence against a replica.
+    const Duration previous_elapsed = operation.elapsed;
+    operation.update_elapsed();
+    operation.obstacle_start += operation.elapsed - previous_elapsed;
+    const ExtentCache::Entry observed = cache_.find_entry(operation.extent.index);
     std::optional<ReplicaRound> round(std::in_place, context_.directory, operation.extent,
                                       *observed, operation.generation);
     Result<T> result = co_await attempt(*round);
@@ -129,6 +134,7 @@ Task<Result<T>> BlockRegister::retry_attempts(Operation& operation, Attempt atte
         lagging_disks.push_back(failure.disk);
     }
     round.reset();
+    permit.reset();
     if (!lagging_disks.empty() && operation.offered_epoch != observed->entry.epoch &&
         co_await offer_entry(context_.directory, operation.extent, *observed, lagging_disks)) {
       operation.offered_epoch = observed->entry.epoch;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/semaphore.h"
 #include "client/latency_reporter.h"
 #include "client/replica_selector.h"
 #include "client/volume_client.h"
@@ -9,6 +10,9 @@ namespace evac {
 
 /// What all volumes of one VolumeClient share.
 struct ClientContext {
+  /// 16 MiB of blocks; see journal/large-cluster.md.
+  static constexpr size_t kMaximumAttempts = 256;
+
   ClientContext(Network& network, const VolumeClientOptions& options)
       : io_timeout(options.io_timeout),
         connections(network),
@@ -23,6 +27,9 @@ struct ClientContext {
   DiskDirectory directory;
   ReplicaSelector selector;
   LatencyReporter latency;
+  /// One unit for each attempt in flight. Further requests wait here instead of in the network,
+  /// where their delay would be taken for the silence of healthy servers.
+  Semaphore attempts{kMaximumAttempts};
 };
 
 }  // namespace evac
