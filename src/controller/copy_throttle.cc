@@ -12,8 +12,6 @@ constexpr double kMinimumBytesPerSecondPerCluster = 16e6;
 constexpr double kInitialRatePerLatency = 1e9;
 constexpr double kMinimumInitialRate = 8e6;
 constexpr double kMaximumInitialRate = 24e6;
-/// The initial rate suits the disks, but the network may carry less.
-constexpr double kSlowStartDivisor = 32;
 /// With fewer operations a second, the cluster counts as idle.
 constexpr double kMinimumOperationRate = 20;
 constexpr Duration kLoadTimeConstant = 250ms;
@@ -59,10 +57,7 @@ double CopyThrottle::update_rate(const Observation& observation) {
       recent_operation_count_ < kMinimumOperationRate * to_seconds(kLoadTimeConstant);
   if (!baseline_time_) baseline_time_ = now;
   if (is_idle || !last_throttled_time_ || now > *last_throttled_time_ + kRateLifetime) {
-    for (Loop& loop : loops_) {
-      loop.is_in_slow_start = !is_idle;
-      loop.rate = highest_rate_ = get_initial_rate() / (is_idle ? 1 : kSlowStartDivisor);
-    }
+    for (Loop& loop : loops_) loop.rate = highest_rate_ = get_initial_rate();
     confirmation_count_ = 0;
   }
   if (observation.has_throttled_moves) last_throttled_time_ = now;
@@ -158,8 +153,7 @@ void CopyThrottle::adjust_rate(Loop& loop, const Observation& observation) {
   const LatencyHistogram window = std::exchange(loop.window, {});
   loop.window_start = observation.time;
 
-  if (!loop.is_in_slow_start &&
-      loop.baseline.compare_measurement(window) == LatencyBaseline::Comparison::faster) {
+  if (loop.baseline.compare_measurement(window) == LatencyBaseline::Comparison::faster) {
     if (!load_drop_time_) load_drop_time_ = observation.time;
     loop.rate = std::max(loop.rate, get_initial_rate());
     return;
@@ -172,11 +166,6 @@ void CopyThrottle::adjust_rate(Loop& loop, const Observation& observation) {
         static_cast<double>(count_slower_samples(window, from_seconds(ratio * to_seconds(*p99))));
     error = std::max(kMinimumError, (sample_count - 100 * slow_count) /
                                         std::max(sample_count, kFullWindowSamples));
-  }
-  loop.is_in_slow_start &= error > 0 && loop.rate < get_initial_rate();
-  if (loop.is_in_slow_start) {
-    loop.rate = std::min(2 * loop.rate, get_initial_rate());
-    return;
   }
   loop.headroom_count = error > 0.5 ? loop.headroom_count + 1 : 0;
   const double step = kGain * error * std::clamp(loop.headroom_count, 1U, kMaximumGainMultiplier);

@@ -42,8 +42,6 @@ class CopyThrottle {
     std::optional<double> suspended_rate;
     /// Consecutive windows with less than half of the permitted slow samples.
     uint32_t headroom_count = 0;
-    /// The rate doubles in each window, until it is the initial rate or latency is too high.
-    bool is_in_slow_start = false;
   };
 
   double get_rate() const;

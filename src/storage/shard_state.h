@@ -127,8 +127,6 @@ struct ShardState {
   Signal report_changed;
   Settings settings;
   double copy_bytes_per_second = std::numeric_limits<double>::infinity();
-  /// No disk starts a throttled batch before this time.
-  TimePoint next_copy_time;
   boost::unordered_flat_map<VolumeId, Generation> generations;
   /// Covers the volumes of all replicas.
   boost::unordered_flat_map<VolumeId, std::string> volume_names;

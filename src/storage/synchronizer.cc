@@ -7,8 +7,6 @@
 namespace evac {
 namespace {
 
-/// The longest time from one throttled batch of a shard until another disk may start one.
-constexpr double kMaximumSpacingSeconds = 0.5;
 /// How long sufficient answers wait for the other members, which may be better sources.
 constexpr Duration kStragglerTimeout = 100ms;
 constexpr Duration kAbandonTimeout = 2s;
@@ -251,15 +249,7 @@ class Synchronization {
       disk_.last_copy_time = now;
       const Duration elapsed = now - std::exchange(disk_.throttle_time, now);
       disk_.throttle_debt = std::max(0.0, disk_.throttle_debt - rate * to_seconds(elapsed));
-      if (disk_.throttle_debt < 1 && now < shard_.next_copy_time) {
-        co_await sleep_until(shard_.next_copy_time);
-        continue;
-      }
       if (disk_.throttle_debt < 1) {
-        // The disks of a shard share a network link, and at the start of a drain none has a debt.
-        const double shard_rate = rate * static_cast<double>(shard_.disks.size());
-        const double seconds = static_cast<double>(byte_count) / std::max(shard_rate, 1.0);
-        shard_.next_copy_time = now + from_seconds(std::min(seconds, kMaximumSpacingSeconds));
         // The random factor, with a mean of 1, keeps the disks from copying at the same moments.
         disk_.throttle_debt = static_cast<double>(byte_count) * 2 * get_random().draw_fraction();
         co_return {};
