@@ -1,7 +1,7 @@
 # Speed of the data path
 
 The goal was a sixth of Ceph's CPU time and four times its throughput. Both were missed, and the
-changes below gain little over the [first complete commit](first-complete-commit.md).
+changes below gain next to nothing over the [first complete commit](first-complete-commit.md).
 [docs/performance.md](../docs/performance.md) has the figures and the machine.
 
 ## Roofline
@@ -59,6 +59,17 @@ Two kept changes have no figure of their own from the quiet machine:
   takes 48 us of CPU time, where a whole block took 100 us.
 - Copies use one request of 272 KiB instead of four of 1,088 KiB while a solid-state disk serves
   clients. The first complete commit drained at 630 to 780 MB/s with a client p99 of 58 to 72 ms.
+
+## Total
+
+The first complete commit and `b83c0d9`, alternately, with the same command and the suite `nbd`. The
+gain is within the spread between runs, except for the prefill.
+
+| 1,000 operations a second, at CPU us | First complete commit | `b83c0d9` |
+|---|---|---|
+| Mix | 119 / 124 / 120 at 159 / 152 / 154 | 123 / 118 / 133 at 151 / 158 / 139 |
+| Mix through NBD | 82 / 81 / 91 at 241 / 241 / 223 | 78 / 90 / 89 at 241 / 218 / 221 |
+| Prefill | 37 / 39 / 37 | 43 / 41 / 46 |
 
 ## Wrong guesses
 
