@@ -79,3 +79,6 @@ than 24 MB/s per disk. Starting slowly only with thousands of samples per window
 - A controller machine had up to 3,869 TCP sockets and a server 3,604, mostly those of the tunnels.
   The product's share was not counted; by design a controller has about 960, and a server 363 plus
   those to its peers.
+
+After these runs, reads and writes got 256 attempts each. With one shared limit, the writes that wait
+500 ms for a silent server would hold every permit, and reads would stall with them.

@@ -83,9 +83,9 @@ struct BlockRegister::Operation {
   /// Value of `elapsed` at the first error that is probably permanent.
   std::optional<Duration> permanent_error_start;
   /// The member of the write set that kept the last attempt from completing.
-  std::optional<ReplicaRound::Failure> obstacle;
-  /// Value of `elapsed` when `obstacle` first named its disk.
-  Duration obstacle_start{};
+  std::optional<ReplicaRound::Failure> blocking_failure;
+  /// Value of `elapsed` when `blocking_failure` first named its disk.
+  Duration blocking_start{};
   /// The entry of this epoch was just offered with success, so the next attempt needs no recovery.
   Epoch offered_epoch = Epoch::none;
 };
@@ -116,11 +116,12 @@ Task<Result<T>> BlockRegister::retry_attempts(Operation& operation, Attempt atte
       }
       continue;
     }
-    Semaphore::Permit permit = co_await context_.attempts.acquire();
+    Semaphore& attempts = operation.is_write ? context_.write_attempts : context_.read_attempts;
+    Semaphore::Permit permit = co_await attempts.acquire();
     // The wait for the permit is no evidence against a replica.
     const Duration previous_elapsed = operation.elapsed;
     operation.update_elapsed();
-    operation.obstacle_start += operation.elapsed - previous_elapsed;
+    operation.blocking_start += operation.elapsed - previous_elapsed;
     const ExtentCache::Entry observed = cache_.find_entry(operation.extent.index);
     std::optional<ReplicaRound> round(std::in_place, context_.directory, operation.extent,
                                       *observed, operation.generation);
@@ -130,8 +131,9 @@ Task<Result<T>> BlockRegister::retry_attempts(Operation& operation, Attempt atte
     const std::optional<ReplicaStatus> redirect = round->get_redirect();
     DiskList lagging_disks;
     for (const ReplicaRound::Failure& failure : round->get_failures()) {
-      if (failure.error.code == ErrorCode::retry && !redirect)
+      if (failure.error.code == ErrorCode::retry && !redirect) {
         lagging_disks.push_back(failure.disk);
+      }
     }
     round.reset();
     permit.reset();
@@ -160,7 +162,7 @@ Task<Result<void>> BlockRegister::recover(Operation& operation, const ObservedEn
   operation.update_elapsed();
   Result<void> lookup;
   if (!has_newer_entry()) {
-    lookup = !redirect && operation.obstacle
+    lookup = !redirect && operation.blocking_failure
                  ? co_await request_replacement(operation, observed)
                  : co_await cache_.refresh_entry(
                        extent_index, redirect ? redirect->map_revision : observed.revision);
@@ -194,16 +196,17 @@ Task<Result<void>> BlockRegister::request_replacement(const Operation& operation
                              const RpcClient* connection = context_.directory.find_connection(disk);
                              return connection == nullptr || connection->is_down();
                            }) > 1;
-  const Duration failure_duration = operation.elapsed - operation.obstacle_start;
-  const RpcClient* connection = context_.directory.find_connection(operation.obstacle->disk);
+  const Duration failure_duration = operation.elapsed - operation.blocking_start;
+  const RpcClient* connection =
+      context_.directory.find_connection(operation.blocking_failure->disk);
   const bool is_unreachable = connection != nullptr && failure_duration >= kReconnectTime &&
                               connection->get_downtime() >= kUnreachableTimeout;
   return cache_.replace_replica(
       {.extent = operation.extent,
        .epoch = observed.entry.epoch,
        .minimum_revision = observed.revision,
-       .disk = operation.obstacle->disk,
-       .cause = operation.obstacle->error.code,
+       .disk = operation.blocking_failure->disk,
+       .cause = operation.blocking_failure->error.code,
        .is_persistent = !is_isolated && (is_unreachable || failure_duration >= kRefusalTimeout)});
 }
 
@@ -260,11 +263,11 @@ Task<Result<void>> BlockRegister::attempt_write(Operation& operation, ReplicaRou
                  quorum.record_answer(make_answer(disk, response.status, block.version));
                });
   }
-  const auto blame_disk = [&](DiskId disk, Error error) {
-    if (!operation.obstacle || operation.obstacle->disk != disk) {
-      operation.obstacle_start = operation.elapsed;
+  const auto record_blocking_disk = [&](DiskId disk, Error error) {
+    if (!operation.blocking_failure || operation.blocking_failure->disk != disk) {
+      operation.blocking_start = operation.elapsed;
     }
-    operation.obstacle = {disk, std::move(error)};
+    operation.blocking_failure = {disk, std::move(error)};
   };
   const auto has_failed = [&](DiskId disk) { return round.find_failure(disk) != nullptr; };
   const auto is_missing = [&](DiskId disk) { return !quorum.is_holder(disk, block.version); };
@@ -283,7 +286,7 @@ Task<Result<void>> BlockRegister::attempt_write(Operation& operation, ReplicaRou
          std::ranges::none_of(write_set, has_failed)) {
     const bool is_overdue = !co_await round.wait_for_progress(inquiry_time);
     if (quorum.is_saved(block.version)) co_return {};
-    if (!is_overdue && inquiries.is_empty() && !operation.obstacle) continue;
+    if (!is_overdue && inquiries.is_empty() && !operation.blocking_failure) continue;
     operation.update_elapsed();
     ExtentCache::Entry latest = cache_.find_entry(operation.extent.index);
     if (latest->entry.epoch > entry.epoch || operation.elapsed > context_.io_timeout) break;
@@ -293,19 +296,20 @@ Task<Result<void>> BlockRegister::attempt_write(Operation& operation, ReplicaRou
       return std::pair(is_missing(disk), context_.selector.is_slow(disk));
     });
     if (is_missing(slow_disk) && inquiries.is_empty()) {
-      blame_disk(slow_disk, {ErrorCode::timeout});
+      record_blocking_disk(slow_disk, {ErrorCode::timeout});
       inquiries.spawn(ask_about_slow_disk(std::move(latest)));
     }
   }
 
   Error error = round.describe_failure();
   if (const auto* disk = std::ranges::find_if(write_set, has_failed); disk != write_set.end()) {
-    blame_disk(*disk, round.find_failure(*disk)->error);
-    if (operation.obstacle->error.code == ErrorCode::no_space) error.code = ErrorCode::no_space;
+    record_blocking_disk(*disk, round.find_failure(*disk)->error);
+    if (operation.blocking_failure->error.code == ErrorCode::no_space)
+      error.code = ErrorCode::no_space;
   } else if (disk = std::ranges::find_if(write_set, is_missing); disk != write_set.end()) {
-    blame_disk(*disk, {ErrorCode::retry});
+    record_blocking_disk(*disk, {ErrorCode::retry});
   } else {
-    operation.obstacle.reset();
+    operation.blocking_failure.reset();
   }
   co_return std::unexpected(std::move(error));
 }

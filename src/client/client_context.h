@@ -29,7 +29,9 @@ struct ClientContext {
   LatencyReporter latency;
   /// One unit for each attempt in flight. Further requests wait here instead of in the network,
   /// where their delay would be taken for the silence of healthy servers.
-  Semaphore attempts{kMaximumAttempts};
+  /// Reads have their own, because the writes to a silent server hold theirs until it is detected.
+  Semaphore read_attempts{kMaximumAttempts};
+  Semaphore write_attempts{kMaximumAttempts};
 };
 
 }  // namespace evac

@@ -12,7 +12,7 @@ constexpr uint64_t kSectorSize = 512;
 constexpr uint64_t kMaximumVolumeExtents = 1U << 20U;
 constexpr uint64_t kMaximumClusterExtents = 1U << 24U;
 /// A delayed duplicate of a creation must not create a deleted volume again.
-constexpr size_t kRememberedDeletions = 1024;
+constexpr size_t kMaximumDeletedCreations = 1024;
 constexpr Duration kGarbageInterval = 5s;
 /// A creation that has added no extent in this many intervals is abandoned.
 constexpr int kAbandonedIntervals = 6;
@@ -153,7 +153,7 @@ Task<Result<EmptyResponse>> VolumeService::delete_volume(const DeleteVolumeReque
           volume->state = VolumeState::deleting;
           add_volume_change(transaction, state, *volume);
           std::vector<Uuid> creations = state.get_deleted_creations();
-          if (creations.size() == kRememberedDeletions) creations.erase(creations.begin());
+          if (creations.size() == kMaximumDeletedCreations) creations.erase(creations.begin());
           creations.push_back(volume->creation_id);
           add_guarded_change(transaction, state, encode_record(kDeletedVolumesKey, creations));
         }
