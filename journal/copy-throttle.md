@@ -69,3 +69,18 @@ slower. On a quiet machine, feedback costs the storm little (15.2 against 14.4 t
   the rate fell tenfold within 2 s and the drain ended before it had recovered.
 - A baseline that changes within seconds, such as that of a device shared with compilers, cannot be
   followed. The rate then stays near the floor.
+
+## Storm runs before the final ones
+
+The first three had about two thirds of the cold data moved beforehand, by a bug of the benchmark.
+Across these and the three runs in `docs/evacuation.md`, the ratio was missed exactly when the
+virtual CPUs waited longest for their host: 119 s (last row) and 249 s, against 3 to 67 s. So the
+loop reacts too slowly to a bottleneck that appears with the drain; the network on separate machines
+showed the same.
+
+| MB/s per healthy disk | In the middle half | Drain | Baseline p99 | p99 | Ratio | p99.9 (baseline) |
+|---|---|---|---|---|---|---|
+| 15.1 | 18.0 | 8.0 GB, 4.4 s | 25.6 / 34.8 ms | 28.9 / 37.9 ms | 1.13 / 1.09 | 37 / 45 (34 / 51) ms |
+| 14.4 | 20.0 | 7.1 GB, 4.1 s | 25.6 / 33.8 ms | 28.9 / 35.8 ms | 1.13 / 1.06 | 40 / 52 (34 / 44) ms |
+| 14.7 | 18.5 | 6.0 GB, 3.4 s | 26.1 / 34.8 ms | 27.9 / 38.9 ms | 1.07 / 1.12 | 37 / 50 (35 / 45) ms |
+| 14.1 | 16.5 | 21 GB, 12.4 s | 23.8 / 32.0 ms | 36.9 / 51.7 ms | **1.55 / 1.62** | 64 / 85 (32 / 42) ms |
