@@ -3,10 +3,12 @@
 ## Problem
 
 One machine cannot show power loss or partitions. The test was written from the documents alone.
-The method and the stall figures are in `docs/promises.md`. All figures here are measured, on
-commit `68e9b31`, in three phases: process faults, faults of one machine, faults of all servers.
+The method and the stall figures of the second run are in `docs/promises.md`. All figures here are
+measured. The first run used commit `68e9b31` without TLS, in three phases: process faults, faults
+of one machine, faults of all servers. Its 867,142 operations were linearizable, also with clock
+jumps of one hour, packet loss and a replaced machine.
 
-## What failed
+## What failed in the first run
 
 | Observation | Details |
 |---|---|
@@ -19,7 +21,7 @@ commit `68e9b31`, in three phases: process faults, faults of one machine, faults
 With 2% packet loss everywhere, the longest read was 449 ms and the longest write 440 ms. With 20%
 loss on one server they were 69 ms and 1,740 ms.
 
-## What went wrong in the test
+## What went wrong in the first run
 
 A fourth phase was to repeat the gateway restart on a newer commit, run a random sequence, and end
 with `evac fsck`. The binary was replaced before the previous phase's final verification, so a new
@@ -30,6 +32,40 @@ replacing a binary, and give each step a short timeout.
 
 The emulated power loss keeps `O_DIRECT` writes, so it cannot show that the store flushes. As
 indirect evidence, one server's block device counted 145,142 flushes for 296,063 writes.
+
+## Second run
+
+Commit `aa6c1d8`, with TLS and a storm. The recorder speaks no TLS, so the run used a copy of
+`tests/history/nbd_client.py` with a `STARTTLS` step added.
+
+| Failure of the first run | Second run |
+|---|---|
+| Client partitioned from one server | Writes took 0.88, 1.21 and 0.94 s, and 0.82 to 0.96 s in five random partitions of both clients. One of eight exceeded the 1 s bound, which is unchanged. |
+| `min_copies` 1 after a single fault | Still present, in one of three partitions of the leader's machine: the inbound one. 2.5 s after it healed, one sample had 67 of 128 extents degraded, between two samples with none. The leader logged no offline disk. Guess: another controller answered from its own outdated heartbeats. |
+| A gateway's connections fenced each other | No error reply in ten gateway restarts, four of them during a cold start. |
+
+The random sequence drew from twelve kinds of fault, one at a time, about 4 s apart. It drew no
+pause and no kill of all controllers. Besides the faults of the table, it had five power losses of
+all servers, six partitions of a storage server from all controllers (writes up to 282 ms), and six
+periods of 10% loss with duplication and reordering on one server (writes up to 777 ms).
+
+Before any fault, in the first 35 s of load and storm, the longest read took 194 ms and the longest
+write 199 ms. The bounds of 100 and 150 ms are thus within the noise of these machines.
+
+## The installation guide
+
+Five more machines with 2 cores ran the commands of `docs/installation.md` as written, with the
+package of `aa6c1d8`, TLS and file-backed disks. Every step worked. systemd was not running, so the
+unit's command ran as the user `evacstore` without its sandbox, and the unit file remains untested.
+
+| Runbook procedure | Result |
+|---|---|
+| Replace a disk | Worked. The runbook did not say that a file needs an absolute path and `--size`. |
+| Replace a machine with an etcd member, a controller and two disks | The member was promoted 0.25 s after it started. |
+| Rolling restart of 11 processes under 200 library requests a second | No error; the longest request took 72 ms. A full verification and `evac fsck` passed. |
+
+Small defects: `evac disk wait` showed `0 B/s` during the repair of failed disks, and rebalancing
+stopped at a difference of 19.5% of capacity, not 5%, when the controllers restarted.
 
 ## One machine
 
