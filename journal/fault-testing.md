@@ -52,6 +52,23 @@ periods of 10% loss with duplication and reordering on one server (writes up to 
 Before any fault, in the first 35 s of load and storm, the longest read took 194 ms and the longest
 write 199 ms. The bounds of 100 and 150 ms are thus within the noise of these machines.
 
+## Third run
+
+Commit `ed37e4b`, on a new cluster, for 3 minutes with the same load and storm.
+
+Partitions between one client and one server are slow again: five of six stalled a write for 1.6
+to 3.5 s, against at most 1.2 s in eight on `aa6c1d8`. The last four were added to confirm the
+first two. Between the commits, `39a117d` and `ed30de0` limited a client's requests in flight. They
+are the suspects, but no bisection was done, and the clusters' layouts differed.
+
+The sample with `min_copies` 1 recurred 2.2 s after an inbound partition of the leader's machine
+healed. The other faults stayed within their bounds: power loss (606 ms) and pause (593 ms) of a
+storage server, and two partitions of the leader's machine (1,079 and 860 ms). Before any fault, a
+read took 125 ms and a write 237 ms.
+
+The cold start at 300 IOPS no longer reached `io_timeout`. Writes resumed 2 s and reads 5 s after
+the restart, and the backlog took until 20 s after it.
+
 ## The installation guide
 
 Five more machines with 2 cores ran the commands of `docs/installation.md` as written, with the
