@@ -99,3 +99,14 @@ Random seeds never lose the map. Reading the recovery code found five bugs, each
 Open: if every copy of one block is corrupt or lost, no new member can synchronize that extent.
 Together with two failed disks, the other blocks of the extent then stay unavailable. This follows
 from reading `Synchronization::run`, and has no test.
+
+## 100,000 seeds
+
+Seeds 1 to 100,000 ran on `8c3ed1e`: 130 million requests, 1.97 million cutovers, 22,147 CPU seconds.
+Three failed, and none is fixed. The checks are unchanged. The causes below are read from the traces.
+
+| Seed | Failure | Cause |
+|---|---|---|
+| 37625 | A read returned zeros after an earlier read had returned data | The write was never acknowledged and had reached two replicas. One was rolled back, and it was verified by the union rule while the other was down. The model shows the same for a rollback plus an offline member. |
+| 59222 | Two copies of an acknowledged write while the cluster counted as healthy | A target was rolled back after it had synchronized, and the cutover committed 1.4 s later. An unverified member of `next` is not reported as degraded, so `health` was `ok` before the cutover made it current. |
+| 26762 | A read failed with "no replica has an intact copy" | Not analysed |
