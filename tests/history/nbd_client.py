@@ -1,13 +1,15 @@
-"""A synchronous NBD client (fixed newstyle, simple replies) without dependencies."""
+"""A synchronous NBD client (fixed newstyle, simple replies, optional TLS) without dependencies."""
 
 import socket
+import ssl
 import struct
 from typing import NamedTuple
-from urllib.parse import unquote, urlsplit
+from urllib.parse import parse_qs, unquote, urlsplit
 
 DEFAULT_PORT = 10809
 GREETING = b"NBDMAGICIHAVEOPT"
 FLAG_FIXED_NEWSTYLE = 1
+OPTION_STARTTLS = 5
 OPTION_GO = 7
 REPLY_ACK = 1
 REPLY_INFO = 3
@@ -26,13 +28,29 @@ class Export(NamedTuple):
     host: str
     port: int
     name: str
+    tls_context: ssl.SSLContext | None
+
+
+def load_credentials(directory: str) -> ssl.SSLContext:
+    try:
+        context = ssl.create_default_context(cafile=f"{directory}/ca-cert.pem")
+        context.load_cert_chain(f"{directory}/client-cert.pem", f"{directory}/client-key.pem")
+    except OSError as error:
+        raise ValueError(f"cannot load tls-certificates={directory}: {error}") from error
+    return context
 
 
 def parse_uri(uri: str) -> Export:
+    """Accepts the output of `evac volume uri`, and loads the credentials that it names."""
     parts = urlsplit(uri)
-    if parts.scheme != "nbd" or not parts.hostname:
-        raise ValueError(f"uri={uri} does not have the form nbd://HOST[:PORT]/EXPORT")
-    return Export(parts.hostname, parts.port or DEFAULT_PORT, unquote(parts.path[1:]))
+    directory = parse_qs(parts.query).get("tls-certificates", [""])[-1]
+    if parts.scheme != ("nbds" if directory else "nbd") or not parts.hostname:
+        raise ValueError(
+            f"uri={uri} has neither the form nbd://HOST[:PORT]/EXPORT "
+            "nor nbds://HOST[:PORT]/EXPORT?tls-certificates=DIRECTORY"
+        )
+    tls_context = load_credentials(directory) if directory else None
+    return Export(parts.hostname, parts.port or DEFAULT_PORT, unquote(parts.path[1:]), tls_context)
 
 
 class NbdClient:
@@ -44,6 +62,9 @@ class NbdClient:
         self._reader = self._socket.makefile("rb")
         self._cookie = 0
         try:
+            self._exchange_greeting()
+            if export.tls_context:
+                self._start_tls(export.tls_context, export.host)
             self.size = self._negotiate_export(export.name.encode())
         except OSError:
             self.close()
@@ -81,17 +102,33 @@ class NbdClient:
             raise ConnectionError(f"connection closed after {len(received)} of {length} bytes")
         return received
 
-    def _negotiate_export(self, name: bytes) -> int:
-        """Returns the size of the export."""
+    def _exchange_greeting(self) -> None:
         if not self._receive_bytes(len(GREETING) + 2).startswith(GREETING):
             raise ConnectionError("the server did not send a newstyle NBD greeting")
-        option = struct.pack(">I", len(name)) + name + struct.pack(">H", 0)
-        header = struct.pack(">I8sII", FLAG_FIXED_NEWSTYLE, b"IHAVEOPT", OPTION_GO, len(option))
-        self._socket.sendall(header + option)
+        self._socket.sendall(struct.pack(">I", FLAG_FIXED_NEWSTYLE))
+
+    def _send_option(self, option: int, payload: bytes = b"") -> None:
+        self._socket.sendall(struct.pack(">8sII", b"IHAVEOPT", option, len(payload)) + payload)
+
+    def _receive_option_reply(self) -> tuple[int, bytes]:
+        reply_type, length = struct.unpack(">12xII", self._receive_bytes(20))
+        return reply_type, self._receive_bytes(length)
+
+    def _start_tls(self, context: ssl.SSLContext, host: str) -> None:
+        self._send_option(OPTION_STARTTLS)
+        reply_type, reply = self._receive_option_reply()
+        if reply_type != REPLY_ACK:
+            raise ConnectionError(f"STARTTLS refused: {reply_type:#x} {reply!r}")
+        self._reader.close()
+        self._socket = context.wrap_socket(self._socket, server_hostname=host)
+        self._reader = self._socket.makefile("rb")
+
+    def _negotiate_export(self, name: bytes) -> int:
+        """Returns the size of the export."""
+        self._send_option(OPTION_GO, struct.pack(">I", len(name)) + name + struct.pack(">H", 0))
         size = 0
         while True:
-            reply_type, length = struct.unpack(">12xII", self._receive_bytes(20))
-            reply = self._receive_bytes(length)
+            reply_type, reply = self._receive_option_reply()
             if reply_type == REPLY_ACK:
                 return size
             if reply_type != REPLY_INFO:

@@ -46,6 +46,7 @@ class RecordingClient:
         self._get_time = CLOCKS[settings.clock]
         self._write_ids = itertools.count((self._client_id << SEQUENCE_BITS) + 1)
         self._connection: NbdClient | None = None
+        self._last_connect_error = ""
         self._output_descriptor = os.open(settings.output, os.O_WRONLY | os.O_APPEND)
 
     def run_operations(self, may_write: bool, client_count: int, stop: ctypes.c_bool) -> None:
@@ -85,6 +86,9 @@ class RecordingClient:
             self._connection = NbdClient(self._export, self._settings.timeout)
         except OSError as error:
             outcome = classify_failure(error)
+            if repr(error) != self._last_connect_error:
+                print(f"client_id={self._client_id} CONNECT: {error!r}", flush=True)
+            self._last_connect_error = repr(error)
         self._append_record(
             Operation(invoke_ns, self._get_time(), 0, 0, self._client_id, Kind.CONNECT, outcome)
         )

@@ -12,6 +12,7 @@ import pytest
 from commands import EVAC_BINARY, REPOSITORY_ROOT, run_evac, run_program
 from conftest import open_cluster
 from local_cluster import BLOCK_SIZE, MIB
+from recorded_load import record_load
 from rpc_connection import (
     INVALID_ARGUMENT,
     PERMISSION_DENIED,
@@ -136,6 +137,13 @@ def test_drain_and_fsck(tls_cluster):
     tls_cluster.run("disk", "drain", disk_id, "--wait")
     assert disk_id not in tls_cluster.locate_block("other", 0)["disks"]
     assert tls_cluster.run_json("fsck")["errors"] == []
+
+
+def test_recorded_history_is_valid_while_a_server_restarts(tls_cluster):
+    with record_load(tls_cluster, 2 * MIB) as load:
+        tls_cluster.kill_processes("storage-1")
+        load.wait_for_progress()
+        tls_cluster.start_process("storage-1")
 
 
 def test_gateway_requires_tls_and_certificate(tls_cluster, tmp_path):
