@@ -20,14 +20,32 @@ constexpr Duration kControllerTimeout = 2min;
 constexpr Duration kOrderPropagationTimeout = 3s;
 constexpr size_t kBarWidth = 20;
 
+bool has_usage(const DiskSummary& disk) {
+  return disk.state != DiskState::failed && disk.state != DiskState::offline;
+}
+
+/// The mean size of a copy on the disks that report their usage.
+double compute_mean_extent_bytes(const std::vector<DiskSummary>& disks) {
+  uint64_t byte_count = 0;
+  uint64_t extent_count = 0;
+  for (const DiskSummary& disk : disks) {
+    if (!has_usage(disk)) continue;
+    byte_count += disk.used_bytes;
+    extent_count += disk.extent_count;
+  }
+  return static_cast<double>(byte_count) / static_cast<double>(std::max<uint64_t>(extent_count, 1));
+}
+
 /// Progress is counted in extents, because a disk frees its copies some time after their cutover.
 class DrainTracker {
  public:
-  explicit DrainTracker(const std::vector<DiskSummary>& disks) {
+  /// `mean_extent_bytes` is the estimate for disks that do not report their usage.
+  DrainTracker(const std::vector<DiskSummary>& disks, double mean_extent_bytes) {
     for (const DiskSummary& disk : disks) {
       disks_[disk.record.id] = {disk.extent_count, get_now()};
       total_extents_ += disk.extent_count;
-      total_bytes_ += disk.used_bytes;
+      total_bytes_ += has_usage(disk) ? static_cast<double>(disk.used_bytes)
+                                      : mean_extent_bytes * static_cast<double>(disk.extent_count);
     }
   }
 
@@ -64,8 +82,7 @@ class DrainTracker {
     const double advance = samples_.back().fraction - samples_.front().fraction;
     if (advance > 0) {
       const double rate = advance / to_seconds(samples_.back().time - samples_.front().time);
-      line += fmt::format(
-          ", {}/s", format_size(static_cast<uint64_t>(rate * static_cast<double>(total_bytes_))));
+      line += fmt::format(", {}/s", format_size(static_cast<uint64_t>(rate * total_bytes_)));
       if (remaining_extents_ != 0) {
         const double seconds_left = std::ceil((1 - get_fraction()) / rate);
         line += fmt::format(", {} left", format_duration(from_seconds(seconds_left)));
@@ -107,7 +124,7 @@ class DrainTracker {
   std::map<DiskId, TrackedDisk> disks_;
   uint64_t total_extents_ = 0;
   uint64_t remaining_extents_ = 0;
-  uint64_t total_bytes_ = 0;
+  double total_bytes_ = 0;
   std::deque<Sample> samples_;
 };
 
@@ -146,7 +163,9 @@ class ProgressDisplay {
 }  // namespace
 
 Result<void> wait_for_drain(ClusterSession& session, const std::vector<DiskSummary>& disks) {
-  DrainTracker tracker(disks);
+  const auto first_listing =
+      EVAC_TRY(session.call_controller(ListDisksRequest{}, kControllerTimeout));
+  DrainTracker tracker(disks, compute_mean_extent_bytes(first_listing.disks));
   ProgressDisplay display;
   while (true) {
     const TimePoint poll_time = get_now();

@@ -3,6 +3,7 @@
 import contextlib
 import os
 import pty
+import re
 import subprocess
 
 import pytest
@@ -104,6 +105,15 @@ def test_wait_draws_a_bar_on_a_terminal_and_ends_when_the_disk_dies(cluster):
     assert output.startswith(b"\r[" + b"-" * 20 + b"]   0% ")
     assert b"\r[" + b"#" * 20 + b"] 100% " in output
     assert cluster.get_disk(disk_id)["state"] == "failed"
+
+
+def test_wait_shows_the_rate_of_a_repair(cluster):
+    disk_id = create_paused_drain_source(cluster)
+    cluster.run("sim", "slow", *cluster.list_disk_ids(), "--latency", "400ms")
+    cluster.run("sim", "fail", disk_id)
+    cluster.wait_for_disk_state(disk_id, "failed")
+    last_line = cluster.run("disk", "wait", disk_id).stderr.splitlines()[-1]
+    assert re.search(r"^100% .* [\d.]+ [KM]iB/s", last_line)
 
 
 def test_external_risk_starts_a_drain_and_is_explained(cluster):
