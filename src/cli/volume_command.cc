@@ -2,6 +2,7 @@
 
 #include "cli/cluster_session.h"
 #include "cli/commands.h"
+#include "cli/nbd_arguments.h"
 #include "cli/output.h"
 #include "protocol/client_messages.h"
 
@@ -17,6 +18,7 @@ struct VolumeOptions {
   bool is_shared = false;
   uint64_t gateway_index = 0;
   uint64_t block_index = 0;
+  NbdProgram program = NbdProgram::libnbd;
 };
 
 Result<VolumeRecord> find_volume(const ListVolumesRequest::Response& listing,
@@ -97,8 +99,10 @@ Result<void> print_volume_uri(Invocation& invocation, ClusterSession& session,
     fmt::print(stderr, "evac: warning: cannot check that volume '{}' exists: {}\n", options.name,
                listing.error().message);
   }
-  const std::string uri = format_nbd_uri(session.get_config(), options.gateway_index, options.name);
-  print_result(invocation, {{"uri", uri}}, uri);
+  const std::vector<std::string> arguments = make_nbd_arguments(
+      session.get_config(), options.gateway_index, options.name, options.program);
+  print_result(invocation, {{"uri", arguments.back()}, {"arguments", arguments}},
+               fmt::to_string(fmt::join(arguments, "\n")));
   return {};
 }
 
@@ -170,10 +174,13 @@ void register_volume_commands(Command root) {
   add_command("delete", "Delete a volume and all of its data", {"evac volume delete scans"},
               delete_volume);
   add_command("uri", "Print the NBD URI of a volume",
-              {"nbdinfo \"$(evac volume uri scans)\"", "evac volume uri scans --gateway 1"},
+              {"nbdinfo \"$(evac volume uri scans)\"", "evac volume uri scans --gateway 1",
+               "qemu-img info $(evac volume uri scans --program qemu)"},
               print_volume_uri)
       .add_option({"--gateway", "INDEX", "Index of the gateway (default: 0)"},
-                  options->gateway_index, make_integer_parser(0, UINT32_MAX));
+                  options->gateway_index, make_integer_parser(0, UINT32_MAX))
+      .add_option({"--program", "NAME", "With TLS, the form for libnbd (default), qemu or fio"},
+                  options->program, make_enumeration_parser<NbdProgram>({"libnbd", "qemu", "fio"}));
   add_command("locate", "Show the disks that hold a block",
               {"evac volume locate scans --block 0 --json"}, locate_block)
       .add_option({"--block", "INDEX", "Index of the 64 KiB block", Presence::required},
