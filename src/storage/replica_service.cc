@@ -72,7 +72,9 @@ Task<Result<ReplicaService::Target>> ReplicaService::admit_request(const Replica
                            shard_.revision, header.map_revision);
     }
   }
-  if (target.replica && peer != nullptr && is_restricted(peer->identity)) {
+  // A former replica answers with the newer entry, which is also for the volume's users only.
+  if (peer != nullptr && is_restricted(peer->identity) &&
+      (target.replica || target.disk->departures.contains(header.extent))) {
     EVAC_CO_TRY(check_volume_access(peer->identity, shard_.volume_names[header.extent.volume]));
   }
   if (!target.is_stale()) shard_.raise_generation(header.extent.volume, header.generation);
