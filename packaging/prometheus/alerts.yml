@@ -78,6 +78,12 @@ groups:
         annotations:
           summary: "{{ $labels.disk }} of {{ $labels.server }} is {{ $labels.state }}. Replace it."
 
+      - alert: EvacstoreCertificatesExpiring
+        expr: min by (job) (evac_certificate_remaining_seconds) < 60 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "A controller's certificate expires within 60 days. Renew all of that age."
+
       - alert: EvacstoreNoLeader
         expr: max by (job) (evac_controller_leader) == 0
         for: 1m

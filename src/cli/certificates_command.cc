@@ -1,9 +1,10 @@
+#include <cstdlib>
+
 #include "cli/commands.h"
 #include "cli/local/cluster_layout.h"
 #include "cli/output.h"
 #include "config/credentials.h"
 #include "config/text_file.h"
-#include "protocol/access.h"
 
 namespace evac {
 namespace {
@@ -25,19 +26,30 @@ Result<fs::path> select_directory(Invocation& invocation, const IssueOptions& op
       "--directory is required, unless --cluster is a local cluster created with --tls");
 }
 
+/// Returns the configuration for a credential directory, if a cluster is selected. EVAC_CLUSTER
+/// can name a file that is written only after the first credentials exist.
+Result<std::optional<ClientConfig>> make_client_config(const Invocation& invocation) {
+  if (invocation.cluster_path.empty()) return std::nullopt;
+  Result<ClientConfig> config = parse_client_config(invocation.cluster_path);
+  const char* const default_path = std::getenv("EVAC_CLUSTER");
+  if (!config && config.error().code == ErrorCode::not_found && default_path != nullptr &&
+      invocation.cluster_path == default_path) {
+    fmt::print(stderr, "evac: warning: EVAC_CLUSTER={} holds no cluster, so {} is not written\n",
+               default_path, kClientConfigName);
+    return std::nullopt;
+  }
+  if (config) config->certificates = ".";
+  return config;
+}
+
 Result<void> issue_identity(Invocation& invocation, const IssueOptions& options) {
   const PeerIdentity& identity = options.request.identity;
   if (const Result<void> validity = validate_certificate_request(options.request); !validity) {
     return invocation.make_usage_error(validity.error().message);
   }
   const fs::path directory = EVAC_TRY(select_directory(invocation, options));
-  std::optional<ClientConfig> config;
-  if ((identity.role == kClientRole || identity.role == kOperatorRole ||
-       identity.role == kMonitorRole) &&
-      !invocation.cluster_path.empty()) {
-    config = EVAC_TRY(invocation.load_client_config());
-    config->certificates = ".";
-  }
+  const std::optional<ClientConfig> config =
+      is_user_role(identity.role) ? EVAC_TRY(make_client_config(invocation)) : std::nullopt;
   const bool is_new_authority = !has_authorities(directory);
   EVAC_TRY(issue_credentials(directory, options.request));
   const fs::path output_directory = directory / identity.name;
@@ -64,9 +76,10 @@ void register_certificates_commands(Command root) {
            "evac certificates issue gateway gateway-1 --directory pki --host 10.0.0.8",
            "evac certificates issue client radiology --directory pki --volume scans archive"},
           [options](Invocation& invocation) { return issue_identity(invocation, *options); })
-      .add_option({"ROLE", "", "storage, controller, etcd, gateway, operator, monitor or client",
-                   Presence::required},
-                  request.identity.role, parse_text)
+      .add_option(
+          {"ROLE", "", "storage, controller, etcd, gateway, operator, monitor, scorer or client",
+           Presence::required},
+          request.identity.role, parse_text)
       .add_option({"NAME", "", "For a server, the `name` in its configuration", Presence::required},
                   request.identity.name, parse_text)
       .add_option({"--directory", "DIR", "Holds the authority (default: that of a local cluster)"},

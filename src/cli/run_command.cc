@@ -11,6 +11,7 @@
 #include "config/credentials.h"
 #include "config/text_file.h"
 #include "etcd/etcd_store.h"
+#include "protocol/access.h"
 #include "protocol/cluster_network.h"
 #include "role/added_disks.h"
 #include "role/role_config.h"
@@ -67,8 +68,13 @@ void use_huge_pages() {
 #endif
 }
 
-Error run_role(const TransportSecurity& security, const ControllerConfig& config) {
+Error run_role(const TransportSecurity& security, ControllerConfig config) {
   use_huge_pages();
+  if (security.tls) {
+    config.options.certificate_name = security.tls->get_identity().name;
+    config.web.certificate_expiry_time =
+        std::chrono::system_clock::now() + security.tls->get_remaining_lifetime();
+  }
   const auto etcd_credentials = load_credentials(config.etcd_certificates);
   if (!etcd_credentials) return etcd_credentials.error();
   TcpNetwork tcp;
@@ -94,17 +100,42 @@ Error run_role(const TransportSecurity& security, const GatewayOptions& options)
   return run_gateway(security, options);
 }
 
+/// Refuses credentials that the peers of the process would reject.
+Result<std::optional<TlsContext>> load_role_credentials(const RoleConfig& config) {
+  constexpr std::array kRoleNames = {kStorageRole, kControllerRole, kEtcdRole, kGatewayRole};
+  static_assert(kRoleNames.size() == std::variant_size_v<decltype(config.role)>);
+  std::optional<TlsContext> tls = EVAC_TRY(load_credentials(config.certificates));
+  if (!tls) return tls;
+  const PeerIdentity identity = tls->get_identity();
+  const std::string_view role = kRoleNames[config.role.index()];
+  if (identity.role == role && (role != kStorageRole || identity.name == config.name)) return tls;
+  return make_error(ErrorCode::invalid_argument,
+                    "certificates={} has role={} name={}, but this process needs those of `evac "
+                    "certificates issue {} {}`",
+                    config.certificates.string(), identity.role, identity.name, role, config.name);
+}
+
+/// A file can be checked on another machine than the one that holds its credentials.
+Result<void> check_config(const Invocation& invocation, const RoleConfig& config) {
+  std::error_code ignored_error;
+  if (config.certificates.empty() || std::filesystem::exists(config.certificates, ignored_error)) {
+    EVAC_TRY(load_role_credentials(config));
+  } else {
+    fmt::print(stderr, "evac: warning: certificates={} does not exist\n",
+               config.certificates.string());
+  }
+  print_result(invocation, {{"name", config.name}},
+               fmt::format("The configuration of {} is valid", config.name));
+  return {};
+}
+
 /// Every role is crash-only, so SIGTERM and SIGINT keep their default action.
 Result<void> run_process(Invocation& invocation, const RunOptions& options) {
   const RoleConfig config = EVAC_TRY(load_role_config(options.path));
-  if (options.is_check_only) {
-    print_result(invocation, {{"name", config.name}},
-                 fmt::format("The configuration of {} is valid", config.name));
-    return {};
-  }
+  if (options.is_check_only) return check_config(invocation, config);
+  TransportSecurity security{EVAC_TRY(load_role_credentials(config))};
   configure_log(config.name, config.log_level, config.log_format);
   ::umask(S_IRWXG | S_IRWXO);
-  TransportSecurity security{EVAC_TRY(load_credentials(config.certificates))};
   if (!security.tls && !config.is_network_trusted) security.admission = Admission::same_user;
   EVAC_TRY(create_private_directory(config.data_directory));
   const Error error =
@@ -121,7 +152,7 @@ void register_run_command(Command root) {
                    [options](Invocation& invocation) { return run_process(invocation, *options); })
       .add_option({"FILE", "", "TOML configuration of the process", Presence::required},
                   options->path, parse_text)
-      .add_flag("--check", "Validate FILE and exit", options->is_check_only);
+      .add_flag("--check", "Validate FILE and its credentials, and exit", options->is_check_only);
 }
 
 }  // namespace evac

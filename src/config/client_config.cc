@@ -23,14 +23,15 @@ std::string encode_uri_component(std::string_view text) {
   return encoded;
 }
 
-bool is_own_file(const std::filesystem::path& path) {
+bool is_own_directory(const std::filesystem::path& path) {
   struct stat status{};
-  return ::stat(path.c_str(), &status) == 0 && status.st_uid == ::geteuid();
+  return ::stat(path.c_str(), &status) == 0 && S_ISDIR(status.st_mode) &&
+         status.st_uid == ::geteuid();
 }
 
 }  // namespace
 
-Result<ClientConfig> load_client_config(const std::filesystem::path& path) {
+Result<ClientConfig> parse_client_config(const std::filesystem::path& path) {
   std::error_code ignored_error;
   const bool is_directory = std::filesystem::is_directory(path, ignored_error);
   Result<ConfigTable> table =
@@ -48,9 +49,14 @@ Result<ClientConfig> load_client_config(const std::filesystem::path& path) {
   table->read_list("gateways", config.gateways, parse_address_text);
   table->read_path("certificates", config.certificates);
   EVAC_TRY(table->finish());
+  return config;
+}
+
+Result<ClientConfig> load_client_config(const std::filesystem::path& path) {
+  ClientConfig config = EVAC_TRY(parse_client_config(path));
   config.security.tls = EVAC_TRY(load_credentials(config.certificates));
   // Root may also use the local cluster of another user.
-  if (is_directory && !config.security.tls && is_own_file(path)) {
+  if (!config.security.tls && is_own_directory(path)) {
     config.security.admission = Admission::same_user;
   }
   return config;

@@ -24,6 +24,8 @@ struct ClientConfig {
 
 /// `path` is a local cluster directory or a client configuration file.
 Result<ClientConfig> load_client_config(const std::filesystem::path& path);
+/// Like load_client_config, but leaves `security` unset, so the credentials need not exist.
+Result<ClientConfig> parse_client_config(const std::filesystem::path& path);
 
 /// With TLS, the URI names the credential directory in the form that libnbd defines.
 std::string format_nbd_uri(const ClientConfig& config, size_t gateway_index,

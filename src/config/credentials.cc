@@ -6,6 +6,7 @@
 #include <functional>
 
 #include "config/text_file.h"
+#include "config/units.h"
 #include "map/names.h"
 #include "protocol/access.h"
 
@@ -92,12 +93,23 @@ Result<std::optional<TlsContext>> load_credentials(const fs::path& credential_di
                       "the private key {} is readable by all users; restrict it with `chmod 600`",
                       files.private_key.string());
   }
-  return EVAC_TRY(TlsContext::load_files(files));
+  TlsContext context = EVAC_TRY(TlsContext::load_files(files));
+  if (const Duration lifetime = context.get_remaining_lifetime(); lifetime < 0s) {
+    return make_error(ErrorCode::invalid_argument,
+                      "the certificate {} expired {} ago; renew it with `evac certificates issue`",
+                      files.certificate.string(), format_duration(-lifetime));
+  }
+  return context;
+}
+
+bool is_user_role(std::string_view role) {
+  return role == kClientRole || role == kOperatorRole || role == kMonitorRole ||
+         role == kScorerRole;
 }
 
 Result<void> validate_certificate_request(const CertificateRequest& request) {
-  constexpr std::array kRoles = {kStorageRole,  kControllerRole, kEtcdRole,  kGatewayRole,
-                                 kOperatorRole, kMonitorRole,    kClientRole};
+  constexpr std::array kRoles = {kStorageRole,  kControllerRole, kEtcdRole,   kGatewayRole,
+                                 kOperatorRole, kMonitorRole,    kScorerRole, kClientRole};
   const PeerIdentity& identity = request.identity;
   if (std::ranges::count(kRoles, identity.role) == 0) {
     return make_error(ErrorCode::invalid_argument, "role '{}' is not one of {}", identity.role,
@@ -149,7 +161,7 @@ Result<void> issue_credentials(const fs::path& certificate_directory,
       EVAC_TRY(write_identity(authorities / kEtcdAuthorityName, adjusted,
                               output / kEtcdCredentialsName));
     }
-    adjusted.is_server = role != kClientRole && role != kOperatorRole && role != kMonitorRole;
+    adjusted.is_server = !is_user_role(role);
     return write_identity(
         authorities / (role == kEtcdRole ? kEtcdAuthorityName : kClusterAuthorityName), adjusted,
         output);

@@ -13,9 +13,13 @@ inline constexpr std::string_view kEtcdCredentialsName = "etcd";
 
 TlsFiles get_credential_files(const std::filesystem::path& credential_directory);
 
-/// Returns nothing if `credential_directory` is empty. Refuses a key that all users can read.
+/// Returns nothing if `credential_directory` is empty. Refuses a key that all users can read, and
+/// an expired certificate.
 Result<std::optional<TlsContext>> load_credentials(
     const std::filesystem::path& credential_directory);
+
+/// True for the roles that run commands, and false for those of servers.
+bool is_user_role(std::string_view role);
 
 /// Checks the role, and that the names, hosts and volumes suit it.
 Result<void> validate_certificate_request(const CertificateRequest& request);

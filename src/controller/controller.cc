@@ -42,7 +42,7 @@ class Controller {
   /// Returns the revision base with which the controller has to start again.
   Task<Result<Revision>> run(std::unique_ptr<Listener> listener) {
     server_->set_authorizer([this](const RpcPeer& peer, uint16_t method) -> Result<void> {
-      EVAC_TRY(check_method_access(peer, method));
+      EVAC_TRY(check_controller_access(peer, method, options_.certificate_name));
       return rate_limiter_.admit_request(peer, method);
     });
     server_->start(std::move(listener));

@@ -14,6 +14,8 @@ struct ControllerOptions {
   /// Used only by the controller that creates the cluster.
   uint32_t extent_blocks = kGiB / kBlockSize;
   Settings initial_settings;
+  /// The name in the controller's certificate; empty without TLS.
+  std::string certificate_name;
 };
 
 /// Runs a controller. Listens at once and waits for the map store. Returns only on a fatal error.

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <deque>
 
 #include "base/log.h"
@@ -86,6 +87,20 @@ Result<TlsContext> TlsContext::load_files(const TlsFiles& files) {
                         "private_key", key));
   EVAC_TRY(check_loaded(SSL_CTX_check_private_key(context), "private_key", key));
   return result;
+}
+
+PeerIdentity TlsContext::get_identity() const {
+  return read_identity(*SSL_CTX_get0_certificate(context_.get()));
+}
+
+Duration TlsContext::get_remaining_lifetime() const {
+  // A Duration overflows at 292 years, and a certificate can last until the year 9999.
+  constexpr int kMaximumDays = 200 * 365;
+  int days = 0;
+  int seconds = 0;
+  ASN1_TIME_diff(&days, &seconds, nullptr,
+                 X509_get0_notAfter(SSL_CTX_get0_certificate(context_.get())));
+  return std::clamp(days, -kMaximumDays, kMaximumDays) * 24h + seconds * 1s;
 }
 
 Task<Result<std::unique_ptr<Stream>>> TlsContext::upgrade_client(

@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "base/time.h"
 #include "net/network.h"
 #include "net/tls_files.h"
 
@@ -16,6 +17,10 @@ namespace evac {
 class TlsContext {
  public:
   static Result<TlsContext> load_files(const TlsFiles& files);
+
+  PeerIdentity get_identity() const;
+  /// The time until the endpoint's certificate expires; negative if it has expired.
+  Duration get_remaining_lifetime() const;
 
   /// Performs the client's handshake on `stream`. The server must have one of `server_roles`,
   /// unless that is empty. Has no timeout.

@@ -202,7 +202,10 @@ Error TlsStream::take_error() const {
 }
 
 std::optional<PeerIdentity> TlsStream::get_peer_identity() const {
-  const X509& certificate = *SSL_get0_peer_certificate(session_.get());
+  return read_identity(*SSL_get0_peer_certificate(session_.get()));
+}
+
+PeerIdentity read_identity(const X509& certificate) {
   return PeerIdentity{get_subject_field(certificate, NID_organizationalUnitName),
                       get_subject_field(certificate, NID_commonName),
                       list_subject_values(certificate, NID_description)};

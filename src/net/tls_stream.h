@@ -10,6 +10,8 @@
 
 namespace evac {
 
+PeerIdentity read_identity(const X509& certificate);
+
 /// Runs OpenSSL over a Stream. OpenSSL only touches two memory buffers, so it never blocks, and a
 /// read and a write can be pending together.
 class TlsStream final : public Stream {

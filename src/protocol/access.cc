@@ -34,13 +34,13 @@ bool is_permitted(std::string_view role, Method method) {
       return is_storage;
     case Method::synchronize:
     case Method::list_extents:
-    // A controller sends the next four to itself on behalf of its HTTP clients.
-    case Method::set_disk_risk:
       return is_controller || is_operator;
+    case Method::set_disk_risk:
+      return is_operator || role == kScorerRole;
     case Method::get_status:
     case Method::list_disks:
     case Method::list_events:
-      return is_controller || is_operator || role == kMonitorRole;
+      return is_operator || role == kScorerRole || role == kMonitorRole;
     default:
       return is_operator;
   }
@@ -54,6 +54,14 @@ Result<void> check_method_access(const RpcPeer& peer, uint16_t method) {
                     "permission denied: the certificate of name={} has role={}, which does not "
                     "permit this request (method={})",
                     peer.identity->name, peer.identity->role, method);
+}
+
+Result<void> check_controller_access(const RpcPeer& peer, uint16_t method,
+                                     std::string_view certificate_name) {
+  const bool is_own_connection = peer.identity && peer.identity->role == kControllerRole &&
+                                 peer.identity->name == certificate_name;
+  if (is_own_connection && is_permitted(kScorerRole, Method{method})) return {};
+  return check_method_access(peer, method);
 }
 
 Result<void> check_volume_access(const std::optional<PeerIdentity>& identity,

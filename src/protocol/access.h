@@ -15,10 +15,16 @@ inline constexpr const char* kControllerRole = "controller";
 inline constexpr const char* kGatewayRole = "gateway";
 inline constexpr const char* kOperatorRole = "operator";
 inline constexpr const char* kMonitorRole = "monitor";
+inline constexpr const char* kScorerRole = "scorer";
 inline constexpr const char* kClientRole = "client";
 
 /// A method that the policy does not list is reserved for operators.
 Result<void> check_method_access(const RpcPeer& peer, uint16_t method);
+
+/// Like check_method_access, at the controller whose certificate has `certificate_name`. Its HTTP
+/// server connects with that certificate, and has the rights of a scorer on this controller only.
+Result<void> check_controller_access(const RpcPeer& peer, uint16_t method,
+                                     std::string_view certificate_name);
 
 /// True if `identity` reaches only the volumes that it names.
 inline bool is_restricted(const std::optional<PeerIdentity>& identity) {

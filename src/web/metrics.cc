@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <cmath>
 #include <utility>
 
 #include "web/admin_json.h"
@@ -141,12 +142,19 @@ void write_disks(MetricWriter& writer, std::span<const DiskSummary> disks) {
 
 }  // namespace
 
-std::string format_metrics(std::string_view controller_name, const ClusterSnapshot* snapshot) {
+std::string format_metrics(const WebOptions& options, const ClusterSnapshot* snapshot) {
+  const std::string& controller_name = options.controller_name;
+  const std::optional<WallTime>& expiry_time = options.certificate_expiry_time;
   MetricWriter writer;
   writer.start_metric("controller_ready", "1 if the controller can report the cluster's state.")
       .add_sample(snapshot != nullptr, {{"controller", controller_name}});
   writer.start_metric("controller_leader", "1 if the controller is the leader.")
       .add_sample(snapshot != nullptr && snapshot->status.leader == controller_name,
+                  {{"controller", controller_name}});
+  writer
+      .start_metric("certificate_remaining_seconds",
+                    "Time until the controller's certificate expires; infinite without TLS.")
+      .add_sample(expiry_time ? to_seconds(*expiry_time - get_wall_time()) : INFINITY,
                   {{"controller", controller_name}});
   if (snapshot != nullptr) {
     write_status(writer, snapshot->status);

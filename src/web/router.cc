@@ -128,9 +128,8 @@ Task<Result<HttpResponse>> Router::serve_read(std::string_view path) {
   }
   if (path == "/metrics") {
     const ClusterMonitor::Snapshot snapshot = co_await monitor_.get_snapshot();
-    co_return make_response(
-        "text/plain; version=0.0.4",
-        format_metrics(options_.controller_name, snapshot ? snapshot->get() : nullptr));
+    co_return make_response("text/plain; version=0.0.4",
+                            format_metrics(options_, snapshot ? snapshot->get() : nullptr));
   }
   if (path == "/api/v1/overview") {
     const auto snapshot = EVAC_CO_TRY(co_await monitor_.get_snapshot());

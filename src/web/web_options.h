@@ -1,7 +1,10 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
+
+#include "base/time.h"
 
 namespace evac {
 
@@ -12,6 +15,8 @@ struct WebOptions {
   std::vector<std::string> host_names;
   std::string controller_name;
   std::string controller_address;
+  /// Absent without TLS.
+  std::optional<WallTime> certificate_expiry_time;
 };
 
 }  // namespace evac

@@ -197,3 +197,16 @@ tests:
           - exp_labels: {job: evacstore, severity: critical}
             exp_annotations:
               summary: "No controller answers, so the other alerts cannot fire."
+
+  - name: CertificatesExpiring
+    interval: 1m
+    input_series:
+      - {series: 'evac_certificate_remaining_seconds{job="evacstore"}', values: 5184090-60x5}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: EvacstoreCertificatesExpiring}
+      - eval_time: 2m
+        alertname: EvacstoreCertificatesExpiring
+        exp_alerts:
+          - exp_labels: {job: evacstore, severity: warning}
+            exp_annotations:
+              summary: "A controller's certificate expires within 60 days. Renew all of that age."

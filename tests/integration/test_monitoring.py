@@ -171,6 +171,7 @@ def test_metrics_follow_a_blocked_drain_and_an_etcd_outage(start_cluster):
     cluster.kill_processes("controller-0")
     cluster.start_process("controller-0")
     assert interface.get_metrics() == {
+        'evac_certificate_remaining_seconds{controller="controller-0"}': float("inf"),
         'evac_controller_ready{controller="controller-0"}': 0,
         'evac_controller_leader{controller="controller-0"}': 0,
     }
@@ -246,6 +247,7 @@ def test_certificate_role_decides_access(start_cluster):
     cluster = start_cluster(tls=True, servers=3, racks=3)
     cluster.run("certificates", "issue", "monitor", "prometheus")
     cluster.run("certificates", "issue", "client", "alice", "--volume", "data")
+    cluster.run("certificates", "issue", "scorer", "model")
     certificates = cluster.directory / "certificates"
 
     def connect_as(identity):
@@ -255,13 +257,18 @@ def test_certificate_role_decides_access(start_cluster):
         return HttpInterface(cluster, context=context)
 
     assert connect_as("operator").url.startswith("https://")
-    for identity, read_status in [("alice", 403), ("gateway-0", 403), ("prometheus", 200)]:
+    read_statuses = {"alice": 403, "gateway-0": 403, "controller-0": 403, "prometheus": 200}
+    for identity, read_status in read_statuses.items():
         assert connect_as(identity).send_request("GET", "/metrics").status == read_status
         assert connect_as(identity).send_request("POST", BULK_PATH, [VALID_SCORE]).status == 403
     for unauthenticated in (connect_as(None), HttpInterface(cluster)):
         with pytest.raises((ssl.SSLError, ConnectionError, http.client.BadStatusLine)):
             unauthenticated.send_request("POST", BULK_PATH, [VALID_SCORE])
-    assert connect_as("prometheus").get_metrics()["evac_min_copies"] == 3
+    metrics = connect_as("prometheus").get_metrics()
+    assert metrics["evac_min_copies"] == 3
+    remaining_seconds = metrics['evac_certificate_remaining_seconds{controller="controller-0"}']
+    assert remaining_seconds / 86400 == pytest.approx(5 * 365, abs=1)
     assert get_external_risks(cluster)["disk-1"] is None
-    assert connect_as("operator").send_request("POST", BULK_PATH, [VALID_SCORE]).status == 200
+    for identity in ("model", "operator"):
+        assert connect_as(identity).send_request("POST", BULK_PATH, [VALID_SCORE]).status == 200
     cluster.wait_for_disk_state("disk-1", "drained")

@@ -5,6 +5,7 @@ import re
 import shutil
 import socket
 import stat
+import time
 
 import nbd
 import pytest
@@ -12,6 +13,7 @@ import pytest
 from commands import EVAC_BINARY, REPOSITORY_ROOT, run_evac, run_program
 from conftest import open_cluster
 from local_cluster import BLOCK_SIZE, MIB
+from polling import wait_until
 from recorded_load import record_load
 from rpc_connection import (
     INVALID_ARGUMENT,
@@ -35,12 +37,15 @@ VOLUME_METHODS = {
 }
 SHARD_METHODS = {"fetch_blocks", "get_cluster", "register_disks", "heartbeat"}
 MONITOR_METHODS = {"get_status", "list_disks", "list_events"}
+SCORER_METHODS = MONITOR_METHODS | {"set_disk_risk"}
 PERMITTED_METHODS = {
+    "model": SCORER_METHODS,
     "prometheus": MONITOR_METHODS,
     "alice": VOLUME_METHODS,
     "gateway-0": VOLUME_METHODS,
     "storage-0": SHARD_METHODS | {"get_table", "lookup_disks"},
-    "controller-0": MONITOR_METHODS | {"get_table", "synchronize", "list_extents", "set_disk_risk"},
+    "controller-0": {"get_table", "synchronize", "list_extents"},
+    "controller-1": {"get_table", "synchronize", "list_extents"},
     "operator": METHODS.keys() - SHARD_METHODS,
 }
 SECRET = b"secret".ljust(BLOCK_SIZE, b".")
@@ -56,6 +61,7 @@ def tls_cluster(tmp_path_factory):
         cluster.connect("other").pwrite(SECRET, 0)
         cluster.run("certificates", "issue", "client", "alice", "--volume", "own", "reused")
         cluster.run("certificates", "issue", "monitor", "prometheus")
+        cluster.run("certificates", "issue", "scorer", "model")
         yield cluster
         assert cluster.connect("other").pread(BLOCK_SIZE, 0) == SECRET
 
@@ -105,17 +111,32 @@ def test_keys_are_private(tls_cluster):
 def test_qemu_writes_what_libnbd_reads(tls_cluster, tmp_path):
     data = os.urandom(4 * MIB)
     (tmp_path / "image").write_bytes(data)
-    host, port = split_address(tls_cluster.get_process("gateway-0")["address"])
-    credentials = get_credentials(tls_cluster, "alice")
-    run_program(
-        "qemu-img", "convert", "-n", "-f", "raw", tmp_path / "image",
-        "--object", f"tls-creds-x509,id=tls,endpoint=client,dir={credentials}",
-        "--target-image-opts", f"driver=nbd,host={host},port={port},export=own,tls-creds=tls",
-    )
+    credentials = shutil.copytree(get_credentials(tls_cluster, "alice"), tmp_path / "a, b=c")
+    arguments = run_evac("volume", "uri", "own", "--program", "qemu", "--cluster", credentials)
+    run_program("qemu-img", "convert", "-n", tmp_path / "image", *arguments.stdout.splitlines())
     uri = run_as_alice(tls_cluster, "volume", "uri", "own", "--gateway", 1).stdout.strip()
     assert "with TLS" in run_program("nbdinfo", uri).stdout
     run_program("nbdcopy", uri, tmp_path / "copy")
     assert (tmp_path / "copy").read_bytes() == data
+
+
+def test_fio_verifies_writes_after_the_suggested_link(tls_cluster, tmp_path):
+    # In a user namespace the uid is not 0, so libnbd reads $HOME/.pki and not /etc/pki.
+    def run_as_user(*command):
+        return run_program(
+            "unshare", "--map-user=1000", *command,
+            environment={"HOME": str(tmp_path)}, working_directory=tmp_path,
+        )
+
+    credentials = get_credentials(tls_cluster, "alice")
+    command = [EVAC_BINARY, "volume", "uri", "own", "--program", "fio", "--cluster", credentials]
+    run_as_user("sh", "-c", run_as_user(*command).stderr.splitlines()[-1])
+    result = run_as_user(*command)
+    assert result.stderr == ""
+    run_as_user(
+        "fio", "--name=verify", "--ioengine=nbd", f"--uri={result.stdout.strip()}",
+        "--rw=randwrite", "--bs=64k", "--size=4m", "--iodepth=8", "--verify=crc32c",
+    )
 
 
 @pytest.mark.parametrize("transport", ["library", "nbd"])
@@ -182,9 +203,11 @@ def test_roles_call_only_their_methods(tls_cluster, server, identity):
     connection = connect_rpc(tls_cluster, tls_cluster.get_process(server)["address"], identity)
     # No request decodes from this body, so a permitted method fails with INVALID_ARGUMENT.
     statuses = {name: connection.call(number, 2**70) for name, number in METHODS.items()}
+    permitted = PERMITTED_METHODS[identity]
+    if identity == server == "controller-0":
+        permitted = permitted | SCORER_METHODS
     assert statuses == {
-        name: INVALID_ARGUMENT if name in PERMITTED_METHODS[identity] else PERMISSION_DENIED
-        for name in METHODS
+        name: INVALID_ARGUMENT if name in permitted else PERMISSION_DENIED for name in METHODS
     }
 
 
@@ -195,6 +218,16 @@ def test_storage_server_checks_volume(tls_cluster, volume, expected):
     assert connection.call(METHODS["get_table"], *header, 0, 16, 0) == expected
     zero_block = (0, 1, 1, 0, 0)
     assert connection.call(METHODS["write_block"], *header, *zero_block, True) == expected
+
+
+def test_former_replica_does_not_disclose_the_entry_of_another_volume(tls_cluster):
+    connection, header = connect_replica(tls_cluster, "other", "alice")
+    disk_id = f"disk-{header[0]}"
+    tls_cluster.run("disk", "drain", disk_id, "--wait")
+    wait_until(lambda: tls_cluster.get_disk(disk_id)["used_bytes"] == 0, "the release of copies")
+    status = connection.call(METHODS["read_block"], *header, 0, False, 0, 4096)
+    tls_cluster.run("disk", "undrain", disk_id)
+    assert status == PERMISSION_DENIED
 
 
 def test_restarted_server_checks_volume_without_controllers(tls_cluster):
@@ -347,3 +380,31 @@ def test_public_listener_needs_certificates_with_private_key(tmp_path, base_port
     (tmp_path / "g/client-key.pem").chmod(0o644)
     (tmp_path / "client.toml").write_text(controllers + 'certificates = "g"')
     assert "chmod 600" in run_evac("status", "--cluster", tmp_path, expected_status=1).stderr
+
+
+def test_check_refuses_credentials_of_another_role_or_name_and_expired_ones(tmp_path, base_port):
+    for arguments in ["storage a", "storage b", "operator c", "storage d --lifetime 1s"]:
+        run_evac("certificates", "issue", *arguments.split(), "--directory", tmp_path)
+    time.sleep(2)
+    path = tmp_path / "storage.toml"
+    for name, credentials, expected_message in [
+        ("a", "a", ""), ("a", "b", "name=b"), ("c", "c", "role=operator"), ("d", "d", "expired"),
+    ]:
+        path.write_text(
+            f'role = "storage"\nname = "{name}"\ncertificates = "{credentials}"\nrack = "r"\n'
+            f'listen = "127.0.0.1:{base_port}"\ncontrollers = ["127.0.0.1:{base_port + 9}"]'
+        )
+        result = run_evac("run", "--check", path, expected_status=int(bool(expected_message)))
+        assert expected_message in result.stderr
+
+
+def test_operator_credentials_are_issued_before_their_configuration_is_usable(tmp_path, base_port):
+    path = tmp_path / "admin.toml"
+    command = ["certificates", "issue", "operator", "admin", "--directory", tmp_path]
+    environment = {"EVAC_CLUSTER": str(path)}
+    assert "no cluster at" in run_evac(*command, "--cluster", path, expected_status=1).stderr
+    assert "client.toml is not written" in run_evac(*command, environment=environment).stderr
+    path.write_text(f'controllers = ["127.0.0.1:{base_port}"]\ncertificates = "admin"')
+    (tmp_path / "admin").rename(tmp_path / "former")
+    run_evac(*command, environment=environment)
+    assert str(base_port) in (tmp_path / "admin/client.toml").read_text()

@@ -8,7 +8,7 @@ namespace {
 TEST(MetricsTest, EscapesLabelsAndReplacesInvalidUtf8) {
   const ClusterSnapshot snapshot{
       .disks = {{.record = {.id = DiskId{1}, .rack = "a\"\\\nb", .model = "é\xff"}}}};
-  EXPECT_THAT(format_metrics("controller", &snapshot),
+  EXPECT_THAT(format_metrics({.controller_name = "controller"}, &snapshot),
               testing::HasSubstr(R"(rack="a\"\\\nb",model="é)"
                                  "\uFFFD\","));
 }
