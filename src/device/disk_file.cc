@@ -49,6 +49,20 @@ Result<void> lock_file(int descriptor, const std::string& path) {
   return {};
 }
 
+/// Without O_CREAT, O_EXCL refuses a block device that is mounted, and has no effect on a file.
+/// A killed process keeps its claim on the device for as long as its lock.
+Result<FileDescriptor> open_exclusively(const std::string& path) {
+  for (Duration waited{};; waited += kLockRetryInterval) {
+    FileDescriptor file(::open(path.c_str(), O_RDWR | O_EXCL | O_CLOEXEC));
+    if (file.is_valid()) return file;
+    if (errno != EBUSY) return make_file_error("open", path);
+    if (waited >= kLockTimeout) {
+      return make_error(ErrorCode::conflict, "the disk path={} is mounted or already in use", path);
+    }
+    std::this_thread::sleep_for(kLockRetryInterval);
+  }
+}
+
 /// Has no effect on a file system without direct I/O. Writes are still durable there, because each
 /// one carries RWF_DSYNC.
 void enable_direct_io(int descriptor) { ::fcntl(descriptor, F_SETFL, O_DIRECT); }
@@ -153,10 +167,7 @@ Result<DiskFile> open_disk_file(const DeviceOptions& options) {
   DiskFile file;
   file.is_new = options.size_bytes > 0 && ::access(path.c_str(), F_OK) != 0 && errno == ENOENT;
   if (file.is_new) EVAC_TRY(create_file(options));
-  // Without O_CREAT, O_EXCL refuses a block device that is mounted, and has no effect on a file.
-  file.descriptor =
-      std::make_shared<FileDescriptor>(::open(path.c_str(), O_RDWR | O_EXCL | O_CLOEXEC));
-  if (!file.descriptor->is_valid()) return make_file_error("open", path);
+  file.descriptor = std::make_shared<FileDescriptor>(EVAC_TRY(open_exclusively(path)));
   const int descriptor = file.descriptor->get();
   file.properties = EVAC_TRY(read_properties(descriptor, path));
   EVAC_TRY(lock_file(descriptor, path));

@@ -1,5 +1,7 @@
 #include "device/open_device.h"
 
+#include <sys/stat.h>
+
 #include <fstream>
 
 #include "base/codec.h"
@@ -71,7 +73,11 @@ Task<Result<std::unique_ptr<Device>>> open_device(DeviceOptions options) {
   Result<DiskFile> opened;
   co_await EventLoop::get_current().run_blocking([&] { opened = open_disk_file(options); });
   DiskFile file = EVAC_CO_TRY(std::move(opened));
-  if (options.simulation_model) co_return make_simulated_device(std::move(file), options);
+  struct stat status{};
+  if (options.simulation_model && ::fstat(file.descriptor->get(), &status) == 0 &&
+      S_ISREG(status.st_mode)) {
+    co_return make_simulated_device(std::move(file), options);
+  }
   co_return std::make_unique<FileDevice>(std::move(file),
                                          std::make_unique<SmartMonitor>(options.path));
 }

@@ -18,7 +18,7 @@ struct DeviceOptions {
   /// its size.
   uint64_t size_bytes = 0;
   /// Absent for a real disk, which refuses fault injection. The faults of a simulated disk are kept
-  /// in the file `path` + ".faults".
+  /// in the file `path` + ".faults". A block device is always a real disk.
   std::optional<DiskModel> simulation_model;
   /// Write every page of a new file, so that later writes change no file system metadata.
   bool prewrite = false;
