@@ -30,6 +30,11 @@ std::string describe_state(const DiskSummary& disk) {
   return fmt::format("{}{}", get_state_name(disk.state), disk.record.is_slow ? " (slow)" : "");
 }
 
+/// Model and firmware are empty for a disk that has never had telemetry.
+std::string describe_property(const std::string& value) {
+  return value.empty() ? "unknown" : value;
+}
+
 Result<void> list_disks(Invocation& invocation, ClusterSession& session) {
   Json document = Json::array();
   std::vector<TableRow> rows = {
@@ -37,10 +42,10 @@ Result<void> list_disks(Invocation& invocation, ClusterSession& session) {
   for (const DiskSummary& disk : EVAC_TRY(session.list_disks())) {
     const DiskRecord& record = disk.record;
     document.push_back(convert_to_json(disk));
-    rows.push_back({fmt::format("{}", record.id), record.server, record.rack, record.firmware,
-                    describe_state(disk), fmt::format("{:.3f}", disk.risk.risk),
-                    fmt::to_string(disk.extent_count), format_size(disk.used_bytes),
-                    format_size(record.capacity_bytes)});
+    rows.push_back({fmt::format("{}", record.id), record.server, record.rack,
+                    describe_property(record.firmware), describe_state(disk),
+                    fmt::format("{:.3f}", disk.risk.risk), fmt::to_string(disk.extent_count),
+                    format_size(disk.used_bytes), format_size(record.capacity_bytes)});
   }
   print_result(invocation, document, format_table(rows));
   return {};
@@ -55,7 +60,8 @@ Result<void> show_disk(Invocation& invocation, ClusterSession& session,
       {"State", describe_state(disk)},
       {"Server", fmt::format("{} in {}, at {}", record.server, record.rack, record.address)},
       {"Path", record.path},
-      {"Model", fmt::format("{}, firmware {}", record.model, record.firmware)},
+      {"Model", fmt::format("{}, firmware {}", describe_property(record.model),
+                            describe_property(record.firmware))},
       {"Space", fmt::format("{} of {} used by {} extents", format_size(disk.used_bytes),
                             format_size(record.capacity_bytes), disk.extent_count)},
       {"Service time", format_duration(disk.service_time)},

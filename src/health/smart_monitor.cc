@@ -23,7 +23,8 @@ Result<HealthSample> read_sample(CommandRunner& runner, const std::string& path,
   SmartctlReport report = EVAC_TRY(parse_smartctl_json(output));
   if (!report.sample.has_telemetry()) {
     return make_error(ErrorCode::unavailable, "smartctl returned no health data for device={}: {}",
-                      device, report.message);
+                      device,
+                      report.message.empty() ? "it reports no SMART counters" : report.message);
   }
   return std::move(report.sample);
 }
