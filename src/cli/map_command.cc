@@ -25,6 +25,7 @@ struct BackupFile {
 struct MapOptions {
   std::string path;
   Duration timeout = kReconcileTimeout;
+  bool accepts_data_loss = false;
 };
 
 Result<MapBackup> read_backup(const std::string& path) {
@@ -70,7 +71,10 @@ Result<void> restore_map(Invocation& invocation, ClusterSession& session,
 Result<void> reconcile_map(Invocation& invocation, ClusterSession& session,
                            const MapOptions& options) {
   std::vector<std::string> lines =
-      EVAC_TRY(session.call_controller(ReconcileMapRequest{}, options.timeout)).notes;
+      EVAC_TRY(options.accepts_data_loss
+                   ? session.call_controller(ForceReconcileMapRequest{}, options.timeout)
+                   : session.call_controller(ReconcileMapRequest{}, options.timeout))
+          .notes;
   const Json document = {{"notes", lines}};
   lines.emplace_back("The map agrees with the disks; writers have to reconnect");
   print_result(invocation, document, fmt::to_string(fmt::join(lines, "\n")));
@@ -92,7 +96,10 @@ void register_map_commands(Command root) {
   map.add_command("reconcile", "Rebuild a restored map from the disks, and resume service",
                   {"evac map reconcile"}, make_cluster_action(reconcile_map, options))
       .add_option({"--timeout", "DURATION", "How long to wait for every disk (default: 10m)"},
-                  options->timeout, parse_duration);
+                  options->timeout, parse_duration)
+      .add_flag("--accept-data-loss",
+                "Proceed even if extents may have lost all copies; they then read as zeros",
+                options->accepts_data_loss);
 }
 
 }  // namespace evac

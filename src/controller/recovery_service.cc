@@ -124,6 +124,7 @@ RecoveryService::RecoveryService(ControllerState& controller, RpcServer& server)
   server.add_method(*this, &RecoveryService::back_up_map);
   server.add_method(*this, &RecoveryService::restore_map);
   server.add_method(*this, &RecoveryService::reconcile_map);
+  server.add_method(*this, &RecoveryService::force_reconcile_map);
 }
 
 Task<Result<MapBackup>> RecoveryService::back_up_map(const BackupMapRequest& /*request*/) {
@@ -204,6 +205,32 @@ Task<Result<RecoveryService::Inventory>> RecoveryService::collect_inventory() {
   co_return inventory;
 }
 
+/// An extent whose copies are all missing looks unwritten, and would read as zeros. Copies never
+/// share a server, so that takes missing disks on kReplicaCount servers. Disks that were added
+/// after the backup have no record; their absence shows only as extents with too few holders.
+Result<void> RecoveryService::check_inventory_complete(const Inventory& inventory) const {
+  constexpr std::string_view kRemedy =
+      "Start the missing servers, or repeat with --accept-data-loss, after which an extent without "
+      "a copy reads as zeros";
+  std::set<std::string> servers;
+  for (const DiskId disk : inventory.failed_disks) {
+    servers.insert(controller_.fleet.get_disk(disk).record.server);
+  }
+  if (servers.size() >= kReplicaCount) {
+    return make_error(ErrorCode::conflict,
+                      "all copies of an extent may be on the failed disks of the servers {}. {}",
+                      fmt::join(servers, ", "), kRemedy);
+  }
+  for (const auto& [extent, holders] : inventory.holders) {
+    if (holders.size() > 1 || holders.size() + servers.size() >= kReplicaCount) continue;
+    return make_error(ErrorCode::conflict,
+                      "only {} has a copy of extent {}, so disks that were added after the backup "
+                      "are missing. {}",
+                      holders.front(), extent, kRemedy);
+  }
+  return {};
+}
+
 /// Adds and grows the volumes that have data beyond what the backup records. The notes are events,
 /// so that a repeated request finds them.
 Task<Result<void>> RecoveryService::reconcile_volumes(const Inventory& inventory,
@@ -257,11 +284,22 @@ Task<Result<void>> RecoveryService::rebuild_entries(VolumeId volume, const Inven
 
 Task<Result<ReconcileMapRequest::Response>> RecoveryService::reconcile_map(
     const ReconcileMapRequest& /*request*/, const RpcServer::Peer& peer) {
+  return run_reconciliation(/*accepts_data_loss=*/false, peer);
+}
+
+Task<Result<ReconcileMapRequest::Response>> RecoveryService::force_reconcile_map(
+    const ForceReconcileMapRequest& /*request*/, const RpcServer::Peer& peer) {
+  return run_reconciliation(/*accepts_data_loss=*/true, peer);
+}
+
+Task<Result<ReconcileMapRequest::Response>> RecoveryService::run_reconciliation(
+    bool accepts_data_loss, const RpcServer::Peer& peer) {
   EVAC_CO_TRY(co_await controller_.cache.catch_up());
   if (!is_recovering(controller_.get_map())) {
     co_return ReconcileMapRequest::Response{list_notes(controller_.get_map())};
   }
   const Inventory inventory = EVAC_CO_TRY(co_await collect_inventory());
+  if (!accepts_data_loss) EVAC_CO_TRY(check_inventory_complete(inventory));
   EVAC_CO_TRY(co_await reconcile_volumes(inventory, peer));
 
   std::vector<VolumeId> volumes;

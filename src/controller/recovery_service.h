@@ -24,8 +24,13 @@ class RecoveryService {
                                           const RpcServer::Peer& peer);
   Task<Result<ReconcileMapRequest::Response>> reconcile_map(const ReconcileMapRequest& request,
                                                             const RpcServer::Peer& peer);
+  Task<Result<ReconcileMapRequest::Response>> force_reconcile_map(
+      const ForceReconcileMapRequest& request, const RpcServer::Peer& peer);
 
+  Task<Result<ReconcileMapRequest::Response>> run_reconciliation(bool accepts_data_loss,
+                                                                 const RpcServer::Peer& peer);
   Task<Result<Inventory>> collect_inventory();
+  Result<void> check_inventory_complete(const Inventory& inventory) const;
   Task<Result<void>> reconcile_volumes(const Inventory& inventory, const RpcServer::Peer& peer);
   Task<Result<void>> rebuild_entries(VolumeId volume, const Inventory& inventory,
                                      const RpcServer::Peer& peer);

@@ -47,6 +47,7 @@ enum class Method : uint16_t {
   backup_map = 310,
   restore_map = 311,
   reconcile_map = 312,
+  force_reconcile_map = 313,
 };
 
 struct EmptyResponse {};

@@ -35,13 +35,20 @@ struct RestoreMapRequest {
   MapBackup backup;
 };
 
-/// Rebuilds the extent entries from the disks, all of which must be online or failed.
+/// Rebuilds the extent entries from the disks, all of which must be online or failed. Fails
+/// if all copies of some extent may be on missing disks.
 struct ReconcileMapRequest {
   static constexpr Method kMethod = Method::reconcile_map;
   struct Response {
     /// One line for each volume that differs from the backup.
     std::vector<std::string> notes;
   };
+};
+
+/// Like ReconcileMapRequest, but treats an extent without a copy on an online disk as unwritten.
+struct ForceReconcileMapRequest {
+  static constexpr Method kMethod = Method::force_reconcile_map;
+  using Response = ReconcileMapRequest::Response;
 };
 
 }  // namespace evac

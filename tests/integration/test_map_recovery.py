@@ -61,6 +61,30 @@ def test_old_backup_recovers_later_writes_moves_and_volumes(cluster, tmp_path, r
     assert cluster.run_json("fsck")["min_copies"] == 3
 
 
+def test_reconcile_refuses_while_all_copies_of_an_extent_are_missing(cluster, tmp_path):
+    backup_path = tmp_path / "map.backup"
+    cluster.create_volume("scans", 8 * MIB)
+    _, scans = write_random_data(cluster, "scans", 8 * MIB)
+    cluster.run("map", "backup", backup_path)
+    holders = cluster.locate_block("scans", 0)["disks"]
+    servers = [cluster.get_disk(disk)["server"] for disk in holders]
+    missing_disks = [disk for server in servers for disk in cluster.list_disk_ids(server)]
+
+    cluster.kill_processes(*servers)
+    lose_map(cluster)
+    cluster.run("map", "restore", backup_path)
+    cluster.run("disk", "fail", *missing_disks)
+    message = cluster.run("map", "reconcile", expected_status=1).stderr
+    assert all(text in message for text in [*servers, "--accept-data-loss"])
+
+    for name in servers:
+        cluster.start_process(name)
+    for disk in missing_disks:
+        cluster.wait_for_disk_state(disk, "active")
+    cluster.run("map", "reconcile")
+    assert cluster.connect("scans").pread(len(scans), 0) == scans
+
+
 def test_restore_refuses_map_in_use_and_damaged_backup(cluster, tmp_path):
     backup_path = tmp_path / "map.backup"
     cluster.run("map", "backup", backup_path)

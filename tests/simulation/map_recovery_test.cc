@@ -98,6 +98,32 @@ TEST_F(MapRecoveryTest, WaitsForSoleCopyWhoseServerCrashesAfterReconciliation) {
   });
 }
 
+TEST_F(MapRecoveryTest, ReconcilesWithoutUnrecordedDisksOnlyIfForced) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    ControllerClient& controllers = client.get_controllers();
+    EVAC_CO_TRY(co_await create_volume(client, "volume", 32 * kExtentSize));
+    const auto volume = EVAC_CO_TRY(co_await client.open_volume("volume"));
+    EVAC_CO_TRY(co_await volume->write(0, Buffer::allocate_zeroed(32 * kExtentSize)));
+    MapBackup backup = EVAC_CO_TRY(co_await controllers.call(BackupMapRequest{}));
+    std::set<std::string> late_servers;
+    while (late_servers.size() < 2 || late_servers.contains(backup.disks.back().server)) {
+      if (late_servers.insert(backup.disks.back().server).second) {
+        get_server(backup.disks.back().id).stop_process(StopKind::kill);
+      }
+      backup.disks.pop_back();
+    }
+    EVAC_CO_TRY(co_await lose_and_restore_map(client, backup));
+
+    const auto refusal = co_await controllers.call(ReconcileMapRequest{});
+    EXPECT_TRUE(!refusal && refusal.error().message.contains("added after the backup"));
+    EXPECT_TRUE(map.get_cluster()->is_recovering);
+    EVAC_CO_TRY(co_await controllers.call(ForceReconcileMapRequest{}));
+    co_await sleep_for(kStartTime);
+    EXPECT_FALSE(map.get_cluster()->is_recovering);
+    co_return {};
+  });
+}
+
 TEST_F(MapRecoveryTest, RecordsNoDrainedEventBeforeReconciliation) {
   run_client([&](VolumeClient& client) -> Task<Result<void>> {
     ControllerClient& controllers = client.get_controllers();
