@@ -100,7 +100,7 @@ class ClusterChecker {
       versions.push_back(table.get_block(index).version);
     }
     std::ranges::sort(versions, std::greater());
-    return versions[std::min<size_t>(1, versions.size() - 1)];
+    return versions[std::min(kMajority, versions.size()) - 1];
   }
 
   /// Returns the blocks with fewer than three replicas at the version that `before` requires.

@@ -99,7 +99,8 @@ Task<ClusterStatus> compute_status(const ControllerState& controller) {
   status.read_p99 = latencies.reads.get_quantile(0.99);
   status.write_p99 = latencies.writes.get_quantile(0.99);
   if (status.min_copies < kReplicaCount || status.extents_blocked > 0) {
-    status.health = status.min_copies < 2 ? ClusterHealth::critical : ClusterHealth::degraded;
+    status.health =
+        status.min_copies < kMajority ? ClusterHealth::critical : ClusterHealth::degraded;
   }
   co_return status;
 }

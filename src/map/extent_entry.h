@@ -11,6 +11,7 @@
 namespace evac {
 
 inline constexpr size_t kReplicaCount = 3;
+inline constexpr size_t kMajority = kReplicaCount / 2 + 1;
 
 /// Three distinct disks in ascending order.
 using ReplicaSet = std::array<DiskId, kReplicaCount>;

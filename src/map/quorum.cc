@@ -1,11 +1,7 @@
 #include "map/quorum.h"
 
 namespace evac {
-namespace {
-
-constexpr size_t kMajority = 2;
-
-}  // namespace
+namespace {}  // namespace
 
 void Quorum::record_answer(const ReplicaAnswer& answer) {
   const auto found = std::ranges::find(answers_, answer.disk, &ReplicaAnswer::disk);

@@ -1,5 +1,6 @@
 #include "protocol/controller_client.h"
 
+#include "base/backoff.h"
 #include "protocol/method.h"
 
 namespace evac {
@@ -10,9 +11,9 @@ constexpr Duration kHedgeDelay = 100ms;
 /// controller is busy, and duplicates would overload the others.
 constexpr Duration kBusyHedgeDelay = 2s;
 constexpr Duration kFirstRetryDelay = 10ms;
-constexpr Duration kMaximumRetryDelay = 200ms;
-/// At this delay, the retries of 10,000 clients take a tenth of a controller's time.
-constexpr Duration kMaximumOverloadDelay = 2s;
+constexpr Backoff::Growth kRetryGrowth{200ms};
+/// At this maximum, the retries of 10,000 clients take a tenth of a controller's time.
+constexpr Backoff::Growth kOverloadGrowth{2s, 8};
 /// A request that is refused for overload is retried this long, whatever its timeout. A caller that
 /// repeated it would start again with the shortest delay.
 constexpr Duration kOverloadTimeout = 20s;
@@ -40,7 +41,7 @@ Task<Result<Frame>> ControllerClient::exchange_frames(uint16_t method, Encoder r
   const bool is_lookup = method == std::to_underlying(Method::lookup_extents);
   TimePoint deadline = start_time + timeout;
   const auto call_controller = [&](size_t index) -> Task<void> {
-    for (Duration delay = kFirstRetryDelay;;) {
+    for (Backoff backoff(kFirstRetryDelay);;) {
       Result<Frame> frame = co_await connections_[index]->exchange_frames(method, request);
       attempt_ended.notify_all();
       // One controller with an expired or wrong certificate must not fail the request.
@@ -60,9 +61,8 @@ Task<Result<Frame>> ControllerClient::exchange_frames(uint16_t method, Encoder r
       if (is_overloaded) deadline = std::max(deadline, start_time + kOverloadTimeout);
       // A reason given by a controller says more than a refused connection.
       if (last_error.code != ErrorCode::retry) last_error = std::move(frame).error();
+      const Duration delay = backoff.take_delay(is_overloaded ? kOverloadGrowth : kRetryGrowth);
       co_await sleep_for(delay / 2 + Duration(get_random().draw_below(delay.count())));
-      delay = is_overloaded ? std::min(8 * delay, kMaximumOverloadDelay)
-                            : std::min(2 * delay, kMaximumRetryDelay);
     }
   };
 

@@ -1,5 +1,6 @@
 #include "storage/disk_maintenance.h"
 
+#include "base/backoff.h"
 #include "base/log.h"
 #include "storage/scrubber.h"
 #include "storage/synchronizer.h"
@@ -13,11 +14,11 @@ constexpr Duration kMaximumRetryDelay = 500ms;
 constexpr Duration kProbeInterval = 500ms;
 
 Task<void> synchronize_degraded_replicas(ShardState& shard, HostedDisk& disk) {
-  Duration retry_delay = kFirstRetryDelay;
+  Backoff backoff(kFirstRetryDelay);
   while (!disk.store->has_failed()) {
     const std::vector<ExtentId> extents = disk.list_degraded_extents();
     if (extents.empty()) {
-      retry_delay = kFirstRetryDelay;
+      backoff = Backoff(kFirstRetryDelay);
       co_await disk.degraded.wait();
       continue;
     }
@@ -35,8 +36,7 @@ Task<void> synchronize_degraded_replicas(ShardState& shard, HostedDisk& disk) {
           co_return {};
         });
     if (disk.unverified_extents.empty()) shard.report_changed.notify_all();
-    co_await sleep_for(retry_delay);
-    retry_delay = std::min(2 * retry_delay, kMaximumRetryDelay);
+    co_await sleep_for(backoff.take_delay({kMaximumRetryDelay}));
   }
 }
 
