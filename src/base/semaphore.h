@@ -12,7 +12,7 @@ class Semaphore {
  public:
   struct Releaser {
     void operator()(Semaphore* semaphore) const {
-      semaphore->available_ += count;
+      semaphore->used_count_ -= count;
       semaphore->wake_first();
     }
     size_t count;
@@ -20,35 +20,45 @@ class Semaphore {
   /// Returns its units when it is destroyed or reset.
   using Permit = std::unique_ptr<Semaphore, Releaser>;
 
-  explicit Semaphore(size_t capacity) : capacity_(capacity), available_(capacity) {}
+  explicit Semaphore(size_t capacity) : capacity_(capacity) {}
 
   /// A `count` above the capacity takes the whole capacity.
   Task<Permit> acquire(size_t count = 1) {
     count = std::min(count, capacity_);
-    if (!queue_.empty() || available_ < count) {
+    if (!queue_.empty() || !can_grant(count)) {
       Request request;
       queue_.push_back(request);
       const ScopeExit dequeue([&] {
         request.unlink();
         wake_first();
       });
-      while (&queue_.front() != &request || available_ < count) co_await request.signal.wait();
+      while (&queue_.front() != &request || !can_grant(count)) co_await request.signal.wait();
     }
-    available_ -= count;
+    used_count_ += count;
     co_return Permit(this, {count});
   }
+
+  /// Existing permits stay valid, even beyond a lower capacity.
+  void set_capacity(size_t capacity) {
+    if (std::exchange(capacity_, capacity) < capacity) wake_first();
+  }
+  size_t get_used_count() const { return used_count_; }
 
  private:
   struct Request : ListHook {
     Signal signal;
   };
 
+  bool can_grant(size_t count) const {
+    return used_count_ + std::min(count, capacity_) <= capacity_;
+  }
+
   void wake_first() {
     if (!queue_.empty()) queue_.front().signal.notify_all();
   }
 
   size_t capacity_;
-  size_t available_;
+  size_t used_count_ = 0;
   IntrusiveList<Request> queue_;
 };
 
