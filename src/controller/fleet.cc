@@ -139,8 +139,11 @@ std::shared_ptr<ShardSession> Fleet::record_heartbeat(const HeartbeatRequest& re
                                                       const RpcServer::Peer& peer) {
   std::shared_ptr<ShardSession> session = sessions_[request.shard_instance].lock();
   if (!session) sessions_[request.shard_instance] = session = std::make_shared<ShardSession>();
-  // A heartbeat that waited in a closed connection is older than those of the open one.
-  if (!peer->is_connected) return session;
+  // A heartbeat can arrive seconds after its shard has abandoned the connection, and just before
+  // that connection closes. It is older than those of the connection that replaced it.
+  const bool is_superseded = session->peer && session->peer->is_connected &&
+                             session->peer->connection_number > peer->connection_number;
+  if (!peer->is_connected || is_superseded) return session;
   session->peer = peer;
   session->heartbeat_tick = tick_;
   ++session->heartbeat_count;

@@ -38,7 +38,9 @@ struct RpcServer::Connection : RpcPeer {
       const uint64_t frame_count = sent_frame_count;
       received_bytes = reader.get_received_bytes();
       co_await sleep_for(kKeepaliveInterval);
-      if (frame_count == sent_frame_count && writer.get_queued_bytes() == 0) {
+      // A keepalive after the last response would delay the detection of a one-way partition.
+      const bool is_busy = active_requests > 0 || received_bytes != reader.get_received_bytes();
+      if (is_busy && frame_count == sent_frame_count && writer.get_queued_bytes() == 0) {
         send_frame(FrameKind::keepalive, 0, 0, {});
       }
     }
@@ -71,6 +73,7 @@ Task<void> RpcServer::accept_connections(std::unique_ptr<Listener> listener) {
 }
 
 Task<void> RpcServer::serve_connection(std::shared_ptr<Connection> connection) {
+  connection->connection_number = ++connection_count_;
   const ScopeExit disconnect([&] {
     connection->is_connected = false;
     connection->stream.reset();

@@ -15,6 +15,8 @@ struct RpcPeer {
   bool is_connected = true;
   /// Absent on a connection without TLS.
   std::optional<PeerIdentity> identity;
+  /// Higher for a connection that the server accepted later.
+  uint64_t connection_number = 0;
 };
 
 /// Dispatches requests to handlers, each in its own task. A handler runs to completion even if its
@@ -78,6 +80,7 @@ class RpcServer {
   Authorizer authorizer_;
   boost::unordered_flat_set<uint16_t> low_priority_methods_;
   Semaphore turns_{8};
+  uint64_t connection_count_ = 0;
   TaskScope tasks_;
 };
 
