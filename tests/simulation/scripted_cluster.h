@@ -38,7 +38,9 @@ class ScriptedClusterTest : public ScriptedTest {
   static constexpr uint32_t kExtentBlocks = 4;
   static constexpr uint64_t kExtentSize = kExtentBlocks * kBlockSize;
 
-  ScriptedClusterTest() {
+  explicit ScriptedClusterTest(const ClusterLayout& layout = {.maximum_disk_latency = 5ms,
+                                                              .extent_blocks = kExtentBlocks})
+      : cluster(simulator, fabric, database, layout) {
     database.add_observer([this](const std::vector<KeyValue>& changes, Revision revision) {
       if (!is_map_observed) return;
       for (const KeyValue& change : changes) EVAC_CHECK(map.apply(change, revision).has_value());
@@ -67,8 +69,7 @@ class ScriptedClusterTest : public ScriptedTest {
   /// Follows the commits to `database` while `is_map_observed` is set.
   MapState map;
   bool is_map_observed = true;
-  SimulatedCluster cluster{
-      simulator, fabric, database, {.maximum_disk_latency = 5ms, .extent_blocks = kExtentBlocks}};
+  SimulatedCluster cluster;
 };
 
 }  // namespace evac::simulation

@@ -8,6 +8,8 @@ namespace {
 
 /// A writer blocks while this many bytes are unread.
 constexpr size_t kWindowSize = 4 * kMiB;
+/// The most that one write sends while any link is capped, so that data arrives gradually.
+constexpr size_t kCappedSegmentSize = 64 * kKiB;
 constexpr Duration kMinimumRetransmissionDelay = 50ms;
 constexpr Duration kMaximumRetransmissionDelay = 1s;
 
@@ -80,6 +82,7 @@ class NetworkFabric::PipeStream : public Stream, public ListHook {
     if (input_->has_ended) co_return make_error(ErrorCode::unavailable, "broken pipe");
     size_t size = 0;
     for (const iovec& buffer : buffers) size += buffer.iov_len;
+    if (!fabric_.capped_links_.empty()) size = std::min(size, kCappedSegmentSize);
     Random& random = fabric_.simulator_.get_random();
     if (random.draw_bool(fabric_.conditions_.short_write_probability)) {
       size = 1 + random.draw_below(size);
@@ -148,7 +151,9 @@ class NetworkFabric::HostNetwork : public Network {
 
   Task<Result<std::unique_ptr<Stream>>> connect(std::string address) override {
     const std::string peer = EVAC_CO_TRY(parse_address(address)).host;
-    co_await sleep_for(fabric_.draw_latency() + fabric_.draw_latency());
+    co_await sleep_for(fabric_.draw_latency() + fabric_.draw_latency() +
+                       fabric_.reserve_links(host_, peer, 0) +
+                       fabric_.reserve_links(peer, host_, 0));
     while (!fabric_.is_reachable(host_, peer) || !fabric_.is_reachable(peer, host_)) {
       co_await sleep_for(kMaximumRetransmissionDelay);
     }
@@ -186,6 +191,26 @@ Duration NetworkFabric::draw_latency() {
              : simulator_.draw_duration(conditions_.minimum_latency, conditions_.maximum_latency);
 }
 
+void NetworkFabric::limit_bandwidth(const std::string& host, double bytes_per_second) {
+  capped_links_[host].bytes_per_second = bytes_per_second;
+}
+
+Duration NetworkFabric::reserve_links(const std::string& source, const std::string& destination,
+                                      size_t size) {
+  const Duration now = simulator_.get_elapsed();
+  Duration time = now;
+  for (const auto& [host, direction] : {std::pair(&source, &Link::outbound_idle_time),
+                                        std::pair(&destination, &Link::inbound_idle_time)}) {
+    const auto found = capped_links_.find(*host);
+    if (found == capped_links_.end()) continue;
+    Link& link = found->second;
+    const std::chrono::duration<double> duration(static_cast<double>(size) / link.bytes_per_second);
+    time = std::max(time, link.*direction) + std::chrono::duration_cast<Duration>(duration);
+    link.*direction = time;
+  }
+  return time - now;
+}
+
 void NetworkFabric::block_link(const std::string& source, const std::string& destination) {
   blocked_links_.emplace(source, destination);
 }
@@ -216,7 +241,8 @@ void NetworkFabric::reset_connections(const std::string& host, double probabilit
 }
 
 void NetworkFabric::send_segment(const std::shared_ptr<Pipe>& pipe, Buffer segment) {
-  const Duration latency = draw_latency();
+  const Duration latency =
+      draw_latency() + reserve_links(pipe->source, pipe->destination, segment.size());
   if (pipe->in_flight.empty()) schedule_delivery(pipe, latency);
   pipe->unread_bytes += segment.size();
   pipe->in_flight.push_back({simulator_.get_elapsed() + latency, std::move(segment)});

@@ -33,6 +33,9 @@ class NetworkFabric {
   void set_conditions(const NetworkConditions& conditions) { conditions_ = conditions; }
   Duration draw_latency();
 
+  /// Caps each direction of the link of `host`. Its connections share one unbounded FIFO queue.
+  void limit_bandwidth(const std::string& host, double bytes_per_second);
+
   /// Blocks one direction. Calls nest: the link is open after as many calls of unblock_link.
   void block_link(const std::string& source, const std::string& destination);
   void unblock_link(const std::string& source, const std::string& destination);
@@ -47,7 +50,15 @@ class NetworkFabric {
   class PipeStream;
   class QueueListener;
   class HostNetwork;
+  struct Link {
+    double bytes_per_second = 0;
+    /// When each direction will have sent its queue.
+    Duration outbound_idle_time{};
+    Duration inbound_idle_time{};
+  };
 
+  /// Queues `size` bytes on the capped links of a path, and returns the delay that they add.
+  Duration reserve_links(const std::string& source, const std::string& destination, size_t size);
   void send_segment(const std::shared_ptr<Pipe>& pipe, Buffer segment);
   void schedule_delivery(std::shared_ptr<Pipe> pipe, Duration delay);
   void deliver_segments(const std::shared_ptr<Pipe>& pipe);
@@ -55,6 +66,7 @@ class NetworkFabric {
   Simulator& simulator_;
   NetworkConditions conditions_;
   std::multiset<std::pair<std::string, std::string>> blocked_links_;
+  std::map<std::string, Link> capped_links_;
   std::set<std::string> unpowered_hosts_;
   std::map<std::string, QueueListener*> listeners_;
   IntrusiveList<ListHook> streams_;
