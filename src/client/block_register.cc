@@ -1,5 +1,6 @@
 #include "client/block_register.h"
 
+#include "base/backoff.h"
 #include "client/read_attempt.h"
 
 namespace evac {
@@ -14,9 +15,11 @@ constexpr Duration kKnownSlowWriteDelay = 20ms;
 /// A disk that the controllers find healthy is replaced once its connection has been down for
 /// kUnreachableTimeout and this write has left time to reconnect, which is a partial network
 /// partition, or once it has refused this write for kRefusalTimeout.
-constexpr Duration kUnreachableTimeout = 250ms;
+constexpr Duration kUnreachableTimeout = 100ms;
 constexpr Duration kReconnectTime = 100ms;
 constexpr Duration kRefusalTimeout = 1500ms;
+/// Replaces both timeouts while the client's own link is suspect.
+constexpr Duration kSuspectLinkTimeout = 10s;
 /// A pause of this process counts for at most this much of the I/O timeout.
 constexpr Duration kMaximumChargePerAttempt = 6s;
 /// How long an error that is probably permanent is retried. Space that was just freed is reported
@@ -79,7 +82,7 @@ struct BlockRegister::Operation {
   bool is_write = false;
   TimePoint update_time;
   Duration elapsed{};
-  Duration retry_delay = kFirstRetryDelay;
+  Backoff backoff{kFirstRetryDelay};
   /// Value of `elapsed` at the first error that is probably permanent.
   std::optional<Duration> permanent_error_start;
   /// The member of the write set that kept the last attempt from completing.
@@ -116,17 +119,23 @@ Task<Result<T>> BlockRegister::retry_attempts(Operation& operation, Attempt atte
       }
       continue;
     }
-    Semaphore& attempts = operation.is_write ? context_.write_attempts : context_.read_attempts;
-    Semaphore::Permit permit = co_await attempts.acquire();
-    // The wait for the permit is no evidence against a replica.
+    AttemptLimiter& attempts =
+        operation.is_write ? context_.write_attempts : context_.read_attempts;
+    operation.update_elapsed();
     const Duration previous_elapsed = operation.elapsed;
+    Semaphore::Permit permit = co_await attempts.acquire_permit();
+    // The wait for the permit is no evidence against a replica.
     operation.update_elapsed();
     operation.blocking_start += operation.elapsed - previous_elapsed;
     const ExtentCache::Entry observed = cache_.find_entry(operation.extent.index);
     std::optional<ReplicaRound> round(std::in_place, context_.directory, operation.extent,
                                       *observed, operation.generation);
+    const TimePoint start_time = operation.update_time;
     Result<T> result = co_await attempt(*round);
-    if (result) co_return result;
+    if (result) {
+      attempts.record_latency(get_now() - start_time);
+      co_return result;
+    }
     if (const Error* error = find_final_error(*round)) co_return std::unexpected(*error);
     const std::optional<ReplicaStatus> redirect = round->get_redirect();
     DiskList lagging_disks;
@@ -184,30 +193,38 @@ Task<Result<void>> BlockRegister::recover(Operation& operation, const ObservedEn
       co_return std::unexpected(std::move(error));
     }
   }
-  co_await sleep_for(operation.retry_delay);
-  operation.retry_delay = std::min(2 * operation.retry_delay, kMaximumRetryDelay);
+  co_await sleep_for(operation.backoff.take_delay({kMaximumRetryDelay}));
   co_return {};
+}
+
+bool BlockRegister::is_failure_persistent(const Operation& operation,
+                                          const ExtentEntry& entry) const {
+  // A client that reaches no majority is probably cut off itself, so its evidence does not count.
+  const size_t reachable_count = std::ranges::count_if(entry.current, [&](DiskId disk) {
+    const RpcClient* connection = context_.directory.find_connection(disk);
+    return connection != nullptr && !connection->is_down();
+  });
+  if (reachable_count < kMajority) return false;
+  const Duration failure_duration = operation.elapsed - operation.blocking_start;
+  const RpcClient* connection =
+      context_.directory.find_connection(operation.blocking_failure->disk);
+  const Duration downtime = connection != nullptr ? connection->get_downtime() : Duration(0);
+  if (context_.connections.get_link().get_condition().is_suspect) {
+    return failure_duration >= kSuspectLinkTimeout;
+  }
+  return failure_duration >= kRefusalTimeout ||
+         (failure_duration >= kReconnectTime && downtime >= kUnreachableTimeout);
 }
 
 Task<Result<void>> BlockRegister::request_replacement(const Operation& operation,
                                                       const ObservedEntry& observed) {
-  // A client that reaches no majority is probably cut off itself, so its evidence does not count.
-  const bool is_isolated = std::ranges::count_if(observed.entry.current, [&](DiskId disk) {
-                             const RpcClient* connection = context_.directory.find_connection(disk);
-                             return connection == nullptr || connection->is_down();
-                           }) > 1;
-  const Duration failure_duration = operation.elapsed - operation.blocking_start;
-  const RpcClient* connection =
-      context_.directory.find_connection(operation.blocking_failure->disk);
-  const bool is_unreachable = connection != nullptr && failure_duration >= kReconnectTime &&
-                              connection->get_downtime() >= kUnreachableTimeout;
   return cache_.replace_replica(
       {.extent = operation.extent,
        .epoch = observed.entry.epoch,
        .minimum_revision = observed.revision,
        .disk = operation.blocking_failure->disk,
        .cause = operation.blocking_failure->error.code,
-       .is_persistent = !is_isolated && (is_unreachable || failure_duration >= kRefusalTimeout)});
+       .is_persistent = is_failure_persistent(operation, observed.entry)});
 }
 
 Task<Result<Buffer>> BlockRegister::read(uint64_t block_number, Generation generation,

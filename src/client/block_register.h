@@ -39,6 +39,8 @@ class BlockRegister {
   Task<Result<void>> attempt_write(Operation& operation, ReplicaRound& round, const Block& block);
   Task<Result<void>> recover(Operation& operation, const ObservedEntry& observed,
                              const std::optional<ReplicaStatus>& redirect, Error error);
+  /// True if the blocking failure justifies replacing a disk that the controllers find healthy.
+  bool is_failure_persistent(const Operation& operation, const ExtentEntry& entry) const;
   Task<Result<void>> request_replacement(const Operation& operation, const ObservedEntry& observed);
 
   ClientContext& context_;

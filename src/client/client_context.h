@@ -1,6 +1,6 @@
 #pragma once
 
-#include "base/semaphore.h"
+#include "client/attempt_limiter.h"
 #include "client/latency_reporter.h"
 #include "client/replica_selector.h"
 #include "client/volume_client.h"
@@ -10,9 +10,6 @@ namespace evac {
 
 /// What all volumes of one VolumeClient share.
 struct ClientContext {
-  /// 16 MiB of blocks; see journal/large-cluster.md.
-  static constexpr size_t kMaximumAttempts = 256;
-
   ClientContext(Network& network, const VolumeClientOptions& options)
       : io_timeout(options.io_timeout),
         connections(network),
@@ -27,11 +24,10 @@ struct ClientContext {
   DiskDirectory directory;
   ReplicaSelector selector;
   LatencyReporter latency;
-  /// One unit for each attempt in flight. Further requests wait here instead of in the network,
-  /// where their delay would be taken for the silence of healthy servers.
-  /// Reads have their own, because the writes to a silent server hold theirs until it is detected.
-  Semaphore read_attempts{kMaximumAttempts};
-  Semaphore write_attempts{kMaximumAttempts};
+  /// Separate, because the writes to a silent server hold their permits until it is detected, and
+  /// because reads and writes load opposite directions of the link.
+  AttemptLimiter read_attempts{connections.get_link()};
+  AttemptLimiter write_attempts{connections.get_link()};
 };
 
 }  // namespace evac

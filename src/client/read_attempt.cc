@@ -23,6 +23,7 @@ Task<Result<Block>> ReadAttempt::run() {
 
   const TimePoint start_time = get_now();
   TimePoint hedge_time = start_time + selector_.get_hedge_delay();
+  bool had_answer = false;
   while (!round_.get_pending_disks().empty()) {
     const bool is_overdue = !co_await round_.wait_for_progress(hedge_time);
     if (has_usable_content() && quorum_.is_visible(content_->version)) {
@@ -30,6 +31,10 @@ Task<Result<Block>> ReadAttempt::run() {
       co_return std::move(*content_);
     }
     if (round_.get_redirect()) break;
+    if (has_answer_ && !std::exchange(had_answer, true)) {
+      // The delay of the first answer is probably that of the client's link, which all share.
+      hedge_time = std::max(hedge_time, get_now() + (get_now() - start_time));
+    }
     if (is_overdue) {
       // A replica that hangs must not keep the read from a newer entry.
       if (get_now() - start_time > std::max<Duration>(5s, 8 * selector_.get_hedge_delay())) break;
@@ -54,7 +59,9 @@ void ReadAttempt::continue_attempt(bool is_overdue) {
     return;
   }
   const bool needs_content = !content_ || floor_.has_value();
-  if (needs_content && (is_overdue || !is_content_pending())) request_other_content();
+  // While no replica has answered, a second copy of the data would only load the client's link.
+  const bool is_hedging = is_overdue && has_answer_;
+  if (needs_content && (is_hedging || !is_content_pending())) request_other_content();
 }
 
 bool ReadAttempt::is_content_pending() const {
@@ -81,6 +88,7 @@ void ReadAttempt::request_block(DiskId disk, bool is_version_only) {
 
 void ReadAttempt::accept_response(DiskId disk, ReadBlockRequest::Response& response) {
   Block& block = response.block;
+  has_answer_ = true;
   selector_.record_status(disk, response.status);
   quorum_.record_answer(make_answer(disk, response.status, block.version));
   if (const std::optional<Version> floor = quorum_.get_read_floor()) {

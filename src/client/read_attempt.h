@@ -44,6 +44,7 @@ class ReadAttempt {
   DiskList version_requested_;
   DiskList content_requested_;
   DiskList content_answered_;
+  bool has_answer_ = false;
   bool has_written_back_ = false;
   /// The lowest floor seen so far, since every one of them is valid.
   std::optional<Version> floor_;

@@ -19,6 +19,15 @@ Task<void> hold_reservation(FleetDisk& disk, uint64_t size_bytes) {
   co_await sleep_for(kReservationLifetime);
 }
 
+/// Evicts the other disks of the server of `disk`.
+void evict_server(const MapState& state, DiskId disk, ExtentEntry& entry) {
+  for (const DiskRecord* record : state.list_server_disks(state.find_disk(disk)->server)) {
+    if (record->id != disk && !record->is_lost() && !contains_disk(entry.evicted, record->id)) {
+      entry.evicted.push_back(record->id);
+    }
+  }
+}
+
 }  // namespace
 
 Result<ReplicaSet> ReplicaReplacer::choose_set(const ExtentEntry& entry,
@@ -69,16 +78,20 @@ Task<Result<void>> ReplicaReplacer::start_replacement(const ReplaceReplicaReques
                            (request.cause != ErrorCode::timeout && request.is_persistent);
   if (is_writable && !is_refusing) co_return {};
 
-  const ReplicaSet target =
-      request.cause == ErrorCode::no_space
-          ? EVAC_CO_TRY(co_await choose_set_with_space(request, observed))
-          : EVAC_CO_TRY(choose_set(observed.entry,
-                                   {.size_bytes = kMirrorBytes, .excluded_disk = request.disk}));
+  const PlacementRequest placement{.size_bytes = kMirrorBytes, .excluded_disk = request.disk};
+  ExtentEntry entry = observed.entry;
+  if (is_writable && request.cause == ErrorCode::unavailable) {
+    // A client that cannot reach a disk probably cannot reach the other disks of its server.
+    evict_server(controller_.get_map(), request.disk, entry);
+    if (!choose_set(entry, placement)) entry = observed.entry;
+  }
+  const ReplicaSet target = request.cause == ErrorCode::no_space
+                                ? EVAC_CO_TRY(co_await choose_set_with_space(request, observed))
+                                : EVAC_CO_TRY(choose_set(entry, placement));
   log_message(LogLevel::debug, "replacing a replica for a client: extent={} disk={} cause={}",
               request.extent, request.disk, std::to_underlying(request.cause));
   co_return co_await controller_.committer.commit(
-      {request.extent,
-       observed.entry.start_transition(target, is_writable ? request.disk : DiskId::none)},
+      {request.extent, entry.start_transition(target, is_writable ? request.disk : DiskId::none)},
       true);
 }
 

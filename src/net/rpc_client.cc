@@ -6,12 +6,20 @@ namespace {
 /// Silence is counted in intervals, not in elapsed time, so that a pause of this process counts as
 /// one interval.
 constexpr int kSilentIntervalLimit = 5;
+constexpr int kSuspectSilentIntervalLimit = 50;
+/// A server sends a keepalive at most two intervals after its last frame.
+constexpr int kLateIntervalCount = 3;
+constexpr Duration kConnectTimeout = kSilentIntervalLimit * kKeepaliveInterval;
+constexpr Duration kDelayedConnectTimeout = 3s;
 constexpr Duration kReconnectDelay = 25ms;
 
 }  // namespace
 
-RpcClient::RpcClient(Network& network, std::string address)
-    : network_(network), address_(std::move(address)) {}
+RpcClient::RpcClient(Network& network, std::string address, std::shared_ptr<LinkMonitor> link)
+    : network_(network),
+      address_(std::move(address)),
+      link_(std::move(link)),
+      peer_(link_->get_peer(address_)) {}
 
 Task<Result<Frame>> RpcClient::exchange_frames(uint16_t method, Encoder request) {
   EVAC_CO_TRY(check_message_size(request));
@@ -44,9 +52,12 @@ void RpcClient::send_request(PendingCall& call) {
 }
 
 Task<void> RpcClient::run_connection() {
-  auto stream = co_await run_with_timeout(kSilentIntervalLimit * kKeepaliveInterval,
-                                          network_.connect(address_));
+  const Duration timeout =
+      link_->get_condition().has_delays ? kDelayedConnectTimeout : kConnectTimeout;
+  auto stream = co_await run_with_timeout(timeout, network_.connect(address_));
   const Error error = stream ? co_await exchange_until_failure(**stream) : stream.error();
+  is_late_ = false;
+  if (error.code == ErrorCode::timeout) record_lateness();
   const ErrorCode code =
       error.code == ErrorCode::permission_denied ? error.code : ErrorCode::unavailable;
   last_error_ = {code, fmt::format("address={}: {}", address_, error.message)};
@@ -80,6 +91,7 @@ Task<Error> RpcClient::receive_frames(StreamReader& reader) {
       frame = std::unexpected(error ? std::move(*error) : std::move(error).error());
       if (call_id == 0) co_return std::move(frame).error();
     }
+    record_answer();
     down_since_.reset();
     is_answer_due_ = false;
     const auto found = calls_by_id_.find(call_id);
@@ -92,15 +104,27 @@ Task<Error> RpcClient::receive_frames(StreamReader& reader) {
 }
 
 Task<Error> RpcClient::detect_silence(const StreamReader& reader) {
-  for (int silent_intervals = 0; silent_intervals < kSilentIntervalLimit;) {
+  int silent_intervals = 0;
+  while (silent_intervals < kSilentIntervalLimit ||
+         (silent_intervals < kSuspectSilentIntervalLimit && link_->get_condition().is_suspect)) {
     if (!is_answer_due_ && pending_calls_.empty()) co_await request_sent_.wait();
+    peer_.active_time = get_now();
     const uint64_t received_bytes = reader.get_received_bytes();
     co_await sleep_for(kKeepaliveInterval);
     silent_intervals = reader.get_received_bytes() == received_bytes ? silent_intervals + 1 : 0;
+    if (silent_intervals >= kLateIntervalCount) record_lateness();
   }
-  co_return Error{
-      ErrorCode::unavailable,
-      fmt::format("no answer for {} ms", kSilentIntervalLimit * kKeepaliveInterval / 1ms)};
+  co_return Error{ErrorCode::timeout,
+                  fmt::format("no answer for {} ms", silent_intervals * kKeepaliveInterval / 1ms)};
+}
+
+void RpcClient::record_lateness() {
+  is_late_ = true;
+  peer_.active_time = peer_.late_time = get_now();
+}
+
+void RpcClient::record_answer() {
+  if (std::exchange(is_late_, false)) peer_.late_answer_time = get_now();
 }
 
 void RpcClient::fail_calls(const Error& error) {
@@ -112,7 +136,7 @@ void RpcClient::fail_calls(const Error& error) {
 
 RpcClient& RpcClientPool::get_client(const std::string& address) {
   std::unique_ptr<RpcClient>& client = clients_[address];
-  if (!client) client = std::make_unique<RpcClient>(network_, address);
+  if (!client) client = std::make_unique<RpcClient>(network_, address, link_);
   return *client;
 }
 

@@ -4,6 +4,7 @@
 
 #include "base/task_scope.h"
 #include "net/frame.h"
+#include "net/link_monitor.h"
 
 namespace evac {
 
@@ -14,11 +15,13 @@ inline constexpr Duration kKeepaliveInterval = 100ms;
 ///
 /// A call has no timeout while the server is alive, because a busy server sends keepalives. When
 /// the connection breaks or is silent, all calls fail with ErrorCode::unavailable, and later calls
-/// fail at once until a background reconnection succeeds. Calls can be cancelled, and must not
-/// outlive the client.
+/// fail at once until a background reconnection succeeds. The silence may last longer while `link`
+/// is suspect, because resent requests would add to the congestion. Calls can be cancelled, and
+/// must not outlive the client.
 class RpcClient {
  public:
-  RpcClient(Network& network, std::string address);
+  RpcClient(Network& network, std::string address,
+            std::shared_ptr<LinkMonitor> link = std::make_shared<LinkMonitor>());
 
   /// `Request` is an aggregate with a `kMethod` enumerator and a `Response` type.
   template <typename Request>
@@ -57,11 +60,15 @@ class RpcClient {
   Task<Error> exchange_until_failure(Stream& stream);
   Task<Error> receive_frames(StreamReader& reader);
   Task<Error> detect_silence(const StreamReader& reader);
+  void record_lateness();
+  void record_answer();
   void send_request(PendingCall& call);
   void fail_calls(const Error& error);
 
   Network& network_;
   std::string address_;
+  std::shared_ptr<LinkMonitor> link_;
+  LinkMonitor::Peer& peer_;
   /// Set while a connection is established.
   StreamWriter* writer_ = nullptr;
   std::optional<TimePoint> down_since_;
@@ -70,6 +77,8 @@ class RpcClient {
   uint64_t last_call_id_ = 0;
   /// A request was sent after the last received frame, even if its call was cancelled since.
   bool is_answer_due_ = false;
+  /// An answer is overdue, on this connection or on the one that it replaces.
+  bool is_late_ = false;
   Signal request_sent_;
   IntrusiveList<PendingCall> pending_calls_;
   boost::unordered_flat_map<uint64_t, PendingCall*> calls_by_id_;
@@ -82,9 +91,11 @@ class RpcClientPool {
   explicit RpcClientPool(Network& network) : network_(network) {}
 
   RpcClient& get_client(const std::string& address);
+  LinkMonitor& get_link() { return *link_; }
 
  private:
   Network& network_;
+  std::shared_ptr<LinkMonitor> link_ = std::make_shared<LinkMonitor>();
   boost::unordered_flat_map<std::string, std::unique_ptr<RpcClient>> clients_;
 };
 

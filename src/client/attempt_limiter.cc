@@ -1,0 +1,31 @@
+#include "client/attempt_limiter.h"
+
+namespace evac {
+namespace {
+
+constexpr Duration kFastLatency = 50ms;
+constexpr Duration kSlowLatency = 200ms;
+
+}  // namespace
+
+void AttemptLimiter::record_latency(Duration latency) {
+  const TimePoint now = get_now();
+  const bool is_used = 2 * permits_.get_used_count() >= get_limit();
+  if (link_.get_condition().is_congested) {
+    // An attempt that started before the last decrease says nothing about the present limit.
+    if (latency > kSlowLatency && now - latency > decrease_time_) {
+      limit_ /= 2;
+      decrease_time_ = now;
+    }
+  } else if (latency < kFastLatency) {
+    if (is_used) limit_ += 1;
+  } else if (limit_ < kBaseLimit) {
+    if (is_used) limit_ += 1 / limit_;
+  } else if (latency > kSlowLatency) {
+    limit_ = std::max<double>(limit_ - 0.5, kBaseLimit);
+  }
+  limit_ = std::clamp<double>(limit_, kMinimumLimit, kMaximumLimit);
+  permits_.set_capacity(get_limit());
+}
+
+}  // namespace evac

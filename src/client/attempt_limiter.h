@@ -1,0 +1,34 @@
+#pragma once
+
+#include "base/semaphore.h"
+#include "net/link_monitor.h"
+
+namespace evac {
+
+/// Limits the attempts that a client has in flight. Further requests wait here instead of in the
+/// network, where they would delay keepalives and the traffic of other clients.
+///
+/// The limit grows while attempts are fast, returns to kBaseLimit while they are slow, and falls
+/// below that only while the link is congested. See journal/client-overload.md.
+class AttemptLimiter {
+ public:
+  static constexpr size_t kMinimumLimit = 2;
+  static constexpr size_t kBaseLimit = 64;
+  /// A server reads no more requests from one connection.
+  static constexpr size_t kMaximumLimit = 1024;
+
+  explicit AttemptLimiter(LinkMonitor& link) : link_(link) {}
+
+  Task<Semaphore::Permit> acquire_permit() { return permits_.acquire(); }
+  /// Call it for a successful attempt, before its permit is released.
+  void record_latency(Duration latency);
+  size_t get_limit() const { return static_cast<size_t>(limit_); }
+
+ private:
+  LinkMonitor& link_;
+  Semaphore permits_{kBaseLimit};
+  double limit_ = kBaseLimit;
+  TimePoint decrease_time_ = TimePoint::min();
+};
+
+}  // namespace evac

@@ -1,0 +1,164 @@
+// Faults of a client's own link. All times are virtual, so the bounds do not depend on the machine.
+
+#include "simulation/scripted_cluster.h"
+
+namespace evac::simulation {
+namespace {
+
+constexpr const char* kClientHost = "client";
+
+/// An open-loop load of whole blocks on a cluster whose servers have several disks and shards.
+class ClientLinkTest : public ScriptedClusterTest {
+ protected:
+  static constexpr size_t kServerCount = 12;
+  static constexpr uint64_t kBlockCount = 512;
+
+  struct Outcome {
+    uint64_t completed_count = 0;
+    uint64_t failed_count = 0;
+    Duration longest_latency{};
+  };
+
+  ClientLinkTest()
+      : ScriptedClusterTest({.server_count = kServerCount,
+                             .rack_count = kServerCount,
+                             .disks_per_server = 3,
+                             .shards_per_server = 3,
+                             .maximum_disk_latency = 1ms,
+                             .extent_blocks = kExtentBlocks,
+                             .settings = {.is_rebalancing_enabled = false}}) {
+    fabric.set_conditions({.minimum_latency = 1ms, .maximum_latency = 2ms});
+  }
+
+  static Task<Result<std::shared_ptr<Volume>>> open_filled_volume(VolumeClient& client,
+                                                                  std::string name) {
+    EVAC_CO_TRY(co_await create_volume(client, name, kBlockCount * kBlockSize));
+    const std::shared_ptr<Volume> volume = EVAC_CO_TRY(co_await client.open_volume(name));
+    EVAC_CO_TRY(co_await volume->write(0, Buffer::allocate_zeroed(volume->get_size())));
+    co_return volume;
+  }
+
+  Task<void> run_request(Volume& volume, bool is_write) {
+    const TimePoint start_time = get_now();
+    // Consecutive blocks, because queued writes to one block would merge.
+    const uint64_t offset = request_count_++ * 5 % kBlockCount * kBlockSize;
+    const bool is_success = is_write ? (co_await volume.write(offset, block_)).has_value()
+                                     : (co_await volume.read(offset, kBlockSize)).has_value();
+    Outcome& outcome = is_write ? writes : reads;
+    ++(is_success ? outcome.completed_count : outcome.failed_count);
+    outcome.longest_latency = std::max(outcome.longest_latency, get_now() - start_time);
+  }
+
+  Task<void> generate_load(Volume& volume, bool is_write, Duration interval) {
+    for (TaskScope requests;; co_await sleep_for(interval)) {
+      requests.spawn(run_request(volume, is_write));
+    }
+  }
+
+  uint64_t count_changed_extents() const {
+    uint64_t changed_count = 0;
+    for (const auto& [id, volume] : map.get_volumes()) {
+      for (uint32_t index = 0; index < map.get_extent_count(id); ++index) {
+        changed_count += map.find_entry({id, index})->epoch != Epoch::first ? 1 : 0;
+      }
+    }
+    return changed_count;
+  }
+
+  Outcome reads;
+  Outcome writes;
+
+ private:
+  Buffer block_ = Buffer::allocate_zeroed(kBlockSize);
+  uint64_t request_count_ = 0;
+};
+
+struct Overload {
+  bool is_write;
+  /// The clients that share the link.
+  size_t client_count;
+};
+
+class SaturatedLinkTest : public ClientLinkTest, public testing::WithParamInterface<Overload> {};
+
+TEST_P(SaturatedLinkTest, KeepsGoodputAndReplacesNoReplicaAtTwiceTheCapacity) {
+  static constexpr int kBlocksPerSecond = 150;
+  static constexpr int kSeconds = 15;
+  const bool is_write = GetParam().is_write;
+  const int capacity = kBlocksPerSecond / (is_write ? int{kReplicaCount} : 1);
+  run_script([&](Network& network) -> Task<Result<void>> {
+    co_await sleep_for(kStartTime);
+    std::deque<VolumeClient> clients;
+    std::vector<std::shared_ptr<Volume>> volumes;
+    while (clients.size() < GetParam().client_count) {
+      clients.emplace_back(network, VolumeClientOptions{cluster.get_controller_addresses()});
+      volumes.push_back(EVAC_CO_TRY(
+          co_await open_filled_volume(clients.back(), fmt::format("volume-{}", clients.size()))));
+    }
+    fabric.limit_bandwidth(kClientHost, kBlocksPerSecond * kBlockSize);
+    TaskScope loads;
+    for (const std::shared_ptr<Volume>& volume : volumes) {
+      loads.spawn(
+          generate_load(*volume, is_write, Duration(1s) * std::ssize(volumes) / (2 * capacity)));
+    }
+    co_await sleep_for(kSeconds * 1s);
+    co_return {};
+  });
+  const Outcome& outcome = is_write ? writes : reads;
+  EXPECT_GE(outcome.completed_count, capacity * kSeconds * 9 / 10);
+  EXPECT_EQ(outcome.failed_count, 0);
+  EXPECT_EQ(count_changed_extents(), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Loads, SaturatedLinkTest,
+                         testing::Values(Overload{true, 1}, Overload{true, 4}, Overload{false, 1},
+                                         Overload{false, 4}));
+
+struct Partition {
+  bool blocks_requests;
+  bool blocks_responses;
+};
+
+class ClientPartitionTest : public ClientLinkTest, public testing::WithParamInterface<Partition> {
+ protected:
+  /// Cuts the client off from `hosts` for `duration`, under a light load.
+  void run_partition(const std::vector<std::string>& hosts, Duration duration) {
+    run_client([&](VolumeClient& client) -> Task<Result<void>> {
+      const std::shared_ptr<Volume> volume = EVAC_CO_TRY(co_await open_filled_volume(client, "a"));
+      TaskScope loads;
+      loads.spawn(generate_load(*volume, true, 10ms));
+      loads.spawn(generate_load(*volume, false, 5ms));
+      co_await sleep_for(1s);
+      for (const auto change_link : {&NetworkFabric::block_link, &NetworkFabric::unblock_link}) {
+        for (const std::string& host : hosts) {
+          if (GetParam().blocks_requests) (fabric.*change_link)(kClientHost, host);
+          if (GetParam().blocks_responses) (fabric.*change_link)(host, kClientHost);
+        }
+        co_await sleep_for(duration);
+      }
+      co_return {};
+    });
+    EXPECT_EQ(reads.failed_count + writes.failed_count, 0);
+  }
+};
+
+TEST_P(ClientPartitionTest, BoundsStallsWhenOneServerIsUnreachable) {
+  run_partition({cluster.get_servers().front().get_host()}, 5s);
+  EXPECT_GT(count_changed_extents(), 0);
+  EXPECT_LT(writes.longest_latency, 750ms);
+  EXPECT_LT(reads.longest_latency, 100ms);
+}
+
+TEST_P(ClientPartitionTest, ReplacesNoReplicaWhenAllServersAreUnreachable) {
+  std::vector<std::string> hosts;
+  for (const Machine& server : cluster.get_servers()) hosts.push_back(server.get_host());
+  run_partition(hosts, 5s);
+  EXPECT_EQ(count_changed_extents(), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Directions, ClientPartitionTest,
+                         testing::Values(Partition{true, true}, Partition{true, false},
+                                         Partition{false, true}));
+
+}  // namespace
+}  // namespace evac::simulation
