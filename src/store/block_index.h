@@ -25,7 +25,7 @@ inline size_t hash_value(BlockKey key) {
 
 /// The block reads as zeros.
 inline constexpr uint32_t kZeroSlot = UINT32_MAX;
-/// The block has data, but recovery found no slot that holds it.
+/// The block has data, but no slot holds it.
 inline constexpr uint32_t kLostSlot = UINT32_MAX - 1;
 
 struct IndexEntry {

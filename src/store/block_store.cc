@@ -61,6 +61,10 @@ class DiskStore final : public BlockStore {
                                   SpaceClass space_class) override {
     return writer_.write_blocks(extent, std::move(blocks), priority, space_class);
   }
+  Task<Result<void>> write_lost_block(ExtentId extent, uint32_t index, Version version,
+                                      SpaceClass space_class) override {
+    return writer_.write_lost_block({extent, index}, version, space_class);
+  }
   Result<std::unique_ptr<Reservation>> reserve_space(ExtentId extent, uint32_t block_count,
                                                      SpaceClass space_class) override {
     return metadata_.get_space().reserve_blocks(extent, block_count, space_class);

@@ -77,6 +77,10 @@ class BlockStore {
   /// Like write_block for each block, with few large device requests. Not atomic as a whole.
   virtual Task<Result<void>> write_blocks(ExtentId extent, std::vector<Block> blocks,
                                           IoPriority priority, SpaceClass space_class) = 0;
+  /// Like write_block for a version whose data no replica can supply. The block is
+  /// BlockState::corrupt, also after a restart, until it is replaced.
+  virtual Task<Result<void>> write_lost_block(ExtentId extent, uint32_t index, Version version,
+                                              SpaceClass space_class) = 0;
   virtual Result<std::unique_ptr<Reservation>> reserve_space(ExtentId extent, uint32_t block_count,
                                                              SpaceClass space_class) = 0;
 

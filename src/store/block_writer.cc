@@ -16,13 +16,28 @@ constexpr Duration kSlotWaitInterval = 1ms;
 
 Task<Result<void>> BlockWriter::write_blocks(ExtentId extent, std::vector<Block> blocks,
                                              IoPriority priority, SpaceClass space_class) {
-  EVAC_CO_TRY(validate_blocks(blocks));
   auto request = std::make_shared<Request>();
   request->extent = extent;
   request->blocks = std::move(blocks);
   request->priority = priority;
   request->space_class = space_class;
-  if (request->blocks.size() == 1) request = merge_request(request);
+  return submit_request(std::move(request));
+}
+
+Task<Result<void>> BlockWriter::write_lost_block(BlockKey key, Version version,
+                                                 SpaceClass space_class) {
+  auto request = std::make_shared<Request>();
+  request->extent = key.extent;
+  request->blocks = {{key.index, version}};
+  request->priority = IoPriority::repair;
+  request->space_class = space_class;
+  request->is_lost = true;
+  return submit_request(std::move(request));
+}
+
+Task<Result<void>> BlockWriter::submit_request(std::shared_ptr<Request> request) {
+  EVAC_CO_TRY(validate_blocks(request->blocks));
+  if (request->blocks.size() == 1 && !request->is_lost) request = merge_request(request);
   if (!request->is_linked()) {
     requests_.push_back(*request);
     tasks_.spawn(run_request(request));
@@ -146,8 +161,10 @@ Task<Result<void>> BlockWriter::write_next_piece(Request& request, IoStream& str
 Result<void> BlockWriter::write_zero_block(Request& request) {
   stop_merging(request);
   const Block& block = request.blocks[request.next_block];
-  const JournalPosition position = EVAC_TRY(
-      metadata_.write_zero({request.extent, block.index}, block.version, request.space_class));
+  const BlockKey key{request.extent, block.index};
+  const JournalPosition position =
+      EVAC_TRY(request.is_lost ? metadata_.write_lost(key, block.version, request.space_class)
+                               : metadata_.write_zero(key, block.version, request.space_class));
   request.position = std::max(request.position, position);
   ++request.next_block;
   return {};

@@ -14,6 +14,7 @@ class BlockWriter {
   /// Implements BlockStore::write_blocks.
   Task<Result<void>> write_blocks(ExtentId extent, std::vector<Block> blocks, IoPriority priority,
                                   SpaceClass space_class);
+  Task<Result<void>> write_lost_block(BlockKey key, Version version, SpaceClass space_class);
   /// Fails the incomplete requests of `extent`.
   void fail_requests(ExtentId extent);
 
@@ -23,6 +24,8 @@ class BlockWriter {
     std::vector<Block> blocks;
     IoPriority priority = IoPriority::client;
     SpaceClass space_class = SpaceClass::client;
+    /// The blocks have no data because it is lost, not because they are zeros.
+    bool is_lost = false;
 
     /// The blocks before this index are done once `position` is durable.
     size_t next_block = 0;
@@ -33,6 +36,7 @@ class BlockWriter {
     Signal completed;
   };
 
+  Task<Result<void>> submit_request(std::shared_ptr<Request> request);
   Result<void> validate_blocks(std::span<const Block> blocks) const;
   /// Returns a queued request for the same single block, after giving it the newer version, or else
   /// `request`, which later ones can then merge into.

@@ -28,6 +28,7 @@ std::optional<JournalPosition> Metadata::find_superseding_write(BlockKey key,
   }
   const auto pending = pending_versions_.find(key);
   if (pending == pending_versions_.end() || pending->second.version < version) return std::nullopt;
+  if (pending->second.is_lost && pending->second.version == version) return std::nullopt;
   return pending->second.position;
 }
 
@@ -50,11 +51,7 @@ Result<uint32_t> Metadata::find_slot(BlockKey key, Placement placement) {
 
 Result<SlotClaim> Metadata::claim_slot(BlockKey key, IndexEntry entry, SpaceClass space_class,
                                        Placement placement) {
-  const bool is_new = !index_.get_entry(key).has_data();
-  if (is_new) {
-    EVAC_TRY(check_index_space(0));
-    EVAC_TRY(space_.charge_block(key.extent, space_class));
-  }
+  const bool is_new = EVAC_TRY(charge_if_new(key, space_class));
   allocator_.take_slot(entry.slot);
   armed_slots_.begin_write(entry.slot, placement == Placement::batch);
   ++claim_count_;
@@ -97,6 +94,21 @@ Result<JournalPosition> Metadata::write_zero(BlockKey key, Version version,
     EVAC_TRY(check_index_space(0));
   }
   return queue_put({key, {version, kZeroSlot}});
+}
+
+Result<JournalPosition> Metadata::write_lost(BlockKey key, Version version,
+                                             SpaceClass space_class) {
+  // A corrupt slot of this version can become readable again, so it stays.
+  if (index_.get_entry(key).version == version) return 0;
+  const bool is_new = EVAC_TRY(charge_if_new(key, space_class));
+  return queue_put({.key = key, .entry = {version, kLostSlot}, .is_charged = is_new});
+}
+
+Result<bool> Metadata::charge_if_new(BlockKey key, SpaceClass space_class) {
+  if (index_.get_entry(key).has_data()) return false;
+  EVAC_TRY(check_index_space(0));
+  EVAC_TRY(space_.charge_block(key.extent, space_class));
+  return true;
 }
 
 void Metadata::drop_extent(ExtentId extent) {
@@ -185,7 +197,7 @@ JournalPosition Metadata::append_put(BlockKey key, IndexEntry entry) {
 JournalPosition Metadata::queue_put(const SlotClaim& claim) {
   const JournalPosition position = append_put(claim.key, claim.entry);
   pending_puts_.push_back({claim, position});
-  pending_versions_[claim.key] = {claim.entry.version, position};
+  pending_versions_[claim.key] = {claim.entry.version, position, claim.entry.slot == kLostSlot};
   return position;
 }
 

@@ -59,6 +59,8 @@ class Metadata final : private JournalWriter::Source {
   JournalPosition complete_claim(const SlotClaim& claim);
   /// Returns the position at which the write is complete. Precondition: it is not superseded.
   Result<JournalPosition> write_zero(BlockKey key, Version version, SpaceClass space_class);
+  /// Like write_zero for a block that has data but no slot.
+  Result<JournalPosition> write_lost(BlockKey key, Version version, SpaceClass space_class);
 
   void drop_extent(ExtentId extent);
 
@@ -72,6 +74,8 @@ class Metadata final : private JournalWriter::Source {
   struct PendingVersion {
     Version version;
     JournalPosition position = 0;
+    /// An equal version with data replaces it.
+    bool is_lost = false;
   };
   struct PendingDrop {
     JournalPosition position = 0;
@@ -85,6 +89,8 @@ class Metadata final : private JournalWriter::Source {
   std::optional<BlockKey> append_snapshot_record(BlockKey cursor) override;
 
   Result<void> check_index_space(uint64_t reserved_size) const;
+  /// Returns true if the block is new, and therefore now holds a charge in the SpaceAccount.
+  Result<bool> charge_if_new(BlockKey key, SpaceClass space_class);
   JournalPosition append_put(BlockKey key, IndexEntry entry);
   JournalPosition queue_put(const SlotClaim& claim);
   void apply_claim(const SlotClaim& claim);

@@ -71,6 +71,11 @@ class ObservedStore final : public BlockStore {
                            inner_->write_blocks(extent, std::move(blocks), priority, space_class));
   }
 
+  Task<Result<void>> write_lost_block(ExtentId extent, uint32_t index, Version version,
+                                      SpaceClass space_class) override {
+    return observe_request(extent, inner_->write_lost_block(extent, index, version, space_class));
+  }
+
   Result<std::unique_ptr<Reservation>> reserve_space(ExtentId extent, uint32_t block_count,
                                                      SpaceClass space_class) override {
     return std::make_unique<ObservedReservation>(

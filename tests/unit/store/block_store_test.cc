@@ -51,6 +51,29 @@ TEST_F(BlockStoreTest, ZeroBlockKeepsVersionAndFreesSpace) {
   EXPECT_EQ(store->get_usage().used_bytes, 0);
 }
 
+TEST_F(BlockStoreTest, LostBlockStaysCorruptAcrossRestartUntilItIsReplaced) {
+  const Block block = make_data_block(3, 2);
+  ASSERT_TRUE(write(extent_, make_data_block(3, 1)));
+  ASSERT_TRUE(runtime.run(store->write_lost_block(extent_, 3, block.version, SpaceClass::repair)));
+  ASSERT_TRUE(reopen());
+  EXPECT_EQ(store->get_block_info(extent_, 3).version, block.version);
+  EXPECT_EQ(read(extent_, 3).error().code, ErrorCode::corrupt);
+  ASSERT_TRUE(write(extent_, block));
+  ASSERT_TRUE(runtime.run(store->write_lost_block(extent_, 3, block.version, SpaceClass::repair)));
+  EXPECT_TRUE(has_expected_data(read(extent_, 3).value()));
+  EXPECT_EQ(store->get_usage().used_bytes, kBlockSize);
+}
+
+TEST_F(BlockStoreTest, DataReplacesLostBlockWhoseRecordIsNotDurableYet) {
+  const Block block = make_data_block(3, 2);
+  ASSERT_TRUE(runtime.run(run_concurrently(2, 2, [&](size_t index) {
+    return index == 0 ? store->write_lost_block(extent_, 3, block.version, SpaceClass::repair)
+                      : store->write_block(extent_, block, IoPriority::client, SpaceClass::client);
+  })));
+  ASSERT_TRUE(reopen());
+  EXPECT_TRUE(has_expected_data(read(extent_, 3).value()));
+}
+
 TEST_F(BlockStoreTest, RejectsInvalidIndexAndSize) {
   EXPECT_EQ(write(extent_, make_data_block(kExtentBlocks, 1)).error().code,
             ErrorCode::invalid_argument);
