@@ -43,8 +43,8 @@ Task<Result<Block>> ReadAttempt::run() {
     }
     continue_attempt(is_overdue);
   }
-  if (floor_ && !has_usable_content() && round_.get_failures().empty() && !round_.get_redirect() &&
-      round_.get_pending_disks().empty()) {
+  if (quorum_.has_lowest_read_floor() && !has_usable_content() && round_.get_failures().empty() &&
+      !round_.get_redirect() && round_.get_pending_disks().empty()) {
     co_return make_error(ErrorCode::corrupt, "no replica has an intact copy of version={}",
                          *floor_);
   }

@@ -19,7 +19,7 @@ class ReadAttempt {
   ~ReadAttempt();
 
   /// The data is the requested range, the whole block, or empty for zeros.
-  /// ErrorCode::corrupt if all of `current` answered and none could supply the data.
+  /// ErrorCode::corrupt if all of `current` are verified and no member could supply the data.
   Task<Result<Block>> run();
 
  private:

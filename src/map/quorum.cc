@@ -41,21 +41,27 @@ bool Quorum::is_visible(Version version) const {
          (!entry_.next || count_holders(*entry_.next, version) >= kMajority);
 }
 
-std::optional<Version> Quorum::get_second_lowest_version(bool needs_verified) const {
-  boost::container::small_vector<Version, kReplicaCount> versions;
+Quorum::AnswerList Quorum::sort_answers(const ReplicaSet& disks, bool needs_verified) const {
+  AnswerList sorted;
   for (const ReplicaAnswer& answer : answers_) {
-    if (contains_disk(entry_.current, answer.disk) && (answer.is_verified || !needs_verified)) {
-      versions.push_back(answer.version);
+    if (contains_disk(disks, answer.disk) && (answer.is_verified || !needs_verified)) {
+      sorted.push_back(answer);
     }
   }
-  if (versions.size() < kMajority) return std::nullopt;
-  std::ranges::sort(versions);
-  return versions[1];
+  std::ranges::sort(sorted, {}, &ReplicaAnswer::version);
+  return sorted;
 }
 
-std::optional<Version> Quorum::get_read_floor() const { return get_second_lowest_version(true); }
+std::optional<Version> Quorum::get_read_floor() const {
+  const AnswerList voters = sort_answers(entry_.current, true);
+  return voters.size() >= kMajority ? std::optional(voters[1].version) : std::nullopt;
+}
 
-bool Quorum::can_synchronize(const std::function<DiskPresence(DiskId)>& get_presence) const {
+bool Quorum::has_lowest_read_floor() const {
+  return sort_answers(entry_.current, true).size() == kReplicaCount;
+}
+
+bool Quorum::can_synchronize(const PresenceLookup& get_presence) const {
   if (get_read_floor()) return true;
   return std::ranges::all_of(entry_.get_copy_sets(), [&](const ReplicaSet& disks) {
     size_t missing_count = 0;
@@ -71,12 +77,39 @@ bool Quorum::can_synchronize(const std::function<DiskPresence(DiskId)>& get_pres
   });
 }
 
+DiskId Quorum::find_skipped_member(const PresenceLookup& get_presence) const {
+  if (get_read_floor()) return DiskId::none;
+  const auto* skipped = std::ranges::find_if(entry_.current, [&](DiskId disk) {
+    return find_answer(disk) == nullptr && get_presence(disk) == DiskPresence::offline;
+  });
+  return skipped != entry_.current.end() ? *skipped : DiskId::none;
+}
+
+bool Quorum::is_exhaustive(const PresenceLookup& get_presence) const {
+  return std::ranges::all_of(entry_.get_members(), [&](DiskId disk) {
+    return find_answer(disk) != nullptr || get_presence(disk) >= DiskPresence::failed;
+  });
+}
+
 Version Quorum::get_synchronization_floor() const {
-  if (const std::optional<Version> floor = get_read_floor()) return *floor;
-  if (!entry_.is_moving() && answers_.size() == kReplicaCount) {
-    return *get_second_lowest_version(false);
+  return get_read_floor().value_or(get_highest_version());
+}
+
+Version Quorum::get_highest_saved_version(const ReplicaSet& disks) const {
+  const AnswerList sorted = sort_answers(disks, false);
+  if (sorted.empty()) return get_highest_version();
+  // With three answers, the second lowest also covers the versions that were only visible.
+  const bool is_lowest_conclusive =
+      sorted.size() == 1 || (sorted.size() < kReplicaCount && sorted[0].is_verified);
+  return sorted[is_lowest_conclusive ? 0 : 1].version;
+}
+
+Version Quorum::get_exhaustive_floor() const {
+  Version floor;
+  for (const ReplicaSet& disks : entry_.get_copy_sets()) {
+    floor = std::max(floor, get_highest_saved_version(disks));
   }
-  return get_highest_version();
+  return std::min(floor, get_synchronization_floor());
 }
 
 }  // namespace evac

@@ -41,19 +41,37 @@ class Quorum {
   /// Returns the lowest version that a read may return; absent until two verified members of
   /// `current` have answered.
   std::optional<Version> get_read_floor() const;
+  /// True if three verified members of `current` answered, so that no answer can lower the floor.
+  bool has_lowest_read_floor() const;
 
-  /// True if the members that answered hold every saved or visible version and are enough to fence
-  /// the earlier epochs. `get_presence` returns what the map records about a disk.
-  bool can_synchronize(const std::function<DiskPresence(DiskId)>& get_presence) const;
+  /// Returns what the map records about a disk.
+  using PresenceLookup = std::function<DiskPresence(DiskId)>;
+
+  /// True if the members that answered hold every saved version and are enough to fence the earlier
+  /// epochs. They also hold every visible version, unless `find_skipped_member` names a disk.
+  bool can_synchronize(const PresenceLookup& get_presence) const;
+  /// Returns the offline member of `current` that the union rule does without, or DiskId::none. It
+  /// has the only copy of a visible version if an unverified member was rolled back.
+  DiskId find_skipped_member(const PresenceLookup& get_presence) const;
+  /// True if every member has answered or is lost.
+  bool is_exhaustive(const PresenceLookup& get_presence) const;
   /// Returns the lowest version with which a synchronization may complete.
   Version get_synchronization_floor() const;
+  /// Like get_synchronization_floor, but lower where exhaustive answers prove that a version was
+  /// never saved. It applies only if no higher version is readable.
+  Version get_exhaustive_floor() const;
 
  private:
+  using AnswerList = boost::container::small_vector<ReplicaAnswer, 6>;
+
   size_t count_holders(const ReplicaSet& disks, Version version) const;
-  std::optional<Version> get_second_lowest_version(bool needs_verified) const;
+  /// Returns the answers of `disks`, lowest version first.
+  AnswerList sort_answers(const ReplicaSet& disks, bool needs_verified) const;
+  /// Returns the highest version that all of `disks` can have held, if one of them was rolled back.
+  Version get_highest_saved_version(const ReplicaSet& disks) const;
 
   const ExtentEntry& entry_;
-  boost::container::small_vector<ReplicaAnswer, 6> answers_;
+  AnswerList answers_;
 };
 
 }  // namespace evac

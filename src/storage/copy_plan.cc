@@ -17,14 +17,23 @@ bool MissingBlock::is_acceptable(const BlockInfo& local) const {
          });
 }
 
+bool MissingBlock::is_lost(const BlockInfo& local) const {
+  return local.version < floor &&
+         std::ranges::all_of(
+             sources,
+             [](const Source& source) { return source.block.state == BlockState::corrupt; });
+}
+
 std::vector<MissingBlock> find_missing_blocks(const ExtentEntry& entry, const TableSet& tables,
-                                              DiskId target, const DiskList& source_order) {
+                                              DiskId target, const DiskList& source_order,
+                                              bool is_exhaustive) {
   const TableSet::Table& local_table = tables.get_tables().at(target);
   std::vector<MissingBlock> missing_blocks;
   for (const uint32_t index : tables.get_written_indices()) {
     const BlockInfo local = local_table.get_block(index);
     const Quorum quorum = tables.get_quorum(entry, index);
-    MissingBlock missing{index, quorum.get_synchronization_floor()};
+    MissingBlock missing{
+        index, is_exhaustive ? quorum.get_exhaustive_floor() : quorum.get_synchronization_floor()};
     // Under the quorum rule a higher version is neither saved nor visible. It can stem from a write
     // that this disk refused for lack of space, which copying would move into the reserve.
     if (quorum.get_read_floor() && local.version >= missing.floor &&

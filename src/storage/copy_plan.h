@@ -10,6 +10,8 @@ struct MissingBlock {
   bool is_obtained(const BlockInfo& local) const;
   /// True if the synchronization may complete with `local` although every source has been tried.
   bool is_acceptable(const BlockInfo& local) const;
+  /// True if `local` is below the floor, and the tables show every source as corrupt.
+  bool is_lost(const BlockInfo& local) const;
 
   struct Source {
     DiskId disk = DiskId::none;
@@ -25,7 +27,9 @@ struct MissingBlock {
 };
 
 /// Compares the table of `target` with the others. `source_order` ranks the peers, best first.
+/// `is_exhaustive` selects Quorum::get_exhaustive_floor.
 std::vector<MissingBlock> find_missing_blocks(const ExtentEntry& entry, const TableSet& tables,
-                                              DiskId target, const DiskList& source_order);
+                                              DiskId target, const DiskList& source_order,
+                                              bool is_exhaustive);
 
 }  // namespace evac

@@ -52,7 +52,8 @@ void HostedDisk::apply_entry(ExtentId extent, const std::optional<ExtentEntry>& 
   if (entry->epoch <= replica->entry.epoch) return;
   replica->cancel_synchronization();
   replica->entry = *entry;
-  if (!replica->is_verified && contains_disk(entry->current, id)) {
+  // A member of any copy set can have lost an acknowledged write before this process started.
+  if (!replica->is_verified && (contains_disk(entry->current, id) || !is_loaded)) {
     unverified_extents.insert(extent);
     degraded.notify_all();
   }

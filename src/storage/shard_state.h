@@ -44,6 +44,9 @@ struct Replica {
   Revision offer_revision = Revision::none;
   bool is_verified = false;
   Revision peer_start_revision = Revision::none;
+  /// The offline member for which the synchronizations have been waiting since `wait_start`.
+  DiskId awaited_member = DiskId::none;
+  TimePoint wait_start;
   /// Oldest first.
   IntrusiveList<AdmittedWrite> admitted_writes;
   Signal write_completed;
@@ -73,7 +76,7 @@ struct HostedDisk {
   DiskInstruction instruction;
 
   boost::unordered_flat_map<ExtentId, std::shared_ptr<Replica>> replicas;
-  /// The unverified replicas that are members of `current`.
+  /// The unverified replicas that are members of `current` or older than this process.
   std::set<ExtentId> unverified_extents;
   /// The entries with which the latest extents left this disk, oldest first. They redirect stale
   /// clients without a controller.

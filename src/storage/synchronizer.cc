@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "base/log.h"
 #include "storage/copy_plan.h"
 
 namespace evac {
@@ -36,9 +37,19 @@ class Synchronization {
       if (has_matching_digests()) co_return {};
     }
     EVAC_CO_TRY(co_await collect_tables(shard_.cluster.extent_blocks));
-    missing_ = find_missing_blocks(observed_.entry, tables_, disk_.id, rank_sources());
-    if (missing_.empty()) co_return {};
+    EVAC_CO_TRY(co_await copy_missing_blocks(false));
+    if (!check_missing_blocks()) EVAC_CO_TRY(co_await resolve_unreadable_blocks());
+    if (job_.copied_block_count > 0 && disk_.unscrubbed_copies.size() < kMaximumUnscrubbedCopies) {
+      disk_.unscrubbed_copies.push_back(replica_.extent);
+    }
+    co_return {};
+  }
 
+ private:
+  Task<Result<void>> copy_missing_blocks(bool is_exhaustive) {
+    missing_ =
+        find_missing_blocks(observed_.entry, tables_, disk_.id, rank_sources(), is_exhaustive);
+    if (missing_.empty()) co_return {};
     const auto new_block_count = std::ranges::count_if(missing_, [&](const MissingBlock& block) {
       return block.sources[0].block.state != BlockState::zero &&
              get_local_block(block.index).state == BlockState::zero;
@@ -48,19 +59,38 @@ class Synchronization {
     while (const std::optional<DiskId> source = find_next_source()) {
       EVAC_CO_TRY(co_await copy_from_source(*source));
     }
-    for (const MissingBlock& block : missing_) {
-      if (block.is_acceptable(get_local_block(block.index))) continue;
-      co_return make_error(ErrorCode::corrupt,
-                           "no readable copy of extent={} block_index={} at version={}",
-                           replica_.extent, block.index, block.floor);
-    }
-    if (disk_.unscrubbed_copies.size() < kMaximumUnscrubbedCopies) {
-      disk_.unscrubbed_copies.push_back(replica_.extent);
-    }
     co_return {};
   }
 
- private:
+  Result<void> check_missing_blocks() const {
+    for (const MissingBlock& block : missing_) {
+      if (block.is_acceptable(get_local_block(block.index))) continue;
+      return make_error(ErrorCode::corrupt,
+                        "no readable copy of extent={} block_index={} at version={}",
+                        replica_.extent, block.index, block.floor);
+    }
+    return {};
+  }
+
+  /// Once no member is left to ask, takes a lower version in place of one that was never saved, and
+  /// otherwise stores the version without its data.
+  Task<Result<void>> resolve_unreadable_blocks() {
+    co_await refresh_silent_members();
+    if (!tables_.get_quorum(observed_.entry).is_exhaustive(make_presence_lookup())) {
+      co_return check_missing_blocks();
+    }
+    EVAC_CO_TRY(co_await copy_missing_blocks(true));
+    for (const MissingBlock& block : missing_) {
+      if (!block.is_lost(get_local_block(block.index))) continue;
+      log_message(LogLevel::error, "no intact copy: disk={} extent={} block_index={} version={}",
+                  disk_.id, replica_.extent, block.index, block.floor);
+      EVAC_CO_TRY(co_await disk_.store->write_lost_block(replica_.extent, block.index, block.floor,
+                                                         get_space_class()));
+      disk_.degraded.notify_all();
+    }
+    co_return check_missing_blocks();
+  }
+
   BlockInfo get_local_block(uint32_t index) const {
     return disk_.store->get_block_info(replica_.extent, index);
   }
@@ -72,10 +102,28 @@ class Synchronization {
     return is_planned() && is_new_member ? SpaceClass::planned_move : SpaceClass::repair;
   }
 
-  bool is_sufficient(const Quorum& quorum) const {
-    return quorum.find_answer(disk_.id) != nullptr && quorum.can_synchronize([&](DiskId disk) {
-      return shard_.directory.get_presence(disk, observed_.revision);
-    });
+  Quorum::PresenceLookup make_presence_lookup() const {
+    return [this](DiskId disk) { return shard_.directory.get_presence(disk, observed_.revision); };
+  }
+
+  Task<void> refresh_silent_members() {
+    DiskList silent_disks;
+    for (const DiskId disk : observed_.entry.get_members()) {
+      if (!tables_.get_tables().contains(disk)) silent_disks.push_back(disk);
+    }
+    return shard_.directory.refresh_locations(silent_disks);
+  }
+
+  /// Fails while the union rule would skip an offline member that has had too little time to
+  /// return.
+  Result<void> check_offline_timeout(const Quorum& quorum) {
+    const DiskId skipped = quorum.find_skipped_member(make_presence_lookup());
+    if (std::exchange(replica_.awaited_member, skipped) != skipped) replica_.wait_start = get_now();
+    if (skipped == DiskId::none || get_now() >= replica_.wait_start + kOfflineMemberTimeout) {
+      return {};
+    }
+    return make_error(ErrorCode::unavailable, "extent={} waits up to timeout={}s for offline {}",
+                      replica_.extent, to_seconds(kOfflineMemberTimeout), skipped);
   }
 
   Task<Result<void>> collect_tables(uint32_t block_count) {
@@ -95,13 +143,14 @@ class Synchronization {
       }
     }
     if (!round.get_redirect() && !tables_.get_quorum(entry).get_read_floor()) {
-      DiskList silent_disks;
-      for (const ReplicaRound::Failure& failure : round.get_failures()) {
-        silent_disks.push_back(failure.disk);
-      }
-      co_await shard_.directory.refresh_locations(silent_disks);
+      co_await refresh_silent_members();
     }
-    if (!round.get_redirect() && is_sufficient(tables_.get_quorum(entry))) co_return {};
+    if (round.get_redirect()) co_return std::unexpected(round.describe_failure());
+    const Quorum quorum = tables_.get_quorum(entry);
+    EVAC_CO_TRY(check_offline_timeout(quorum));
+    if (quorum.find_answer(disk_.id) != nullptr && quorum.can_synchronize(make_presence_lookup())) {
+      co_return {};
+    }
     co_return std::unexpected(round.describe_failure());
   }
 

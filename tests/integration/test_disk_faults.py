@@ -157,6 +157,30 @@ def test_block_without_an_intact_copy_fails_reads_and_fsck_until_rewritten(clust
     assert_three_copies(cluster)
 
 
+def test_block_without_an_intact_copy_moves_with_its_extent_and_stays_an_error(cluster):
+    contents = create_filled_volume(cluster, "volume", MIB)
+    original_ids = cluster.locate_block("volume", 0)["disks"]
+    damage_copies(cluster, contents, 3)
+    cluster.run("disk", "drain", *original_ids)
+    for disk_id in original_ids:
+        cluster.wait_for_disk_state(disk_id, "drained")
+    cluster.stop_all()
+    cluster.start_all()
+    assert not set(cluster.locate_block("volume", 0)["disks"]) & set(original_ids)
+    handle = cluster.connect("volume", gateway=1)
+    assert_contents(handle, contents[BLOCK_SIZE:], BLOCK_SIZE)
+    for request in (lambda: handle.pread(512, 0), lambda: handle.pwrite(contents[:512], 0)):
+        with pytest.raises(nbd.Error) as error:
+            request()
+        assert error.value.errno == "EIO"
+    report = cluster.run_json("fsck", expected_status=1)
+    assert report["min_copies"] == 0
+    assert ["block=0:" in error for error in report["errors"]] == [True] * 3
+    handle.pwrite(contents[:BLOCK_SIZE], 0)
+    assert_contents(handle, contents)
+    assert_three_copies(cluster)
+
+
 def test_slow_disk_is_taken_off_the_write_path(cluster):
     with record_load(cluster) as load, require_two_copies(cluster):
         disk_id = cluster.locate_block("ordinary", 0)["disks"][0]

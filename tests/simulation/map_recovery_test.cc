@@ -4,12 +4,6 @@
 namespace evac::simulation {
 namespace {
 
-Buffer make_block(uint8_t value) {
-  Buffer data = Buffer::allocate(kBlockSize);
-  std::ranges::fill_n(data.data(), kBlockSize, std::byte{value});
-  return data;
-}
-
 class MapRecoveryTest : public ScriptedClusterTest {
  protected:
   /// Deletes every key while the controllers are stopped, and restores `backup`.

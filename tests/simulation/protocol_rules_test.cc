@@ -2,7 +2,7 @@
 
 #include "client/block_register.h"
 #include "net/rpc_server.h"
-#include "simulation/scripted_cluster.h"
+#include "simulation/scripted_extent.h"
 
 namespace evac::simulation {
 namespace {
@@ -10,43 +10,7 @@ namespace {
 constexpr Generation kFormerWriter{5};
 constexpr Generation kLatestWriter{6};
 
-/// Sends requests directly to the replicas of one extent.
-class ReplicaRulesTest : public ScriptedClusterTest {
- protected:
-  Task<Result<void>> create_extent(VolumeClient& client) {
-    extent = {EVAC_CO_TRY(co_await create_volume(client, "volume")).id, 0};
-    entry = *map.find_entry(extent);
-    co_await sleep_for(kStartTime);
-    co_return {};
-  }
-
-  template <typename Request>
-  Task<Result<typename Request::Response>> call_replica(VolumeClient& client, DiskId disk,
-                                                        Generation generation, Request request) {
-    request.header = {disk, extent, entry.epoch, Revision{1}, generation};
-    RpcClient& connection = client.get_connections().get_client(map.find_disk(disk)->address);
-    co_return co_await connection.call(request);
-  }
-
-  Task<Result<WriteBlockRequest::Response>> write_block(VolumeClient& client, DiskId disk,
-                                                        Generation generation) {
-    const Buffer data = Buffer::allocate_zeroed(kBlockSize);
-    const Block block{
-        0, {std::to_underlying(generation), 1}, compute_crc32c(data.get_span()), data};
-    return call_replica(client, disk, generation, WriteBlockRequest{.block = block});
-  }
-
-  Task<void> restart_server(VolumeClient& client, DiskId disk) {
-    get_server(disk).stop_process(StopKind::kill);
-    get_server(disk).start_process();
-    co_await sleep_for(kStartTime);
-    RpcClient& connection = client.get_connections().get_client(map.find_disk(disk)->address);
-    while (!co_await connection.call(ProbeShardRequest{})) co_await sleep_for(100ms);
-  }
-
-  ExtentId extent;
-  ExtentEntry entry;
-};
+using ReplicaRulesTest = ScriptedExtentTest;
 
 TEST_F(ReplicaRulesTest, DiscountsAnswerThatPrecedesRestartOfItsReplica) {
   run_client([&](VolumeClient& client) -> Task<Result<void>> {

@@ -9,6 +9,12 @@
 
 namespace evac::simulation {
 
+inline Buffer make_block(uint8_t value) {
+  Buffer data = Buffer::allocate(kBlockSize);
+  std::ranges::fill_n(data.data(), kBlockSize, std::byte{value});
+  return data;
+}
+
 /// Runs a fixed script on a client host, for interleavings that random faults rarely reach.
 class ScriptedTest : public testing::Test {
  protected:

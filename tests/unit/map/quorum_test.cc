@@ -26,10 +26,14 @@ Quorum make_quorum(const ExtentEntry& entry, std::initializer_list<DiskId> disks
   return quorum;
 }
 
-bool can_synchronize(const Quorum& quorum, const std::map<DiskId, DiskPresence>& presence) {
-  return quorum.can_synchronize([&](DiskId disk) {
+Quorum::PresenceLookup make_lookup(const std::map<DiskId, DiskPresence>& presence) {
+  return [presence](DiskId disk) {
     return presence.contains(disk) ? presence.at(disk) : DiskPresence::online;
-  });
+  };
+}
+
+bool can_synchronize(const Quorum& quorum, const std::map<DiskId, DiskPresence>& presence) {
+  return quorum.can_synchronize(make_lookup(presence));
 }
 
 TEST(QuorumTest, SavesWriteOnlyOnAllThreeReplicas) {
@@ -112,6 +116,48 @@ TEST(QuorumTest, NeedsSurvivorOfRetainedSet) {
       {kB, DiskPresence::failed}, {kC, DiskPresence::failed}, {kD, DiskPresence::failed}};
   EXPECT_FALSE(can_synchronize(make_quorum(entry, {kA, kE}, true), presence));
   EXPECT_TRUE(can_synchronize(make_quorum(entry, {kA, kD, kE}, true), presence));
+}
+
+TEST(QuorumTest, NamesOfflineMemberOfCurrentOnlyIfUnionRuleSkipsIt) {
+  const ExtentEntry entry = make_moving_entry();
+  const auto offline = make_lookup({{kA, DiskPresence::offline}, {kD, DiskPresence::offline}});
+  EXPECT_EQ(make_quorum(entry, {kB, kC}, false).find_skipped_member(offline), kA);
+  EXPECT_EQ(make_quorum(entry, {kB, kC}, true).find_skipped_member(offline), DiskId::none);
+  EXPECT_EQ(make_quorum(entry, {kA, kB, kC}, false).find_skipped_member(offline), DiskId::none);
+  const auto failed = make_lookup({{kA, DiskPresence::failed}});
+  EXPECT_EQ(make_quorum(entry, {kB, kC}, false).find_skipped_member(failed), DiskId::none);
+}
+
+TEST(QuorumTest, IsExhaustiveOnlyIfEverySilentMemberHasFailed) {
+  const ExtentEntry entry = make_moving_entry();
+  const Quorum quorum = make_quorum(entry, {kA, kB, kC}, true);
+  EXPECT_FALSE(quorum.is_exhaustive(make_lookup({{kD, DiskPresence::offline}})));
+  EXPECT_TRUE(quorum.is_exhaustive(make_lookup({{kD, DiskPresence::failed}})));
+}
+
+TEST(QuorumTest, LowersExhaustiveFloorOnlyBelowVersionThatWasNeverSaved) {
+  const ExtentEntry entry = make_stable_entry();
+  Quorum quorum(entry);
+  quorum.record_answer({kA, kNew, true});
+  EXPECT_EQ(quorum.get_exhaustive_floor(), kNew);
+  quorum.record_answer({kB, kOld, false});
+  EXPECT_EQ(quorum.get_exhaustive_floor(), kNew);
+  quorum.record_answer({kB, kOld, true});
+  EXPECT_EQ(quorum.get_exhaustive_floor(), kOld);
+  quorum.record_answer({kC, kNew, false});
+  EXPECT_EQ(quorum.get_exhaustive_floor(), kNew);
+  quorum.record_answer({kC, kOld, false});
+  EXPECT_EQ(quorum.get_exhaustive_floor(), kOld);
+  EXPECT_EQ(quorum.get_synchronization_floor(), kNew);
+}
+
+TEST(QuorumTest, KeepsExhaustiveFloorAtVersionThatNextCanHaveSaved) {
+  const ExtentEntry entry = make_moving_entry();
+  Quorum quorum(entry);
+  quorum.record_answer({kA, kOld, true});
+  quorum.record_answer({kB, kOld, false});
+  for (const DiskId disk : {kC, kD}) quorum.record_answer({disk, kNew, true});
+  EXPECT_EQ(quorum.get_exhaustive_floor(), kNew);
 }
 
 }  // namespace

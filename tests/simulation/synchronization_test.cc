@@ -1,0 +1,145 @@
+// Directed tests of synchronization after rollbacks and with unreadable blocks.
+
+#include "simulation/scripted_extent.h"
+#include "storage/synchronizer.h"
+
+namespace evac::simulation {
+namespace {
+
+constexpr Generation kWriter{5};
+constexpr uint8_t kSavedValue = 1;
+constexpr uint8_t kUnsavedValue = 2;
+
+class SynchronizationTest : public ScriptedExtentTest {
+ protected:
+  /// Stores kSavedValue on all three replicas.
+  Task<Result<void>> create_saved_block(VolumeClient& client) {
+    EVAC_CO_TRY(co_await create_extent(client));
+    for (const DiskId disk : entry.current) {
+      EVAC_CO_TRY(co_await write_block(client, disk, kWriter, kSavedValue));
+    }
+    co_return {};
+  }
+
+  Task<Result<ReadBlockRequest::Response>> read_replica(VolumeClient& client, DiskId disk) {
+    return call_replica(client, disk, Generation::none, ReadBlockRequest{});
+  }
+
+  Task<void> wait_until_replaced(DiskId disk) {
+    while (map.find_entry(extent)->has_member(disk)) co_await sleep_for(100ms);
+  }
+};
+
+TEST_F(SynchronizationTest, KeepsVisibleWriteAcrossRollbackBesideShortOutage) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await create_saved_block(client));
+    const DiskId rolled_back = entry.current[0];
+    const DiskId offline = entry.current[1];
+    const MemoryDisk old_image = get_image(rolled_back);
+    for (const DiskId disk : {rolled_back, offline}) {
+      EVAC_CO_TRY(co_await write_block(client, disk, kWriter, kUnsavedValue, 2));
+    }
+    get_server(offline).stop_process(StopKind::kill);
+    co_await restart_server(client, rolled_back, old_image);
+    EXPECT_EQ(map.find_disk(offline)->presence, DiskPresence::offline);
+    EXPECT_FALSE(EVAC_CO_TRY(co_await read_replica(client, rolled_back)).status.is_verified);
+
+    get_server(offline).start_process();
+    EXPECT_EQ(EVAC_CO_TRY(co_await read_value(client)), kUnsavedValue);
+    co_return {};
+  });
+}
+
+TEST_F(SynchronizationTest, ServesSavedWriteAfterRollbackBesideMemberThatStaysOffline) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await create_saved_block(client));
+    const MemoryDisk old_image = get_image(entry.current[0]);
+    for (const DiskId disk : entry.current) {
+      EVAC_CO_TRY(co_await write_block(client, disk, kWriter, 3, 2));
+    }
+    get_server(entry.current[1]).stop_process(StopKind::power_loss);
+    const TimePoint deadline = get_now() + kOfflineMemberTimeout + kStartTime;
+    co_await restart_server(client, entry.current[0], old_image);
+    EXPECT_EQ(EVAC_CO_TRY(co_await read_value(client)), 3);
+    EXPECT_LT(get_now(), deadline);
+    co_return {};
+  });
+}
+
+TEST_F(SynchronizationTest, RestoresThirdCopyOnRolledBackTargetOfOpenTransition) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await create_extent(client));
+    const DiskId target = EVAC_CO_TRY(co_await open_transition(client));
+    const MemoryDisk old_image = get_image(target);
+    for (const DiskId disk : {entry.current[1], entry.current[2], target}) {
+      EVAC_CO_TRY(co_await write_block(client, disk, kWriter, kSavedValue));
+    }
+    co_await restart_server(client, target, old_image);
+    EXPECT_TRUE(map.find_entry(extent)->is_moving());
+    EXPECT_EQ(EVAC_CO_TRY(co_await read_replica(client, target)).block.version.minor, 1);
+    co_return {};
+  });
+}
+
+TEST_F(SynchronizationTest, ServesSavedWriteAfterRestartBesideCorruptUnsavedOne) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await create_saved_block(client));
+    EVAC_CO_TRY(co_await client.get_controllers().call(
+        UpdateSettingsRequest{.is_evacuation_paused = true}));
+    EVAC_CO_TRY(co_await write_block(client, entry.current[0], kWriter, kUnsavedValue, 2));
+    corrupt_blocks(entry.current[0], kUnsavedValue);
+    co_await restart_server(client, entry.current[2]);
+    EXPECT_EQ(EVAC_CO_TRY(co_await read_value(client)), kSavedValue);
+    co_return {};
+  });
+}
+
+TEST_F(SynchronizationTest, RepairsSavedWriteBesideFailedDiskAndCorruptUnsavedOne) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await create_saved_block(client));
+    EVAC_CO_TRY(co_await write_block(client, entry.current[0], kWriter, kUnsavedValue, 2));
+    corrupt_blocks(entry.current[0], kUnsavedValue);
+    cluster.inject_faults(get_slot(entry.current[2]), {.fail = true});
+    co_await wait_until_replaced(entry.current[2]);
+    EXPECT_EQ(EVAC_CO_TRY(co_await read_value(client)), kSavedValue);
+    co_return {};
+  });
+}
+
+TEST_F(SynchronizationTest, RepairsOtherBlocksFromSoleSurvivorWithCorruptBlock) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await create_extent(client));
+    const auto volume = EVAC_CO_TRY(co_await client.open_volume("volume"));
+    EVAC_CO_TRY(co_await volume->write(0, make_block(3)));
+    EVAC_CO_TRY(co_await volume->write(kBlockSize, make_block(4)));
+    corrupt_blocks(entry.current[0], 3);
+    for (const DiskId disk : {entry.current[1], entry.current[2]}) {
+      cluster.inject_faults(get_slot(disk), {.fail = true});
+    }
+    EXPECT_EQ(EVAC_CO_TRY(co_await read_value(client, 1)), 4);
+    const Result<uint8_t> value = co_await read_value(client, 0);
+    EXPECT_TRUE(!value && value.error().code == ErrorCode::corrupt);
+    co_return {};
+  });
+}
+
+TEST_F(SynchronizationTest, WaitsForOfflineMemberWithLastIntactCopy) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await create_saved_block(client));
+    const DiskId intact = entry.current[2];
+    for (const DiskId disk : {entry.current[0], entry.current[1]}) {
+      corrupt_blocks(disk, kSavedValue);
+    }
+    get_server(intact).stop_process(StopKind::kill);
+    EVAC_CO_TRY(co_await client.get_controllers().call(UpdateSettingsRequest{.grace_period = 1s}));
+    co_await sleep_for(3 * kOfflineMemberTimeout);
+    EXPECT_TRUE(map.find_entry(extent)->is_moving());
+    get_server(intact).start_process();
+    co_await sleep_for(kStartTime);
+    EXPECT_EQ(EVAC_CO_TRY(co_await read_value(client)), kSavedValue);
+    co_return {};
+  });
+}
+
+}  // namespace
+}  // namespace evac::simulation
