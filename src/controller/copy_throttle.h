@@ -1,6 +1,6 @@
 #pragma once
 
-#include "controller/latency_baseline.h"
+#include "controller/rate_loop.h"
 #include "protocol/client_messages.h"
 
 namespace evac {
@@ -20,7 +20,8 @@ class CopyThrottle {
     bool has_unthrottled_moves = false;
     double latency_ratio = 1.25;
     size_t target_disk_count = 1;
-    /// The recent rate of the disk that received the most copies.
+    size_t target_server_count = 1;
+    /// The recent rate per target disk of the shard that received the most copies.
     double peak_bytes_per_second = 0;
   };
 
@@ -32,41 +33,45 @@ class CopyThrottle {
   static double get_minimum_rate(size_t target_disk_count);
 
  private:
-  /// The feedback loop of one kind of operation.
-  struct Loop {
+  /// The state of reads or of writes.
+  struct Operation {
     LatencyBaseline baseline;
     LatencyHistogram window;
-    TimePoint window_start;
-    double rate = 0;
-    /// The rate at which the running unthrottled moves began.
-    std::optional<double> suspended_rate;
-    /// Consecutive windows with less than half of the permitted slow samples.
-    uint32_t headroom_count = 0;
+    /// The samples since `recent_start_`, which are taken even while `window` waits for a new rate.
+    LatencyHistogram recent;
+    RateLoop loop;
+    /// The state of `loop` when the running unthrottled moves began.
+    std::optional<RateLoop> suspended_loop;
   };
 
   double get_rate() const;
-  double get_initial_rate() const;
+  bool has_baseline() const;
+  double get_initial_rate(const Observation& observation) const;
+  void restart_loops(double rate, const Observation& observation);
   void restart_windows(TimePoint start_time);
+  void update_load(const Observation& observation, Duration interval);
   void track_unthrottled_moves(const Observation& observation);
-  void measure_baseline(TimePoint now);
-  void adjust_rate(Loop& loop, const Observation& observation);
+  void record_latencies(const Observation& observation, Duration interval);
+  void follow_load_drop(const Observation& observation);
+  void adjust_rates(const Observation& observation);
+  void measure_baseline(const Observation& observation);
   bool is_probe_due(const Observation& observation) const;
-  void update_load(const Observation& observation);
 
-  std::array<Loop, 2> loops_;
+  std::array<Operation, 2> operations_;
+  TimePoint window_start_;
+  TimePoint recent_start_;
   bool is_probing_ = false;
   bool was_copy_idle_ = true;
   /// When the baseline was last measured, and the highest rate since.
   std::optional<TimePoint> baseline_time_;
   double highest_rate_ = 0;
-  /// Consecutive probes that confirmed the baseline; each doubles the time to the next one.
+  /// Consecutive probes that confirmed the baseline; each doubles the time to the next early one.
   uint32_t confirmation_count_ = 0;
-  /// When latency was first below the baseline although moves were running.
-  std::optional<TimePoint> load_drop_time_;
   std::optional<TimePoint> last_throttled_time_;
-  /// An exponentially decaying count of operations, as of `load_time_`.
+  double latency_ratio_ = 0;
+  /// An exponentially decaying count of operations, as of `observation_time_`.
   double recent_operation_count_ = 0;
-  TimePoint load_time_;
+  TimePoint observation_time_;
 };
 
 }  // namespace evac

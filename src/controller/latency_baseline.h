@@ -25,8 +25,7 @@ class LatencyBaseline {
   /// Returns an estimate that is one standard error low, so that few samples do not loosen the
   /// limit; nothing while the pool has too few samples.
   std::optional<Duration> get_p99() const;
-  /// True if the pool has just been started, so that further measurements improve it much.
-  bool is_provisional() const { return !measurements_.empty() && measurements_.size() < 3; }
+  size_t get_measurement_count() const { return measurements_.size(); }
 
  private:
   std::deque<LatencyHistogram> measurements_;

@@ -1,5 +1,7 @@
 #include "controller/throttle_driver.h"
 
+#include <boost/unordered/unordered_flat_set.hpp>
+
 #include "controller/copy_throttle.h"
 
 namespace evac {
@@ -12,7 +14,12 @@ constexpr uint64_t kTicksPerFleetSample = 5;
 /// total at the previous call.
 void sample_fleet(const Fleet& fleet, std::vector<uint64_t>& copied_counts,
                   CopyThrottle::Observation& observation) {
-  uint64_t peak_block_count = 0;
+  struct ShardTotal {
+    uint64_t block_count = 0;
+    size_t disk_count = 0;
+  };
+  boost::unordered_flat_map<std::string_view, ShardTotal> shards;
+  boost::unordered_flat_set<uint32_t> servers;
   observation.target_disk_count = 0;
   for (size_t index = 0; index < fleet.get_disks().size(); ++index) {
     const FleetDisk& disk = fleet.get_disks()[index];
@@ -20,11 +27,21 @@ void sample_fleet(const Fleet& fleet, std::vector<uint64_t>& copied_counts,
     if (index == copied_counts.size()) copied_counts.push_back(total);
     // The total restarts at 0 with the disk's server.
     const uint64_t previous_total = std::min(total, std::exchange(copied_counts[index], total));
-    peak_block_count = std::max(peak_block_count, total - previous_total);
-    observation.target_disk_count += disk.record.is_online() && !disk.record.is_flagged() ? 1 : 0;
+    if (!disk.record.is_online() || disk.record.is_flagged()) continue;
+    ShardTotal& shard = shards[disk.record.address];
+    shard.block_count += total - previous_total;
+    ++shard.disk_count;
+    servers.insert(disk.server_number);
+    ++observation.target_disk_count;
   }
-  observation.peak_bytes_per_second = static_cast<double>(peak_block_count * kBlockSize) /
-                                      to_seconds(kTickInterval * kTicksPerFleetSample);
+  observation.target_server_count = servers.size();
+  observation.peak_bytes_per_second = 0;
+  for (const auto& [address, shard] : shards) {
+    const double rate = static_cast<double>(shard.block_count * kBlockSize) /
+                        static_cast<double>(shard.disk_count) /
+                        to_seconds(kTickInterval * kTicksPerFleetSample);
+    observation.peak_bytes_per_second = std::max(observation.peak_bytes_per_second, rate);
+  }
 }
 
 }  // namespace

@@ -1,13 +1,13 @@
 #pragma once
 
 #include <deque>
-#include <limits>
 #include <map>
 #include <set>
 
 #include "base/semaphore.h"
 #include "protocol/disk_directory.h"
 #include "protocol/shard_messages.h"
+#include "storage/copy_pacer.h"
 
 namespace evac {
 
@@ -86,9 +86,6 @@ struct HostedDisk {
 
   /// Bounds the blocks in transfer to this disk, separately for each IoPriority.
   std::map<IoPriority, Semaphore> copy_windows;
-  /// Bytes that planned moves have copied ahead of the permitted rate, as of `throttle_time`.
-  double throttle_debt = 0;
-  TimePoint throttle_time;
   /// The last time at which a copy read from, wrote to or waited to write to this disk.
   TimePoint last_copy_time;
   /// Copied extents that the scrubber has not read back yet.
@@ -129,7 +126,7 @@ struct ShardState {
   /// Restarts the open heartbeats, because their requests are outdated.
   Signal report_changed;
   Settings settings;
-  double copy_bytes_per_second = std::numeric_limits<double>::infinity();
+  CopyPacer copy_pacer;
   boost::unordered_flat_map<VolumeId, Generation> generations;
   /// Covers the volumes of all replicas.
   boost::unordered_flat_map<VolumeId, std::string> volume_names;

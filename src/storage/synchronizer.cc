@@ -1,7 +1,5 @@
 #include "storage/synchronizer.h"
 
-#include <cmath>
-
 #include "base/log.h"
 #include "storage/copy_plan.h"
 
@@ -13,10 +11,7 @@ constexpr Duration kStragglerTimeout = 100ms;
 constexpr Duration kAbandonTimeout = 2s;
 /// Up to this extent size, a table costs no more than the round trip that a digest could save.
 constexpr uint32_t kSmallExtentBlocks = 64;
-/// A rotational disk pays one seek for each batch.
-constexpr size_t kRotationalBatchBlocks = 64;
-constexpr size_t kSolidStateBatchBlocks = 16;
-constexpr Duration kThrottledBatchInterval = 25ms;
+constexpr Duration kThrottleRecheckInterval = 50ms;
 constexpr size_t kBatchesPerJob = 2;
 constexpr size_t kBatchesPerDisk = 4;
 constexpr size_t kMaximumUnscrubbedCopies = 65536;
@@ -233,23 +228,32 @@ class Synchronization {
 
   bool is_rotational() const { return disk_.store->get_device().get_properties().is_rotational; }
 
-  size_t get_maximum_batch_size() const {
-    return is_rotational() ? kRotationalBatchBlocks : kSolidStateBatchBlocks;
-  }
+  bool is_throttled() const { return job_.priority > IoPriority::exposed; }
 
-  /// At a low rate, clients of a solid-state disk notice many small batches less than few large.
   size_t get_batch_size() const {
-    if (is_rotational() || job_.priority <= IoPriority::exposed) return get_maximum_batch_size();
-    const double block_count =
-        shard_.copy_bytes_per_second * to_seconds(kThrottledBatchInterval) / kBlockSize;
-    return static_cast<size_t>(std::clamp<double>(block_count, 1, kSolidStateBatchBlocks));
+    return is_throttled() ? shard_.copy_pacer.get_batch_size(is_rotational())
+                          : get_maximum_batch_size(is_rotational());
   }
 
   Task<Result<void>> copy_batch(DiskId source, std::vector<uint32_t> indices) {
-    const size_t window_size = get_maximum_batch_size() * kBatchesPerDisk;
-    Semaphore& window = disk_.copy_windows.try_emplace(job_.priority, window_size).first->second;
-    const Semaphore::Permit permit = co_await window.acquire(indices.size());
-    EVAC_CO_TRY(co_await wait_for_throttle(indices.size() * kBlockSize));
+    // The window holds kBatchesPerDisk batches of the present size.
+    const size_t maximum_size = get_maximum_batch_size(is_rotational());
+    Semaphore& window =
+        disk_.copy_windows.try_emplace(job_.priority, maximum_size * kBatchesPerDisk).first->second;
+    const Semaphore::Permit permit = co_await window.acquire(
+        std::min(maximum_size, indices.size() * maximum_size / get_batch_size()));
+    // The batch size can shrink during the wait.
+    for (std::span remaining(indices); !remaining.empty();) {
+      EVAC_CO_TRY(co_await wait_for_throttle());
+      const std::span part = remaining.first(std::min(remaining.size(), get_batch_size()));
+      remaining = remaining.subspan(part.size());
+      if (is_throttled()) shard_.copy_pacer.record_batch(part.size() * kBlockSize);
+      EVAC_CO_TRY(co_await transfer_blocks(source, {part.begin(), part.end()}));
+    }
+    co_return {};
+  }
+
+  Task<Result<void>> transfer_blocks(DiskId source, std::vector<uint32_t> indices) {
     auto response = co_await shard_.directory.call(
         FetchBlocksRequest{{source, replica_.extent, observed_.entry.epoch, observed_.revision},
                            std::move(indices),
@@ -280,9 +284,9 @@ class Synchronization {
                                                  get_space_class());
   }
 
-  /// Waits until `byte_count` may be copied. Fails if the job is paused or nobody waits for it.
-  Task<Result<void>> wait_for_throttle(size_t byte_count) {
-    constexpr Duration kRecheckInterval = 50ms;
+  /// Waits until a batch may be copied. Fails if the job is paused or nobody waits for it.
+  Task<Result<void>> wait_for_throttle() {
+    CopyPacer::Ticket ticket(shard_.copy_pacer);
     while (true) {
       const TimePoint now = get_now();
       if (job_.waiter_count == 0 && now > job_.last_wait_end + kAbandonTimeout) {
@@ -292,20 +296,10 @@ class Synchronization {
       if (shard_.settings.is_evacuation_paused) {
         co_return make_error(ErrorCode::retry, "evacuation is paused");
       }
-      const double rate = shard_.copy_bytes_per_second;
-      if (job_.priority == IoPriority::exposed || std::isinf(rate)) co_return {};
+      if (!is_throttled()) co_return {};
       // Otherwise the scrubber would use the latency budget that the throttle has freed.
       disk_.last_copy_time = now;
-      const Duration elapsed = now - std::exchange(disk_.throttle_time, now);
-      disk_.throttle_debt = std::max(0.0, disk_.throttle_debt - rate * to_seconds(elapsed));
-      if (disk_.throttle_debt < 1) {
-        // The random factor, with a mean of 1, keeps the disks from copying at the same moments.
-        disk_.throttle_debt = static_cast<double>(byte_count) * 2 * get_random().draw_fraction();
-        co_return {};
-      }
-      const bool is_repaid_soon = disk_.throttle_debt < rate * to_seconds(kRecheckInterval);
-      co_await sleep_for(is_repaid_soon ? from_seconds(disk_.throttle_debt / rate) + 1us
-                                        : kRecheckInterval);
+      if (co_await ticket.wait_for_turn(now + kThrottleRecheckInterval)) co_return {};
     }
   }
 

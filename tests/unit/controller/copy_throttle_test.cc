@@ -14,6 +14,8 @@ namespace {
 class CopyThrottleTest : public testing::TestWithParam<uint64_t> {
  protected:
   static constexpr size_t kDiskCount = 100;
+  /// The mean wait for a copy batch on an otherwise idle link.
+  static constexpr double kBatchSeconds = 0.002;
 
   struct Outcome {
     double p99_ratio = 0;
@@ -27,18 +29,25 @@ class CopyThrottleTest : public testing::TestWithParam<uint64_t> {
       const bool is_copying = observation.has_throttled_moves;
       const double copy_rate = is_copying ? std::min(rates_.front(), disk_limit) : 0;
       observation.time += 100ms;
-      observation.peak_bytes_per_second = copy_rate;
+      observation.peak_bytes_per_second = std::min(copy_rate, link_limit);
+      backlog_seconds_ =
+          std::clamp(backlog_seconds_ + 0.1 * (copy_rate / link_limit - 1), 0.0, 1.0);
+      const double utilization = std::min(copy_rate / link_limit, 0.95);
       observation.latencies = {};
       for (int index = 0; index < operations_per_tick; ++index) {
         const double mean_seconds = to_seconds(mean_latency) * (1 + copy_rate / doubling_rate);
-        const Duration latency = from_seconds(-mean_seconds * std::log1p(-random_.draw_fraction()));
+        double seconds = backlog_seconds_ + draw_exponential(mean_seconds);
+        if (random_.draw_bool(utilization)) {
+          seconds += draw_exponential(kBatchSeconds / (1 - utilization));
+        }
+        const Duration latency = from_seconds(seconds);
         (random_.draw_bool(0.76) ? observation.latencies.reads : observation.latencies.writes)
             .record(latency);
         total.record(latency);
       }
       rates_.pop_front();
       rates_.push_back(throttle_.update_rate(observation));
-      rate_sum += copy_rate;
+      rate_sum += observation.peak_bytes_per_second;
     }
     return {to_seconds(total.get_quantile(0.99)) / (to_seconds(mean_latency) * std::log(100)),
             rate_sum / static_cast<double>(duration / 100ms)};
@@ -51,14 +60,21 @@ class CopyThrottleTest : public testing::TestWithParam<uint64_t> {
 
   double get_rate() const { return rates_.back(); }
 
-  CopyThrottle::Observation observation{.time = TimePoint(1h), .target_disk_count = kDiskCount};
+  CopyThrottle::Observation observation{.time = TimePoint(1h),
+                                        .target_disk_count = kDiskCount,
+                                        .target_server_count = kDiskCount / 4};
   int operations_per_tick = 330;
   Duration mean_latency = 5ms;
   /// The copy rate at which latency doubles, and the one that the disks cannot exceed.
   double doubling_rate = 20e6;
   double disk_limit = 200e6;
+  /// Each disk's share of a network link, in which copies above this rate queue up.
+  double link_limit = 1e15;
 
  private:
+  double draw_exponential(double mean) { return -mean * std::log1p(-random_.draw_fraction()); }
+
+  double backlog_seconds_ = 0;
   Random random_{GetParam()};
   CopyThrottle throttle_;
   std::deque<double> rates_ = {0, 0, 0};
@@ -72,6 +88,43 @@ TEST_P(CopyThrottleTest, HoldsConfiguredRatioAndUsesMostOfIt) {
     EXPECT_LE(outcome.p99_ratio, ratio);
     EXPECT_GE(outcome.mean_rate, 0.5 * (ratio - 1) * doubling_rate);
   }
+}
+
+TEST_P(CopyThrottleTest, HoldsRatioFromStartWhenLinkIsBottleneck) {
+  observation.target_server_count = kDiskCount / 20;
+  operations_per_tick = 1100;
+  doubling_rate = 1e12;
+  link_limit = 3.5e6 + 1e6 * static_cast<double>(GetParam());
+  start_drain();
+  const Outcome outcome = run_for(60s);
+  EXPECT_LE(outcome.p99_ratio, 1.25);
+  EXPECT_GE(outcome.mean_rate, 0.4 * link_limit);
+}
+
+TEST_P(CopyThrottleTest, BacksOffWithinOneSecondWhenLinkSlowsDown) {
+  doubling_rate = 1e12;
+  disk_limit = 20e6;
+  start_drain();
+  run_for(10s);
+  link_limit = 10e6;
+  run_for(1s);
+  EXPECT_LT(get_rate(), link_limit);
+}
+
+TEST_P(CopyThrottleTest, ReachesLimitOfDisksWithinFourSeconds) {
+  observation.target_server_count = kDiskCount / 20;
+  doubling_rate = 200e6;
+  disk_limit = 20e6;
+  start_drain();
+  run_for(4s);
+  EXPECT_GE(run_for(30s).mean_rate, 0.95 * disk_limit);
+}
+
+TEST_P(CopyThrottleTest, StartsAtLimitOfDisksWithRelaxedRatio) {
+  mean_latency = 100us;
+  observation.latency_ratio = 1000;
+  start_drain();
+  EXPECT_EQ(run_for(1s).mean_rate, disk_limit);
 }
 
 TEST_P(CopyThrottleTest, MeasuresBaselineWhenDrainIsAlreadyRunning) {
@@ -120,11 +173,11 @@ TEST_P(CopyThrottleTest, SpeedsUpWhenLoadFallsDuringProbe) {
   run_for(30s);
   while (get_rate() == 0) run_for(100ms);
   while (get_rate() > 0) run_for(100ms);
-  run_for(100ms * GetParam());
+  run_for(200ms * GetParam());
 
   mean_latency = 5ms;
   doubling_rate = 100e6;
-  run_for(2s);
+  run_for(1s);
   EXPECT_GE(get_rate(), 10e6);
 }
 
