@@ -7,6 +7,16 @@
 namespace evac {
 namespace {
 
+constexpr Duration kProbeTimeout = 3s;
+constexpr Duration kPollInterval = 500ms;
+/// The controllers can still report the state from before a restart that has just begun.
+constexpr Duration kStabilityPeriod = 1s;
+
+struct StatusOptions {
+  bool is_waiting = false;
+  Duration timeout = 1h;
+};
+
 std::vector<TableRow> describe_disks(const std::vector<DiskSummary>& disks) {
   std::map<DiskState, size_t> counts;
   uint64_t used_bytes = 0;
@@ -44,7 +54,53 @@ std::string format_status(const ClusterStatus& status, const std::vector<DiskSum
   return format_table(rows);
 }
 
-Result<void> show_status(Invocation& invocation, ClusterSession& session) {
+Task<Result<void>> check_controller(RpcClient& controller) {
+  const ClusterStatus status = EVAC_CO_TRY(co_await controller.call(GetStatusRequest{}));
+  if (status.leader.empty()) co_return make_error(ErrorCode::retry, "it knows no leader");
+  if (status.health == ClusterHealth::ok) co_return {};
+  co_return make_error(ErrorCode::retry, "health={} min_copies={} extents_blocked={}",
+                       get_health_name(status.health), status.min_copies, status.extents_blocked);
+}
+
+/// Succeeds if the cluster tolerates the next restart.
+Result<void> check_readiness(ClusterSession& session) {
+  for (const std::string& address : session.get_config().controllers) {
+    const Result<void> result = session.get_loop().run(run_with_timeout(
+        kProbeTimeout, check_controller(session.get_connections().get_client(address))));
+    if (!result) {
+      return make_error(ErrorCode::retry, "controller {}: {}", address, result.error().message);
+    }
+  }
+  for (const DiskSummary& disk : EVAC_TRY(session.list_disks())) {
+    if (disk.state != DiskState::offline) continue;
+    return make_error(ErrorCode::retry, "{} of server {} is offline", disk.record.id,
+                      disk.record.server);
+  }
+  return {};
+}
+
+Result<void> wait_until_ready(ClusterSession& session, Duration timeout) {
+  const TimePoint start_time = get_now();
+  TimePoint last_failure_time = start_time;
+  for (std::string shown_cause;; session.wait_for(kPollInterval)) {
+    const Result<void> readiness = check_readiness(session);
+    if (readiness) {
+      if (get_now() - last_failure_time >= kStabilityPeriod) return {};
+      continue;
+    }
+    last_failure_time = get_now();
+    const std::string& cause = readiness.error().message;
+    if (last_failure_time - start_time >= timeout) {
+      return make_error(ErrorCode::timeout, "the cluster is not ready after --timeout {}: {}",
+                        format_exact_duration(timeout), cause);
+    }
+    if (std::exchange(shown_cause, cause) != cause) fmt::print(stderr, "Waiting: {}\n", cause);
+  }
+}
+
+Result<void> show_status(Invocation& invocation, ClusterSession& session,
+                         const StatusOptions& options) {
+  if (options.is_waiting) EVAC_TRY(wait_until_ready(session, options.timeout));
   const ClusterStatus status = EVAC_TRY(session.call_controller(GetStatusRequest{}));
   std::string text;
   if (!invocation.is_json) text = format_status(status, EVAC_TRY(session.list_disks()));
@@ -68,8 +124,14 @@ Result<void> list_events(Invocation& invocation, ClusterSession& session,
 }  // namespace
 
 void register_status_commands(Command root) {
+  const auto options = std::make_shared<StatusOptions>();
   root.add_command("status", "Show the health of the cluster",
-                   {"evac status", "evac status --json"}, make_cluster_action(show_status));
+                   {"evac status", "evac status --json", "evac status --wait --timeout 10m"},
+                   make_cluster_action(show_status, options))
+      .add_flag("--wait", "First wait until every controller reports ok and no disk is offline",
+                options->is_waiting)
+      .add_option({"--timeout", "DURATION", "Limit of --wait (default: 1h)"}, options->timeout,
+                  parse_positive_duration);
   const auto disk = std::make_shared<std::optional<DiskId>>();
   root.add_command("events", "Show why and when disks changed state, oldest first",
                    {"evac events", "evac events --disk disk-1 --json"},

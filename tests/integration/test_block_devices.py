@@ -72,3 +72,16 @@ def test_device_with_a_file_system_is_refused_and_unchanged(create_device, modul
     with open(os.open(path, os.O_RDONLY | os.O_EXCL), "rb"):
         assert "is mounted" in add_disk(module_cluster, path, expected_status=1).stderr
     assert path.read_bytes() == contents
+
+
+def test_device_that_was_absent_at_the_start_is_added_again(create_device, start_cluster, tmp_path):
+    cluster = start_cluster(servers=3, racks=3)
+    path = create_device("disk")
+    disk_id = add_disk(cluster, path).stdout.strip()
+    cluster.kill_processes("storage-0")
+    path.rename(tmp_path / "unplugged")
+    cluster.start_process("storage-0")
+    cluster.wait_for_disk_state(disk_id, "failed")
+    (tmp_path / "unplugged").rename(path)
+    assert add_disk(cluster, path).stdout.strip() == disk_id
+    cluster.wait_for_disk_state(disk_id, "active")

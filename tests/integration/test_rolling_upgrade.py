@@ -1,0 +1,54 @@
+"""The runbook's rolling upgrade, under recorded load and during drains.
+
+EVAC_PREVIOUS_BINARY names the release to start from; by default the same binary is restarted.
+"""
+
+import os
+from pathlib import Path
+
+import commands
+from background import drain_continuously, require_two_copies
+from polling import wait_until
+from recorded_load import record_load
+
+PREVIOUS_BINARY = Path(os.environ.get("EVAC_PREVIOUS_BINARY", commands.EVAC_BINARY)).resolve()
+
+
+def restart_process(cluster, name):
+    cluster.kill_processes(name)
+    cluster.start_process(name)
+    process = cluster.get_process(name)
+    if process["role"] == "etcd":
+        wait_until(
+            lambda: cluster.run_etcdctl(process["address"], "endpoint", "health").returncode == 0,
+            f"the health of {name}",
+        )
+    else:
+        assert Path(f"/proc/{process['pid']}/exe").resolve() == commands.EVAC_BINARY
+    cluster.run("status", "--wait", "--timeout", "100s")
+
+
+def test_clients_see_no_error_and_two_copies_remain(start_cluster, monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setattr(commands, "EVAC_BINARY", PREVIOUS_BINARY)
+        cluster = start_cluster(tls=True, servers=4, racks=4)
+    with record_load(cluster) as load, require_two_copies(cluster), drain_continuously(cluster):
+        for role in ("etcd", "controller", "storage"):
+            for name in cluster.list_process_names(role):
+                restart_process(cluster, name)
+                load.wait_for_progress()
+        load.stop_clients()
+        for name in cluster.list_process_names("gateway"):
+            restart_process(cluster, name)
+        load.start_clients()
+
+
+def test_wait_names_the_process_that_has_not_returned(cluster):
+    for name in ("controller-1", "storage-1"):
+        process = cluster.get_process(name)
+        cluster.kill_processes(name)
+        result = cluster.run("status", "--wait", "--timeout", "3s", expected_status=1)
+        expected = process["address"] if name == "controller-1" else "storage-1 is offline"
+        assert expected in result.stderr
+        cluster.start_process(name)
+        assert "Health          ok" in cluster.run("status", "--wait").stdout
