@@ -6,6 +6,7 @@
 #include <sys/socket.h>
 
 #include "base/log.h"
+#include "net/socket_acceptor.h"
 #include "net/socket_owner.h"
 
 namespace evac {
@@ -73,21 +74,13 @@ Task<Result<std::unique_ptr<Stream>>> connect_to_address(const addrinfo& address
 class TcpListener final : public Listener {
  public:
   TcpListener(FileDescriptor socket, Admission admission)
-      : socket_(std::move(socket)), watch_(socket_.get()), admission_(admission) {}
+      : acceptor_(std::move(socket)), admission_(admission) {}
 
   Task<std::unique_ptr<Stream>> accept() override {
     while (true) {
-      FileDescriptor socket(
-          ::accept4(socket_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
-      if (socket.is_valid()) {
-        if (is_admitted(socket)) co_return std::make_unique<TcpStream>(std::move(socket));
-        co_await yield_round();
-      } else if (errno == EAGAIN) {
-        co_await watch_.readable.wait();
-      } else if (errno != ECONNABORTED) {
-        log_message(LogLevel::warning, "accept failed: errno={}", errno);
-        co_await sleep_for(100ms);
-      }
+      FileDescriptor socket = co_await acceptor_.accept_socket();
+      if (is_admitted(socket)) co_return std::make_unique<TcpStream>(std::move(socket));
+      co_await yield_round();
     }
   }
 
@@ -105,8 +98,7 @@ class TcpListener final : public Listener {
     return false;
   }
 
-  FileDescriptor socket_;
-  EventLoop::Watch watch_;
+  SocketAcceptor acceptor_;
   Admission admission_;
   TimePoint next_log_time_;
 };

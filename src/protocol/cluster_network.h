@@ -1,5 +1,6 @@
 #pragma once
 
+#include "net/same_host_network.h"
 #include "net/tcp.h"
 #include "net/tls.h"
 
@@ -26,7 +27,12 @@ class ClusterNetwork final : public Network {
   Result<std::unique_ptr<Listener>> listen(const std::string& address) override;
 
  private:
+  bool is_controller(const std::string& address) const;
+  /// Only connections to storage servers carry enough data to gain from shared memory.
+  Network& get_transport(const std::string& address);
+
   TcpNetwork tcp_;
+  SameHostNetwork same_host_{tcp_};
   std::optional<TlsContext> tls_;
   std::vector<std::string> controller_addresses_;
 };
