@@ -51,7 +51,8 @@ class Executor;
 ///
 /// A write succeeds when three replicas hold it durably. Each 64 KiB block is written atomically; a
 /// failed write may or may not take effect. The caller's memory must stay valid, and that of a
-/// write unchanged, until the request completes, and is not accessed afterwards.
+/// write unchanged, until the request completes, and is not accessed afterwards. The destination of
+/// a read has unspecified contents until the read has succeeded.
 class Volume {
  public:
   /// The size at the time when the volume was opened.

@@ -228,12 +228,13 @@ Task<Result<void>> BlockRegister::request_replacement(const Operation& operation
 }
 
 Task<Result<Buffer>> BlockRegister::read(uint64_t block_number, Generation generation,
-                                         BlockRange range) {
+                                         BlockRange range, std::span<std::byte> destination) {
   Operation operation = start_operation(block_number, generation, false);
   const TimePoint start_time = operation.update_time;
   Block block = EVAC_CO_TRY(
       co_await retry_attempts<Block>(operation, [&](ReplicaRound& round) -> Task<Result<Block>> {
-        co_return co_await ReadAttempt(round, context_.selector, operation.index, range).run();
+        co_return co_await ReadAttempt(round, context_.selector, operation.index, range)
+            .run(destination);
       }));
   context_.latency.record_read(get_now() - start_time);
   if (block.data.size() > range.length) co_return block.data.slice(range.offset, range.length);

@@ -19,8 +19,10 @@ class BlockRegister {
   Task<Result<void>> preload_map(uint64_t size_bytes, Revision revision);
   uint32_t get_extent_blocks() const { return extent_blocks_; }
 
-  /// Returns the bytes of `range`, or an empty buffer for zeros.
-  Task<Result<Buffer>> read(uint64_t block_number, Generation generation, BlockRange range = {});
+  /// Returns the bytes of `range`, or an empty buffer for zeros. The bytes can be a view of
+  /// `destination`, whose contents are otherwise unspecified.
+  Task<Result<Buffer>> read(uint64_t block_number, Generation generation, BlockRange range = {},
+                            std::span<std::byte> destination = {});
   /// Returns a version that is at least that of every completed operation on the block.
   Task<Result<Version>> query_version(uint64_t block_number);
   /// `data` is kBlockSize bytes, or empty for zeros.

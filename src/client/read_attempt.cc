@@ -9,10 +9,11 @@ ReadAttempt::~ReadAttempt() {
   }
 }
 
-Task<Result<Block>> ReadAttempt::run() {
+Task<Result<Block>> ReadAttempt::run(std::span<std::byte> destination) {
   const ExtentEntry& entry = round_.get_entry();
   ranking_ = selector_.rank_disks({entry.current.begin(), entry.current.end()});
-  request_block(ranking_[0], false);
+  // Only this request gets `destination`, so that no other response can overwrite checked data.
+  request_block(ranking_[0], false, destination);
   request_block(ranking_[1], true);
   if (entry.is_moving()) {
     for (const DiskId disk : *entry.next) {
@@ -70,7 +71,8 @@ bool ReadAttempt::is_content_pending() const {
   });
 }
 
-void ReadAttempt::request_block(DiskId disk, bool is_version_only) {
+void ReadAttempt::request_block(DiskId disk, bool is_version_only,
+                                std::span<std::byte> destination) {
   version_requested_.push_back(disk);
   if (!is_version_only) {
     content_requested_.push_back(disk);
@@ -83,7 +85,8 @@ void ReadAttempt::request_block(DiskId disk, bool is_version_only) {
         if (is_content_awaited) content_answered_.push_back(disk);
         response.has_content &= is_content_awaited;
         accept_response(disk, response);
-      });
+      },
+      destination);
 }
 
 void ReadAttempt::accept_response(DiskId disk, ReadBlockRequest::Response& response) {
@@ -133,6 +136,8 @@ void ReadAttempt::request_whole_block() {
 void ReadAttempt::write_back() {
   if (!range_.is_whole()) return request_whole_block();
   if (std::exchange(has_written_back_, true)) return;
+  // A connection can reference the data after the read has given the destination back.
+  content_->data = Buffer::copy_from(content_->data.get_span());
   for (const DiskId disk : ranking_) {
     if (quorum_.is_holder(disk, content_->version)) continue;
     round_.send(disk, WriteBlockRequest{.block = *content_, .is_write_back = true},

@@ -20,12 +20,13 @@ class ReadAttempt {
 
   /// The data is the requested range, the whole block, or empty for zeros.
   /// ErrorCode::corrupt if all of `current` are verified and no member could supply the data.
-  Task<Result<Block>> run();
+  /// The data can be a view of `destination`, which is written until the round is destroyed.
+  Task<Result<Block>> run(std::span<std::byte> destination);
 
  private:
   bool has_usable_content() const { return floor_ && content_ && content_->version >= *floor_; }
   bool is_content_pending() const;
-  void request_block(DiskId disk, bool is_version_only);
+  void request_block(DiskId disk, bool is_version_only, std::span<std::byte> destination = {});
   void accept_response(DiskId disk, ReadBlockRequest::Response& response);
   void request_remaining_versions();
   void request_other_content();

@@ -28,6 +28,13 @@ class Volume {
 
   /// Returns the bytes as consecutive pieces of at most kBlockSize.
   virtual Task<Result<std::vector<Buffer>>> read(uint64_t offset, size_t length) = 0;
+  /// Like `read` of `destination.size()` bytes, but a piece can be a view of its own part of
+  /// `destination`, which saves a copy. The other parts have unspecified contents. `destination` is
+  /// not accessed after completion or cancellation.
+  virtual Task<Result<std::vector<Buffer>>> read_in_place(uint64_t offset,
+                                                          std::span<std::byte> destination) {
+    return read(offset, destination.size());
+  }
   /// Completes when three replicas hold the data durably. Each block is written atomically. The
   /// first write to an ordinary volume fences the writers that opened it earlier; once this handle
   /// is fenced itself, writes are ErrorCode::fenced. `data` stays referenced, and must not be

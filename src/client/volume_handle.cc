@@ -55,7 +55,8 @@ Result<void> VolumeHandle::validate_write(uint64_t offset, uint64_t length) cons
   return validate_range(offset, length);
 }
 
-Task<Result<std::vector<Buffer>>> VolumeHandle::read(uint64_t offset, size_t length) {
+Task<Result<std::vector<Buffer>>> VolumeHandle::read_pieces(uint64_t offset, size_t length,
+                                                            std::span<std::byte> destination) {
   EVAC_CO_TRY(validate_range(offset, length));
   const SplitRange range{offset, length};
   std::vector<Buffer> buffers(range.get_piece_count());
@@ -64,8 +65,11 @@ Task<Result<std::vector<Buffer>>> VolumeHandle::read(uint64_t offset, size_t len
         const SplitRange::Piece piece = range.get_piece(index);
         const BlockRange part{static_cast<uint32_t>(piece.offset % kBlockSize),
                               static_cast<uint32_t>(piece.length)};
-        Buffer data =
-            EVAC_CO_TRY(co_await blocks_->read(piece.unit_number, writer_->get_generation(), part));
+        const auto piece_destination =
+            destination.empty() ? destination
+                                : destination.subspan(piece.offset - offset, piece.length);
+        Buffer data = EVAC_CO_TRY(co_await blocks_->read(
+            piece.unit_number, writer_->get_generation(), part, piece_destination));
         buffers[index] = data.empty() ? get_zero_block().slice(0, part.length) : std::move(data);
         co_return {};
       }));

@@ -19,13 +19,22 @@ class VolumeHandle final : public Volume {
   uint64_t get_size() const override { return record_.size_bytes; }
   bool is_shared() const override { return record_.is_shared; }
 
-  Task<Result<std::vector<Buffer>>> read(uint64_t offset, size_t length) override;
+  Task<Result<std::vector<Buffer>>> read(uint64_t offset, size_t length) override {
+    return read_pieces(offset, length, {});
+  }
+  Task<Result<std::vector<Buffer>>> read_in_place(uint64_t offset,
+                                                  std::span<std::byte> destination) override {
+    return read_pieces(offset, destination.size(), destination);
+  }
   Task<Result<void>> write(uint64_t offset, Buffer data) override;
   Task<Result<void>> write_zeroes(uint64_t offset, uint64_t length) override;
   Task<Result<std::vector<AllocationRange>>> get_allocation(uint64_t offset,
                                                             uint64_t length) override;
 
  private:
+  /// `destination` is empty or has `length` bytes.
+  Task<Result<std::vector<Buffer>>> read_pieces(uint64_t offset, size_t length,
+                                                std::span<std::byte> destination);
   Result<void> validate_range(uint64_t offset, uint64_t length) const;
   Result<void> validate_write(uint64_t offset, uint64_t length) const;
   Task<Result<void>> zero_within_extent(uint64_t offset, uint64_t length);

@@ -72,10 +72,11 @@ void submit_request(Executor& executor, ResultTask<void> request, Completion com
 
 ResultTask<void> read_into(VolumePointer volume, uint64_t offset,
                            std::span<std::byte> destination) {
-  const auto pieces = EVAC_CO_TRY(co_await volume->read(offset, destination.size()));
+  const auto pieces = EVAC_CO_TRY(co_await volume->read_in_place(offset, destination));
   for (const evac::Buffer& piece : pieces) {
     EVAC_CHECK(piece.size() <= destination.size());
-    std::ranges::copy(piece.get_span(), destination.begin());
+    if (piece.data() != destination.data())
+      std::ranges::copy(piece.get_span(), destination.begin());
     destination = destination.subspan(piece.size());
   }
   co_return {};

@@ -50,7 +50,7 @@ Result<void> validate_header(const FrameHeader& header) {
 
 }  // namespace
 
-Task<Result<Frame>> read_frame(StreamReader& reader) {
+Task<Result<Frame>> read_frame(StreamReader& reader, PayloadAllocator allocate_payload) {
   FrameHeader header{};
   EVAC_CO_TRY(co_await reader.read_exact(std::as_writable_bytes(std::span(&header, 1))));
   EVAC_CO_TRY(validate_header(header));
@@ -66,7 +66,8 @@ Task<Result<Frame>> read_frame(StreamReader& reader) {
     co_return make_error(ErrorCode::invalid_argument, "malformed frame: body checksum mismatch");
   }
   if (header.payload_size > 0) {
-    frame.payload = Buffer::allocate(header.payload_size);
+    frame.payload = allocate_payload ? allocate_payload(header.call_id, header.payload_size)
+                                     : Buffer::allocate(header.payload_size);
     EVAC_CO_TRY(co_await reader.read_exact(frame.payload.get_span()));
   }
   co_return frame;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "base/codec.h"
 #include "base/ids.h"
 #include "net/stream_reader.h"
@@ -25,12 +27,15 @@ struct Frame {
   uint16_t method = 0;
   uint64_t call_id = 0;
   std::string body;
-  /// Block data, page-aligned. The blocks' own checksums cover it; the frame's does not.
+  /// Block data, page-aligned by default. The blocks' own checksums cover it; the frame's does not.
   Buffer payload;
 };
 
+/// Returns `size` bytes of memory for the payload of a frame with `call_id`.
+using PayloadAllocator = std::function<Buffer(uint64_t call_id, size_t size)>;
+
 /// Reads and validates one frame. A malformed frame is ErrorCode::invalid_argument.
-Task<Result<Frame>> read_frame(StreamReader& reader);
+Task<Result<Frame>> read_frame(StreamReader& reader, PayloadAllocator allocate_payload = {});
 
 /// Fails with ErrorCode::invalid_argument if the receiver would refuse `message` for its size.
 Result<void> check_message_size(const Encoder& message);

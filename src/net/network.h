@@ -28,7 +28,8 @@ class Stream {
  public:
   virtual ~Stream() = default;
 
-  /// Reads at least one byte. The end of the stream is ErrorCode::unavailable.
+  /// Reads at least one byte. The end of the stream is ErrorCode::unavailable. While the read is
+  /// suspended, the caller may change the addresses in `buffers`.
   virtual Task<Result<size_t>> read_some(std::span<const iovec> buffers) = 0;
   /// Writes at least one byte.
   virtual Task<Result<size_t>> write_some(std::span<const iovec> buffers) = 0;

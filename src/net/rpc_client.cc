@@ -21,7 +21,8 @@ RpcClient::RpcClient(Network& network, std::string address, std::shared_ptr<Link
       link_(std::move(link)),
       peer_(link_->get_peer(address_)) {}
 
-Task<Result<Frame>> RpcClient::exchange_frames(uint16_t method, Encoder request) {
+Task<Result<Frame>> RpcClient::exchange_frames(uint16_t method, Encoder request,
+                                               std::span<std::byte> destination) {
   EVAC_CO_TRY(check_message_size(request));
   request_reconnect();
   if (is_down()) co_return std::unexpected(last_error_);
@@ -30,9 +31,13 @@ Task<Result<Frame>> RpcClient::exchange_frames(uint16_t method, Encoder request)
   call.call_id = ++last_call_id_;
   call.method = method;
   call.unsent_request = std::move(request);
+  call.destination = destination;
   pending_calls_.push_back(call);
   calls_by_id_.emplace(call.call_id, &call);
-  const ScopeExit deregister([&] { calls_by_id_.erase(call.call_id); });
+  const ScopeExit deregister([&] {
+    calls_by_id_.erase(call.call_id);
+    if (receiving_call_id_ == call.call_id) reader_->release_destination();
+  });
   if (writer_ != nullptr) send_request(call);
   co_await call.completed.wait();
   co_return std::move(*call.response);
@@ -69,8 +74,13 @@ Task<void> RpcClient::run_connection() {
 Task<Error> RpcClient::exchange_until_failure(Stream& stream) {
   StreamReader reader(stream);
   StreamWriter writer(stream);
+  reader_ = &reader;
   writer_ = &writer;
-  const ScopeExit disconnect([&] { writer_ = nullptr; });
+  const ScopeExit disconnect([&] {
+    reader_ = nullptr;
+    writer_ = nullptr;
+    receiving_call_id_ = 0;
+  });
   is_answer_due_ = true;  // The server greets with a keepalive.
   for (PendingCall& call : pending_calls_) send_request(call);
 
@@ -83,7 +93,9 @@ Task<Error> RpcClient::exchange_until_failure(Stream& stream) {
 
 Task<Error> RpcClient::receive_frames(StreamReader& reader) {
   while (true) {
-    Result<Frame> frame = co_await read_frame(reader);
+    Result<Frame> frame = co_await read_frame(
+        reader, [this](uint64_t call_id, size_t size) { return allocate_payload(call_id, size); });
+    receiving_call_id_ = 0;
     if (!frame) co_return std::move(frame).error();
     const uint64_t call_id = frame->call_id;
     if (frame->kind == FrameKind::error) {
@@ -101,6 +113,16 @@ Task<Error> RpcClient::receive_frames(StreamReader& reader) {
     call.unlink();
     call.completed.notify_all();
   }
+}
+
+Buffer RpcClient::allocate_payload(uint64_t call_id, size_t size) {
+  const auto found = calls_by_id_.find(call_id);
+  if (found == calls_by_id_.end() || !found->second->is_linked() ||
+      found->second->destination.size() != size) {
+    return Buffer::allocate(size);
+  }
+  receiving_call_id_ = call_id;
+  return {nullptr, found->second->destination};
 }
 
 Task<Error> RpcClient::detect_silence(const StreamReader& reader) {

@@ -23,15 +23,19 @@ class RpcClient {
   RpcClient(Network& network, std::string address,
             std::shared_ptr<LinkMonitor> link = std::make_shared<LinkMonitor>());
 
-  /// `Request` is an aggregate with a `kMethod` enumerator and a `Response` type.
+  /// `Request` is an aggregate with a `kMethod` enumerator and a `Response` type. A response
+  /// payload of the size of `destination` is received into it and viewed by the response.
+  /// `destination` is not accessed after the call has ended or has been cancelled.
   template <typename Request>
-  Task<Result<typename Request::Response>> call(const Request& request) {
+  Task<Result<typename Request::Response>> call(const Request& request,
+                                                std::span<std::byte> destination = {}) {
     return receive_response<typename Request::Response>(std::to_underlying(Request::kMethod),
-                                                        encode_message(request));
+                                                        encode_message(request), destination);
   }
 
   /// Sends an encoded request and returns the response frame.
-  Task<Result<Frame>> exchange_frames(uint16_t method, Encoder request);
+  Task<Result<Frame>> exchange_frames(uint16_t method, Encoder request,
+                                      std::span<std::byte> destination = {});
 
   const std::string& get_address() const { return address_; }
   /// True from a failure of the connection until the server answers again.
@@ -46,13 +50,15 @@ class RpcClient {
     uint16_t method = 0;
     /// Holds the request until the connection is established.
     std::optional<Encoder> unsent_request;
+    std::span<std::byte> destination;
     std::optional<Result<Frame>> response;
     Signal completed;
   };
 
   template <typename Response>
-  Task<Result<Response>> receive_response(uint16_t method, Encoder request) {
-    Frame frame = EVAC_CO_TRY(co_await exchange_frames(method, std::move(request)));
+  Task<Result<Response>> receive_response(uint16_t method, Encoder request,
+                                          std::span<std::byte> destination) {
+    Frame frame = EVAC_CO_TRY(co_await exchange_frames(method, std::move(request), destination));
     co_return decode_value<Response>(frame.body, std::move(frame.payload));
   }
 
@@ -62,6 +68,7 @@ class RpcClient {
   Task<Error> detect_silence(const StreamReader& reader);
   void record_lateness();
   void record_answer();
+  Buffer allocate_payload(uint64_t call_id, size_t size);
   void send_request(PendingCall& call);
   void fail_calls(const Error& error);
 
@@ -70,7 +77,10 @@ class RpcClient {
   std::shared_ptr<LinkMonitor> link_;
   LinkMonitor::Peer& peer_;
   /// Set while a connection is established.
+  StreamReader* reader_ = nullptr;
   StreamWriter* writer_ = nullptr;
+  /// The call into whose destination `reader_` is receiving, or 0.
+  uint64_t receiving_call_id_ = 0;
   std::optional<TimePoint> down_since_;
   TimePoint next_connect_time_;
   Error last_error_;

@@ -17,23 +17,27 @@ Task<Result<void>> StreamReader::read_exact(std::span<std::byte> destination) {
   const size_t buffered_size = std::min(destination.size(), unread_.size());
   std::ranges::copy(unread_.first(buffered_size), destination.begin());
   unread_ = unread_.subspan(buffered_size);
-  destination = destination.subspan(buffered_size);
+  iovec& rest = buffers_[0];
+  rest = {destination.data() + buffered_size, destination.size() - buffered_size};
 
-  while (!destination.empty()) {
+  while (rest.iov_len > 0) {
     if (bytes_since_yield_ >= kBytesPerRound) {
       bytes_since_yield_ = 0;
       co_await yield_round();
     }
-    const std::array<iovec, 2> buffers = {
-        {{destination.data(), destination.size()}, {read_ahead_.data(), read_ahead_.size()}}};
-    const size_t size = EVAC_CO_TRY(co_await stream_.read_some(buffers));
+    const size_t size = EVAC_CO_TRY(co_await stream_.read_some(buffers_));
     received_bytes_ += size;
     bytes_since_yield_ += size;
-    const size_t direct_size = std::min(size, destination.size());
-    destination = destination.subspan(direct_size);
+    const size_t direct_size = std::min(size, rest.iov_len);
+    rest = {static_cast<std::byte*>(rest.iov_base) + direct_size, rest.iov_len - direct_size};
     unread_ = std::span(read_ahead_).first(size - direct_size);
   }
   co_return {};
+}
+
+void StreamReader::release_destination() {
+  discarded_ = Buffer::allocate(buffers_[0].iov_len);
+  buffers_[0].iov_base = discarded_.data();
 }
 
 }  // namespace evac

@@ -16,16 +16,18 @@ class DiskDirectory {
   DiskDirectory(ControllerClient& controllers, RpcClientPool& connections)
       : controllers_(controllers), connections_(connections) {}
 
-  /// Sends a request that has a ReplicaHeader to the disk named in it.
+  /// Sends a request that has a ReplicaHeader to the disk named in it. See RpcClient::call for
+  /// `destination`.
   template <typename Request>
-  Task<Result<typename Request::Response>> call(Request request) {
+  Task<Result<typename Request::Response>> call(Request request,
+                                                std::span<std::byte> destination = {}) {
     const DiskId disk = request.header.disk;
     if (find_connection(disk) == nullptr) co_await refresh_locations({disk});
     RpcClient* connection = find_connection(disk);
     if (connection == nullptr) {
       co_return make_error(ErrorCode::unavailable, "the location of {} is unknown", disk);
     }
-    auto response = co_await connection->call(request);
+    auto response = co_await connection->call(request, destination);
     if (!response && response.error().code == ErrorCode::unavailable) request_lookup(disk);
     co_return response;
   }

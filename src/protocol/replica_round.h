@@ -24,13 +24,14 @@ class ReplicaRound {
         header_{DiskId::none, extent, observed.entry.epoch, observed.revision, generation} {}
 
   /// Fills in the header of `request` and sends it. `on_response(Response&)` is called unless the
-  /// request fails or is refused as stale.
+  /// request fails or is refused as stale. See RpcClient::call for `destination`.
   template <typename Request, typename Callback>
-  void send(DiskId disk, Request request, Callback on_response) {
+  void send(DiskId disk, Request request, Callback on_response,
+            std::span<std::byte> destination = {}) {
     request.header = header_;
     request.header.disk = disk;
     pending_.push_back(disk);
-    requests_.spawn(await_response(std::move(request), std::move(on_response)));
+    requests_.spawn(await_response(std::move(request), std::move(on_response), destination));
   }
 
   /// Waits until a request ends. Evaluates to false if `deadline` passed first.
@@ -53,9 +54,10 @@ class ReplicaRound {
 
  private:
   template <typename Request, typename Callback>
-  Task<void> await_response(Request request, Callback on_response) {
+  Task<void> await_response(Request request, Callback on_response,
+                            std::span<std::byte> destination) {
     const DiskId disk = request.header.disk;
-    auto response = co_await directory_.call(std::move(request));
+    auto response = co_await directory_.call(std::move(request), destination);
     pending_.erase(std::ranges::find(pending_, disk));
     progress_.notify_all();
     if (!response) {

@@ -169,7 +169,9 @@ void Workload::check_error(Session& session, const Request& request, const Error
 
 Task<Result<void>> Workload::execute_read(Session& session, uint64_t offset, uint64_t length,
                                           std::span<Operation* const> operations) {
-  const std::vector<Buffer> pieces = EVAC_CO_TRY(co_await session.handle->read(offset, length));
+  const Buffer memory = Buffer::allocate(length);
+  const std::vector<Buffer> pieces =
+      EVAC_CO_TRY(co_await session.handle->read_in_place(offset, memory.get_span()));
   size_t size = 0;
   for (const Buffer& piece : pieces) size += piece.size();
   EVAC_CHECK(size == length);

@@ -91,6 +91,33 @@ TEST_F(RpcTest, HandlerOfACancelledCallCompletesAndItsResponseIsDropped) {
   EXPECT_EQ(completed_count, 2);
 }
 
+TEST_F(RpcTest, ReceivesOnlyAPayloadOfTheSameSizeIntoTheDestination) {
+  std::array<std::byte, 4> destination{};
+  const auto echo = [&](std::string_view text) {
+    return loop
+        .run(client.call(EchoRequest{.data = Buffer::copy_from(to_bytes(text))}, destination))
+        ->data;
+  };
+  EXPECT_EQ(echo("same").data(), destination.data());
+  EXPECT_EQ(to_text(echo("longer").get_span()), "longer");
+  EXPECT_EQ(to_text(destination), "same");
+}
+
+TEST_F(RpcTest, CallCancelledWithinItsPayloadLeavesTheDestinationAlone) {
+  const EchoRequest request{.data = Buffer::allocate_zeroed(kMaximumPayloadSize)};
+  constexpr std::byte kUnwritten{1};
+  std::vector<std::byte> destination(kMaximumPayloadSize, kUnwritten);
+  std::optional<Result<EchoRequest>> response;
+  TaskScope scope;
+  scope.spawn(internal::store_result(client.call(request, destination), response));
+  while (destination.front() == kUnwritten && !response) loop.run_once(1ms);
+  scope.cancel_all();
+  ASSERT_EQ(destination.back(), kUnwritten);
+  std::ranges::fill(destination, kUnwritten);
+  EXPECT_EQ(call({"next"})->text, "next");
+  EXPECT_EQ(std::ranges::count(destination, kUnwritten), std::ssize(destination));
+}
+
 TEST_F(RpcTest, ServerStopsReadingAtItsRequestLimit) {
   TaskScope scope;
   for (int count = 0; count < 1100; ++count) scope.spawn(call_and_discard({.delay = 1h}));
