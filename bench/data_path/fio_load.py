@@ -41,6 +41,7 @@ def run_fio(target: FioTarget, options: list[str], job_count: int, queue_depth: 
     output = subprocess.run(command, env=os.environ | target.environment, check=True,
                             stdout=subprocess.PIPE).stdout
     cpu_seconds = target.read_cpu_seconds() - cpu_seconds
-    result: JsonObject = json.loads(output)["jobs"][0]["mixed"]
+    # The nbd engine prints a line before the report.
+    result: JsonObject = json.loads(output[output.index(b"{"):])["jobs"][0]["mixed"]
     return {"ops": result["iops"], "cpu_us": cpu_seconds * 1e6 / result["total_ios"],
             "p50_us": result["lat_ns"]["percentile"]["50.000000"] / 1000}

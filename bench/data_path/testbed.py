@@ -5,7 +5,9 @@ import contextlib
 import os
 import shutil
 import subprocess
+import sys
 import tempfile
+from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, fields
 from pathlib import Path
@@ -13,6 +15,10 @@ from pathlib import Path
 from cluster import MIB, Cluster, JsonObject, format_flags
 
 SERVER_COUNT = 6
+
+Figures = dict[str, float]
+# The series that alternate, and for each the figures of one run.
+Runs = Iterator[tuple[str, Figures]]
 
 
 @dataclass(frozen=True)
@@ -52,6 +58,20 @@ def format_figure(value: float) -> str:
 def print_figures(name: str, **figures: float) -> None:
     """Prints one line of the report: the name, then KEY=VALUE pairs."""
     print(name, *(f"{key}={format_figure(value)}" for key, value in figures.items()), flush=True)
+
+
+def print_runs(runs: Runs) -> None:
+    """Prints one line for each series, with the values of all its runs, also after a failure."""
+    results: dict[str, dict[str, list[str]]] = defaultdict(lambda: defaultdict(list))
+    try:
+        for name, figures in runs:
+            print(".", end="", file=sys.stderr, flush=True)
+            for key, value in figures.items():
+                results[name][key].append(format_figure(value))
+    finally:
+        print(file=sys.stderr)
+        for name, columns in results.items():
+            print(name, *(f"{key}={'/'.join(values)}" for key, values in columns.items()))
 
 
 def read_cpu_seconds(pids: Iterable[int]) -> float:

@@ -1,6 +1,6 @@
 #!/bin/bash
-# Builds the fio engine as BUILD_DIRECTORY/lib/libevac_fio.so. It needs libevac, which
-# `./build.sh release evac_library` builds.
+# Builds the fio engines libevac_fio.so and libverify_fio.so in BUILD_DIRECTORY/lib. The first needs
+# libevac, which `./build.sh release evac_library` builds.
 # Usage: bench/fio/build.sh [BUILD_DIRECTORY]
 #
 # Debian ships no fio headers, so this downloads the source package of the installed fio from the
@@ -35,9 +35,16 @@ download_source() {
 }
 
 [[ -f $source_directory/config-host.h ]] || download_source
+
+# Usage: compile_engine SOURCE_NAME LIBRARY_NAME [OPTION...]
+compile_engine() {
+  clang-19 -O2 -Wall -Wextra -Werror -shared -fPIC -D_GNU_SOURCE -DBITS_PER_LONG=64 \
+    -isystem "$source_directory" -include "$source_directory/config-host.h" \
+    "$repository_root/bench/fio/$1" "${@:3}" -o "$build_directory/lib/$2"
+  echo "$build_directory/lib/$2"
+}
+
 # shellcheck disable=SC2016 # The dynamic loader expands $ORIGIN.
-clang-19 -O2 -Wall -Wextra -Werror -shared -fPIC -D_GNU_SOURCE -DBITS_PER_LONG=64 \
-  -isystem "$source_directory" -include "$source_directory/config-host.h" \
-  -I "$repository_root/include" "$repository_root/bench/fio/engine.c" \
-  -L "$build_directory/lib" -levac -Wl,-rpath,'$ORIGIN' -o "$build_directory/lib/libevac_fio.so"
-echo "$build_directory/lib/libevac_fio.so"
+compile_engine engine.c libevac_fio.so -I "$repository_root/include" -L "$build_directory/lib" \
+  -levac -Wl,-rpath,'$ORIGIN'
+compile_engine verify_engine.c libverify_fio.so

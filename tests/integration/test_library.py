@@ -1,11 +1,15 @@
 """libevac and its fio engine, through the programs of tests/library/."""
 
+import os
+import subprocess
+
 import pytest
 
 from commands import EVAC_BINARY, run_program
 
 LIBRARY_DIRECTORY = EVAC_BINARY.parents[1] / "lib"
 FIO_ENGINE = LIBRARY_DIRECTORY / "libevac_fio.so"
+VERIFY_ENGINE = LIBRARY_DIRECTORY / "libverify_fio.so"
 
 
 def test_c_interface(module_cluster):
@@ -52,3 +56,25 @@ def test_fio_engine_verifies_random_writes(module_cluster, tmp_path, flags):
     )
     assert any(module_cluster.connect(name).pread(4096, 0))
     module_cluster.run("volume", "delete", name)
+
+
+@pytest.mark.skipif(not VERIFY_ENGINE.exists(), reason="optional; built by bench/fio/build.sh")
+def test_verifying_fio_engine_finds_a_damaged_block_in_a_mixed_job(module_cluster, tmp_path):
+    def run_job(*options):
+        return subprocess.run(
+            ["fio", "--thread", f"--ioengine={VERIFY_ENGINE}", "--name=job", "--filename=mixed",
+             f"--cluster={module_cluster.directory}", "--bs=64k", "--iodepth=16",
+             "--verify=crc32c", "--do_verify=0", *options],
+            env=os.environ | {"FIO_INNER_ENGINE": str(FIO_ENGINE)}, cwd=tmp_path,
+            capture_output=True, text=True,
+        )
+
+    module_cluster.create_volume("mixed", "4MiB")
+    assert run_job("--rw=write").returncode == 0
+    assert run_job("--rw=randrw").returncode == 0
+    connection = module_cluster.connect("mixed")
+    for offset in range(4096, 4 << 20, 64 << 10):
+        connection.pwrite(bytes(512), offset)
+    result = run_job("--rw=randrw")
+    assert result.returncode != 0 and "verify failed" in result.stderr
+    module_cluster.run("volume", "delete", "mixed")

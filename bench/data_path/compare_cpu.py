@@ -1,0 +1,84 @@
+#!/usr/bin/python3
+"""Measures evacstore and Ceph alternately on tmpfs, with fio verifying every read; see
+docs/performance.md."""
+
+import argparse
+import contextlib
+import os
+import subprocess
+from dataclasses import replace
+from pathlib import Path
+from unittest import mock
+
+from cluster import Cluster
+from compare import make_evac_target, open_ceph
+from fio_load import MIX, READ, WRITE, FioTarget, run_fio
+from testbed import (Runs, Testbed, add_testbed_arguments, list_pids, make_testbed,
+                     open_filled_cluster, print_runs)
+
+WORKLOADS = {"mix": MIX, "read": READ, "write": WRITE}
+TCP_ONLY = {"EVAC_SHARED_MEMORY": "0"}
+# Exceeds the port range of a cluster with six servers.
+PORT_STEP = 150
+
+
+def make_verified_target(target: FioTarget, testbed: Testbed) -> FioTarget:
+    """Fills the volumes. Writes then store new random data, and every read is checked."""
+    wrapper = testbed.binary.resolve().parent.parent / "lib/libverify_fio.so"
+    engine_option, *other_options = target.engine_options
+    verified = replace(
+        target,
+        engine_options=[f"--ioengine={wrapper}", *other_options, "--verify=crc32c",
+                        "--do_verify=0", "--verify_fatal=1", "--verify_state_save=0"],
+        environment=target.environment | {"FIO_INNER_ENGINE": engine_option.partition("=")[2]})
+    jobs = (option for job in target.job_options for option in ("--name=fill", job))
+    subprocess.run(["fio", "--thread", *verified.engine_options, "--rw=write", "--bs=64k",
+                    "--iodepth=32", *jobs], env=os.environ | verified.environment, check=True,
+                   stdout=subprocess.DEVNULL)
+    return verified
+
+
+def make_nbd_target(cluster: Cluster, testbed: Testbed) -> FioTarget:
+    uris = (cluster.run("volume", "uri", f"bench-{index}").strip()
+            for index in range(testbed.volume_count))
+    return FioTarget(["--ioengine=nbd"], [f"--uri={uri}" for uri in uris], list_pids(cluster))
+
+
+def run_comparison(arguments: argparse.Namespace, testbed: Testbed) -> Runs:
+    variants = [("shm", testbed.binary, {}), ("tcp", testbed.binary, TCP_ONLY)]
+    if arguments.baseline_binary:
+        variants.append(("baseline", arguments.baseline_binary, TCP_ONLY))
+    with contextlib.ExitStack() as stack:
+        ceph = stack.enter_context(open_ceph(arguments.ceph_launcher.resolve(), testbed, "tmpfs"))
+        targets = {"ceph": ceph.make_target(testbed.volume_count)}
+        for index, (name, binary, environment) in enumerate(variants):
+            variant = replace(testbed, binary=binary,
+                              base_port=testbed.base_port + index * PORT_STEP)
+            # Servers that start with TCP_ONLY offer shared memory to no client.
+            with mock.patch.dict(os.environ, environment):
+                cluster = stack.enter_context(open_filled_cluster(variant, "tmpfs"))
+            targets[name] = make_evac_target(cluster, variant)
+            targets[f"{name}.nbd"] = make_nbd_target(cluster, variant)
+        targets = {name: make_verified_target(target, testbed) for name, target in targets.items()}
+        for _ in range(arguments.runs):
+            for workload in arguments.workloads:
+                for name, target in targets.items():
+                    figures = run_fio(target, WORKLOADS[workload], testbed.volume_count,
+                                      testbed.queue_depth, testbed.seconds)
+                    yield f"{workload}.{name}", {key: figures[key] for key in ("ops", "cpu_us")}
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("ceph_launcher", type=Path, help="the script that starts Ceph")
+    parser.add_argument("--baseline-binary", type=Path,
+                        help="evac of another build that has the fio engine, to measure as well")
+    parser.add_argument("--workloads", nargs="+", choices=WORKLOADS, default=["mix"])
+    parser.add_argument("--runs", type=int, default=3, help="default: %(default)s")
+    add_testbed_arguments(parser)
+    arguments = parser.parse_args()
+    print_runs(run_comparison(arguments, make_testbed(arguments)))
+
+
+if __name__ == "__main__":
+    main()
