@@ -12,8 +12,10 @@ static struct ioengine_ops* inner_engine;
 static struct ioengine_ops outer_engine;
 
 static int verify_read(struct thread_data* job, struct io_u** request) {
-  /* The seed of the last write is unknown here. The offset and both checksums are checked. */
-  (*request)->rand_seed = ((const struct verify_header*)(*request)->buf)->rand_seed;
+  /* The seed and number of the last write are unknown. The offset and checksums are checked. */
+  const struct verify_header* header = (*request)->buf;
+  (*request)->rand_seed = header->rand_seed;
+  (*request)->numberio = header->numberio;
   return verify_io_u(job, request);
 }
 

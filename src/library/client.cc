@@ -75,8 +75,9 @@ ResultTask<void> read_into(VolumePointer volume, uint64_t offset,
   const auto pieces = EVAC_CO_TRY(co_await volume->read_in_place(offset, destination));
   for (const evac::Buffer& piece : pieces) {
     EVAC_CHECK(piece.size() <= destination.size());
-    if (piece.data() != destination.data())
+    if (piece.data() != destination.data()) {
       std::ranges::copy(piece.get_span(), destination.begin());
+    }
     destination = destination.subspan(piece.size());
   }
   co_return {};
