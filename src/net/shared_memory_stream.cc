@@ -13,7 +13,7 @@ namespace evac {
 namespace {
 
 /// Unread wake-ups count against the sender's socket buffer, at under 1 KiB each.
-constexpr uint32_t kMaximumUnreadWakeups = 32;
+constexpr size_t kMaximumUnreadWakeups = 32;
 
 struct Rings {
   ByteRing to_server;
@@ -136,7 +136,7 @@ class SharedMemoryStream final : public Stream {
   MappedRings rings_;
   ByteRing& input_;
   ByteRing& output_;
-  uint32_t request_count_ = 0;
+  size_t request_count_ = 0;
 };
 
 }  // namespace
