@@ -20,6 +20,15 @@ struct DiskOptions {
   std::string path;
 };
 
+/// An absent filter selects every disk.
+struct ListOptions {
+  std::optional<std::string> server;
+  std::optional<std::string> rack;
+  std::optional<std::string> firmware;
+  std::optional<DiskState> state;
+  bool is_id_only = false;
+};
+
 struct AddOptions {
   std::string server;
   std::string address;
@@ -35,19 +44,34 @@ std::string describe_property(const std::string& value) {
   return value.empty() ? "unknown" : value;
 }
 
-Result<void> list_disks(Invocation& invocation, ClusterSession& session) {
+bool is_selected(const DiskSummary& disk, const ListOptions& options) {
+  const auto is_match = [](const auto& filter, const auto& value) {
+    return !filter || *filter == value;
+  };
+  return is_match(options.server, disk.record.server) && is_match(options.rack, disk.record.rack) &&
+         is_match(options.firmware, describe_property(disk.record.firmware)) &&
+         is_match(options.state, disk.state);
+}
+
+Result<void> list_disks(Invocation& invocation, ClusterSession& session,
+                        const ListOptions& options) {
   Json document = Json::array();
   std::vector<TableRow> rows = {
       {"ID", "SERVER", "RACK", "FIRMWARE", "STATE", "RISK", "EXTENTS", "USED", "CAPACITY"}};
   for (const DiskSummary& disk : EVAC_TRY(session.list_disks())) {
+    if (!is_selected(disk, options)) continue;
     const DiskRecord& record = disk.record;
-    document.push_back(convert_to_json(disk));
+    if (invocation.is_json) document.push_back(convert_to_json(disk));
     rows.push_back({fmt::format("{}", record.id), record.server, record.rack,
                     describe_property(record.firmware), describe_state(disk),
                     fmt::format("{:.3f}", disk.risk.risk), fmt::to_string(disk.extent_count),
                     format_size(disk.used_bytes), format_size(record.capacity_bytes)});
   }
-  print_result(invocation, document, format_table(rows));
+  if (options.is_id_only && !invocation.is_json) {
+    for (const TableRow& row : std::span(rows).subspan(1)) fmt::print("{}\n", row.front());
+  } else {
+    print_result(invocation, document, format_table(rows));
+  }
   return {};
 }
 
@@ -76,6 +100,7 @@ Result<void> show_disk(Invocation& invocation, ClusterSession& session,
     rows.push_back({"External risk", fmt::to_string(*record.external_risk)});
   }
   rows.push_back({"Risk", fmt::format("{:.3f}", disk.risk.risk)});
+  if (disk.risk.reasons.empty()) rows.push_back({"", "no warning sign in the telemetry"});
   for (const std::string& reason : disk.risk.reasons) rows.push_back({"", reason});
   print_result(invocation, convert_to_json(disk), format_table(rows));
   return {};
@@ -198,6 +223,25 @@ Result<void> add_disk(Invocation& invocation, ClusterSession& session, AddOption
   return {};
 }
 
+void register_list_command(Command group) {
+  const auto options = std::make_shared<ListOptions>();
+  group
+      .add_command("list", "List the disks",
+                   {"evac disk list", "evac disk list --state draining --json",
+                    "evac disk drain $(evac disk list --server storage-0 --ids)"},
+                   make_cluster_action(list_disks, options))
+      .add_option({"--server", "NAME", "Only the disks of this server"}, options->server,
+                  parse_text)
+      .add_option({"--rack", "NAME", "Only the disks in this rack"}, options->rack, parse_text)
+      .add_option({"--firmware", "VERSION", "Only the disks with this firmware"}, options->firmware,
+                  parse_text)
+      .add_option({"--state", "STATE", "Only active, draining, drained, offline or failed disks"},
+                  options->state,
+                  make_enumeration_parser<DiskState>(
+                      {"active", "draining", "drained", "offline", "failed"}))
+      .add_flag("--ids", "Print only the ids, one to a line", options->is_id_only);
+}
+
 void register_add_command(Command group) {
   const auto options = std::make_shared<AddOptions>();
   group
@@ -227,8 +271,7 @@ void register_disk_commands(Command root) {
   };
   const OptionSpecification id{"ID", "", "Disk id from `evac disk list`", Presence::required};
 
-  group.add_command("list", "List the disks", {"evac disk list", "evac disk list --json"},
-                    make_cluster_action(list_disks));
+  register_list_command(group);
   group
       .add_command("show", "Show one disk and explain its risk score", {"evac disk show disk-1"},
                    make_cluster_action(show_disk, options))

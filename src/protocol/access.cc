@@ -1,5 +1,7 @@
 #include "protocol/access.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 #include "protocol/method.h"
@@ -50,10 +52,13 @@ bool is_permitted(std::string_view role, Method method) {
 
 Result<void> check_method_access(const RpcPeer& peer, uint16_t method) {
   if (!peer.identity || is_permitted(peer.identity->role, Method{method})) return {};
+  std::vector<std::string_view> roles = {kClientRole,  kMonitorRole, kScorerRole,    kOperatorRole,
+                                         kGatewayRole, kStorageRole, kControllerRole};
+  std::erase_if(roles, [&](std::string_view role) { return !is_permitted(role, Method{method}); });
   return make_error(ErrorCode::permission_denied,
-                    "permission denied: the certificate of name={} has role={}, which does not "
-                    "permit this request (method={})",
-                    peer.identity->name, peer.identity->role, method);
+                    "permission denied: the certificate of name={} has role={}, but this request "
+                    "(method={}) needs role {}",
+                    peer.identity->name, peer.identity->role, method, fmt::join(roles, " or "));
 }
 
 Result<void> check_controller_access(const RpcPeer& peer, uint16_t method,

@@ -78,6 +78,19 @@ def test_settings_keep_the_values_that_are_not_given(module_cluster):
     module_cluster.run("settings", "set", expected_status=2)
 
 
+def test_disk_list_applies_every_filter(module_cluster):
+    def list_ids(*filters):
+        return module_cluster.run("disk", "list", "--ids", *filters).stdout.splitlines()
+
+    disks = module_cluster.list_disks()
+    for field in ("server", "rack", "firmware", "state"):
+        value = disks[0][field]
+        expected = [disk for disk in disks if disk[field] == value]
+        assert list_ids(f"--{field}", value) == [disk["id"] for disk in expected]
+        assert len(module_cluster.run_json("disk", "list", f"--{field}", value)) == len(expected)
+    assert list_ids("--server", disks[0]["server"], "--state", "failed") == []
+
+
 def test_wait_shows_the_pause_and_fails_after_undrain(cluster):
     disk_id = create_paused_drain_source(cluster)
     with start_drain_wait(cluster, disk_id) as process:

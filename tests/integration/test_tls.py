@@ -194,7 +194,7 @@ def test_client_sees_only_its_volumes_and_runs_no_operator_command(tls_cluster):
     assert "other" not in run_as_alice(tls_cluster, "volume", "list").stdout
     for command in ["status", "disk list", "volume delete own", "volume create new --size 1MiB"]:
         result = run_as_alice(tls_cluster, *command.split(), expected_status=1)
-        assert "permission denied" in result.stderr
+        assert re.search("permission denied.* needs role .*operator", result.stderr)
 
 
 @pytest.mark.parametrize("identity", PERMITTED_METHODS)
