@@ -3,27 +3,18 @@
 
 import argparse
 import contextlib
-import json
 import os
 import subprocess
-import sys
 import tempfile
-from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
 from cluster import Cluster
-from drain import LOAD_RATE, measure_idle_drain, measure_loaded_drain
 from fio_load import MIX, READ, WRITE, FioTarget, run_fio
-from testbed import (SERVER_COUNT, Testbed, add_testbed_arguments, format_figure, list_pids,
-                     make_testbed, open_filled_cluster, run_load)
+from testbed import (SERVER_COUNT, Runs, Testbed, add_testbed_arguments, list_pids, make_testbed,
+                     open_filled_cluster, print_runs, run_load)
 
-Figures = dict[str, float]
-# The series that alternate, and for each the figures of one run.
-Runs = Iterator[tuple[str, Figures]]
-
-DRAIN_RATIOS = (3, 1000)
 DEVICE_FILE_SIZE = "4G"
 
 
@@ -82,20 +73,6 @@ def run_verified_mix(cluster: Cluster, testbed: Testbed) -> Runs:
                                   "cpu_us": report["cpu_us_per_operation"]["total"]}
 
 
-def run_drains(cluster: Cluster, ceph: Ceph, device: FioTarget, testbed: Testbed) -> Runs:
-    for line in ceph.run("bench", "drain", FIXED_IOPS=LOAD_RATE, RUN_COUNT=1).splitlines():
-        result = json.loads(line)
-        yield f"drain.ceph.{result['max_backfills']}", {
-            "mb_s": result["moved_mb_per_second"], "p99_before": result["before"]["p99_us"] / 1000,
-            "p99": result["during"]["p99_us"] / 1000}
-    for ratio in DRAIN_RATIOS:
-        yield f"drain.evac.{ratio}", measure_loaded_drain(cluster, testbed, ratio)
-    yield "idle_drain.evac", measure_idle_drain(cluster)
-    # A copy reads and writes each byte, so two requests of 1 MiB copy 1 MiB.
-    copy = run_fio(device, ["--rw=randrw", "--bs=1M"], testbed.volume_count, 2, testbed.seconds)
-    yield "idle_drain.device", {"mb_s": copy["ops"] * (1 << 20) / 2e6}
-
-
 def run_workloads(targets: dict[str, FioTarget], testbed: Testbed) -> Runs:
     for workload, options in (("mix", MIX), ("read", READ), ("write", WRITE)):
         for name, target in targets.items():
@@ -120,29 +97,18 @@ def run_comparison(arguments: argparse.Namespace, testbed: Testbed) -> Runs:
         # These come first, because fio's writes replace the data that they verify.
         for _ in range(arguments.runs):
             yield from run_verified_mix(cluster, testbed)
-        for _ in range(arguments.runs if medium == "disk" else 0):
-            yield from run_drains(cluster, ceph, targets["device"], testbed)
         for _ in range(arguments.runs):
             yield from run_workloads(targets, testbed)
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("ceph_launcher", type=Path, help="the script that starts and drains Ceph")
+    parser.add_argument("ceph_launcher", type=Path, help="the script that starts Ceph")
     parser.add_argument("medium", choices=["tmpfs", "disk"])
     parser.add_argument("--runs", type=int, default=3, help="default: %(default)s")
     add_testbed_arguments(parser)
     arguments = parser.parse_args()
-    results: dict[str, dict[str, list[str]]] = defaultdict(lambda: defaultdict(list))
-    try:
-        for name, figures in run_comparison(arguments, make_testbed(arguments)):
-            print(".", end="", file=sys.stderr, flush=True)
-            for key, value in figures.items():
-                results[name][key].append(format_figure(value))
-    finally:
-        print(file=sys.stderr)
-        for name, columns in results.items():
-            print(name, *(f"{key}={'/'.join(values)}" for key, values in columns.items()))
+    print_runs(run_comparison(arguments, make_testbed(arguments)))
 
 
 if __name__ == "__main__":

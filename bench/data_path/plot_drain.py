@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Plots drain rate against client p99 from the output of `compare.py LAUNCHER disk` on stdin."""
+"""Plots drain rate against client p99 from the output of `compare_drain.py` on stdin."""
 
 import argparse
 import sys

@@ -1,0 +1,66 @@
+#!/usr/bin/python3
+"""Drains one server of evacstore and of Ceph alternately on the disk; see docs/performance.md."""
+
+import argparse
+import json
+from pathlib import Path
+
+from cluster import Cluster, wait_until
+from compare import Ceph, make_device_target, open_ceph
+from drain import LOAD_RATE, measure_idle_drain, measure_loaded_drain
+from fio_load import FioTarget, run_fio
+from testbed import (Runs, Testbed, add_testbed_arguments, make_testbed, open_empty_cluster,
+                     prefill_volumes, print_runs)
+
+
+def recreate_volumes(cluster: Cluster, testbed: Testbed) -> None:
+    """Spreads the data over all servers again, as the launcher does after each drain of Ceph."""
+    for volume in cluster.run_json("volume", "list"):
+        cluster.run("volume", "delete", volume["name"])
+    wait_until(lambda: not any(disk["used_bytes"] for disk in cluster.list_disks().values()),
+               "used_bytes=0 on every disk")
+    prefill_volumes(cluster, testbed.volume_count, testbed.volume_mib)
+
+
+def run_ceph_drains(ceph: Ceph) -> Runs:
+    for line in ceph.run("bench", "drain", FIXED_IOPS=LOAD_RATE, RUN_COUNT=1).splitlines():
+        result = json.loads(line)
+        yield f"drain.ceph.{result['max_backfills']}", {
+            "mb_s": result["moved_mb_per_second"], "p99_before": result["before"]["p99_us"] / 1000,
+            "p99": result["during"]["p99_us"] / 1000}
+
+
+def measure_copy_limit(device: FioTarget, testbed: Testbed) -> float:
+    """Returns MB/s. A copy reads and writes each byte, so two requests of 1 MiB copy 1 MiB."""
+    copy = run_fio(device, ["--rw=randrw", "--bs=1M"], testbed.volume_count, 2, testbed.seconds)
+    return copy["ops"] * (1 << 20) / 2e6
+
+
+def run_drains(arguments: argparse.Namespace, testbed: Testbed) -> Runs:
+    with (open_ceph(arguments.ceph_launcher.resolve(), testbed, "disk") as ceph,
+          open_empty_cluster(testbed, "disk") as cluster):
+        device = make_device_target(cluster.directory / "device", testbed.volume_count)
+        for _ in range(arguments.runs):
+            yield from run_ceph_drains(ceph)
+            for ratio in arguments.ratios:
+                recreate_volumes(cluster, testbed)
+                yield f"drain.evac.{ratio:g}", measure_loaded_drain(cluster, testbed, ratio)
+            recreate_volumes(cluster, testbed)
+            rate = measure_idle_drain(cluster)["mb_s"]
+            limit = measure_copy_limit(device, testbed)
+            yield "idle_drain", {"mb_s": rate, "device_mb_s": limit, "percent": 100 * rate / limit}
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("ceph_launcher", type=Path, help="the script that starts and drains Ceph")
+    parser.add_argument("--runs", type=int, default=3, help="default: %(default)s")
+    parser.add_argument("--ratios", type=float, nargs="+", default=[4, 12, 1000],
+                        help="latency ratios of evacstore (default: %(default)s)")
+    add_testbed_arguments(parser)
+    arguments = parser.parse_args()
+    print_runs(run_drains(arguments, make_testbed(arguments)))
+
+
+if __name__ == "__main__":
+    main()
