@@ -128,6 +128,7 @@ Task<Result<Encoder>> RpcServer::dispatch_request(Frame& frame, const Peer& peer
   if (authorizer_) EVAC_CO_TRY(authorizer_(*peer, frame.method));
   const auto handler = handlers_.find(frame.method);
   if (handler == handlers_.end()) {
+    if (default_handler_) co_return co_await default_handler_(frame, peer);
     co_return make_error(ErrorCode::invalid_argument, "unknown method={}", frame.method);
   }
   Result<Encoder> response = co_await handler->second(frame, peer);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <boost/unordered/unordered_flat_set.hpp>
 #include <functional>
@@ -10,9 +11,10 @@
 
 namespace evac {
 
-/// The remote end of a server connection.
+/// The remote end of a server connection. Other threads may read it, and may drop the last
+/// reference to it.
 struct RpcPeer {
-  bool is_connected = true;
+  std::atomic<bool> is_connected = true;
   /// Absent on a connection without TLS.
   std::optional<PeerIdentity> identity;
   /// Higher for a connection that the server accepted later.
@@ -53,6 +55,10 @@ class RpcServer {
     });
   }
 
+  using FrameHandler = std::function<Task<Result<Encoder>>(Frame&, const Peer&)>;
+  /// `handler` receives the requests whose method has no handler.
+  void set_default_handler(FrameHandler handler) { default_handler_ = std::move(handler); }
+
   /// Runs before a request is decoded. Its error becomes the response, and the connection stays.
   using Authorizer = std::function<Result<void>(const RpcPeer& peer, uint16_t method)>;
   void set_authorizer(Authorizer authorizer) { authorizer_ = std::move(authorizer); }
@@ -66,6 +72,8 @@ class RpcServer {
 
   /// Starts accepting connections. Register the handlers first.
   void start(std::unique_ptr<Listener> listener);
+  /// Authorizes and handles one request, which another server may have received.
+  Task<Result<Encoder>> dispatch_request(Frame& frame, const Peer& peer);
 
  private:
   struct Connection;
@@ -73,10 +81,9 @@ class RpcServer {
   Task<void> accept_connections(std::unique_ptr<Listener> listener);
   Task<void> serve_connection(std::shared_ptr<Connection> connection);
   Task<void> serve_request(std::shared_ptr<Connection> connection, Frame frame);
-  Task<Result<Encoder>> dispatch_request(Frame& frame, const Peer& peer);
 
-  boost::unordered_flat_map<uint16_t, std::function<Task<Result<Encoder>>(Frame&, const Peer&)>>
-      handlers_;
+  boost::unordered_flat_map<uint16_t, FrameHandler> handlers_;
+  FrameHandler default_handler_;
   Authorizer authorizer_;
   boost::unordered_flat_set<uint16_t> low_priority_methods_;
   Semaphore turns_{8};

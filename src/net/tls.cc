@@ -126,7 +126,11 @@ Task<Result<std::unique_ptr<Stream>>> TlsNetwork::connect(std::string address) {
 }
 
 Result<std::unique_ptr<Listener>> TlsNetwork::listen(const std::string& address) {
-  return std::make_unique<TlsListener>(EVAC_TRY(inner_.listen(address)), context_);
+  return context_.upgrade_listener(EVAC_TRY(inner_.listen(address)));
+}
+
+std::unique_ptr<Listener> TlsContext::upgrade_listener(std::unique_ptr<Listener> listener) const {
+  return std::make_unique<TlsListener>(std::move(listener), *this);
 }
 
 }  // namespace evac

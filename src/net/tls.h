@@ -28,6 +28,8 @@ class TlsContext {
                                                        std::vector<std::string> server_roles) const;
   /// Performs the server's handshake on `stream`. Has no timeout.
   Task<Result<std::unique_ptr<Stream>>> upgrade_server(std::unique_ptr<Stream> stream) const;
+  /// Returns a listener like that of a TlsNetwork.
+  std::unique_ptr<Listener> upgrade_listener(std::unique_ptr<Listener> listener) const;
 
  private:
   std::shared_ptr<ssl_ctx_st> context_;
