@@ -182,17 +182,23 @@ def run_phase(service: MapService, name: str, phase: Callable[[MapService], Json
         texts = ("elected as leader", "kind=offline", "reloading the map")
         return Counter({text: service.count_log_lines(text) for text in texts})
 
+    def list_cpu_seconds() -> list[float]:
+        totals = [service.get_cpu_seconds(role, False) for role in ROLE_NAMES]
+        return totals + [service.get_cpu_seconds(role, True) for role in ROLE_NAMES[:3]]
+
     incidents = count_incidents()
-    cpu_seconds = [service.get_cpu_seconds(role) for role in ROLE_NAMES]
+    cpu_seconds = list_cpu_seconds()
     start_time = time.monotonic()
     result = phase(service)
     seconds = time.monotonic() - start_time
     result |= count_incidents() - incidents
     result["seconds"] = round(seconds, 1)
-    result["cores"] = [
-        round(max(0, service.get_cpu_seconds(role) - before) / seconds, 2)
-        for role, before in zip(ROLE_NAMES, cpu_seconds)
+    cores = [
+        round(max(0, after - before) / seconds, 2)
+        for before, after in zip(cpu_seconds, list_cpu_seconds())
     ]
+    result["cores"] = cores[: len(ROLE_NAMES)]
+    result["main_thread"] = max(cores[len(ROLE_NAMES):])
     result["peak_mib"] = max(service.get_peak_memory_mib(role) for role in ROLE_NAMES[:3])
     result["load"] = round(os.getloadavg()[0])
     print(name, json.dumps(result, separators=(",", ":")), flush=True)

@@ -121,8 +121,10 @@ class MapService:
         result = subprocess.run(list(map(str, command)), capture_output=True, text=True)
         return json.loads(result.stdout) if result.returncode == 0 else None
 
-    def get_cpu_seconds(self, name: str) -> float:
-        fields = Path(f"/proc/{self.processes[name].pid}/stat").read_text().split()
+    def get_cpu_seconds(self, name: str, is_main_thread_only: bool) -> float:
+        pid = self.processes[name].pid
+        path = f"/proc/{pid}/task/{pid}/stat" if is_main_thread_only else f"/proc/{pid}/stat"
+        fields = Path(path).read_text().split()
         return (int(fields[13]) + int(fields[14])) / os.sysconf("SC_CLK_TCK")
 
     def get_peak_memory_mib(self, name: str) -> int:

@@ -10,7 +10,9 @@
 #include "cli/output.h"
 #include "config/credentials.h"
 #include "config/text_file.h"
+#include "controller/connection_threads.h"
 #include "etcd/etcd_store.h"
+#include "etcd/threaded_map_store.h"
 #include "protocol/access.h"
 #include "protocol/cluster_network.h"
 #include "role/added_disks.h"
@@ -19,6 +21,9 @@
 
 namespace evac {
 namespace {
+
+/// One such thread of a controller answers about 50,000 lookups a second.
+constexpr size_t kMaximumConnectionThreads = 4;
 
 struct RunOptions {
   std::string path;
@@ -87,9 +92,12 @@ Error run_role(const TransportSecurity& security, ControllerConfig config) {
     if (!started) return started.error();
   }
   EventLoop loop;
-  const std::unique_ptr<MapStore> store =
-      create_etcd_store(tls ? static_cast<Network&>(*tls) : tcp, config.etcd_addresses);
-  return loop.run(run_controller(network, *store, config.options));
+  const std::unique_ptr<MapStore> store = create_threaded_map_store([&] {
+    return create_etcd_store(tls ? static_cast<Network&>(*tls) : tcp, config.etcd_addresses);
+  });
+  const ConnectionThreadOptions threads{
+      security, std::clamp<size_t>(get_available_core_count() / 2, 1, kMaximumConnectionThreads)};
+  return loop.run(run_controller(network, *store, config.options, &threads));
 }
 
 Error run_role(const TransportSecurity& /*security*/, const EtcdMemberOptions& options) {

@@ -2,6 +2,7 @@
 
 #include "controller/admin_service.h"
 #include "controller/client_service.h"
+#include "controller/connection_threads.h"
 #include "controller/leadership.h"
 #include "controller/recovery_service.h"
 #include "controller/shard_service.h"
@@ -37,15 +38,18 @@ class Controller {
         admin_service_(state_, *server_),
         recovery_service_(state_, *server_) {}
   /// The handlers' tasks refer to the services, so they end first.
-  ~Controller() { server_.reset(); }
+  ~Controller() {
+    threads_.reset();
+    server_.reset();
+  }
 
   /// Returns the revision base with which the controller has to start again.
-  Task<Result<Revision>> run(std::unique_ptr<Listener> listener) {
+  Task<Result<Revision>> run(Network& network, const ConnectionThreadOptions* threads) {
     server_->set_authorizer([this](const RpcPeer& peer, uint16_t method) -> Result<void> {
       EVAC_TRY(check_controller_access(peer, method, options_.certificate_name));
       return rate_limiter_.admit_request(peer, method);
     });
-    server_->start(std::move(listener));
+    EVAC_CO_TRY(start_listening(network, threads));
     TaskScope tasks;
     tasks.spawn(state_.fleet.run());
     tasks.spawn(run_election());
@@ -53,6 +57,17 @@ class Controller {
   }
 
  private:
+  Result<void> start_listening(Network& network, const ConnectionThreadOptions* threads) {
+    if (threads == nullptr) {
+      server_->start(EVAC_TRY(network.listen(options_.listen_address)));
+      return {};
+    }
+    threads_.emplace(*server_, *threads);
+    state_.cache.set_view_listener(
+        [this](const auto& update) { threads_->publish_update(update); });
+    return threads_->listen(options_.listen_address);
+  }
+
   Task<void> run_election() {
     co_await ensure_cluster(state_.cache, options_);
     co_await compete_for_leadership(state_, volume_service_, options_.name);
@@ -67,16 +82,16 @@ class Controller {
   VolumeService volume_service_;
   AdminService admin_service_;
   RecoveryService recovery_service_;
+  std::optional<ConnectionThreads> threads_;
 };
 
 }  // namespace
 
-Task<Error> run_controller(Network& network, MapStore& store, ControllerOptions options) {
+Task<Error> run_controller(Network& network, MapStore& store, ControllerOptions options,
+                           const ConnectionThreadOptions* threads) {
   for (Result<Revision> revision_base = Revision::none;;) {
-    Result<std::unique_ptr<Listener>> listener = network.listen(options.listen_address);
-    if (!listener) co_return listener.error();
     revision_base =
-        co_await Controller(network, store, options, *revision_base).run(std::move(*listener));
+        co_await Controller(network, store, options, *revision_base).run(network, threads);
     if (!revision_base) co_return revision_base.error();
   }
 }

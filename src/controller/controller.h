@@ -8,6 +8,8 @@
 
 namespace evac {
 
+struct ConnectionThreadOptions;
+
 struct ControllerOptions {
   std::string name;
   std::string listen_address;
@@ -19,6 +21,8 @@ struct ControllerOptions {
 };
 
 /// Runs a controller. Listens at once and waits for the map store. Returns only on a fatal error.
-Task<Error> run_controller(Network& network, MapStore& store, ControllerOptions options);
+/// Without `threads`, as in a simulation, it listens on `network` and uses only the calling thread.
+Task<Error> run_controller(Network& network, MapStore& store, ControllerOptions options,
+                           const ConnectionThreadOptions* threads = nullptr);
 
 }  // namespace evac

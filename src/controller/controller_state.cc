@@ -16,16 +16,14 @@ TimePoint ControllerState::get_batch_time(DiskId disk) const {
 }
 
 Result<void> ControllerState::check_reconciled() const {
-  if (!get_map().get_cluster()->is_recovering) return {};
-  return make_error(ErrorCode::retry, "the map was restored; run `evac map reconcile`");
+  return evac::check_reconciled(*get_map().get_cluster());
 }
 
 Result<ObservedEntry> ControllerState::observe_entry(ExtentId extent) const {
   EVAC_TRY(check_reconciled());
   const ExtentEntry* entry = get_map().find_entry(extent);
   if (entry != nullptr) return ObservedEntry{*entry, get_map().get_revision()};
-  return make_error(ErrorCode::not_found, "extent={} does not exist; its volume was deleted",
-                    extent);
+  return std::unexpected(make_missing_extent_error(extent));
 }
 
 Task<Result<uint64_t>> ControllerState::query_extent_size(ExtentId extent,

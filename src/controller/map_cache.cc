@@ -5,8 +5,6 @@
 namespace evac {
 namespace {
 
-constexpr Duration kFreshnessTimeout = 1s;
-constexpr Duration kRevisionTimeout = 1s;
 constexpr Duration kReloadDelay = 100ms;
 constexpr size_t kMaximumConflicts = 32;
 
@@ -67,25 +65,11 @@ void MapCache::apply_change(MapState& state, const KeyValue& change, Revision re
 
 void MapCache::publish_revision(Revision revision) {
   state_.advance_revision(revision);
-  change_time_ = get_now();
   const MapState::Changes changes = state_.take_changes();
   for (const Listener& listener : listeners_) listener(changes);
-  changed_.notify_all();
-}
-
-bool MapCache::is_fresh() const {
-  return is_loaded() && get_now() < change_time_ + kFreshnessTimeout;
-}
-
-Task<Result<void>> MapCache::wait_for_revision(Revision revision) {
-  if (co_await changed_.wait_until(get_now() + kRevisionTimeout, [&] {
-        return state_.get_revision() >= revision && state_.get_cluster();
-      })) {
-    co_return {};
-  }
-  co_return make_error(ErrorCode::retry,
-                       "the controller's map is at revision={} and needs revision={}; is etcd up?",
-                       state_.get_revision(), std::max(revision, Revision{1}));
+  const auto update = std::make_shared<const MapViewUpdate>(state_, changes);
+  if (view_listener_) view_listener_(update);
+  view_.apply_update(*update);
 }
 
 Task<Result<void>> MapCache::catch_up() {

@@ -3,8 +3,8 @@
 #include <functional>
 
 #include "base/task_scope.h"
+#include "controller/map_view.h"
 #include "controller/rebased_map_store.h"
-#include "map/map_state.h"
 
 namespace evac {
 
@@ -12,6 +12,7 @@ namespace evac {
 class MapCache {
  public:
   using Listener = std::function<void(const MapState::Changes&)>;
+  using ViewListener = std::function<void(const std::shared_ptr<const MapViewUpdate>&)>;
   /// Adds the changes that the given state calls for, if any, to a transaction.
   using Builder = std::function<Result<void>(const MapState&, Transaction&)>;
 
@@ -23,18 +24,21 @@ class MapCache {
   Task<Result<Revision>> run();
   /// `listener` is called after each change of the state.
   void add_listener(Listener listener) { listeners_.push_back(std::move(listener)); }
+  /// `listener` receives every update of `get_view()`, for the views of other threads.
+  void set_view_listener(ViewListener listener) { view_listener_ = std::move(listener); }
 
   /// Valid until the caller suspends.
   const MapState& get_state() const { return state_; }
   bool is_loaded() const { return state_.get_revision() != Revision::none; }
-  /// True if a change arrived recently. The leader commits several times a second, so otherwise
-  /// this copy may be outdated.
-  bool is_fresh() const;
+  MapView& get_view() { return view_; }
+  bool is_fresh() const { return view_.is_fresh(); }
   TimePoint get_load_time() const { return load_time_; }
-  Signal& get_change_signal() { return changed_; }
+  Signal& get_change_signal() { return view_.get_change_signal(); }
 
   /// Waits briefly until the state has reached `revision`; otherwise ErrorCode::retry.
-  Task<Result<void>> wait_for_revision(Revision revision);
+  Task<Result<void>> wait_for_revision(Revision revision) {
+    return view_.wait_for_revision(revision);
+  }
   /// Waits until the state includes every commit completed before the call.
   Task<Result<void>> catch_up();
   /// Fails, and ends `run`, if the store is behind a revision that `witness` has seen.
@@ -55,12 +59,12 @@ class MapCache {
   RebasedMapStore store_;
   Revision revision_base_;
   MapState state_;
+  MapView view_;
   TimePoint load_time_;
-  TimePoint change_time_;
   std::vector<Listener> listeners_;
+  ViewListener view_listener_;
   /// The result of `run`. The state is not published once it is set.
   std::optional<Result<Revision>> outcome_;
-  Signal changed_;
   Signal ended_;
 };
 

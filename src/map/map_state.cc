@@ -74,6 +74,7 @@ void MapState::store_disk(DiskRecord record) {
 
 Result<void> MapState::apply_volume(const KeyValue& change, Revision revision) {
   const VolumeId id = EVAC_TRY(parse_volume_key(change.key));
+  changes_.volumes.insert(id);
   Generation previous_generation = Generation::none;
   if (const VolumeRecord* previous = find_volume(id)) {
     previous_generation = previous->generation;
@@ -105,7 +106,10 @@ Result<void> MapState::apply_page(const KeyValue& change, Revision revision) {
   uint32_t& volume_extent_count = volume_extent_counts_[start.volume];
   volume_extent_count += static_cast<uint32_t>(entries.size() - page.entries.size());
   if (volume_extent_count == 0) volume_extent_counts_.erase(start.volume);
-  page = {std::move(entries), revision};
+  page.owner = std::make_shared<const ExtentPage>(std::move(entries));
+  page.entries = *page.owner;
+  page.revision = revision;
+  changes_.pages.insert(start);
   if (!change.value) pages_.erase(start);
   return {};
 }
@@ -143,7 +147,10 @@ void MapState::log_change(DiskId disk, ExtentId extent, Revision revision) {
 }
 
 void MapState::advance_revision(Revision revision) {
-  if (load_revision_ == Revision::none) load_revision_ = revision;
+  if (load_revision_ == Revision::none) {
+    load_revision_ = revision;
+    changes_.is_complete = true;
+  }
   revision_ = revision;
 }
 
@@ -193,13 +200,18 @@ std::vector<const VolumeRecord*> MapState::list_attached_volumes(Revision revisi
 
 const ExtentPage* MapState::find_page(ExtentId extent) const {
   const Page* page = find_value(pages_, get_page_start(extent));
-  return page != nullptr ? &page->entries : nullptr;
+  return page != nullptr ? page->owner.get() : nullptr;
+}
+
+SharedPage MapState::share_page(ExtentId extent) const {
+  const Page* page = find_value(pages_, get_page_start(extent));
+  return page != nullptr ? page->owner : nullptr;
 }
 
 const ExtentEntry* MapState::find_entry(ExtentId extent) const {
-  const ExtentPage* page = find_page(extent);
+  const Page* page = find_value(pages_, get_page_start(extent));
   const uint32_t index = extent.index % kEntriesPerPage;
-  return page != nullptr && index < page->size() ? &(*page)[index] : nullptr;
+  return page != nullptr && index < page->entries.size() ? &page->entries[index] : nullptr;
 }
 
 uint32_t MapState::get_extent_count(VolumeId volume) const {

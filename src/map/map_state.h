@@ -4,6 +4,7 @@
 #include <boost/unordered/unordered_flat_set.hpp>
 #include <deque>
 #include <map>
+#include <memory>
 #include <set>
 
 #include "map/map_keys.h"
@@ -11,6 +12,8 @@
 namespace evac {
 
 using ExtentSet = boost::unordered_flat_set<ExtentId>;
+/// A change replaces a page instead of modifying it, so other threads can read it.
+using SharedPage = std::shared_ptr<const ExtentPage>;
 
 /// The decoded map at one revision, with the indexes that a controller needs. Pointers and
 /// references into it are valid until the next change.
@@ -18,6 +21,11 @@ class MapState {
  public:
   /// What changed since the last call of `take_changes`.
   struct Changes {
+    /// The state was loaded, so everything in it counts as changed.
+    bool is_complete = false;
+    /// The first extent of each changed page.
+    ExtentSet pages;
+    std::set<VolumeId> volumes;
     std::set<DiskId> disk_records;
     /// Disks that are, or were, members of a changed extent.
     boost::unordered_flat_set<DiskId> disk_extents;
@@ -63,6 +71,8 @@ class MapState {
   std::vector<const VolumeRecord*> list_attached_volumes(Revision revision) const;
 
   const ExtentPage* find_page(ExtentId extent) const;
+  /// Returns null if the page does not exist.
+  SharedPage share_page(ExtentId extent) const;
   const ExtentEntry* find_entry(ExtentId extent) const;
   uint64_t get_extent_count() const { return extent_count_; }
   /// The entries of a volume have consecutive indices from 0.
@@ -75,7 +85,9 @@ class MapState {
 
  private:
   struct Page {
-    ExtentPage entries;
+    SharedPage owner;
+    /// The elements of `owner`, which saves a cache miss in every access.
+    std::span<const ExtentEntry> entries;
     Revision revision = Revision::none;
   };
 
