@@ -4,6 +4,9 @@ namespace evac {
 namespace {
 
 constexpr size_t kMaximumPages = Transaction::kMaximumSize - 1;
+/// These lanes commit whatever is queued. The others wait for a full batch, because etcd's cost for
+/// each change falls with the size of a transaction.
+constexpr size_t kEagerLaneCount = 3;
 
 }  // namespace
 
@@ -12,20 +15,30 @@ EntryCommitter::EntryCommitter(MapCache& cache) : cache_(cache) {
 }
 
 Task<Result<void>> EntryCommitter::commit(Change change, bool is_urgent) {
-  const size_t ordinary_lane_count = lanes_.size() - 1;
-  Lane& lane =
-      is_urgent ? lanes_.back()
-                : lanes_[mix_bits(hash_value(get_page_start(change.extent))) % ordinary_lane_count];
   const auto request = std::make_shared<Request>(std::move(change));
-  lane.queue.push_back(request);
-  lane.filled.notify_all();
+  RequestQueue& queue = is_urgent ? urgent_queue_ : queue_;
+  queue.push_back(request);
+  if (queue.size() == 1 || queue.size() == kMaximumPages) filled_.notify_all();
   co_await request->completed.wait();
   co_return *request->result;
 }
 
-Transaction EntryCommitter::build_transaction(size_t lane_index, RequestQueue& batch) {
+bool EntryCommitter::complete_if_decided(Request& request) const {
+  const Change& change = request.change;
+  const ExtentEntry* stored = cache_.get_state().find_entry(change.extent);
+  if (stored != nullptr &&
+      std::to_underlying(stored->epoch) + 1 == std::to_underlying(change.entry.epoch)) {
+    return false;
+  }
+  request.result = stored != nullptr && *stored == change.entry
+                       ? Result<void>()
+                       : make_error(ErrorCode::conflict, "extent={} has changed", change.extent);
+  request.completed.notify_all();
+  return true;
+}
+
+Transaction EntryCommitter::build_transaction(size_t lane_index, RequestQueue& queue) {
   const MapState& state = cache_.get_state();
-  RequestQueue& queue = lanes_[lane_index].queue;
   const std::string totals_key = make_totals_key(lane_index);
   const auto stored_totals = state.get_totals().find(totals_key);
   MoveTotals totals =
@@ -35,24 +48,23 @@ Transaction EntryCommitter::build_transaction(size_t lane_index, RequestQueue& b
   for (; !queue.empty() && pages.size() < kMaximumPages; queue.pop_front()) {
     const std::shared_ptr<Request>& request = queue.front();
     const Change& change = request->change;
-    if (request.use_count() == 1) continue;  // The caller was cancelled.
-    const ExtentEntry* stored = state.find_entry(change.extent);
-    if (stored == nullptr ||
-        std::to_underlying(stored->epoch) + 1 != std::to_underlying(change.entry.epoch)) {
-      request->result =
-          stored != nullptr && *stored == change.entry
-              ? Result<void>()
-              : make_error(ErrorCode::conflict, "extent={} has changed", change.extent);
-      request->completed.notify_all();
+    // A caller that was cancelled has dropped its reference.
+    if (request.use_count() == 1 || complete_if_decided(*request)) continue;
+    const ExtentId start = get_page_start(change.extent);
+    const size_t owner_index = &queue == &urgent_queue_
+                                   ? lane_index
+                                   : page_lanes_.try_emplace(start, lane_index).first->second;
+    if (owner_index != lane_index) {
+      lanes_[owner_index].successors.push_back(request);
       continue;
     }
-    batch.push_back(request);
-    ExtentEntry& entry =
-        pages.try_emplace(get_page_start(change.extent), *state.find_page(change.extent))
-            .first->second[change.extent.index % kEntriesPerPage];
-    if (entry.epoch != stored->epoch) continue;  // An earlier request of this batch has won.
+    lanes_[lane_index].batch.push_back(request);
+    const ExtentEntry& stored = *state.find_entry(change.extent);
+    ExtentEntry& entry = pages.try_emplace(start, *state.find_page(start))
+                             .first->second[change.extent.index % kEntriesPerPage];
+    if (entry.epoch != stored.epoch) continue;  // An earlier request of this batch has won.
     entry = change.entry;
-    if (entry.is_moving() || entry.current == stored->current) continue;
+    if (entry.is_moving() || entry.current == stored.current) continue;
     has_cutover = true;
     ++totals.cutover_count;
     totals.block_count += change.copied_block_count;
@@ -68,22 +80,28 @@ Transaction EntryCommitter::build_transaction(size_t lane_index, RequestQueue& b
 
 Task<void> EntryCommitter::run_lane(size_t lane_index) {
   Lane& lane = lanes_[lane_index];
+  const bool is_urgent = lane_index + 1 == lanes_.size();
+  RequestQueue& queue = is_urgent ? urgent_queue_ : queue_;
+  const size_t minimum_size = is_urgent || lane_index < kEagerLaneCount ? 1 : kMaximumPages;
   while (true) {
-    while (lane.queue.empty()) co_await lane.filled.wait();
+    while (queue.size() < minimum_size) co_await filled_.wait();
     co_await yield_round();
-    RequestQueue batch;
-    Transaction transaction = build_transaction(lane_index, batch);
-    if (batch.empty()) continue;
+    if (queue.size() < minimum_size) continue;
+    Transaction transaction = build_transaction(lane_index, queue);
+    if (lane.batch.empty()) continue;
     const Result<Revision> revision = co_await cache_.commit(std::move(transaction));
-    if (revision || revision.error().code == ErrorCode::conflict) {
-      // The next pass compares each request with the cache, which now shows the outcome.
-      lane.queue.insert(lane.queue.begin(), batch.begin(), batch.end());
-      continue;
+    RequestQueue undecided = std::exchange(lane.successors, {});
+    for (const std::shared_ptr<Request>& request : std::exchange(lane.batch, {})) {
+      if (!is_urgent) page_lanes_.erase(get_page_start(request->change.extent));
+      if (!revision && revision.error().code != ErrorCode::conflict) {
+        request->result = std::unexpected(revision.error());
+        request->completed.notify_all();
+      } else if (!complete_if_decided(*request)) {
+        undecided.push_back(request);
+      }
     }
-    for (const std::shared_ptr<Request>& request : batch) {
-      request->result = std::unexpected(revision.error());
-      request->completed.notify_all();
-    }
+    queue.insert(queue.begin(), undecided.begin(), undecided.end());
+    if (!undecided.empty()) filled_.notify_all();
   }
 }
 

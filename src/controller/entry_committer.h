@@ -29,20 +29,28 @@ class EntryCommitter {
   };
   using RequestQueue = std::deque<std::shared_ptr<Request>>;
 
-  /// Each lane has one transaction in progress. A page belongs to one lane, so that only urgent
-  /// changes and other controllers can cause conflicts.
+  /// A lane has one transaction in progress, and a key of its own for the totals.
   struct Lane {
-    RequestQueue queue;
-    Signal filled;
+    RequestQueue batch;
+    /// Requests for the pages of `batch`, which would conflict with it.
+    RequestQueue successors;
   };
 
   Task<void> run_lane(size_t lane_index);
-  /// Moves requests from the lane to `batch`, and completes those that are outdated.
-  Transaction build_transaction(size_t lane_index, RequestQueue& batch);
+  /// Moves requests from `queue` to the lane's batch, and completes those that are outdated.
+  Transaction build_transaction(size_t lane_index, RequestQueue& queue);
+  /// Returns true if the cache shows the change of `request`, or one that rules it out.
+  bool complete_if_decided(Request& request) const;
 
   MapCache& cache_;
+  RequestQueue queue_;
+  RequestQueue urgent_queue_;
+  Signal filled_;
   /// The last lane takes the urgent changes.
-  std::array<Lane, 5> lanes_;
+  std::array<Lane, 17> lanes_;
+  /// The ordinary lane that is committing each page. Only urgent changes and other controllers can
+  /// thus cause conflicts.
+  boost::unordered_flat_map<ExtentId, size_t> page_lanes_;
   TaskScope tasks_;
 };
 
