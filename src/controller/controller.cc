@@ -29,9 +29,13 @@ Task<void> ensure_cluster(MapCache& cache, const ControllerOptions& options) {
 class Controller {
  public:
   Controller(Network& network, MapStore& store, const ControllerOptions& options,
-             Revision revision_base)
+             const ConnectionThreadOptions* thread_options, Revision revision_base)
       : options_(options),
-        state_(network, store, revision_base),
+        network_(network),
+        thread_options_(thread_options),
+        state_(network, store, revision_base,
+               thread_options != nullptr ? create_threaded_shard_caller(network)
+                                         : create_shard_caller(network)),
         shard_service_(state_, *server_),
         client_service_(state_, *server_),
         volume_service_(state_, *server_),
@@ -44,12 +48,12 @@ class Controller {
   }
 
   /// Returns the revision base with which the controller has to start again.
-  Task<Result<Revision>> run(Network& network, const ConnectionThreadOptions* threads) {
+  Task<Result<Revision>> run() {
     server_->set_authorizer([this](const RpcPeer& peer, uint16_t method) -> Result<void> {
       EVAC_TRY(check_controller_access(peer, method, options_.certificate_name));
       return rate_limiter_.admit_request(peer, method);
     });
-    EVAC_CO_TRY(start_listening(network, threads));
+    EVAC_CO_TRY(start_listening());
     TaskScope tasks;
     tasks.spawn(state_.fleet.run());
     tasks.spawn(run_election());
@@ -57,12 +61,12 @@ class Controller {
   }
 
  private:
-  Result<void> start_listening(Network& network, const ConnectionThreadOptions* threads) {
-    if (threads == nullptr) {
-      server_->start(EVAC_TRY(network.listen(options_.listen_address)));
+  Result<void> start_listening() {
+    if (thread_options_ == nullptr) {
+      server_->start(EVAC_TRY(network_.listen(options_.listen_address)));
       return {};
     }
-    threads_.emplace(*server_, *threads);
+    threads_.emplace(*server_, *thread_options_);
     state_.cache.set_view_listener(
         [this](const auto& update) { threads_->publish_update(update); });
     return threads_->listen(options_.listen_address);
@@ -74,6 +78,8 @@ class Controller {
   }
 
   const ControllerOptions& options_;
+  Network& network_;
+  const ConnectionThreadOptions* thread_options_;
   ControllerState state_;
   CommitRateLimiter rate_limiter_;
   std::optional<RpcServer> server_{std::in_place};
@@ -90,8 +96,7 @@ class Controller {
 Task<Error> run_controller(Network& network, MapStore& store, ControllerOptions options,
                            const ConnectionThreadOptions* threads) {
   for (Result<Revision> revision_base = Revision::none;;) {
-    revision_base =
-        co_await Controller(network, store, options, *revision_base).run(network, threads);
+    revision_base = co_await Controller(network, store, options, threads, *revision_base).run();
     if (!revision_base) co_return revision_base.error();
   }
 }

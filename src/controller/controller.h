@@ -22,6 +22,7 @@ struct ControllerOptions {
 
 /// Runs a controller. Listens at once and waits for the map store. Returns only on a fatal error.
 /// Without `threads`, as in a simulation, it listens on `network` and uses only the calling thread.
+/// With them, several threads share `network`.
 Task<Error> run_controller(Network& network, MapStore& store, ControllerOptions options,
                            const ConnectionThreadOptions* threads = nullptr);
 

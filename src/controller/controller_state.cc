@@ -5,7 +5,7 @@ namespace {
 
 constexpr Duration kCatchUpTimeout = 500ms;
 constexpr Duration kPushBacklogThreshold = 20ms;
-constexpr Duration kBatchInterval = 200ms;
+constexpr Duration kBatchInterval = 100ms;
 
 }  // namespace
 

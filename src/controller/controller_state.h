@@ -4,6 +4,7 @@
 #include "controller/entry_committer.h"
 #include "controller/fleet.h"
 #include "controller/latency_monitor.h"
+#include "controller/shard_caller.h"
 #include "protocol/storage_messages.h"
 
 #include "net/rpc_client.h"
@@ -12,8 +13,13 @@ namespace evac {
 
 /// What the parts of one controller share.
 struct ControllerState {
-  ControllerState(Network& network, MapStore& store, Revision revision_base)
-      : connections(network), cache(store, revision_base), fleet(cache), committer(cache) {}
+  ControllerState(Network& network, MapStore& store, Revision revision_base,
+                  std::unique_ptr<ShardCaller> caller)
+      : connections(network),
+        shard_caller(std::move(caller)),
+        cache(store, revision_base),
+        fleet(cache),
+        committer(cache) {}
 
   /// Valid until the caller suspends.
   const MapState& get_map() const { return cache.get_state(); }
@@ -28,10 +34,12 @@ struct ControllerState {
   Task<Result<typename Request::Response>> call_replica(DiskId disk, ExtentId extent,
                                                         const ObservedEntry& observed,
                                                         Request request) {
-    if (is_busy_with_moves()) co_await sleep_until(get_batch_time(disk));
     request.header = {disk, extent, observed.entry.epoch, observed.revision};
-    RpcClient& connection = connections.get_client(fleet.get_disk(disk).record.address);
-    auto response = EVAC_CO_TRY(co_await connection.call(request));
+    Frame frame = EVAC_CO_TRY(co_await shard_caller->exchange_frames(
+        fleet.get_disk(disk).record.address, std::to_underlying(Request::kMethod),
+        encode_message(request), is_busy_with_moves() ? get_batch_time(disk) : TimePoint::min()));
+    auto response =
+        EVAC_CO_TRY(decode_value<typename Request::Response>(frame.body, std::move(frame.payload)));
     if (!response.status.is_stale) co_return response;
     co_return make_error(ErrorCode::conflict, "extent={} has changed", extent);
   }
@@ -52,6 +60,8 @@ struct ControllerState {
   Task<Result<void>> prepare_read();
 
   RpcClientPool connections;
+  /// For the requests of moves.
+  std::unique_ptr<ShardCaller> shard_caller;
   MapCache cache;
   Fleet fleet;
   EntryCommitter committer;
