@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <bit>
 #include <boost/pfr/core.hpp>
@@ -115,6 +116,8 @@ class Decoder {
       const uint64_t count = read_varint();
       is_valid_ &= count <= body_.size();
       value.clear();
+      // Bounded, because `count` is untrusted and an element can be larger than its encoding.
+      value.reserve(std::min<uint64_t>(count, 32));
       while (is_valid_ && value.size() < count) value.push_back(read<typename T::value_type>());
     } else if constexpr (internal::FixedArray<T>) {
       for (auto& element : value) decode(element);

@@ -165,7 +165,7 @@ std::shared_ptr<ShardSession> Fleet::record_heartbeat(const HeartbeatRequest& re
 Task<void> Fleet::wait_for_view(DiskId id, Revision revision, TimePoint deadline) const {
   const FleetDisk& disk = get_disk(id);
   const std::shared_ptr<ShardSession> session = disk.session;
-  while (is_responsive(disk) && session->revision < revision &&
+  while (session->revision < revision && is_responsive(disk) &&
          co_await session->heartbeat_received.wait_until(deadline)) {
   }
 }

@@ -22,11 +22,17 @@ struct ShardSession {
 
 /// Everything that a controller knows about one disk.
 struct FleetDisk {
+  /// Starts loading the fields that placement reads into the processor's cache. A large fleet does
+  /// not fit there, and loads that overlap cost little more than one.
+  void prefetch() const {
+    __builtin_prefetch(&record.id);
+    __builtin_prefetch(&record.presence);
+    __builtin_prefetch(&session);
+    __builtin_prefetch(&risk);
+    __builtin_prefetch(&report.usage);
+  }
+
   DiskRecord record;
-  /// Equal numbers stand for equal names.
-  uint32_t server_number = 0;
-  uint32_t rack_number = 0;
-  uint32_t batch_number = 0;
   /// When this controller saw the disk become offline or slow.
   TimePoint absence_start;
   /// When this controller saw the disk's present process register it.
@@ -34,13 +40,17 @@ struct FleetDisk {
 
   /// Has no peer until the process that the record names has sent a heartbeat.
   std::shared_ptr<ShardSession> session = std::make_shared<ShardSession>();
+  /// Equal numbers stand for equal names.
+  uint32_t server_number = 0;
+  uint32_t rack_number = 0;
+  uint32_t batch_number = 0;
+  /// The copies that this controller has in progress to and from the disk.
+  uint32_t copy_count = 0;
+  uint64_t reserved_bytes = 0;
+
+  RiskAssessment risk;
   /// The latest report, with the latest health sample.
   DiskReport report;
-  RiskAssessment risk;
-
-  /// The copies that this controller has in progress to and from the disk.
-  uint64_t reserved_bytes = 0;
-  uint32_t copy_count = 0;
 };
 
 /// Combines the disk records of the map with the heartbeats of the shards.

@@ -124,8 +124,10 @@ bool Placement::add_best_target(DiskList& chosen, const TargetFilter& filter) co
   const auto consider_disk = [&](const FleetDisk& disk) {
     if (!is_eligible(disk, chosen, filter)) return;
     ++eligible_count;
-    const std::tuple cost(has_elevated_risk(disk), filter.size_bytes > 0 ? disk.copy_count : 0,
-                          compute_fill_cost(disk, chosen), disk.record.id);
+    const std::tuple load(has_elevated_risk(disk), filter.size_bytes > 0 ? disk.copy_count : 0);
+    if (best && load > std::tie(std::get<0>(*best), std::get<1>(*best))) return;
+    const auto cost =
+        std::tuple_cat(load, std::tuple(compute_fill_cost(disk, chosen), disk.record.id));
     best = std::min(cost, best.value_or(cost));
   };
   if (disks.size() > kExhaustiveFleetSize) {
@@ -135,8 +137,16 @@ bool Placement::add_best_target(DiskList& chosen, const TargetFilter& filter) co
       return false;
     }
     const size_t sample_size = filter.size_bytes > 0 ? kSampleSize : kNewExtentSampleSize;
-    for (size_t draw = 0; draw < kExhaustiveFleetSize && eligible_count < sample_size; ++draw) {
-      consider_disk(disks[get_random().draw_below(disks.size())]);
+    for (size_t draw_count = 0;
+         draw_count < kExhaustiveFleetSize && eligible_count < sample_size;) {
+      std::array<const FleetDisk*, kSampleSize> storage{};
+      const std::span sample = std::span(storage).first(sample_size - eligible_count);
+      for (const FleetDisk*& disk : sample) {
+        disk = &disks[get_random().draw_below(disks.size())];
+        disk->prefetch();
+      }
+      for (const FleetDisk* disk : sample) consider_disk(*disk);
+      draw_count += sample.size();
     }
   }
   if (!best) std::ranges::for_each(disks, consider_disk);

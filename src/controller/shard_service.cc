@@ -236,16 +236,16 @@ HeartbeatRequest::Response ShardService::make_update(const HeartbeatRequest& req
       extents.insert(all.begin(), all.end());
     }
   }
-  std::set<VolumeId> volumes;
+  boost::unordered_flat_set<VolumeId> volumes(std::min(extents.size(), state.get_volumes().size()));
   update.extents.reserve(extents.size());
-  for (const ExtentId extent : extents) {
+  state.visit_entries(extents, [&](ExtentId extent, const ExtentEntry* entry) {
     volumes.insert(extent.volume);
-    const ExtentEntry* entry = state.find_entry(extent);
     update.extents.push_back({extent, entry != nullptr ? std::optional(*entry) : std::nullopt});
-  }
+  });
+  update.volume_names.reserve(volumes.size());
   for (const VolumeId id : volumes) {
-    const VolumeRecord* volume = state.find_volume(id);
-    if (volume != nullptr) update.volume_names.push_back({id, volume->name});
+    const std::string* name = controller_.cache.get_view().find_volume_name(id);
+    if (name != nullptr) update.volume_names.push_back({id, *name});
   }
   for (const VolumeRecord* volume :
        state.list_attached_volumes(update.is_snapshot ? Revision::none : request.revision)) {

@@ -74,6 +74,16 @@ class MapState {
   /// Returns null if the page does not exist.
   SharedPage share_page(ExtentId extent) const;
   const ExtentEntry* find_entry(ExtentId extent) const;
+  /// Calls `visitor(extent, find_entry(extent))` for each of `extents`, and overlaps their cache
+  /// misses.
+  void visit_entries(const ExtentSet& extents, auto visitor) const {
+    std::vector<const ExtentEntry*> entries;
+    entries.reserve(extents.size());
+    for (const ExtentId extent : extents) {
+      __builtin_prefetch(entries.emplace_back(find_entry(extent)));
+    }
+    for (size_t index = 0; const ExtentId extent : extents) visitor(extent, entries[index++]);
+  }
   uint64_t get_extent_count() const { return extent_count_; }
   /// The entries of a volume have consecutive indices from 0.
   uint32_t get_extent_count(VolumeId volume) const;
