@@ -2,6 +2,7 @@
 
 #include <csignal>
 
+#include "etcd/threaded_map_store.h"
 #include "etcd_cluster.h"
 
 namespace evac {
@@ -53,7 +54,19 @@ class EtcdStoreTest : public EtcdClusterTest {
   }
 };
 
-TEST_F(EtcdStoreTest, CommitsOnlyIfAllConditionsHold) {
+/// The store as a controller uses it. No member can be restarted, because that forks.
+class ThreadedEtcdStoreTest : public EtcdStoreTest {
+ protected:
+  void SetUp() override {
+    start_cluster();
+    std::vector<std::string> addresses;
+    addresses.reserve(common_options.members.size());
+    for (const auto& member : common_options.members) addresses.push_back(member.client_address);
+    store = create_threaded_map_store([&] { return create_etcd_store(*network, addresses); });
+  }
+};
+
+TEST_F(ThreadedEtcdStoreTest, CommitsOnlyIfAllConditionsHold) {
   const std::string key("binary\0\xff", 8);
   const Result<Revision> created = commit({{{key, Revision::none}}, {{key, ""}}});
   ASSERT_TRUE(created) << created.error().message;
@@ -70,7 +83,7 @@ TEST_F(EtcdStoreTest, CommitsOnlyIfAllConditionsHold) {
             ErrorCode::invalid_argument);
 }
 
-TEST_F(EtcdStoreTest, SnapshotVisitsEveryKeyOnce) {
+TEST_F(ThreadedEtcdStoreTest, SnapshotVisitsEveryKeyOnce) {
   std::map<std::string, std::string> expected = {{"", "empty"}, {"\xff\xff", "last"}};
   for (int index = 0; index < 5000; ++index) {
     expected[fmt::format("extents/{:08x}/{:08x}", index < 4500 ? 1 : index, index)] = "page";
@@ -80,7 +93,7 @@ TEST_F(EtcdStoreTest, SnapshotVisitsEveryKeyOnce) {
   EXPECT_TRUE(load_values() == expected);
 }
 
-TEST_F(EtcdStoreTest, WatchDeliversWholeRevisionsOfLargeBacklog) {
+TEST_F(ThreadedEtcdStoreTest, WatchDeliversWholeRevisionsOfLargeBacklog) {
   std::map<std::string, std::string> expected;
   for (size_t index = 0; index < 8 * Transaction::kMaximumSize; ++index) {
     expected[std::to_string(index)] = std::string(7000, 'v');
@@ -93,7 +106,7 @@ TEST_F(EtcdStoreTest, WatchDeliversWholeRevisionsOfLargeBacklog) {
   EXPECT_TRUE(watched.values == expected);
 }
 
-TEST_F(EtcdStoreTest, WatchEndsWhenHistoryIsCompactedOrAhead) {
+TEST_F(ThreadedEtcdStoreTest, WatchEndsWhenHistoryIsCompactedOrAhead) {
   const Revision created = put_value("key", "value").value();
   const Revision deleted = commit({{}, {{"key", std::nullopt}}}).value();
   const std::string body = fmt::format(R"({{"revision":"{}","physical":true}})", deleted);

@@ -1,0 +1,75 @@
+#include "controller/entry_committer.h"
+
+#include <gtest/gtest.h>
+
+#include "simulation/environment/machine.h"
+#include "simulation/environment/map_database.h"
+
+namespace evac::simulation {
+namespace {
+
+constexpr VolumeId kVolume{1};
+constexpr uint32_t kPageCount = 3000;
+constexpr ReplicaSet kDisks{DiskId{1}, DiskId{2}, DiskId{3}};
+constexpr ReplicaSet kTarget{DiskId{2}, DiskId{3}, DiskId{4}};
+
+Task<void> follow_map(MapCache& cache) { std::ignore = co_await cache.run(); }
+
+Task<Result<void>> create_pages(MapCache& cache, MapStore& store) {
+  EVAC_CO_TRY(co_await store.commit({.changes = {encode_record(kClusterKey, ClusterRecord{})}}));
+  const ExtentPage page(kEntriesPerPage, {Epoch::first, kDisks});
+  co_return co_await run_concurrently(kPageCount, 100, [&](size_t index) -> Task<Result<void>> {
+    const ExtentId start{kVolume, static_cast<uint32_t>(index * kEntriesPerPage)};
+    EVAC_CO_TRY(co_await cache.commit({.changes = {encode_record(make_page_key(start), page)}}));
+    co_return {};
+  });
+}
+
+/// Moves two extents of every page at once, the second of every tenth page urgently.
+Task<Result<void>> move_extents(EntryCommitter& committer) {
+  co_return co_await run_concurrently(
+      2 * kPageCount, 2 * kPageCount, [&](size_t index) -> Task<Result<void>> {
+        const ExtentId extent{kVolume, static_cast<uint32_t>(index % kPageCount * kEntriesPerPage +
+                                                             index / kPageCount)};
+        const bool is_urgent = index >= kPageCount && index % 10 == 0;
+        const ExtentEntry moving = ExtentEntry{Epoch::first, kDisks}.start_transition(kTarget);
+        EVAC_CO_TRY(co_await committer.commit({extent, moving}, is_urgent));
+        co_return co_await committer.commit({extent, moving.cut_over(), 7}, is_urgent);
+      });
+}
+
+TEST(EntryCommitterTest, CountsEveryCutoverOnceWhenAllLanesShareTheirPages) {
+  Simulator simulator(1);
+  NetworkFabric fabric(simulator);
+  MapDatabase database(simulator, fabric);
+  std::optional<Result<void>> result;
+  MapState map;
+  database.add_observer([&](const std::vector<KeyValue>& changes, Revision revision) {
+    for (const KeyValue& change : changes) ASSERT_TRUE(map.apply(change, revision));
+  });
+  const Machine controller(
+      simulator, fabric, "controller", [&](Network& /*network*/) -> Task<void> {
+        const std::unique_ptr<MapStore> store = database.create_store("controller");
+        MapCache cache(*store, Revision::none);
+        EntryCommitter committer(cache);
+        TaskScope tasks;
+        tasks.spawn(follow_map(cache));
+        const Result<void> created = co_await create_pages(cache, *store);
+        result = created ? co_await move_extents(committer) : created;
+      });
+  while (!result) ASSERT_TRUE(simulator.run_event());
+  ASSERT_TRUE(*result) << result->error().message;
+
+  MoveTotals sum;
+  for (const auto& [key, totals] : map.get_totals()) {
+    sum.cutover_count += totals.cutover_count;
+    sum.block_count += totals.block_count;
+  }
+  EXPECT_EQ(sum.cutover_count, 2 * kPageCount);
+  EXPECT_EQ(sum.block_count, 7 * sum.cutover_count);
+  EXPECT_EQ(map.get_disk_extents(DiskId{4}).size(), 2 * kPageCount);
+  EXPECT_GT(map.get_totals().size(), 10U);
+}
+
+}  // namespace
+}  // namespace evac::simulation
