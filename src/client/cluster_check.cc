@@ -1,5 +1,8 @@
 #include "client/cluster_check.h"
 
+#include <boost/unordered/unordered_flat_set.hpp>
+
+#include "base/semaphore.h"
 #include "protocol/admin_messages.h"
 #include "protocol/table_set.h"
 
@@ -10,6 +13,12 @@ constexpr size_t kMaximumErrors = 1000;
 constexpr size_t kMaximumAttempts = 100;
 /// Time in which a write that was in progress, or the freeing of an extent, completes.
 constexpr Duration kSettleTime = 500ms;
+/// Enough to keep nearly every disk busy, although extents are checked in the order of the map.
+constexpr size_t kConcurrentExtentsPerDisk = 4;
+/// Bounds the memory for the version tables of the extents in progress, to about 2 GiB.
+constexpr size_t kMaximumConcurrentBlocks = 1U << 24U;
+constexpr size_t kMinimumConcurrency = 16;
+constexpr size_t kMaximumConcurrency = 16384;
 
 class ClusterChecker {
  public:
@@ -22,14 +31,10 @@ class ClusterChecker {
     const auto listing = EVAC_CO_TRY(co_await controllers_.call(ListVolumesRequest{}));
     const auto disks = EVAC_CO_TRY(co_await controllers_.call(ListDisksRequest{})).disks;
     extent_blocks_ = listing.cluster.extent_blocks;
-    concurrency_ = std::clamp<size_t>(2 * disks.size(), 16, 1024);
-    for (const VolumeRecord& volume : listing.volumes) {
-      const Result<void> result = co_await check_volume(volume, listing.revision);
-      // A volume may be deleted during the check.
-      if (!result && result.error().code != ErrorCode::not_found) {
-        co_return std::unexpected(result.error());
-      }
-    }
+    concurrency_ = std::clamp(std::min(kConcurrentExtentsPerDisk * disks.size(),
+                                       kMaximumConcurrentBlocks / extent_blocks_),
+                              kMinimumConcurrency, kMaximumConcurrency);
+    EVAC_CO_TRY(co_await check_volumes(listing));
     EVAC_CO_TRY(co_await run_concurrently(disks.size(), concurrency_, [&](size_t index) {
       return find_leaked_extents(disks[index].record);
     }));
@@ -58,18 +63,39 @@ class ClusterChecker {
     co_return entries;
   }
 
-  Task<Result<void>> check_volume(const VolumeRecord& volume, Revision revision) {
-    const uint64_t extent_count =
-        divide_rounding_up(volume.size_bytes, extent_blocks_ * kBlockSize);
-    constexpr uint32_t kCount = LookupExtentsRequest::kMaximumCount;
-    for (uint32_t first = 0; first < extent_count; first += kCount) {
-      const auto entries =
-          EVAC_CO_TRY(co_await lookup_entries({{volume.id, first}, kCount, revision}));
-      EVAC_CO_TRY(co_await run_concurrently(entries.size(), concurrency_, [&](size_t index) {
-        return check_extent(volume, first + static_cast<uint32_t>(index), entries[index]);
-      }));
+  /// Checks extents of several volumes at a time, because one volume can have too few to keep the
+  /// disks busy.
+  Task<Result<void>> check_volumes(const ListVolumesRequest::Response& listing) {
+    Result<void> status;
+    const auto record_result = [&](const auto& result) {
+      // A volume may be deleted during the check.
+      if (status && !result && result.error().code != ErrorCode::not_found) {
+        status = std::unexpected(result.error());
+      }
+    };
+    const auto run_check = [&](Task<Result<void>> check,
+                               Semaphore::Permit /*permit*/) -> Task<void> {
+      record_result(co_await check);
+    };
+    Semaphore permits(concurrency_);
+    TaskScope checks;
+    for (const VolumeRecord& volume : listing.volumes) {
+      const uint64_t extent_count =
+          divide_rounding_up(volume.size_bytes, extent_blocks_ * kBlockSize);
+      constexpr uint32_t kCount = LookupExtentsRequest::kMaximumCount;
+      for (uint32_t first = 0; status && first < extent_count; first += kCount) {
+        const auto entries =
+            co_await lookup_entries({{volume.id, first}, kCount, listing.revision});
+        record_result(entries);
+        if (!entries) break;
+        for (uint32_t index = first; const ObservedEntry& observed : *entries) {
+          Semaphore::Permit permit = co_await permits.acquire();
+          checks.spawn(run_check(check_extent(volume, index++, observed), std::move(permit)));
+        }
+      }
     }
-    co_return {};
+    co_await checks.join();
+    co_return status;
   }
 
   Task<Result<void>> check_extent(const VolumeRecord& volume, uint32_t index,
@@ -226,7 +252,7 @@ class ClusterChecker {
   uint32_t extent_blocks_ = 0;
   size_t concurrency_ = 0;
   size_t error_count_ = 0;
-  std::set<std::pair<DiskId, ExtentId>> recorded_;
+  boost::unordered_flat_set<std::pair<DiskId, ExtentId>> recorded_;
   ClusterCheckReport report_{.min_copies = kReplicaCount};
 };
 
