@@ -3,6 +3,7 @@
 #include "health/synthetic_telemetry.h"
 #include "net/rpc_server.h"
 #include "protocol/controller_client.h"
+#include "store/space_account.h"
 
 namespace evac::stand_in {
 namespace {
@@ -159,9 +160,8 @@ class Shard {
 }  // namespace
 
 StoreUsage make_usage(uint64_t capacity_bytes, uint64_t used_bytes) {
-  return {capacity_bytes,
-          used_bytes,
-          {capacity_bytes / 100 * 82, capacity_bytes / 100 * 87, capacity_bytes / 100 * 99}};
+  return {capacity_bytes, used_bytes,
+          store::compute_space_limits(store::Layout({.size_bytes = capacity_bytes}))};
 }
 
 Task<Result<void>> run_shard(Network& network, DiskBackend& backend, ShardCounters& counters,

@@ -5,9 +5,13 @@
 namespace evac::store {
 namespace {
 
-constexpr uint64_t kPlannedMovePermille = 820;
 /// Seven eighths, so that whole extents can reach it on a small disk.
 constexpr uint64_t kClientPermille = 875;
+/// Planned moves stop this far below the limit of clients, so that thin volumes can still grow: by
+/// one extent of the default size, within these shares of the disk.
+constexpr uint64_t kGrowthBytes = kGiB;
+constexpr uint64_t kMinimumGrowthPermille = 15;
+constexpr uint64_t kMaximumGrowthPermille = 55;
 /// Never filled by new blocks, because an overwrite needs a slot before it frees one.
 constexpr uint64_t kMinimumSpareSlots = 4;
 constexpr uint64_t kMaximumSpareSlots = 256;
@@ -31,16 +35,22 @@ class SpaceAccount::Reservation final : public BlockStore::Reservation {
   std::multimap<ExtentId, uint32_t>::iterator entry_;
 };
 
-SpaceAccount::SpaceAccount(const Layout& layout, const BlockIndex& index)
-    : index_(index), capacity_bytes_(layout.size_bytes) {
+std::array<uint64_t, 3> compute_space_limits(const Layout& layout) {
   const uint64_t spare_count =
       std::clamp<uint64_t>(layout.slot_count / 128, kMinimumSpareSlots, kMaximumSpareSlots);
   const uint64_t repair_limit = (layout.slot_count - spare_count) * kBlockSize;
   const auto get_limit = [&](uint64_t permille) {
-    return std::min(capacity_bytes_ * permille / 1000 / kBlockSize * kBlockSize, repair_limit);
+    return std::min(layout.size_bytes * permille / 1000 / kBlockSize * kBlockSize, repair_limit);
   };
-  limit_bytes_ = {get_limit(kPlannedMovePermille), get_limit(kClientPermille), repair_limit};
+  const uint64_t growth_permille = std::clamp(kGrowthBytes * 1000 / layout.size_bytes,
+                                              kMinimumGrowthPermille, kMaximumGrowthPermille);
+  return {get_limit(kClientPermille - growth_permille), get_limit(kClientPermille), repair_limit};
 }
+
+SpaceAccount::SpaceAccount(const Layout& layout, const BlockIndex& index)
+    : index_(index),
+      capacity_bytes_(layout.size_bytes),
+      limit_bytes_(compute_space_limits(layout)) {}
 
 StoreUsage SpaceAccount::get_usage() const {
   return {capacity_bytes_, index_.get_data_block_count() * kBlockSize, limit_bytes_};

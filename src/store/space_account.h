@@ -7,6 +7,9 @@
 
 namespace evac::store {
 
+/// Returns the bytes of data up to which a disk admits new blocks, by SpaceClass.
+std::array<uint64_t, 3> compute_space_limits(const Layout& layout);
+
 /// Admits new blocks up to the limit of their SpaceClass. The committed space is the stored blocks,
 /// the charges of incomplete writes, and the reservations.
 class SpaceAccount {
@@ -33,7 +36,7 @@ class SpaceAccount {
 
   const BlockIndex& index_;
   uint64_t capacity_bytes_;
-  std::array<uint64_t, 3> limit_bytes_{};
+  std::array<uint64_t, 3> limit_bytes_;
   uint64_t charged_count_ = 0;
   std::shared_ptr<Ledger> ledger_ = std::make_shared<Ledger>();
 };

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "store/space_account.h"
 #include "support/store_fixture.h"
 
 namespace evac {
@@ -117,6 +118,15 @@ TEST_F(BlockStoreTest, AdmitsEachSpaceClassUpToItsLimit) {
     EXPECT_EQ(usage.used_bytes, usage.limit_bytes[std::to_underlying(space_class)]);
     EXPECT_GT(usage.used_bytes, minimum_fractions[std::to_underlying(space_class)] * 64 * kMiB);
   }
+}
+
+TEST(SpaceLimitTest, LargeDiskKeepsRoomForGrowthAndRepairAbovePlannedMoves) {
+  constexpr uint64_t kSize = 4000 * kGiB;
+  const auto [planned, client, repair] =
+      store::compute_space_limits(store::Layout({.size_bytes = kSize}));
+  EXPECT_EQ(planned, kSize / 1000 * 860);
+  EXPECT_EQ(client, kSize / 8 * 7);
+  EXPECT_GT(repair, kSize / 100 * 91);
 }
 
 TEST_F(BlockStoreTest, OverwritesConcurrentlyWhenFull) {
