@@ -73,7 +73,8 @@ Task<void> RpcServer::accept_connections(std::unique_ptr<Listener> listener) {
 }
 
 Task<void> RpcServer::serve_connection(std::shared_ptr<Connection> connection) {
-  connection->connection_number = ++connection_count_;
+  static std::atomic<uint64_t> connection_count = 0;
+  connection->connection_number = ++connection_count;
   const ScopeExit disconnect([&] {
     connection->is_connected = false;
     connection->stream.reset();

@@ -17,7 +17,7 @@ struct RpcPeer {
   std::atomic<bool> is_connected = true;
   /// Absent on a connection without TLS.
   std::optional<PeerIdentity> identity;
-  /// Higher for a connection that the server accepted later.
+  /// Higher for a connection that any server of this process accepted later.
   uint64_t connection_number = 0;
 };
 
@@ -87,7 +87,6 @@ class RpcServer {
   Authorizer authorizer_;
   boost::unordered_flat_set<uint16_t> low_priority_methods_;
   Semaphore turns_{8};
-  uint64_t connection_count_ = 0;
   TaskScope tasks_;
 };
 

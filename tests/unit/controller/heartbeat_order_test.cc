@@ -9,8 +9,10 @@ TEST_F(HeartbeatOrderTest, DiskStaysAvailableWhenAbandonedConnectionDeliversHear
   const FleetDisk& disk = fleet.get_disk(add_disk(1, 1));
   const HeartbeatRequest heartbeat{.shard_instance = disk.record.shard_instance,
                                    .disks = {{.disk = disk.record.id}}};
-  const auto abandoned_peer = std::make_shared<RpcPeer>(RpcPeer{.connection_number = 1});
-  const auto latest_peer = std::make_shared<RpcPeer>(RpcPeer{.connection_number = 2});
+  const auto abandoned_peer = std::make_shared<RpcPeer>();
+  const auto latest_peer = std::make_shared<RpcPeer>();
+  abandoned_peer->connection_number = 1;
+  latest_peer->connection_number = 2;
   fleet.record_heartbeat(heartbeat, abandoned_peer);
   fleet.record_heartbeat(heartbeat, latest_peer);
 
