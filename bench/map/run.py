@@ -17,7 +17,7 @@ from cluster import JsonObject
 from service import MapService, measure_wait
 
 DISKS_PER_SERVER = 20
-CLIENT_PROCESS_COUNT = 5
+CLIENT_PROCESS_COUNT = 10
 ROLE_NAMES = [f"{role}-{index}" for role in ("controller", "etcd") for index in range(3)]
 
 
