@@ -26,6 +26,13 @@ class QueueListener final : public Listener {
   Signal stream_added_;
 };
 
+/// The main thread's server authorizes all other requests.
+Result<void> authorize_lookup(const RpcPeer& peer, uint16_t method) {
+  const bool is_lookup =
+      Method{method} == Method::lookup_extents || Method{method} == Method::lookup_disks;
+  return is_lookup ? check_method_access(peer, method) : Result<void>();
+}
+
 struct PassedRequest {
   Frame frame;
   RpcServer::Peer peer;
@@ -47,7 +54,7 @@ class ConnectionThreads::Worker {
   Worker(RpcServer& main_server, std::weak_ptr<TaskScope> main_tasks,
          const std::optional<TlsContext>& tls)
       : main_server_(main_server), main_tasks_(std::move(main_tasks)) {
-    server_->set_authorizer(check_method_access);
+    server_->set_authorizer(authorize_lookup);
     server_->set_default_handler(
         [this](Frame& frame, const RpcServer::Peer& peer) { return pass_request(frame, peer); });
     thread_.call([&] {
