@@ -50,7 +50,7 @@ void IoStream::release() {
 }
 
 Task<Result<void>> IoStream::read(uint64_t offset, Buffer destination) {
-  const IoScheduler::Request request(scheduler_, offset, destination.size());
+  const IoScheduler::Request request(scheduler_, priority_, offset, destination.size());
   Result<void> result = co_await scheduler_.device_.read(offset, std::move(destination));
   request.record_completion();
   if (!result) ++scheduler_.faults_.read_errors;
@@ -58,17 +58,19 @@ Task<Result<void>> IoStream::read(uint64_t offset, Buffer destination) {
 }
 
 Task<Result<void>> IoStream::write(uint64_t offset, std::vector<Buffer> buffers) {
-  const IoScheduler::Request request(scheduler_, offset, get_total_size(buffers));
+  const IoScheduler::Request request(scheduler_, priority_, offset, get_total_size(buffers));
   Result<void> result = co_await scheduler_.device_.write(offset, std::move(buffers));
   request.record_completion();
   if (!result) ++scheduler_.faults_.write_errors;
   co_return result;
 }
 
-IoScheduler::Request::Request(IoScheduler& scheduler, uint64_t offset, uint64_t size)
+IoScheduler::Request::Request(IoScheduler& scheduler, IoPriority priority, uint64_t offset,
+                              uint64_t size)
     : scheduler_(scheduler), size_(size), is_sequential_(offset == scheduler.head_offset_) {
   scheduler_.requests_.push_back(*this);
   scheduler_.head_offset_ = offset + size;
+  scheduler_.was_last_request_from_client_ = priority == IoPriority::client;
 }
 
 void IoScheduler::Request::record_completion() const {
@@ -89,6 +91,8 @@ void IoScheduler::Request::record_completion() const {
 IoScheduler::IoScheduler(Device& device) : device_(device) {}
 
 uint32_t IoScheduler::get_piece_slots(IoPriority priority) const {
+  // A client that arrives during the seek back to a stream should not wait for a transfer too.
+  if (priority != IoPriority::client && is_rotational() && was_last_request_from_client_) return 1;
   return priority != IoPriority::client && is_background_limited() ? kSmallPieceSlots
                                                                    : kLargePieceSlots;
 }

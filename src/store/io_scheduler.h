@@ -71,7 +71,7 @@ class IoScheduler {
   /// A request that the device is executing.
   class Request : public ListHook {
    public:
-    Request(IoScheduler& scheduler, uint64_t offset, uint64_t size);
+    Request(IoScheduler& scheduler, IoPriority priority, uint64_t offset, uint64_t size);
     void record_completion() const;
 
     const TimePoint start_time = get_now();
@@ -100,6 +100,7 @@ class IoScheduler {
 
   IntrusiveList<Request> requests_;
   uint64_t head_offset_ = 0;
+  bool was_last_request_from_client_ = false;
   Duration service_time_{};
   TimePoint last_completion_time_;
   ObservedFaults faults_;
