@@ -18,7 +18,8 @@ void Replica::cancel_synchronization() {
   const std::shared_ptr<SynchronizationJob> cancelled = std::move(job);
   if (!cancelled) return;
   cancelled->task.cancel_all();
-  cancelled->result = make_error(ErrorCode::retry, "the entry of extent={} changed", extent);
+  cancelled->result =
+      make_error(ErrorCode::retry, "the entry or urgency of extent={} changed", extent);
   cancelled->ended.notify_all();
 }
 

@@ -16,6 +16,8 @@ constexpr size_t kBatchesPerJob = 2;
 constexpr size_t kBatchesPerDisk = 4;
 constexpr size_t kMaximumUnscrubbedCopies = 65536;
 
+bool is_throttled(IoPriority priority) { return priority > IoPriority::exposed; }
+
 /// One run of a SynchronizationJob. It is cancelled when the replica's epoch changes.
 class Synchronization {
  public:
@@ -228,11 +230,9 @@ class Synchronization {
 
   bool is_rotational() const { return disk_.store->get_device().get_properties().is_rotational; }
 
-  bool is_throttled() const { return job_.priority > IoPriority::exposed; }
-
   size_t get_batch_size() const {
-    return is_throttled() ? shard_.copy_pacer.get_batch_size(is_rotational())
-                          : get_maximum_batch_size(is_rotational());
+    return is_throttled(job_.priority) ? shard_.copy_pacer.get_batch_size(is_rotational())
+                                       : get_maximum_batch_size(is_rotational());
   }
 
   Task<Result<void>> copy_batch(DiskId source, std::vector<uint32_t> indices) {
@@ -247,7 +247,7 @@ class Synchronization {
       EVAC_CO_TRY(co_await wait_for_throttle());
       const std::span part = remaining.first(std::min(remaining.size(), get_batch_size()));
       remaining = remaining.subspan(part.size());
-      if (is_throttled()) shard_.copy_pacer.record_batch(part.size() * kBlockSize);
+      if (is_throttled(job_.priority)) shard_.copy_pacer.record_batch(part.size() * kBlockSize);
       EVAC_CO_TRY(co_await transfer_blocks(source, {part.begin(), part.end()}));
     }
     co_return {};
@@ -296,7 +296,7 @@ class Synchronization {
       if (shard_.settings.is_evacuation_paused) {
         co_return make_error(ErrorCode::retry, "evacuation is paused");
       }
-      if (!is_throttled()) co_return {};
+      if (!is_throttled(job_.priority)) co_return {};
       // Otherwise the scrubber would use the latency budget that the throttle has freed.
       disk_.last_copy_time = now;
       if (co_await ticket.wait_for_turn(now + kThrottleRecheckInterval)) co_return {};
@@ -325,8 +325,16 @@ Task<Result<SynchronizationProgress>> synchronize_replica(ShardState& shard, Hos
                                                           IoPriority priority,
                                                           DiskId preferred_source,
                                                           TimePoint deadline) {
+  uint32_t copied_block_count = 0;
+  // The batches of a throttled job wait behind other throttled ones, possibly for many seconds.
+  if (replica->job && !replica->job->result && is_throttled(replica->job->priority) &&
+      !is_throttled(priority)) {
+    copied_block_count = replica->job->copied_block_count;
+    replica->cancel_synchronization();
+  }
   if (!replica->job || (replica->job->result && !*replica->job->result)) {
     replica->job = std::make_shared<SynchronizationJob>();
+    replica->job->copied_block_count = copied_block_count;
     replica->job->task.spawn(run_job(shard, disk, *replica, *replica->job));
   }
   const std::shared_ptr<SynchronizationJob> job = replica->job;
