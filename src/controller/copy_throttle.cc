@@ -43,6 +43,8 @@ constexpr uint32_t kMaximumIntervalDoublings = 2;
 constexpr size_t kMinimumMeasurements = 3;
 /// A rate that has fallen by this factor suggests that the client load has risen.
 constexpr double kSuspectRateDrop = 4;
+/// Unthrottled moves that recur more often count as load, or they would undo every back-off.
+constexpr Duration kMinimumSuspensionInterval = 5s;
 /// After this time without throttled moves, the next drain starts at the initial rate.
 constexpr Duration kRateLifetime = 5s;
 
@@ -151,10 +153,13 @@ void CopyThrottle::update_load(const Observation& observation, Duration interval
 void CopyThrottle::track_unthrottled_moves(const Observation& observation) {
   for (Operation& operation : operations_) {
     if (observation.has_unthrottled_moves) {
-      if (!operation.suspended_loop) operation.suspended_loop = operation.loop;
+      if (!operation.suspended_loop && observation.time >= next_suspension_time_) {
+        operation.suspended_loop = operation.loop;
+      }
     } else if (const std::optional<RateLoop> loop = std::exchange(operation.suspended_loop, {});
                loop && loop->get_rate() > operation.loop.get_rate()) {
       operation.loop = *loop;
+      next_suspension_time_ = observation.time + kMinimumSuspensionInterval;
       restart_windows(std::max(window_start_, observation.time + kFeedbackDelay));
     }
   }

@@ -68,6 +68,7 @@ class CopyThrottle {
   /// Consecutive probes that confirmed the baseline; each doubles the time to the next early one.
   uint32_t confirmation_count_ = 0;
   std::optional<TimePoint> last_throttled_time_;
+  TimePoint next_suspension_time_;
   double latency_ratio_ = 0;
   /// An exponentially decaying count of operations, as of `observation_time_`.
   double recent_operation_count_ = 0;

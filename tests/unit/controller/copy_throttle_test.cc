@@ -204,6 +204,21 @@ TEST_P(CopyThrottleTest, YieldsToRepairAndResumesAtOnceAfterIt) {
   EXPECT_EQ(get_rate(), previous_rate);
 }
 
+TEST_P(CopyThrottleTest, BacksOffAlthoughUnthrottledMovesRecur) {
+  doubling_rate = 1e12;
+  disk_limit = 20e6;
+  start_drain();
+  run_for(10s);
+  link_limit = 10e6;
+  for (int cycle = 0; cycle < 4; ++cycle) {
+    observation.has_unthrottled_moves = true;
+    run_for(900ms);
+    observation.has_unthrottled_moves = false;
+    run_for(100ms);
+  }
+  EXPECT_LT(get_rate(), link_limit);
+}
+
 TEST_P(CopyThrottleTest, RemovesLimitWithinTwoSecondsOfLastClientRequest) {
   start_drain();
   run_for(10s);
