@@ -92,16 +92,22 @@ std::vector<ExtentId> RebalanceSelector::sample_extents(DiskId disk) const {
 std::vector<RebalanceSelector::Proposal> RebalanceSelector::select_fill_moves() {
   std::vector<Level> levels;
   double fill_sum = 0;
+  bool is_disk_absent = false;
   for (const FleetDisk& disk : fleet_.get_disks()) {
-    if (!is_healthy(disk.record.id)) continue;
-    fill_sum += levels.emplace_back(get_fill_level(disk), disk.record.id).fill;
+    if (is_healthy(disk.record.id)) {
+      fill_sum += levels.emplace_back(get_fill_level(disk), disk.record.id).fill;
+    } else {
+      is_disk_absent |= !disk.record.is_lost() && !disk.record.is_flagged();
+    }
   }
   if (levels.size() <= kReplicaCount) return {};
   const auto [lowest, highest] = std::ranges::minmax(levels);
-  is_leveling_ = highest.fill - lowest.fill >
-                 (is_leveling_ ? get_gap(kStopFillGap, kStopExtentGap, lowest, highest)
-                               : get_gap(kStartFillGap, kStartExtentGap, lowest, highest));
-  if (!is_leveling_) return {};
+  const bool has_gap = highest.fill - lowest.fill >
+                       (is_leveling_ ? get_gap(kStopFillGap, kStopExtentGap, lowest, highest)
+                                     : get_gap(kStartFillGap, kStartExtentGap, lowest, highest));
+  // The absent disk may be the one that is being filled.
+  is_leveling_ = has_gap || (is_leveling_ && is_disk_absent);
+  if (!has_gap) return {};
   std::ranges::sort(levels);
   const auto boundary = std::ranges::lower_bound(
       levels, fill_sum / static_cast<double>(levels.size()), {}, &Level::fill);

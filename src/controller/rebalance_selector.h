@@ -39,8 +39,9 @@ class RebalanceSelector {
 
   const Fleet& fleet_;
   const MapState& state_;
-  /// The fill levels have exceeded the wide gap, and not yet come within the narrow one.
-  bool is_leveling_ = false;
+  /// The fill levels have exceeded the wide gap, and not yet come within the narrow one. The map
+  /// does not record this, so a new leader assumes that its predecessor was leveling.
+  bool is_leveling_ = state_.get_extent_count() > 0;
   /// The position of the cyclic scan for extents with too few racks.
   ExtentId scan_position_;
 };

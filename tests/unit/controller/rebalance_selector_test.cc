@@ -25,6 +25,30 @@ TEST_F(RebalanceSelectorTest, StartsAtWideGapAndStopsAtNarrowGap) {
   EXPECT_TRUE(selector.select_moves().empty());
 }
 
+TEST_F(RebalanceSelectorTest, NewLeaderContinuesToNarrowGap) {
+  add_disks(4);
+  add_extents(make_set(1, 2, 3), 21);
+  set_used_bytes(4, 14 * kMiB);
+  RebalanceSelector successor(fleet, get_map());
+  EXPECT_FALSE(successor.select_moves().empty());
+  set_used_bytes(4, 17 * kMiB);
+  EXPECT_TRUE(successor.select_moves().empty());
+  set_used_bytes(4, 14 * kMiB);
+  EXPECT_TRUE(successor.select_moves().empty());
+}
+
+TEST_F(RebalanceSelectorTest, ContinuesAfterEmptiestDiskWasAbsent) {
+  add_disks(5);
+  add_extents(make_set(1, 2, 3), 21);
+  set_used_bytes(4, 21 * kMiB);
+  EXPECT_FALSE(selector.select_moves().empty());
+  set_used_bytes(5, 14 * kMiB);
+  fleet.get_disk(DiskId{5}).report.degraded_extent_count = 1;
+  EXPECT_TRUE(selector.select_moves().empty());
+  fleet.get_disk(DiskId{5}).report.degraded_extent_count = 0;
+  EXPECT_FALSE(selector.select_moves().empty());
+}
+
 TEST_F(RebalanceSelectorTest, KeepsRacksDistinct) {
   add_disks(3);
   const DiskId new_disk = add_disk(4, 2);
