@@ -94,18 +94,23 @@ class Cluster:
 
         return wait_until(is_drained, f"the drain of disk_ids={disk_ids}", DRAIN_TIMEOUT)
 
+    @contextlib.contextmanager
+    def override_grace_period(self, duration: str) -> Iterator[None]:
+        grace_seconds = self.run_json("settings")["grace_period_seconds"]
+        self.run("settings", "set", f"--grace-period={duration}")
+        yield
+        self.run("settings", "set", f"--grace-period={grace_seconds:.0f}s")
+
     def set_disk_model(self, model: str) -> None:
         """Restarts the cluster. The data and its layout on the disks remain."""
-        grace_seconds = self.run_json("settings")["grace_period_seconds"]
         # A large `hdd` disk starts more slowly than a local cluster's grace period allows.
-        self.run("settings", "set", "--grace-period=1h")
-        self.run("cluster", "down")
-        for path in self.directory.glob("cluster/storage-*/config.toml"):
-            text = re.sub(r'(simulated_disk_model = )"\w+"', rf'\1"{model}"', path.read_text())
-            path.write_text(text)
-        self.run("cluster", "up")
-        self.wait_until_healthy()
-        self.run("settings", "set", f"--grace-period={grace_seconds:.0f}s")
+        with self.override_grace_period("1h"):
+            self.run("cluster", "down")
+            for path in self.directory.glob("cluster/storage-*/config.toml"):
+                text = path.read_text()
+                path.write_text(re.sub(r'(simulated_disk_model = )"\w+"', rf'\1"{model}"', text))
+            self.run("cluster", "up")
+            self.wait_until_healthy()
 
 
 @contextlib.contextmanager

@@ -1,9 +1,14 @@
-"""The fleet of the storm scenarios.
+"""The two fleets of the storm scenarios.
 
-A production disk holds 1 TB, so a flagged one gives each healthy disk minutes of work. To get
-seconds of it from one machine's memory, only the flagged disks are large: each group of "archive"
-disks holds one copy of every extent of some cold volumes. The ordinary disks hold the other
-copies and all of the clients' volumes, so they are sources and targets under full client load.
+A production disk holds 1 TB, so a flagged one gives each healthy disk minutes of work. One
+machine's memory gives seconds of it, in one of two ways.
+
+In the rolling fleet, drained servers return to service and others are flagged, so that the same
+bytes move for as long as a scenario needs.
+
+In the archive fleet, only the flagged disks are large: each group of them holds one copy of every
+extent of some cold volumes. The ordinary disks hold the other copies and all of the clients'
+volumes, so they are sources and targets under full client load.
 """
 
 import contextlib
@@ -24,7 +29,11 @@ CLIENT_BYTES_PER_DISK = 12 * MIB
 FINAL_FILL_LEVEL = 0.75
 # The file size of an archive disk per stored byte, with slot headers and unused slots.
 ARCHIVE_OVERHEAD = 1.15
-WARM_UP_SECONDS = 3
+WARM_UP_SECONDS = 2
+# Servers of the rolling fleet that are flagged at a time. With fewer, the disks run out of moves.
+ROLLING_SERVER_COUNT = 2
+# The mean share of a rolling disk's file that holds data. The fullest disks hold twice as much.
+ROLLING_FILL_LEVEL = 0.38
 
 
 @dataclass(frozen=True)
@@ -32,9 +41,11 @@ class Fleet:
     cluster: Cluster
     options: Options
     client_volumes: VolumeSet
-    extra_volumes: VolumeSet
+    other_volumes: VolumeSet
     ordinary_ids: list[str]
     archive_groups: list[list[str]]
+    # The disks among which the client load is shared before the flags.
+    loaded_disk_count: int
 
     def select_ordinary_disks(self, count: int) -> list[str]:
         """Returns disks of different servers, other than those of the archive disks."""
@@ -47,14 +58,14 @@ class Fleet:
         return sum(disks[disk_id]["used_bytes"] for disk_id in disk_ids)
 
     @contextlib.contextmanager
-    def record_client_load(self) -> Iterator[Recording]:
+    def record_client_load(self, baseline_seconds: float) -> Iterator[Recording]:
         """Applies the production load per disk, and yields after the baseline period."""
-        rate = round(OPERATIONS_PER_DISK * len(self.ordinary_ids))
+        rate = round(OPERATIONS_PER_DISK * self.loaded_disk_count)
         flags = {"rate": rate, "read_share": READ_SHARE, "threads": 4}
         with record_load(self.client_volumes, **flags) as recording:
             time.sleep(WARM_UP_SECONDS)
             recording.mark_event("baseline")
-            time.sleep(self.options.baseline_seconds)
+            time.sleep(baseline_seconds)
             yield recording
 
 
@@ -83,45 +94,71 @@ def add_archive_disks(cluster: Cluster, server: str, count: int, stored_bytes: i
 
 
 @contextlib.contextmanager
-def open_fleet(
-    options: Options, group_count: int = 1, group_size: int = 4, remaining_share: float = 1,
-    **flags: object,
+def apply_hdd_model(fleet: Fleet) -> Iterator[None]:
+    """Data is written before, and verified after, without modelled delays, which saves minutes."""
+    fleet.cluster.set_disk_model("hdd")
+    yield
+    fleet.cluster.set_disk_model("none")
+    fleet.client_volumes.verify_contents()
+    fleet.other_volumes.verify_contents()
+
+
+@contextlib.contextmanager
+def open_rolling_fleet(options: Options) -> Iterator[Fleet]:
+    """Yields equal `hdd` disks with aged data. `other_volumes` hold a quarter of it."""
+    server_count = -(-options.disk_count // DISKS_PER_SERVER) + ROLLING_SERVER_COUNT
+    disk_count = server_count * DISKS_PER_SERVER
+    volume_bytes = int(options.memory_bytes * ROLLING_FILL_LEVEL / 3)
+    with open_cluster(
+        options, options.memory_directory, servers=server_count, disks_per_server=DISKS_PER_SERVER,
+        disk_size=f"{options.memory_bytes // disk_count // MIB}MiB",
+    ) as cluster:
+        client_volumes = VolumeSet(cluster, "client", disk_count, volume_bytes * 3 // 4)
+        extra_volumes = VolumeSet(cluster, "extra", server_count, volume_bytes // 4)
+        client_volumes.fill_and_age()
+        extra_volumes.fill_and_age()
+        disk_ids = list(cluster.list_disks())
+        healthy_count = disk_count - ROLLING_SERVER_COUNT * DISKS_PER_SERVER
+        fleet = Fleet(cluster, options, client_volumes, extra_volumes, disk_ids, [], healthy_count)
+        with apply_hdd_model(fleet):
+            yield fleet
+
+
+@contextlib.contextmanager
+def open_archive_fleet(
+    options: Options, group_count: int = 1, group_size: int = 4, remaining_share: float = 1
 ) -> Iterator[Fleet]:
-    """Yields a filled and aged fleet of `hdd` disks, and verifies all data afterwards.
+    """Yields `hdd` disks with aged data. `other_volumes` are the cold ones.
 
     The data fits on `remaining_share` of the ordinary disks, less the share of a storm.
     """
     server_count = -(-options.disk_count * (STORM_DIVISOR + 1) // STORM_DIVISOR // DISKS_PER_SERVER)
     disk_count = server_count * DISKS_PER_SERVER
     client_bytes = CLIENT_BYTES_PER_DISK * disk_count
-    extra_bytes = client_bytes // 3
     # The ordinary disks in the archive disks' servers hold no cold data at first.
     fill_level = FINAL_FILL_LEVEL * remaining_share * (1 - group_count / server_count)
-    hot_file_bytes = 3 * (client_bytes + extra_bytes) / fill_level
+    hot_file_bytes = 3 * client_bytes / fill_level
     cold_bytes = int(
         (options.memory_bytes - hot_file_bytes) / (3 / fill_level + group_count * ARCHIVE_OVERHEAD)
     )
     if cold_bytes < disk_count * 4 * MIB:
         raise ValueError(f"memory_bytes={options.memory_bytes} is too little for {disk_count=}")
     disk_mebibytes = int(hot_file_bytes + 3 * cold_bytes / fill_level) // disk_count // MIB
-    # The data is written without modelled delays, which saves minutes and gives the same layout.
     with open_cluster(
         options, options.memory_directory, servers=server_count,
-        disks_per_server=DISKS_PER_SERVER, disk_size=f"{disk_mebibytes}MiB", **flags,
+        disks_per_server=DISKS_PER_SERVER, disk_size=f"{disk_mebibytes}MiB",
     ) as cluster:
         ordinary_ids = list(cluster.list_disks())
         client_volumes = VolumeSet(cluster, "client", disk_count, client_bytes)
-        extra_volumes = VolumeSet(cluster, "extra", server_count, extra_bytes)
         cold_volumes = VolumeSet(cluster, "cold", 16, cold_bytes)
         client_volumes.fill_and_age()
-        extra_volumes.fill_and_age()
         groups = [
             add_archive_disks(cluster, f"storage-{index}", group_size, cold_bytes)
             for index in range(group_count)
         ]
         cold_volumes.fill_and_age()
-        cluster.set_disk_model("hdd")
-        yield Fleet(cluster, options, client_volumes, extra_volumes, ordinary_ids, groups)
-        cluster.set_disk_model("none")
-        for volumes in (client_volumes, extra_volumes, cold_volumes):
-            volumes.verify_contents()
+        fleet = Fleet(
+            cluster, options, client_volumes, cold_volumes, ordinary_ids, groups, disk_count
+        )
+        with apply_hdd_model(fleet):
+            yield fleet

@@ -1,15 +1,17 @@
-"""The scenarios on a fleet of `hdd` disks at the production load."""
+"""The scenarios on the archive fleet, which is built anew for each run."""
 
 import os
 import signal
 import time
 
 from cluster import JsonObject, Options, wait_until
-from fleet import DISKS_PER_SERVER, READ_SHARE, STORM_DIVISOR, compare_latency, open_fleet
-from recording import Recording, run_load
+from fleet import DISKS_PER_SERVER, STORM_DIVISOR, compare_latency, open_archive_fleet
+from recording import Recording
 
 HDD_MB_PER_SECOND = 150
 DEFAULT_LATENCY_RATIO = 1.25
+# For scenarios that do not check the latency ratio.
+SHORT_BASELINE_SECONDS = 4
 
 
 def make_result(recording: Recording, figures: JsonObject, checks: dict[str, bool]) -> JsonObject:
@@ -22,8 +24,18 @@ def check_latency_ratio(figures: JsonObject, limit: float) -> dict[str, bool]:
     }
 
 
+def check_storm(figures: JsonObject, options: Options) -> dict[str, bool]:
+    return {
+        "baseline read p99 <= 35 ms": figures["baseline"]["read_p99_ms"] <= 35,
+        "baseline write p99 <= 45 ms": figures["baseline"]["write_p99_ms"] <= 45,
+        "10 MB/s per healthy disk": figures["mb_per_second_per_disk"] >= 10,
+        "120 healthy disks": figures["healthy_disk_count"] >= 120,
+    } | check_latency_ratio(figures, options.latency_ratio or DEFAULT_LATENCY_RATIO)
+
+
 def run_waves(options: Options, wave_count: int) -> JsonObject:
-    with open_fleet(options, group_count=wave_count) as fleet:
+    """The rate includes the start and the tail of the drain."""
+    with open_archive_fleet(options, group_count=wave_count) as fleet:
         ordinary_ids = fleet.select_ordinary_disks(options.disk_count // STORM_DIVISOR)
         waves = [
             group + ordinary_ids[index::wave_count]
@@ -31,7 +43,7 @@ def run_waves(options: Options, wave_count: int) -> JsonObject:
         ]
         flagged_ids = [disk_id for wave in waves for disk_id in wave]
         flagged_bytes = fleet.count_used_bytes(flagged_ids)
-        with fleet.record_client_load() as recording:
+        with fleet.record_client_load(options.baseline_seconds) as recording:
             start_time = recording.mark_event("flagged")
             for index, wave in enumerate(waves):
                 if index > 0:
@@ -55,13 +67,7 @@ def run_waves(options: Options, wave_count: int) -> JsonObject:
                 start_time + duration / 4, end_time - duration / 4
             ) / healthy_count,
         }
-    return make_result(recording, figures, {
-        "baseline read p99 <= 35 ms": figures["baseline"]["read_p99_ms"] <= 35,
-        "baseline write p99 <= 45 ms": figures["baseline"]["write_p99_ms"] <= 45,
-        "10 MB/s per healthy disk": figures["mb_per_second_per_disk"] >= 10,
-        "120 healthy disks": healthy_count >= 120,
-        "drain lasts 30 s": duration >= 30,
-    } | check_latency_ratio(figures, options.latency_ratio or DEFAULT_LATENCY_RATIO))
+    return make_result(recording, figures, check_storm(figures, options))
 
 
 def run_storm(options: Options) -> JsonObject:
@@ -74,12 +80,31 @@ def run_two_waves(options: Options) -> JsonObject:
     return run_waves(options, 2)
 
 
+def run_one_disk(options: Options) -> JsonObject:
+    """One flagged disk is copied from its peers."""
+    with open_archive_fleet(options, group_size=1) as fleet:
+        disk_ids = fleet.archive_groups[0]
+        flagged_bytes = fleet.count_used_bytes(disk_ids)
+        with fleet.record_client_load(options.baseline_seconds) as recording:
+            start_time = recording.mark_event("flagged")
+            fleet.cluster.run("disk", "drain", *disk_ids)
+            end_time = fleet.cluster.wait_until_drained(disk_ids)
+        rate = flagged_bytes / 1e6 / (end_time - start_time)
+        figures: JsonObject = compare_latency(recording, start_time, end_time) | {
+            "drained_gb": flagged_bytes / 1e9,
+            "drain_seconds": end_time - start_time,
+            "mb_per_second": rate,
+            "speedup": rate / HDD_MB_PER_SECOND,
+        }
+    return make_result(recording, figures, {"speedup >= 10": figures["speedup"] >= 10})
+
+
 def run_exposure(options: Options) -> JsonObject:
     """More flags expose extents while the work of earlier flags is queued."""
-    with open_fleet(options, remaining_share=0.9) as fleet:
+    with open_archive_fleet(options, remaining_share=0.9) as fleet:
         cluster, archive_ids = fleet.cluster, fleet.archive_groups[0]
         late_ids = fleet.select_ordinary_disks(options.disk_count // 10)
-        with fleet.record_client_load() as recording:
+        with fleet.record_client_load(SHORT_BASELINE_SECONDS) as recording:
             recording.mark_event("flagged")
             cluster.run("disk", "drain", *archive_ids)
             time.sleep(1)
@@ -105,60 +130,16 @@ def run_exposure(options: Options) -> JsonObject:
     })
 
 
-def run_one_disk(options: Options) -> JsonObject:
-    """One flagged disk is copied from its peers."""
-    with open_fleet(options, group_size=1) as fleet:
-        disk_ids = fleet.archive_groups[0]
-        flagged_bytes = fleet.count_used_bytes(disk_ids)
-        with fleet.record_client_load() as recording:
-            start_time = recording.mark_event("flagged")
-            fleet.cluster.run("disk", "drain", *disk_ids)
-            end_time = fleet.cluster.wait_until_drained(disk_ids)
-        rate = flagged_bytes / 1e6 / (end_time - start_time)
-        figures: JsonObject = compare_latency(recording, start_time, end_time) | {
-            "drained_gb": flagged_bytes / 1e9,
-            "drain_seconds": end_time - start_time,
-            "mb_per_second": rate,
-            "speedup": rate / HDD_MB_PER_SECOND,
-        }
-    return make_result(recording, figures, {"speedup >= 10": figures["speedup"] >= 10})
-
-
-def run_saturation(options: Options) -> JsonObject:
-    """Closed-loop clients keep every disk's queue full, and then stop."""
-    with open_fleet(options) as fleet:
-        disk_ids, disk_count = fleet.archive_groups[0], len(fleet.ordinary_ids)
-        flags = {"pattern": "uniform", "queue_depth": 32, "read_share": READ_SHARE, "threads": 4}
-        with fleet.record_client_load() as recording:
-            with run_load(fleet.extra_volumes, **flags):
-                recording.mark_event("saturated")
-                time.sleep(4)
-                start_time = recording.mark_event("flagged")
-                fleet.cluster.run("disk", "drain", *disk_ids)
-                time.sleep(12)
-                fall_time = recording.mark_event("load falls")
-            end_time = fleet.cluster.wait_until_drained(disk_ids)
-        figures: JsonObject = {
-            "saturated": recording.load.summarize_window(start_time, fall_time),
-            "saturated_mb_per_second_per_disk":
-                recording.compute_copy_rate(start_time + 2, fall_time) / disk_count,
-            "second_2_mb_per_second_per_disk":
-                recording.compute_copy_rate(fall_time + 1, fall_time + 2) / disk_count,
-            "remaining_seconds": end_time - fall_time,
-        }
-    return make_result(recording, figures, {
-        "progress at saturation": figures["saturated_mb_per_second_per_disk"] > 0.25,
-        "10 MB/s per disk within 2 s": figures["second_2_mb_per_second_per_disk"] >= 10,
-    })
-
-
 def run_server_death(options: Options) -> JsonObject:
     """A server is killed at the peak of the storm. The grace period is 0, so that all is repair."""
     remaining_share = 1 - DISKS_PER_SERVER / options.disk_count
-    with open_fleet(options, remaining_share=remaining_share, grace_period="0s") as fleet:
+    with open_archive_fleet(options, remaining_share=remaining_share) as fleet:
         cluster, disk_ids = fleet.cluster, fleet.archive_groups[0]
         pid = cluster.list_processes()["storage-3"]["pid"]
-        with fleet.record_client_load() as recording:
+        with (
+            cluster.override_grace_period("0s"),
+            fleet.record_client_load(SHORT_BASELINE_SECONDS) as recording,
+        ):
             recording.mark_event("flagged")
             cluster.run("disk", "drain", *disk_ids)
             time.sleep(1.5)

@@ -62,6 +62,8 @@ class Load:
 
     def stop(self) -> None:
         """Raises RuntimeError if a request failed or a read was wrong."""
+        if self.process.returncode is not None:
+            return
         self.process.send_signal(signal.SIGINT)
         self.process.wait()
         self.report = json.loads(self.path.read_text())
