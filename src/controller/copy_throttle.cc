@@ -203,7 +203,7 @@ void CopyThrottle::follow_load_drop(const Observation& observation) {
 
 void CopyThrottle::adjust_rates(const Observation& observation) {
   const RateLoop::Limits limits{get_minimum_rate(observation.target_disk_count),
-                                observation.peak_bytes_per_second};
+                                observation.achieved_bytes_per_second};
   // The achieved rate lags behind a rising one.
   const double effective_rate = std::clamp(limits.achieved, get_rate() / 2, get_rate());
   bool is_congested = false;

@@ -21,8 +21,9 @@ class CopyThrottle {
     double latency_ratio = 1.25;
     size_t target_disk_count = 1;
     size_t target_server_count = 1;
-    /// The recent rate per target disk of the shard that received the most copies.
-    double peak_bytes_per_second = 0;
+    /// The shards' recent rate per target disk. The mean is weighted by that rate, so that shards
+    /// without copies do not count.
+    double achieved_bytes_per_second = 0;
   };
 
   /// Returns the rate for each target disk: 0 during a probe, and infinity without client load.

@@ -35,13 +35,16 @@ void sample_fleet(const Fleet& fleet, std::vector<uint64_t>& copied_counts,
     ++observation.target_disk_count;
   }
   observation.target_server_count = servers.size();
-  observation.peak_bytes_per_second = 0;
+  double rate_sum = 0;
+  double squared_rate_sum = 0;
   for (const auto& [address, shard] : shards) {
     const double rate = static_cast<double>(shard.block_count * kBlockSize) /
                         static_cast<double>(shard.disk_count) /
                         to_seconds(kTickInterval * kTicksPerFleetSample);
-    observation.peak_bytes_per_second = std::max(observation.peak_bytes_per_second, rate);
+    rate_sum += rate;
+    squared_rate_sum += rate * rate;
   }
+  observation.achieved_bytes_per_second = rate_sum > 0 ? squared_rate_sum / rate_sum : 0;
 }
 
 }  // namespace

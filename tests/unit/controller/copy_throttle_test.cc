@@ -29,7 +29,7 @@ class CopyThrottleTest : public testing::TestWithParam<uint64_t> {
       const bool is_copying = observation.has_throttled_moves;
       const double copy_rate = is_copying ? std::min(rates_.front(), disk_limit) : 0;
       observation.time += 100ms;
-      observation.peak_bytes_per_second = std::min(copy_rate, link_limit);
+      observation.achieved_bytes_per_second = std::min(copy_rate, link_limit);
       backlog_seconds_ =
           std::clamp(backlog_seconds_ + 0.1 * (copy_rate / link_limit - 1), 0.0, 1.0);
       const double utilization = std::min(copy_rate / link_limit, 0.95);
@@ -47,7 +47,7 @@ class CopyThrottleTest : public testing::TestWithParam<uint64_t> {
       }
       rates_.pop_front();
       rates_.push_back(throttle_.update_rate(observation));
-      rate_sum += observation.peak_bytes_per_second;
+      rate_sum += observation.achieved_bytes_per_second;
     }
     return {to_seconds(total.get_quantile(0.99)) / (to_seconds(mean_latency) * std::log(100)),
             rate_sum / static_cast<double>(duration / 100ms)};
