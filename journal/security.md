@@ -46,7 +46,8 @@ admits every certificate of its authority, hence a second authority.
 ## Interoperation
 
 - qemu 7.2 has no `nbds` scheme and fio 3.33 does not let libnbd read paths from a URI, so no TLS
-  URI works in all three programs. `volume uri` prints the form of libnbd.
+  URI works in all three programs. `volume uri --program` prints the form of each.
+  A local proxy without TLS would give one URI for all, but is one more process on the data path.
 - Under TLS, libnbd stops a write after one record and waits for writability. With edge-triggered
   events that never came, and `evac bench --via nbd` hung on its first write.
 - A rejected handshake was a permanent error, so one controller with an expired certificate would
@@ -62,7 +63,26 @@ library and 99 us through NBD (extrapolated). Measured medians, plain and TLS:
 |---|---|---|
 | 155 to 325 | 190 us, 410 us | 284 us, 585 us |
 | 28 to 64 | 127 us, 268 us | 209 us, 460 us |
+| 110, but on 8 reserved cores | 111 us, 277 us | 206 us, 543 us |
 
-The addition is about 2.5 times the cipher's. It has not been profiled. Candidates are the copies
-through OpenSSL's record buffers and the other
-work on the machine. Kernel TLS was not tried.
+A profile of the storage servers and the client with TLS (one run, 327 us per operation) has 33% in
+libcrypto, 4% in libssl, 12% in `memmove` and 23% in the kernel. `openssl speed` gave 2.4 GB/s at that
+time. The cipher is thus about two thirds of the addition, and the copies through OpenSSL's record
+buffers most of the rest. Removing all of those copies would save at most 12%. Kernel TLS and a newer
+OpenSSL were not tried.
+
+## The rights of a controller
+
+The HTTP server reaches its controller by RPC, with the controller's certificate. The role therefore
+had the status, the disk list, the events and the risk scores on every controller, and over HTTP.
+
+| Option | Outcome |
+|---|---|
+| Keep it | A controller can write the whole map through etcd anyway. But that key can be stored apart (`etcd_certificates`), and a score of 1 for every disk starts a storm. |
+| Call the services in the process | No right is needed, but the HTTP thread would share the controller's state |
+| Permit the four methods only to the controller's own certificate name | Chosen: one comparison |
+
+The review found two larger gaps. Pushing scores needed an operator's certificate, which gave a health
+model every volume; the role `scorer` now has only those four methods. And a disk that had given up
+an extent told any client the extent's new disks, because the volume was checked only where a
+replica existed. No block was exposed.
