@@ -55,9 +55,11 @@ class DrainTracker {
     for (const DiskSummary& disk : all_disks) summaries[disk.record.id] = &disk;
     bool is_complete = true;
     remaining_extents_ = 0;
+    has_planned_moves_ = false;
     for (auto& [id, tracked] : disks_) {
       if (const DiskSummary* disk = summaries[id]) {
         is_complete &= EVAC_TRY(update_disk(*disk, tracked));
+        has_planned_moves_ |= disk->extent_count != 0 && disk->state != DiskState::failed;
       } else if (tracked.extent_count != 0) {
         return make_error(ErrorCode::not_found, "{} was removed before it was seen as drained", id);
       }
@@ -88,7 +90,7 @@ class DrainTracker {
         line += fmt::format(", {} left", format_duration(from_seconds(seconds_left)));
       }
     }
-    if (remaining_extents_ != 0 && status.settings.is_evacuation_paused) {
+    if (has_planned_moves_ && status.settings.is_evacuation_paused) {
       return line + "; paused until `evac evacuation resume`";
     }
     if (remaining_extents_ != 0 && status.extents_blocked != 0) {
@@ -125,6 +127,8 @@ class DrainTracker {
   uint64_t total_extents_ = 0;
   uint64_t remaining_extents_ = 0;
   double total_bytes_ = 0;
+  /// False if only repairs remain, which a pause does not stop.
+  bool has_planned_moves_ = false;
   std::deque<Sample> samples_;
 };
 

@@ -120,13 +120,17 @@ def test_wait_draws_a_bar_on_a_terminal_and_ends_when_the_disk_dies(cluster):
     assert cluster.get_disk(disk_id)["state"] == "failed"
 
 
-def test_wait_shows_the_rate_of_a_repair(cluster):
+def test_wait_shows_the_rate_of_a_repair(start_cluster):
+    # The repair has no target until a disk is added.
+    cluster = start_cluster(servers=3, disks_per_server=1, racks=3)
     disk_id = create_paused_drain_source(cluster)
-    cluster.run("sim", "slow", *cluster.list_disk_ids(), "--latency", "400ms")
     cluster.run("sim", "fail", disk_id)
     cluster.wait_for_disk_state(disk_id, "failed")
-    last_line = cluster.run("disk", "wait", disk_id).stderr.splitlines()[-1]
-    assert re.search(r"^100% .* [\d.]+ [KM]iB/s", last_line)
+    with start_drain_wait(cluster, disk_id) as process:
+        first_line = process.stderr.readline()
+        assert first_line.startswith("  0% 0/8 extents") and "paused" not in first_line
+        cluster.run("disk", "add", "--server", cluster.get_disk(disk_id)["server"])
+        assert re.search(r"100% 8/8 extents, [\d.]+ [KM]iB/s", process.stderr.read())
 
 
 def test_external_risk_starts_a_drain_and_is_explained(cluster):
