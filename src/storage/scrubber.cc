@@ -3,7 +3,9 @@
 namespace evac {
 namespace {
 
-constexpr size_t kBatchBlocks = 16;
+constexpr size_t kPacedBatchBlocks = 16;
+/// The checks of a disk take turns by batch, and each turn costs a seek.
+constexpr size_t kUnpacedBatchBlocks = 128;
 constexpr double kMinimumBytesPerSecond = 1 * kMiB;
 /// The rate for fresh copies, and for a disk on which damage has been found.
 constexpr double kUrgentBytesPerSecond = 8 * kMiB;
@@ -34,9 +36,10 @@ Task<std::vector<uint32_t>> scrub_extent(const ShardState& shard, HostedDisk& di
   std::vector<BlockInfo> table = disk.store->get_table(extent, 0, shard.cluster.extent_blocks);
   std::erase_if(table, [](const BlockInfo& block) { return block.state == BlockState::zero; });
   std::vector<uint32_t> corrupt_indices;
-  for (size_t first = 0; first < table.size(); first += kBatchBlocks) {
+  const size_t batch_blocks = get_bytes_per_second ? kPacedBatchBlocks : kUnpacedBatchBlocks;
+  for (size_t first = 0; first < table.size(); first += batch_blocks) {
     std::vector<uint32_t> indices;
-    for (size_t index = first; index < std::min(first + kBatchBlocks, table.size()); ++index) {
+    for (size_t index = first; index < std::min(first + batch_blocks, table.size()); ++index) {
       indices.push_back(table[index].index);
     }
     if (get_bytes_per_second) {
