@@ -65,6 +65,9 @@ Result<void> MapState::apply_record(const KeyValue& change) {
 void MapState::store_disk(DiskRecord record) {
   DiskRecord& stored = disks_[record.id];
   disks_by_server_.erase({stored.server, record.id});
+  // Beside a restarted replica, the answers of a shard count only once it has this revision.
+  changes_.affects_all_shards |=
+      stored.id != DiskId::none && stored.shard_instance != record.shard_instance;
   stored = std::move(record);
   disks_by_id_[stored.id] = &stored;
   disks_by_uuid_.emplace(stored.uuid, stored.id);
