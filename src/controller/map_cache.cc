@@ -6,6 +6,7 @@ namespace evac {
 namespace {
 
 constexpr Duration kReloadDelay = 100ms;
+constexpr Duration kConflictDeliveryTimeout = 20ms;
 constexpr size_t kMaximumConflicts = 32;
 
 }  // namespace
@@ -88,11 +89,21 @@ Task<Result<void>> MapCache::verify_no_rollback(Revision seen_revision, std::str
 }
 
 Task<Result<Revision>> MapCache::commit(Transaction transaction) {
+  const std::vector<Transaction::Condition> conditions = transaction.conditions;
+  const auto is_conflict_visible = [&] {
+    return std::ranges::any_of(conditions, [&](const Transaction::Condition& condition) {
+      return state_.make_condition(condition.key).revision != condition.revision;
+    });
+  };
   Result<Revision> revision = co_await store_.commit(std::move(transaction));
   if (revision) {
     EVAC_CO_TRY(co_await wait_for_revision(*revision));
   } else if (revision.error().code == ErrorCode::conflict) {
-    EVAC_CO_TRY(co_await catch_up());
+    // A linearizable read would give the winner's next transaction a head start.
+    if (!co_await get_change_signal().wait_until(get_now() + kConflictDeliveryTimeout,
+                                                 is_conflict_visible)) {
+      EVAC_CO_TRY(co_await catch_up());
+    }
   }
   co_return revision;
 }
