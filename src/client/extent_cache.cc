@@ -1,5 +1,7 @@
 #include "client/extent_cache.h"
 
+#include "map/map_keys.h"
+
 namespace evac {
 namespace {
 
@@ -12,7 +14,12 @@ constexpr uint64_t kMaximumPreloadedEntries = 65536;
 
 template <typename Request>
 Task<void> ExtentCache::run_lookup(LookupKey key, Request request) {
-  auto response = co_await context_.controllers.call(std::move(request), kLookupTimeout);
+  // Controllers that change one page of the map at the same time would conflict again and again.
+  std::optional<uint64_t> affinity;
+  if (key.second != DiskId::none) {
+    affinity = mix_bits(hash_value(get_page_start({volume_, key.first})));
+  }
+  auto response = co_await context_.controllers.call(std::move(request), kLookupTimeout, affinity);
   const std::shared_ptr<Lookup> lookup = lookups_.extract(key).mapped();
   lookup->completed.notify_all();
   lookup->result = response ? Result<void>() : std::unexpected(response.error());

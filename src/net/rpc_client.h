@@ -40,6 +40,8 @@ class RpcClient {
   const std::string& get_address() const { return address_; }
   /// True from a failure of the connection until the server answers again.
   bool is_down() const { return down_since_.has_value(); }
+  /// True while an answer is overdue.
+  bool is_late() const { return is_late_; }
   Duration get_downtime() const { return is_down() ? get_now() - *down_since_ : Duration(0); }
   /// Starts a background reconnection, unless one is running or failed a moment ago.
   void request_reconnect();

@@ -28,16 +28,27 @@ ControllerClient::ControllerClient(RpcClientPool& connections,
   for (const std::string& address : addresses) {
     connections_.push_back(&connections.get_client(address));
   }
+  std::ranges::sort(connections_, {}, &RpcClient::get_address);
+}
+
+size_t ControllerClient::choose_first_index(std::optional<uint64_t> affinity) const {
+  const size_t first_index = affinity.value_or(preferred_index_) % connections_.size();
+  // A silent controller would cost every request the hedge delay.
+  for (size_t offset = 0; offset < connections_.size(); ++offset) {
+    const size_t index = (first_index + offset) % connections_.size();
+    if (!connections_[index]->is_late()) return index;
+    connections_[index]->request_reconnect();
+  }
+  return first_index;
 }
 
 Task<Result<Frame>> ControllerClient::exchange_frames(uint16_t method, Encoder request,
-                                                      Duration timeout) {
+                                                      Duration timeout, size_t first_index) {
   std::optional<Result<Frame>> answer;
   Error last_error{ErrorCode::timeout, "no answer"};
   size_t rejection_count = 0;
   Signal attempt_ended;
   const TimePoint start_time = get_now();
-  const size_t first_index = preferred_index_;
   const bool is_lookup = method == std::to_underlying(Method::lookup_extents);
   TimePoint deadline = start_time + timeout;
   const auto call_controller = [&](size_t index) -> Task<void> {
@@ -53,7 +64,7 @@ Task<Result<Frame>> ControllerClient::exchange_frames(uint16_t method, Encoder r
       }
       if (frame || !is_transient(frame.error().code)) {
         if (is_lookup) lookup_answer_times_[index] = get_now();
-        if (index != first_index) preferred_index_ = index;
+        if (index != first_index && first_index == preferred_index_) preferred_index_ = index;
         if (!answer) answer = std::move(frame);
         co_return;
       }

@@ -14,19 +14,24 @@ class ControllerClient {
   ControllerClient(RpcClientPool& connections, const std::vector<std::string>& addresses);
 
   /// Retries while controllers are unavailable or give a retry hint, for at most `timeout`; longer
-  /// if a controller reports overload.
+  /// if a controller reports overload. All clients send requests with an equal `affinity` to the
+  /// same controller first, as long as it answers.
   template <typename Request>
-  Task<Result<typename Request::Response>> call(Request request, Duration timeout = 10s) {
+  Task<Result<typename Request::Response>> call(Request request, Duration timeout = 10s,
+                                                std::optional<uint64_t> affinity = std::nullopt) {
     const Frame frame = EVAC_CO_TRY(co_await exchange_frames(std::to_underlying(Request::kMethod),
-                                                             encode_message(request), timeout));
+                                                             encode_message(request), timeout,
+                                                             choose_first_index(affinity)));
     co_return decode_value<typename Request::Response>(frame.body);
   }
 
-  /// One connection for each controller.
+  /// One connection for each controller, ordered by address.
   const std::vector<RpcClient*>& get_connections() const { return connections_; }
 
  private:
-  Task<Result<Frame>> exchange_frames(uint16_t method, Encoder request, Duration timeout);
+  Task<Result<Frame>> exchange_frames(uint16_t method, Encoder request, Duration timeout,
+                                      size_t first_index);
+  size_t choose_first_index(std::optional<uint64_t> affinity) const;
 
   std::vector<RpcClient*> connections_;
   /// When each controller last answered a lookup of extents.

@@ -1,4 +1,6 @@
-// Faults of a client's own link. All times are virtual, so the bounds do not depend on the machine.
+// Stalls and goodput of clients. All times are virtual, so the bounds do not depend on the machine.
+
+#include <ranges>
 
 #include "simulation/scripted_cluster.h"
 
@@ -8,7 +10,7 @@ namespace {
 constexpr const char* kClientHost = "client";
 
 /// An open-loop load of whole blocks on a cluster whose servers have several disks and shards.
-class ClientLinkTest : public ScriptedClusterTest {
+class ClientStallTest : public ScriptedClusterTest {
  protected:
   static constexpr size_t kServerCount = 12;
   static constexpr uint64_t kBlockCount = 512;
@@ -19,7 +21,7 @@ class ClientLinkTest : public ScriptedClusterTest {
     Duration longest_latency{};
   };
 
-  ClientLinkTest()
+  ClientStallTest()
       : ScriptedClusterTest({.server_count = kServerCount,
                              .rack_count = kServerCount,
                              .disks_per_server = 3,
@@ -79,7 +81,7 @@ struct Overload {
   size_t client_count;
 };
 
-class SaturatedLinkTest : public ClientLinkTest, public testing::WithParamInterface<Overload> {};
+class SaturatedLinkTest : public ClientStallTest, public testing::WithParamInterface<Overload> {};
 
 TEST_P(SaturatedLinkTest, KeepsGoodputAndReplacesNoReplicaAtTwiceTheCapacity) {
   static constexpr int kBlocksPerSecond = 150;
@@ -119,7 +121,7 @@ struct Partition {
   bool blocks_responses;
 };
 
-class ClientPartitionTest : public ClientLinkTest, public testing::WithParamInterface<Partition> {
+class ClientPartitionTest : public ClientStallTest, public testing::WithParamInterface<Partition> {
  protected:
   /// Cuts the client off from `hosts` for `duration`, under a light load.
   void run_partition(const std::vector<std::string>& hosts, Duration duration) {
@@ -159,6 +161,40 @@ TEST_P(ClientPartitionTest, ReplacesNoReplicaWhenAllServersAreUnreachable) {
 INSTANTIATE_TEST_SUITE_P(Directions, ClientPartitionTest,
                          testing::Values(Partition{true, true}, Partition{true, false},
                                          Partition{false, true}));
+
+TEST_F(ClientStallTest, BoundsStallsOfCompetingClientsWhenServersAreKilledAndRestarted) {
+  static constexpr size_t kClientCount = 6;
+  fabric.set_conditions({.minimum_latency = 2ms, .maximum_latency = 4ms});
+  run_script([&](Network& network) -> Task<Result<void>> {
+    co_await sleep_for(kStartTime);
+    std::deque<VolumeClient> clients;
+    while (clients.size() < kClientCount) {
+      clients.emplace_back(network, VolumeClientOptions{cluster.get_controller_addresses()});
+    }
+    EVAC_CO_TRY(co_await clients.front().get_controllers().call(CreateVolumeRequest{
+        .name = "a", .size_bytes = kBlockCount * kBlockSize, .is_shared = true}));
+    std::vector<std::shared_ptr<Volume>> volumes;
+    for (VolumeClient& client : clients) {
+      volumes.push_back(EVAC_CO_TRY(co_await client.open_volume("a")));
+    }
+    TaskScope loads;
+    for (const std::shared_ptr<Volume>& volume : volumes) {
+      loads.spawn(generate_load(*volume, true, 11ms));
+      loads.spawn(generate_load(*volume, false, 17ms));
+    }
+    for (Machine& server : cluster.get_servers() | std::views::take(4)) {
+      co_await sleep_for(1s);
+      server.stop_process(StopKind::kill);
+      co_await sleep_for(300ms);
+      server.start_process();
+    }
+    co_await sleep_for(1s);
+    co_return {};
+  });
+  EXPECT_EQ(reads.failed_count + writes.failed_count, 0);
+  EXPECT_LT(writes.longest_latency, 150ms);
+  EXPECT_LT(reads.longest_latency, 100ms);
+}
 
 }  // namespace
 }  // namespace evac::simulation
