@@ -3,6 +3,12 @@
 namespace evac {
 namespace {}  // namespace
 
+bool share_majority(const ReplicaSet& first, const ReplicaSet& second) {
+  const size_t shared_count =
+      std::ranges::count_if(first, [&](DiskId disk) { return contains_disk(second, disk); });
+  return shared_count >= kMajority;
+}
+
 void Quorum::record_answer(const ReplicaAnswer& answer) {
   const auto found = std::ranges::find(answers_, answer.disk, &ReplicaAnswer::disk);
   (found != answers_.end() ? *found : answers_.emplace_back()) = answer;
@@ -98,10 +104,7 @@ Version Quorum::get_synchronization_floor() const {
 Version Quorum::get_highest_saved_version(const ReplicaSet& disks) const {
   const AnswerList sorted = sort_answers(disks, false);
   if (sorted.empty()) return get_highest_version();
-  // With three answers, the second lowest also covers the versions that were only visible.
-  const bool is_lowest_conclusive =
-      sorted.size() == 1 || (sorted.size() < kReplicaCount && sorted[0].is_verified);
-  return sorted[is_lowest_conclusive ? 0 : 1].version;
+  return sorted[sorted.size() == 1 || sorted[0].is_verified ? 0 : 1].version;
 }
 
 Version Quorum::get_exhaustive_floor() const {

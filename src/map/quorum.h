@@ -19,6 +19,9 @@ struct ReplicaAnswer {
   Revision peer_start_revision = Revision::none;
 };
 
+/// True if every majority of one set includes a member of the other.
+bool share_majority(const ReplicaSet& first, const ReplicaSet& second);
+
 /// The latest answer of each replica, all given at the epoch of one entry.
 class Quorum {
  public:

@@ -1,5 +1,6 @@
 #include "storage/replica_service.h"
 
+#include "map/quorum.h"
 #include "protocol/access.h"
 #include "storage/scrubber.h"
 #include "storage/synchronizer.h"
@@ -215,6 +216,14 @@ Task<Result<OfferEntryRequest::Response>> ReplicaService::offer_entry(
   if (request.entry.epoch != header.epoch || !request.entry.has_member(disk->id)) {
     co_return make_error(ErrorCode::invalid_argument, "the entry does not name {} at epoch={}",
                          disk->id, header.epoch);
+  }
+  // An offer lacks the volume's generation, so a former writer must still need a member that the
+  // latest writer's reads have fenced.
+  if (const auto found = disk->replicas.find(header.extent);
+      found != disk->replicas.end() &&
+      !share_majority(request.entry.current, found->second->entry.current)) {
+    co_return make_error(ErrorCode::retry, "the cutover of extent={} has to come from the map",
+                         header.extent);
   }
   disk->apply_entry(header.extent, request.entry, header.map_revision, true);
   Replica& replica = *disk->replicas.at(header.extent);

@@ -61,6 +61,23 @@ TEST_F(ReplicaRulesTest, RefusesWriteWhoseWriterIsFencedWhileItExecutes) {
   });
 }
 
+TEST_F(ReplicaRulesTest, AcceptsOfferOfCutoverOnlyIfMajorityStays) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await create_extent(client));
+    for (Machine& controller : cluster.get_controllers()) controller.stop_process(StopKind::kill);
+    co_await sleep_for(kStartTime);
+    const DiskId disk = entry.current[0];
+    RpcClient& connection = client.get_connections().get_client(map.find_disk(disk)->address);
+    for (const DiskId second : {DiskId{100}, entry.current[1]}) {
+      const ExtentEntry offered = entry.start_transition({disk, second, DiskId{101}}).cut_over();
+      const auto response = co_await connection.call(
+          OfferEntryRequest{{disk, extent, offered.epoch, Revision{1'000'000}}, offered});
+      EXPECT_EQ(response.has_value(), entry.has_member(second));
+    }
+    co_return {};
+  });
+}
+
 /// The controller and the replicas of an extent whose former members have missed a cutover and a
 /// later write. The new members answer last.
 struct MissedCutoverServer {

@@ -144,11 +144,12 @@ TEST(QuorumTest, LowersExhaustiveFloorOnlyBelowVersionThatWasNeverSaved) {
   EXPECT_EQ(quorum.get_exhaustive_floor(), kNew);
   quorum.record_answer({kB, kOld, true});
   EXPECT_EQ(quorum.get_exhaustive_floor(), kOld);
+  EXPECT_EQ(quorum.get_synchronization_floor(), kNew);
+  quorum.record_answer({kB, kOld, false});
   quorum.record_answer({kC, kNew, false});
   EXPECT_EQ(quorum.get_exhaustive_floor(), kNew);
   quorum.record_answer({kC, kOld, false});
   EXPECT_EQ(quorum.get_exhaustive_floor(), kOld);
-  EXPECT_EQ(quorum.get_synchronization_floor(), kNew);
 }
 
 TEST(QuorumTest, KeepsExhaustiveFloorAtVersionThatNextCanHaveSaved) {
