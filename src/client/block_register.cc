@@ -227,8 +227,8 @@ Task<Result<void>> BlockRegister::request_replacement(const Operation& operation
        .is_persistent = is_failure_persistent(operation, observed.entry)});
 }
 
-Task<Result<Buffer>> BlockRegister::read(uint64_t block_number, Generation generation,
-                                         BlockRange range, std::span<std::byte> destination) {
+Task<Result<Block>> BlockRegister::read(uint64_t block_number, Generation generation,
+                                        BlockRange range, std::span<std::byte> destination) {
   Operation operation = start_operation(block_number, generation, false);
   const TimePoint start_time = operation.update_time;
   Block block = EVAC_CO_TRY(
@@ -237,8 +237,24 @@ Task<Result<Buffer>> BlockRegister::read(uint64_t block_number, Generation gener
             .run(destination);
       }));
   context_.latency.record_read(get_now() - start_time);
-  if (block.data.size() > range.length) co_return block.data.slice(range.offset, range.length);
-  co_return std::move(block.data);
+  if (block.data.size() > range.length) block.data = block.data.slice(range.offset, range.length);
+  co_return block;
+}
+
+Task<Result<Block>> BlockRegister::find_highest_block(uint64_t block_number, Generation generation,
+                                                      Block block) {
+  Operation operation = start_operation(block_number, generation, true);
+  const auto attempt_search = [&](ReplicaRound& round) -> Task<Result<void>> {
+    Quorum quorum(round.get_entry());
+    request_higher_versions(round, generation, quorum, block);
+    EVAC_CO_TRY(co_await wait_for_write_set(operation, round, quorum, Version{}));
+    const TimePoint deadline = get_now() + context_.selector.get_hedge_delay();
+    while (!round.get_pending_disks().empty() && co_await round.wait_for_progress(deadline)) {
+    }
+    co_return {};
+  };
+  EVAC_CO_TRY(co_await retry_attempts<void>(operation, attempt_search));
+  co_return block;
 }
 
 Task<Result<Version>> BlockRegister::query_version(uint64_t block_number) {
@@ -281,6 +297,13 @@ Task<Result<void>> BlockRegister::attempt_write(Operation& operation, ReplicaRou
                  quorum.record_answer(make_answer(disk, response.status, block.version));
                });
   }
+  co_return co_await wait_for_write_set(operation, round, quorum, block.version);
+}
+
+/// Succeeds once `quorum` shows `version` as saved; otherwise records the member that prevents it.
+Task<Result<void>> BlockRegister::wait_for_write_set(Operation& operation, ReplicaRound& round,
+                                                     const Quorum& quorum, Version version) {
+  const ExtentEntry& entry = round.get_entry();
   const auto record_blocking_disk = [&](DiskId disk, Error error) {
     if (!operation.blocking_failure || operation.blocking_failure->disk != disk) {
       operation.blocking_start = operation.elapsed;
@@ -288,7 +311,7 @@ Task<Result<void>> BlockRegister::attempt_write(Operation& operation, ReplicaRou
     operation.blocking_failure = {disk, std::move(error)};
   };
   const auto has_failed = [&](DiskId disk) { return round.find_failure(disk) != nullptr; };
-  const auto is_missing = [&](DiskId disk) { return !quorum.is_holder(disk, block.version); };
+  const auto is_missing = [&](DiskId disk) { return !quorum.is_holder(disk, version); };
   const ReplicaSet& write_set = entry.get_write_set();
 
   TaskScope inquiries;
@@ -303,7 +326,7 @@ Task<Result<void>> BlockRegister::attempt_write(Operation& operation, ReplicaRou
   while (!round.get_pending_disks().empty() && !round.get_redirect() &&
          std::ranges::none_of(write_set, has_failed)) {
     const bool is_overdue = !co_await round.wait_for_progress(inquiry_time);
-    if (quorum.is_saved(block.version)) co_return {};
+    if (quorum.is_saved(version)) co_return {};
     if (!is_overdue && inquiries.is_empty() && !operation.blocking_failure) continue;
     operation.update_elapsed();
     ExtentCache::Entry latest = cache_.find_entry(operation.extent.index);

@@ -19,10 +19,13 @@ class BlockRegister {
   Task<Result<void>> preload_map(uint64_t size_bytes, Revision revision);
   uint32_t get_extent_blocks() const { return extent_blocks_; }
 
-  /// Returns the bytes of `range`, or an empty buffer for zeros. The bytes can be a view of
+  /// The data is the bytes of `range`, or empty for zeros. The bytes can be a view of
   /// `destination`, whose contents are otherwise unspecified.
-  Task<Result<Buffer>> read(uint64_t block_number, Generation generation, BlockRange range = {},
-                            std::span<std::byte> destination = {});
+  Task<Result<Block>> read(uint64_t block_number, Generation generation, BlockRange range = {},
+                           std::span<std::byte> destination = {});
+  /// Returns `block`, which a read has returned, or the highest unacknowledged write of at most
+  /// `generation` above it. Like a write, it needs every member of the write set.
+  Task<Result<Block>> find_highest_block(uint64_t block_number, Generation generation, Block block);
   /// Returns a version that is at least that of every completed operation on the block.
   Task<Result<Version>> query_version(uint64_t block_number);
   /// `data` is kBlockSize bytes, or empty for zeros.
@@ -39,6 +42,8 @@ class BlockRegister {
   template <typename T, typename Attempt>
   Task<Result<T>> retry_attempts(Operation& operation, Attempt attempt);
   Task<Result<void>> attempt_write(Operation& operation, ReplicaRound& round, const Block& block);
+  Task<Result<void>> wait_for_write_set(Operation& operation, ReplicaRound& round,
+                                        const Quorum& quorum, Version version);
   Task<Result<void>> recover(Operation& operation, const ObservedEntry& observed,
                              const std::optional<ReplicaStatus>& redirect, Error error);
   /// True if the blocking failure justifies replacing a disk that the controllers find healthy.

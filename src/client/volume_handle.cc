@@ -68,8 +68,10 @@ Task<Result<std::vector<Buffer>>> VolumeHandle::read_pieces(uint64_t offset, siz
         const auto piece_destination =
             destination.empty() ? destination
                                 : destination.subspan(piece.offset - offset, piece.length);
-        Buffer data = EVAC_CO_TRY(co_await blocks_->read(
-            piece.unit_number, writer_->get_generation(), part, piece_destination));
+        Buffer data =
+            EVAC_CO_TRY(co_await blocks_->read(piece.unit_number, writer_->get_generation(), part,
+                                               piece_destination))
+                .data;
         buffers[index] = data.empty() ? get_zero_block().slice(0, part.length) : std::move(data);
         co_return {};
       }));

@@ -6,6 +6,9 @@ namespace {
 /// After this time without a controller, whole-block writes proceed.
 constexpr Duration kAttachTimeout = 1s;
 
+/// Bounds the memory for the contents of failed writes to 16 MiB.
+constexpr size_t kMaximumFailedBlocks = 256;
+
 bool covers_block(const VolumeWriter::Patch& patch) { return patch.length == kBlockSize; }
 
 }  // namespace
@@ -32,6 +35,9 @@ Task<Result<void>> VolumeWriter::attach(Generation generation) {
 Task<void> VolumeWriter::store_generation() {
   // The new generation would fence this writer's own writes.
   while (!queues_.empty()) co_await queues_emptied_.wait();
+  // Another writer may have replaced these blocks under a generation in between.
+  failed_blocks_.clear();
+  has_unrecorded_failure_ = false;
   attach_result_.reset();
   while (!attach_result_) {
     const auto response = co_await context_.controllers.call(
@@ -82,7 +88,41 @@ Task<void> VolumeWriter::drain_block(uint64_t block_number) {
 Task<Result<void>> VolumeWriter::save_batch(uint64_t block_number, const Batch& batch) {
   Buffer data = EVAC_CO_TRY(co_await merge_patches(block_number, batch));
   const Version version = EVAC_CO_TRY(co_await choose_version(block_number));
-  co_return co_await blocks_->write(block_number, version, std::move(data), generation_);
+  const Result<void> result = co_await blocks_->write(block_number, version, data, generation_);
+  if (!failed_blocks_.empty()) failed_blocks_.erase(block_number);
+  if (!result && !is_shared_) record_failed_block(block_number, data);
+  co_return result;
+}
+
+void VolumeWriter::record_failed_block(uint64_t block_number, const Buffer& data) {
+  if (failed_blocks_.size() == kMaximumFailedBlocks) {
+    has_unrecorded_failure_ = true;
+    return;
+  }
+  // The caller's buffer is copied, so that the caller can reuse it.
+  failed_blocks_[block_number] = data.empty() ? Buffer() : Buffer::copy_from(data.get_span());
+}
+
+Task<Result<Buffer>> VolumeWriter::read_base(uint64_t block_number) {
+  // A failed write can still reach a replica and be read, so the partial write has to include it.
+  if (const auto failed = failed_blocks_.find(block_number); failed != failed_blocks_.end()) {
+    co_return failed->second;
+  }
+  // A restarted replica learns the generation only from the map, so a read fences the previous
+  // writer for good only once the generation is stored there.
+  if (!co_await attach_progressed_.wait_until(get_now() + context_.io_timeout,
+                                              [&] { return attach_result_.has_value(); })) {
+    co_return make_error(ErrorCode::io_error,
+                         "partial write of block={} needs a controller to attach to volume={}",
+                         block_number, volume_);
+  }
+  EVAC_CO_TRY(*attach_result_);
+  Block block = EVAC_CO_TRY(co_await blocks_->read(block_number, generation_));
+  // The unacknowledged writes of former writers are below every version of this one.
+  if (Generation{block.version.major} < generation_ || has_unrecorded_failure_) {
+    block = EVAC_CO_TRY(co_await blocks_->find_highest_block(block_number, generation_, block));
+  }
+  co_return block.data;
 }
 
 Task<Result<Buffer>> VolumeWriter::merge_patches(uint64_t block_number, const Batch& batch) {
@@ -93,16 +133,7 @@ Task<Result<Buffer>> VolumeWriter::merge_patches(uint64_t block_number, const Ba
     patches = patches.subspan(1);
     if (patches.empty()) co_return base;
   } else {
-    // A restarted replica learns the generation only from the map, so a read fences the previous
-    // writer for good only once the generation is stored there.
-    if (!co_await attach_progressed_.wait_until(get_now() + context_.io_timeout,
-                                                [&] { return attach_result_.has_value(); })) {
-      co_return make_error(ErrorCode::io_error,
-                           "partial write of block={} needs a controller to attach to volume={}",
-                           block_number, volume_);
-    }
-    EVAC_CO_TRY(*attach_result_);
-    base = EVAC_CO_TRY(co_await blocks_->read(block_number, generation_));
+    base = EVAC_CO_TRY(co_await read_base(block_number));
   }
   const Buffer merged = Buffer::copy_from((base.empty() ? get_zero_block() : base).get_span());
   for (const Patch& patch : patches) {

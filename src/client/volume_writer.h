@@ -44,6 +44,10 @@ class VolumeWriter {
   Task<void> store_generation();
   Task<void> drain_block(uint64_t block_number);
   Task<Result<void>> save_batch(uint64_t block_number, const Batch& batch);
+  void record_failed_block(uint64_t block_number, const Buffer& data);
+  /// Returns the contents to which a partial write applies; see "Partial writes" in
+  /// docs/protocol.md.
+  Task<Result<Buffer>> read_base(uint64_t block_number);
   Task<Result<Buffer>> merge_patches(uint64_t block_number, const Batch& batch);
   Task<Result<Version>> choose_version(uint64_t block_number);
 
@@ -62,6 +66,10 @@ class VolumeWriter {
   uint64_t client_id_;
   uint64_t hybrid_clock_ = 0;
   bool has_failed_write_ = false;
+  /// The contents of the blocks whose latest write of this generation has failed.
+  boost::unordered_flat_map<uint64_t, Buffer> failed_blocks_;
+  /// `failed_blocks_` had no room for a block.
+  bool has_unrecorded_failure_ = false;
 
   /// The blocks with a write in progress, each with the batch that follows it, if any.
   boost::unordered_flat_map<uint64_t, std::shared_ptr<Batch>> queues_;

@@ -21,6 +21,7 @@ Operation make_write(WriteId id, int start, int end, SegmentRange range = {}) {
 Operation make_failed_write(WriteId id, int start, int end) {
   Operation write = make_write(id, start, end);
   write.is_successful = false;
+  write.is_missable = true;
   return write;
 }
 
@@ -87,6 +88,9 @@ TEST(LinearizabilityTest, LetsPartialWriteUndoOnlyFailedWriteFirstReadDuringIt) 
   EXPECT_FALSE(check_linearizability(undone, PartialWrites::atomic));
   EXPECT_TRUE(check_linearizability(undone, PartialWrites::read_then_write));
 
+  std::vector within_write_set = undone;
+  within_write_set[0].is_missable = false;
+  EXPECT_FALSE(is_linearizable(within_write_set));
   std::vector read_earlier = undone;
   read_earlier[2] = make_read(1, 3, 4);
   EXPECT_FALSE(is_linearizable(read_earlier));
@@ -154,6 +158,7 @@ TEST(CheckerExceptionsTest, RejectEveryRandomHistoryWithStaleRead) {
       const int start = draw_integer(16);
       writes.push_back(make_write(id, start, start + draw_integer(6), kRanges[draw_integer(3)]));
       writes.back().is_successful = random.draw_bool(0.5);
+      writes.back().is_missable = true;
     }
     std::vector history = writes;
     bool has_stale_read = false;

@@ -31,6 +31,9 @@ class CopyMonitor : public StoreObserver {
   void record_acknowledgement(BlockAddress address, WriteId id, Duration start);
   void remove_volume(VolumeId volume);
   void check_all_blocks();
+  /// True if the write `id` (0 for zeros), started at `start`, was once stored but on no intact
+  /// disk of both `current` and the write set. Only those disks must answer before a partial write.
+  bool is_missable(BlockAddress address, WriteId id, Duration start) const;
 
   void exempt_disk(Uuid disk);
   /// From now on the disk holds nothing, unless a store opens it again.
@@ -55,6 +58,7 @@ class CopyMonitor : public StoreObserver {
     BlockValue value{};
     /// When a higher version was first acknowledged.
     Duration superseded_time;
+    bool is_missable = false;
   };
   struct BlockRecord {
     std::map<Version, WrittenVersion> versions = {{Version{}, {0s, {}, Duration::max()}}};
@@ -75,7 +79,8 @@ class CopyMonitor : public StoreObserver {
   static Version get_durable_version(const DiskContents& disk, BlockAddress address);
   void update_exempt_versions(DiskContents& disk);
   size_t count_copies(BlockAddress address, Version version, bool counts_exempt);
-  void check_block(BlockAddress address, const BlockRecord& block);
+  void mark_missable_versions(BlockAddress address, BlockRecord& block);
+  void check_block(BlockAddress address, BlockRecord& block);
 
   Simulator& simulator_;
   const MapState& map_;

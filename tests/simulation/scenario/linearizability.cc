@@ -84,7 +84,8 @@ class LinearizationSearch {
   bool try_write(size_t index, const BlockValue& base, const State& state,
                  const Frontier& frontier) {
     State next{apply_value(operations_[index], base)};
-    if (!operations_[index].is_successful && model_ == PartialWrites::read_then_write &&
+    if (!operations_[index].is_successful && operations_[index].is_missable &&
+        model_ == PartialWrites::read_then_write &&
         std::ranges::any_of(frontier.indices, [&](size_t other) {
           return other != index && is_partial_write(operations_[other]);
         })) {

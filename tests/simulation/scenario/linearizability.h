@@ -30,6 +30,8 @@ struct Operation {
   Duration end = Duration::max();
   /// Otherwise a read says nothing, and a write may or may not take effect.
   bool is_successful = false;
+  /// A write that a partial write could miss; see CopyMonitor::is_missable.
+  bool is_missable = false;
   /// Absent on a shared volume.
   std::optional<Attachment> attachment;
 };
@@ -39,7 +41,7 @@ std::string format_operation(const Operation& operation);
 enum class PartialWrites : uint8_t {
   atomic,
   /// A partial write reads the block at one instant and writes it at a later one. No successful
-  /// write comes in between, but an unsuccessful one can, and is then undone.
+  /// write comes in between, but an unsuccessful one that `is_missable` can, and is then undone.
   read_then_write,
 };
 

@@ -209,14 +209,17 @@ Task<Result<void>> Workload::execute_write(Session& session, uint64_t offset, ui
     }
     EVAC_CO_TRY(co_await session.handle->write(offset, data));
   }
-  const uint32_t extent_blocks = plan_.layout.extent_blocks;
-  for (uint32_t block = offset / kBlockSize; const Operation* operation : operations) {
-    monitor_.record_acknowledgement(
-        {{session.volume.record.id, block / extent_blocks}, block % extent_blocks},
-        operation->value[0], operation->start);
-    ++block;
+  for (size_t block = offset / kBlockSize; const Operation* operation : operations) {
+    monitor_.record_acknowledgement(get_address(session.volume, block++), operation->value[0],
+                                    operation->start);
   }
   co_return {};
+}
+
+BlockAddress Workload::get_address(const TestVolume& volume, size_t block) const {
+  const uint32_t extent_blocks = plan_.layout.extent_blocks;
+  return {{volume.record.id, static_cast<uint32_t>(block / extent_blocks)},
+          static_cast<uint32_t>(block % extent_blocks)};
 }
 
 Task<void> Workload::verify_volumes(Network& network) {
@@ -242,8 +245,13 @@ Task<void> Workload::verify_volumes(Network& network) {
 Result<void> Workload::check_histories(PartialWrites model) const {
   for (const TestVolume& volume : volumes_) {
     for (size_t block = 0; const std::deque<Operation>& history : volume.histories) {
-      if (const Result<void> result =
-              check_history({history.begin(), history.end()}, model, double_loss_times_);
+      std::vector<Operation> operations(history.begin(), history.end());
+      for (Operation& write : operations) {
+        write.is_missable =
+            write.is_write && !write.is_successful &&
+            monitor_.is_missable(get_address(volume, block), write.value[0], write.start);
+      }
+      if (const Result<void> result = check_history(operations, model, double_loss_times_);
           !result) {
         return make_error(ErrorCode::corrupt, "volume={} block={}: {}", volume.record.id, block,
                           result.error().message);

@@ -52,6 +52,7 @@ class Workload {
   Task<void> run_worker(const std::shared_ptr<Session>& latest_session, size_t client_index);
   Request draw_request(const TestVolume& volume, bool is_write);
   Task<Result<void>> execute_request(Session& session, Request request);
+  BlockAddress get_address(const TestVolume& volume, size_t block) const;
   void check_error(Session& session, const Request& request, const Error& error,
                    bool is_success_required);
   Task<Result<void>> execute_read(Session& session, uint64_t offset, uint64_t length,

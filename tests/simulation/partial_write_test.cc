@@ -1,0 +1,71 @@
+// A write that was never acknowledged can be read at any time, so a partial write must include it.
+
+#include "simulation/scripted_extent.h"
+
+namespace evac::simulation {
+namespace {
+
+class PartialWriteTest : public ScriptedExtentTest {
+ protected:
+  static Buffer make_patch() { return make_block(9).slice(0, 512); }
+};
+
+TEST_F(PartialWriteTest, IncludesWriteOfFormerWriterThatOneReplicaHolds) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await create_extent(client));
+    const DiskId holder = entry.current[0];
+    EVAC_CO_TRY(co_await write_block(client, holder, Generation{1}, 7));
+    const auto volume = EVAC_CO_TRY(co_await client.open_volume("volume"));
+    // A write to another block attaches the writer, so that the next one starts without delay.
+    EVAC_CO_TRY(co_await volume->write(kBlockSize, make_block(1)));
+    const auto pause_holder = [&]() -> Task<void> {
+      get_server(holder).pause_process();
+      co_await sleep_for(60ms);
+      get_server(holder).resume_process();
+    };
+    TaskScope pause;
+    pause.spawn(pause_holder());
+    co_await sleep_for(1ms);
+    EVAC_CO_TRY(co_await volume->write(0, make_patch()));
+    co_await pause.join();
+    EXPECT_EQ(EVAC_CO_TRY(co_await read_value(client)), 7);
+    co_return {};
+  });
+}
+
+TEST_F(PartialWriteTest, IncludesOwnFailedWriteThatNoReplicaHolds) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await create_extent(client));
+    const auto volume = EVAC_CO_TRY(co_await client.open_volume("volume"));
+    EVAC_CO_TRY(co_await volume->write(0, make_block(1)));
+    for (Machine& server : cluster.get_servers()) server.stop_process(StopKind::kill);
+    EXPECT_FALSE(co_await volume->write(0, make_block(7)));
+    for (Machine& server : cluster.get_servers()) server.start_process();
+    EVAC_CO_TRY(co_await volume->write(0, make_patch()));
+    EXPECT_EQ(EVAC_CO_TRY(co_await read_value(client)), 7);
+    co_return {};
+  });
+}
+
+TEST_F(PartialWriteTest, IgnoresOwnFailedWriteThatAnotherWriterHasReplaced) {
+  run_script([&](Network& network) -> Task<Result<void>> {
+    co_await sleep_for(kStartTime);
+    const VolumeClientOptions options{.controllers = cluster.get_controller_addresses()};
+    VolumeClient client(network, options);
+    VolumeClient other_client(network, options);
+    EVAC_CO_TRY(co_await create_extent(client));
+    const auto first = EVAC_CO_TRY(co_await client.open_volume("volume"));
+    const auto second = EVAC_CO_TRY(co_await other_client.open_volume("volume"));
+    const auto third = EVAC_CO_TRY(co_await client.open_volume("volume"));
+    for (Machine& server : cluster.get_servers()) server.stop_process(StopKind::kill);
+    EXPECT_FALSE(co_await first->write(0, make_block(7)));
+    for (Machine& server : cluster.get_servers()) server.start_process();
+    EVAC_CO_TRY(co_await second->write(0, make_block(2)));
+    EVAC_CO_TRY(co_await third->write(0, make_patch()));
+    EXPECT_EQ(EVAC_CO_TRY(co_await read_value(client)), 2);
+    co_return {};
+  });
+}
+
+}  // namespace
+}  // namespace evac::simulation
