@@ -41,7 +41,7 @@ inline start_write(r, E, w) {
    ((w) == 0 || issued_version[0] != 0 || VOLUME == WRITER_CHANGE))
 
 #define COUNTED_CURRENT(r, verified_rule) \
-  (HAS_RULE(verified_rule) -> rounds[r].verified : rounds[r].answered & CURRENT(r))
+  (CURRENT(r) & (HAS_RULE(verified_rule) -> rounds[r].verified : rounds[r].answered))
 
 #define IS_QUERY_COMPLETE(r) \
   (HAS_TWO(COUNTED_CURRENT(r, shared_query_verified)) && \
@@ -85,6 +85,7 @@ inline keep_holder(r, d) {
 inline choose_result(r, d) {
   rounds[r].version = rounds[r].versions[d];
   rounds[r].phase = writing_back;
+  rounds[r].is_partial = PARTIAL_READS && rounds[r].version > 0;
   REPORT_REACHED(rounds[r].epoch < map_epoch, stale_client_read);
   REPORT_REACHED(acknowledged_version > 0 && rounds[r].epoch == EPOCH_COUNT - 1, final_epoch_read);
   REPORT_REACHED(acknowledged_version > 0 && HAS_TWO(failed_disks & ABC) &&
@@ -94,6 +95,27 @@ inline choose_result(r, d) {
      FOR_EACH_DISK(keep_holder, r); normalize_revisions(); complete_operation(r)
   :: else -> end_round(r)
   fi
+}
+
+/* The reader of a part fetches the whole block, which can have a higher version by now. */
+inline refetch_block(r, d) {
+  admit_request(d, rounds[r].epoch, rounds[r].generation);
+  REPORT_REACHED(stored_version[d] > rounds[r].version, refetch_of_higher_version);
+  WHEN(stored_version[d] > rounds[r].version && HAS_RULE(refetch_recounts_holders),
+       discard_answers(r));
+  rounds[r].version = stored_version[d];
+  rounds[r].is_partial = false;
+  record_answer(r, d);
+  complete_operation(r)
+}
+
+#define IS_SEARCH_COMPLETE(r) \
+  (HAS_RULE(base_all_write_set) -> IS_WRITE_COMPLETE(r) : HAS_TWO(rounds[r].answered & CURRENT(r)))
+
+inline complete_search(r) {
+  highest_base = (AT_OR_BELOW(r, 0) == rounds[r].answered -> 0 : issued_version[0]);
+  REPORT_REACHED(highest_base > acknowledged_version, unacknowledged_base);
+  end_round(r)
 }
 
 /* A read that found the version of write `w`. Skipping the floor only adds behaviours. */
@@ -106,8 +128,15 @@ inline start_write_back(r, E, w) {
   rounds[r].version = issued_version[w]
 }
 
-#define IS_QUERY(r) (rounds[r].phase == reading || rounds[r].phase == querying)
-#define IS_UPDATE(r) (rounds[r].phase == writing || rounds[r].phase == writing_back)
+#define IS_QUERY(r) \
+  (rounds[r].phase == reading || rounds[r].phase == querying || rounds[r].phase == searching)
+#define IS_UPDATE(r) \
+  (rounds[r].phase == writing || \
+   rounds[r].phase == writing_back && !(rounds[r].is_partial && HAS_RULE(write_back_whole_block)))
+/* Only the search is modelled with the wait, so the other checks do not rely on it. */
+#define AWAITS_FENCED_WRITE(r, d) \
+  (rounds[r].phase == searching && HAS_RULE(base_waits_for_fenced_writes) && \
+   CONTAINS(rounds[0].admitted, d))
 #define CAN_ADMIT(r, d) \
   (CONTAINS(ACTIVE_MEMBERS(rounds[r].epoch), d) && ACCEPTS_EPOCH(d, rounds[r].epoch) && \
    !CONTAINS(rounds[r].admitted | rounds[r].answered, d))
@@ -115,6 +144,7 @@ inline start_write_back(r, E, w) {
   (rounds[r].phase == writing_back || ACCEPTS_WRITER(d, rounds[r].generation))
 
 inline complete_write(r, d) {
+  CHECK(whole_block, !rounds[r].is_partial || stored_version[d] >= rounds[r].version);
   store_version(d, rounds[r].version, HAS_RULE(write_if_newer));
   if
   :: ACCEPTS_GENERATION(r, d) || (SPLIT_WRITES && !HAS_RULE(generation_recheck)) ->
@@ -145,7 +175,11 @@ active [DISK_COUNT * CLIENT_COUNT] proctype serve_client() {
 #define CLIENT (_pid / DISK_COUNT % CLIENT_COUNT)
 end:
   do
-  :: d_step { IS_QUERY(CLIENT) && CAN_ADMIT(CLIENT, DISK) -> execute_query(CLIENT, DISK) }
+  :: d_step { IS_QUERY(CLIENT) && CAN_ADMIT(CLIENT, DISK) && !AWAITS_FENCED_WRITE(CLIENT, DISK) ->
+       execute_query(CLIENT, DISK) }
+  :: d_step { rounds[CLIENT].is_partial && CONTAINS(ACTIVE_MEMBERS(rounds[CLIENT].epoch), DISK) &&
+              ACCEPTS_EPOCH(DISK, rounds[CLIENT].epoch) && !CONTAINS(corrupt_disks, DISK) &&
+              stored_version[DISK] >= rounds[CLIENT].version -> refetch_block(CLIENT, DISK) }
   :: d_step { IS_QUERY(CLIENT) && CONTAINS(rounds[CLIENT].admitted, DISK) ->
        record_version(CLIENT, DISK) }
   :: d_step { IS_UPDATE(CLIENT) && CAN_ADMIT(CLIENT, DISK) -> execute_update(CLIENT, DISK) }
@@ -177,13 +211,18 @@ active [EPOCH_COUNT * CLIENT_COUNT] proctype run_client() {
   (rounds[CLIENT].phase == expected_phase && rounds[CLIENT].epoch == EPOCH)
 end:
   do
-  :: d_step { IS_IDLE(CLIENT) && EPOCH <= map_epoch && IS_WRITER(CLIENT) && CAN_START_WRITE(0) ->
+  :: d_step { IS_IDLE(CLIENT) && EPOCH <= map_epoch && IS_WRITER(CLIENT) && CAN_START_WRITE(0) &&
+              (!LATE_WRITES || EPOCH == EPOCH_COUNT - 1) ->
        start_write(CLIENT, EPOCH, 0) }
   :: d_step { IS_IDLE(CLIENT) && EPOCH <= map_epoch && IS_WRITER(CLIENT) && CAN_START_WRITE(1) ->
        start_write(CLIENT, EPOCH, 1) }
-  :: d_step { IS_IDLE(CLIENT) && EPOCH <= map_epoch && IS_READER(CLIENT) &&
+  :: d_step { IS_IDLE(CLIENT) && EPOCH <= map_epoch && IS_READER(CLIENT) && !BASE_SEARCH &&
+              (!LATE_WRITES || EPOCH == 0 && map_epoch < 2 && base_version == 255) &&
               CHECKS_READS && (COMPLETED_VERSION > 0 || QUERIES_EVERY_READ) ->
        start_operation(CLIENT, EPOCH, reading, (VOLUME == READ_MODIFY_WRITE)) }
+  :: d_step { IS_IDLE(CLIENT) && EPOCH <= map_epoch && IS_READER(CLIENT) && BASE_SEARCH &&
+              highest_base == 255 -> start_operation(CLIENT, EPOCH, searching, 1) }
+  :: d_step { IS_AT_EPOCH(searching) && IS_SEARCH_COMPLETE(CLIENT) -> complete_search(CLIENT) }
   :: d_step { IS_AT_EPOCH(querying) && IS_QUERY_COMPLETE(CLIENT) -> send_write(CLIENT) }
   :: d_step { IS_IDLE(CLIENT) && EPOCH <= map_epoch && CAN_WRITE_BACK(EPOCH, 0) ->
        start_write_back(CLIENT, EPOCH, 0) }

@@ -2,9 +2,6 @@
 
 byte restart_count;
 byte cold_start_count;
-byte rollback_count;
-byte failure_count;
-byte corruption_count;
 hidden byte disk_index;
 
 inline stop_shard(d) {
@@ -18,6 +15,7 @@ inline restart_shard(revision, d) {
   shard_start[d] = revision;
   peer_start[d] = (HAS_RULE(own_start_revision) -> revision : 0);
   view_epoch[d] = (HAS_RULE(start_revision) -> map_epoch : 0);
+  offered_disks = offered_disks & ~BIT(d);
   known_generation[d] = (HAS_RULE(generation_from_map) -> map_generation : 0);
   WHEN(HAS_RULE(start_unverified), verified_disks = verified_disks & ~BIT(d));
   WHEN(!HAS_RULE(durable_before_answer), stored_version[d] = 0)
@@ -63,7 +61,10 @@ end:
        roll_back_disk(DISK, issued_version[0]) }
   :: d_step { failure_count < FAILURES && IS_SERVED(DISK) ->
        failure_count++; stop_shard(DISK); failed_disks = failed_disks | BIT(DISK) }
-  :: d_step { corruption_count < CORRUPTIONS && stored_version[DISK] > 0 -> corrupt_block(DISK) }
+  :: d_step { !CORRUPTS_ALL && corruption_count < CORRUPTIONS && stored_version[DISK] > 0 ->
+       corrupt_block(DISK) }
+  :: d_step { CORRUPTS_ALL && corruption_count == 0 && DISK == 0 && acknowledged_version > 0 ->
+       corruption_count = CORRUPTIONS; corrupt_disks = HOLDERS }
   :: d_step { COUNT_DISKS(offline_disks) < OUTAGES && !CONTAINS(offline_disks, DISK) ->
        offline_disks = offline_disks | BIT(DISK) }
   od

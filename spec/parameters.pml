@@ -31,6 +31,11 @@
 #define WRITE_COUNT 1
 #endif
 
+/* Writes start only at the last epoch, and one read only at the first. */
+#ifndef LATE_WRITES
+#define LATE_WRITES 0
+#endif
+
 /* The second write is a trim. */
 #ifndef TRIM
 #define TRIM 0
@@ -39,6 +44,21 @@
 /* A replica admits and completes a write in separate steps. */
 #ifndef SPLIT_WRITES
 #define SPLIT_WRITES 0
+#endif
+
+/* A client can offer an entry to a replica whose view lags. */
+#ifndef OFFERS
+#define OFFERS 0
+#endif
+
+/* A read fetches part of the block, and the whole block only for a write-back. Needs REDUCE=0. */
+#ifndef PARTIAL_READS
+#define PARTIAL_READS 0
+#endif
+
+/* With READ_MODIFY_WRITE, the second writer searches for the highest version instead of reading. */
+#ifndef BASE_SEARCH
+#define BASE_SEARCH 0
 #endif
 
 /* 0 disables the reductions that concern reads and synchronizations. */
@@ -76,6 +96,16 @@
 #define OUTAGES 0
 #endif
 
+/* One step corrupts every copy, instead of one copy in each step. Needs CORRUPTIONS=3. */
+#ifndef CORRUPTS_ALL
+#define CORRUPTS_ALL 0
+#endif
+
+/* 0 if every outage ends before a synchronization stops waiting for the offline member. */
+#ifndef LONG_OUTAGES
+#define LONG_OUTAGES 1
+#endif
+
 /* A name from the list of rules below. */
 #ifndef REMOVED_RULE
 #define REMOVED_RULE no_rule
@@ -101,11 +131,14 @@ mtype:rule = {
   generation_recheck, shared_query, shared_query_verified, shared_query_next,
   write_all_three, write_two_current, write_one_epoch,
   read_two_answers, read_verified_only, read_floor, read_two_current, read_two_next,
-  unwritten_two_next, read_one_epoch,
+  unwritten_two_next, read_one_epoch, write_back_whole_block, refetch_recounts_holders,
+  base_all_write_set, base_waits_for_fenced_writes,
+  offer_above_view, offer_no_cutover, offer_keeps_majority,
   synchronize_all_next, cutover_same_epoch, retain_former_next,
   quorum_two_answers, quorum_verified_only, union_all_copy_sets, union_one_missing,
-  union_missing_recorded, copy_if_newer, copy_floor,
-  start_revision, start_unverified, peer_start_revision, own_start_revision
+  union_missing_recorded, union_waits_for_offline, copy_if_newer, copy_floor,
+  unreadable_all_members, unreadable_all_copy_sets, lost_keeps_version,
+  report_all_members, start_revision, start_unverified, peer_start_revision, own_start_revision
 };
 #define HAS_RULE(name) (REMOVED_RULE != name)
 

@@ -2,7 +2,8 @@
 
 mtype:property = {
   all_properties, no_property,
-  copy_count, no_stale_read, no_inversion, write_order, abandoned_write, no_lost_update
+  copy_count, no_stale_read, no_inversion, write_order, abandoned_write, no_lost_update,
+  no_undone_write, whole_block, intact_copy
 };
 
 #define IS_CHECKED(name) \
@@ -12,11 +13,16 @@ mtype:property = {
 byte acknowledged_version;  /* the highest one */
 byte returned_version;      /* the highest one that a read returned, if it is above that */
 byte base_version = 255;    /* the lowest one on which the second writer bases a partial write */
+byte highest_base = 255;    /* the same, if it has searched for the highest version */
+byte rollback_count;
+byte failure_count;
+byte corruption_count;
 
 #define COMPLETED_VERSION MAX(acknowledged_version, returned_version)
 #define TRACKS_READS (IS_CHECKED(no_inversion) || (IS_CHECKED(write_order) && WRITE_COUNT > 1))
 #define CHECKS_READS \
-  (IS_CHECKED(no_stale_read) || IS_CHECKED(no_inversion) || IS_CHECKED(no_lost_update))
+  (IS_CHECKED(no_stale_read) || IS_CHECKED(no_inversion) || IS_CHECKED(no_lost_update) || \
+   IS_CHECKED(whole_block))
 
 inline record_operation_start(r) {
   rounds[r].acknowledged_at_start = acknowledged_version;
@@ -52,13 +58,24 @@ inline check_write(r) {
   WHEN(returned_version <= acknowledged_version, returned_version = 0)
 }
 
-#define DAMAGED_DISKS (failed_disks | corrupt_disks | rolled_back_disks)
+/* The members that `health` does not count as copies. */
+#define DAMAGED_DISKS \
+  (failed_disks | corrupt_disks | \
+   rolled_back_disks & (HAS_RULE(report_all_members) -> 255 : entry[map_epoch].current))
 #define HOLDERS SELECT_DISKS(stored_version, >= acknowledged_version)
 
 /* Three members hold the acknowledged version or a higher one, less one for each damaged member. */
 #define HAS_ENOUGH_COPIES (COUNT_DISKS(MEMBERS(map_epoch) & (HOLDERS | DAMAGED_DISKS)) >= 3)
 
+#define HAS_INTACT_COPY ((MEMBERS(map_epoch) & HOLDERS & ~failed_disks & ~corrupt_disks) != 0)
+#define HAS_WRITE_ABOVE_BASE \
+  ((MEMBERS(map_epoch) & SELECT_DISKS(stored_version, > highest_base)) != 0)
+
 #define INVARIANT_STEPS \
+  :: d_step { IS_CHECKED(intact_copy) && acknowledged_version > 0 && !HAS_INTACT_COPY && \
+              rollback_count + failure_count + corruption_count < 3 -> CHECK(intact_copy, false) } \
+  :: d_step { IS_CHECKED(no_undone_write) && HAS_WRITE_ABOVE_BASE -> \
+       CHECK(no_undone_write, false) } \
   :: d_step { IS_CHECKED(copy_count) && !HAS_ENOUGH_COPIES -> CHECK(copy_count, false) } \
   :: d_step { IS_CHECKED(no_lost_update) && acknowledged_version > base_version -> \
        CHECK(no_lost_update, false) }

@@ -5,6 +5,7 @@ byte view_epoch[MAXIMUM_DISK_COUNT];
 byte known_generation[MAXIMUM_DISK_COUNT];
 byte verified_disks = ABC;
 byte corrupt_disks;
+byte offered_disks;      /* whose `view_epoch` comes from an offer, not from the map */
 byte rolled_back_disks;  /* until synchronized; for the properties only */
 
 byte issued_version[2];  /* of each write; 0 before it is sent */
@@ -21,13 +22,16 @@ byte issued_version[2];  /* of each write; 0 before it is sent */
 
 /* A view advances only as far as a step needs. A newer one could only refuse more requests. */
 inline advance_view(d, E) {
-  view_epoch[d] = MAX(view_epoch[d], E);
+  WHEN(E >= view_epoch[d], view_epoch[d] = E; offered_disks = offered_disks & ~BIT(d));
   WHEN(HAS_RULE(generation_from_map),
        known_generation[d] = MAX(known_generation[d], entry[E].generation))
 }
 
+#define HAS_OFFER(d, E) (CONTAINS(offered_disks, d) && view_epoch[d] == (E))
+
 inline admit_request(d, E, sender_generation) {
-  WHEN(HAS_RULE(wait_for_view) || !CONTAINS(MEMBERS(view_epoch[d]), d), advance_view(d, E));
+  WHEN(!HAS_OFFER(d, E) && (HAS_RULE(wait_for_view) || !CONTAINS(MEMBERS(view_epoch[d]), d)),
+       advance_view(d, E));
   WHEN(HAS_RULE(generation_from_requests),
        known_generation[d] = MAX(known_generation[d], sender_generation))
 }
@@ -60,7 +64,8 @@ inline record_answer(r, d) {
 inline record_version(r, d) {
   record_answer(r, d);
   rounds[r].versions[d] = stored_version[d];
-  rounds[r].verified = rounds[r].verified & ~BIT(d) | verified_disks & BIT(d) & CURRENT(r);
+  rounds[r].verified = rounds[r].verified & ~BIT(d) |
+                       verified_disks & BIT(d) & (CORRUPTIONS > 0 -> 255 : CURRENT(r));
   rounds[r].corrupt = rounds[r].corrupt & ~BIT(d) | corrupt_disks & BIT(d)
 }
 
@@ -107,6 +112,14 @@ inline free_extent(d, E) {
               SELECT_DISKS(stored_version, == issued_version[w]) != 0 -> \
        admit_request(d, E, 0); store_version(d, issued_version[w], true) }
 
+/* An offer brings the entry without the volume's generation. */
+#define CAN_ACCEPT_OFFER(d, E) \
+  (OFFERS && (E) <= map_epoch && IS_SERVED(d) && CONTAINS(ACTIVE_MEMBERS(E), d) && \
+   (CONTAINS(MEMBERS(view_epoch[d]), d) \
+      -> (E) > view_epoch[d] && (HAS_TWO(entry[E].current & entry[view_epoch[d]].current) || \
+                                 !HAS_RULE(offer_keeps_majority)) \
+       : (E) > view_epoch[d] || !HAS_RULE(offer_above_view)))
+
 active [DISK_COUNT * EPOCH_COUNT] proctype run_replica() {
 #define EPOCH (_pid / DISK_COUNT % EPOCH_COUNT)
 end:
@@ -118,6 +131,10 @@ end:
   :: d_step { view_epoch[DISK] < EPOCH && EPOCH <= map_epoch && IS_SERVED(DISK) &&
               CONTAINS(KEPT_DISKS(view_epoch[DISK]), DISK) && !CONTAINS(KEPT_DISKS(EPOCH), DISK) ->
        free_extent(DISK, EPOCH) }
+  :: d_step { CAN_ACCEPT_OFFER(DISK, EPOCH) ->
+       REPORT_REACHED(true, accepted_offer);
+       REPORT_REACHED(CONTAINS(entry[EPOCH].current & ~ABC, DISK), offered_cutover);
+       view_epoch[DISK] = EPOCH; offered_disks = offered_disks | BIT(DISK) }
   od
 #undef EPOCH
 }

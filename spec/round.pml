@@ -8,7 +8,7 @@
 #define CLIENT_COUNT 1
 #endif
 
-mtype:phase = { reading, writing_back, querying, writing, synchronizing };
+mtype:phase = { reading, writing_back, querying, searching, writing, synchronizing };
 
 typedef Round {
   mtype:phase phase;    /* 0 if idle */
@@ -16,6 +16,7 @@ typedef Round {
   byte subject;         /* the index of the write, or the disk that synchronizes */
   byte generation;      /* of the sender */
   byte version;         /* that is written or written back */
+  bool is_partial;      /* the reader has only a part of that version's data */
   byte admitted;        /* disks that passed the fence and have not answered */
   byte answered;
   byte verified;        /* subset of `answered` */
@@ -101,6 +102,7 @@ inline end_round(r) {
   rounds[r].subject = 0;
   rounds[r].generation = 0;
   rounds[r].version = 0;
+  rounds[r].is_partial = false;
   rounds[r].acknowledged_at_start = 0;
   rounds[r].returned_at_start = 0
 }

@@ -19,6 +19,8 @@
    (!HAS_RULE(union_all_copy_sets) || \
     (IS_COVERED(r, NEXT(r)) && IS_COVERED(r, entry[rounds[r].epoch].retained[0]) && \
      IS_COVERED(r, entry[rounds[r].epoch].retained[1]))) && \
+   (LONG_OUTAGES || !HAS_RULE(union_waits_for_offline) || \
+    (MISSING(r, CURRENT(r)) & offline_disks & ~failed_disks) == 0) && \
    (CONTAINS_ALL(failed_disks | offline_disks, MISSING(r, UNION_MEMBERS(r))) || \
     !HAS_RULE(union_missing_recorded)))
 
@@ -28,9 +30,26 @@
 #define IS_HIGHEST_READABLE(r, V) \
   (!(IS_BETTER_SOURCE(r, V, 0) || IS_BETTER_SOURCE(r, V, 1) || IS_BETTER_SOURCE(r, V, 2) || \
      IS_BETTER_SOURCE(r, V, 3) || IS_BETTER_SOURCE(r, V, 4)))
+#define IS_EXHAUSTIVE(r) \
+  (CONTAINS_ALL(failed_disks, MISSING(r, MEMBERS(rounds[r].epoch))) || \
+   !HAS_RULE(unreadable_all_members))
+/* `set` has saved no version above those that the disks of `low` reported. */
+#define BOUNDS_SET(r, low, set) \
+  ((set) == 0 || ((low) & (set)) != 0 && \
+   (HAS_TWO((low) & (set)) || ((low) & (set) & rounds[r].verified) != 0 || \
+    !HAS_TWO(rounds[r].answered & (set))))
+#define BOUNDS_COPY_SETS(r, low) \
+  (BOUNDS_SET(r, low, CURRENT(r)) && \
+   (!HAS_RULE(unreadable_all_copy_sets) || \
+    BOUNDS_SET(r, low, NEXT(r)) && BOUNDS_SET(r, low, entry[rounds[r].epoch].retained[0]) && \
+    BOUNDS_SET(r, low, entry[rounds[r].epoch].retained[1])))
+#if CORRUPTIONS > 0
+#define REACHES_EXHAUSTIVE_FLOOR(r, V) (IS_EXHAUSTIVE(r) && BOUNDS_COPY_SETS(r, AT_OR_BELOW(r, V)))
+#else
+#define REACHES_EXHAUSTIVE_FLOOR(r, V) false
+#endif
 #define REACHES_COPY_FLOOR(r, V) \
-  (HAS_QUORUM(r) -> REACHES_FLOOR(r, V, QUORUM_VOTERS(r)) \
-                  : NEXT(r) == 0 && MISSING(r, CURRENT(r)) == 0 && REACHES_FLOOR(r, V, CURRENT(r)))
+  (REACHES_FLOOR(r, V, QUORUM_VOTERS(r)) || REACHES_EXHAUSTIVE_FLOOR(r, V))
 #define IS_SUFFICIENT(r, V) \
   (AT_OR_BELOW(r, V) == rounds[r].answered || \
    (IS_HIGHEST_READABLE(r, V) && (REACHES_COPY_FLOOR(r, V) || !HAS_RULE(copy_floor))))
@@ -53,10 +72,18 @@
       HAS_EARLIER_WRITE(CLIENT_COUNT - 1, d, rounds[r].epoch))))
 
 inline start_synchronization(r, d) {
-  advance_view(d, map_epoch);
+  WHEN(HAS_RULE(offer_no_cutover) || !HAS_OFFER(d, map_epoch), advance_view(d, map_epoch));
   rounds[r].phase = synchronizing;
   rounds[r].subject = d;
   rounds[r].epoch = map_epoch
+}
+
+inline complete_synchronization(r) {
+  verified_disks = verified_disks | BIT(rounds[r].subject);
+  rolled_back_disks = rolled_back_disks & ~BIT(rounds[r].subject);
+  WHEN(rounds[r].epoch == map_epoch,
+       synchronized_disks = synchronized_disks | BIT(rounds[r].subject) & NEXT(r));
+  end_round(r)
 }
 
 inline copy_block(r, source) {
@@ -65,11 +92,25 @@ inline copy_block(r, source) {
   REPORT_REACHED(rounds[r].version > 0 && !HAS_QUORUM(r), union_copy);
   REPORT_REACHED(AT_OR_BELOW(r, rounds[r].version) != rounds[r].answered, lower_version_copy);
   store_version(rounds[r].subject, rounds[r].version, HAS_RULE(copy_if_newer));
-  verified_disks = verified_disks | BIT(rounds[r].subject);
-  rolled_back_disks = rolled_back_disks & ~BIT(rounds[r].subject);
-  WHEN(rounds[r].epoch == map_epoch,
-       synchronized_disks = synchronized_disks | BIT(rounds[r].subject) & NEXT(r));
-  end_round(r)
+  complete_synchronization(r)
+}
+
+/* The bounds of the searches leave one version, so it is lost if no table shows it intact. */
+#define IS_LOST(r, d) \
+  ((HAS_QUORUM(r) || HAS_UNION(r)) && IS_EXHAUSTIVE(r) && CONTAINS(rounds[r].corrupt, d) && \
+   CONTAINS_ALL(rounds[r].corrupt | AT_OR_BELOW(r, 0), rounds[r].answered) && \
+   !REACHES_COPY_FLOOR(r, 0))
+
+inline store_lost_block(r, source) {
+  REPORT_REACHED(true, lost_block);
+  if
+  :: HAS_RULE(lost_keeps_version) &&
+     stored_version[rounds[r].subject] < rounds[r].versions[source] ->
+     stored_version[rounds[r].subject] = rounds[r].versions[source];
+     corrupt_disks = corrupt_disks | BIT(rounds[r].subject)
+  :: else
+  fi;
+  complete_synchronization(r)
 }
 
 /* Reduction: unless a source can become unreadable, the copy follows the last table at once. */
@@ -105,6 +146,9 @@ end:
   :: d_step { IS_RUNNING && CAN_RETURN_TABLE(ROUND, DISK) -> return_table(ROUND, DISK) }
   :: d_step { IS_RUNNING && !COPIES_AT_ONCE && CAN_COPY_FROM(ROUND, DISK) ->
        copy_block(ROUND, DISK) }
+#if CORRUPTIONS > 1
+  :: d_step { IS_RUNNING && IS_LOST(ROUND, DISK) -> store_lost_block(ROUND, DISK) }
+#endif
   :: d_step { IS_RUNNING && rounds[ROUND].subject == DISK -> end_round(ROUND) }
   od
 #undef ROUND
