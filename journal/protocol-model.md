@@ -26,6 +26,18 @@ By reasoning, not by a search: a former writer is fenced only where the new gene
 arrived. If the new writer's first write is still in flight, a later write of the former writer can
 be acknowledged and then overwritten by it. That history is linearizable.
 
+## Offers, partial reads and unreadable blocks
+
+An offer was first argued to be just a view that advances. But a view also brings the volume's
+generation, and an offer does not. Modelled separately, it has a counterexample that the
+implementation did not exclude: an offered cutover replaces the two members that the new writer's
+read has fenced, the former writer gets an acknowledgement from the new members, and the delayed
+partial write overwrites it. Replicas now refuse such an offer (`offer_keeps_majority`).
+
+The searches with offers and two clients did not end within three minutes. `LATE_WRITES` restricts
+them to the order that matters. Likewise `CORRUPTS_ALL` takes the search with three corrupt copies
+from 2,681,393 states to 391,517; the full one is in the deep tier.
+
 ## State space
 
 Measured for one move on four disks with one write.

@@ -32,11 +32,8 @@ and 100,001 to 116,000 passed on f04087c.
 
 ## Open
 
-- **A partial write can undo an unacknowledged write** that a concurrent read returned, in 21 of
-  30,000 runs. It needs that write on too few replicas for the base read to see it. Refusing
-  write-backs below a promised version would block reads whenever one replica is down, and copies
-  would have to obey the promise too; that is consensus. No acknowledged write is affected. The
-  checker tries the atomic model first, then one with exactly this exception, and counts the runs.
+- **A partial write can undo an unacknowledged write** that a concurrent read returned, at first in 21
+  of 30,000 runs. [partial-writes.md](partial-writes.md) has the fix and the case that remains.
 - **A delayed duplicate of a volume creation** can apparently create the volume again, empty, after
   its deletion, if the sender keeps its connections open. Two of 5,000 runs read zeros through the
   name of a deleted volume. The map now remembers the creation ids of the last 1,024 deleted
@@ -96,17 +93,20 @@ Random seeds never lose the map. Reading the recovery code found five bugs, each
 | A read beyond the recovered size of a grown volume repeated its lookup forever | A lookup of the entry itself follows, and reports `not_found` |
 | A draining disk got its `drained` event from a restored map without entries | No such event before the reconciliation |
 
-Open: if every copy of one block is corrupt or lost, no new member can synchronize that extent.
-Together with two failed disks, the other blocks of the extent then stay unavailable. This follows
-from reading `Synchronization::run`, and has no test.
+A block without an intact copy stopped every synchronization of its extent; see
+[unreadable-blocks.md](unreadable-blocks.md).
 
 ## 100,000 seeds
 
 Seeds 1 to 100,000 ran on `8c3ed1e`: 130 million requests, 1.97 million cutovers, 22,147 CPU seconds.
-Three failed, and none is fixed. The checks are unchanged. The causes below are read from the traces.
+Three failed. Each has a test in `synchronization_test.cc` and a planted bug that undoes its fix.
 
-| Seed | Failure | Cause |
-|---|---|---|
-| 37625 | A read returned zeros after an earlier read had returned data | The write was never acknowledged and had reached two replicas. One was rolled back, and it was verified by the union rule while the other was down. The model shows the same for a rollback plus an offline member. |
-| 59222 | Two copies of an acknowledged write while the cluster counted as healthy | A target was rolled back after it had synchronized, and the cutover committed 1.4 s later. An unverified member of `next` is not reported as degraded, so `health` was `ok` before the cutover made it current. |
-| 26762 | A read failed with "no replica has an intact copy" | Not analysed |
+| Seed | Failure | Cause | Fix |
+|---|---|---|---|
+| 37625 | A read returned zeros after an earlier read had returned data | An unacknowledged write was on two replicas. One was rolled back and verified by the union rule while the other was offline. | [The union rule waits](rollback-limits.md) |
+| 59222 | Two copies of an acknowledged write after the cluster had counted as healthy | A target was rolled back between its synchronization and the cutover. Only members of `current` were reported as degraded. | Every restarted member is reported and synchronizes by itself |
+| 26762 | A read failed with "no replica has an intact copy" | A corrupt, unacknowledged write set the floor and kept a restarted replica unverified | [A lower floor](unreadable-blocks.md) |
+
+For 59222, a cutover that is conditional on the targets' registrations was rejected. Writes that are
+acknowledged during a transition have their third copy on the target, so its rollback matters
+without any cutover, and for as long as the evacuation is paused.
