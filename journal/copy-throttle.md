@@ -60,20 +60,70 @@ slower. On a quiet machine, feedback costs the storm little (15.2 against 14.4 t
   28 MB/s). The floor is now 16 MB/s, and batches shrink with the rate. The two changes were not
   measured separately.
 
+## Slow start, back-off and pacing
+
+The first loop started at up to 24 MB/s per disk, which is 480 MB/s for a server, and lowered the
+rate by at most 45% per window. Where links were slower, the drain was over before it had reacted
+([large-cluster.md](large-cluster.md)). The present one differs in five ways:
+
+- **The start is bounded per server,** and a slow start follows. The reverted trial ended its slow
+  start at the first window with more than 1% slow samples, which with 50 samples is one. This one
+  needs two standard errors, and grows by at least 1.25 until then.
+- **Strong evidence cuts the rate within one tick.** A ceiling of 70% then holds until the excess of
+  slow samples is repaid. A link has a cliff, and every overshoot costs seconds of the 1% budget. A
+  stall that the copies did not cause costs only 30% of the rate.
+- **One queue per shard spaces the batches,** where each disk used to start with no debt.
+- **Batches shrink with the rate.** 4 MiB occupy a link of 100 MB/s for 40 ms, so even a few of them
+  exceed the 6 ms that p99 may rise.
+- **A drop of the load is checked every 300 ms, also in a probe,** and ends the probe.
+
+**Measured** on 20 servers of 20 `hdd` disks on separate machines with about 100 MB/s each, at 11,000
+operations a second; 13 disks with 1.2 GB were drained. Each cell is the range over the four client
+machines. The changes were not measured separately.
+
+| Loop | Drain | p99 before, read / write | p99 ratio, read / write |
+|---|---|---|---|
+| First (one client machine, one run) | 2.4 s | 37 / 51 ms | 3.2 / 5.8 |
+| **Present** | 4.5 s | 33-40 / 43-58 ms | 1.18-1.20 / 1.22-1.37 |
+| | 3.1 s | 33-50 / 44-65 ms | 0.84-1.32 / 0.88-1.56 |
+| | 2.9 s | 36-45 / 48-60 ms | 0.91-1.23 / 0.92-1.22 |
+
+The first loop's other drains ended within 2 s, which the script could not evaluate. In all runs the
+unthrottled exposed moves took the first 0.6 to 1.2 s, and most slow requests fell in the first 2 s.
+
+What went wrong on the way:
+
+- **Batches that shrank from 14 MB/s down trapped the loop.** Half the batch at half the rate is the
+  same number of seeks, so latency did not fall with the rate: 31 disks copied 11.9 MB/s each at
+  1.20. With full batches from 7 MB/s on, and the shorter first piece of
+  [io-scheduling.md](io-scheduling.md), they copied 16.8 MB/s at 1.20 (one run each).
+- **The limit followed the busiest disk** and rose to 110 MB/s while the mean was 18, so a first
+  back-off would have changed nothing. It now follows a mean that is weighted by the rates.
+- **An extent that became exposed waited behind throttled batches,** because its running job had
+  queued for the window of its old priority. At the lowest rate, 116 exposed extents took 17 s. Such
+  a job is now restarted.
+- **Recurring exposed moves undid every back-off,** since each end restored the earlier rate.
+- **A baseline from 300 ms underestimated write p99** and ended the slow start in 1 of 10 seeds of the
+  unit test's model. Below 500 samples, the loop now waits for the probe.
+
+Pacing on the copies' own queueing delay was not built. A fetch also waits behind clients at its
+source disk, for 0 to 200 ms, so the delay needs separate probe messages. It would be the only
+protection against unthrottled moves.
+
 ## Known weaknesses
 
-- The only 12 s storm on 120 disks had a ratio of 1.55 / 1.62 and still copied 14 MB/s per disk. Its
-  host was contended. Whether the cause is that, the unthrottled exposed moves or a slow loop is open.
-- Copies in progress take up to a second to finish on a rotational disk, so a strong overload is
-  answered several times before the first answer shows. On a machine whose CPUs were oversubscribed,
-  the rate fell tenfold within 2 s and the drain ended before it had recovered.
+- Repair and exposed moves can saturate a link or a CPU. With 136 disks on 6 cores, client p99 was
+  1 to 2 s while they ran.
+- On rotational disks the ratio is about 1.2 at full speed, close to the loop's aim of 1.21. A baseline
+  that is estimated low therefore costs rate.
 - A baseline that changes within seconds, such as that of a device shared with compilers, cannot be
   followed. The rate then stays near the floor.
 
-## Storm runs before the final ones
+## Storm runs with the first loop
 
 The first three had about two thirds of the cold data moved beforehand, by a bug of the benchmark.
-Across these and the three runs in `docs/evacuation.md`, the ratio was missed exactly when the
+Across these and three more (15.1 MB/s at 1.96 / 2.21, 17.1 at 1.20 / 1.16, 17.0 at
+1.19 / 1.12), the ratio was missed exactly when the
 virtual CPUs waited longest for their host: 119 s (last row) and 249 s, against 3 to 67 s. So the
 loop reacts too slowly to a bottleneck that appears with the drain; the network on separate machines
 showed the same.

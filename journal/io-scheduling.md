@@ -43,6 +43,24 @@ Each rule removed by itself, with 136 KiB pieces (24.8 MB/s with all of them):
 
 One stream alone reaches 23.6 MB/s, so the copier needs little concurrency per disk.
 
+## The first piece after a client
+
+The request that returns to a stream pays a seek, so a client that arrives then waits up to 9.8 ms.
+With one slot in that request it waits up to 8.5 ms. Simulated as above, one run each:
+
+| Extents | First piece | Copy MB/s | Read p99 ms | Write p99 ms |
+|---|---|---|---|---|
+| 4 MiB | 272 KiB | 24.9 | 31.5 | 39.8 |
+| | **68 KiB** | 24.6 | 30.5 | 38.2 |
+| 16 MiB | 272 KiB | 25.3 | 30.4 | 36.8 |
+| | **68 KiB** | 24.9 | 30.3 | 35.8 |
+
+## Simulated against measured
+
+In real processes (31 disks, 16 to 19 MB/s each, two runs), the modelled disks were busy 81 to 82% of
+the time. Gaps between the pieces of a stream took 3.5%, and the rest had no batch queued. Eight moves
+per disk instead of four did not change that.
+
 ## Floor
 
 Strict priority starves copies under client saturation. After 200 ms without a background request,
