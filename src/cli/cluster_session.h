@@ -24,15 +24,14 @@ class ClusterSession {
 
   /// Repeats the request for at most 10 s while the shard gives a retry hint.
   template <typename Request>
-  Result<typename Request::Response> call_shard(const std::string& address,
-                                                const Request& request) {
+  Task<Result<typename Request::Response>> call_shard(std::string address, Request request) {
     const TimePoint deadline = get_now() + 10s;
     while (true) {
-      auto response = loop_.run(connections_.get_client(address).call(request));
+      auto response = co_await connections_.get_client(address).call(request);
       if (response || response.error().code != ErrorCode::retry || get_now() > deadline) {
-        return response;
+        co_return response;
       }
-      wait_for(100ms);
+      co_await sleep_for(100ms);
     }
   }
 

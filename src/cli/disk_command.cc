@@ -213,7 +213,8 @@ Result<void> add_disk(Invocation& invocation, ClusterSession& session, AddOption
   if (options.address.empty()) {
     options.address = EVAC_TRY(select_shard(session, options.server, addresses));
   }
-  const auto response = session.call_shard(options.address, options.request);
+  const auto response =
+      session.get_loop().run(session.call_shard(options.address, options.request));
   if (!response) {
     return make_error(response.error().code, "cannot add {} to server {}: {}", options.request.path,
                       options.server, response.error().message);

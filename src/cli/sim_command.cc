@@ -11,27 +11,30 @@ struct SimOptions {
   FaultInjection faults;
 };
 
-/// Continues after a failure, so that one stopped server does not hide the other disks.
+Task<Result<void>> inject_disk_faults(ClusterSession& session, DiskRecord disk,
+                                      FaultInjection faults) {
+  if (disk.is_lost()) co_return {};  // A dead disk stays dead, whatever is injected.
+  const auto response =
+      co_await session.call_shard(disk.address, InjectFaultsRequest{disk.id, faults});
+  if (response) co_return {};
+  co_return make_error(response.error().code, "cannot change the faults of {} on server {}: {}",
+                       disk.id, disk.server, response.error().message);
+}
+
+/// Changes all disks concurrently, so that one stopped server does not affect the other disks.
 Result<void> inject_faults(Invocation& invocation, ClusterSession& session,
                            const SimOptions& options) {
-  Result<void> status;
+  std::vector<Task<Result<void>>> injections;
   Json changed_ids = Json::array();
   for (const DiskSummary& disk : EVAC_TRY(session.find_disks(options.disk_ids))) {
-    const DiskRecord& record = disk.record;
-    // A dead disk stays dead, whatever is injected.
-    const auto response =
-        record.is_lost()
-            ? EmptyResponse{}
-            : session.call_shard(record.address, InjectFaultsRequest{record.id, options.faults});
-    if (response) {
-      changed_ids.push_back(fmt::format("{}", record.id));
-    } else if (status) {
-      status = make_error(response.error().code, "cannot change the faults of {} on server {}: {}",
-                          record.id, record.server, response.error().message);
-    }
+    injections.push_back(inject_disk_faults(session, disk.record, options.faults));
+    changed_ids.push_back(fmt::format("{}", disk.record.id));
   }
-  if (status) print_result(invocation, {{"disks", changed_ids}}, "");
-  return status;
+  for (const Result<void>& result : session.get_loop().run(wait_for_all(std::move(injections)))) {
+    if (!result) return result;
+  }
+  print_result(invocation, {{"disks", changed_ids}}, "");
+  return {};
 }
 
 Result<void> inject_errors(Invocation& invocation, ClusterSession& session,

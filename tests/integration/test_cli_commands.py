@@ -133,6 +133,15 @@ def test_wait_shows_the_rate_of_a_repair(start_cluster):
         assert re.search(r"100% 8/8 extents, [\d.]+ [KM]iB/s", process.stderr.read())
 
 
+def test_fault_injection_changes_the_other_disks_when_one_server_is_stopped(cluster):
+    stopped_id = cluster.list_disk_ids("storage-1")[0]
+    running_id = cluster.list_disk_ids("storage-2")[0]
+    cluster.kill_processes("storage-1")
+    result = cluster.run("sim", "fail", stopped_id, running_id, expected_status=1)
+    assert f"cannot change the faults of {stopped_id} on server storage-1" in result.stderr
+    cluster.wait_for_disk_state(running_id, "failed")
+
+
 def test_external_risk_starts_a_drain_and_is_explained(cluster):
     cluster.run("disk", "set-risk", "disk-1", "0.95")
     cluster.wait_for_disk_state("disk-1", "drained")
