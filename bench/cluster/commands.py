@@ -1,11 +1,15 @@
 """Runs `evac`, which is found through PATH and selects its cluster through EVAC_CLUSTER."""
 
 import json
+import statistics
 import subprocess
 from pathlib import Path
 from typing import Any
 
 JsonObject = dict[str, Any]
+
+BLOCK_SIZE = 64 << 10
+READ_SHARE = 250_000 / 330_000
 
 
 def run_evac(*arguments: object) -> str:
@@ -15,6 +19,11 @@ def run_evac(*arguments: object) -> str:
 
 def query_evac(*arguments: object) -> Any:
     return json.loads(run_evac(*arguments, "--json"))
+
+
+def summarize_latencies(values_ms: list[int]) -> JsonObject:
+    quantiles = statistics.quantiles(values_ms, n=100, method="inclusive")
+    return {"p50": quantiles[49], "p99": quantiles[98], "max": max(values_ms)}
 
 
 def append_record(path: Path, record: JsonObject) -> None:

@@ -62,7 +62,7 @@ def make_configs(arguments: argparse.Namespace) -> dict[str, dict[str, object]]:
             "listen": format_address(CONTROLLER_OFFSET),
             "etcd": [member["client"] for member in members],
             "extent_size": arguments.extent_size,
-            "initial_settings": {"grace_period": "10s", "rebalancing": False},
+            "initial_settings": {"rebalancing": False},
         },
         "storage": {
             "rack": f"rack-{arguments.index % arguments.rack_count}",

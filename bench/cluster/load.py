@@ -3,24 +3,22 @@
 
 `evac bench` drives the machine's volumes through the library. Beside it, tests/history records the
 operations on one more volume through the gateway. The exit status is 1 if any check fails.
+SIGTERM ends a phase with its reports.
 """
 
 import argparse
 import gzip
 import json
+import signal
 import subprocess
 import sys
 from pathlib import Path
 
-from commands import run_evac
+from commands import READ_SHARE, run_evac
 
-# 250,000 reads and 80,000 writes a second on 600 servers.
-OPERATIONS_PER_SERVER = 550
-READ_SHARE = 250 / 330
-VOLUMES_PER_SERVER = 2
-HISTORY_BLOCK_COUNT = 2048
+HISTORY_BLOCK_COUNT = 512
 HISTORY_CLIENT_COUNT = 4
-PHASES = ("prefill", "mixed", "saturate", "verify")
+PHASES = ("prefill", "mixed", "verify", "overload")
 TESTS_DIRECTORY = Path(__file__).resolve().parents[2] / "tests"
 
 
@@ -33,35 +31,41 @@ def parse_arguments() -> argparse.Namespace:
     add("--index", type=int, required=True, help="among the client machines, from 0")
     add("--output-directory", type=Path, required=True, help="for the reports")
     add("--state-directory", type=Path, required=True, help="for the histories and bench's state")
-    add("--server-count", type=int, default=10, help="servers whose load this machine generates")
+    add("--rate", type=int, default=1100, help="operations a second; the reference is 550 a server")
+    add("--volume-count", type=int, default=4)
     add("--volume-size", default="600MiB")
-    add("--thread-count", type=int, default=4)
-    add("--duration", type=int, default=120, help="seconds of the phases mixed and saturate")
+    add("--thread-count", type=int, default=1)
+    add("--duration", type=int, default=120, help="seconds of the phases mixed and overload")
     return parser.parse_args()
 
 
-def run_bench(arguments: argparse.Namespace) -> bool:
+def start_bench(arguments: argparse.Namespace) -> subprocess.Popen[bytes]:
     phase_flags = {
-        "prefill": ["--mode=prefill", "--request-size=1MiB", "--queue-depth=2"],
-        "mixed": [f"--rate={OPERATIONS_PER_SERVER * arguments.server_count}"],
-        "saturate": ["--pattern=uniform", "--queue-depth=32"],
-        "verify": ["--mode=verify", "--request-size=1MiB", "--queue-depth=2"],
+        "prefill": ["--mode=prefill", "--request-size=1MiB", "--queue-depth=4"],
+        "mixed": [f"--rate={arguments.rate}"],
+        "overload": ["--pattern=uniform", "--queue-depth=256"],
+        "verify": ["--mode=verify", "--request-size=1MiB", "--queue-depth=4"],
     }[arguments.phase]
-    if arguments.phase in ("mixed", "saturate"):
+    if arguments.phase in ("mixed", "overload"):
         phase_flags += [f"--duration={arguments.duration}s", f"--read-share={READ_SHARE}"]
-    result = subprocess.run([
-        "evac", "bench", "--quiet", "--json", "--interval=500ms", *phase_flags,
+    return subprocess.Popen([
+        "evac", "bench", "--quiet", "--json", *phase_flags,
         f"--volume-prefix=load{arguments.index}", f"--volume-size={arguments.volume_size}",
-        f"--volume-count={VOLUMES_PER_SERVER * arguments.server_count}",
+        f"--volume-count={arguments.volume_count}",
         f"--threads={arguments.thread_count}", f"--state={arguments.state_directory}/bench.state",
     ], stdout=subprocess.PIPE)
-    if result.stdout:
+
+
+def collect_report(arguments: argparse.Namespace, bench: subprocess.Popen[bytes]) -> bool:
+    (arguments.state_directory / "bench.pid").write_text(str(bench.pid))
+    output = bench.communicate()[0]
+    if output:
         path = arguments.output_directory / f"{arguments.phase}.json.gz"
-        path.write_bytes(gzip.compress(result.stdout, compresslevel=3))
-        report = json.loads(result.stdout)
+        path.write_bytes(gzip.compress(output))
+        report = json.loads(output)
         keys = ("duration_seconds", "bytes_per_second", "errors", "wrong_reads", "longest_stall_ms")
         print(arguments.phase, *(f"{key}={report[key]:.0f}" for key in keys), *report["messages"])
-    return result.returncode == 0
+    return bench.returncode == 0
 
 
 def start_recorder(arguments: argparse.Namespace) -> subprocess.Popen[bytes]:
@@ -92,9 +96,15 @@ def check_history(arguments: argparse.Namespace) -> bool:
 
 def run_phase() -> bool:
     arguments = parse_arguments()
-    recorder = start_recorder(arguments)
-    outcomes = [run_bench(arguments), recorder.wait() == 0]
-    if arguments.phase == "verify":
+    recorder, bench = start_recorder(arguments), start_bench(arguments)
+
+    def stop_processes(*_: object) -> None:
+        recorder.terminate()
+        bench.terminate()
+
+    signal.signal(signal.SIGTERM, stop_processes)
+    outcomes = [collect_report(arguments, bench), recorder.wait() == 0]
+    if arguments.phase in ("overload", "verify"):
         outcomes.append(check_history(arguments))
     return all(outcomes)
 

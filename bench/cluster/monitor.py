@@ -19,6 +19,7 @@ from pathlib import Path
 from commands import JsonObject, append_record
 
 PROBE_INTERVAL = 0.025
+SOCKET_COUNT_INTERVAL = 10
 # Whether the datagram is a reply, and the sender's time.
 PROBE_FORMAT = struct.Struct("<?d")
 TICKS_PER_SECOND = os.sysconf("SC_CLK_TCK")
@@ -57,18 +58,25 @@ def sample_machine() -> JsonObject:
     user, nice, system, _, _, irq, softirq, steal = map(
         int, Path("/proc/stat").read_text().split()[1:9]
     )
-    socket_fields = Path("/proc/net/sockstat").read_text().split()
     return {
         "time": round(time.time(), 2),
         "cpu_seconds": (user + nice + system + irq + softirq) / TICKS_PER_SECOND,
         "steal_seconds": steal / TICKS_PER_SECOND,
-        "tcp_sockets": int(socket_fields[socket_fields.index("TCP:") + 2]),
     }
+
+
+def count_sockets(pid: str) -> int:
+    socket_count = 0
+    for entry in os.scandir(f"/proc/{pid}/fd"):
+        with contextlib.suppress(FileNotFoundError):
+            socket_count += os.readlink(entry).startswith("socket:")
+    return socket_count
 
 
 def sample_process(pid: str) -> JsonObject:
     fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
-    return {
+    sockets = {} if int(time.time()) % SOCKET_COUNT_INTERVAL else {"sockets": count_sockets(pid)}
+    return sockets | {
         "cpu_seconds": (int(fields[11]) + int(fields[12])) / TICKS_PER_SECOND,
         "rss_mib": int(fields[21]) * os.sysconf("SC_PAGE_SIZE") >> 20,
     }
@@ -80,17 +88,16 @@ def record_samples() -> None:
     add("--output-directory", type=Path, required=True)
     add("--address", required=True, help="of this machine")
     add("--port", type=int, default=7000, help="UDP port of all monitors")
-    add("--peers", nargs="+", required=True, help="addresses of all machines")
-    add("--processes", nargs="+", required=True, metavar="ROLE=PID")
+    add("--peers", nargs="+", required=True, help="addresses of the machines to probe")
+    add("--pid-directory", type=Path, required=True, help="has a file ROLE.pid for each process")
     arguments = parser.parse_args()
-    pids = dict(process.split("=") for process in arguments.processes)
     prober = Prober(arguments.address, arguments.port, arguments.peers)
     while True:
         time.sleep(1 - time.time() % 1)
         sample = sample_machine() | {"round_trips_ms": prober.take_round_trips()}
-        for role, pid in pids.items():
+        for path in arguments.pid_directory.glob("*.pid"):
             with contextlib.suppress(FileNotFoundError, ProcessLookupError):
-                sample[role] = sample_process(pid)
+                sample[path.stem] = sample_process(path.read_text().strip())
         append_record(arguments.output_directory / "machine.jsonl", sample)
 
 

@@ -10,11 +10,11 @@ import tempfile
 from collections import Counter, defaultdict
 from pathlib import Path
 
-from commands import JsonObject, read_records
+from commands import BLOCK_SIZE, JsonObject, read_records, summarize_latencies
+from load import PHASES
 
-BLOCK_SIZE = 64 << 10
 WARM_UP_SECONDS = 5
-PROCESS_ROLES = ("controller", "etcd", "storage", "gateway")
+PROCESS_ROLES = ("controller", "etcd", "storage", "gateway", "bench")
 
 
 def list_files(directories: list[Path], name: str) -> list[Path]:
@@ -46,47 +46,60 @@ def summarize_machines(machines: list[list[JsonObject]], start: float, end: floa
             continue
         first, last = samples[0], samples[-1]
         duration = last["time"] - first["time"]
-        roles = [role for role in PROCESS_ROLES if role in last]
+        roles = [role for role in PROCESS_ROLES if role in first and role in last]
         if not roles:
             continue
         figures[f"{roles[0]}_machine_cores"].append(
             (last["cpu_seconds"] - first["cpu_seconds"]) / duration
         )
-        figures[f"{roles[0]}_machine_sockets"].append(last["tcp_sockets"])
         for role in roles:
             cpu_seconds = last[role]["cpu_seconds"] - first[role]["cpu_seconds"]
             figures[f"{role}_cores"].append(cpu_seconds / duration)
             figures[f"{role}_rss_mib"].append(last[role]["rss_mib"])
+            figures[f"{role}_sockets"].append(
+                max(sample.get(role, {}).get("sockets", 0) for sample in samples)
+            )
         round_trips_ms += [value for sample in samples for value in sample["round_trips_ms"]]
     summary: JsonObject = {
         key: {"median": statistics.median(values), "max": max(values)}
         for key, values in sorted(figures.items())
     }
     if len(round_trips_ms) > 1:
-        quantiles = statistics.quantiles(round_trips_ms, n=100, method="inclusive")
-        summary["round_trip_ms"] = {
-            "p50": quantiles[49], "p99": quantiles[98], "max": max(round_trips_ms),
-        }
+        summary["round_trip_ms"] = summarize_latencies(round_trips_ms)
     return summary
 
 
-def summarize_moves(samples: list[JsonObject]) -> JsonObject:
-    """The copy window lasts from the last sample without a move to the last cutover."""
-    first = next(
-        previous for previous, sample in zip(samples, samples[1:])
-        if sample["moves_active"] or sample["cutovers_total"] > previous["cutovers_total"]
-    )
-    last = max(samples, key=lambda sample: int(sample["cutovers_total"]))
-    duration = last["time"] - first["time"]
+def summarize_moves(statuses: list[JsonObject], start: float, end: float) -> JsonObject:
+    samples = [sample for sample in statuses if start <= sample["time"] <= end]
+    if len(samples) < 2:
+        return {}
+    first, last = samples[0], samples[-1]
     moved_bytes = BLOCK_SIZE * (last["blocks_moved_total"] - first["blocks_moved_total"])
     return {
-        "start_time": first["time"], "end_time": last["time"], "copy_seconds": duration,
         "cutover_count": last["cutovers_total"] - first["cutovers_total"],
-        "copy_mb_per_second": moved_bytes / 1e6 / duration,
+        "copy_mb_per_second": moved_bytes / 1e6 / (last["time"] - first["time"]),
         "min_copies": min(sample["min_copies"] for sample in samples),
         "max_extents_at_risk": max(sample["extents_at_risk"] for sample in samples),
         "max_status_seconds": max(sample["status_seconds"] for sample in samples),
-        "final_health": samples[-1]["health"],
+        "leaders": sorted({sample["leader"] for sample in samples}),
+        "final_health": last["health"],
+    }
+
+
+def summarize_network(directories: list[Path]) -> JsonObject:
+    """Groups the runs of network.py by their rate."""
+    runs_by_rate = defaultdict(list)
+    for path in list_files(directories, "network.jsonl"):
+        for run in read_records(path):
+            runs_by_rate[run["rate"]].append(run)
+    return {
+        str(rate): {
+            "offered_per_second": rate * len(runs),
+            "operations_per_second": sum(run["operations_per_second"] for run in runs),
+        } | {
+            f"{kind}_ms": summarize_latencies([value for run in runs for value in run[kind]])
+            for kind in ("reads", "writes")
+        } for rate, runs in runs_by_rate.items()
     }
 
 
@@ -106,33 +119,47 @@ def extract_reports(directories: list[Path], phase: str, temporary_directory: Pa
     return paths
 
 
+def find_common_window(paths: list[Path]) -> tuple[float, float]:
+    """Returns the period in which all client machines ran the phase, without its warm-up."""
+    reports = [json.loads(path.read_text()) for path in paths]
+    return (
+        max(report["start_time"] for report in reports) + WARM_UP_SECONDS,
+        min(report["start_time"] + report["duration_seconds"] for report in reports) - 1,
+    )
+
+
 def build_report(directories: list[Path], temporary_directory: Path) -> JsonObject:
     machines = [read_records(path) for path in list_files(directories, "machine.jsonl")]
     statuses = read_records(list_files(directories, "status.jsonl")[0])
-    storms = read_records(list_files(directories, "storms.jsonl")[0])
-    paths = {
-        phase: extract_reports(directories, phase, temporary_directory)
-        for phase in ("prefill", "saturate", "mixed", "verify")
+    events = read_records(list_files(directories, "events.jsonl")[0])
+    paths = {phase: extract_reports(directories, phase, temporary_directory) for phase in PHASES}
+
+    def summarize_window(phase: str, start: float, end: float) -> JsonObject:
+        load = merge_reports(paths[phase], f"--from={start:.3f}", f"--to={end:.3f}")
+        return summarize_load(load) | summarize_moves(statuses, start, end) | {
+            "machines": summarize_machines(machines, start, end),
+        }
+
+    load_start, load_end = find_common_window(paths["mixed"])
+    times = {event["kind"]: event["time"] for event in events}
+    drain_end = times.get("drained", load_end)
+    windows = {
+        "baseline": summarize_window("mixed", load_start, times["flag"] - 1),
+        "drain": summarize_window("mixed", times["flag"], times["disk_failure"] - 1),
+        "losses": summarize_window("mixed", times["disk_failure"] - 1, drain_end),
+        "storm": summarize_window("mixed", times["flag"], drain_end),
     }
-    totals = {phase: merge_reports(files) for phase, files in paths.items() if files}
-
-    def summarize_window(start: float, end: float) -> JsonObject:
-        load = merge_reports(paths["mixed"], f"--from={start:.3f}", f"--to={end:.3f}")
-        return summarize_load(load) | {"machines": summarize_machines(machines, start, end)}
-
-    load_start = totals["mixed"]["start_time"]
-    end_times = [storm["time"] for storm in storms[1:]]
-    end_times.append(load_start + totals["mixed"]["duration_seconds"])
-    for storm, end_time in zip(storms, end_times):
-        storm |= summarize_moves(
-            [sample for sample in statuses if storm["time"] - 0.5 <= sample["time"] <= end_time]
-        )
-        storm["load"] = summarize_window(storm["start_time"], storm["end_time"])
+    if paths["overload"]:
+        windows["overload"] = summarize_window("overload", *find_common_window(paths["overload"]))
     return {
-        "format": "evac-cluster-report-1",
-        "phases": {phase: summarize_load(total) for phase, total in totals.items()},
-        "baseline": summarize_window(load_start + WARM_UP_SECONDS, storms[0]["time"] - 0.5),
-        "storms": storms,
+        "format": "evac-cluster-report-2",
+        "phases": {
+            phase: {"machine_count": len(files)} | summarize_load(merge_reports(files))
+            for phase, files in paths.items() if files
+        },
+        "events": events,
+        "windows": windows,
+        "network": summarize_network(directories),
         "history": summarize_histories(directories),
     }
 
