@@ -105,13 +105,19 @@ def measure_cutovers(service: MapService) -> JsonObject:
     start_lookups(service, seconds)
     service.start_load("replace", "replace", duration_seconds=seconds)
     etcd_sizes: list[int] = []
+    minute_totals: list[int] = []
     while (elapsed := time.monotonic() - start_time) < seconds:
         if elapsed >= 60 * len(etcd_sizes):
             etcd_sizes.append(service.get_etcd_size_mib())
+            minute_totals.append(storm.cutover_total)
         time.sleep(3 if storm.batches else 0)
         storm.continue_storm()
     result = {
         "cutovers_per_minute": round((storm.cutover_total - start_total) / elapsed * 60),
+        "cutovers_by_minute": [
+            after - before
+            for before, after in itertools.pairwise(minute_totals + [storm.cutover_total])
+        ],
         "lookups": summarize_recordings(service.wait_for_loads("lookups")),
         "replacements": summarize_recordings(service.wait_for_loads("replace")),
         "status_max_seconds": round(max(storm.status_seconds), 2),
