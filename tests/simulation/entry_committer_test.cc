@@ -9,7 +9,7 @@ namespace evac::simulation {
 namespace {
 
 constexpr VolumeId kVolume{1};
-constexpr uint32_t kPageCount = 3000;
+constexpr size_t kPageCount = 3000;
 constexpr ReplicaSet kDisks{DiskId{1}, DiskId{2}, DiskId{3}};
 constexpr ReplicaSet kTarget{DiskId{2}, DiskId{3}, DiskId{4}};
 
