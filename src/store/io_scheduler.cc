@@ -8,7 +8,9 @@ namespace evac::store {
 namespace {
 
 /// A sequential piece pays no seek, so small pieces cost no throughput and bound a client's wait.
-constexpr uint32_t kSmallPieceSlots = 4;
+constexpr uint32_t kRotationalPieceSlots = 4;
+/// While the disk serves clients, each of whose writes can wait for a piece up to four times.
+constexpr uint32_t kSolidStatePieceSlots = 2;
 constexpr uint32_t kLargePieceSlots = 16;
 constexpr uint32_t kSolidStateBackgroundDepth = 4;
 /// A disk counts as serving clients for this long after a client request.
@@ -91,10 +93,10 @@ void IoScheduler::Request::record_completion() const {
 IoScheduler::IoScheduler(Device& device) : device_(device) {}
 
 uint32_t IoScheduler::get_piece_slots(IoPriority priority) const {
+  if (priority == IoPriority::client || !is_background_limited()) return kLargePieceSlots;
+  if (!is_rotational()) return kSolidStatePieceSlots;
   // A client that arrives during the seek back to a stream should not wait for a transfer too.
-  if (priority != IoPriority::client && is_rotational() && was_last_request_from_client_) return 1;
-  return priority != IoPriority::client && is_background_limited() ? kSmallPieceSlots
-                                                                   : kLargePieceSlots;
+  return was_last_request_from_client_ ? 1 : kRotationalPieceSlots;
 }
 
 bool IoScheduler::is_background_limited() const {
