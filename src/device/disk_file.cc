@@ -64,7 +64,7 @@ Result<FileDescriptor> open_exclusively(const std::string& path) {
 }
 
 /// Has no effect on a file system without direct I/O. Writes are still durable there, because each
-/// one carries RWF_DSYNC.
+/// one carries RWF_DSYNC or waits for fdatasync.
 void enable_direct_io(int descriptor) { ::fcntl(descriptor, F_SETFL, O_DIRECT); }
 
 Result<void> write_zeros(int descriptor, uint64_t size, const std::string& path) {
@@ -108,14 +108,23 @@ Result<void> create_file(const DeviceOptions& options) {
   return {};
 }
 
-bool read_rotational_flag(dev_t device) {
+/// Returns an empty string if `device` is no block device.
+std::string read_queue_attribute(dev_t device, std::string_view name) {
   // A partition has no queue directory of its own.
   for (const std::string_view queue : {"queue", "../queue"}) {
     std::ifstream file(
-        fmt::format("/sys/dev/block/{}:{}/{}/rotational", major(device), minor(device), queue));
-    if (int flag = 0; file >> flag) return flag != 0;
+        fmt::format("/sys/dev/block/{}:{}/{}/{}", major(device), minor(device), queue, name));
+    if (std::string value; std::getline(file, value)) return value;
   }
-  return false;
+  return {};
+}
+
+bool needs_cache_flushes(int descriptor) {
+  struct stat status{};
+  if (::fstat(descriptor, &status) != 0) return false;
+  const dev_t device = S_ISBLK(status.st_mode) ? status.st_rdev : status.st_dev;
+  return read_queue_attribute(device, "write_cache") == "write back" &&
+         read_queue_attribute(device, "fua") == "0";
 }
 
 Result<DeviceProperties> read_properties(int descriptor, const std::string& path) {
@@ -126,7 +135,7 @@ Result<DeviceProperties> read_properties(int descriptor, const std::string& path
     if (::ioctl(descriptor, BLKGETSIZE64, &properties.size_bytes) != 0) {
       return make_file_error("read the size of", path);
     }
-    properties.is_rotational = read_rotational_flag(status.st_rdev);
+    properties.is_rotational = read_queue_attribute(status.st_rdev, "rotational") == "1";
   } else if (!S_ISREG(status.st_mode)) {
     return make_error(ErrorCode::invalid_argument,
                       "the disk path={} is neither a regular file nor a block device", path);
@@ -176,6 +185,7 @@ Result<DiskFile> open_disk_file(const DeviceOptions& options) {
     collapse_into_huge_pages(descriptor, file.properties.size_bytes);
   } else {
     enable_direct_io(descriptor);
+    file.needs_flushes = needs_cache_flushes(descriptor);
   }
   // A killed process can have left a write in the drive's cache, which recovery must not report as
   // durable before it is.

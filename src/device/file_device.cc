@@ -5,6 +5,13 @@ namespace {
 
 /// A larger copy to or from tmpfs first lets the other coroutines run.
 constexpr uint64_t kMaximumUnyieldedSize = 2 * kBlockSize;
+/// A shared flush costs a write one more thread hand-off, which pays from this many writes on.
+constexpr size_t kMinimumGroupedWriteCount = 4;
+
+std::string_view get_operation_name(FileOperation operation) {
+  if (operation == FileOperation::flush) return "flush";
+  return operation == FileOperation::read ? "read" : "write";
+}
 
 bool is_device_gone(int error_number) {
   return error_number == ENODEV || error_number == ENXIO || error_number == ENOMEDIUM ||
@@ -16,14 +23,21 @@ bool is_device_gone(int error_number) {
 FileDevice::FileDevice(DiskFile file, std::unique_ptr<SmartMonitor> smart_monitor)
     : file_(std::move(file)),
       smart_monitor_(std::move(smart_monitor)),
-      ring_(file_.is_in_memory ? nullptr : IoRing::open_for_thread()) {}
+      ring_(file_.is_in_memory ? nullptr : IoRing::open_for_thread()),
+      flush_group_([this] { return execute_transfer(FileOperation::flush, 0, {}); }) {}
 
 Task<Result<void>> FileDevice::read(uint64_t offset, Buffer destination) {
-  return execute_transfer(false, offset, {std::move(destination)});
+  return execute_transfer(FileOperation::read, offset, {std::move(destination)});
 }
 
 Task<Result<void>> FileDevice::write(uint64_t offset, std::vector<Buffer> buffers) {
-  return execute_transfer(true, offset, std::move(buffers));
+  ++write_count_;
+  const ScopeExit complete([&] { --write_count_; });
+  if (ring_ && file_.needs_flushes && write_count_ >= kMinimumGroupedWriteCount) {
+    co_return co_await flush_group_.write_durably(
+        execute_transfer(FileOperation::cached_write, offset, std::move(buffers)));
+  }
+  co_return co_await execute_transfer(FileOperation::durable_write, offset, std::move(buffers));
 }
 
 HealthSample FileDevice::get_health_sample() {
@@ -35,11 +49,11 @@ Result<void> FileDevice::inject_faults(const FaultInjection& /*faults*/) {
   return make_error(ErrorCode::permission_denied, "faults cannot be injected into a real disk");
 }
 
-Task<Result<void>> FileDevice::execute_transfer(bool is_write, uint64_t offset,
+Task<Result<void>> FileDevice::execute_transfer(FileOperation operation, uint64_t offset,
                                                 std::vector<Buffer> buffers) {
   const uint64_t size = get_total_size(buffers);
   const auto transfer =
-      std::make_shared<FileTransfer>(file_.descriptor, is_write, offset, std::move(buffers));
+      std::make_shared<FileTransfer>(file_.descriptor, operation, offset, std::move(buffers));
   if (ring_) {
     co_await ring_->execute(transfer);
   } else if (file_.is_in_memory) {
@@ -55,7 +69,7 @@ Task<Result<void>> FileDevice::execute_transfer(bool is_write, uint64_t offset,
   is_dead_ |= is_device_gone(error_number);
   co_return make_system_error(
       ErrorCode::io_error,
-      fmt::format("{} failed: offset={} size={}", is_write ? "write" : "read", offset, size),
+      fmt::format("{} failed: offset={} size={}", get_operation_name(operation), offset, size),
       error_number);
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "device/disk_file.h"
+#include "device/flush_group.h"
 #include "device/io_ring.h"
 #include "health/smart_monitor.h"
 
@@ -20,12 +21,16 @@ class FileDevice final : public Device {
   Result<void> inject_faults(const FaultInjection& faults) override;
 
  private:
-  Task<Result<void>> execute_transfer(bool is_write, uint64_t offset, std::vector<Buffer> buffers);
+  Task<Result<void>> execute_transfer(FileOperation operation, uint64_t offset,
+                                      std::vector<Buffer> buffers);
 
   DiskFile file_;
   std::unique_ptr<SmartMonitor> smart_monitor_;
   std::shared_ptr<IoRing> ring_;
   bool is_dead_ = false;
+  /// The writes in progress.
+  size_t write_count_ = 0;
+  FlushGroup flush_group_;
 };
 
 }  // namespace evac

@@ -10,11 +10,27 @@ namespace {
 constexpr unsigned kRingEntries = 512;
 constexpr Duration kSubmitRetryInterval = 1ms;
 
+void prepare_entry(io_uring_sqe* entry, const FileTransfer& transfer) {
+  const int descriptor = transfer.file->get();
+  const iovec* const vectors = transfer.vectors.data();
+  const auto count = static_cast<unsigned>(transfer.vectors.size());
+  switch (transfer.operation) {
+    case FileOperation::read:
+      return io_uring_prep_readv(entry, descriptor, vectors, count, transfer.offset);
+    case FileOperation::durable_write:
+      return io_uring_prep_writev2(entry, descriptor, vectors, count, transfer.offset, RWF_DSYNC);
+    case FileOperation::cached_write:
+      return io_uring_prep_writev(entry, descriptor, vectors, count, transfer.offset);
+    case FileOperation::flush:
+      return io_uring_prep_fsync(entry, descriptor, IORING_FSYNC_DATASYNC);
+  }
+}
+
 }  // namespace
 
-FileTransfer::FileTransfer(std::shared_ptr<FileDescriptor> file, bool is_write, uint64_t offset,
-                           std::vector<Buffer> buffers)
-    : file(std::move(file)), is_write(is_write), offset(offset), buffers(std::move(buffers)) {
+FileTransfer::FileTransfer(std::shared_ptr<FileDescriptor> file, FileOperation operation,
+                           uint64_t offset, std::vector<Buffer> buffers)
+    : file(std::move(file)), operation(operation), offset(offset), buffers(std::move(buffers)) {
   vectors.reserve(this->buffers.size());
   for (const Buffer& buffer : this->buffers) vectors.push_back({buffer.data(), buffer.size()});
 }
@@ -22,7 +38,7 @@ FileTransfer::FileTransfer(std::shared_ptr<FileDescriptor> file, bool is_write, 
 void FileTransfer::execute_synchronously() {
   const auto count = static_cast<int>(vectors.size());
   const auto position = static_cast<off_t>(offset);
-  const ssize_t size = is_write
+  const ssize_t size = operation == FileOperation::durable_write
                            ? ::pwritev2(file->get(), vectors.data(), count, position, RWF_DSYNC)
                            : ::preadv(file->get(), vectors.data(), count, position);
   result = size < 0 ? -errno : size;
@@ -32,7 +48,10 @@ std::shared_ptr<IoRing> IoRing::open_for_thread() {
   thread_local std::weak_ptr<IoRing> current;
   if (std::shared_ptr<IoRing> existing = current.lock()) return existing;
   io_uring ring{};
-  if (const int status = io_uring_queue_init(kRingEntries, &ring, 0); status < 0) {
+  // Spares a running thread an interrupt for each completion. Needs Linux 5.19.
+  int status = io_uring_queue_init(kRingEntries, &ring, IORING_SETUP_COOP_TASKRUN);
+  if (status == -EINVAL) status = io_uring_queue_init(kRingEntries, &ring, 0);
+  if (status < 0) {
     log_message(LogLevel::warning, "io_uring is unavailable, so disk I/O uses threads: errno={}",
                 -status);
     return nullptr;
@@ -59,14 +78,7 @@ IoRing::~IoRing() {
 Task<void> IoRing::execute(std::shared_ptr<FileTransfer> transfer) {
   while (io_uring_sq_space_left(&ring_) == 0) co_await submitted_.wait();
   io_uring_sqe* entry = io_uring_get_sqe(&ring_);
-  const int descriptor = transfer->file->get();
-  const auto count = static_cast<unsigned>(transfer->vectors.size());
-  if (transfer->is_write) {
-    io_uring_prep_writev2(entry, descriptor, transfer->vectors.data(), count, transfer->offset,
-                          RWF_DSYNC);
-  } else {
-    io_uring_prep_readv(entry, descriptor, transfer->vectors.data(), count, transfer->offset);
-  }
+  prepare_entry(entry, *transfer);
   io_uring_sqe_set_data(entry, transfer.get());
   transfer->self = transfer;
   ++transfer_count_;

@@ -10,16 +10,25 @@
 
 namespace evac {
 
-/// A vectored read or a durable vectored write. It owns everything that the kernel references.
+enum class FileOperation : uint8_t {
+  read,
+  durable_write,
+  /// Durable only after a flush that starts when it has completed.
+  cached_write,
+  flush,
+};
+
+/// One vectored request to a file. It owns everything that the kernel references.
 struct FileTransfer {
-  FileTransfer(std::shared_ptr<FileDescriptor> file, bool is_write, uint64_t offset,
+  FileTransfer(std::shared_ptr<FileDescriptor> file, FileOperation operation, uint64_t offset,
                std::vector<Buffer> buffers);
 
-  /// Executes the transfer with a system call and sets `result`.
+  /// Executes the transfer with a system call and sets `result`. Precondition: it is a read or a
+  /// durable write.
   void execute_synchronously();
 
   std::shared_ptr<FileDescriptor> file;
-  bool is_write;
+  FileOperation operation;
   uint64_t offset;
   std::vector<Buffer> buffers;
   std::vector<iovec> vectors;
