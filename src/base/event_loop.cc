@@ -7,6 +7,9 @@
 
 #include <algorithm>
 #include <array>
+#include <cstdlib>
+#include <ctime>
+#include <span>
 #include <thread>
 
 namespace evac {
@@ -21,6 +24,40 @@ uint64_t read_random_seed() {
 void add_to_epoll(int epoll, int descriptor, uint32_t events, void* context) {
   epoll_event event{.events = events, .data = {.ptr = context}};
   EVAC_CHECK(::epoll_ctl(epoll, EPOLL_CTL_ADD, descriptor, &event) == 0);
+}
+
+bool is_busy_poll_enabled() {
+  const char* const setting = ::secure_getenv("EVAC_BUSY_POLL");
+  return setting == nullptr || std::string_view(setting) != "0";
+}
+
+Duration read_thread_cpu_time() {
+  timespec time{};
+  ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return time.tv_sec * 1s + time.tv_nsec * 1ns;
+}
+
+/// Returns the elements of `events` that it has filled.
+std::span<epoll_event> wait_for_events(int epoll, std::span<epoll_event> events, Duration timeout) {
+  const timespec timeout_spec{.tv_sec = timeout / 1s, .tv_nsec = (timeout % 1s).count()};
+  const int count =
+      ::epoll_pwait2(epoll, events.data(), static_cast<int>(events.size()), &timeout_spec, nullptr);
+  EVAC_CHECK(count >= 0 || errno == EINTR);
+  return events.first(std::max(count, 0));
+}
+
+/// Like wait_for_events, but sleeps only once `policy` has no reason to poll.
+std::span<epoll_event> poll_for_events(int epoll, std::span<epoll_event> events, Duration timeout,
+                                       BusyPollPolicy& policy) {
+  TimePoint now = std::chrono::steady_clock::now();
+  const TimePoint deadline = now + std::min<Duration>(timeout, 1h);
+  if (policy.should_poll(now)) policy.record_cpu_time(now, read_thread_cpu_time());
+  for (; now < deadline && policy.should_poll(now); now = std::chrono::steady_clock::now()) {
+    if (const auto ready = wait_for_events(epoll, events, 0s); !ready.empty()) return ready;
+    // The thread that this one waits for can be queued on the same core.
+    std::this_thread::yield();
+  }
+  return wait_for_events(epoll, events, std::max<Duration>(deadline - now, 0s));
 }
 
 }  // namespace
@@ -40,6 +77,7 @@ EventLoop::EventLoop()
   add_to_epoll(epoll_.get(), wakeup_.get(), EPOLLIN | EPOLLET, nullptr);
   // The default slack of 50 us is half the service time of a request to a solid-state disk.
   ::prctl(PR_SET_TIMERSLACK, 1000UL);
+  if (is_busy_poll_enabled()) get_poll_policy().emplace();
 }
 
 EventLoop::~EventLoop() = default;
@@ -74,14 +112,14 @@ void EventLoop::poll_events(Duration maximum_timeout) {
   const std::optional<TimePoint> deadline = has_ready() ? TimePoint() : get_next_deadline();
   const Duration timeout =
       deadline ? std::clamp(*deadline - get_now(), Duration(0), maximum_timeout) : maximum_timeout;
-  const timespec timeout_spec{.tv_sec = timeout / 1s, .tv_nsec = (timeout % 1s).count()};
-  std::array<epoll_event, 256> events;
-  const int count =
-      ::epoll_pwait2(epoll_.get(), events.data(), events.size(), &timeout_spec, nullptr);
-  EVAC_CHECK(count >= 0 || errno == EINTR);
+  std::array<epoll_event, 256> buffer;
+  const std::span<epoll_event> events =
+      timeout > 0s && get_poll_policy()
+          ? poll_for_events(epoll_.get(), buffer, timeout, *get_poll_policy())
+          : wait_for_events(epoll_.get(), buffer, timeout);
 
   bool has_posted_functions = false;
-  for (const epoll_event& event : std::span(events).first(std::max(count, 0))) {
+  for (const epoll_event& event : events) {
     auto* watch = static_cast<Watch*>(event.data.ptr);
     if (watch == nullptr) {
       has_posted_functions = true;

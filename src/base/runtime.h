@@ -5,6 +5,7 @@
 #include <coroutine>
 #include <optional>
 
+#include "base/busy_poll_policy.h"
 #include "base/random.h"
 #include "base/time.h"
 
@@ -56,6 +57,8 @@ class Runtime {
   virtual TimePoint get_now() const = 0;
   virtual WallTime get_wall_time() const = 0;
   Random& get_random() { return random_; }
+  /// Empty if the runtime never polls.
+  std::optional<BusyPollPolicy>& get_poll_policy() { return poll_policy_; }
 
   void add_ready(Waiter& waiter) { ready_.push_back(waiter); }
   /// Queues `waiter` to resume once the ready queue has emptied or this round has ended.
@@ -72,6 +75,7 @@ class Runtime {
   static inline thread_local Runtime* current_ = nullptr;
 
   Random random_;
+  std::optional<BusyPollPolicy> poll_policy_;
   IntrusiveList<Waiter> ready_;
   IntrusiveList<Waiter> deferred_;
   boost::intrusive::multiset<Waiter, boost::intrusive::constant_time_size<false>> timers_;

@@ -8,7 +8,9 @@ constexpr Duration kReportInterval = 200ms;
 }  // namespace
 
 void LatencyReporter::record(LatencyHistogram& histogram, Duration latency) {
-  if (get_now() < pause_end_) return;
+  const TimePoint now = get_now();
+  if (auto& policy = Runtime::get_current().get_poll_policy()) policy->record_request(now, latency);
+  if (now < pause_end_) return;
   histogram.record(latency);
   if (!std::exchange(is_report_scheduled_, true)) tasks_.spawn(send_report());
 }

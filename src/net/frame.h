@@ -12,6 +12,8 @@ namespace evac {
 inline constexpr uint8_t kWireFormatVersion = 1;
 inline constexpr size_t kMaximumBodySize = 64 * kMiB;
 inline constexpr size_t kMaximumPayloadSize = 16 * kMiB;
+/// A request with this method asks the server's thread to busy-poll, and gets no response.
+inline constexpr uint16_t kPollHintMethod = 0;
 
 enum class FrameKind : uint8_t {
   request = 1,

@@ -12,6 +12,8 @@ constexpr int kLateIntervalCount = 3;
 constexpr Duration kConnectTimeout = kSilentIntervalLimit * kKeepaliveInterval;
 constexpr Duration kDelayedConnectTimeout = 3s;
 constexpr Duration kReconnectDelay = 25ms;
+/// A server that receives fewer calls within BusyPollPolicy::kPollDuration is not asked to poll.
+constexpr uint64_t kCallsPerPollHint = 8;
 
 }  // namespace
 
@@ -54,6 +56,17 @@ void RpcClient::send_request(PendingCall& call) {
               *std::exchange(call.unsent_request, std::nullopt));
   is_answer_due_ = true;
   request_sent_.notify_all();
+  if (call.call_id % kCallsPerPollHint == 0) send_poll_hint_if_due();
+}
+
+void RpcClient::send_poll_hint_if_due() {
+  const std::optional<BusyPollPolicy>& policy = Runtime::get_current().get_poll_policy();
+  const TimePoint now = get_now();
+  const Duration interval = now - std::exchange(poll_hint_check_time_, now);
+  if (policy && policy->has_serial_client(now) && interval < BusyPollPolicy::kPollDuration) {
+    // An older server answers with an error, which matches no call.
+    write_frame(*writer_, FrameKind::request, kPollHintMethod, UINT64_MAX, {});
+  }
 }
 
 Task<void> RpcClient::run_connection() {

@@ -72,6 +72,7 @@ class RpcClient {
   void record_answer();
   Buffer allocate_payload(uint64_t call_id, size_t size);
   void send_request(PendingCall& call);
+  void send_poll_hint_if_due();
   void fail_calls(const Error& error);
 
   Network& network_;
@@ -85,6 +86,7 @@ class RpcClient {
   uint64_t receiving_call_id_ = 0;
   std::optional<TimePoint> down_since_;
   TimePoint next_connect_time_;
+  TimePoint poll_hint_check_time_;
   Error last_error_;
   uint64_t last_call_id_ = 0;
   /// A request was sent after the last received frame, even if its call was cancelled since.

@@ -12,6 +12,10 @@ constexpr size_t kMaximumBufferedBytes = 64 * kMiB;
 /// The low-priority requests that a connection may start after one turn.
 constexpr size_t kRequestsPerTurn = 16;
 
+void record_poll_hint() {
+  if (auto& policy = Runtime::get_current().get_poll_policy()) policy->record_poll_hint(get_now());
+}
+
 }  // namespace
 
 struct RpcServer::Connection : RpcPeer {
@@ -101,6 +105,10 @@ Task<void> RpcServer::serve_connection(std::shared_ptr<Connection> connection) {
       connection->send_frame(FrameKind::error, 0, 0, encode_message(frame.error()));
       std::ignore = co_await run_with_timeout(1s, connection->flush_output());
       co_return;
+    }
+    if (frame->method == kPollHintMethod) {
+      record_poll_hint();
+      continue;
     }
     ++connection->active_requests;
     connection->active_bytes += frame->body.size() + frame->payload.size();
