@@ -48,6 +48,8 @@ def measure_sizes(name: str, cluster: Cluster, testbed: Testbed) -> None:
                            queue_depth=2, **flags)
         measure_throughput(f"{name}.stream.{operation}", cluster, testbed, request_size="1MiB",
                            queue_depth=4, volume_count=1, **(flags | {"pattern": "sequential"}))
+    measure_throughput(f"{name}.4k.append", cluster, testbed, request_size="4KiB", queue_depth=1,
+                       **(WRITE | {"pattern": "sequential"}))
 
 
 def measure_commands(name: str, cluster: Cluster, testbed: Testbed) -> None:

@@ -5,6 +5,8 @@ namespace {
 
 /// After this time without a controller, whole-block writes proceed.
 constexpr Duration kAttachTimeout = 1s;
+/// Enough for a few sequential streams of small writes.
+constexpr size_t kMaximumSavedBlocks = 4;
 
 /// Bounds the memory for the contents of failed writes to 16 MiB.
 constexpr size_t kMaximumFailedBlocks = 256;
@@ -38,6 +40,7 @@ Task<void> VolumeWriter::store_generation() {
   // Another writer may have replaced these blocks under a generation in between.
   failed_blocks_.clear();
   has_unrecorded_failure_ = false;
+  saved_blocks_.clear();
   attach_result_.reset();
   while (!attach_result_) {
     const auto response = co_await context_.controllers.call(
@@ -91,6 +94,10 @@ Task<Result<void>> VolumeWriter::save_batch(uint64_t block_number, const Batch& 
   const Result<void> result = co_await blocks_->write(block_number, version, data, generation_);
   if (!failed_blocks_.empty()) failed_blocks_.erase(block_number);
   if (!result && !is_shared_) record_failed_block(block_number, data);
+  if (result && !covers_block(batch.patches.front())) {
+    if (saved_blocks_.size() == kMaximumSavedBlocks) saved_blocks_.erase(saved_blocks_.begin());
+    saved_blocks_.push_back({block_number, std::move(data)});
+  }
   co_return result;
 }
 
@@ -125,13 +132,24 @@ Task<Result<Buffer>> VolumeWriter::read_base(uint64_t block_number) {
   co_return block.data;
 }
 
+std::optional<Buffer> VolumeWriter::take_saved_block(uint64_t block_number) {
+  const auto saved = std::ranges::find(saved_blocks_, block_number, &SavedBlock::block_number);
+  if (saved == saved_blocks_.end()) return std::nullopt;
+  Buffer data = std::move(saved->data);
+  saved_blocks_.erase(saved);
+  return data;
+}
+
 Task<Result<Buffer>> VolumeWriter::merge_patches(uint64_t block_number, const Batch& batch) {
   std::span<const Patch> patches(batch.patches.data(), batch.patches.size());
+  std::optional<Buffer> saved = take_saved_block(block_number);
   Buffer base;
   if (covers_block(patches.front())) {
     base = patches.front().data;
     patches = patches.subspan(1);
     if (patches.empty()) co_return base;
+  } else if (saved) {
+    base = std::move(*saved);
   } else {
     base = EVAC_CO_TRY(co_await read_base(block_number));
   }

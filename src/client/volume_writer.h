@@ -41,6 +41,12 @@ class VolumeWriter {
     Signal completed;
   };
 
+  struct SavedBlock {
+    uint64_t block_number = 0;
+    /// Empty for zeros.
+    Buffer data;
+  };
+
   Task<void> store_generation();
   Task<void> drain_block(uint64_t block_number);
   Task<Result<void>> save_batch(uint64_t block_number, const Batch& batch);
@@ -49,6 +55,8 @@ class VolumeWriter {
   /// docs/protocol.md.
   Task<Result<Buffer>> read_base(uint64_t block_number);
   Task<Result<Buffer>> merge_patches(uint64_t block_number, const Batch& batch);
+  /// Removes the block from `saved_blocks_`, and returns its data if it was there.
+  std::optional<Buffer> take_saved_block(uint64_t block_number);
   Task<Result<Version>> choose_version(uint64_t block_number);
 
   ClientContext& context_;
@@ -74,6 +82,10 @@ class VolumeWriter {
   /// The blocks with a write in progress, each with the batch that follows it, if any.
   boost::unordered_flat_map<uint64_t, std::shared_ptr<Batch>> queues_;
   Signal queues_emptied_;
+  /// The results of the latest acknowledged partial writes of `generation_`, oldest first, which
+  /// spare the next one a read. Only a newer writer can have changed them, and then that write
+  /// fails.
+  std::vector<SavedBlock> saved_blocks_;
   TaskScope attach_task_;
   TaskScope block_tasks_;
 };
