@@ -8,6 +8,7 @@
 #include "base/log.h"
 #include "base/semaphore.h"
 #include "base/task_scope.h"
+#include "net/gcm_provider.h"
 #include "net/tls_stream.h"
 
 namespace evac {
@@ -70,7 +71,9 @@ Result<void> check_loaded(int status, std::string_view name, const std::filesyst
 
 Result<TlsContext> TlsContext::load_files(const TlsFiles& files) {
   TlsContext result;
-  result.context_.reset(SSL_CTX_new(TLS_method()), SSL_CTX_free);
+  result.context_.reset(
+      SSL_CTX_new_ex(find_accelerated_gcm_context(), kAcceleratedGcmQuery, TLS_method()),
+      SSL_CTX_free);
   SSL_CTX* context = result.context_.get();
   EVAC_CHECK(context != nullptr && SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1 &&
              SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384") ==
