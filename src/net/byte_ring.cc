@@ -1,7 +1,11 @@
 #include "net/byte_ring.h"
 
+#include <sys/mman.h>
+
 #include <algorithm>
 #include <cstring>
+
+#include "base/buffer.h"
 
 namespace evac {
 
@@ -45,6 +49,17 @@ size_t ByteRing::read_bytes(std::span<const iovec> buffers) {
                                  });
   if (size > 0) read_position_.store(position + size);
   return size;
+}
+
+bool ByteRing::has_grown() const { return write_position_.load() - origin_.load() > kPageSize; }
+
+bool ByteRing::release_pages() {
+  if (write_position_.load() != read_position_.load()) return false;
+  void* start = bytes_.data();
+  size_t size = kCapacity;
+  std::align(kPageSize, 0, start, size);
+  ::madvise(start, size / kPageSize * kPageSize, MADV_REMOVE);
+  return true;
 }
 
 }  // namespace evac

@@ -32,6 +32,11 @@ class ByteRing {
   size_t write_bytes(std::span<const iovec> buffers);
   size_t read_bytes(std::span<const iovec> buffers);
 
+  /// For the writer: true if the bytes written since the ring was last empty exceed one page.
+  bool has_grown() const;
+  /// For the writer: returns the ring's whole pages to the kernel, or false if it is not empty.
+  bool release_pages();
+
   WakeupFlag& get_reader_flag() { return reader_flag_; }
   WakeupFlag& get_writer_flag() { return writer_flag_; }
 

@@ -91,7 +91,12 @@ class MergedListener final : public Listener {
 
 SameHostNetwork::SameHostNetwork(Network& inner) : inner_(inner) {
   const char* setting = ::secure_getenv("EVAC_SHARED_MEMORY");
-  is_enabled_ = setting == nullptr || std::string_view(setting) != "0";
+  const std::string_view value = setting != nullptr ? setting : "1";
+  is_enabled_ = value == "1";
+  if (!is_enabled_ && value != "0") {
+    log_message(LogLevel::warning, "EVAC_SHARED_MEMORY={} is neither 0 nor 1, and counts as 0",
+                value);
+  }
 }
 
 Task<Result<std::unique_ptr<Stream>>> SameHostNetwork::connect(std::string address) {

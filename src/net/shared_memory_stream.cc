@@ -14,6 +14,8 @@ namespace {
 
 /// Unread wake-ups count against the sender's socket buffer, at under 1 KiB each.
 constexpr size_t kMaximumUnreadWakeups = 32;
+/// Without the release, every connection that ever carried a copy would keep a full ring.
+constexpr Duration kMemoryReleaseDelay = 2s;
 
 struct Rings {
   ByteRing to_server;
@@ -101,6 +103,8 @@ class SharedMemoryStream final : public Stream {
     while (!watch_.is_hung_up) {
       if (const size_t size = output_.write_bytes(buffers); size > 0) {
         if (output_.get_reader_flag().take_request()) wake_peer();
+        has_output_grown_ |= output_.has_grown();
+        if (has_output_grown_ && release_task_.is_empty()) release_task_.spawn(release_memory());
         co_return size;
       }
       if (!request_wakeup(output_.get_writer_flag())) co_await watch_.readable.wait();
@@ -126,6 +130,13 @@ class SharedMemoryStream final : public Stream {
     return true;
   }
 
+  Task<void> release_memory() {
+    do {
+      has_output_grown_ = false;
+      co_await sleep_for(kMemoryReleaseDelay);
+    } while (has_output_grown_ || !output_.release_pages());
+  }
+
   void wake_peer() const {
     // A lost wake-up would stall the stream for good, so a failure closes it.
     if (::send(socket_.get(), "", 1, MSG_NOSIGNAL) < 0) ::shutdown(socket_.get(), SHUT_RDWR);
@@ -137,6 +148,8 @@ class SharedMemoryStream final : public Stream {
   ByteRing& input_;
   ByteRing& output_;
   size_t request_count_ = 0;
+  bool has_output_grown_ = false;
+  TaskScope release_task_;
 };
 
 }  // namespace

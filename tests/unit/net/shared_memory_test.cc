@@ -1,6 +1,7 @@
 #include <sys/socket.h>
 
 #include <cstdlib>
+#include <fstream>
 #include <thread>
 
 #include "net/byte_ring.h"
@@ -83,6 +84,33 @@ TEST(SharedMemoryStreamTest, DeliversTheRemainingBytesOfAClosedPeerAndThenFails)
   ASSERT_TRUE(loop.run(reader.read_exact(bytes)));
   EXPECT_EQ(to_text(bytes), "last");
   EXPECT_EQ(loop.run(reader.read_exact(bytes)).error().code, ErrorCode::unavailable);
+}
+
+TEST(SharedMemoryStreamTest, ReleasesTheMemoryOfAnIdleRingAndStaysUsable) {
+  const auto read_shared_kib = [] {
+    std::ifstream status("/proc/self/smaps_rollup");
+    std::string word;
+    while (status >> word && word != "Pss_Shmem:") continue;
+    size_t size = 0;
+    status >> size;
+    return size;
+  };
+  EventLoop loop;
+  auto sockets = create_socket_pair();
+  const auto server = offer_shared_memory_stream(std::move(sockets[0])).value();
+  const auto client = loop.run(receive_shared_memory_stream(std::move(sockets[1]))).value();
+  StreamReader reader(*client);
+  const std::string sent(ByteRing::kCapacity, 'x');
+  const auto transfer_bytes = [&] {
+    std::string received(sent.size(), 0);
+    return loop.run(write_all(*server, to_bytes(sent))) &&
+           loop.run(reader.read_exact(std::as_writable_bytes(std::span(received)))) &&
+           received == sent;
+  };
+  ASSERT_TRUE(transfer_bytes());
+  ASSERT_GT(read_shared_kib(), 256U);
+  EXPECT_TRUE(run_until(loop, [&] { return read_shared_kib() < 64; }));
+  EXPECT_TRUE(transfer_bytes());
 }
 
 TEST(SharedMemoryStreamTest, RefusesAPeerThatSendsNoMemory) {
