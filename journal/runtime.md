@@ -12,6 +12,9 @@ restarts processes, and quorum operations abandon their slower requests all the 
 Chosen: the third. This was a decision on paper; Asio was not benchmarked. Libraries still do the
 hard parts: liburing, OpenSSL, Beast's HTTP parser, Boost's intrusive and hash containers, ISA-L.
 
+Coroutine frames and buffers come from per-thread LIFO free lists over one arena of huge pages
+([data-path.md](data-path.md)).
+
 Abseil's hash containers were ruled out because their iteration order depends on the address of a
 static variable, which would make a seed irreproducible.
 
