@@ -172,6 +172,8 @@ IoStream* IoScheduler::select_stream() {
   Queue& queue = starved == queues_.end() ? *highest : *starved;
   IoStream& stream = queue.streams.front();
   stream.is_quantum_forced_ = client != nullptr;
+  // No client can preempt this quantum, so a short first piece would only lower the floor.
+  if (stream.is_quantum_forced_) was_last_request_from_client_ = false;
   if (is_rotational() && (client != nullptr || &queue != highest)) {
     stream.quantum_ = kStarvedQuantum;
   }
