@@ -1,5 +1,6 @@
 """The scenarios on the archive fleet, which is built anew for each run."""
 
+import dataclasses
 import os
 import signal
 import time
@@ -16,6 +17,11 @@ SHORT_BASELINE_SECONDS = 4
 
 def make_result(recording: Recording, figures: JsonObject, checks: dict[str, bool]) -> JsonObject:
     return {"figures": figures, "checks": checks, "series": recording.build_series()}
+
+
+def halve_memory(options: Options) -> Options:
+    """Shortens the setup of a scenario that does not check the rate."""
+    return dataclasses.replace(options, memory_bytes=options.memory_bytes // 2)
 
 
 def check_latency_ratio(figures: JsonObject, limit: float) -> dict[str, bool]:
@@ -101,7 +107,7 @@ def run_one_disk(options: Options) -> JsonObject:
 
 def run_exposure(options: Options) -> JsonObject:
     """More flags expose extents while the work of earlier flags is queued."""
-    with open_archive_fleet(options, remaining_share=0.9) as fleet:
+    with open_archive_fleet(halve_memory(options), remaining_share=0.9) as fleet:
         cluster, archive_ids = fleet.cluster, fleet.archive_groups[0]
         late_ids = fleet.select_ordinary_disks(options.disk_count // 10)
         with fleet.record_client_load(SHORT_BASELINE_SECONDS) as recording:
@@ -133,7 +139,7 @@ def run_exposure(options: Options) -> JsonObject:
 def run_server_death(options: Options) -> JsonObject:
     """A server is killed at the peak of the storm. The grace period is 0, so that all is repair."""
     remaining_share = 1 - DISKS_PER_SERVER / options.disk_count
-    with open_archive_fleet(options, remaining_share=remaining_share) as fleet:
+    with open_archive_fleet(halve_memory(options), remaining_share=remaining_share) as fleet:
         cluster, disk_ids = fleet.cluster, fleet.archive_groups[0]
         pid = cluster.list_processes()["storage-3"]["pid"]
         with (

@@ -55,7 +55,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--repeats", type=int, default=1, help="runs of each scenario")
     add("--output-directory", type=Path, default=REPOSITORY_ROOT / "build/storm", help="results")
     add("--binary", type=Path, default=REPOSITORY_ROOT / "build/bin/evac", help="the program")
-    add("--memory-gib", type=int, default=56, help="size of all disk files")
+    add("--memory-gib", type=int, default=96, help="size of all disk files")
     add("--memory-directory", type=Path, default=Path("/dev/shm"), help="for modelled disks")
     add("--device-directory", type=Path, default=tempfile.gettempdir(), help="for shared-device")
     add("--disk-count", type=int, default=120, help="healthy disks of the fleet scenarios")
