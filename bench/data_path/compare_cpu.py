@@ -12,11 +12,14 @@ from unittest import mock
 
 from cluster import Cluster
 from compare import make_evac_target, open_ceph
-from fio_load import MIX, READ, WRITE, FioTarget, run_fio
+from fio_load import MIX, WRITE, FioTarget, run_fio
 from testbed import (Runs, Testbed, add_testbed_arguments, list_pids, make_testbed,
                      open_filled_cluster, print_runs)
 
-WORKLOADS = {"mix": MIX, "read": READ, "write": WRITE}
+# With `verify`, fio ends a job that only reads after one pass over the volume, and empties the
+# queue of any other job after `io_size` bytes.
+WORKLOADS = {"mix": MIX, "read": ["--rw=randrw", "--rwmixread=100"], "write": WRITE}
+SINGLE_PASS = ["--io_size=1024G"]
 TCP_ONLY = {"EVAC_SHARED_MEMORY": "0"}
 # Exceeds the port range of a cluster with six servers.
 PORT_STEP = 150
@@ -63,8 +66,8 @@ def run_comparison(arguments: argparse.Namespace, testbed: Testbed) -> Runs:
         for _ in range(arguments.runs):
             for workload in arguments.workloads:
                 for name, target in targets.items():
-                    figures = run_fio(target, WORKLOADS[workload], testbed.volume_count,
-                                      testbed.queue_depth, testbed.seconds)
+                    figures = run_fio(target, WORKLOADS[workload] + SINGLE_PASS,
+                                      testbed.volume_count, testbed.queue_depth, testbed.seconds)
                     yield f"{workload}.{name}", {key: figures[key] for key in ("ops", "cpu_us")}
 
 
