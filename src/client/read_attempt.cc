@@ -41,6 +41,7 @@ Task<Result<Block>> ReadAttempt::run(std::span<std::byte> destination) {
       if (get_now() - start_time > std::max<Duration>(5s, 8 * selector_.get_hedge_delay())) break;
       hedge_time = get_now() + selector_.get_hedge_delay();
       for (const DiskId disk : round_.get_pending_disks()) selector_.penalize_disk(disk);
+      request_reconnected_versions();
     }
     continue_attempt(is_overdue);
   }
@@ -108,6 +109,18 @@ void ReadAttempt::accept_response(DiskId disk, ReadBlockRequest::Response& respo
 void ReadAttempt::request_remaining_versions() {
   for (const DiskId disk : ranking_) {
     if (!contains_disk(version_requested_, disk)) request_block(disk, true);
+  }
+}
+
+/// Otherwise a replica whose connection was down for an instant leaves the read to a silent one.
+void ReadAttempt::request_reconnected_versions() {
+  for (const DiskId disk : ranking_) {
+    const ReplicaRound::Failure* failure = round_.find_failure(disk);
+    if (failure != nullptr && failure->error.code == ErrorCode::unavailable &&
+        !contains_disk(reconnected_, disk) && selector_.check_connection(disk)) {
+      reconnected_.push_back(disk);
+      request_block(disk, true);
+    }
   }
 }
 

@@ -29,6 +29,7 @@ class ReadAttempt {
   void request_block(DiskId disk, bool is_version_only, std::span<std::byte> destination = {});
   void accept_response(DiskId disk, ReadBlockRequest::Response& response);
   void request_remaining_versions();
+  void request_reconnected_versions();
   void request_other_content();
   void request_whole_block();
   void write_back();
@@ -45,6 +46,7 @@ class ReadAttempt {
   DiskList version_requested_;
   DiskList content_requested_;
   DiskList content_answered_;
+  DiskList reconnected_;
   bool has_answer_ = false;
   bool has_written_back_ = false;
   /// The lowest floor seen so far, since every one of them is valid.

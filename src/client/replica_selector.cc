@@ -24,13 +24,16 @@ double ReplicaSelector::estimate_cost(DiskId disk, TimePoint now) {
     cost += kUnhealthyCost;
   }
   if (now < load.penalty_end) cost += kPenaltyCost;
+  if (check_connection(disk)) return cost;
+  return cost + (directory_.find_connection(disk) == nullptr ? kPenaltyCost : kDownCost);
+}
+
+bool ReplicaSelector::check_connection(DiskId disk) {
   RpcClient* connection = directory_.find_connection(disk);
-  if (connection == nullptr) return cost + kPenaltyCost;
-  if (connection->is_down()) {
-    connection->request_reconnect();
-    cost += kDownCost;
-  }
-  return cost;
+  if (connection == nullptr) return false;
+  if (!connection->is_down()) return true;
+  connection->request_reconnect();
+  return false;
 }
 
 DiskList ReplicaSelector::rank_disks(DiskList disks) {

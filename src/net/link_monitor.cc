@@ -8,7 +8,7 @@ namespace {
 
 constexpr Duration kAssessmentLifetime = 20ms;
 /// How long a late answer makes the link suspect.
-constexpr Duration kDelayWindow = 3s;
+constexpr Duration kDelayWindow = 2s;
 constexpr Duration kActivityWindow = 1s;
 /// One peer alone can be late for reasons of its own.
 constexpr size_t kMinimumPeerCount = 2;

@@ -14,6 +14,8 @@ constexpr Duration kDelayedConnectTimeout = 3s;
 constexpr Duration kReconnectDelay = 25ms;
 /// A server that receives fewer calls within BusyPollPolicy::kPollDuration is not asked to poll.
 constexpr uint64_t kCallsPerPollHint = 8;
+/// A failure that no attempt has confirmed for this long says nothing about the server.
+constexpr Duration kFailureLifetime = 1s;
 
 }  // namespace
 
@@ -46,9 +48,12 @@ Task<Result<Frame>> RpcClient::exchange_frames(uint16_t method, Encoder request,
 }
 
 void RpcClient::request_reconnect() {
-  if (connection_.is_empty() && get_now() >= next_connect_time_) {
-    connection_.spawn(run_connection());
+  if (!connection_.is_empty() || get_now() < next_connect_time_) return;
+  if (get_now() > next_connect_time_ + kFailureLifetime) {
+    down_since_.reset();
+    is_late_ = false;
   }
+  connection_.spawn(run_connection());
 }
 
 void RpcClient::send_request(PendingCall& call) {

@@ -15,9 +15,9 @@ inline constexpr Duration kKeepaliveInterval = 100ms;
 ///
 /// A call has no timeout while the server is alive, because a busy server sends keepalives. When
 /// the connection breaks or is silent, all calls fail with ErrorCode::unavailable, and later calls
-/// fail at once until a background reconnection succeeds. The silence may last longer while `link`
-/// is suspect, because resent requests would add to the congestion. Calls can be cancelled, and
-/// must not outlive the client.
+/// fail at once until a background reconnection succeeds or the client has been idle for a second.
+/// The silence may last longer while `link` is suspect, because resent requests would add to the
+/// congestion. Calls can be cancelled, and must not outlive the client.
 class RpcClient {
  public:
   RpcClient(Network& network, std::string address,

@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "protocol/client_messages.h"
 #include "simulation/scripted_cluster.h"
 
 namespace evac::simulation {
@@ -123,44 +124,75 @@ struct Partition {
 
 class ClientPartitionTest : public ClientStallTest, public testing::WithParamInterface<Partition> {
  protected:
-  /// Cuts the client off from `hosts` for `duration`, under a light load.
-  void run_partition(const std::vector<std::string>& hosts, Duration duration) {
+  using Hosts = std::vector<std::string>;
+
+  Task<void> partition_hosts(const Hosts& hosts) {
+    for (const auto change_link : {&NetworkFabric::block_link, &NetworkFabric::unblock_link}) {
+      for (const std::string& host : hosts) {
+        if (GetParam().blocks_requests) (fabric.*change_link)(kClientHost, host);
+        if (GetParam().blocks_responses) (fabric.*change_link)(host, kClientHost);
+      }
+      co_await sleep_for(4s);
+    }
+  }
+
+  /// Cuts the client off from each element of `partitions` in turn, under a light load.
+  void run_partitions(const std::vector<Hosts>& partitions) {
     run_client([&](VolumeClient& client) -> Task<Result<void>> {
       const std::shared_ptr<Volume> volume = EVAC_CO_TRY(co_await open_filled_volume(client, "a"));
       TaskScope loads;
       loads.spawn(generate_load(*volume, true, 10ms));
       loads.spawn(generate_load(*volume, false, 5ms));
       co_await sleep_for(1s);
-      for (const auto change_link : {&NetworkFabric::block_link, &NetworkFabric::unblock_link}) {
-        for (const std::string& host : hosts) {
-          if (GetParam().blocks_requests) (fabric.*change_link)(kClientHost, host);
-          if (GetParam().blocks_responses) (fabric.*change_link)(host, kClientHost);
-        }
-        co_await sleep_for(duration);
-      }
+      for (const Hosts& hosts : partitions) co_await partition_hosts(hosts);
       co_return {};
     });
     EXPECT_EQ(reads.failed_count + writes.failed_count, 0);
   }
 };
 
-TEST_P(ClientPartitionTest, BoundsStallsWhenOneServerIsUnreachable) {
-  run_partition({cluster.get_servers().front().get_host()}, 5s);
+// Each partition leaves idle connections behind, which the next one's replacements use again.
+TEST_P(ClientPartitionTest, BoundsStallsWhenOneServerAfterAnotherIsUnreachable) {
+  std::vector<Hosts> partitions;
+  for (const Machine& server : cluster.get_servers() | std::views::take(4)) {
+    partitions.push_back({server.get_host()});
+  }
+  run_partitions(partitions);
   EXPECT_GT(count_changed_extents(), 0);
   EXPECT_LT(writes.longest_latency, 750ms);
   EXPECT_LT(reads.longest_latency, 100ms);
 }
 
 TEST_P(ClientPartitionTest, ReplacesNoReplicaWhenAllServersAreUnreachable) {
-  std::vector<std::string> hosts;
+  Hosts hosts;
   for (const Machine& server : cluster.get_servers()) hosts.push_back(server.get_host());
-  run_partition(hosts, 5s);
+  run_partitions({hosts});
   EXPECT_EQ(count_changed_extents(), 0);
 }
 
 INSTANTIATE_TEST_SUITE_P(Directions, ClientPartitionTest,
                          testing::Values(Partition{true, true}, Partition{true, false},
                                          Partition{false, true}));
+
+TEST_F(ClientStallTest, FormerPartitionsNeitherFailCallsNorMakeTheLinkSuspect) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    RpcClientPool& pool = client.get_connections();
+    const std::vector<std::string>& addresses = cluster.get_controller_addresses();
+    for (const std::string& address : addresses) {
+      const std::string host = parse_address(address)->host;
+      fabric.block_link(kClientHost, host);
+      EXPECT_FALSE(co_await pool.get_client(address).call(ListVolumesRequest{}));
+      fabric.unblock_link(kClientHost, host);
+      co_await sleep_for(3s);
+    }
+    for (const std::string& address : addresses) {
+      EVAC_CO_TRY(co_await pool.get_client(address).call(ListVolumesRequest{}));
+    }
+    co_await sleep_for(100ms);
+    EXPECT_FALSE(pool.get_link().get_condition().is_suspect);
+    co_return {};
+  });
+}
 
 TEST_F(ClientStallTest, BoundsStallsOfCompetingClientsWhenServersAreKilledAndRestarted) {
   static constexpr size_t kClientCount = 6;
