@@ -3,7 +3,7 @@
 namespace evac {
 namespace {
 
-constexpr Duration kFastLatency = 50ms;
+constexpr Duration kFastLatency = 100ms;
 constexpr Duration kSlowLatency = 200ms;
 
 }  // namespace

@@ -14,8 +14,8 @@ class AttemptLimiter {
  public:
   static constexpr size_t kMinimumLimit = 2;
   static constexpr size_t kBaseLimit = 64;
-  /// A server reads no more requests from one connection.
-  static constexpr size_t kMaximumLimit = 1024;
+  /// A higher limit gained no throughput.
+  static constexpr size_t kMaximumLimit = 256;
 
   explicit AttemptLimiter(LinkMonitor& link) : link_(link) {}
 

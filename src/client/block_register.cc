@@ -51,6 +51,19 @@ Task<bool> offer_entry(DiskDirectory& directory, ExtentId extent, const Observed
   co_return is_accepted;
 }
 
+/// An attempt fails at once if the connection to a member of the write set is down, so the other
+/// members are spared the data.
+DiskList choose_recipients(ClientContext& context, const ExtentEntry& entry) {
+  DiskList down_disks;
+  for (const DiskId disk : entry.get_write_set()) {
+    if (context.selector.check_down(disk)) down_disks.push_back(disk);
+  }
+  if (down_disks.empty()) return entry.get_active_members();
+  // A replacement needs a reachable majority of `current`.
+  for (const DiskId disk : entry.current) context.selector.check_down(disk);
+  return down_disks;
+}
+
 Task<Result<Version>> attempt_version_query(ReplicaRound& round, uint32_t index) {
   Quorum quorum(round.get_entry());
   for (const DiskId disk : round.get_entry().get_active_members()) {
@@ -212,8 +225,10 @@ bool BlockRegister::is_failure_persistent(const Operation& operation,
   if (context_.connections.get_link().get_condition().is_suspect) {
     return failure_duration >= kSuspectLinkTimeout;
   }
-  return failure_duration >= kRefusalTimeout ||
-         (failure_duration >= kReconnectTime && downtime >= kUnreachableTimeout);
+  if (failure_duration >= kRefusalTimeout) return true;
+  // The first seconds of a congestion delay whole blocks before they delay keepalives.
+  if (get_now() < context_.slow_majority_time + kRefusalTimeout) return false;
+  return failure_duration >= kReconnectTime && downtime >= kUnreachableTimeout;
 }
 
 Task<Result<void>> BlockRegister::request_replacement(const Operation& operation,
@@ -290,7 +305,7 @@ Task<Result<void>> BlockRegister::attempt_write(Operation& operation, ReplicaRou
                                                 const Block& block) {
   const ExtentEntry& entry = round.get_entry();
   Quorum quorum(entry);
-  for (const DiskId disk : entry.get_active_members()) {
+  for (const DiskId disk : choose_recipients(context_, entry)) {
     round.send(disk, WriteBlockRequest{.block = block},
                [&, disk](const WriteBlockRequest::Response& response) {
                  context_.selector.record_status(disk, response.status);
@@ -333,6 +348,9 @@ Task<Result<void>> BlockRegister::wait_for_write_set(Operation& operation, Repli
     if (latest->entry.epoch > entry.epoch || operation.elapsed > context_.io_timeout) break;
     if (!is_overdue) continue;
     inquiry_time = get_now() + kSlowWriteInterval;
+    if (!has_slow_disk && std::ranges::count_if(write_set, is_missing) > 1) {
+      context_.slow_majority_time = get_now();
+    }
     const DiskId slow_disk = std::ranges::max(write_set, {}, [&](DiskId disk) {
       return std::pair(is_missing(disk), context_.selector.is_slow(disk));
     });

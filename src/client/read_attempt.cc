@@ -117,7 +117,7 @@ void ReadAttempt::request_reconnected_versions() {
   for (const DiskId disk : ranking_) {
     const ReplicaRound::Failure* failure = round_.find_failure(disk);
     if (failure != nullptr && failure->error.code == ErrorCode::unavailable &&
-        !contains_disk(reconnected_, disk) && selector_.check_connection(disk)) {
+        !contains_disk(reconnected_, disk) && !selector_.check_down(disk)) {
       reconnected_.push_back(disk);
       request_block(disk, true);
     }

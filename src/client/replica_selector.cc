@@ -24,16 +24,16 @@ double ReplicaSelector::estimate_cost(DiskId disk, TimePoint now) {
     cost += kUnhealthyCost;
   }
   if (now < load.penalty_end) cost += kPenaltyCost;
-  if (check_connection(disk)) return cost;
-  return cost + (directory_.find_connection(disk) == nullptr ? kPenaltyCost : kDownCost);
+  if (directory_.find_connection(disk) == nullptr) cost += kPenaltyCost;
+  if (check_down(disk)) cost += kDownCost;
+  return cost;
 }
 
-bool ReplicaSelector::check_connection(DiskId disk) {
+bool ReplicaSelector::check_down(DiskId disk) {
   RpcClient* connection = directory_.find_connection(disk);
-  if (connection == nullptr) return false;
-  if (!connection->is_down()) return true;
+  if (connection == nullptr || !connection->is_down()) return false;
   connection->request_reconnect();
-  return false;
+  return connection->is_down();
 }
 
 DiskList ReplicaSelector::rank_disks(DiskList disks) {

@@ -12,8 +12,8 @@ class ReplicaSelector {
   /// Returns `disks`, best first.
   DiskList rank_disks(DiskList disks);
 
-  /// Returns false, and starts a reconnection, if the connection to `disk` is down.
-  bool check_connection(DiskId disk);
+  /// Returns true, and starts a reconnection, if the connection to `disk` is down.
+  bool check_down(DiskId disk);
 
   /// Counts a data read until `end_read`.
   void begin_read(DiskId disk) { ++loads_[disk].pending_reads; }
