@@ -1,7 +1,8 @@
 # Speed of the data path
 
-The goal was a sixth of Ceph's CPU time and four times its throughput. Both were missed, and the
-changes below gain next to nothing over the [first complete commit](first-complete-commit.md).
+The goal was a sixth of Ceph's CPU time and four times its throughput. The first series of changes
+gained next to nothing over the [first complete commit](first-complete-commit.md). The
+[second](#second-series) removed a copy and, within one host, TCP.
 [docs/performance.md](../docs/performance.md) has the figures and the machine.
 
 ## Roofline
@@ -71,6 +72,39 @@ gain is within the spread between runs, except for the prefill.
 | Mix through NBD | 82 / 81 / 91 at 241 / 241 / 223 | 78 / 90 / 89 at 241 / 218 / 221 |
 | Prefill | 37 / 39 / 37 | 43 / 41 / 46 |
 
+## Second series
+
+Measured with fio, which verifies every read, on 32 quiet cores: four alternating runs of 2 s, with
+`--server-mib 1280 --volume-mib 160`. Verification adds about 12 us to each operation.
+
+| Over TCP | 1,000 operations a second | CPU, us | Decision |
+|---|---|---|---|
+| None | 74 / 80 / 78 / 78 | 207 / 195 / 195 / 193 | |
+| Buffers and frames in huge pages | 76 / 81 / 77 / 80 | 197 / 192 / 196 / 193 | Kept; see below |
+| That, and reads into the caller's memory | 101 / 105 / 109 / 109 | 172 / 164 / 160 / 160 | Kept; the base of the next rows |
+| `reno` | 102 / 108 / 116 / 111 | 167 / 163 / 154 / 160 | Removed |
+| Socket buffers of 2 MiB | 99 / 105 / 111 / 115 | 170 / 163 / 157 / 156 | Removed |
+| At least 150 us between two sleeps of a loop, for larger batches | 110 / 105 / 106 / 111 | 166 / 170 / 167 / 162 | Removed |
+| 4 MiB per stream and round instead of 512 KiB | 107 / 108 / 108 / 114 | 160 / 161 / 160 / 154 | Removed |
+| One disk and thread per server | 77 / 92 / 85 / 89 | 164 / 142 / 152 / 146 | The default stayed |
+
+| Over [shared memory](shared-memory.md) | 1,000 operations a second | CPU, us | Decision |
+|---|---|---|---|
+| With both kept changes | 133 / 135 / 148 / 132 | 133 / 132 / 122 / 137 | Kept |
+| Without huge pages | 135 / 147 / 132 / 134 | 128 / 122 / 130 / 133 | |
+| Without reads into the caller's memory | 98 / 103 / 105 / 103 | 152 / 147 / 147 / 147 | |
+| At least 150 us between two sleeps | 162 / 146 / 142 / 145 | 113 / 124 / 125 / 127 | Removed: the ranges overlap, and it adds latency |
+| 128 KiB per stream and round | 142 / 134 / 138 / 141 | 126 / 135 / 123 / 125 | Removed |
+
+- **Reading into the caller's memory** gains 30 to 35%, far more than the 5% that the copy had in a
+  profile on 8 cores. fio's eight threads are probably the bottleneck. Only the first request of an attempt gets
+  the memory, so a hedged response cannot overwrite checked data; a cancelled call redirects the rest
+  of its payload, and a write-back sends a copy.
+- **Huge pages** gain nothing beyond noise: 128 against 131 us in ten more pairs on 8 cores. The change
+  stayed because it also made one pool of two.
+- **Writing from the caller's memory** was not built. That copy is 1 to 2% of the profile, and the queue of a
+  stalled connection can outlive the write.
+
 ## Wrong guesses
 
 - **BBR's pacing.** On a loaded machine, `reno` seemed to gain 57%. On the quiet one it gained nothing.
@@ -83,11 +117,10 @@ gain is within the spread between runs, except for the prefill.
 
 | Miss | Cause |
 |---|---|
-| CPU time and throughput | The roofline above. fio's figures are lower than those of `evac bench`; the library copies each block once more and does not use mimalloc, but that share was not measured. |
+| CPU time and throughput over TCP | The roofline above, plus fio and its verification |
 | Depth 1 | A request to tmpfs already takes 170 us (read) and 300 us (write), probably most of it in waking threads, while the disk takes 90 and 150 us. The three copies of a write also share one disk. |
-| NBD | One more transfer of every block, 46 us, on a machine that transfers already limit |
 | Loaded drain | The throttle starts at 16 MB/s per disk whatever the latency ratio, and by its constants needs about 3 s to reach the disk's limit, which is most of a 2 GB drain. |
 | 4 KiB writes | The unit of replication is 64 KiB: one read and three whole writes |
 
-Not tried: zero-copy sends, receiving into the caller's buffer, and avoiding the first write to a
+Not tried: avoiding the first write to a
 `fallocate`d page without `--prewrite`, whose cost was not measured (`measure.py --prewrite 0`).

@@ -46,3 +46,10 @@ was running, so throughput varied up to sevenfold between runs and these are not
 Keeping each connection on its own thread and forwarding only writes to the volume's thread would
 take the socket transfer and all reads off that thread. It costs a hand-off per write and needs
 cancellation across threads. It is the next step for one volume above 1.2 GB/s.
+
+## On a quiet machine
+
+With fio on both sides and eight volumes, NBD reaches the target
+([docs/performance.md](../docs/performance.md)); the gateway itself did not change. With `evac bench`
+it reached 76% over shared memory and 79% over TCP (two runs each). A Unix socket for NBD was not
+built, because a block costs as much there as over TCP ([shared-memory.md](shared-memory.md)).
