@@ -69,7 +69,7 @@ class FreeList {
   Node* head_ = nullptr;
 };
 
-/// The process's source of small and medium allocations, in transparent huge pages. With 4 KiB
+/// The process's source of allocations of up to 2 MiB, in transparent huge pages. With 4 KiB
 /// pages, the copy of one block misses the TLB 16 times. Memory that it has handed out is never
 /// returned to the kernel, so it is bounded and the heap serves the rest.
 class Arena {
@@ -80,10 +80,12 @@ class Arena {
   }
 
   void* allocate_memory(SizeClass size_class) {
-    if (kIsPoolingEnabled && !size_class.is_large()) {
+    if (kIsPoolingEnabled && size_class.capacity <= kHugePageSize) {
       const std::scoped_lock lock(mutex_);
       if (void* memory = free_lists_[size_class.index].pop()) return memory;
-      if (std::align(size_class.get_alignment(), size_class.capacity, unused_, unused_size_)) {
+      // Large classes, such as copy batches, leave half of the arena to the others.
+      if ((!size_class.is_large() || unused_size_ > kArenaSize / 2) &&
+          std::align(size_class.get_alignment(), size_class.capacity, unused_, unused_size_)) {
         unused_size_ -= size_class.capacity;
         return std::exchange(unused_, static_cast<std::byte*>(unused_) + size_class.capacity);
       }
