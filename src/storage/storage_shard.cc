@@ -138,11 +138,29 @@ class ShardInstance {
     co_return response.disks;
   }
 
+  /// True if the map records a disk of this server at `path` as offline.
+  Task<Result<bool>> is_offline_path(std::string path) {
+    const auto known =
+        EVAC_CO_TRY(co_await call_until_answered(GetClusterRequest{options_.server}));
+    co_return std::ranges::any_of(known.disks, [&](const DiskRecord& record) {
+      return record.path == path && record.presence == DiskPresence::offline;
+    });
+  }
+
   Task<Result<AddDiskRequest::Response>> add_disk(const AddDiskRequest& request) {
     if (!is_registered_) co_return make_error(ErrorCode::retry, "the server is still starting");
     std::vector<OpenedDisk> disks;
     disks.push_back(co_await open_disk({request.path, request.size_bytes}));
-    if (!disks[0].store) co_return std::unexpected(disks[0].store.error());
+    if (!disks[0].store) {
+      const Error error = disks[0].store.error();
+      // An interrupted addition can have registered the path after this process listed its disks.
+      // Registering the dead device marks that disk as failed, as it would at a start.
+      if (error.code == ErrorCode::io_error &&
+          EVAC_CO_TRY(co_await is_offline_path(request.path))) {
+        EVAC_CO_TRY(co_await register_disks(std::move(disks)));
+      }
+      co_return std::unexpected(error);
+    }
     const DiskId id = EVAC_CO_TRY(co_await register_disks(std::move(disks))).at(0);
     if (id == DiskId::none) {
       co_return make_error(ErrorCode::conflict,

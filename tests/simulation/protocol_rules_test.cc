@@ -78,6 +78,33 @@ TEST_F(ReplicaRulesTest, AcceptsOfferOfCutoverOnlyIfMajorityStays) {
   });
 }
 
+using DiskAdditionTest = ScriptedExtentTest;
+
+TEST_F(DiskAdditionTest, FailsDeadDiskWhoseRegistrationOutlivedItsProcess) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    DiskRecord record = *map.find_disk(DiskId{1});
+    DiskSlot slot = get_slot(record.id);
+    slot.path = record.path = "/dev/added";
+    slot.device = nullptr;
+    slot.faults.is_dead = true;
+    cluster.get_slots().push_back(slot);
+    record.id = DiskId{static_cast<uint32_t>(map.get_disks().size() + 1)};
+    record.uuid = get_random().draw_uuid();
+    record.shard_instance = get_random().draw_uuid();
+    const std::unique_ptr<MapStore> store = database.create_store("client");
+    EVAC_CO_TRY(
+        co_await store->commit({.changes = {encode_record(make_disk_key(record.id), record)}}));
+    co_await sleep_for(kStartTime);
+    EXPECT_EQ(map.find_disk(record.id)->presence, DiskPresence::offline);
+
+    RpcClient& connection = client.get_connections().get_client(record.address);
+    EXPECT_FALSE(co_await connection.call(AddDiskRequest{record.path}));
+    EXPECT_EQ(map.find_disk(record.id)->presence, DiskPresence::failed);
+    EXPECT_EQ(map.find_disk(DiskId{1})->presence, DiskPresence::online);
+    co_return {};
+  });
+}
+
 /// The controller and the replicas of an extent whose former members have missed a cutover and a
 /// later write. The new members answer last.
 struct MissedCutoverServer {
