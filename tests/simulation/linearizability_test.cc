@@ -178,6 +178,17 @@ TEST(CheckerExceptionsTest, RejectEveryRandomHistoryWithStaleRead) {
   EXPECT_GT(exception_count, 0);
 }
 
+TEST(LinearizabilityTest, UsesEachOfManyFailedTrimsOnce) {
+  constexpr int kTrimCount = 60;
+  std::vector history(kTrimCount, make_failed_write(0, 1, 2));
+  for (int index = 1; index <= kTrimCount + 1; ++index) {
+    if (index > kTrimCount) EXPECT_TRUE(is_linearizable(history));
+    history.push_back(make_write(index, 4 * index, 4 * index + 1));
+    history.push_back(make_read(0, 4 * index + 2, 4 * index + 3));
+  }
+  EXPECT_FALSE(is_linearizable(history));
+}
+
 TEST(LinearizabilityTest, NamesFirstViolatingOperation) {
   const Result<void> result = check_linearizability(
       {make_write(1, 1, 2), make_read(5, 3, 4), make_read(6, 5, 6)}, PartialWrites::atomic);

@@ -27,6 +27,15 @@ bool supersedes(const Operation& write, const Operation& abandoned) {
          abandoned.end < write.start && write.attachment->is_at_least(*abandoned.attachment);
 }
 
+/// True if both are unsuccessful writes of the same bytes, and `first` is superseded no later.
+bool can_replace(const Operation& first, const Operation& second) {
+  return first.is_write && !first.is_successful && first.value == second.value &&
+         first.range.first == second.range.first && first.range.end == second.range.end &&
+         first.is_missable == second.is_missable &&
+         (!first.attachment ||
+          (first.end <= second.end && first.attachment->open_end == second.attachment->open_end));
+}
+
 /// The search of Wing and Gong with memoization. Unique write ids keep it nearly linear, because a
 /// value that a remaining read returned is never overwritten for good.
 class LinearizationSearch {
@@ -73,12 +82,26 @@ class LinearizationSearch {
     return std::ranges::any_of(frontier.indices, [&](size_t index) {
       const Operation& write = operations_[index];
       if (!write.is_write) return false;
-      if (!is_unread_[index] && try_write(index, state.value, state, frontier)) return true;
+      if (!is_unread_[index] && !is_redundant(index, state, frontier) &&
+          try_write(index, state.value, state, frontier)) {
+        return true;
+      }
       return is_partial_write(write) && std::ranges::any_of(state.bases, [&](const Base& base) {
                return write.start <= base.replacement_time &&
                       try_write(index, base.value, state, frontier);
              });
     });
+  }
+
+  /// True for an unsuccessful write that changes nothing, or for which an earlier one can stand in.
+  /// Unsuccessful trims are all alike, so the search would otherwise try every subset of them.
+  bool is_redundant(size_t index, const State& state, const Frontier& frontier) const {
+    const Operation& write = operations_[index];
+    if (write.is_successful) return false;
+    return apply_value(write, state.value) == state.value ||
+           std::ranges::any_of(frontier.indices, [&](size_t other) {
+             return other < index && can_replace(operations_[other], write);
+           });
   }
 
   bool try_write(size_t index, const BlockValue& base, const State& state,
