@@ -26,11 +26,14 @@ verify_rule_coverage() {
     grep -Eo '\w+' | grep -vx no_rule)
 }
 
-# Builds and runs the verifier in the current directory. Arguments are NAME=VALUE parameters.
+# Builds and runs the verifier in the current directory. $1 is the compiler's optimization option,
+# and the other arguments are NAME=VALUE parameters.
 run_search() {
+  local optimization=$1
+  shift
   cp "$SPEC_DIRECTORY"/*.pml . &&
     spin "${@/#/-D}" -a protocol.pml &&
-    gcc -w -O1 -DSAFETY -DNOREDUCE -DNOFAIR -DMEMLIM="$MEMORY_LIMIT_MIB" -o pan pan.c &&
+    gcc -w "$optimization" -DSAFETY -DNOREDUCE -DNOFAIR -DMEMLIM="$MEMORY_LIMIT_MIB" -o pan pan.c &&
     ./pan -n -m100000 -w22
 }
 
@@ -53,14 +56,18 @@ find_problem() {
 
 # Runs one line of checks.txt in a new directory below WORK_DIRECTORY.
 run_check() {
-  local expected parameters states problem state_count
+  local expected parameters states problem state_count optimization=-O1
   local -a definitions
   IFS='|' read -r _ expected parameters states <<<"$1"
   expected=${expected// /}
   read -ra definitions <<<"$parameters"
-  [[ $expected == safe ]] || definitions+=("PROPERTY=$expected")
+  if [[ $expected != safe ]]; then
+    definitions+=("PROPERTY=$expected")
+    # Most counterexamples take less time to find than the optimizer takes.
+    optimization=-O0
+  fi
   cd "$(mktemp -d -p "$WORK_DIRECTORY")" || return 1
-  run_search "${definitions[@]}" >log 2>&1 || true
+  run_search "$optimization" "${definitions[@]}" >log 2>&1 || true
   problem=$(find_problem "$expected" "$states")
   state_count=$(awk '/states, stored/ { print $1 }' log)
   printf '%-4s %-15s %9s states %4d s %s\n' "$([[ -z $problem ]] && echo ok || echo FAIL)" \
