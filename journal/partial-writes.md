@@ -40,8 +40,9 @@ write set.
 
 ## Partial writes before the generation is stored
 
-A connection whose first write falls into a controller outage can write whole blocks, but its partial
-writes wait and can time out. Two ways to allow them were rejected on paper:
+A connection whose first write falls into a controller outage can write whole blocks, and then parts of
+those blocks, whose stored versions fence the former writer. Its other partial writes wait and can time
+out. Two ways to allow them were rejected on paper:
 
 - Rely on the fence in the replicas' memory. If two of them restart while the write is delayed, the
   former writer gets an acknowledgement and the partial write overwrites it.

@@ -110,3 +110,20 @@ Three failed. Each has a test in `synchronization_test.cc` and a planted bug tha
 For 59222, a cutover that is conditional on the targets' registrations was rejected. Writes that are
 acknowledged during a transition have their third copy on the target, so its rollback matters
 without any cutover, and for as long as the evacuation is paused.
+
+## 90,000 further seeds
+
+Seeds 300,001 to 390,000 ran on `ccf4c71`, with those fixes: 116 million requests, 1.76 million cutovers,
+18,285 CPU seconds. No run had an undone write. One failed.
+
+| Seed | Failure | Cause | Fix |
+|---|---|---|---|
+| 331115 | An empty disk stayed `offline` | Its addition was interrupted, so no running process knew its path. It then died, and the repeated addition reported only to the operator. | That addition marks the disk as failed, as a start does |
+
+One third of that run took 80 s longer than its CPU time explains, probably for one seed. With a
+heavier workload the history check had also run for minutes, because unsuccessful trims are all alike
+and it tried their subsets. It now skips an unsuccessful write that changes nothing or that an
+equal, earlier one can replace. Skipping can only make the check reject more.
+
+On the same commit, `check_planted_bugs.py` caught all 35 bugs: 21 by seeds, the latest at seed 7,494,
+and 14 by scripted tests.

@@ -115,8 +115,16 @@ Task<Result<Buffer>> VolumeWriter::read_base(uint64_t block_number) {
   if (const auto failed = failed_blocks_.find(block_number); failed != failed_blocks_.end()) {
     co_return failed->second;
   }
-  // A restarted replica learns the generation only from the map, so a read fences the previous
-  // writer for good only once the generation is stored there.
+  // A stored version of this generation fences the former writers, and is above all of theirs.
+  const auto is_conclusive = [&](const Block& block) {
+    return Generation{block.version.major} >= generation_ && !has_unrecorded_failure_;
+  };
+  if (!attach_result_) {
+    const Block block = EVAC_CO_TRY(co_await blocks_->read(block_number, generation_));
+    if (is_conclusive(block)) co_return block.data;
+  }
+  // Otherwise a restarted replica learns the generation only from the map, so a read fences the
+  // previous writer for good only once the generation is stored there.
   if (!co_await attach_progressed_.wait_until(get_now() + context_.io_timeout,
                                               [&] { return attach_result_.has_value(); })) {
     co_return make_error(ErrorCode::io_error,
@@ -125,8 +133,7 @@ Task<Result<Buffer>> VolumeWriter::read_base(uint64_t block_number) {
   }
   EVAC_CO_TRY(*attach_result_);
   Block block = EVAC_CO_TRY(co_await blocks_->read(block_number, generation_));
-  // The unacknowledged writes of former writers are below every version of this one.
-  if (Generation{block.version.major} < generation_ || has_unrecorded_failure_) {
+  if (!is_conclusive(block)) {
     block = EVAC_CO_TRY(co_await blocks_->find_highest_block(block_number, generation_, block));
   }
   co_return block.data;

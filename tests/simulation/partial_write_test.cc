@@ -67,5 +67,19 @@ TEST_F(PartialWriteTest, IgnoresOwnFailedWriteThatAnotherWriterHasReplaced) {
   });
 }
 
+TEST_F(PartialWriteTest, NeedsStoredGenerationOnlyForBlockThatWriterHasNotWritten) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await create_extent(client));
+    const auto volume = EVAC_CO_TRY(co_await client.open_volume("volume"));
+    for (Machine& controller : cluster.get_controllers()) controller.stop_process(StopKind::kill);
+    EVAC_CO_TRY(co_await volume->write(0, make_block(1)));
+    EVAC_CO_TRY(co_await volume->write(0, make_patch()));
+    EXPECT_EQ(EVAC_CO_TRY(co_await read_value(client)), 1);
+    EXPECT_FALSE(co_await volume->write(kBlockSize, make_patch()));
+    for (Machine& controller : cluster.get_controllers()) controller.start_process();
+    co_return co_await volume->write(kBlockSize, make_patch());
+  });
+}
+
 }  // namespace
 }  // namespace evac::simulation
