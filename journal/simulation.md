@@ -118,7 +118,7 @@ Seeds 300,001 to 390,000 ran on `ccf4c71`, with those fixes: 116 million request
 
 | Seed | Failure | Cause | Fix |
 |---|---|---|---|
-| 331115 | An empty disk stayed `offline` | Its addition was interrupted, so no running process knew its path. It then died, and the repeated addition reported only to the operator. | That addition marks the disk as failed, as a start does |
+| 331115 | An empty disk stayed `offline` | Its shard registered again while the addition was in progress, and forgot the path. The disk then died, and the repeated addition reported that only to the operator. | The shard records the path first. After a crash, the repeated addition marks a dead disk as failed. |
 
 One third of that run took 80 s longer than its CPU time explains, probably for one seed. With a
 heavier workload the history check had also run for minutes, because unsuccessful trims are all alike

@@ -161,12 +161,15 @@ class ShardInstance {
       }
       co_return std::unexpected(error);
     }
-    const DiskId id = EVAC_CO_TRY(co_await register_disks(std::move(disks))).at(0);
+    // If this instance ends before the answer arrives, the next one registers the disk.
+    added_paths_.insert(request.path);
+    const Result<std::vector<DiskId>> ids = co_await register_disks(std::move(disks));
+    if (!ids || ids->at(0) == DiskId::none) added_paths_.erase(request.path);
+    const DiskId id = EVAC_CO_TRY(ids).at(0);
     if (id == DiskId::none) {
       co_return make_error(ErrorCode::conflict,
                            "path={} holds a removed disk; erase it to add it again", request.path);
     }
-    added_paths_.insert(request.path);
     const std::shared_ptr<HostedDisk> disk = shard_.find_disk(id);
     co_await shard_.revision_advanced.wait_until(get_now() + kControllerTimeout,
                                                  [&] { return disk->is_loaded; });
