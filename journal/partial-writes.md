@@ -30,6 +30,11 @@ burst, 60% partial writes, more partitions):
 | Read quorum | 4 of about 1,500 |
 | Search, and own failed writes | 0 of 12,000 |
 
+A later run of that workload, 6,000 seeds with other schedules, found an older bug. A fenced writer
+read its successor's version, merged its bytes and stored the result at its own, lower version on a
+replica that had not heard of the successor. A slow read returned that mixture, which belongs to no
+order of the writes. The partial write now fails before it sends anything.
+
 ## What remains
 
 In a transition from `{A, B, C}` to `{B, C, D}`, the writer hears B, C and D, and a reader hears A, B

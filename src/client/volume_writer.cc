@@ -110,6 +110,18 @@ void VolumeWriter::record_failed_block(uint64_t block_number, const Buffer& data
   failed_blocks_[block_number] = data.empty() ? Buffer() : Buffer::copy_from(data.get_span());
 }
 
+Task<Result<Block>> VolumeWriter::read_as_writer(uint64_t block_number) {
+  const Block block = EVAC_CO_TRY(co_await blocks_->read(block_number, generation_));
+  // A lagging replica would accept these contents at a version that precedes their write.
+  if (Generation{block.version.major} > generation_) {
+    co_return make_error(ErrorCode::fenced,
+                         "write refused: another writer has written block={} of volume={} "
+                         "(generation={} is below {}); reconnect to write",
+                         block_number, volume_, generation_, block.version.major);
+  }
+  co_return block;
+}
+
 Task<Result<Buffer>> VolumeWriter::read_base(uint64_t block_number) {
   // A failed write can still reach a replica and be read, so the partial write has to include it.
   if (const auto failed = failed_blocks_.find(block_number); failed != failed_blocks_.end()) {
@@ -117,10 +129,10 @@ Task<Result<Buffer>> VolumeWriter::read_base(uint64_t block_number) {
   }
   // A stored version of this generation fences the former writers, and is above all of theirs.
   const auto is_conclusive = [&](const Block& block) {
-    return Generation{block.version.major} >= generation_ && !has_unrecorded_failure_;
+    return Generation{block.version.major} == generation_ && !has_unrecorded_failure_;
   };
   if (!attach_result_) {
-    const Block block = EVAC_CO_TRY(co_await blocks_->read(block_number, generation_));
+    const Block block = EVAC_CO_TRY(co_await read_as_writer(block_number));
     if (is_conclusive(block)) co_return block.data;
   }
   // Otherwise a restarted replica learns the generation only from the map, so a read fences the
@@ -132,7 +144,7 @@ Task<Result<Buffer>> VolumeWriter::read_base(uint64_t block_number) {
                          block_number, volume_);
   }
   EVAC_CO_TRY(*attach_result_);
-  Block block = EVAC_CO_TRY(co_await blocks_->read(block_number, generation_));
+  Block block = EVAC_CO_TRY(co_await read_as_writer(block_number));
   if (!is_conclusive(block)) {
     block = EVAC_CO_TRY(co_await blocks_->find_highest_block(block_number, generation_, block));
   }

@@ -51,6 +51,8 @@ class VolumeWriter {
   Task<void> drain_block(uint64_t block_number);
   Task<Result<void>> save_batch(uint64_t block_number, const Batch& batch);
   void record_failed_block(uint64_t block_number, const Buffer& data);
+  /// ErrorCode::fenced if the block has a version of a later writer.
+  Task<Result<Block>> read_as_writer(uint64_t block_number);
   /// Returns the contents to which a partial write applies; see "Partial writes" in
   /// docs/protocol.md.
   Task<Result<Buffer>> read_base(uint64_t block_number);

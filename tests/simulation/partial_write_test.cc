@@ -67,6 +67,28 @@ TEST_F(PartialWriteTest, IgnoresOwnFailedWriteThatAnotherWriterHasReplaced) {
   });
 }
 
+TEST_F(PartialWriteTest, StoresNoContentsOfLaterWriterAtLowerVersion) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await create_extent(client));
+    const auto volume = EVAC_CO_TRY(co_await client.open_volume("volume"));
+    EVAC_CO_TRY(co_await volume->write(0, make_block(1)));
+    // The third replica hears nothing of the later writer, and no read waits for it.
+    const DiskId lagging = entry.current[2];
+    for (const DiskId disk : {entry.current[0], entry.current[1]}) {
+      EVAC_CO_TRY(co_await write_block(client, disk, Generation{1'000'000}, 7));
+    }
+    get_server(lagging).pause_process();
+    const Result<void> result = co_await volume->write(0, make_patch());
+    EXPECT_TRUE(!result && result.error().code == ErrorCode::fenced);
+    get_server(lagging).resume_process();
+    co_await sleep_for(kStartTime);
+    const auto read =
+        EVAC_CO_TRY(co_await call_replica(client, lagging, Generation::none, ReadBlockRequest{}));
+    EXPECT_EQ(read.block.data.get_span().back(), std::byte{1});
+    co_return {};
+  });
+}
+
 TEST_F(PartialWriteTest, NeedsStoredGenerationOnlyForBlockThatWriterHasNotWritten) {
   run_client([&](VolumeClient& client) -> Task<Result<void>> {
     EVAC_CO_TRY(co_await create_extent(client));
