@@ -78,7 +78,7 @@ heartbeats.
 
 The first row's three changes were not measured apart. The lanes follow from arithmetic: 500,000
 cutovers a minute are 131 transactions of 127 pages a second, so four lanes need a round trip below
-30 ms, and it reaches 60 ms under this load. The gain of the third row is within the noise.
+30 ms, and a replacement, which is one commit, has a p99 of 52 to 60 ms under this load. The gain of the third row is within the noise.
 
 Costs: an idle controller of 600 servers uses 0.55 cores instead of 0.25, because each heartbeat
 wakes two threads twice, and its peak memory rose from 918 to about 1,100 MiB.
