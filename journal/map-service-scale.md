@@ -80,6 +80,9 @@ The first row's three changes were not measured apart. The lanes follow from ari
 cutovers a minute are 131 transactions of 127 pages a second, so four lanes need a round trip below
 30 ms, and a replacement, which is one commit, has a p99 of 52 to 60 ms under this load. The gain of the third row is within the noise.
 
+With one-block extents on the same 8 cores, the end-to-end rate rose from 154,000 moves a minute (one
+run) to 231,000 to 267,000. That comparison includes the changes to pacing and to the data path.
+
 Costs: an idle controller of 600 servers uses 0.55 cores instead of 0.25, because each heartbeat
 wakes two threads twice, and its peak memory rose from 918 to about 1,100 MiB.
 
