@@ -32,3 +32,17 @@ is now that member's version.
 
 A read reports corruption only once all of `current` are verified. Before that, another answer can
 still lower its floor, so it retries.
+
+## A fault of the whole disk
+
+The first version marked a block as corrupt after any persistent read error. In the simulation, a sole
+survivor whose reads failed for 30 s was flagged and drained within that time: the targets stored lost
+blocks and the cutover freed the only copy. Three draining members with such a fault did the same.
+
+| Option | Verdict |
+|---|---|
+| Never release a member that has a corrupt copy | One bad sector blocks the drain for ever again |
+| Wait some minutes before giving up | Only moves the limit |
+| Mark a block only if the same wrong bytes return, or the superblock reads alike 8 times and one more attempt fails | Chosen. It needs no new message. |
+
+A sector that stays unreadable for seconds on a disk that otherwise works is still given up.

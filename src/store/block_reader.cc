@@ -11,6 +11,9 @@ namespace {
 /// A real disk takes seconds to report an unreadable sector, so retries are also bounded in time.
 constexpr Duration kRetryTimeout = 2s;
 constexpr uint32_t kMinimumAttempts = 3;
+/// At any error rate, fewer than 2 reads in a billion fail kMaximumAttempts times and then see this
+/// many probes succeed.
+constexpr uint32_t kProbeCount = 8;
 /// Reading through a hole of this many slots takes less time than a seek.
 constexpr uint32_t kRotationalHoleSlots = 16;
 constexpr uint32_t kSolidStateHoleSlots = 1;
@@ -23,18 +26,37 @@ class RetryPolicy {
     if (++failure_count_ == 1) deadline_ = get_now() + kRetryTimeout;
     if (!bytes.empty()) {
       const uint32_t checksum = compute_crc32c(bytes.get_span());
-      if (std::exchange(last_checksum_, checksum) == checksum) return false;
+      has_stored_damage_ = std::exchange(last_checksum_, checksum) == checksum;
+      if (has_stored_damage_) return false;
     }
     return failure_count_ < kMinimumAttempts ||
            (failure_count_ < kMaximumAttempts && get_now() < deadline_);
   }
+  bool has_stored_damage() const { return has_stored_damage_; }
 
  private:
   uint32_t failure_count_ = 0;
+  bool has_stored_damage_ = false;
   TimePoint deadline_;
   /// Of the last wrong bytes. The same wrong bytes twice are what the disk stores.
   std::optional<uint32_t> last_checksum_;
 };
+
+/// Returns true if one copy of the superblock reads as the same bytes kProbeCount times in a row.
+Task<bool> probe_device(IoStream& stream) {
+  for (const uint64_t offset : {size_t{0}, kPageSize}) {
+    std::optional<uint32_t> last_checksum;
+    for (uint32_t count = 1;; ++count) {
+      const Buffer page = Buffer::allocate(kPageSize);
+      co_await stream.acquire();
+      if (!co_await stream.read(offset, page)) break;
+      const uint32_t checksum = compute_crc32c(page.get_span());
+      if (std::exchange(last_checksum, checksum).value_or(checksum) != checksum) break;
+      if (count == kProbeCount) co_return true;
+    }
+  }
+  co_return false;
+}
 
 }  // namespace
 
@@ -46,6 +68,7 @@ Task<Result<Block>> BlockReader::read_block(BlockKey key, IoPriority priority) {
   }
   IoStream stream(scheduler_, priority);
   RetryPolicy retries;
+  bool is_device_reliable = false;
   while (!metadata_.get_journal().has_failed()) {
     if (get_entry(key).has_slot()) co_await stream.acquire();
     const IndexEntry entry = get_entry(key);
@@ -58,7 +81,14 @@ Task<Result<Block>> BlockReader::read_block(BlockKey key, IoPriority priority) {
       }
       if (get_entry(key) != entry || metadata_.get_journal().has_failed()) continue;
       if (retries.record_failure(result ? slot : Buffer())) continue;
-      metadata_.set_corrupt(key, true);
+      // A synchronization gives up a block that is corrupt on every member, so a fault of the whole
+      // device, which can end, must not mark it. One more attempt follows a successful probe.
+      if (retries.has_stored_damage() || is_device_reliable) {
+        metadata_.set_corrupt(key, true);
+      } else if (co_await probe_device(stream)) {
+        is_device_reliable = true;
+        continue;
+      }
     }
     co_return make_error(ErrorCode::corrupt,
                          "the block is unreadable: extent={} index={} version={}", key.extent,

@@ -60,9 +60,9 @@ class BlockStore {
                                            uint32_t count) const = 0;
 
   /// Returns a version that was the latest durable one at some time during the call, with its
-  /// identity and checksum verified. Transient errors are retried. A block that stays unreadable
-  /// becomes BlockState::corrupt (until it is replaced or a later read succeeds), and the result is
-  /// ErrorCode::corrupt.
+  /// identity and checksum verified. Transient errors are retried. For a block that stays
+  /// unreadable the result is ErrorCode::corrupt. Unless the device fails other reads too, it also
+  /// becomes BlockState::corrupt, until it is replaced or a later read succeeds.
   virtual Task<Result<Block>> read_block(ExtentId extent, uint32_t index, IoPriority priority) = 0;
   /// Like read_block for each index, with few large device requests. Omits unreadable blocks.
   virtual Task<std::vector<Block>> read_blocks(ExtentId extent, std::vector<uint32_t> indices,

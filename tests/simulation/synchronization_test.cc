@@ -123,6 +123,37 @@ TEST_F(SynchronizationTest, RepairsOtherBlocksFromSoleSurvivorWithCorruptBlock) 
   });
 }
 
+TEST_F(SynchronizationTest, KeepsSoleSurvivorWhileAllItsReadsFail) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await create_saved_block(client));
+    const DiskId survivor = entry.current[0];
+    cluster.inject_faults(get_slot(survivor), {.read_error_rate = 1});
+    for (const DiskId disk : {entry.current[1], entry.current[2]}) {
+      cluster.inject_faults(get_slot(disk), {.fail = true});
+    }
+    co_await sleep_for(30s);
+    cluster.inject_faults(get_slot(survivor), {.heal = true});
+    EXPECT_EQ(EVAC_CO_TRY(co_await read_value(client)), kSavedValue);
+    co_return {};
+  });
+}
+
+TEST_F(SynchronizationTest, KeepsDrainingMembersWhileAllTheirReadsFail) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await create_saved_block(client));
+    for (const DiskId disk : entry.current) {
+      cluster.inject_faults(get_slot(disk), {.read_error_rate = 1});
+    }
+    EVAC_CO_TRY(co_await client.get_controllers().call(
+        ChangeDisksRequest{DiskAction::drain, {entry.current.begin(), entry.current.end()}}));
+    co_await sleep_for(30s);
+    for (const DiskId disk : entry.current) cluster.inject_faults(get_slot(disk), {.heal = true});
+    for (const DiskId disk : entry.current) co_await wait_until_replaced(disk);
+    EXPECT_EQ(EVAC_CO_TRY(co_await read_value(client)), kSavedValue);
+    co_return {};
+  });
+}
+
 TEST_F(SynchronizationTest, WaitsForOfflineMemberWithLastIntactCopy) {
   run_client([&](VolumeClient& client) -> Task<Result<void>> {
     EVAC_CO_TRY(co_await create_saved_block(client));

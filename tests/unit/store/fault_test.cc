@@ -75,11 +75,37 @@ TEST_F(StoreFaultTest, DetectsMisdirectedWrite) {
 
 TEST_F(StoreFaultTest, ClearsCorruptMarkWhenReadSucceedsAgain) {
   ASSERT_TRUE(write(extent_, make_data_block(0, 1)));
-  ASSERT_TRUE(store->get_device().inject_faults({.read_error_rate = 1}));
+  // The first copy of the superblock is unreadable too.
+  intercept_request = [slot_offset = find_slot_offset(0, 1)](bool /*is_write*/, uint64_t offset,
+                                                             uint64_t /*size*/) -> Result<void> {
+    if (offset != 0 && offset != slot_offset) return {};
+    return make_error(ErrorCode::io_error, "unreadable sector at offset={}", offset);
+  };
   EXPECT_EQ(read(extent_, 0).error().code, ErrorCode::corrupt);
-  ASSERT_TRUE(store->get_device().inject_faults({.heal = true}));
+  EXPECT_EQ(store->list_corrupt_extents(), std::vector{extent_});
+  intercept_request = nullptr;
   EXPECT_TRUE(read(extent_, 0));
   EXPECT_TRUE(store->list_corrupt_extents().empty());
+}
+
+TEST_F(StoreFaultTest, MarksNoBlockWhileWholeDeviceFailsReads) {
+  ASSERT_TRUE(write(extent_, make_data_block(0, 1)));
+  for (const FaultInjection& injection :
+       {FaultInjection{.read_error_rate = 1}, FaultInjection{.read_error_rate = 0.95},
+        FaultInjection{.corruption_rate = 1}}) {
+    ASSERT_TRUE(store->get_device().inject_faults(injection));
+    size_t failure_count = 0;
+    for (int attempt = 0; attempt < 100; ++attempt) {
+      if (const Result<Block> block = read(extent_, 0); !block) {
+        EXPECT_EQ(block.error().code, ErrorCode::corrupt);
+        ++failure_count;
+      }
+      ASSERT_TRUE(store->list_corrupt_extents().empty());
+    }
+    EXPECT_GT(failure_count, 0);
+    ASSERT_TRUE(store->get_device().inject_faults({.heal = true}));
+    EXPECT_TRUE(read(extent_, 0));
+  }
 }
 
 TEST_F(StoreFaultTest, LosesNothingAtErrorRateOfOneHalf) {
