@@ -75,9 +75,13 @@ void RpcClient::send_poll_hint_if_due() {
 }
 
 Task<void> RpcClient::run_connection() {
-  const Duration timeout =
-      link_->get_condition().has_delays ? kDelayedConnectTimeout : kConnectTimeout;
-  auto stream = co_await run_with_timeout(timeout, network_.connect(address_));
+  // An overloaded host may never complete a TLS handshake within kConnectTimeout. No call waits for
+  // the connection while the server is down.
+  const bool is_delayed =
+      link_->get_condition().has_delays || (is_down() && has_connect_timed_out_);
+  auto stream = co_await run_with_timeout(is_delayed ? kDelayedConnectTimeout : kConnectTimeout,
+                                          network_.connect(address_));
+  has_connect_timed_out_ = !stream && stream.error().code == ErrorCode::timeout;
   const Error error = stream ? co_await exchange_until_failure(**stream) : stream.error();
   is_late_ = false;
   if (error.code == ErrorCode::timeout) record_lateness();

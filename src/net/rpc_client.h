@@ -86,6 +86,7 @@ class RpcClient {
   uint64_t receiving_call_id_ = 0;
   std::optional<TimePoint> down_since_;
   TimePoint next_connect_time_;
+  bool has_connect_timed_out_ = false;
   TimePoint poll_hint_check_time_;
   Error last_error_;
   uint64_t last_call_id_ = 0;

@@ -89,6 +89,23 @@ TEST_F(RpcTest, SilentServerFailsTheCallAndIsUsedAgainOnceItAnswers) {
   EXPECT_FALSE(client.is_down());
 }
 
+TEST_F(RpcTest, ConnectsAlthoughEveryHandshakeExceedsTheSilenceLimit) {
+  struct SlowNetwork final : Network {
+    Task<Result<std::unique_ptr<Stream>>> connect(std::string target) override {
+      co_await sleep_for(7 * kKeepaliveInterval);
+      co_return co_await inner.connect(std::move(target));
+    }
+    Result<std::unique_ptr<Listener>> listen(const std::string& target) override {
+      return inner.listen(target);
+    }
+
+    TcpNetwork inner;
+  } network;
+  RpcClient slow_client(network, address);
+  EXPECT_TRUE(
+      run_until(loop, [&] { return loop.run(slow_client.call(EchoRequest{})).has_value(); }));
+}
+
 TEST_F(RpcTest, ClosedConnectionFailsPendingCalls) {
   std::optional<Result<EchoRequest>> response;
   TaskScope scope;
