@@ -105,6 +105,18 @@ Measured with fio, which verifies every read, on 32 quiet cores: four alternatin
 - **Writing from the caller's memory** was not built. That copy is 1 to 2% of the profile, and the queue of a
   stalled connection can outlive the write.
 
+Total at `051cd40`, in three alternating runs of 4 s on 8 cores of a busy machine, with four volumes
+and one disk per server (`compare_cpu.py --baseline-binary`). So few cores limit Ceph most.
+
+| Mix | 1,000 operations a second | CPU, us | Through NBD | CPU, us |
+|---|---|---|---|---|
+| Ceph | 7.7 / 7.6 / 8.3 | 932 / 939 / 851 | | |
+| First complete commit | 37 / 38 / 36 | 173 / 163 / 171 | 27 / 30 / 27 | 239 / 213 / 239 |
+| TCP | 43 / 42 / 40 | 144 / 147 / 152 | 32 / 30 / 28 | 202 / 211 / 225 |
+| Shared memory | 50 / 53 / 53 | 121 / 111 / 112 | 34 / 37 / 33 | 188 / 165 / 192 |
+
+With the cores as the limit, NBD gets only 61 to 70% of the library over shared memory.
+
 ## Wrong guesses
 
 - **BBR's pacing.** On a loaded machine, `reno` seemed to gain 57%. On the quiet one it gained nothing.
