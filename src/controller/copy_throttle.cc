@@ -97,6 +97,7 @@ double CopyThrottle::update_rate(const Observation& observation) {
   const bool is_copy_idle =
       is_probing_ || (!observation.has_throttled_moves && !observation.has_unthrottled_moves);
   if (std::exchange(was_copy_idle_, is_copy_idle) != is_copy_idle) {
+    was_measurement_slower_ = false;
     restart_windows(is_copy_idle ? now + kSettlingTime : now);
   }
 
@@ -231,6 +232,16 @@ void CopyThrottle::adjust_rates(const Observation& observation) {
 }
 
 void CopyThrottle::measure_baseline(const Observation& observation) {
+  const bool is_slower = std::ranges::any_of(operations_, [](const Operation& operation) {
+    return operation.baseline.compare_measurement(operation.window) ==
+           LatencyBaseline::Comparison::slower;
+  });
+  // A stall within one measurement must not replace the baseline and so loosen the limit.
+  was_measurement_slower_ = is_slower && !was_measurement_slower_;
+  if (was_measurement_slower_) {
+    restart_windows(observation.time);
+    return;
+  }
   bool is_confirmed = true;
   for (Operation& operation : operations_) {
     const auto comparison = operation.baseline.add_measurement(operation.window);

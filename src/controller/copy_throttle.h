@@ -63,6 +63,8 @@ class CopyThrottle {
   TimePoint recent_start_;
   bool is_probing_ = false;
   bool was_copy_idle_ = true;
+  /// The previous measurement was discarded for being slower than the baseline.
+  bool was_measurement_slower_ = false;
   /// When the baseline was last measured, and the highest rate since.
   std::optional<TimePoint> baseline_time_;
   double highest_rate_ = 0;

@@ -181,6 +181,17 @@ TEST_P(CopyThrottleTest, SpeedsUpWhenLoadFallsDuringProbe) {
   EXPECT_GE(get_rate(), 10e6);
 }
 
+TEST_P(CopyThrottleTest, KeepsBaselineAfterStallDuringProbe) {
+  start_drain();
+  while (get_rate() > 0) run_for(100ms);
+  run_for(1s);
+  mean_latency *= 20;
+  run_for(300ms);
+  mean_latency /= 20;
+  while (get_rate() == 0) run_for(100ms);
+  EXPECT_LE(run_for(4s).p99_ratio, 1.35);
+}
+
 TEST_P(CopyThrottleTest, LowersBaselineAfterFallOfLoad) {
   mean_latency = 50ms;
   start_drain();
