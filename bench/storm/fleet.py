@@ -30,8 +30,8 @@ FINAL_FILL_LEVEL = 0.75
 # The file size of an archive disk per stored byte, with slot headers and unused slots.
 ARCHIVE_OVERHEAD = 1.15
 WARM_UP_SECONDS = 2
-# Servers of the rolling fleet that are flagged at a time. With fewer, the disks run out of moves.
-ROLLING_SERVER_COUNT = 2
+# The most servers of the rolling fleet that are flagged at a time. On average it is one fewer.
+ROLLING_SERVER_COUNT = 3
 # The mean share of a rolling disk's file that holds data. The fullest disks hold twice as much.
 ROLLING_FILL_LEVEL = 0.38
 
@@ -118,7 +118,7 @@ def open_rolling_fleet(options: Options) -> Iterator[Fleet]:
         client_volumes.fill_and_age()
         extra_volumes.fill_and_age()
         disk_ids = list(cluster.list_disks())
-        healthy_count = disk_count - ROLLING_SERVER_COUNT * DISKS_PER_SERVER
+        healthy_count = disk_count - (ROLLING_SERVER_COUNT - 1) * DISKS_PER_SERVER
         fleet = Fleet(cluster, options, client_volumes, extra_volumes, disk_ids, [], healthy_count)
         with apply_hdd_model(fleet):
             yield fleet

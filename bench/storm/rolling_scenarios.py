@@ -1,5 +1,6 @@
 """The scenarios on the rolling fleet. Each leaves the fleet healthy for the next one."""
 
+import statistics
 import time
 
 from cluster import BLOCK_SIZE, JsonObject
@@ -30,7 +31,7 @@ def run_sustained(storm: RollingStorm) -> JsonObject:
             after = cluster.get_status()
             end_time = recording.mark_event("last wave")
     moved_bytes = BLOCK_SIZE * (after["blocks_moved_total"] - before["blocks_moved_total"])
-    duration, healthy_count = end_time - start_time, fleet.loaded_disk_count
+    duration, healthy_count = end_time - start_time, statistics.mean(storm.healthy_counts)
     figures: JsonObject = compare_latency(recording, start_time, end_time) | {
         "healthy_disk_count": healthy_count,
         "drained_gb": moved_bytes / 1e9,
@@ -53,7 +54,7 @@ def run_saturation(storm: RollingStorm) -> JsonObject:
             fall_time = recording.mark_event("load falls")
             load.stop()
             time.sleep(max(fall_time + 3 - time.time(), 0))
-    disk_count = fleet.loaded_disk_count
+    disk_count = statistics.mean(storm.healthy_counts)
     figures: JsonObject = {
         "saturated": recording.load.summarize_window(start_time, fall_time),
         "saturated_mb_per_second_per_disk":
