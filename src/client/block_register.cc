@@ -51,6 +51,22 @@ Task<bool> offer_entry(DiskDirectory& directory, ExtentId extent, const Observed
   co_return is_accepted;
 }
 
+/// Asks the members other than `skipped_disk` whether they know a newer entry than `observed`.
+Task<std::optional<ReplicaStatus>> request_redirect(DiskDirectory& directory, ExtentId extent,
+                                                    const ObservedEntry& observed,
+                                                    DiskId skipped_disk) {
+  const TimePoint deadline = get_now() + kSlowWriteInterval;
+  ReplicaRound round(directory, extent, observed);
+  for (const DiskId disk : observed.entry.get_active_members()) {
+    if (disk == skipped_disk) continue;
+    round.send(disk, ReadBlockRequest{.is_version_only = true}, [](const auto&) {});
+  }
+  while (!round.get_pending_disks().empty() && !round.get_redirect() &&
+         co_await round.wait_for_progress(deadline)) {
+  }
+  co_return round.get_redirect();
+}
+
 /// An attempt fails at once if the connection to a member of the write set is down, so the other
 /// members are spared the data.
 DiskList choose_recipients(ClientContext& context, const ExtentEntry& entry) {
@@ -168,6 +184,13 @@ Task<Result<T>> BlockRegister::retry_attempts(Operation& operation, Attempt atte
   }
 }
 
+void BlockRegister::follow_redirect(uint32_t extent_index,
+                                    const std::optional<ReplicaStatus>& redirect) {
+  if (!redirect || !redirect->newer_entry) return;
+  context_.directory.add_unknown_locations(redirect->locations);
+  cache_.store_entry(extent_index, {*redirect->newer_entry, redirect->map_revision});
+}
+
 /// Obtains a newer entry or waits before the next attempt. An error ends the operation.
 Task<Result<void>> BlockRegister::recover(Operation& operation, const ObservedEntry& observed,
                                           const std::optional<ReplicaStatus>& redirect,
@@ -176,10 +199,7 @@ Task<Result<void>> BlockRegister::recover(Operation& operation, const ObservedEn
   const auto has_newer_entry = [&] {
     return cache_.find_entry(extent_index)->entry.epoch > observed.entry.epoch;
   };
-  if (redirect && redirect->newer_entry) {
-    context_.directory.add_unknown_locations(redirect->locations);
-    cache_.store_entry(extent_index, {*redirect->newer_entry, redirect->map_revision});
-  }
+  follow_redirect(extent_index, redirect);
   operation.offered_epoch = Epoch::none;
   operation.update_elapsed();
   Result<void> lookup;
@@ -191,6 +211,12 @@ Task<Result<void>> BlockRegister::recover(Operation& operation, const ObservedEn
     operation.update_elapsed();
   }
   if (!lookup && is_final(lookup.error().code)) co_return lookup;
+  if (!lookup && !redirect && operation.blocking_failure) {
+    // The attempt has ended at its first failure, which can be that of a former member.
+    follow_redirect(extent_index,
+                    co_await request_redirect(context_.directory, operation.extent, observed,
+                                              operation.blocking_failure->disk));
+  }
   if (!lookup) error.message += "; " + lookup.error().message;
   if (operation.elapsed > context_.io_timeout) {
     co_return make_error(ErrorCode::io_error, "{} of block={} failed for io_timeout={:.3g}s: {}",

@@ -44,6 +44,7 @@ class BlockRegister {
   Task<Result<void>> attempt_write(Operation& operation, ReplicaRound& round, const Block& block);
   Task<Result<void>> wait_for_write_set(Operation& operation, ReplicaRound& round,
                                         const Quorum& quorum, Version version);
+  void follow_redirect(uint32_t extent_index, const std::optional<ReplicaStatus>& redirect);
   Task<Result<void>> recover(Operation& operation, const ObservedEntry& observed,
                              const std::optional<ReplicaStatus>& redirect, Error error);
   /// True if the blocking failure justifies replacing a disk that the controllers find healthy.

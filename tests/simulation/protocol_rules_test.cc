@@ -78,6 +78,35 @@ TEST_F(ReplicaRulesTest, AcceptsOfferOfCutoverOnlyIfMajorityStays) {
   });
 }
 
+using StaleEntryTest = ScriptedExtentTest;
+
+TEST_F(StaleEntryTest, WritesWithoutControllersAfterDrainedServerHasStopped) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await create_extent(client));
+    const auto volume = EVAC_CO_TRY(co_await client.open_volume("volume"));
+    EVAC_CO_TRY(co_await volume->write(0, make_block(1)));
+    const DiskId drained = entry.current[0];
+    EVAC_CO_TRY(
+        co_await client.get_controllers().call(ChangeDisksRequest{DiskAction::drain, {drained}}));
+    while (map.find_entry(extent)->has_member(drained)) co_await sleep_for(100ms);
+    co_await sleep_for(kStartTime);
+    get_server(drained).stop_process(StopKind::kill);
+    for (Machine& controller : cluster.get_controllers()) controller.stop_process(StopKind::kill);
+    RpcClient& connection = client.get_connections().get_client(map.find_disk(drained)->address);
+    // As reads of other extents do, this keeps the connection known to be down.
+    const auto probe_repeatedly = [&]() -> Task<void> {
+      while (!co_await connection.call(ProbeShardRequest{})) co_await sleep_for(100ms);
+    };
+    TaskScope probes;
+    probes.spawn(probe_repeatedly());
+    co_await sleep_for(kStartTime);
+    EVAC_CO_TRY(co_await volume->write(0, make_block(2)));
+    const auto data = EVAC_CO_TRY(co_await volume->read(0, kBlockSize));
+    EXPECT_EQ(data[0].get_span().back(), std::byte{2});
+    co_return {};
+  });
+}
+
 using DiskAdditionTest = ScriptedExtentTest;
 
 TEST_F(DiskAdditionTest, FailsDeadDiskWhoseRegistrationOutlivedItsProcess) {
