@@ -11,14 +11,15 @@ constexpr Duration kSlowLatency = 200ms;
 void AttemptLimiter::record_latency(Duration latency) {
   const TimePoint now = get_now();
   const bool is_used = 2 * permits_.get_used_count() >= get_limit();
-  if (link_.get_condition().is_congested) {
+  if (latency < kFastLatency) {
+    // Late answers beside fast attempts stem from packet loss, not from a standing queue.
+    if (is_used) limit_ += 1;
+  } else if (link_.get_condition().is_congested) {
     // An attempt that started before the last decrease says nothing about the present limit.
     if (latency > kSlowLatency && now - latency > decrease_time_) {
       limit_ /= 2;
       decrease_time_ = now;
     }
-  } else if (latency < kFastLatency) {
-    if (is_used) limit_ += 1;
   } else if (limit_ < kBaseLimit) {
     if (is_used) limit_ += 1 / limit_;
   } else if (latency > kSlowLatency) {

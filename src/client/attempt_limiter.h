@@ -12,7 +12,7 @@ namespace evac {
 /// below that only while the link is congested. See journal/client-overload.md.
 class AttemptLimiter {
  public:
-  static constexpr size_t kMinimumLimit = 2;
+  static constexpr size_t kMinimumLimit = 8;
   static constexpr size_t kBaseLimit = 64;
   /// A higher limit gained no throughput.
   static constexpr size_t kMaximumLimit = 256;
