@@ -20,6 +20,7 @@ constexpr Duration kReconnectTime = 100ms;
 constexpr Duration kRefusalTimeout = 1500ms;
 /// Replaces both timeouts while the client's own link is suspect.
 constexpr Duration kSuspectLinkTimeout = 10s;
+constexpr Duration kSlowMajorityLifetime = 2s;
 /// A pause of this process counts for at most this much of the I/O timeout.
 constexpr Duration kMaximumChargePerAttempt = 6s;
 /// How long an error that is probably permanent is retried. Space that was just freed is reported
@@ -248,13 +249,13 @@ bool BlockRegister::is_failure_persistent(const Operation& operation,
   const RpcClient* connection =
       context_.directory.find_connection(operation.blocking_failure->disk);
   const Duration downtime = connection != nullptr ? connection->get_downtime() : Duration(0);
-  if (context_.connections.get_link().get_condition().is_suspect) {
+  // A congested link can delay whole blocks for seconds while keepalives still pass.
+  if (context_.connections.get_link().get_condition().is_suspect ||
+      get_now() < context_.slow_majority_time + kSlowMajorityLifetime) {
     return failure_duration >= kSuspectLinkTimeout;
   }
-  if (failure_duration >= kRefusalTimeout) return true;
-  // The first seconds of a congestion delay whole blocks before they delay keepalives.
-  if (get_now() < context_.slow_majority_time + kRefusalTimeout) return false;
-  return failure_duration >= kReconnectTime && downtime >= kUnreachableTimeout;
+  return failure_duration >= kRefusalTimeout ||
+         (failure_duration >= kReconnectTime && downtime >= kUnreachableTimeout);
 }
 
 Task<Result<void>> BlockRegister::request_replacement(const Operation& operation,
