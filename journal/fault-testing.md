@@ -69,6 +69,68 @@ read took 125 ms and a write 237 ms.
 The cold start at 300 IOPS no longer reached `io_timeout`. Writes resumed 2 s and reads 5 s after
 the restart, and the backlog took until 20 s after it.
 
+## Causes of the missed bounds
+
+Three more runs used the same machines and load. `docs/promises.md` has the last two.
+
+### A partition between a client and one server
+
+The simulation reproduced it (12 servers of 3 disks, longest write):
+
+| Variant | Simulated |
+|---|---|
+| Released code | 5.2 to 5.4 s, until the partition healed |
+| The other disks of the server are evicted too; 100 ms instead of 250 ms to reconnect | 1,774 ms |
+| The backoff counts toward the failure's duration; 100 ms; no eviction | 865 to 979 ms |
+| All three | 638 to 839 ms |
+| And no keepalive after the last response | 638 to 640 ms |
+
+The suspicion of the in-flight limit was right for the wrong reason: no write waited for a permit.
+That commit subtracted the wait for a permit from the failure's duration, and by mistake the
+preceding backoff with it. The replacement was also often another disk of the unreachable server.
+
+On separate machines, the sixth of six consecutive partitions then stalled writes for 4.0 s and
+reads for 3.2 s, and the fifth a read for 297 ms. Inferred from the durations: connections that were
+idle since earlier partitions still counted as down and late. Their first use looked like
+congestion, and failed a read's request to a healthy replica, so that the read waited for the silent
+one. Consecutive partitions in the simulation did not reproduce it; a directed test covers the stale
+state. A failure now expires after an idle second, and nine partitions took 733 to 903 ms.
+
+### A killed server
+
+A trace of a 260 ms stall showed no backoff or hedge. The sockets closed about 30 ms after the
+signal, and a commit took 9 to 15 ms. But all three controllers changed the same few map pages, and
+one lost the compare-and-swap seven times in a row. A loser first made a linearizable read, so its
+rounds took 24 to 57 ms, and the winner's next transaction always came first.
+
+Clients now choose the controller by map page, and a loser retries as soon as its watch shows the
+conflict. Longest write of each kill, measured on different clusters:
+
+| Code | Milliseconds |
+|---|---|
+| Before | 146, 71, 260, 88, 101, 99, 96, 67 |
+| After | 80, 102, 63, 167, 94, 102, 51, 75, 62 |
+| After, another cluster | 67, 76, 66, 83, 179, 45, 61, 95 |
+
+The two changes were not measured separately, and the sample is small. The simulation shows no gain
+(47 to 57 ms in all variants), probably because its controllers have equal latencies. The two
+remaining misses were not traced. The leader's moves can still conflict with a replacement; routing
+replacements to the leader would avoid that, but makes them depend on reaching it.
+
+A read of 129 ms followed a server's return: beside a restarted replica, the others' answers count
+only once their views have reached its start revision, which took a heartbeat interval. A
+registration now wakes all shards (longest read 35 ms before and 19 ms after, simulated). One such
+read of 129 ms recurred afterwards, without a trace.
+
+### `min_copies` 1 after an inbound partition
+
+The guess of a controller with outdated heartbeats was close. From reading: shards abandon their
+connections during the partition, but the controller never receives the close. Seconds after the
+healing, TCP retransmits an old heartbeat, followed by that close. The controller moved the shard's
+session to the old connection, and so counted the shard as disconnected until its next heartbeat. It
+now ignores a heartbeat from an older connection. Three inbound partitions of the leader's machine
+then showed no such sample; before, both of two had.
+
 ## The installation guide
 
 Five more machines with 2 cores ran the commands of `docs/installation.md` as written, with the

@@ -42,9 +42,8 @@ servers. At 600 the same load per client machine, spread over 600 peers, exceede
 
 Without the limit, the UDP probes' round trip from client machines rose from 3 ms (p99 25 ms) to
 337 ms (p99 9.8 s) before any disk was flagged. The probes do not separate the offered load from
-the retries. The limit helps but is no cure: clients still have healthy replicas replaced. A limit
-that adapts to the round trip, and no replacement on the word of a client that is slow to all
-servers, were not tried. Its cost to a fast client was not measured.
+the retries. The limit helps but is no cure: clients still have healthy replicas replaced. The later
+fix is in `client-overload.md`.
 
 The collapse lost nothing. After it, with 800 flagged disks, a dead disk, a destroyed server and
 230,414 cutovers, all 755 GB verified, and the 120 histories (556,000 completed operations, 1,341
