@@ -20,7 +20,10 @@ constexpr Duration kReconnectTime = 100ms;
 constexpr Duration kRefusalTimeout = 1500ms;
 /// Replaces both timeouts while the client's own link is suspect.
 constexpr Duration kSuspectLinkTimeout = 10s;
-constexpr Duration kSlowMajorityLifetime = 2s;
+/// How long a delayed write makes the link suspect.
+constexpr Duration kDelayedWriteLifetime = 2s;
+/// Above the time for which a connection can be silent.
+constexpr Duration kLiveConnectionWait = 800ms;
 /// A pause of this process counts for at most this much of the I/O timeout.
 constexpr Duration kMaximumChargePerAttempt = 6s;
 /// How long an error that is probably permanent is retried. Space that was just freed is reported
@@ -251,7 +254,7 @@ bool BlockRegister::is_failure_persistent(const Operation& operation,
   const Duration downtime = connection != nullptr ? connection->get_downtime() : Duration(0);
   // A congested link can delay whole blocks for seconds while keepalives still pass.
   if (context_.connections.get_link().get_condition().is_suspect ||
-      get_now() < context_.slow_majority_time + kSlowMajorityLifetime) {
+      get_now() < context_.delayed_write_time + kDelayedWriteLifetime) {
     return failure_duration >= kSuspectLinkTimeout;
   }
   return failure_duration >= kRefusalTimeout ||
@@ -363,8 +366,8 @@ Task<Result<void>> BlockRegister::wait_for_write_set(Operation& operation, Repli
   };
   const bool has_slow_disk =
       std::ranges::any_of(write_set, [&](DiskId disk) { return context_.selector.is_slow(disk); });
-  TimePoint inquiry_time =
-      operation.update_time + (has_slow_disk ? kKnownSlowWriteDelay : kSlowWriteInterval);
+  const TimePoint start_time = operation.update_time;
+  TimePoint inquiry_time = start_time + (has_slow_disk ? kKnownSlowWriteDelay : kSlowWriteInterval);
   while (!round.get_pending_disks().empty() && !round.get_redirect() &&
          std::ranges::none_of(write_set, has_failed)) {
     const bool is_overdue = !co_await round.wait_for_progress(inquiry_time);
@@ -375,8 +378,10 @@ Task<Result<void>> BlockRegister::wait_for_write_set(Operation& operation, Repli
     if (latest->entry.epoch > entry.epoch || operation.elapsed > context_.io_timeout) break;
     if (!is_overdue) continue;
     inquiry_time = get_now() + kSlowWriteInterval;
-    if (!has_slow_disk && std::ranges::count_if(write_set, is_missing) > 1) {
-      context_.slow_majority_time = get_now();
+    // A failure silences one member, and ends the attempt before kLiveConnectionWait.
+    if (!has_slow_disk && (std::ranges::count_if(write_set, is_missing) > 1 ||
+                           get_now() >= start_time + kLiveConnectionWait)) {
+      context_.delayed_write_time = get_now();
     }
     const DiskId slow_disk = std::ranges::max(write_set, {}, [&](DiskId disk) {
       return std::pair(is_missing(disk), context_.selector.is_slow(disk));

@@ -28,8 +28,8 @@ struct ClientContext {
   /// because reads and writes load opposite directions of the link.
   AttemptLimiter read_attempts{connections.get_link()};
   AttemptLimiter write_attempts{connections.get_link()};
-  /// When a write last found the answers of several replicas overdue.
-  TimePoint slow_majority_time = TimePoint::min();
+  /// When a write last waited in a way that the failure of one server does not explain.
+  TimePoint delayed_write_time = TimePoint::min();
 };
 
 }  // namespace evac

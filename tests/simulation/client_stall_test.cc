@@ -206,6 +206,7 @@ TEST_F(ClientStallTest, BoundsStallsOfCompetingClientsWhenServersAreKilledAndRes
     EVAC_CO_TRY(co_await clients.front().get_controllers().call(CreateVolumeRequest{
         .name = "a", .size_bytes = kBlockCount * kBlockSize, .is_shared = true}));
     std::vector<std::shared_ptr<Volume>> volumes;
+    volumes.reserve(clients.size());
     for (VolumeClient& client : clients) {
       volumes.push_back(EVAC_CO_TRY(co_await client.open_volume("a")));
     }
