@@ -117,6 +117,10 @@ The two changes were not measured separately, and the sample is small. The simul
 remaining misses were not traced. The leader's moves can still conflict with a replacement; routing
 replacements to the leader would avoid that, but makes them depend on reaching it.
 
+The storm's `server-death` scenario, reduced to 40 `hdd` disks on 8 cores, then had longest stalls
+of 88, 91 and 105 ms (measured). Two of these runs missed its other target, a repair within the
+first half of the drain, which lasted under 2 s. The full-size scenario was not repeated.
+
 A read of 129 ms followed a server's return: beside a restarted replica, the others' answers count
 only once their views have reached its start revision, which took a heartbeat interval. A
 registration now wakes all shards (longest read 35 ms before and 19 ms after, simulated). One such
