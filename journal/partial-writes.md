@@ -17,10 +17,10 @@ unacknowledged write. A concurrent read then returned that write, and the partia
 | Ask every member, wait for the write set, take the highest version | Chosen |
 
 The search also fences each member that answers, so no write of a former writer can arrive there
-later. It is needed once for each block and generation, and costs one round trip without data or disk
-access. Whole-block I/O is unchanged. The writer's own failed write is not fenced, so the writer keeps
-its contents instead. Beyond 256 such blocks it always searches, which misses only a failed write
-that is still in flight.
+later. It is needed once for each block and generation, and costs one round trip without data or
+disk access. Whole-block I/O is unchanged. The writer's own failed write is not fenced, so the
+writer keeps its contents instead. Beyond 256 such blocks it always searches, which misses only a
+failed write that is still in flight.
 
 Simulated, with a workload changed to provoke the anomaly (two blocks, a new writer about once a
 burst, 60% partial writes, more partitions):
@@ -37,19 +37,19 @@ order of the writes. The partial write now fails before it sends anything.
 
 ## What remains
 
-In a transition from `{A, B, C}` to `{B, C, D}`, the writer hears B, C and D, and a reader hears A, B
-and D. If only A has the write, the reader cannot know that C lacks it and has to return it. Spin has
-this counterexample. Excluding it needs the promise above, so the checker keeps its exception, but
-only for a write that was once stored without being on an intact disk of both `current` and the
+In a transition from `{A, B, C}` to `{B, C, D}`, the writer hears B, C and D, and a reader hears A,
+B and D. If only A has the write, the reader cannot know that C lacks it and has to return it. Spin
+has this counterexample. Excluding it needs the promise above, so the checker keeps its exception,
+but only for a write that was once stored without being on an intact disk of both `current` and the
 write set.
 
 ## Partial writes before the generation is stored
 
-A connection whose first write falls into a controller outage can write whole blocks, and then parts of
-those blocks, whose stored versions fence the former writer. Its other partial writes wait and can time
-out. Two ways to allow them were rejected on paper:
+A connection whose first write falls into a controller outage can write whole blocks, and then parts
+of those blocks, whose stored versions fence the former writer. Its other partial writes wait and
+can time out. Two ways to allow them were rejected on paper:
 
 - Rely on the fence in the replicas' memory. If two of them restart while the write is delayed, the
   former writer gets an acknowledgement and the partial write overwrites it.
-- Keep the client's previous, stored generation. An abandoned write of a writer that opened the volume
-  in between then overwrites later acknowledged ones.
+- Keep the client's previous, stored generation. An abandoned write of a writer that opened the
+  volume in between then overwrites later acknowledged ones.

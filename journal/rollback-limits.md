@@ -2,9 +2,9 @@
 
 ## Problem
 
-Seed 37625 of `8c3ed1e`: a write that was never acknowledged reached A and B, and a read returned it.
-A was rolled back. B was recorded offline for 2 s, during which A verified itself from C by the union
-rule. The next read asked A and C and returned zeros.
+Seed 37625 of `8c3ed1e`: a write that was never acknowledged reached A and B, and a read returned
+it. A was rolled back. B was recorded offline for 2 s, during which A verified itself from C by the
+union rule. The next read asked A and C and returned zeros.
 
 ## What is inherent
 

@@ -27,13 +27,13 @@ Two byte loops took 24% of it, in the checker and in `is_all_zero`; both are now
 | A trim skipped a hole that a cancelled, queued write then filled | About 1 in 1,200 |
 | A synchronization trusted a cached `failed` from before the disk's return | None; found by reading the code |
 
-After the first three fixes, seeds 501 to 30,500 passed on 7ff8ba8. After the fourth, seeds 1 to 1,000
-and 100,001 to 116,000 passed on f04087c.
+After the first three fixes, seeds 501 to 30,500 passed on 7ff8ba8. After the fourth, seeds 1 to
+1,000 and 100,001 to 116,000 passed on f04087c.
 
 ## Open
 
-- **A partial write can undo an unacknowledged write** that a concurrent read returned, at first in 21
-  of 30,000 runs. [partial-writes.md](partial-writes.md) has the fix and the case that remains.
+- **A partial write can undo an unacknowledged write** that a concurrent read returned, at first in
+  21 of 30,000 runs. [partial-writes.md](partial-writes.md) has the fix and the case that remains.
 - **A delayed duplicate of a volume creation** can apparently create the volume again, empty, after
   its deletion, if the sender keeps its connections open. Two of 5,000 runs read zeros through the
   name of a deleted volume. The map now remembers the creation ids of the last 1,024 deleted
@@ -71,11 +71,11 @@ name of a deleted volume). Read the message of a catch, not only its seed.
 | `undone_write` | Sound. Every successful write discards the older bases, so a partial write always starts from a value that includes the latest acknowledged write. |
 | Reads across a two-disk loss | Too weak, and tightened. |
 
-The second exception hid two kinds of violation. A read in progress at the loss was dropped from both
-halves of the check, so it could return anything. And all earlier reads were forgotten, so the later
-of two concurrent acknowledged writes could be lost. It also applied when the fault found fewer than
-two victims. Now only a read that returned a write unacknowledged at the loss is exempt, and only
-from the order with later reads.
+The second exception hid two kinds of violation. A read in progress at the loss was dropped from
+both halves of the check, so it could return anything. And all earlier reads were forgotten, so the
+later of two concurrent acknowledged writes could be lost. It also applied when the fault found
+fewer than two victims. Now only a read that returned a write unacknowledged at the loss is exempt,
+and only from the order with later reads.
 
 `linearizability_test.cc` has both histories. It also compares the checker, with both exceptions on,
 against a direct statement of promises 1 and 2 on 100,000 random histories.
@@ -98,8 +98,9 @@ A block without an intact copy stopped every synchronization of its extent; see
 
 ## 100,000 seeds
 
-Seeds 1 to 100,000 ran on `8c3ed1e`: 130 million requests, 1.97 million cutovers, 22,147 CPU seconds.
-Three failed. Each has a test in `synchronization_test.cc` and a planted bug that undoes its fix.
+Seeds 1 to 100,000 ran on `8c3ed1e`: 130 million requests, 1.97 million cutovers, 22,147 CPU
+seconds. Three failed. Each has a test in `synchronization_test.cc` and a planted bug that undoes
+its fix.
 
 | Seed | Failure | Cause | Fix |
 |---|---|---|---|
@@ -113,17 +114,17 @@ without any cutover, and for as long as the evacuation is paused.
 
 ## 90,000 further seeds
 
-Seeds 300,001 to 390,000 ran on `ccf4c71`, with those fixes: 116 million requests, 1.76 million cutovers,
-18,285 CPU seconds. No run had an undone write. One failed.
+Seeds 300,001 to 390,000 ran on `ccf4c71`, with those fixes: 116 million requests, 1.76 million
+cutovers, 18,285 CPU seconds. No run had an undone write. One failed.
 
 | Seed | Failure | Cause | Fix |
 |---|---|---|---|
 | 331115 | An empty disk stayed `offline` | Its shard registered again while the addition was in progress, and forgot the path. The disk then died, and the repeated addition reported that only to the operator. | The shard records the path first. After a crash, the repeated addition marks a dead disk as failed. |
 
 One third of that run took 80 s longer than its CPU time explains, probably for one seed. With a
-heavier workload the history check had also run for minutes, because unsuccessful trims are all alike
-and it tried their subsets. It now skips an unsuccessful write that changes nothing or that an
+heavier workload the history check had also run for minutes, because unsuccessful trims are all
+alike and it tried their subsets. It now skips an unsuccessful write that changes nothing or that an
 equal, earlier one can replace. Skipping can only make the check reject more.
 
-On the same commit, `check_planted_bugs.py` caught all 35 bugs: 21 by seeds, the latest at seed 7,494,
-and 14 by scripted tests.
+On the same commit, `check_planted_bugs.py` caught all 35 bugs: 21 by seeds, the latest at seed
+7,494, and 14 by scripted tests.
