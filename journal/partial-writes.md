@@ -28,7 +28,7 @@ burst, 60% partial writes, more partitions):
 | Base | Runs with an undone write |
 |---|---|
 | Read quorum | 4 of about 1,500 |
-| Search, and own failed writes | 0 of 12,000 |
+| Search, and own failed writes | 0 of 12,000; on a later commit, 3 of more than 25,000 |
 
 A later run of that workload, 6,000 seeds with other schedules, found an older bug. A fenced writer
 read its successor's version, merged its bytes and stored the result at its own, lower version on a

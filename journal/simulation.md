@@ -128,3 +128,6 @@ equal, earlier one can replace. Skipping can only make the check reject more.
 
 On the same commit, `check_planted_bugs.py` caught all 35 bugs: 21 by seeds, the latest at seed
 7,494, and 14 by scripted tests.
+
+Seeds 600,001 to 614,000 passed on `f43b348`, without an undone write. The bug
+`base_from_later_writer` was added later and is caught too.
