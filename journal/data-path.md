@@ -130,8 +130,7 @@ With the cores as the limit, NBD gets only 61 to 70% of the library over shared 
 | Miss | Cause |
 |---|---|
 | CPU time and throughput over TCP | The roofline above, plus fio and its verification |
-| Depth 1 | A request to tmpfs already takes 170 us (read) and 300 us (write), probably most of it in waking threads, while the disk takes 90 and 150 us. The three copies of a write also share one disk. |
-| Loaded drain | The throttle starts at 16 MB/s per disk whatever the latency ratio, and by its constants needs about 3 s to reach the disk's limit, which is most of a 2 GB drain. |
+| Depth 1, drains | See [device-path.md](device-path.md) |
 | 4 KiB writes | The unit of replication is 64 KiB: one read and three whole writes |
 
 Not tried: avoiding the first write to a
