@@ -10,7 +10,7 @@ All figures are **measured** with `bench/storm/run.py --disk-count 30`, on 32 co
 work (load average 30 to 300, the benchmark at a higher priority). Rates repeat within about 10%
 there, but p99 ratios scatter from 1.06 to 1.38 and do not separate the variants. Variants ran
 alternately, and each is a one-line change: the sort key in `ExtentMove::reserve_disks`,
-`kRotationalBatchBlocks`, or `kMovingBytesPerDisk`.
+the maximum of `kRotationalPolicy`, or `kMovingBytesPerDisk`.
 
 ## Source
 
@@ -20,6 +20,8 @@ alternately, and each is a one-line change: the sort key in `ExtentMove::reserve
 |---|---|
 | The flagged disk | 72, 75 |
 | **The peer with fewer copies in progress** | 342, 458 |
+| The flagged disk; slow start, 1.5 GB, six cores of its own | 75, 75, 75 |
+| **The peer**, likewise | 394, 196, 388 |
 
 The flagged disk gives half of its sequential rate whatever the fleet's size, and is the disk least
 likely to survive being read. Peers scale with the fleet. Their cost is that healthy disks read as
@@ -47,6 +49,23 @@ Thirty seconds at 18 MB/s on 120 disks is 65 GB. With 1/30 of evenly filled disk
 2 TB of disk files. Draining and refilling disks in turn would last forever, but leaves some disks
 with twice the client load and others with none. The benchmark therefore enlarges only the flagged
 disks, which still takes five bytes of memory for each byte moved.
+
+The `sustained` scenario drains servers in turn after all, since nothing else reaches 30 s. A healthy
+disk receives 540 MB in that time, and it can only lose data by being flagged. Its baseline is taken
+after one cycle, with the same uneven load, and is 15% higher. What was tried:
+
+| Flags | Healthy disks | MB/s per disk | p99 ratio | Problem |
+|---|---|---|---|---|
+| 4 servers at a time, rack after rack of 4 | 120, on 14 busy cores | 4.1 | 1.18 / 1.19 | Whole racks reached the fill limit |
+| 4 servers at a time | 120, on 14 busy cores | 6.1 | 1.50 / 1.41 | A quarter of the clients' extents were in a transition |
+| 2 servers at a time | 120, contended host | 9.5 | 1.22 / 1.27 | Both ended together, so copies stopped every 3 s |
+| **The next when three extents per disk are left** | 37, four runs | 15.2, 5.2, 9.3, 9.1 | At most 1.23 | The throttle gives up much rate; not analysed |
+
+`saturation` first counted from the signal to the saturating clients, and measured 10.0 and 5.9 MB/s
+in the second second. Their queued requests keep the disks saturated for another 0.5 to 1 s, so it now
+counts from the last of them.
+
+Cold data of zeros in sparse files would have given 30 s with an even load, but is compressible.
 
 Restarting the cluster to switch from `none` to `hdd` started repairs in two ways, and moved up to two
 thirds of the cold data before the measurement. Replicas that had not been verified yet cancelled the

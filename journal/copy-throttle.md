@@ -27,6 +27,14 @@ constant suits both.
 A fixed rate that is safe on the shared device, 2 MB/s per disk, would make the storm seven times
 slower. On a quiet machine, feedback costs the storm little (15.2 against 14.4 to 15.1 MB/s), so it is the only policy.
 
+With the present loop, alternately, on 31 disks and six cores of their own (5.2 GB):
+
+| Policy | MB/s per disk | In the middle half | p99 ratio, read / write |
+|---|---|---|---|
+| No limit | 17.8, 17.5, 17.3 | 19.4, 18.5, 19.5 | **1.26** / 1.14, 1.24 / 1.22, 1.24 / 1.20 |
+| Fixed 10 MB/s | 9.2, 9.0, 9.3 | 9.7, 9.6, 9.5 | 1.15 / 1.06, 1.12 / 1.11, 1.14 / 1.06 |
+| **Feedback** | 15.1, 15.4, 14.7 | 17.0, 17.6, 16.5 | 1.23 / 1.15, 1.21 / 1.19, 1.18 / 1.15 |
+
 ## Design of the loop
 
 - **The controlled value is the share of requests above the limit, not p99.** A window of 300 requests
@@ -105,6 +113,9 @@ What went wrong on the way:
 - **Recurring exposed moves undid every back-off,** since each end restored the earlier rate.
 - **A baseline from 300 ms underestimated write p99** and ended the slow start in 1 of 10 seeds of the
   unit test's model. Below 500 samples, the loop now waits for the probe.
+- **A stall of a shared device during a probe became the baseline.** The rate rose from 1.3 to 40 MB/s
+  per disk, and the ratio of that run was 1.37 / 1.36. A higher baseline now needs two measurements in
+  a row. `shared-device` has not been repeated on a quiet device since.
 
 Pacing on the copies' own queueing delay was not built. A fetch also waits behind clients at its
 source disk, for 0 to 200 ms, so the delay needs separate probe messages. It would be the only
