@@ -59,7 +59,12 @@ after one cycle, with the same uneven load, and is 15% higher. What was tried:
 | 4 servers at a time, rack after rack of 4 | 120, on 14 busy cores | 4.1 | 1.18 / 1.19 | Whole racks reached the fill limit |
 | 4 servers at a time | 120, on 14 busy cores | 6.1 | 1.50 / 1.41 | A quarter of the clients' extents were in a transition |
 | 2 servers at a time | 120, contended host | 9.5 | 1.22 / 1.27 | Both ended together, so copies stopped every 3 s |
-| **The next when three extents per disk are left** | 37, four runs | 15.2, 5.2, 9.3, 9.1 | At most 1.23 | The throttle gives up much rate; not analysed |
+| **The next when three extents per disk are left** | 37, five runs | 15.2, 5.2, 9.3, 9.1, 6.9 | Up to 1.23; the last 1.26 / 1.31 | See below |
+
+A trace of the last run shows about the same p99 at 3 MB/s as at 10, so the throttle gave up rate for
+little. The probable cause is the fleet's size: flagged disks serve no reads, a large share of the
+clients' extents is in a transition, and the hot blocks gather on other disks as they move. None of
+that falls with the rate. This was not verified, and the overlapping waves have not run on 120 disks.
 
 `saturation` first counted from the signal to the saturating clients, and measured 10.0 and 5.9 MB/s
 in the second second. Their queued requests keep the disks saturated for another 0.5 to 1 s, so it now
