@@ -81,14 +81,16 @@ seconds apart, so 586,029 is only an estimate of the limit.
 
 A controller used 0.07, 0.28 and 0.82 cores without moves, which is proportional to the size.
 
-### Open: first writes after many volumes are opened
+### First writes after many volumes are opened
 
 With 1,320 volumes opened in 7 s, all writes of some volumes waited up to 6.3 s, while reads
 proceeded. These volumes belonged to the machines that started first. The likely cause, from the
-code and not reproduced: an attach waits up to 500 ms for every server to see the generation, which
+code: an attach waits up to 500 ms for every server to see the generation, which
 exceeds the hedge delay of 100 ms, so all three controllers execute it. Their admission queues then
 refuse requests, and a refused request backs off for up to 2 s, beyond the attach's timeout of 1 s.
-Not hedging an attach while its controller answers is the next thing to try.
+A simulated controller that refuses every attach for overload reproduced the second half: the write
+waited 20 s. Whole-block writes now proceed after 1 s however long the attach takes. The attach is
+still hedged, and the 600-server run was not repeated.
 
 ## First series
 

@@ -42,6 +42,17 @@ Task<void> VolumeWriter::store_generation() {
   has_unrecorded_failure_ = false;
   saved_blocks_.clear();
   attach_result_.reset();
+  const auto admit_writes = [&] {
+    generation_ = requested_generation_;
+    attach_progressed_.notify_all();
+  };
+  // A call that the controllers refuse for overload outlasts its timeout.
+  const auto admit_writes_after_timeout = [&]() -> Task<void> {
+    co_await sleep_for(kAttachTimeout);
+    admit_writes();
+  };
+  TaskScope timer;
+  timer.spawn(admit_writes_after_timeout());
   while (!attach_result_) {
     const auto response = co_await context_.controllers.call(
         AttachVolumeRequest{volume_, requested_generation_}, kAttachTimeout);
@@ -50,8 +61,7 @@ Task<void> VolumeWriter::store_generation() {
     } else if (!is_transient(response.error().code)) {
       attach_result_ = std::unexpected(response.error());
     }
-    generation_ = requested_generation_;
-    attach_progressed_.notify_all();
+    admit_writes();
   }
 }
 
