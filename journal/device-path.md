@@ -52,6 +52,12 @@ ratios within pairs of short runs.
 takes the disk's interrupt. The shared flush needs one more thread hand-off, so a write with few
 others in progress keeps `RWF_DSYNC`, as does a drive with forced unit access, where it needs no flush.
 
+The first version counted only the failures of shared flushes. Linux reports a writeback error to one
+`fdatasync` per file description, and an `RWF_DSYNC` write includes one, so either kind of write could
+take the other's error. Each now waits for the overlapping flushes of the other kind and fails with
+them. On a file system without direct I/O every write takes the shared flush. The figures above were
+measured before this change, which does not affect a queue depth of 1.
+
 Without `prewrite`, the first fill ran at 3,300 to 4,600 blocks a second instead of 5,100. That cost
 ends once a slot has been written. Prewriting only moves it to the start, where it takes hours for
 a terabyte.

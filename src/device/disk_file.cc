@@ -63,9 +63,9 @@ Result<FileDescriptor> open_exclusively(const std::string& path) {
   }
 }
 
-/// Has no effect on a file system without direct I/O. Writes are still durable there, because each
+/// Returns false on a file system without direct I/O. Writes are still durable there, because each
 /// one carries RWF_DSYNC or waits for fdatasync.
-void enable_direct_io(int descriptor) { ::fcntl(descriptor, F_SETFL, O_DIRECT); }
+bool enable_direct_io(int descriptor) { return ::fcntl(descriptor, F_SETFL, O_DIRECT) == 0; }
 
 Result<void> write_zeros(int descriptor, uint64_t size, const std::string& path) {
   const Buffer zeros = Buffer::allocate_zeroed(4 * kMiB);
@@ -184,7 +184,7 @@ Result<DiskFile> open_disk_file(const DeviceOptions& options) {
   if (file.is_in_memory) {
     collapse_into_huge_pages(descriptor, file.properties.size_bytes);
   } else {
-    enable_direct_io(descriptor);
+    file.is_buffered = !enable_direct_io(descriptor);
     file.needs_flushes = needs_cache_flushes(descriptor);
   }
   // A killed process can have left a write in the drive's cache, which recovery must not report as

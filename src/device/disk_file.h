@@ -13,6 +13,8 @@ struct DiskFile {
   bool is_in_memory = false;
   /// The drive has a volatile cache and no forced unit access, so RWF_DSYNC flushes it each time.
   bool needs_flushes = false;
+  /// The file system has no direct I/O, so writes pass through the page cache.
+  bool is_buffered = false;
   bool is_new = false;
 };
 

@@ -28,7 +28,7 @@ class FileDevice final : public Device {
   std::unique_ptr<SmartMonitor> smart_monitor_;
   std::shared_ptr<IoRing> ring_;
   bool is_dead_ = false;
-  /// The writes in progress.
+  /// The writes in progress in `flush_group_`.
   size_t write_count_ = 0;
   FlushGroup flush_group_;
 };

@@ -25,16 +25,27 @@ class FlushGroupTest : public testing::Test {
     co_return result;
   }
 
-  Task<Outcome> time_write(Duration duration) {
+  static Task<Outcome> time_write(Task<Result<void>> write) {
     const TimePoint start_time = get_now();
-    if (!co_await group_.write_durably(write_to_cache(duration))) co_return std::nullopt;
+    if (!co_await write) co_return std::nullopt;
     co_return get_now() - start_time;
   }
 
   std::vector<Outcome> run_writes(const std::vector<Duration>& durations) {
     std::vector<Task<Outcome>> writes;
     writes.reserve(durations.size());
-    for (const Duration duration : durations) writes.push_back(time_write(duration));
+    for (const Duration duration : durations) {
+      writes.push_back(time_write(group_.write_durably(write_to_cache(duration))));
+    }
+    return runtime_.run(wait_for_all(std::move(writes)));
+  }
+
+  /// Runs a write whose shared flush starts after 1 ms, and a durable write that takes `duration`.
+  std::vector<Outcome> run_mixed_writes(Duration duration, Result<void> result = {}) {
+    std::vector<Task<Outcome>> writes;
+    writes.push_back(time_write(group_.write_durably(write_to_cache(1ms))));
+    writes.push_back(
+        time_write(group_.run_durable_write(write_to_cache(duration, std::move(result)))));
     return runtime_.run(wait_for_all(std::move(writes)));
   }
 
@@ -54,6 +65,21 @@ TEST_F(FlushGroupTest, FailedFlushFailsEveryWriteInProgressAndNoLaterOne) {
   failing_flush_number_ = 1;
   EXPECT_EQ(run_writes({1ms, 2ms, 15ms}), std::vector<Outcome>(3));
   EXPECT_EQ(run_writes({1ms}), std::vector<Outcome>{11ms});
+}
+
+TEST_F(FlushGroupTest, FailedDurableWriteFailsTheWritesOfAnOverlappingFlush) {
+  for (const Duration duration : {500us, 5000us, 20000us}) {
+    EXPECT_EQ(run_mixed_writes(duration, make_error(ErrorCode::io_error, "write")),
+              std::vector<Outcome>(2));
+  }
+  EXPECT_EQ(run_mixed_writes(20ms), (std::vector<Outcome>{20ms, 20ms}));
+}
+
+TEST_F(FlushGroupTest, FailedFlushFailsAnOverlappingDurableWriteAndNoEarlierOne) {
+  failing_flush_number_ = 1;
+  EXPECT_EQ(run_mixed_writes(5ms), std::vector<Outcome>(2));
+  failing_flush_number_ = 2;
+  EXPECT_EQ(run_mixed_writes(500us), (std::vector<Outcome>{std::nullopt, 500us}));
 }
 
 TEST_F(FlushGroupTest, FailedWriteIsReportedWithoutAFlush) {
