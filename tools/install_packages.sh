@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Usage: tools/install_packages.sh LIST...
 # Installs the Debian packages of the list files that are missing.
+# A line `NAME [ARCHITECTURE]` applies only to that architecture.
 set -euo pipefail
 
 if ! command -v dpkg-query >/dev/null; then
@@ -11,7 +12,8 @@ fi
 # shellcheck disable=SC2016 # The format is for dpkg-query, not the shell.
 installed=$(dpkg-query --show --showformat '${db:Status-Status} ${Package}\n' |
   sed -n 's/^installed //p' | sort -u)
-mapfile -t missing < <(sed '/^#/d; /^$/d' "$@" | sort -u | comm -23 - <(echo "$installed"))
+listed=$(sed "/^#/d; /^$/d; s/ \[$(dpkg --print-architecture)]$//; /\[/d" "$@" | sort -u)
+mapfile -t missing < <(comm -23 <(echo "$listed") <(echo "$installed"))
 ((${#missing[@]} > 0)) || exit 0
 
 echo "Installing Debian packages: ${missing[*]}" >&2

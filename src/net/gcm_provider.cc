@@ -1,5 +1,8 @@
 #include "net/gcm_provider.h"
 
+// intel-ipsec-mb exists only for x86-64.
+#if __has_include(<intel-ipsec-mb.h>)
+
 #include <dlfcn.h>
 #include <intel-ipsec-mb.h>
 #include <openssl/core_dispatch.h>
@@ -207,3 +210,9 @@ OSSL_LIB_CTX* find_accelerated_gcm_context() {
 }
 
 }  // namespace evac
+
+#else
+
+OSSL_LIB_CTX* evac::find_accelerated_gcm_context() { return nullptr; }
+
+#endif
