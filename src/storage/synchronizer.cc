@@ -1,6 +1,7 @@
 #include "storage/synchronizer.h"
 
 #include "base/log.h"
+#include "storage/block_copier.h"
 #include "storage/copy_plan.h"
 
 namespace evac {
@@ -8,15 +9,9 @@ namespace {
 
 /// How long sufficient answers wait for the other members, which may be better sources.
 constexpr Duration kStragglerTimeout = 100ms;
-constexpr Duration kAbandonTimeout = 2s;
 /// Up to this extent size, a table costs no more than the round trip that a digest could save.
 constexpr uint32_t kSmallExtentBlocks = 64;
-constexpr Duration kThrottleRecheckInterval = 50ms;
-constexpr size_t kBatchesPerJob = 2;
-constexpr size_t kBatchesPerDisk = 4;
 constexpr size_t kMaximumUnscrubbedCopies = 65536;
-
-bool is_throttled(IoPriority priority) { return priority > IoPriority::exposed; }
 
 /// One run of a SynchronizationJob. It is cancelled when the replica's epoch changes.
 class Synchronization {
@@ -26,7 +21,8 @@ class Synchronization {
         disk_(disk),
         replica_(replica),
         job_(job),
-        observed_{replica.entry, std::max(shard.revision, replica.offer_revision)} {}
+        observed_{replica.entry, std::max(shard.revision, replica.offer_revision)},
+        copier_(shard, disk, replica.extent, observed_, job) {}
 
   Task<Result<void>> run() {
     if (shard_.cluster.extent_blocks > kSmallExtentBlocks) {
@@ -52,7 +48,7 @@ class Synchronization {
              get_local_block(block.index).state == BlockState::zero;
     });
     const auto reservation = EVAC_CO_TRY(disk_.store->reserve_space(
-        replica_.extent, static_cast<uint32_t>(new_block_count), get_space_class()));
+        replica_.extent, static_cast<uint32_t>(new_block_count), copier_.get_space_class()));
     while (const std::optional<DiskId> source = find_next_source()) {
       EVAC_CO_TRY(co_await copy_from_source(*source));
     }
@@ -82,7 +78,7 @@ class Synchronization {
       log_message(LogLevel::error, "no intact copy: disk={} extent={} block_index={} version={}",
                   disk_.id, replica_.extent, block.index, block.floor);
       EVAC_CO_TRY(co_await disk_.store->write_lost_block(replica_.extent, block.index, block.floor,
-                                                         get_space_class()));
+                                                         copier_.get_space_class()));
       disk_.degraded.notify_all();
     }
     co_return check_missing_blocks();
@@ -90,13 +86,6 @@ class Synchronization {
 
   BlockInfo get_local_block(uint32_t index) const {
     return disk_.store->get_block_info(replica_.extent, index);
-  }
-
-  bool is_planned() const { return job_.priority != IoPriority::repair; }
-
-  SpaceClass get_space_class() const {
-    const bool is_new_member = !contains_disk(observed_.entry.current, disk_.id);
-    return is_planned() && is_new_member ? SpaceClass::planned_move : SpaceClass::repair;
   }
 
   Quorum::PresenceLookup make_presence_lookup() const {
@@ -207,100 +196,13 @@ class Synchronization {
         positions.push_back(table.positions.at(block.index));
       }
     }
-    EVAC_CO_TRY(co_await store_blocks(std::move(zero_blocks)));
+    EVAC_CO_TRY(co_await copier_.store_blocks(std::move(zero_blocks)));
     std::ranges::sort(positions);
-
-    size_t next_index = 0;
-    const auto copy_batches = [&](size_t /*worker_index*/) -> Task<Result<void>> {
-      Result<void> result;
-      while (result && next_index < positions.size()) {
-        std::vector<uint32_t> indices(std::min(get_batch_size(), positions.size() - next_index));
-        for (uint32_t& index : indices) {
-          index = table.response.blocks[positions[next_index++]].index;
-        }
-        result = co_await copy_batch(source, std::move(indices));
-      }
-      next_index = positions.size();
-      co_return result;
-    };
-    const size_t worker_count =
-        std::min<size_t>(kBatchesPerJob, divide_rounding_up(positions.size(), get_batch_size()));
-    co_return co_await run_concurrently(worker_count, worker_count, copy_batches);
-  }
-
-  bool is_rotational() const { return disk_.store->get_device().get_properties().is_rotational; }
-
-  size_t get_batch_size() const {
-    return is_throttled(job_.priority) ? shard_.copy_pacer.get_batch_size(is_rotational())
-                                       : get_maximum_batch_size(is_rotational());
-  }
-
-  Task<Result<void>> copy_batch(DiskId source, std::vector<uint32_t> indices) {
-    // The window holds kBatchesPerDisk batches of the present size.
-    const size_t maximum_size = get_maximum_batch_size(is_rotational());
-    Semaphore& window =
-        disk_.copy_windows.try_emplace(job_.priority, maximum_size * kBatchesPerDisk).first->second;
-    const Semaphore::Permit permit = co_await window.acquire(
-        std::min(maximum_size, indices.size() * maximum_size / get_batch_size()));
-    // The batch size can shrink during the wait.
-    for (std::span remaining(indices); !remaining.empty();) {
-      EVAC_CO_TRY(co_await wait_for_throttle());
-      const std::span part = remaining.first(std::min(remaining.size(), get_batch_size()));
-      remaining = remaining.subspan(part.size());
-      if (is_throttled(job_.priority)) shard_.copy_pacer.record_batch(part.size() * kBlockSize);
-      EVAC_CO_TRY(co_await transfer_blocks(source, {part.begin(), part.end()}));
-    }
-    co_return {};
-  }
-
-  Task<Result<void>> transfer_blocks(DiskId source, std::vector<uint32_t> indices) {
-    auto response = co_await shard_.directory.call(
-        FetchBlocksRequest{{source, replica_.extent, observed_.entry.epoch, observed_.revision},
-                           std::move(indices),
-                           job_.priority});
-    // Any failure of the source is reported as such, so that this disk is not blamed for it.
-    if (!response || response->status.is_stale) {
-      co_return make_error(ErrorCode::unavailable, "cannot read extent={} from {}: {}",
-                           replica_.extent, source,
-                           response ? "the entry is outdated" : response.error().message);
-    }
-    if (!std::ranges::all_of(response->blocks, [&](const Block& block) {
-          return block.index < shard_.cluster.extent_blocks && is_intact(block);
-        })) {
-      co_return make_error(ErrorCode::unavailable, "blocks of extent={} from {} arrived damaged",
-                           replica_.extent, source);
-    }
-    const size_t block_count = response->blocks.size();
-    EVAC_CO_TRY(co_await store_blocks(std::move(response->blocks)));
-    job_.copied_block_count += block_count;
-    disk_.copied_block_count += block_count;
-    disk_.last_copy_time = get_now();
-    co_return {};
-  }
-
-  Task<Result<void>> store_blocks(std::vector<Block> blocks) {
-    if (blocks.empty()) co_return {};
-    co_return co_await disk_.store->write_blocks(replica_.extent, std::move(blocks), job_.priority,
-                                                 get_space_class());
-  }
-
-  /// Waits until a batch may be copied. Fails if the job is paused or nobody waits for it.
-  Task<Result<void>> wait_for_throttle() {
-    CopyPacer::Ticket ticket(shard_.copy_pacer);
-    while (true) {
-      const TimePoint now = get_now();
-      if (job_.waiter_count == 0 && now > job_.last_wait_end + kAbandonTimeout) {
-        co_return make_error(ErrorCode::retry, "nobody waits for extent={}", replica_.extent);
-      }
-      if (!is_planned()) co_return {};
-      if (shard_.settings.is_evacuation_paused) {
-        co_return make_error(ErrorCode::retry, "evacuation is paused");
-      }
-      if (!is_throttled(job_.priority)) co_return {};
-      // Otherwise the scrubber would use the latency budget that the throttle has freed.
-      disk_.last_copy_time = now;
-      if (co_await ticket.wait_for_turn(now + kThrottleRecheckInterval)) co_return {};
-    }
+    std::vector<uint32_t> indices;
+    indices.reserve(positions.size());
+    for (const uint32_t position : positions)
+      indices.push_back(table.response.blocks[position].index);
+    co_return co_await copier_.copy_blocks(source, std::move(indices));
   }
 
   ShardState& shard_;
@@ -308,6 +210,7 @@ class Synchronization {
   Replica& replica_;
   SynchronizationJob& job_;
   ObservedEntry observed_;
+  BlockCopier copier_;
   TableSet tables_;
   std::vector<MissingBlock> missing_;
 };
