@@ -1,8 +1,7 @@
 #pragma once
 
-#include "client/extent_cache.h"
 #include "client/hole_query.h"
-#include "protocol/replica_round.h"
+#include "client/operation_retrier.h"
 
 namespace evac {
 
@@ -14,7 +13,8 @@ class BlockRegister {
       : context_(context),
         volume_(volume),
         extent_blocks_(extent_blocks),
-        cache_(context, volume) {}
+        cache_(context, volume),
+        retrier_(context, cache_, extent_blocks) {}
 
   Task<Result<void>> preload_map(uint64_t size_bytes, Revision revision);
   uint32_t get_extent_blocks() const { return extent_blocks_; }
@@ -36,25 +36,17 @@ class BlockRegister {
                                    Generation generation);
 
  private:
-  struct Operation;
-
-  Operation start_operation(uint64_t block_number, Generation generation, bool is_write) const;
-  template <typename T, typename Attempt>
-  Task<Result<T>> retry_attempts(Operation& operation, Attempt attempt);
-  Task<Result<void>> attempt_write(Operation& operation, ReplicaRound& round, const Block& block);
-  Task<Result<void>> wait_for_write_set(Operation& operation, ReplicaRound& round,
+  BlockOperation start_operation(uint64_t block_number, Generation generation, bool is_write) const;
+  Task<Result<void>> attempt_write(BlockOperation& operation, ReplicaRound& round,
+                                   const Block& block);
+  Task<Result<void>> wait_for_write_set(BlockOperation& operation, ReplicaRound& round,
                                         const Quorum& quorum, Version version);
-  void follow_redirect(uint32_t extent_index, const std::optional<ReplicaStatus>& redirect);
-  Task<Result<void>> recover(Operation& operation, const ObservedEntry& observed,
-                             const std::optional<ReplicaStatus>& redirect, Error error);
-  /// True if the blocking failure justifies replacing a disk that the controllers find healthy.
-  bool is_failure_persistent(const Operation& operation, const ExtentEntry& entry) const;
-  Task<Result<void>> request_replacement(const Operation& operation, const ObservedEntry& observed);
 
   ClientContext& context_;
   VolumeId volume_;
   uint32_t extent_blocks_;
   ExtentCache cache_;
+  OperationRetrier retrier_;
 };
 
 }  // namespace evac

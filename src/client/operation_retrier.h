@@ -1,0 +1,107 @@
+#pragma once
+
+#include "base/backoff.h"
+#include "client/client_context.h"
+#include "client/extent_cache.h"
+#include "protocol/replica_round.h"
+
+namespace evac {
+
+/// A write that has waited this long asks whether the replica that it waits for is slow.
+inline constexpr Duration kSlowWriteInterval = 300ms;
+
+/// The state of one read or write across its attempts.
+struct BlockOperation {
+  static constexpr Duration kFirstRetryDelay = 2ms;
+
+  /// Adds the time since the last call to `elapsed`.
+  void update_elapsed();
+
+  ExtentId extent;
+  uint32_t index = 0;
+  Generation generation = Generation::none;
+  bool is_write = false;
+  TimePoint update_time;
+  Duration elapsed{};
+  Backoff backoff{kFirstRetryDelay};
+  /// Value of `elapsed` at the first error that is probably permanent.
+  std::optional<Duration> permanent_error_start;
+  /// The member of the write set that kept the last attempt from completing.
+  std::optional<ReplicaRound::Failure> blocking_failure;
+  /// Value of `elapsed` when `blocking_failure` first named its disk.
+  Duration blocking_start{};
+  /// The entry of this epoch was just offered with success, so the next attempt needs no recovery.
+  Epoch offered_epoch = Epoch::none;
+};
+
+/// Repeats the attempts of the operations on one volume until the I/O timeout. Between attempts it
+/// follows redirects, refreshes the extent's entry and asks to replace a failing replica.
+class OperationRetrier {
+ public:
+  OperationRetrier(ClientContext& context, ExtentCache& cache, uint32_t extent_blocks)
+      : context_(context), cache_(cache), extent_blocks_(extent_blocks) {}
+
+  /// `attempt(round)` must not suspend after its last use of the round, whose callbacks refer to
+  /// it.
+  template <typename T, typename Attempt>
+  Task<Result<T>> retry_attempts(BlockOperation& operation, Attempt attempt);
+  /// Precondition: `operation` has a blocking failure.
+  Task<Result<void>> request_replacement(const BlockOperation& operation,
+                                         const ObservedEntry& observed);
+
+ private:
+  /// What the round of a failed attempt has shown.
+  struct FailedRound {
+    std::optional<Error> final_error;
+    std::optional<ReplicaStatus> redirect;
+    /// The members whose entry is older than that of the round.
+    DiskList lagging_disks;
+  };
+
+  static FailedRound summarize_round(const ReplicaRound& round);
+  /// Waits until the cache has an entry of the extent. An error ends the operation.
+  Task<Result<void>> load_entry(BlockOperation& operation);
+  /// Offers `observed` to the lagging members, or else recovers. An error ends the operation.
+  Task<Result<void>> prepare_retry(BlockOperation& operation, const ObservedEntry& observed,
+                                   FailedRound failed, Error error);
+  void follow_redirect(uint32_t extent_index, const std::optional<ReplicaStatus>& redirect);
+  Task<Result<void>> recover(BlockOperation& operation, const ObservedEntry& observed,
+                             const std::optional<ReplicaStatus>& redirect, Error error);
+  /// True if the blocking failure justifies replacing a disk that the controllers find healthy.
+  bool is_failure_persistent(const BlockOperation& operation, const ExtentEntry& entry) const;
+
+  ClientContext& context_;
+  ExtentCache& cache_;
+  uint32_t extent_blocks_;
+};
+
+template <typename T, typename Attempt>
+Task<Result<T>> OperationRetrier::retry_attempts(BlockOperation& operation, Attempt attempt) {
+  while (true) {
+    if (!cache_.find_entry(operation.extent.index)) EVAC_CO_TRY(co_await load_entry(operation));
+    AttemptLimiter& attempts =
+        operation.is_write ? context_.write_attempts : context_.read_attempts;
+    operation.update_elapsed();
+    const Duration previous_elapsed = operation.elapsed;
+    Semaphore::Permit permit = co_await attempts.acquire_permit();
+    // The wait for the permit is no evidence against a replica.
+    operation.update_elapsed();
+    operation.blocking_start += operation.elapsed - previous_elapsed;
+    const ExtentCache::Entry observed = cache_.find_entry(operation.extent.index);
+    std::optional<ReplicaRound> round(std::in_place, context_.directory, operation.extent,
+                                      *observed, operation.generation);
+    const TimePoint start_time = operation.update_time;
+    Result<T> result = co_await attempt(*round);
+    if (result) {
+      attempts.record_latency(get_now() - start_time);
+      co_return result;
+    }
+    FailedRound failed = summarize_round(*round);
+    round.reset();
+    permit.reset();
+    EVAC_CO_TRY(
+        co_await prepare_retry(operation, *observed, std::move(failed), std::move(result).error()));
+  }
+}
+
+}  // namespace evac
