@@ -5,8 +5,8 @@
 namespace evac {
 
 /// Returns uninitialized memory from per-thread LIFO free lists, so that the most recently used and
-/// still cached memory is reused first. A `size` above 4032 is page-aligned. Precondition: size >
-/// 0.
+/// still cached memory is reused first. A `size` above 4032 is page-aligned.
+/// Precondition: size > 0.
 void* allocate_pooled(size_t size);
 /// `size` is the one that was allocated. Any thread may free.
 void free_pooled(void* memory, size_t size);

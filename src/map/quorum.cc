@@ -1,7 +1,6 @@
 #include "map/quorum.h"
 
 namespace evac {
-namespace {}  // namespace
 
 bool share_majority(const ReplicaSet& first, const ReplicaSet& second) {
   const size_t shared_count =
