@@ -56,7 +56,14 @@ The first version counted only the failures of shared flushes. Linux reports a w
 `fdatasync` per file description, and an `RWF_DSYNC` write includes one, so either kind of write could
 take the other's error. Each now waits for the overlapping flushes of the other kind and fails with
 them. On a file system without direct I/O every write takes the shared flush. The figures above were
-measured before this change, which does not affect a queue depth of 1.
+measured before this change. Writes a second of three servers on the virtio disk, in three
+alternating runs of 2 s on 8 cores of a loaded machine (measured):
+
+| Queue depth | Before | After |
+|---|---|---|
+| 3 | 2,250 / 1,996 / 1,852 | 2,680 / 2,067 / 2,578 |
+| 6 | 3,045 / 2,953 / 2,832 | 2,827 / 2,578 / 3,206 |
+| 32 | 4,451 / 5,563 / 6,049 | 6,431 / 5,318 / 5,941 |
 
 Without `prewrite`, the first fill ran at 3,300 to 4,600 blocks a second instead of 5,100. That cost
 ends once a slot has been written. Prewriting only moves it to the start, where it takes hours for

@@ -71,7 +71,9 @@ the restart, and the backlog took until 20 s after it.
 
 ## Causes of the missed bounds
 
-Three more runs used the same machines and load. `docs/promises.md` has the last two.
+Three more runs used the same machines and load. `docs/promises.md` has the last two, of
+commits `b68be20` and `8b2c7d1`, each before a rebase. The second supplied the partitions between the
+clients and a server, and eight of the kills.
 
 ### A partition between a client and one server
 

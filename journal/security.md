@@ -63,7 +63,7 @@ library and 99 us through NBD (extrapolated). Measured medians, plain and TLS:
 |---|---|---|
 | 155 to 325 | 190 us, 410 us | 284 us, 585 us |
 | 28 to 64 | 127 us, 268 us | 209 us, 460 us |
-| 110, but on 8 reserved cores | 111 us, 277 us | 206 us, 543 us |
+| 110, but on 8 dedicated cores | 111 us, 277 us | 206 us, 543 us |
 
 A profile of the storage servers and the client with TLS (one run, 327 us per operation) has 33% in
 libcrypto, 4% in libssl, 12% in `memmove` and 23% in the kernel. `openssl speed` gave 2.4 GB/s at that
