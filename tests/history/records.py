@@ -34,7 +34,7 @@ class Operation(NamedTuple):
     invoke_ns: int
     complete_ns: int
     write_id: int  # For a read, the write whose contents it returned.
-    block_index: int
+    block_index: int  # With the recorder's --partial-blocks, the index of a sector.
     client_id: int
     kind: int
     outcome: int

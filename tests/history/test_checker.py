@@ -5,7 +5,7 @@ import random
 
 import pytest
 
-from history.blocks import ZERO_BLOCK, decode_block, encode_block
+from history.blocks import BLOCK_SIZE, decode_block, encode_block
 from history.checker import check_history
 from history.records import Kind, Operation, Outcome
 
@@ -130,12 +130,12 @@ def test_reports_errors_and_longest_stalls():
 
 def test_decodes_intact_and_unwritten_blocks():
     assert decode_block("a", 3, encode_block("a", 3, 17)) == (Outcome.OK, 17)
-    assert decode_block("a", 3, ZERO_BLOCK) == (Outcome.OK, 0)
+    assert decode_block("a", 3, bytes(BLOCK_SIZE)) == (Outcome.OK, 0)
 
 
 @pytest.mark.parametrize("boundary", [512, 4096, 65024])
 def test_detects_torn_block(boundary):
-    versions = [ZERO_BLOCK, encode_block("a", 3, 1), encode_block("a", 3, 2)]
+    versions = [bytes(BLOCK_SIZE), encode_block("a", 3, 1), encode_block("a", 3, 2)]
     for head, tail in itertools.permutations(versions, 2):
         assert decode_block("a", 3, head[:boundary] + tail[boundary:])[0] == Outcome.CORRUPT
 

@@ -4,11 +4,13 @@ import json
 import socket
 import subprocess
 import sys
+from collections import Counter
 from pathlib import Path
 
 import pytest
 
-from history.blocks import BLOCK_SIZE
+from history.blocks import BLOCK_SIZE, SECTOR_SIZE
+from history.records import Kind, read_operations
 
 BLOCK_COUNT = 16
 
@@ -79,6 +81,27 @@ def test_damaged_block_fails_the_check(export, damage, expected_text):
     assert status == 1 and report["violations"]
     for violation in report["violations"]:
         assert expected_text in violation and "block_index=0" in violation
+
+
+def test_lost_partial_write_fails_the_check(export):
+    export.record_history("--writer", "--partial-blocks", "--pattern", "sequential")
+    old_image = export.image_path.read_bytes()
+    export.record_history("--writer", "--partial-blocks", "--duration", 0.5, "--write-fraction", 1)
+    export.record_history("--reader", "--partial-blocks", "--pattern", "sequential")
+    assert export.check_history()[0] == 0
+    writes = read_operations(export.history_paths[1])
+    sector_counts = Counter(write.write_id for write in writes if write.kind == Kind.WRITE)
+    assert set(sector_counts.values()) == {1, BLOCK_SIZE // SECTOR_SIZE}
+
+    sector_index = list(read_operations(export.history_paths[1]))[-1].block_index
+    with export.image_path.open("r+b") as image:
+        offset = image.seek(sector_index * SECTOR_SIZE)
+        image.write(old_image[offset:offset + SECTOR_SIZE])
+    export.record_history("--reader", "--partial-blocks", "--pattern", "sequential")
+    status, report = export.check_history()
+    assert status == 1 and report["violations"]
+    for violation in report["violations"]:
+        assert violation.startswith(f"block_index={sector_index}: stale read or lost write")
 
 
 def test_recorder_reconnects_after_errors_and_checker_reports_them(export):
