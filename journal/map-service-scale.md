@@ -94,7 +94,8 @@ Wrong guesses and traps:
 - Connection numbers, which order the heartbeats of a shard, were counted by each RPC server. With
   several servers they have to be counted by the process.
 - Five load processes were each 78% busy, and the lookup p99 of 4.1 to 4.2 ms included their queues.
-  The benchmark now uses ten.
+  The benchmark now uses ten. That gained less than expected: the p99 of the ten-minute run, at
+  568,000 cutovers a minute, was 3.9 ms.
 
 ## A nearly full fleet
 
