@@ -131,3 +131,8 @@ On the same commit, `check_planted_bugs.py` caught all 35 bugs: 21 by seeds, the
 
 Seeds 600,001 to 614,000 passed on `f43b348`, without an undone write. The bug
 `base_from_later_writer` was added later and is caught too.
+
+## 102,000 seeds with all fixes
+
+Seeds 1 to 102,000 passed on `2ae2698`, without an undone write: 132 million requests, 2.02 million
+cutovers, 16,031 CPU seconds.
