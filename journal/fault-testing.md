@@ -3,7 +3,7 @@
 ## Problem
 
 One machine cannot show power loss or partitions. The test was written from the documents alone.
-The method and the stall figures of the second run are in `docs/promises.md`. All figures here are
+The method and the stall figures of the final check are in `docs/promises.md`. All figures here are
 measured. The first run used commit `68e9b31` without TLS, in three phases: process faults, faults
 of one machine, faults of all servers. Its 867,142 operations were linearizable, also with clock
 jumps of one hour, packet loss and a replaced machine.
@@ -71,9 +71,10 @@ the restart, and the backlog took until 20 s after it.
 
 ## Causes of the missed bounds
 
-Three more runs used the same machines and load. `docs/promises.md` has the last two, of
-commits `b68be20` and `8b2c7d1`, each before a rebase. The second supplied the partitions between the
-clients and a server, and eight of the kills.
+Three more runs used the same machines and load: 4 cores a server, five recorders of 120 operations
+a second and `evac bench --rate 400` on each client machine. The last two were of commits `b68be20`
+and `8b2c7d1`, each before a rebase, and their 628,474 operations were linearizable. Before their
+first fault, the longest read took 258 ms and the longest write 296 ms.
 
 ### A partition between a client and one server
 
@@ -136,6 +137,48 @@ healing, TCP retransmits an old heartbeat, followed by that close. The controlle
 session to the old connection, and so counted the shard as disconnected until its next heartbeat. It
 now ignores a heartbeat from an older connection. Three inbound partitions of the leader's machine
 then showed no such sample; before, both of two had.
+
+## Final check of version 0.1.1
+
+Two clusters ran on the same ten machines. The first, of commit `5ea28df`, had 20 kills, and the
+power losses and partitions in a fixed order (347,755 operations). The second, of `d72264a`, which
+differs only in documents and the version number, had the other faults, 20 more kills and 25 random
+faults (671,836 operations). No check failed, and no phase was repeated.
+
+| Claim | Check | Result |
+|---|---|---|
+| Promise 1 | Power losses, old and empty disks; a final read of every block against the history | Held. A missing flush of an `O_DIRECT` write would not show. |
+| Promise 2 | Linearizability; 70,865 operations through gateways that were paused across many cutovers | Held |
+| Promise 3 | 4,166 samples of `min_copies`; a disk killed while it drained; `evac fsck` | Held. It counts available copies, so it is 0 after a power loss of all servers. |
+| Promise 4 | Corrupt writes; 900 random pages overwritten in one server's disk files; stalls under the storm | Held. That server counted 133 checksum errors, and two disks were flagged. |
+| Partial writes undo no other write | 328,866 operations with `--partial-blocks`, also across gateway kills | Held |
+| No safety property depends on a clock | Jumps of an hour, also on a gateway that wrote the shared volume | Held |
+| I/O continues without etcd or controllers | 8 s each; a gateway restart while the controllers were down | Held for running gateways. |
+| An old or empty etcd directory rejoins | One of each, and a new machine | Held; the new member was promoted 0.6 s after its start. |
+| Map recovery | All three directories erased, with a backup from 36 s earlier | Held; requests waited for up to 4.7 s, and the writers were fenced as documented. |
+| A saturated client has no replica replaced | Nine runs without drains; one at 100 Mbit/s in the storm, with requests of up to 2.4 s | Held |
+
+The servers had 8 cores instead of 4 and the load was lower, both chosen before the first fault, so
+the 40 kills within the bound do not explain the earlier 167 and 179 ms. This time, probes on every
+machine logged delays above 15 ms of a timer, a synchronous write and a UDP round trip. Round trips
+reached 79 ms during the kills, but the two slowest kills, 110 and 119 ms, had no probe delay.
+`docs/promises.md` attributes one power loss (1,050 ms) to the etcd leader's machine; that is inferred
+from the other members' logs, whose linearizable reads stalled at that moment.
+
+Findings that break no bound:
+
+- Writes that start just after a killed server has registered again take up to 205 ms, in 4 of 40
+  returns over 150 ms. In two traces they all ended together, 0.2 to 0.3 s after the registration,
+  while the probes were quiet, and it also occurs on loopback. The cause is thus in the product, but
+  was not found.
+- `evac disk list --server NAME --ids` also prints the new disks once a replacement of the same name
+  runs. `evac disk fail` then refuses the whole list and changes nothing. The runbook now says to
+  list the ids first.
+- `evac map restore` counts removed disks too: it reported 30 where `evac disk list` had 24.
+
+The replacement machine ran a copied binary with reissued credentials, not the package. The first
+three saturated write runs used the default Zipf pattern, whose merged writes completed at about 200
+a second and so did not show the link's capacity; the table has three uniform runs.
 
 ## The installation guide
 
