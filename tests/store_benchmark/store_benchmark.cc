@@ -32,8 +32,10 @@ void fill_extents(StoreFixture& fixture, uint32_t extent_count) {
 /// One `hdd` disk in virtual time, with aged extents and open-loop client traffic.
 class CopyBenchmark {
  public:
-  CopyBenchmark(uint32_t extent_blocks, bool is_skewed)
-      : fixture_(24 * kGiB, extent_blocks, DiskModel::hdd), is_skewed_(is_skewed) {
+  CopyBenchmark(uint32_t extent_blocks, bool is_skewed, uint64_t seed)
+      : fixture_(24 * kGiB, extent_blocks, DiskModel::hdd, seed),
+        is_skewed_(is_skewed),
+        seed_(seed) {
     EVAC_CHECK(fixture_.reopen());
     fill_extents(fixture_, kBlockCount / extent_blocks);
     // Every block is rewritten twice on average, and then the armed slots adapt to the traffic.
@@ -97,7 +99,7 @@ class CopyBenchmark {
   }
 
   Task<void> run_clients(TaskScope& scope) {
-    for (Random arrivals(1);;) {
+    for (Random arrivals(seed_ + 1);;) {
       co_await sleep_for(from_seconds(-std::log(1 - arrivals.draw_fraction()) / 41));
       scope.spawn(run_client_request(arrivals.draw_below(41) < 20));
     }
@@ -129,6 +131,7 @@ class CopyBenchmark {
 
   StoreFixture fixture_;
   bool is_skewed_;
+  uint64_t seed_;
   uint64_t counter_ = 1;
   uint32_t target_count_ = 0;
   uint64_t copied_count_ = 0;
@@ -136,9 +139,9 @@ class CopyBenchmark {
   std::vector<Duration> write_latencies_;
 };
 
-void measure_copy(uint32_t extent_mib, bool is_skewed) {
+void measure_copy(uint32_t extent_mib, bool is_skewed, uint64_t seed) {
   fmt::print("extent={}MiB traffic={}\n", extent_mib, is_skewed ? "zipf" : "uniform");
-  CopyBenchmark benchmark(extent_mib * kMiB / kBlockSize, is_skewed);
+  CopyBenchmark benchmark(extent_mib * kMiB / kBlockSize, is_skewed, seed);
   for (const int stream_count : {0, 1, 4}) benchmark.run_phase(stream_count, 600s);
 }
 
@@ -218,16 +221,17 @@ void measure_file(const std::string& path) {
 
 int main(int argument_count, char** arguments) {  // NOLINT(bugprone-exception-escape)
   const std::vector<std::string> words(arguments + 1, arguments + argument_count);
-  if (words.size() == 3 && words[0] == "copy") {
-    evac::measure_copy(std::stoul(words[1]), words[2] == "zipf");
+  if ((words.size() == 3 || words.size() == 4) && words[0] == "copy") {
+    evac::measure_copy(std::stoul(words[1]), words[2] == "zipf",
+                       words.size() == 4 ? std::stoull(words[3]) : 0);
   } else if (words.size() == 2 && words[0] == "restart") {
     evac::measure_restart(std::stoul(words[1]));
   } else if (words.size() == 2 && words[0] == "file") {
     evac::measure_file(words[1]);
   } else {
-    fmt::print(
-        stderr,
-        "usage: store_benchmark copy EXTENT_MIB zipf|uniform | restart DISK_GIB | file NEW_PATH\n");
+    fmt::print(stderr,
+               "usage: store_benchmark copy EXTENT_MIB zipf|uniform [SEED] | restart DISK_GIB | "
+               "file NEW_PATH\n");
     return 2;
   }
 }
