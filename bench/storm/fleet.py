@@ -32,6 +32,7 @@ ARCHIVE_OVERHEAD = 1.15
 WARM_UP_SECONDS = 2
 # The most servers of the rolling fleet that are flagged at a time. On average it is one fewer.
 ROLLING_SERVER_COUNT = 3
+MAXIMUM_FLAGGED_COUNT = 12
 # The mean share of a rolling disk's file that holds data. The fullest disks hold twice as much.
 ROLLING_FILL_LEVEL = 0.38
 

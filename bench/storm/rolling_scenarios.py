@@ -16,7 +16,7 @@ CYCLE_SECONDS = 15
 
 def reach_steady_state(storm: RollingStorm) -> None:
     """A rolling storm fills and so loads the disks unevenly, and the baseline must do so too."""
-    with storm.fleet.record_client_load(0), storm.flag_waves():
+    with storm.fleet.record_client_load(0), storm.flag_disks():
         time.sleep(CYCLE_SECONDS)
 
 
@@ -26,7 +26,7 @@ def run_sustained(storm: RollingStorm) -> JsonObject:
     with fleet.record_client_load(fleet.options.baseline_seconds) as recording:
         before = cluster.get_status()
         start_time = recording.mark_event("flagged")
-        with storm.flag_waves():
+        with storm.flag_disks():
             time.sleep(STORM_SECONDS)
             after = cluster.get_status()
             end_time = recording.mark_event("last wave")
@@ -49,7 +49,7 @@ def run_saturation(storm: RollingStorm) -> JsonObject:
         recording.mark_event("saturated")
         time.sleep(SHORT_BASELINE_SECONDS)
         start_time = recording.mark_event("flagged")
-        with storm.flag_waves():
+        with storm.flag_disks():
             time.sleep(10)
             stop_time = recording.mark_event("clients stop")
             load.stop()
