@@ -51,20 +51,14 @@ def run_saturation(storm: RollingStorm) -> JsonObject:
         start_time = recording.mark_event("flagged")
         with storm.flag_disks():
             time.sleep(10)
-            stop_time = recording.mark_event("clients stop")
+            fall_time = recording.mark_event("load falls")
             load.stop()
-            # The disks stay saturated until the queued requests have completed.
-            fall_time = recording.events["load falls"] = max(
-                interval["start_time"] for interval in load.report["intervals"]
-                if interval["reads"]["count"] + interval["writes"]["count"] > 0
-            )
-            time.sleep(max(fall_time + 2.5 - time.time(), 0))
+            time.sleep(max(fall_time + 3 - time.time(), 0))
     disk_count = statistics.mean(storm.healthy_counts)
     figures: JsonObject = {
-        "saturated": recording.load.summarize_window(start_time, stop_time),
-        "queue_seconds": fall_time - stop_time,
+        "saturated": recording.load.summarize_window(start_time, fall_time),
         "saturated_mb_per_second_per_disk":
-            recording.compute_copy_rate(start_time + 2, stop_time) / disk_count,
+            recording.compute_copy_rate(start_time + 2, fall_time) / disk_count,
         "second_2_mb_per_second_per_disk":
             recording.compute_copy_rate(fall_time + 1, fall_time + 2) / disk_count,
     }
