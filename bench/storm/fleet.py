@@ -3,7 +3,7 @@
 A production disk holds 1 TB, so a flagged one gives each healthy disk minutes of work. One
 machine's memory gives seconds of it, in one of two ways.
 
-In the rolling fleet, drained servers return to service and others are flagged, so that the same
+In the rolling fleet, drained disks return to service and others are flagged, so that the same
 bytes move for as long as a scenario needs.
 
 In the archive fleet, only the flagged disks are large: each group of them holds one copy of every
@@ -30,9 +30,9 @@ FINAL_FILL_LEVEL = 0.75
 # The file size of an archive disk per stored byte, with slot headers and unused slots.
 ARCHIVE_OVERHEAD = 1.15
 WARM_UP_SECONDS = 2
-# The most servers of the rolling fleet that are flagged at a time. On average it is one fewer.
-ROLLING_SERVER_COUNT = 3
+# The most disks of the rolling fleet that are flagged at a time, and their usual number.
 MAXIMUM_FLAGGED_COUNT = 12
+MEAN_FLAGGED_COUNT = 8
 # The mean share of a rolling disk's file that holds data. The fullest disks hold twice as much.
 ROLLING_FILL_LEVEL = 0.38
 
@@ -107,7 +107,7 @@ def apply_hdd_model(fleet: Fleet) -> Iterator[None]:
 @contextlib.contextmanager
 def open_rolling_fleet(options: Options) -> Iterator[Fleet]:
     """Yields equal `hdd` disks with aged data. `other_volumes` hold a quarter of it."""
-    server_count = -(-options.disk_count // DISKS_PER_SERVER) + ROLLING_SERVER_COUNT
+    server_count = -(-(options.disk_count + MAXIMUM_FLAGGED_COUNT) // DISKS_PER_SERVER)
     disk_count = server_count * DISKS_PER_SERVER
     volume_bytes = int(options.memory_bytes * ROLLING_FILL_LEVEL / 3)
     with open_cluster(
@@ -119,7 +119,7 @@ def open_rolling_fleet(options: Options) -> Iterator[Fleet]:
         client_volumes.fill_and_age()
         extra_volumes.fill_and_age()
         disk_ids = list(cluster.list_disks())
-        healthy_count = disk_count - (ROLLING_SERVER_COUNT - 1) * DISKS_PER_SERVER
+        healthy_count = disk_count - MEAN_FLAGGED_COUNT
         fleet = Fleet(cluster, options, client_volumes, extra_volumes, disk_ids, [], healthy_count)
         with apply_hdd_model(fleet):
             yield fleet

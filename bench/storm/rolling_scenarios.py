@@ -10,7 +10,7 @@ from recording import run_load
 from rolling_storm import RollingStorm
 
 STORM_SECONDS = 32
-# About the time in which every server is drained once.
+# About the time in which every disk is drained once.
 CYCLE_SECONDS = 15
 
 
@@ -21,15 +21,17 @@ def reach_steady_state(storm: RollingStorm) -> None:
 
 
 def run_sustained(storm: RollingStorm) -> JsonObject:
-    """No evacuation, then waves of flags. Only the blocks of completed moves count."""
+    """No evacuation, then flags in turn. Only the blocks of completed moves count."""
     fleet, cluster = storm.fleet, storm.fleet.cluster
+    # A restart ends the scrubbing of earlier copies, which would raise the baseline.
+    cluster.set_disk_model("hdd")
     with fleet.record_client_load(fleet.options.baseline_seconds) as recording:
         before = cluster.get_status()
         start_time = recording.mark_event("flagged")
         with storm.flag_disks():
             time.sleep(STORM_SECONDS)
             after = cluster.get_status()
-            end_time = recording.mark_event("last wave")
+            end_time = recording.mark_event("end")
     moved_bytes = BLOCK_SIZE * (after["blocks_moved_total"] - before["blocks_moved_total"])
     duration, healthy_count = end_time - start_time, statistics.mean(storm.healthy_counts)
     figures: JsonObject = compare_latency(recording, start_time, end_time) | {

@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 from cluster import POLL_INTERVAL
 from fleet import MAXIMUM_FLAGGED_COUNT, Fleet
 
-# The next disk is flagged while this much work is left, so that the targets do not run out of moves.
+# The next disk is flagged while this much work is left, so that no target runs out of moves.
 QUEUED_EXTENTS_PER_DISK = 2
 
 
