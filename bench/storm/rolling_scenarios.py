@@ -12,6 +12,8 @@ from rolling_storm import RollingStorm
 STORM_SECONDS = 32
 # About the time in which every disk is drained once.
 CYCLE_SECONDS = 15
+# After a restart, the first write to each zone needs a commit, which would raise the baseline too.
+ARMING_SECONDS = 15
 
 
 def reach_steady_state(storm: RollingStorm) -> None:
@@ -25,6 +27,8 @@ def run_sustained(storm: RollingStorm) -> JsonObject:
     fleet, cluster = storm.fleet, storm.fleet.cluster
     # A restart ends the scrubbing of earlier copies, which would raise the baseline.
     cluster.set_disk_model("hdd")
+    with fleet.record_client_load(ARMING_SECONDS):
+        pass
     with fleet.record_client_load(fleet.options.baseline_seconds) as recording:
         before = cluster.get_status()
         start_time = recording.mark_event("flagged")
