@@ -50,7 +50,7 @@ Thirty seconds at 18 MB/s on 120 disks is 65 GB. With 1/30 of evenly filled disk
 with twice the client load and others with none. The benchmark therefore enlarges only the flagged
 disks, which still takes five bytes of memory for each byte moved.
 
-The `sustained` scenario drains servers in turn after all, since nothing else reaches 30 s. A healthy
+The `sustained` scenario drains disks in turn after all, since nothing else reaches 30 s. A healthy
 disk receives 540 MB in that time, and it can only lose data by being flagged. Its baseline is taken
 after one cycle, with the same uneven load, and is 15% higher. What was tried:
 
@@ -59,16 +59,27 @@ after one cycle, with the same uneven load, and is 15% higher. What was tried:
 | 4 servers at a time, rack after rack of 4 | 120, on 14 busy cores | 4.1 | 1.18 / 1.19 | Whole racks reached the fill limit |
 | 4 servers at a time | 120, on 14 busy cores | 6.1 | 1.50 / 1.41 | A quarter of the clients' extents were in a transition |
 | 2 servers at a time | 120, contended host | 9.5 | 1.22 / 1.27 | Both ended together, so copies stopped every 3 s |
-| **The next when three extents per disk are left** | 37, five runs | 15.2, 5.2, 9.3, 9.1, 6.9 | Up to 1.23; the last 1.26 / 1.31 | See below |
+| The next server when three extents per disk are left | 37, five runs | 15.2, 5.2, 9.3, 9.1, 6.9 | Up to 1.23; the last 1.26 / 1.31 | See below |
+| Likewise | 120, on 14 busy cores | 5.6 | 1.30 / 1.24 | See below |
+| **The next disk when two extents per disk are left** | 124, on 14 busy cores | 10.4 | 1.21 / 1.18 | |
+| With 1.3 extents, with 3, and with 2 and no limit | 122 to 127, on 14 busy cores | 11.7, 11.1, 14.4 | 1.22 / 1.15, 1.28 / 1.18, 1.26 / 1.19 | |
+| **The next disk when two extents per disk are left** | 124, on 32 quiet cores | 14.9 | 1.10 / 1.08 | |
+| With 3 extents, and with 2 and no limit | 122 and 124, on 32 quiet cores | 15.6, 16.2 | 1.11 / 1.05, 1.08 / 1.04 | |
 
-A trace of the last run shows about the same p99 at 3 MB/s as at 10, so the throttle gave up rate for
-little. The probable cause is the fleet's size: flagged disks serve no reads, a large share of the
-clients' extents is in a transition, and the hot blocks gather on other disks as they move. None of
-that falls with the rate. This was not verified, and the overlapping waves have not run on 120 disks.
+The scenario and the lack of CPU cost the rate; the throttle was not changed. Each flagged server
+started hundreds of transitions and about 40 unthrottled exposed moves at once, every 2 to 3 s. In a
+trace, 1.5 to 2.4% of the requests were slow in most such seconds and about 0.5% in the others, so the
+throttled moves had to make up for the bursts. Single disks expose extents too, but evenly. Flags by
+server with overlap never ran on 32 quiet cores, so the two causes are separated only on 14.
 
-`saturation` first counted from the signal to the saturating clients, and measured 10.0 and 5.9 MB/s
-in the second second. Their queued requests keep the disks saturated for another 0.5 to 1 s, so it now
-counts from the last of them.
+The earlier cycle leaves fresh copies, whose scrubbing can raise the baseline. A restart ends it, and
+gave read baselines of 27.1 to 28.7 ms against 28.2 to 28.4. But write p99 rose to 45 to 50 ms and fell
+throughout the baseline, probably because no slots were armed yet. A warm-up now follows the restart.
+
+`saturation` counts from the signal to the saturating clients. After 10.0 and 5.9 MB/s in the second
+second on a small, busy fleet, it counted from their last completed request for a while. That allowed
+up to 3 s after the offered load fell, so it was reverted. On 32 quiet cores the original check gives
+13.4 to 13.9 MB/s.
 
 Cold data of zeros in sparse files would have given 30 s with an even load, but is compressible.
 

@@ -115,7 +115,8 @@ What went wrong on the way:
   unit test's model. Below 500 samples, the loop now waits for the probe.
 - **A stall of a shared device during a probe became the baseline.** The rate rose from 1.3 to 40 MB/s
   per disk, and the ratio of that run was 1.37 / 1.36. A higher baseline now needs two measurements in
-  a row. `shared-device` has not been repeated on a quiet device since.
+  a row. On a quiet device, `shared-device` then gave 1.14 / 1.14 and 1.15 / 1.19, at 8.9 and 7.9 MB/s
+  in total. The limit stayed near 2 MB/s per disk, and only a few disks are targets at a time.
 
 Pacing on the copies' own queueing delay was not built. A fetch also waits behind clients at its
 source disk, for 0 to 200 ms, so the delay needs separate probe messages. It would be the only
@@ -123,6 +124,10 @@ protection against unthrottled moves.
 
 ## Known weaknesses
 
+- A back-off's ceiling can last long. In one trace a burst cut the rate from 12 to 4 MB/s, and it stayed
+  near 7 for the remaining 22 s, because recurring bursts kept the share of slow requests near 1%.
+- Exposed moves that never end prevent probes. One trace had no write baseline for 13 s, after a drop
+  of the load had discarded it.
 - Repair and exposed moves can saturate a link or a CPU. With 136 disks on 6 cores, client p99 was
   1 to 2 s while they ran.
 - On rotational disks the ratio is about 1.2 at full speed, close to the loop's aim of 1.21. A baseline

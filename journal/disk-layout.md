@@ -16,6 +16,14 @@ pieces); the first two rows are small changes to `Metadata`. Write p99 is the sl
 | Clustered, data then a journal commit | 1.82 | 33.4 / 65.4 ms | 20.0 MB/s |
 | **Clustered, with armed slots** | 1.01 | 27.3 / 33.4 ms | 24.8 MB/s |
 
+Repeated with 272 KiB pieces and seeds 1 to 3 (`store_benchmark copy 16 zipf SEED`):
+
+| Layout | Write p99 without copies, ms | Copy MB/s |
+|---|---|---|
+| Log-structured | 27.8, 25.1, 26.3 | 5.3, 5.3, 5.3 |
+| Clustered, with a commit | 67.8, 64.9, 66.6 | 20.2, 20.5, 20.2 |
+| **Clustered, with armed slots** | 36.5, 33.4, 33.2 | 25.0, 25.2, 25.0 |
+
 The log has the best client latency, because consecutive writes need no seek, and it was given its
 best case: no cleaning and no checkpoints. But every rewritten block of an extent costs the copy a
 seek, so it reaches half of the 10 MB/s target. Committing every write misses the 45 ms bound.

@@ -33,6 +33,17 @@ vary by about 1 ms with the random sequence.
 The first choice was 136 KiB. 272 KiB has the same latency and half the wake-ups, each of which is
 idle disk time in a real process. 544 KiB gains 4% and leaves almost no margin for the network.
 
+Repeated with the short first piece (see below) and seeds 1 to 3 (`store_benchmark copy 16 zipf SEED`):
+
+| Piece | Copy MB/s | Worse p99 ratio |
+|---|---|---|
+| 68 KiB | 24.6, 24.8, 24.6 | 1.08, 1.10, 1.13 |
+| 136 KiB | 24.7, 24.9, 24.7 | 1.10, 1.11, 1.12 |
+| **272 KiB** | 25.0, 25.2, 25.0 | 1.13, 1.12, 1.15 |
+| 544 KiB | 25.6, 25.8, 25.5 | 1.19, 1.16, 1.15 |
+| 1,088 KiB | 26.6, 26.9, 26.7 | 1.26, 1.22, 1.24 |
+| 2,176 KiB | 28.7, 29.0, 28.8 | 1.42, 1.40, 1.39 |
+
 Each rule removed by itself, with 136 KiB pieces (24.8 MB/s with all of them):
 
 | Removed | Copy MB/s | Note |
