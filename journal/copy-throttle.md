@@ -150,3 +150,16 @@ showed the same.
 | 14.4 | 20.0 | 7.1 GB, 4.1 s | 25.6 / 33.8 ms | 28.9 / 35.8 ms | 1.13 / 1.06 | 40 / 52 (34 / 44) ms |
 | 14.7 | 18.5 | 6.0 GB, 3.4 s | 26.1 / 34.8 ms | 27.9 / 38.9 ms | 1.07 / 1.12 | 37 / 50 (35 / 45) ms |
 | 14.1 | 16.5 | 21 GB, 12.4 s | 23.8 / 32.0 ms | 36.9 / 51.7 ms | **1.55 / 1.62** | 64 / 85 (32 / 42) ms |
+
+## Sustained runs with incomplete baselines
+
+Without the restart, scrubbing raised the baseline; without the warm-up, the write baseline exceeded
+45 ms. Both flatter the ratio. docs/evacuation.md has the runs with both steps.
+
+| Scenario | Healthy disks | MB/s per disk | Drain | Baseline p99 | p99 ratio | p99.9 (baseline) | Wait |
+|---|---|---|---|---|---|---|---|
+| `sustained`, no restart | 124 | 14.9 | 59 GB, 32 s | 28.4 / 39.9 ms | 1.10 / 1.08 | 45 / 57 (38 / 55) ms | 17 s |
+| `sustained`, no warm-up | 124 | 15.2 | 61 GB, 32 s | 28.7 / **49.7** ms | 1.09 / 0.84 | 44 / 58 (40 / 75) ms | 66 s for all three |
+| | 124 | 15.2 | 60 GB, 32 s | 27.6 / **46.1** ms | 1.11 / 0.90 | 43 / 60 (38 / 68) ms | |
+| | 124 | 14.8 | 59 GB, 32 s | 27.1 / **45.1** ms | 1.15 / 0.94 | 43 / 62 (36 / 62) ms | |
+| `sustained`, no restart, 14 cores beside other work | 124 | 10.4 | 42 GB, 32 s | 28.7 / 39.4 ms | 1.21 / 1.18 | 50 / 64 (39 / 54) ms | |
