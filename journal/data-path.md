@@ -135,3 +135,19 @@ With the cores as the limit, NBD gets only 61 to 70% of the library over shared 
 
 Not tried: avoiding the first write to a
 `fallocate`d page without `--prewrite`, whose cost was not measured (`measure.py --prewrite 0`).
+
+## Against Ceph on two hosts
+
+Two runs on another host, before a fix to the draining of fio's queue:
+
+| Mix on tmpfs | 1,000 operations a second | CPU per operation, us |
+|---|---|---|
+| Ceph | 34 / 34 | 746 / 751 |
+| Library, shared memory | 144 / 145 | 127 / 123 |
+| Library, TCP | 110 / 117 | 162 / 155 |
+| NBD, shared memory behind the gateway | 106 / 109 | 208 / 212 |
+| NBD, TCP | 91 / 86 | 237 / 247 |
+
+In the three runs of docs/performance.md, the first complete commit had 100 / 92 / 90 thousand
+operations a second at 172 / 184 / 188 us. Shared memory gains 34 to 44% over it. TCP gains 7, -1 and
+-2%, and uses 3 to 10% less CPU time.
