@@ -55,8 +55,9 @@ others in progress keeps `RWF_DSYNC`, as does a drive with forced unit access, w
 The first version counted only the failures of shared flushes. Linux reports a writeback error to one
 `fdatasync` per file description, and an `RWF_DSYNC` write includes one, so either kind of write could
 take the other's error. Each now waits for the overlapping flushes of the other kind and fails with
-them. On a file system without direct I/O every write takes the shared flush. The figures above were
-measured before this change. Writes a second of three servers on the virtio disk, in three
+them. On a file system without direct I/O every write takes the shared flush. That rule first
+applied only with io_uring; on threads, one of two lost writes succeeded (`WritebackErrorTest`). The
+figures above were measured before this change. Writes a second of three servers on the virtio disk, in three
 alternating runs of 2 s on 8 cores of a loaded machine (measured):
 
 | Queue depth | Before | After |

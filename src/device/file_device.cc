@@ -20,10 +20,11 @@ bool is_device_gone(int error_number) {
 
 }  // namespace
 
-FileDevice::FileDevice(DiskFile file, std::unique_ptr<SmartMonitor> smart_monitor)
+FileDevice::FileDevice(DiskFile file, std::unique_ptr<SmartMonitor> smart_monitor,
+                       RingFactory open_ring)
     : file_(std::move(file)),
       smart_monitor_(std::move(smart_monitor)),
-      ring_(file_.is_in_memory ? nullptr : IoRing::open_for_thread()),
+      ring_(file_.is_in_memory ? nullptr : open_ring()),
       flush_group_([this] { return execute_transfer(FileOperation::flush, 0, {}); }) {}
 
 Task<Result<void>> FileDevice::read(uint64_t offset, Buffer destination) {
@@ -31,7 +32,7 @@ Task<Result<void>> FileDevice::read(uint64_t offset, Buffer destination) {
 }
 
 Task<Result<void>> FileDevice::write(uint64_t offset, std::vector<Buffer> buffers) {
-  if (!ring_ || !(file_.needs_flushes || file_.is_buffered)) {
+  if (!file_.is_buffered && !(ring_ && file_.needs_flushes)) {
     co_return co_await execute_transfer(FileOperation::durable_write, offset, std::move(buffers));
   }
   ++write_count_;

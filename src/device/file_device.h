@@ -10,8 +10,12 @@ namespace evac {
 /// A Device on a regular file or a block device. It belongs to the constructing thread's EventLoop.
 class FileDevice final : public Device {
  public:
-  /// Without `smart_monitor` the telemetry is unknown.
-  FileDevice(DiskFile file, std::unique_ptr<SmartMonitor> smart_monitor);
+  using RingFactory = std::shared_ptr<IoRing> (*)();
+
+  /// Without `smart_monitor` the telemetry is unknown. If `open_ring` returns null, each transfer
+  /// runs on a thread.
+  FileDevice(DiskFile file, std::unique_ptr<SmartMonitor> smart_monitor,
+             RingFactory open_ring = IoRing::open_for_thread);
 
   const DeviceProperties& get_properties() const override { return file_.properties; }
   Task<Result<void>> read(uint64_t offset, Buffer destination) override;

@@ -26,6 +26,24 @@ void prepare_entry(io_uring_sqe* entry, const FileTransfer& transfer) {
   }
 }
 
+ssize_t execute_system_call(const FileTransfer& transfer) {
+  const int descriptor = transfer.file->get();
+  const iovec* const vectors = transfer.vectors.data();
+  const auto count = static_cast<int>(transfer.vectors.size());
+  const auto offset = static_cast<off_t>(transfer.offset);
+  switch (transfer.operation) {
+    case FileOperation::read:
+      return ::preadv(descriptor, vectors, count, offset);
+    case FileOperation::durable_write:
+      return ::pwritev2(descriptor, vectors, count, offset, RWF_DSYNC);
+    case FileOperation::cached_write:
+      return ::pwritev2(descriptor, vectors, count, offset, 0);
+    case FileOperation::flush:
+      return ::fdatasync(descriptor);
+  }
+  std::unreachable();
+}
+
 }  // namespace
 
 FileTransfer::FileTransfer(std::shared_ptr<FileDescriptor> file, FileOperation operation,
@@ -36,11 +54,7 @@ FileTransfer::FileTransfer(std::shared_ptr<FileDescriptor> file, FileOperation o
 }
 
 void FileTransfer::execute_synchronously() {
-  const auto count = static_cast<int>(vectors.size());
-  const auto position = static_cast<off_t>(offset);
-  const ssize_t size = operation == FileOperation::durable_write
-                           ? ::pwritev2(file->get(), vectors.data(), count, position, RWF_DSYNC)
-                           : ::preadv(file->get(), vectors.data(), count, position);
+  const ssize_t size = execute_system_call(*this);
   result = size < 0 ? -errno : size;
 }
 

@@ -23,8 +23,7 @@ struct FileTransfer {
   FileTransfer(std::shared_ptr<FileDescriptor> file, FileOperation operation, uint64_t offset,
                std::vector<Buffer> buffers);
 
-  /// Executes the transfer with a system call and sets `result`. Precondition: it is a read or a
-  /// durable write.
+  /// Executes the transfer with a system call and sets `result`.
   void execute_synchronously();
 
   std::shared_ptr<FileDescriptor> file;
