@@ -21,9 +21,6 @@ class DataDirectory {
   /// Deletes that file, and returns whether it existed.
   bool take_force_start() const;
 
-  /// Called in a forked process, which must not keep the directory locked after etcd has exited.
-  void close_inherited_lock() { lock_ = FileDescriptor(); }
-
  private:
   DataDirectory(std::filesystem::path path, FileDescriptor lock)
       : path_(std::move(path)), lock_(std::move(lock)) {}

@@ -90,7 +90,7 @@ std::vector<std::string> build_arguments(const EtcdMemberOptions& options, bool 
       "--auto-compaction-mode=periodic",
       "--auto-compaction-retention=1m",
       "--quota-backend-bytes=8589934592",
-      // Bounds the log that a member keeps in memory and that a learner replays.
+      // Bounds the log that a member keeps in memory and that a rejoining one replays.
       "--snapshot-count=5000",
       // A transaction of Transaction::kMaximumSize changes also stores its commit id.
       "--max-txn-ops=256",

@@ -36,7 +36,6 @@ struct EtcdMemberOptions {
 
 /// Blocks until this member can start without endangering committed writes (see docs/etcd.md),
 /// then replaces the process with etcd, which keeps the process id. Returns only on failure.
-/// Precondition: the process has one thread.
 Error run_etcd_member(const EtcdMemberOptions& options);
 
 }  // namespace evac

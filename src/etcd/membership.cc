@@ -9,11 +9,6 @@ namespace evac {
 namespace {
 
 constexpr Duration kRequestTimeout = 2s;
-constexpr Duration kPromotionRetryDelay = 50ms;
-
-std::string format_member_id(uint64_t member_id) {
-  return fmt::format(R"({{"ID":"{}"}})", member_id);
-}
 
 }  // namespace
 
@@ -31,30 +26,15 @@ Task<Result<Membership::Status>> Membership::read_own_entry() {
 }
 
 Task<Result<void>> Membership::remove_member(uint64_t member_id) {
-  EVAC_CO_TRY(co_await call_member_api("remove", format_member_id(member_id)));
+  EVAC_CO_TRY(co_await call_member_api("remove", fmt::format(R"({{"ID":"{}"}})", member_id)));
   co_return {};
 }
 
-Task<Result<uint64_t>> Membership::add_learner() {
-  const Json request{{"peerURLs", boost::json::array{Json(peer_url_)}}, {"isLearner", true}};
+Task<Result<uint64_t>> Membership::add_member() {
+  const Json request{{"peerURLs", boost::json::array{Json(peer_url_)}}};
   const Json response =
       EVAC_CO_TRY(co_await call_member_api("add", boost::json::serialize(request)));
   co_return get_integer(get_field(response, "member"), "ID");
-}
-
-Task<void> Membership::promote_until_voter() {
-  while (true) {
-    const Result<Status> status = co_await read_own_entry();
-    if (status && status->own_entry) {
-      const MemberEntry& entry = *status->own_entry;
-      if (!entry.is_learner) co_return;
-      if (entry.is_published && co_await call_member_api("promote", format_member_id(entry.id))) {
-        log_message(LogLevel::info, "promoted to voter: member_id={:x}", entry.id);
-        co_return;
-      }
-    }
-    co_await sleep_for(kPromotionRetryDelay);
-  }
 }
 
 /// Uses the member that applied the last commit, without hedging: these calls are not idempotent.

@@ -22,10 +22,9 @@ class Membership {
   /// the others hold every committed entry.
   Task<Result<Status>> read_own_entry();
   Task<Result<void>> remove_member(uint64_t member_id);
-  /// Returns the id of the new entry.
-  Task<Result<uint64_t>> add_learner();
-  /// Retries until this member is a voter. etcd refuses a learner that has not caught up.
-  Task<void> promote_until_voter();
+  /// Adds this member as a voter and returns its new id. The quorum stays at two, and the id has
+  /// acknowledged nothing. A learner would be unsafe; see journal/etcd-launcher.md.
+  Task<Result<uint64_t>> add_member();
 
  private:
   Task<Result<Json>> call_member_api(std::string_view operation, std::string body);

@@ -69,9 +69,7 @@ MemberEntry decode_member_entry(const Json& member, std::string_view id_field) {
   const std::span<const Json> urls = get_array(member, "peerURLs");
   const bool has_url = !urls.empty() && urls.front().is_string();
   return {.id = get_integer(member, id_field),
-          .peer_url = has_url ? std::string(urls.front().get_string()) : "",
-          .is_learner = get_flag(member, "isLearner"),
-          .is_published = !get_array(member, "clientURLs").empty()};
+          .peer_url = has_url ? std::string(urls.front().get_string()) : ""};
 }
 
 }  // namespace evac

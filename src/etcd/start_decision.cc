@@ -13,22 +13,6 @@ bool is_ahead_of(const StartEvidence& evidence, const PeerState& peer) {
              std::tie(*peer.stopped_position, peer.name);
 }
 
-/// True if the last membership change in the own log concerns `learner`, and neither of the other
-/// members knows of its promotion.
-bool is_rejoin_pending(const StartEvidence& evidence, const PeerState& voter,
-                       const PeerState& learner) {
-  const uint64_t learner_id = evidence.log.last_changed_member_id;
-  const auto is_unpromoted = [&](const MemberEntry& member) {
-    return member.id == learner_id && member.peer_url == learner.peer_url && member.is_learner;
-  };
-  // A joining etcd lists itself as an unpublished voter until it has replayed the log.
-  const auto is_promoted = [&](const MemberEntry& member) {
-    return member.id == learner_id && !member.is_learner && member.is_published;
-  };
-  return voter.running_view && std::ranges::any_of(*voter.running_view, is_unpromoted) &&
-         learner.running_view && std::ranges::none_of(*learner.running_view, is_promoted);
-}
-
 }  // namespace
 
 StartDecision decide_start(const StartEvidence& evidence) {
@@ -46,10 +30,6 @@ StartDecision decide_start(const StartEvidence& evidence) {
   const bool are_all_stopped = first.stopped_position && second.stopped_position;
   if (!are_all_stopped && !evidence.has_leader_expired) return StartDecision::wait;
   if (is_ahead_of(evidence, first) || is_ahead_of(evidence, second)) return StartDecision::resume;
-  // With two voters, the other one holds every committed entry and is part of every quorum.
-  if (is_rejoin_pending(evidence, first, second) || is_rejoin_pending(evidence, second, first)) {
-    return StartDecision::resume;
-  }
   return StartDecision::wait;
 }
 

@@ -13,9 +13,6 @@ namespace evac {
 struct MemberEntry {
   uint64_t id = 0;
   std::string peer_url;
-  bool is_learner = false;
-  /// The member has announced its client address through the log.
-  bool is_published = false;
 };
 
 /// What a launcher knows about one of the other two members.

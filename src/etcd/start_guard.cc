@@ -14,12 +14,6 @@ constexpr Duration kLeaderExpiry = 2 * kElectionTimeout + 200ms;
 constexpr Duration kFirstReportDelay = 3s;
 constexpr Duration kReportInterval = 30s;
 
-Membership create_membership(Network& network, const EtcdMemberOptions& options) {
-  return {network,
-          {options.members[1].client_address, options.members[2].client_address},
-          format_url(options, options.members[0].peer_address)};
-}
-
 std::string describe_peer(const PeerState& peer) {
   if (peer.running_view) return peer.name + " is running";
   if (!peer.stopped_position) return peer.name + " is unreachable at " + peer.peer_url;
@@ -35,7 +29,8 @@ class StartGuard {
         options_(options),
         directory_(directory),
         evidence_{options.name, log},
-        membership_(create_membership(network, options)) {}
+        membership_(network, {options.members[1].client_address, options.members[2].client_address},
+                    format_url(options, options.members[0].peer_address)) {}
 
   Task<Result<StartDecision>> run() {
     const auto listener = EVAC_CO_TRY(network_.listen(options_.listen_peer_address));
@@ -49,7 +44,7 @@ class StartGuard {
     background.spawn(report_waiting());
     std::vector<Task<Result<StartDecision>>> tasks;
     tasks.push_back(compare_logs());
-    tasks.push_back(rejoin_as_learner());
+    tasks.push_back(rejoin_cluster());
     co_return co_await wait_for_first(std::move(tasks));
   }
 
@@ -92,18 +87,18 @@ class StartGuard {
   }
 
   /// Every step follows from the cluster's state, so a killed launcher's successor completes it.
-  Task<Result<StartDecision>> rejoin_as_learner() {
-    for (uint64_t learner_id = 0;; co_await sleep_for(kPollInterval)) {
+  Task<Result<StartDecision>> rejoin_cluster() {
+    for (uint64_t added_id = 0;; co_await sleep_for(kPollInterval)) {
       const Result<Membership::Status> status = co_await membership_.read_own_entry();
       if (!status) continue;
       EVAC_CO_TRY(discard_data(status->cluster_id));
-      if (status->own_entry && status->own_entry->id == learner_id) {
-        if (!is_known_to_peers(learner_id)) continue;
-        log_message(LogLevel::info, "starting etcd as a learner: member_id={:x}", learner_id);
+      if (status->own_entry && status->own_entry->id == added_id) {
+        if (!is_known_to_peers(added_id)) continue;
+        log_message(LogLevel::info, "starting etcd as a new member: member_id={:x}", added_id);
         co_return StartDecision::resume;
       }
       if (status->own_entry && !co_await membership_.remove_member(status->own_entry->id)) continue;
-      learner_id = (co_await membership_.add_learner()).value_or(0);
+      added_id = (co_await membership_.add_member()).value_or(0);
     }
   }
 
@@ -144,11 +139,6 @@ Task<Result<StartDecision>> wait_until_safe_to_start(Network& network,
   const LogSummary log = EVAC_CO_TRY(read_log_summary(options.data_directory));
   StartGuard guard(network, options, directory, log);
   co_return co_await guard.run();
-}
-
-Task<void> complete_rejoin(Network& network, const EtcdMemberOptions& options) {
-  Membership membership = create_membership(network, options);
-  co_await membership.promote_until_voter();
 }
 
 }  // namespace evac

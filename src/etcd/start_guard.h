@@ -9,13 +9,10 @@ namespace evac {
 
 /// Waits until the member may start, which is when `decide_start` allows it, when an operator
 /// forces it, or when the other two members have a quorum. In the last case the data directory is
-/// discarded and the member is added again as a learner. `options` are normalized.
+/// discarded and the member is added again with a new id. `options` are normalized.
 /// Never returns StartDecision::wait. The peer port is free again on return.
 Task<Result<StartDecision>> wait_until_safe_to_start(Network& network,
                                                      const EtcdMemberOptions& options,
                                                      const DataDirectory& directory);
-
-/// Promotes the running member if it is a learner.
-Task<void> complete_rejoin(Network& network, const EtcdMemberOptions& options);
 
 }  // namespace evac

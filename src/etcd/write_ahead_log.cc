@@ -16,13 +16,12 @@ namespace {
 /// The values of walpb.Record.type.
 enum class RecordType : uint64_t { metadata = 1, entry = 2, state = 3, checksum = 4, snapshot = 5 };
 
-constexpr uint64_t kMembershipChangeEntry = 1;
 constexpr uint64_t kMaximumRecordSize = 64 * kMiB;
 
-/// Fields 1 to 4 of a Protocol Buffers message, indexed by field number.
+/// Fields 1 to 3 of a Protocol Buffers message, indexed by field number.
 struct Message {
-  std::array<uint64_t, 5> integers{};
-  std::array<std::string, 5> bytes;
+  std::array<uint64_t, 4> integers{};
+  std::array<std::string, 4> bytes;
 };
 
 /// Varints and length-prefixed strings have the same encoding as in Decoder. The messages of the
@@ -84,9 +83,6 @@ class LogScanner {
     } else if (type == RecordType::entry) {
       // An entry replaces all entries at and after its index.
       summary_.position = {message.integers[2], message.integers[3]};
-      if (message.integers[1] == kMembershipChangeEntry) {
-        summary_.last_changed_member_id = parse_message(message.bytes[4]).integers[3];
-      }
     } else if (type == RecordType::snapshot) {
       last_snapshot_ = {message.integers[2], message.integers[1]};
     } else if (type == RecordType::state && last_snapshot_.index <= message.integers[3]) {

@@ -20,8 +20,6 @@ struct LogSummary {
   /// Zero if there is no log.
   uint64_t cluster_id = 0;
   LogPosition position;
-  /// The member that the last membership change in the log concerns; zero if there is none.
-  uint64_t last_changed_member_id = 0;
 };
 
 /// Reads the write-ahead log of a stopped etcd 3.4 member, up to its first invalid record.

@@ -114,7 +114,6 @@ Result<Json> EtcdClusterTest::call_member(size_t index, const HttpRequest& reque
 
 void EtcdClusterTest::wait_until_complete() {
   for (size_t index = 0; index < kMemberCount; ++index) {
-    // A learner refuses linearizable reads.
     wait_until(
         [&] { return call_member(index, {"/v3/kv/range", R"({"key":"AA=="})"}).has_value(); });
   }

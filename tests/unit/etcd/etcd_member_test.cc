@@ -41,6 +41,8 @@ class EtcdMemberTest : public EtcdClusterTest {
   }
 
   bool is_blocked(size_t index) const { return read_log(index).contains("force-start"); }
+  /// True once the launcher has discarded the member's data and obtained a new member id.
+  bool has_rejoined(size_t index) const { return read_log(index).contains("starting etcd as a"); }
 
   void expect_value_on_all_members(const std::string& value) {
     wait_until_complete();
@@ -142,6 +144,28 @@ TEST_F(EtcdMemberTest, RecoversWhenAnyMemberIsKilledDuringRejoin) {
     start_member(failed_index);
     expect_value_on_all_members(value);
   }
+}
+
+TEST_F(EtcdMemberTest, LeaderRolledBackIntoARejoinIsNotNeededAndDoesNotVote) {
+  start_cluster();
+  const size_t leader = find_leader();
+  const size_t rejoining = (leader + 1) % kMemberCount;
+  kill_member(rejoining);
+  start_member(rejoining);
+  wait_until([&] { return has_rejoined(rejoining); });
+  signal_member(rejoining, SIGSTOP);
+  signal_member(leader, SIGSTOP);
+  save_data(leader);
+  signal_member(leader, SIGCONT);
+  wait_until([&] { return put_value("key", "new").has_value(); });
+  kill_member(leader);
+  signal_member(rejoining, SIGCONT);
+  EXPECT_EQ(load_values()["key"], "new");
+
+  restore_data(leader);
+  start_member(leader);
+  expect_value_on_all_members("new");
+  EXPECT_TRUE(has_rejoined(leader));
 }
 
 TEST_F(EtcdMemberTest, BootstrapsRejoinsAndRestartsWithMutualTls) {
