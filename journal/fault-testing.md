@@ -174,7 +174,8 @@ Findings that break no bound:
 - `evac disk list --server NAME --ids` also prints the new disks once a replacement of the same name
   runs. `evac disk fail` then refuses the whole list and changes nothing. The runbook now says to
   list the ids first.
-- `evac map restore` counts removed disks too: it reported 30 where `evac disk list` had 24.
+- `evac map restore` counted removed disks too: it reported 30 where `evac disk list` had 24. Only
+  the printed number was wrong, and it has been corrected.
 
 The replacement machine ran a copied binary with reissued credentials, not the package. The first
 three saturated write runs used the default Zipf pattern, whose merged writes completed at about 200

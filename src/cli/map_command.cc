@@ -43,9 +43,12 @@ Result<MapBackup> read_backup(const std::string& path) {
 
 void print_backup(const Invocation& invocation, const MapBackup& backup, std::string_view verb,
                   std::string_view advice) {
-  print_result(invocation, {{"disks", backup.disks.size()}, {"volumes", backup.volumes.size()}},
-               fmt::format("{} {} disks and {} volumes{}", verb, backup.disks.size(),
-                           backup.volumes.size(), advice));
+  // The record of a removed disk only serves to refuse that disk.
+  const auto disk_count = std::ranges::count_if(
+      backup.disks, [](const DiskRecord& disk) { return disk.presence != DiskPresence::removed; });
+  print_result(
+      invocation, {{"disks", disk_count}, {"volumes", backup.volumes.size()}},
+      fmt::format("{} {} disks and {} volumes{}", verb, disk_count, backup.volumes.size(), advice));
 }
 
 Result<void> back_up_map(Invocation& invocation, ClusterSession& session,

@@ -85,6 +85,19 @@ def test_reconcile_refuses_while_all_copies_of_an_extent_are_missing(cluster, tm
     assert cluster.connect("scans").pread(len(scans), 0) == scans
 
 
+def test_removed_disk_is_neither_counted_nor_awaited(cluster, tmp_path):
+    backup_path = tmp_path / "map.backup"
+    removed_id, *remaining_ids = cluster.list_disk_ids()
+    cluster.run("disk", "drain", removed_id, "--wait")
+    cluster.run("disk", "remove", removed_id)
+    assert cluster.run_json("map", "backup", backup_path)["disks"] == len(remaining_ids)
+
+    lose_map(cluster)
+    assert cluster.run_json("map", "restore", backup_path)["disks"] == len(remaining_ids)
+    cluster.run("map", "reconcile")
+    assert cluster.list_disk_ids() == remaining_ids
+
+
 def test_restore_refuses_map_in_use_and_damaged_backup(cluster, tmp_path):
     backup_path = tmp_path / "map.backup"
     cluster.run("map", "backup", backup_path)
