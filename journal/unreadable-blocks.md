@@ -45,4 +45,27 @@ blocks and the cutover freed the only copy. Three draining members with such a f
 | Wait some minutes before giving up | Only moves the limit |
 | Mark a block only if the same wrong bytes return, or the superblock reads alike 8 times and one more attempt fails | Chosen. It needs no new message. |
 
-A sector that stays unreadable for seconds on a disk that otherwise works is still given up.
+## A transient fault of one sector
+
+A sector that was unreadable for seconds on a disk that otherwise worked was still given up
+(`KeepsUnreadableLastCopyForGracePeriod`). No number of reads tells a transient error from a permanent
+one, so a drain that must end needs a timeout. The options differ in what waits for it; all but the
+last were rejected on paper.
+
+| Option | Verdict |
+|---|---|
+| Mark the block only after the timeout | It delays the usual repair from a peer, and a sole survivor's whole extent is unavailable meanwhile |
+| Finish the drain, keep the slot, and send the block when it is readable | The disk would be reported as drained, and so be pulled, while it has the only copy. A restart would free the slot. |
+| An operator confirms each loss | A new request, and drains no longer end unattended |
+| Only a member outside the write set hides the mark from its peers until the timeout | Chosen. A lost block is reversible and a cutover is not, so only the cutover waits. A repair keeps the survivor and proceeds at once, unless that disk is also slow. |
+
+The timeout is the grace period, which already says how long to wait for a disk. The cost is that
+delay in the drain of a disk with a block that is really lost.
+
+Two more changes were needed:
+
+- Replicas with a lost block fail their synchronization during the wait. After a restart they would
+  stay unverified, so a replica is now verified once it has all versions.
+- The model completes a synchronization without data only if every member has answered. The code
+  skipped that check if the replica already had the version. With all of `next` corrupt, the cutover
+  freed an offline member with an intact copy (`KeepsOfflineMemberWhileAllOfWriteSetAreCorrupt`).

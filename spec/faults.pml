@@ -63,7 +63,8 @@ end:
        failure_count++; stop_shard(DISK); failed_disks = failed_disks | BIT(DISK) }
   :: d_step { !CORRUPTS_ALL && corruption_count < CORRUPTIONS && stored_version[DISK] > 0 ->
        corrupt_block(DISK) }
-  :: d_step { CORRUPTS_ALL && corruption_count == 0 && DISK == 0 && acknowledged_version > 0 ->
+  :: d_step { CORRUPTS_ALL && corruption_count == 0 && DISK == 0 && acknowledged_version > 0 &&
+              (READ_ERROR_DISKS == 0 || map_epoch == 0) ->
        corruption_count = CORRUPTIONS; corrupt_disks = HOLDERS }
   :: d_step { COUNT_DISKS(offline_disks) < OUTAGES && !CONTAINS(offline_disks, DISK) ->
        offline_disks = offline_disks | BIT(DISK) }

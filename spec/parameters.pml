@@ -101,6 +101,12 @@
 #define CORRUPTS_ALL 0
 #endif
 
+/* The disks on which that step is a read error that ends before its timeout. It then precedes the
+ * first transition. */
+#ifndef READ_ERROR_DISKS
+#define READ_ERROR_DISKS 0
+#endif
+
 /* 0 if every outage ends before a synchronization stops waiting for the offline member. */
 #ifndef LONG_OUTAGES
 #define LONG_OUTAGES 1
@@ -137,7 +143,7 @@ mtype:rule = {
   synchronize_all_next, cutover_same_epoch, retain_former_next,
   quorum_two_answers, quorum_verified_only, union_all_copy_sets, union_one_missing,
   union_missing_recorded, union_waits_for_offline, copy_if_newer, copy_floor,
-  unreadable_all_members, unreadable_all_copy_sets, lost_keeps_version,
+  unreadable_all_members, unreadable_all_copy_sets, lost_keeps_version, read_error_defers_loss,
   report_all_members, start_revision, start_unverified, peer_start_revision, own_start_revision
 };
 #define HAS_RULE(name) (REMOVED_RULE != name)

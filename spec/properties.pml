@@ -67,13 +67,15 @@ inline check_write(r) {
 /* Three members hold the acknowledged version or a higher one, less one for each damaged member. */
 #define HAS_ENOUGH_COPIES (COUNT_DISKS(MEMBERS(map_epoch) & (HOLDERS | DAMAGED_DISKS)) >= 3)
 
-#define HAS_INTACT_COPY ((MEMBERS(map_epoch) & HOLDERS & ~failed_disks & ~corrupt_disks) != 0)
+#define HAS_INTACT_COPY \
+  ((MEMBERS(map_epoch) & HOLDERS & ~failed_disks & (~corrupt_disks | READ_ERROR_DISKS)) != 0)
 #define HAS_WRITE_ABOVE_BASE \
   ((MEMBERS(map_epoch) & SELECT_DISKS(stored_version, > highest_base)) != 0)
 
 #define INVARIANT_STEPS \
   :: d_step { IS_CHECKED(intact_copy) && acknowledged_version > 0 && !HAS_INTACT_COPY && \
-              rollback_count + failure_count + corruption_count < 3 -> CHECK(intact_copy, false) } \
+              (rollback_count + failure_count + corruption_count < 3 || READ_ERROR_DISKS != 0) -> \
+       CHECK(intact_copy, false) } \
   :: d_step { IS_CHECKED(no_undone_write) && HAS_WRITE_ABOVE_BASE -> \
        CHECK(no_undone_write, false) } \
   :: d_step { IS_CHECKED(copy_count) && !HAS_ENOUGH_COPIES -> CHECK(copy_count, false) } \

@@ -61,12 +61,15 @@ inline record_answer(r, d) {
   fi
 }
 
+#define REPORTED_CORRUPT(E) \
+  (corrupt_disks & (HAS_RULE(read_error_defers_loss) -> WRITE_SET(E) | ~READ_ERROR_DISKS : 255))
+
 inline record_version(r, d) {
   record_answer(r, d);
   rounds[r].versions[d] = stored_version[d];
   rounds[r].verified = rounds[r].verified & ~BIT(d) |
                        verified_disks & BIT(d) & (CORRUPTIONS > 0 -> 255 : CURRENT(r));
-  rounds[r].corrupt = rounds[r].corrupt & ~BIT(d) | corrupt_disks & BIT(d)
+  rounds[r].corrupt = rounds[r].corrupt & ~BIT(d) | REPORTED_CORRUPT(rounds[r].epoch) & BIT(d)
 }
 
 inline end_synchronization_of(d, r) {

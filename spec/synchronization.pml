@@ -78,9 +78,13 @@ inline start_synchronization(r, d) {
   rounds[r].epoch = map_epoch
 }
 
-inline complete_synchronization(r) {
+inline mark_verified(r) {
   verified_disks = verified_disks | BIT(rounds[r].subject);
-  rolled_back_disks = rolled_back_disks & ~BIT(rounds[r].subject);
+  rolled_back_disks = rolled_back_disks & ~BIT(rounds[r].subject)
+}
+
+inline complete_synchronization(r) {
+  mark_verified(r);
   WHEN(rounds[r].epoch == map_epoch,
        synchronized_disks = synchronized_disks | BIT(rounds[r].subject) & NEXT(r));
   end_round(r)
@@ -112,6 +116,13 @@ inline store_lost_block(r, source) {
   fi;
   complete_synchronization(r)
 }
+
+/* A corrupt copy of a sufficient version verifies its replica, but permits no cutover. */
+#define LACKS_ONLY_DATA(r, d) \
+  (rounds[r].subject == (d) && CONTAINS(corrupt_disks & ~verified_disks, d) && \
+   (HAS_QUORUM(r) || HAS_UNION(r)) && \
+   (AT_OR_BELOW(r, stored_version[d]) == rounds[r].answered || \
+    REACHES_COPY_FLOOR(r, stored_version[d])))
 
 /* Reduction: unless a source can become unreadable, the copy follows the last table at once. */
 #define COPIES_AT_ONCE (REDUCE && CORRUPTIONS == 0 && HAS_RULE(copy_if_newer))
@@ -146,6 +157,10 @@ end:
   :: d_step { IS_RUNNING && CAN_RETURN_TABLE(ROUND, DISK) -> return_table(ROUND, DISK) }
   :: d_step { IS_RUNNING && !COPIES_AT_ONCE && CAN_COPY_FROM(ROUND, DISK) ->
        copy_block(ROUND, DISK) }
+#if CORRUPTIONS > 0
+  :: d_step { IS_RUNNING && LACKS_ONLY_DATA(ROUND, DISK) ->
+       REPORT_REACHED(true, verified_without_data); mark_verified(ROUND); end_round(ROUND) }
+#endif
 #if CORRUPTIONS > 1
   :: d_step { IS_RUNNING && IS_LOST(ROUND, DISK) -> store_lost_block(ROUND, DISK) }
 #endif

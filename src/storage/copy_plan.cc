@@ -24,13 +24,13 @@ bool MissingBlock::is_lost(const BlockInfo& local) const {
              [](const Source& source) { return source.block.state == BlockState::corrupt; });
 }
 
-std::vector<MissingBlock> find_missing_blocks(const ExtentEntry& entry, const TableSet& tables,
-                                              DiskId target, const DiskList& source_order,
-                                              bool is_exhaustive) {
-  const TableSet::Table& local_table = tables.get_tables().at(target);
+std::vector<MissingBlock> find_missing_blocks(
+    const ExtentEntry& entry, const TableSet& tables,
+    const std::function<BlockInfo(uint32_t)>& get_local_block, const DiskList& source_order,
+    bool is_exhaustive) {
   std::vector<MissingBlock> missing_blocks;
   for (const uint32_t index : tables.get_written_indices()) {
-    const BlockInfo local = local_table.get_block(index);
+    const BlockInfo local = get_local_block(index);
     const Quorum quorum = tables.get_quorum(entry, index);
     MissingBlock missing{
         index, is_exhaustive ? quorum.get_exhaustive_floor() : quorum.get_synchronization_floor()};

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "protocol/table_set.h"
 
 namespace evac {
@@ -26,10 +28,11 @@ struct MissingBlock {
   size_t tried_count = 0;
 };
 
-/// Compares the table of `target` with the others. `source_order` ranks the peers, best first.
+/// Compares the local blocks with the tables. `source_order` ranks the peers, best first.
 /// `is_exhaustive` selects Quorum::get_exhaustive_floor.
-std::vector<MissingBlock> find_missing_blocks(const ExtentEntry& entry, const TableSet& tables,
-                                              DiskId target, const DiskList& source_order,
-                                              bool is_exhaustive);
+std::vector<MissingBlock> find_missing_blocks(
+    const ExtentEntry& entry, const TableSet& tables,
+    const std::function<BlockInfo(uint32_t)>& get_local_block, const DiskList& source_order,
+    bool is_exhaustive);
 
 }  // namespace evac

@@ -10,6 +10,8 @@ namespace {
 
 /// Above the interval at which the leader commits, plus that of heartbeats.
 constexpr Duration kMapSilence = 600ms;
+/// Applies if the grace period is shorter.
+constexpr Duration kMinimumReadErrorTimeout = 1min;
 
 Result<void> validate_priority(IoPriority priority) {
   if (priority > IoPriority::client && priority <= IoPriority::scrub) return {};
@@ -29,6 +31,17 @@ Block slice_block(Block block, BlockRange range) {
   block.data = block.data.slice(range.offset, range.length);
   block.checksum = compute_crc32c(block.data.get_span());
   return block;
+}
+
+/// Reports a block as intact until its read errors have lasted for `timeout`. Without another copy,
+/// the peers then cannot complete the synchronization whose cutover would free the block.
+void mask_recent_read_errors(std::span<BlockInfo> table, const BlockStore& store, ExtentId extent,
+                             Duration timeout) {
+  for (BlockInfo& block : table) {
+    if (block.state != BlockState::corrupt) continue;
+    const std::optional<Duration> duration = store.get_read_error_duration(extent, block.index);
+    if (duration && *duration < timeout) block.state = BlockState::data;
+  }
 }
 
 }  // namespace
@@ -264,6 +277,10 @@ Task<Result<GetTableRequest::Response>> ReplicaService::get_table(const GetTable
     response.blocks = store.get_table(
         request.header.extent, request.first_index,
         std::min(request.block_count, shard_.cluster.extent_blocks - request.first_index));
+  }
+  if (!contains_disk(target.replica->entry.get_write_set(), target.disk->id)) {
+    mask_recent_read_errors(response.blocks, store, request.header.extent,
+                            std::max(shard_.settings.grace_period, kMinimumReadErrorTimeout));
   }
   co_return response;
 }

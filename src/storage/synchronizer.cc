@@ -31,7 +31,12 @@ class Synchronization {
     }
     EVAC_CO_TRY(co_await collect_tables(shard_.cluster.extent_blocks));
     EVAC_CO_TRY(co_await copy_missing_blocks(false));
-    if (!check_missing_blocks()) EVAC_CO_TRY(co_await resolve_unreadable_blocks());
+    if (!check_missing_blocks(false)) {
+      const Result<void> result = co_await resolve_unreadable_blocks();
+      // The floor of a read needs only versions, so the other blocks do not wait for this data.
+      if (has_all_versions()) disk_.mark_verified(replica_);
+      EVAC_CO_TRY(result);
+    }
     if (job_.copied_block_count > 0 && disk_.unscrubbed_copies.size() < kMaximumUnscrubbedCopies) {
       disk_.unscrubbed_copies.push_back(replica_.extent);
     }
@@ -40,8 +45,10 @@ class Synchronization {
 
  private:
   Task<Result<void>> copy_missing_blocks(bool is_exhaustive) {
-    missing_ =
-        find_missing_blocks(observed_.entry, tables_, disk_.id, rank_sources(), is_exhaustive);
+    // This replica's own table can mask its read errors.
+    missing_ = find_missing_blocks(observed_.entry, tables_,
+                                   std::bind_front(&Synchronization::get_local_block, this),
+                                   rank_sources(), is_exhaustive);
     if (missing_.empty()) co_return {};
     const auto new_block_count = std::ranges::count_if(missing_, [&](const MissingBlock& block) {
       return block.sources[0].block.state != BlockState::zero &&
@@ -55,9 +62,19 @@ class Synchronization {
     co_return {};
   }
 
-  Result<void> check_missing_blocks() const {
+  bool has_all_versions() const {
+    return std::ranges::all_of(missing_, [&](const MissingBlock& block) {
+      return get_local_block(block.index).version >= block.floor;
+    });
+  }
+
+  Result<void> check_missing_blocks(bool is_exhaustive) const {
+    // A cutover could free the last intact copy on a member that has not answered.
+    const bool needs_data = !is_exhaustive && observed_.entry.is_moving();
     for (const MissingBlock& block : missing_) {
-      if (block.is_acceptable(get_local_block(block.index))) continue;
+      const BlockInfo local = get_local_block(block.index);
+      if (block.is_acceptable(local) && !(needs_data && local.state == BlockState::corrupt))
+        continue;
       return make_error(ErrorCode::corrupt,
                         "no readable copy of extent={} block_index={} at version={}",
                         replica_.extent, block.index, block.floor);
@@ -70,7 +87,7 @@ class Synchronization {
   Task<Result<void>> resolve_unreadable_blocks() {
     co_await refresh_silent_members();
     if (!tables_.get_quorum(observed_.entry).is_exhaustive(make_presence_lookup())) {
-      co_return check_missing_blocks();
+      co_return check_missing_blocks(false);
     }
     EVAC_CO_TRY(co_await copy_missing_blocks(true));
     for (const MissingBlock& block : missing_) {
@@ -81,7 +98,7 @@ class Synchronization {
                                                          copier_.get_space_class()));
       disk_.degraded.notify_all();
     }
-    co_return check_missing_blocks();
+    co_return check_missing_blocks(true);
   }
 
   BlockInfo get_local_block(uint32_t index) const {

@@ -84,7 +84,7 @@ Task<Result<Block>> BlockReader::read_block(BlockKey key, IoPriority priority) {
       // A synchronization gives up a block that is corrupt on every member, so a fault of the whole
       // device, which can end, must not mark it. One more attempt follows a successful probe.
       if (retries.has_stored_damage() || is_device_reliable) {
-        metadata_.set_corrupt(key, true);
+        mark_corrupt(key, retries.has_stored_damage());
       } else if (co_await probe_device(stream)) {
         is_device_reliable = true;
         continue;
@@ -95,6 +95,28 @@ Task<Result<Block>> BlockReader::read_block(BlockKey key, IoPriority priority) {
                          key.index, entry.version);
   }
   co_return make_error(ErrorCode::io_error, "the disk has failed: disk_uuid={}", layout_.uuid);
+}
+
+void BlockReader::mark_corrupt(BlockKey key, bool has_stored_damage) {
+  if (has_stored_damage) {
+    read_errors_.erase(key);
+  } else if (get_read_error_duration(key)) {
+    read_errors_.at(key).last_time = get_now();
+  } else if (!metadata_.get_index().is_corrupt(key)) {
+    std::erase_if(read_errors_,
+                  [&](const auto& element) { return !get_read_error_duration(element.first); });
+    read_errors_[key] = {get_entry(key), get_now(), get_now()};
+  }
+  metadata_.set_corrupt(key, true);
+}
+
+std::optional<Duration> BlockReader::get_read_error_duration(BlockKey key) const {
+  const auto found = read_errors_.find(key);
+  if (found == read_errors_.end() || found->second.entry != get_entry(key) ||
+      !metadata_.get_index().is_corrupt(key)) {
+    return std::nullopt;
+  }
+  return found->second.last_time - found->second.first_time;
 }
 
 std::optional<Block> BlockReader::verify_slot(BlockKey key, IndexEntry entry, const Buffer& slot) {

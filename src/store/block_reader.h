@@ -16,8 +16,15 @@ class BlockReader {
   /// Implements BlockStore::read_blocks. The result has the order of `indices`.
   Task<std::vector<Block>> read_blocks(ExtentId extent, std::vector<uint32_t> indices,
                                        IoPriority priority);
+  /// Implements BlockStore::get_read_error_duration.
+  std::optional<Duration> get_read_error_duration(BlockKey key) const;
 
  private:
+  struct ReadErrors {
+    IndexEntry entry;
+    TimePoint first_time;
+    TimePoint last_time;
+  };
   struct Target {
     BlockKey key;
     IndexEntry entry;
@@ -31,6 +38,7 @@ class BlockReader {
   };
 
   IndexEntry get_entry(BlockKey key) const { return metadata_.get_index().get_entry(key); }
+  void mark_corrupt(BlockKey key, bool has_stored_damage);
   /// Returns the block if `slot` holds `entry`, and counts a checksum error if it should.
   std::optional<Block> verify_slot(BlockKey key, IndexEntry entry, const Buffer& slot);
   /// Plans the next request for `targets`, which are sorted by slot.
@@ -41,6 +49,8 @@ class BlockReader {
   const Layout& layout_;
   IoScheduler& scheduler_;
   Metadata& metadata_;
+  /// The blocks that read errors have marked as corrupt. An element expires with its mark or entry.
+  std::map<BlockKey, ReadErrors> read_errors_;
 };
 
 }  // namespace evac::store

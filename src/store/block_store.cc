@@ -50,6 +50,9 @@ class DiskStore final : public BlockStore {
                                        IoPriority priority) override {
     return reader_.read_blocks(extent, std::move(indices), priority);
   }
+  std::optional<Duration> get_read_error_duration(ExtentId extent, uint32_t index) const override {
+    return reader_.get_read_error_duration({extent, index});
+  }
 
   Task<Result<void>> write_block(ExtentId extent, Block block, IoPriority priority,
                                  SpaceClass space_class) override {

@@ -67,6 +67,10 @@ class BlockStore {
   /// Like read_block for each index, with few large device requests. Omits unreadable blocks.
   virtual Task<std::vector<Block>> read_blocks(ExtentId extent, std::vector<uint32_t> indices,
                                                IoPriority priority) = 0;
+  /// For a block that is BlockState::corrupt although the disk has never returned the same wrong
+  /// bytes twice, returns the time from its first failed read to its latest one.
+  virtual std::optional<Duration> get_read_error_duration(ExtentId extent,
+                                                          uint32_t index) const = 0;
 
   /// Write-if-newer: succeeds once the durable version of the block is at least `block.version`.
   /// An equal version replaces a corrupt block. Atomic across crashes. The caller has verified the

@@ -60,14 +60,20 @@ class ScriptedExtentTest : public ScriptedClusterTest {
 
   MemoryDisk& get_image(DiskId disk) { return *get_slot(disk).image; }
 
+  /// Returns the indices of the pages of `disk` that are filled with `value`.
+  std::set<uint64_t> find_pages(DiskId disk, uint8_t value) {
+    const Buffer expected = make_block(value).slice(0, kPageSize);
+    std::set<uint64_t> indices;
+    for (const auto& [index, page] : get_image(disk).pages) {
+      if (std::ranges::equal(page.get_span(), expected.get_span())) indices.insert(index);
+    }
+    return indices;
+  }
+
   /// Damages the stored blocks that are filled with `value`.
   void corrupt_blocks(DiskId disk, uint8_t value) {
-    const Buffer expected = make_block(value).slice(0, kPageSize);
-    MemoryDisk& image = get_image(disk);
-    for (const auto& [index, page] : image.pages) {
-      if (std::ranges::equal(page.get_span(), expected.get_span())) {
-        image.corrupt_byte(index * kPageSize);
-      }
+    for (const uint64_t index : find_pages(disk, value)) {
+      get_image(disk).corrupt_byte(index * kPageSize);
     }
   }
 

@@ -9,6 +9,7 @@ namespace {
 constexpr Generation kWriter{5};
 constexpr uint8_t kSavedValue = 1;
 constexpr uint8_t kUnsavedValue = 2;
+constexpr uint8_t kOtherValue = 4;
 
 class SynchronizationTest : public ScriptedExtentTest {
  protected:
@@ -27,6 +28,38 @@ class SynchronizationTest : public ScriptedExtentTest {
 
   Task<void> wait_until_replaced(DiskId disk) {
     while (map.find_entry(extent)->has_member(disk)) co_await sleep_for(100ms);
+  }
+
+  /// Writes kSavedValue to block 0 and kOtherValue to block 1. Block 0 then becomes unreadable on
+  /// `entry.current[0]`.
+  Task<Result<void>> create_unreadable_block(VolumeClient& client) {
+    EVAC_CO_TRY(co_await create_extent(client));
+    const auto volume = EVAC_CO_TRY(co_await client.open_volume("volume"));
+    EVAC_CO_TRY(co_await volume->write(0, make_block(kSavedValue)));
+    EVAC_CO_TRY(co_await volume->write(kBlockSize, make_block(kOtherValue)));
+    get_image(entry.current[0]).unreadable_pages = find_pages(entry.current[0], kSavedValue);
+    co_return {};
+  }
+
+  /// Drains `entry.current[0]` while it has the only copy of an unreadable block.
+  Task<Result<void>> drain_unreadable_survivor(VolumeClient& client, Duration grace_period) {
+    ControllerClient& controllers = client.get_controllers();
+    EVAC_CO_TRY(co_await controllers.call(UpdateSettingsRequest{.grace_period = grace_period}));
+    EVAC_CO_TRY(co_await create_unreadable_block(client));
+    for (const DiskId disk : {entry.current[1], entry.current[2]}) {
+      cluster.inject_faults(get_slot(disk), {.fail = true});
+    }
+    EVAC_CO_TRY(
+        co_await controllers.call(ChangeDisksRequest{DiskAction::drain, {entry.current[0]}}));
+    co_return {};
+  }
+
+  /// Ends the read errors of `entry.current[0]`, and expects block 0 to survive its drain.
+  Task<Result<void>> expect_recovery(VolumeClient& client) {
+    get_image(entry.current[0]).unreadable_pages.clear();
+    co_await wait_until_replaced(entry.current[0]);
+    EXPECT_EQ(EVAC_CO_TRY(co_await read_value(client)), kSavedValue);
+    co_return {};
   }
 };
 
@@ -151,6 +184,65 @@ TEST_F(SynchronizationTest, KeepsDrainingMembersWhileAllTheirReadsFail) {
     for (const DiskId disk : entry.current) co_await wait_until_replaced(disk);
     EXPECT_EQ(EVAC_CO_TRY(co_await read_value(client)), kSavedValue);
     co_return {};
+  });
+}
+
+TEST_F(SynchronizationTest, KeepsUnreadableLastCopyForGracePeriod) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await drain_unreadable_survivor(client, 100s));
+    co_await sleep_for(90s);
+    co_return co_await expect_recovery(client);
+  });
+}
+
+TEST_F(SynchronizationTest, ServesOtherBlocksAcrossRestartsBesideUnreadableLastCopy) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await drain_unreadable_survivor(client, 1s));
+    EXPECT_EQ(EVAC_CO_TRY(co_await read_value(client, 1)), kOtherValue);
+    co_await sleep_for(kStartTime);
+    for (const DiskId disk : map.find_entry(extent)->get_members()) {
+      co_await restart_server(client, disk);
+    }
+    EXPECT_EQ(EVAC_CO_TRY(co_await read_value(client, 1)), kOtherValue);
+    co_return co_await expect_recovery(client);
+  });
+}
+
+TEST_F(SynchronizationTest, DrainsLastCopyThatStaysUnreadable) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await drain_unreadable_survivor(client, 1s));
+    co_await wait_until_replaced(entry.current[0]);
+    EXPECT_EQ(EVAC_CO_TRY(co_await read_value(client, 1)), kOtherValue);
+    const Result<uint8_t> value = co_await read_value(client);
+    EXPECT_TRUE(!value && value.error().code == ErrorCode::corrupt);
+    co_return {};
+  });
+}
+
+TEST_F(SynchronizationTest, RepairsUnreadableBlockOfMemberOutsideWriteSet) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await create_unreadable_block(client));
+    EVAC_CO_TRY(co_await open_transition(client));
+    EXPECT_FALSE(EVAC_CO_TRY(co_await read_replica(client, entry.current[0])).has_content);
+    co_await sleep_for(kStartTime);
+    EXPECT_TRUE(EVAC_CO_TRY(co_await read_replica(client, entry.current[0])).has_content);
+    co_return {};
+  });
+}
+
+TEST_F(SynchronizationTest, KeepsOfflineMemberWhileAllOfWriteSetAreCorrupt) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await create_saved_block(client));
+    const DiskId target = EVAC_CO_TRY(co_await open_transition(client));
+    EVAC_CO_TRY(co_await write_block(client, target, kWriter, kSavedValue));
+    get_server(entry.current[0]).stop_process(StopKind::kill);
+    for (const DiskId disk : *map.find_entry(extent)->next) corrupt_blocks(disk, kSavedValue);
+    EXPECT_FALSE(EVAC_CO_TRY(co_await read_replica(client, target)).has_content);
+    EVAC_CO_TRY(co_await client.get_controllers().call(
+        UpdateSettingsRequest{.is_evacuation_paused = false}));
+    co_await sleep_for(3 * kOfflineMemberTimeout);
+    get_server(entry.current[0]).start_process();
+    co_return co_await expect_recovery(client);
   });
 }
 

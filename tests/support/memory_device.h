@@ -4,6 +4,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <functional>
 #include <memory>
+#include <set>
 
 #include "base/signal.h"
 #include "device/device.h"
@@ -25,6 +26,8 @@ struct MemoryDisk {
   uint64_t size_bytes;
   /// By page index. Absent pages read as zeros.
   boost::unordered_flat_map<uint64_t, Buffer> pages;
+  /// A read that covers one of these page indices fails.
+  std::set<uint64_t> unreadable_pages;
 };
 
 struct MemoryDeviceOptions {
@@ -52,7 +55,11 @@ class MemoryDevice final : public Device {
     co_await sleep_for(draw_latency());
     if (intercept_request) EVAC_CO_TRY(intercept_request(false, offset, destination.size()));
     for (size_t position = 0; position < destination.size(); position += kPageSize) {
-      const auto page = disk_->pages.find((offset + position) / kPageSize);
+      const uint64_t page_index = (offset + position) / kPageSize;
+      if (disk_->unreadable_pages.contains(page_index)) {
+        co_return make_error(ErrorCode::io_error, "page_index={} is unreadable", page_index);
+      }
+      const auto page = disk_->pages.find(page_index);
       const Buffer& source = page == disk_->pages.end() ? get_zero_block() : page->second;
       std::copy_n(source.data(), kPageSize, destination.data() + position);
     }

@@ -39,6 +39,9 @@ class ObservedStore final : public BlockStore {
                                    uint32_t count) const override {
     return inner_->get_table(extent, first_index, count);
   }
+  std::optional<Duration> get_read_error_duration(ExtentId extent, uint32_t index) const override {
+    return inner_->get_read_error_duration(extent, index);
+  }
   Revision get_map_revision() const override { return inner_->get_map_revision(); }
   void raise_map_revision(Revision revision) override { inner_->raise_map_revision(revision); }
 
