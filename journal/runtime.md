@@ -21,3 +21,12 @@ static variable, which would make a seed irreproducible.
 Calls have no timeout of their own. A timeout cannot tell a busy disk from a dead server, and would
 start repairs under load. Instead a server sends keepalives while it works, and a client fails all
 calls after five silent intervals.
+
+## TSan and io_uring
+
+`test_map_recovery.py` under TSan reported races between two shards on the memory of an io_uring. They
+were not real. A ring belongs to one thread, and a map recovery makes every shard close and reopen its
+own. liburing maps it with raw system calls, so TSan missed that one thread's new ring had only the
+addresses of another's closed one. `IoRingTest` produces such reports with rings that never coexist.
+Opening and closing a ring now synchronize on one atomic counter. A suppression would also have
+hidden real sharing of a ring.

@@ -2,6 +2,8 @@
 
 #include <sys/uio.h>
 
+#include <atomic>
+
 #include "base/log.h"
 
 namespace evac {
@@ -9,6 +11,14 @@ namespace {
 
 constexpr unsigned kRingEntries = 512;
 constexpr Duration kSubmitRetryInterval = 1ms;
+
+/// Orders the accesses to a closed ring before those to the next ring at the same addresses, which
+/// can belong to another thread. The kernel does so too, but liburing maps and unmaps with raw
+/// system calls, which TSan does not see.
+void order_ring_mappings() {
+  static std::atomic<uint64_t> change_count;
+  change_count.fetch_add(1, std::memory_order_acq_rel);
+}
 
 void prepare_entry(io_uring_sqe* entry, const FileTransfer& transfer) {
   const int descriptor = transfer.file->get();
@@ -76,6 +86,7 @@ std::shared_ptr<IoRing> IoRing::open_for_thread() {
 }
 
 IoRing::IoRing(const io_uring& ring) : ring_(ring) {
+  order_ring_mappings();
   tasks_.spawn(run_submissions());
   tasks_.spawn(run_completions());
 }
@@ -86,6 +97,7 @@ IoRing::~IoRing() {
     io_uring_submit_and_wait(&ring_, 1);
     reap_completions();
   }
+  order_ring_mappings();
   io_uring_queue_exit(&ring_);
 }
 

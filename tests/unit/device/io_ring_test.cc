@@ -1,0 +1,34 @@
+#include "device/io_ring.h"
+
+#include <fcntl.h>
+#include <gtest/gtest.h>
+
+#include <atomic>
+#include <thread>
+
+namespace evac {
+namespace {
+
+// Each ring is usually mapped at the addresses of the previous one, which TSan must not report.
+TEST(IoRingTest, UnsynchronizedThreadsReopenTheirRingsAlternately) {
+  constexpr int kRingCount = 8;
+  std::atomic<int> closed_count = 0;
+  const auto reopen_rings = [&](int first_index) {
+    EventLoop loop;
+    const auto file = std::make_shared<FileDescriptor>(::open("/dev/zero", O_RDONLY | O_CLOEXEC));
+    for (int index = first_index; index < kRingCount; index += 2) {
+      const auto transfer = std::make_shared<FileTransfer>(
+          file, FileOperation::read, 0, std::vector{Buffer::allocate(kPageSize)});
+      while (closed_count.load(std::memory_order_relaxed) != index) std::this_thread::yield();
+      loop.run(IoRing::open_for_thread()->execute(transfer));
+      closed_count.store(index + 1, std::memory_order_relaxed);
+      EXPECT_EQ(transfer->result, kPageSize);
+    }
+  };
+  if (const EventLoop loop; !IoRing::open_for_thread()) GTEST_SKIP() << "io_uring is unavailable";
+  const std::jthread first(reopen_rings, 0);
+  const std::jthread second(reopen_rings, 1);
+}
+
+}  // namespace
+}  // namespace evac
