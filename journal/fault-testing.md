@@ -170,7 +170,16 @@ Findings that break no bound:
 - Writes that start just after a killed server has registered again take up to 205 ms, in 4 of 40
   returns over 150 ms. In two traces they all ended together, 0.2 to 0.3 s after the registration,
   while the probes were quiet, and it also occurs on loopback. The cause is thus in the product, but
-  was not found.
+  was not found. A later search did not reproduce it: at most 15 ms in 12 simulated returns
+  (`BoundsStallsWhenOfflineServersReturn`), and 8 to 126 ms in 90 measured ones on loopback and tmpfs,
+  on 4 cores of a busy machine. **Unconfirmed guess:** each doubling of the new process's descriptor
+  table waits for an RCU grace period, which took 25 ms in isolation. Growing the table at the start
+  gave maxima of 24, 46 and 48 ms against 37, 43 and 68 ms, in alternating series of ten returns. That
+  is within the spread of the unchanged code, so it was not kept.
+- A disk that takes 2 s for each I/O stalls writes until it is recorded as slow: 1.2 s here, and 0.9 s
+  simulated (`ReplacesSlowDiskBeforeItsFirstWriteCompletes`). That is up to 200 ms for a heartbeat,
+  100 ms for a tick and 600 ms of confirmation, rounded up to the client's inquiries every 300 ms. It
+  is unchanged, because a shorter confirmation would replace disks after a single slow request.
 - `evac disk list --server NAME --ids` also prints the new disks once a replacement of the same name
   runs. `evac disk fail` then refuses the whole list and changes nothing. The runbook now says to
   list the ids first.

@@ -229,5 +229,37 @@ TEST_F(ClientStallTest, BoundsStallsOfCompetingClientsWhenServersAreKilledAndRes
   EXPECT_LT(reads.longest_latency, 100ms);
 }
 
+TEST_F(ClientStallTest, BoundsStallsWhenOfflineServersReturn) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    const std::shared_ptr<Volume> volume = EVAC_CO_TRY(co_await open_filled_volume(client, "a"));
+    for (Machine& server : cluster.get_servers()) {
+      server.stop_process(StopKind::kill);
+      co_await sleep_for(3s);
+      server.start_process();
+      TaskScope load;
+      load.spawn(generate_load(*volume, true, 5ms));
+      co_await sleep_for(1s);
+    }
+    co_return {};
+  });
+  EXPECT_EQ(writes.failed_count, 0);
+  EXPECT_LT(writes.longest_latency, 150ms);
+}
+
+// A heartbeat, the confirmation of the slowness and the client's next inquiry follow each other.
+TEST_F(ClientStallTest, ReplacesSlowDiskBeforeItsFirstWriteCompletes) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    const std::shared_ptr<Volume> volume = EVAC_CO_TRY(co_await open_filled_volume(client, "a"));
+    cluster.inject_faults(cluster.get_slots().front(), {.latency = 2s});
+    TaskScope load;
+    load.spawn(generate_load(*volume, true, 5ms));
+    co_await sleep_for(10s);
+    co_return {};
+  });
+  EXPECT_GT(count_changed_extents(), 0);
+  EXPECT_EQ(writes.failed_count, 0);
+  EXPECT_LT(writes.longest_latency, 1300ms);
+}
+
 }  // namespace
 }  // namespace evac::simulation
