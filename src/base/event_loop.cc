@@ -1,6 +1,5 @@
 #include "base/event_loop.h"
 
-#include <sys/epoll.h>
 #include <sys/eventfd.h>
 #include <sys/prctl.h>
 #include <sys/random.h>
@@ -11,9 +10,12 @@
 #include <ctime>
 #include <span>
 #include <thread>
+#include "base/x.h"
 
 namespace evac {
 namespace {
+
+constexpr size_t kMaximumEventCount = 256;
 
 uint64_t read_random_seed() {
   uint64_t seed = 0;
@@ -63,21 +65,38 @@ std::span<epoll_event> poll_for_events(int epoll, std::span<epoll_event> events,
 }  // namespace
 
 EventLoop::Watch::Watch(int descriptor) : loop_(get_current()), descriptor_(descriptor) {
-  add_to_epoll(loop_.epoll_.get(), descriptor, EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLET, this);
+  move_to_epoll(&loop_.epoll_);
 }
 
-EventLoop::Watch::~Watch() { ::epoll_ctl(loop_.epoll_.get(), EPOLL_CTL_DEL, descriptor_, nullptr); }
+EventLoop::Watch::~Watch() { move_to_epoll(nullptr); }
+
+void EventLoop::Watch::coalesce_events() {
+  if (!is_linked()) move_to_epoll(&loop_.coalescing_epoll_);
+  unlink();
+  loop_.coalesced_watches_.push_back(*this);
+  coalescing_end_time_ = loop_.get_now() + kCoalescingDuration;
+}
+
+/// No event is lost, because epoll reports the readiness that a descriptor has when it is added.
+void EventLoop::Watch::move_to_epoll(const FileDescriptor* epoll) {
+  if (epoll_ != nullptr) ::epoll_ctl(epoll_->get(), EPOLL_CTL_DEL, descriptor_, nullptr);
+  epoll_ = epoll;
+  if (epoll == nullptr) return;
+  add_to_epoll(epoll->get(), descriptor_, EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLET, this);
+}
 
 EventLoop::EventLoop()
     : Runtime(read_random_seed()),
       activation_(std::in_place, *this),
       epoll_(::epoll_create1(EPOLL_CLOEXEC)),
+      coalescing_epoll_(::epoll_create1(EPOLL_CLOEXEC)),
       wakeup_(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
-  EVAC_CHECK(epoll_.is_valid() && wakeup_.is_valid());
+  EVAC_CHECK(epoll_.is_valid() && coalescing_epoll_.is_valid() && wakeup_.is_valid());
   add_to_epoll(epoll_.get(), wakeup_.get(), EPOLLIN | EPOLLET, nullptr);
   // The default slack of 50 us is half the service time of a request to a solid-state disk.
   ::prctl(PR_SET_TIMERSLACK, 1000UL);
   if (is_busy_poll_enabled()) get_poll_policy().emplace();
+  get_saturation_detector().emplace();
 }
 
 EventLoop::~EventLoop() = default;
@@ -104,20 +123,42 @@ void EventLoop::run_until_empty(const TaskScope& scope) {
 }
 
 void EventLoop::run_once(Duration timeout) {
+  if (XV(SENDFIRST) && has_ready()) { run_round(); timeout = 0s; }
   poll_events(timeout);
   run_round();
 }
 
 void EventLoop::poll_events(Duration maximum_timeout) {
-  const std::optional<TimePoint> deadline = has_ready() ? TimePoint() : get_next_deadline();
-  const Duration timeout =
-      deadline ? std::clamp(*deadline - get_now(), Duration(0), maximum_timeout) : maximum_timeout;
-  std::array<epoll_event, 256> buffer;
+  const TimePoint start_time = get_now();
+  TimePoint deadline = has_ready() ? start_time : get_next_deadline().value_or(TimePoint::max());
+  if (!coalesced_watches_.empty()) deadline = std::min(deadline, next_coalesced_poll_time_);
+  const Duration timeout = std::clamp(deadline - start_time, Duration(0), maximum_timeout);
+  std::array<epoll_event, kMaximumEventCount> buffer;
   const std::span<epoll_event> events =
       timeout > 0s && get_poll_policy()
           ? poll_for_events(epoll_.get(), buffer, timeout, *get_poll_policy())
           : wait_for_events(epoll_.get(), buffer, timeout);
+  if (auto& detector = get_saturation_detector(); detector && timeout > 0s) {
+    detector->record_idle_time(get_now() - start_time);
+  }
+  dispatch_events(events);
+  if (!coalesced_watches_.empty()) poll_coalesced_events();
+}
 
+void EventLoop::poll_coalesced_events() {
+  const TimePoint now = get_now();
+  if (now < next_coalesced_poll_time_) return;
+  std::array<epoll_event, kMaximumEventCount> buffer;
+  const std::span<epoll_event> events = wait_for_events(coalescing_epoll_.get(), buffer, 0s);
+  if (events.size() < buffer.size()) next_coalesced_poll_time_ = now + XV(DELAY) * 1us;
+  dispatch_events(events);
+  while (!coalesced_watches_.empty() && coalesced_watches_.front().coalescing_end_time_ <= now) {
+    coalesced_watches_.front().move_to_epoll(&epoll_);
+    coalesced_watches_.pop_front();
+  }
+}
+
+void EventLoop::dispatch_events(std::span<const epoll_event> events) {
   bool has_posted_functions = false;
   for (const epoll_event& event : events) {
     auto* watch = static_cast<Watch*>(event.data.ptr);

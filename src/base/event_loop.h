@@ -1,7 +1,10 @@
 #pragma once
 
+#include <sys/epoll.h>
+
 #include <functional>
 #include <mutex>
+#include <span>
 #include <type_traits>
 #include <vector>
 
@@ -16,11 +19,16 @@ class EventLoop final : public Runtime {
  public:
   /// Edge-triggered readiness of one descriptor. The flags are set by the loop; the owner clears
   /// them when a system call would block. Destroy it before closing the descriptor.
-  class Watch {
+  class Watch : public ListHook {
    public:
     explicit Watch(int descriptor);
     Watch(const Watch&) = delete;
     ~Watch();
+
+    /// For the next kCoalescingDuration, the descriptor's events do not wake the thread, which
+    /// instead collects them every kCoalescingInterval. That spares their sender an interprocessor
+    /// interrupt. Timers and other watches are not delayed.
+    void coalesce_events();
 
     bool is_readable = true;
     bool is_writable = true;
@@ -30,8 +38,14 @@ class EventLoop final : public Runtime {
     Signal writable;
 
    private:
+    friend class EventLoop;
+
+    void move_to_epoll(const FileDescriptor* epoll);
+
     EventLoop& loop_;
     int descriptor_;
+    const FileDescriptor* epoll_ = nullptr;
+    TimePoint coalescing_end_time_;
   };
 
   EventLoop();
@@ -74,10 +88,17 @@ class EventLoop final : public Runtime {
  private:
   void run_until_empty(const TaskScope& scope);
   void poll_events(Duration maximum_timeout);
+  void poll_coalesced_events();
+  void dispatch_events(std::span<const epoll_event> events);
   void run_posted_functions();
 
   std::optional<Activation> activation_;
   FileDescriptor epoll_;
+  /// Holds the descriptors of `coalesced_watches_`. The thread never sleeps on it.
+  FileDescriptor coalescing_epoll_;
+  /// In the order of their end times.
+  IntrusiveList<Watch> coalesced_watches_;
+  TimePoint next_coalesced_poll_time_;
   FileDescriptor wakeup_;
   std::mutex posted_mutex_;
   std::vector<std::move_only_function<void()>> posted_;

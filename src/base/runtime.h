@@ -7,6 +7,7 @@
 
 #include "base/busy_poll_policy.h"
 #include "base/random.h"
+#include "base/saturation_detector.h"
 #include "base/time.h"
 
 namespace evac {
@@ -59,6 +60,8 @@ class Runtime {
   Random& get_random() { return random_; }
   /// Empty if the runtime never polls.
   std::optional<BusyPollPolicy>& get_poll_policy() { return poll_policy_; }
+  /// Empty if the runtime does not measure its idle time.
+  std::optional<SaturationDetector>& get_saturation_detector() { return saturation_detector_; }
 
   void add_ready(Waiter& waiter) { ready_.push_back(waiter); }
   /// Queues `waiter` to resume once the ready queue has emptied or this round has ended.
@@ -76,6 +79,7 @@ class Runtime {
 
   Random random_;
   std::optional<BusyPollPolicy> poll_policy_;
+  std::optional<SaturationDetector> saturation_detector_;
   IntrusiveList<Waiter> ready_;
   IntrusiveList<Waiter> deferred_;
   boost::intrusive::multiset<Waiter, boost::intrusive::constant_time_size<false>> timers_;

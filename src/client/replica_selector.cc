@@ -1,4 +1,5 @@
 #include "client/replica_selector.h"
+#include "base/x.h"
 
 namespace evac {
 namespace {
@@ -25,6 +26,7 @@ double ReplicaSelector::estimate_cost(DiskId disk, TimePoint now) {
   }
   if (now < load.penalty_end) cost += kPenaltyCost;
   if (directory_.find_connection(disk) == nullptr) cost += kPenaltyCost;
+  else if (directory_.find_connection(disk)->has_unsent()) cost -= XV(AFFINITY);
   if (check_down(disk)) cost += kDownCost;
   return cost;
 }

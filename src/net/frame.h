@@ -14,6 +14,9 @@ inline constexpr size_t kMaximumBodySize = 64 * kMiB;
 inline constexpr size_t kMaximumPayloadSize = 16 * kMiB;
 /// A request with this method asks the server's thread to busy-poll, and gets no response.
 inline constexpr uint16_t kPollHintMethod = 0;
+/// A request with this method lets the server coalesce the connection's events, and gets no
+/// response.
+inline constexpr uint16_t kCoalescingHintMethod = UINT16_MAX;
 
 enum class FrameKind : uint8_t {
   request = 1,

@@ -35,6 +35,8 @@ class Stream {
   virtual Task<Result<size_t>> write_some(std::span<const iovec> buffers) = 0;
   /// Absent unless the stream authenticates its peer.
   virtual std::optional<PeerIdentity> get_peer_identity() const { return std::nullopt; }
+  /// Allows a short delay of reads and writes; see EventLoop::Watch::coalesce_events.
+  virtual void coalesce_events() {}
 };
 
 Task<Result<void>> write_all(Stream& stream, std::span<const std::byte> bytes);

@@ -62,6 +62,15 @@ void RpcClient::send_request(PendingCall& call) {
   is_answer_due_ = true;
   request_sent_.notify_all();
   if (call.call_id % kCallsPerPollHint == 0) send_poll_hint_if_due();
+  if (call.call_id % kCallsPerPollHint == 0) send_coalescing_hint_if_due();
+}
+
+void RpcClient::send_coalescing_hint_if_due() {
+  const auto& detector = Runtime::get_current().get_saturation_detector();
+  const TimePoint now = get_now();
+  if (!detector || !detector->is_saturated(now) || now < next_coalescing_hint_time_) return;
+  next_coalescing_hint_time_ = now + kCoalescingDuration / 4;
+  write_frame(*writer_, FrameKind::request, kCoalescingHintMethod, UINT64_MAX, {});
 }
 
 void RpcClient::send_poll_hint_if_due() {

@@ -110,6 +110,10 @@ Task<void> RpcServer::serve_connection(std::shared_ptr<Connection> connection) {
       record_poll_hint();
       continue;
     }
+    if (frame->method == kCoalescingHintMethod) {
+      connection->stream->coalesce_events();
+      continue;
+    }
     ++connection->active_requests;
     connection->active_bytes += frame->body.size() + frame->payload.size();
     connection->request_received.notify_all();

@@ -112,6 +112,8 @@ class SharedMemoryStream final : public Stream {
     co_return make_closed_error();
   }
 
+  void coalesce_events() override { watch_.coalesce_events(); }
+
  private:
   static std::unexpected<Error> make_closed_error() {
     return make_error(ErrorCode::unavailable, "connection closed by peer");

@@ -24,6 +24,7 @@ class TlsStream final : public Stream {
 
   Task<Result<size_t>> read_some(std::span<const iovec> buffers) override;
   Task<Result<size_t>> write_some(std::span<const iovec> buffers) override;
+  void coalesce_events() override { inner_->coalesce_events(); }
   std::optional<PeerIdentity> get_peer_identity() const override;
 
  private:
