@@ -10,7 +10,6 @@
 #include <ctime>
 #include <span>
 #include <thread>
-#include "base/x.h"
 
 namespace evac {
 namespace {
@@ -71,7 +70,7 @@ EventLoop::Watch::Watch(int descriptor) : loop_(get_current()), descriptor_(desc
 EventLoop::Watch::~Watch() { move_to_epoll(nullptr); }
 
 void EventLoop::Watch::coalesce_events() {
-  if (!is_linked()) move_to_epoll(&loop_.coalescing_epoll_);
+  if (!is_coalesced()) move_to_epoll(&loop_.coalescing_epoll_);
   unlink();
   loop_.coalesced_watches_.push_back(*this);
   coalescing_end_time_ = loop_.get_now() + kCoalescingDuration;
@@ -123,7 +122,6 @@ void EventLoop::run_until_empty(const TaskScope& scope) {
 }
 
 void EventLoop::run_once(Duration timeout) {
-  if (XV(SENDFIRST) && has_ready()) { run_round(); timeout = 0s; }
   poll_events(timeout);
   run_round();
 }
@@ -150,7 +148,7 @@ void EventLoop::poll_coalesced_events() {
   if (now < next_coalesced_poll_time_) return;
   std::array<epoll_event, kMaximumEventCount> buffer;
   const std::span<epoll_event> events = wait_for_events(coalescing_epoll_.get(), buffer, 0s);
-  if (events.size() < buffer.size()) next_coalesced_poll_time_ = now + XV(DELAY) * 1us;
+  if (events.size() < buffer.size()) next_coalesced_poll_time_ = now + kCoalescingInterval;
   dispatch_events(events);
   while (!coalesced_watches_.empty() && coalesced_watches_.front().coalescing_end_time_ <= now) {
     coalesced_watches_.front().move_to_epoll(&epoll_);

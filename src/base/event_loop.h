@@ -29,6 +29,7 @@ class EventLoop final : public Runtime {
     /// instead collects them every kCoalescingInterval. That spares their sender an interprocessor
     /// interrupt. Timers and other watches are not delayed.
     void coalesce_events();
+    bool is_coalesced() const { return is_linked(); }
 
     bool is_readable = true;
     bool is_writable = true;

@@ -11,7 +11,6 @@
 
 #include "base/buffer.h"
 #include "base/ids.h"
-#include "base/x.h"
 
 namespace evac {
 namespace {
@@ -163,10 +162,6 @@ void* allocate_pooled(size_t size) {
       size_class.index < kClassCount ? cache.free_lists[size_class.index].pop() : nullptr;
   if (memory == nullptr) return Arena::get_instance().allocate_memory(size_class);
   cache.get_free_bytes(size_class) += size_class.capacity;
-  if (XV(PREFETCH)) {
-    char* next = *reinterpret_cast<char**>(&cache.free_lists[size_class.index]);
-    if (next) for (size_t o = 0; o < (size_class.is_small() ? size_class.capacity : 64); o += 64) __builtin_prefetch(next + o, 1);
-  }
   return memory;
 }
 

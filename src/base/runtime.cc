@@ -1,5 +1,4 @@
 #include "base/runtime.h"
-#include "base/x.h"
 
 namespace evac {
 namespace {
@@ -27,14 +26,6 @@ void Runtime::run_round() {
     queue.pop_front();
     handle.resume();
   };
-  if (XV(DEPTH)) {
-    IntrusiveList<Waiter> roots;
-    roots.swap(ready_);
-    while (!roots.empty()) {
-      resume_front(roots);
-      for (int count = 0; count < kMaximumResumesPerRound && !ready_.empty(); ++count) resume_front(ready_);
-    }
-  }
   for (int count = 0; count < kMaximumResumesPerRound && !ready_.empty(); ++count) {
     resume_front(ready_);
   }

@@ -1,5 +1,4 @@
 #include "client/replica_selector.h"
-#include "base/x.h"
 
 namespace evac {
 namespace {
@@ -26,7 +25,6 @@ double ReplicaSelector::estimate_cost(DiskId disk, TimePoint now) {
   }
   if (now < load.penalty_end) cost += kPenaltyCost;
   if (directory_.find_connection(disk) == nullptr) cost += kPenaltyCost;
-  else if (directory_.find_connection(disk)->has_unsent()) cost -= XV(AFFINITY);
   if (check_down(disk)) cost += kDownCost;
   return cost;
 }

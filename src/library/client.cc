@@ -6,7 +6,6 @@
 #include "library/executor.h"
 #include "protocol/admin_messages.h"
 #include "protocol/client_messages.h"
-#include "base/x.h"
 
 namespace evacstore {
 namespace {
@@ -87,7 +86,7 @@ ResultTask<void> read_into(VolumePointer volume, uint64_t offset,
 /// Copies the data, because a lagging replica's connection can reference it after completion.
 ResultTask<void> write_from(VolumePointer volume, uint64_t offset,
                             std::span<const std::byte> source) {
-  co_return co_await volume->write(offset, XV(NOCOPY) ? evac::Buffer(nullptr, {const_cast<std::byte*>(source.data()), source.size()}) : evac::Buffer::copy_from(source));
+  co_return co_await volume->write(offset, evac::Buffer::copy_from(source));
 }
 
 ResultTask<void> zero_range(VolumePointer volume, uint64_t offset, uint64_t length) {

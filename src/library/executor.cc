@@ -77,8 +77,11 @@ evac::Result<size_t> Executor::poll(Duration timeout) {
   completion_count_ = 0;
   const evac::TimePoint start_time = evac::get_now();
   Duration remaining = timeout = std::max(timeout, 0ns);
+  // Sends the submitted requests before any response is read. The servers then work while this
+  // thread reads, and the requests carry TCP acknowledgements that would be packets of their own.
+  polled_loop_->run_round();
   do {
-    polled_loop_->run_once(remaining);
+    polled_loop_->run_once(completion_count_ == 0 ? remaining : 0ns);
     remaining = timeout - (evac::get_now() - start_time);
   } while (completion_count_ == 0 && remaining > 0ns);
   return completion_count_;

@@ -12,8 +12,8 @@ constexpr int kLateIntervalCount = 3;
 constexpr Duration kConnectTimeout = kSilentIntervalLimit * kKeepaliveInterval;
 constexpr Duration kDelayedConnectTimeout = 3s;
 constexpr Duration kReconnectDelay = 25ms;
-/// A server that receives fewer calls within BusyPollPolicy::kPollDuration is not asked to poll.
-constexpr uint64_t kCallsPerPollHint = 8;
+/// The time of this many calls decides whether a connection is busy enough to gain from a hint.
+constexpr int kCallsPerHint = 8;
 /// A failure that no attempt has confirmed for this long says nothing about the server.
 constexpr Duration kFailureLifetime = 1s;
 
@@ -61,25 +61,24 @@ void RpcClient::send_request(PendingCall& call) {
               *std::exchange(call.unsent_request, std::nullopt));
   is_answer_due_ = true;
   request_sent_.notify_all();
-  if (call.call_id % kCallsPerPollHint == 0) send_poll_hint_if_due();
-  if (call.call_id % kCallsPerPollHint == 0) send_coalescing_hint_if_due();
+  if (call.call_id % kCallsPerHint == 0) send_hint_if_due();
 }
 
-void RpcClient::send_coalescing_hint_if_due() {
+void RpcClient::send_hint_if_due() {
+  const auto send_hint = [&](uint16_t method) {
+    // An older server answers with an error, which matches no call.
+    write_frame(*writer_, FrameKind::request, method, UINT64_MAX, {});
+  };
+  const auto& policy = Runtime::get_current().get_poll_policy();
   const auto& detector = Runtime::get_current().get_saturation_detector();
   const TimePoint now = get_now();
-  if (!detector || !detector->is_saturated(now) || now < next_coalescing_hint_time_) return;
-  next_coalescing_hint_time_ = now + kCoalescingDuration / 4;
-  write_frame(*writer_, FrameKind::request, kCoalescingHintMethod, UINT64_MAX, {});
-}
-
-void RpcClient::send_poll_hint_if_due() {
-  const std::optional<BusyPollPolicy>& policy = Runtime::get_current().get_poll_policy();
-  const TimePoint now = get_now();
-  const Duration interval = now - std::exchange(poll_hint_check_time_, now);
+  const Duration interval = now - std::exchange(hint_check_time_, now);
   if (policy && policy->has_serial_client(now) && interval < BusyPollPolicy::kPollDuration) {
-    // An older server answers with an error, which matches no call.
-    write_frame(*writer_, FrameKind::request, kPollHintMethod, UINT64_MAX, {});
+    send_hint(kPollHintMethod);
+  } else if (detector && detector->is_saturated(now) && now >= next_coalescing_hint_time_ &&
+             interval < kCallsPerHint * kCoalescingInterval) {
+    next_coalescing_hint_time_ = now + kCoalescingDuration / 4;
+    send_hint(kCoalescingHintMethod);
   }
 }
 

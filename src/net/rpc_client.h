@@ -41,7 +41,6 @@ class RpcClient {
   /// True from a failure of the connection until the server answers again.
   bool is_down() const { return down_since_.has_value(); }
   /// True while an answer is overdue.
-  bool has_unsent() const { return writer_ && writer_->get_queued_bytes() > 0; }
   bool is_late() const { return is_late_; }
   Duration get_downtime() const { return is_down() ? get_now() - *down_since_ : Duration(0); }
   /// Starts a background reconnection, unless one is running or failed a moment ago.
@@ -73,9 +72,7 @@ class RpcClient {
   void record_answer();
   Buffer allocate_payload(uint64_t call_id, size_t size);
   void send_request(PendingCall& call);
-  void send_poll_hint_if_due();
-  void send_coalescing_hint_if_due();
-  void send_hint(uint16_t method);
+  void send_hint_if_due();
   void fail_calls(const Error& error);
 
   Network& network_;
@@ -90,7 +87,7 @@ class RpcClient {
   std::optional<TimePoint> down_since_;
   TimePoint next_connect_time_;
   bool has_connect_timed_out_ = false;
-  TimePoint poll_hint_check_time_;
+  TimePoint hint_check_time_;
   TimePoint next_coalescing_hint_time_;
   Error last_error_;
   uint64_t last_call_id_ = 0;
