@@ -195,6 +195,20 @@ TEST_F(SynchronizationTest, KeepsUnreadableLastCopyForGracePeriod) {
   });
 }
 
+TEST_F(SynchronizationTest, KeepsLastCopyBeyondGracePeriodWhileAllReadsOfItsDiskFail) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await create_saved_block(client));
+    EVAC_CO_TRY(co_await client.get_controllers().call(UpdateSettingsRequest{.grace_period = 1s}));
+    for (const DiskId disk : entry.current) {
+      cluster.inject_faults(get_slot(disk),
+                            {.fail = disk != entry.current[0], .read_error_rate = 1});
+    }
+    co_await sleep_for(90s);
+    cluster.inject_faults(get_slot(entry.current[0]), {.heal = true});
+    co_return co_await expect_recovery(client);
+  });
+}
+
 TEST_F(SynchronizationTest, ServesOtherBlocksAcrossRestartsBesideUnreadableLastCopy) {
   run_client([&](VolumeClient& client) -> Task<Result<void>> {
     EVAC_CO_TRY(co_await drain_unreadable_survivor(client, 1s));
