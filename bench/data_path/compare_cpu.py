@@ -25,19 +25,20 @@ TCP_ONLY = {"EVAC_SHARED_MEMORY": "0"}
 PORT_STEP = 150
 
 
-def make_verified_target(target: FioTarget, testbed: Testbed) -> FioTarget:
+def make_verified_target(target: FioTarget, testbed: Testbed, request_kib: int) -> FioTarget:
     """Fills the volumes. Writes then store new random data, and every read is checked."""
     wrapper = testbed.binary.resolve().parent.parent / "lib/libverify_fio.so"
     engine_option, *other_options = target.engine_options
     verified = replace(
         target,
         engine_options=[f"--ioengine={wrapper}", *other_options, "--verify=crc32c",
-                        "--do_verify=0", "--verify_fatal=1", "--verify_state_save=0"],
+                        "--do_verify=0", "--verify_fatal=1", "--verify_state_save=0",
+                        f"--verify_interval={request_kib}k"],
         environment=target.environment | {"FIO_INNER_ENGINE": engine_option.partition("=")[2]})
     jobs = (option for job in target.job_options for option in ("--name=fill", job))
-    subprocess.run(["fio", "--thread", *verified.engine_options, "--rw=write", "--bs=64k",
-                    "--iodepth=32", *jobs], env=os.environ | verified.environment, check=True,
-                   stdout=subprocess.DEVNULL)
+    subprocess.run(["fio", "--thread", *verified.engine_options, "--rw=write",
+                    f"--bs={max(request_kib, 64)}k", f"--iodepth={testbed.queue_depth}", *jobs],
+                   env=os.environ | verified.environment, check=True, stdout=subprocess.DEVNULL)
     return verified
 
 
@@ -62,12 +63,14 @@ def run_comparison(arguments: argparse.Namespace, testbed: Testbed) -> Runs:
                 cluster = stack.enter_context(open_filled_cluster(variant, "tmpfs"))
             targets[name] = make_evac_target(cluster, variant)
             targets[f"{name}.nbd"] = make_nbd_target(cluster, variant)
-        targets = {name: make_verified_target(target, testbed) for name, target in targets.items()}
+        targets = {name: make_verified_target(target, testbed, arguments.request_kib)
+                   for name, target in targets.items()}
         for _ in range(arguments.runs):
             for workload in arguments.workloads:
+                options = [*WORKLOADS[workload], *SINGLE_PASS, f"--bs={arguments.request_kib}k"]
                 for name, target in targets.items():
-                    figures = run_fio(target, WORKLOADS[workload] + SINGLE_PASS,
-                                      testbed.volume_count, testbed.queue_depth, testbed.seconds)
+                    figures = run_fio(target, options, testbed.volume_count, testbed.queue_depth,
+                                      testbed.seconds)
                     yield f"{workload}.{name}", {key: figures[key] for key in ("ops", "cpu_us")}
 
 
@@ -77,6 +80,7 @@ def main() -> None:
     parser.add_argument("--baseline-binary", type=Path,
                         help="evac of another build that has the fio engine, to measure as well")
     parser.add_argument("--workloads", nargs="+", choices=WORKLOADS, default=["mix"])
+    parser.add_argument("--request-kib", type=int, default=64, help="default: %(default)s")
     parser.add_argument("--runs", type=int, default=3, help="default: %(default)s")
     add_testbed_arguments(parser)
     arguments = parser.parse_args()
