@@ -116,7 +116,7 @@ void IoScheduler::enqueue_stream(IoStream& stream) {
   if (is_continuing) remove_stream(stream);
   if (!stream.is_background()) {
     ++client_stream_count_;
-    client_activity_end_ = get_now() + kClientActivityTimeout;
+    if (!stream.is_journal_commit_) client_activity_end_ = get_now() + kClientActivityTimeout;
   } else if (queue.streams.empty()) {
     queue.waiting_since = get_now();
   }

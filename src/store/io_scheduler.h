@@ -8,6 +8,7 @@
 namespace evac::store {
 
 class IoScheduler;
+struct JournalCommitTag {};
 
 /// A sequence of device requests at one priority. It holds one of the device's queue entries from
 /// acquire() until release() or destruction. A stream that is preempted between two requests
@@ -16,6 +17,10 @@ class IoStream : public ListHook {
  public:
   IoStream(IoScheduler& scheduler, IoPriority priority)
       : scheduler_(scheduler), priority_(priority) {}
+  /// A journal commit has the priority of a client. It does not count as client activity, because
+  /// copies cause commits too.
+  IoStream(IoScheduler& scheduler, JournalCommitTag /*tag*/)
+      : scheduler_(scheduler), priority_(IoPriority::client), is_journal_commit_(true) {}
   IoStream(const IoStream&) = delete;
   ~IoStream() { release(); }
 
@@ -35,6 +40,7 @@ class IoStream : public ListHook {
 
   IoScheduler& scheduler_;
   IoPriority priority_;
+  bool is_journal_commit_ = false;
   State state_ = State::idle;
   /// Further requests for which a starved stream keeps its grant.
   uint32_t quantum_ = 0;

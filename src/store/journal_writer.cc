@@ -81,7 +81,7 @@ void JournalWriter::raise_map_revision(Revision revision) {
 Task<void> JournalWriter::run_commits() {
   while (!has_failed_) {
     while (is_durable(requested_position_)) co_await commit_requested_.wait();
-    IoStream stream(scheduler_, IoPriority::client);
+    IoStream stream(scheduler_, JournalCommitTag{});
     co_await stream.acquire();
     co_await yield_round();  // Collects the records of the other writes of this round.
     has_failed_ = !co_await write_commit(stream);

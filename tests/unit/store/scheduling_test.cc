@@ -114,5 +114,23 @@ TEST_F(StoreSchedulingTest, ServiceTimeGrowsWhileDeviceHangs) {
   EXPECT_GE(store->get_statistics().service_time, 2s);
 }
 
+TEST(SolidStateSchedulingTest, OnlyClientRequestsReduceBackgroundRequestSize) {
+  StoreFixture fixture(kGiB, kExtentBlocks, DiskModel::ssd);
+  ASSERT_TRUE(fixture.reopen());
+  std::vector<uint32_t> indices(16);
+  std::iota(indices.begin(), indices.end(), 0);
+  const auto count_read_requests = [&] {
+    fixture.read_request_count = 0;
+    fixture.runtime.run(
+        fixture.store->read_blocks(make_extent(0), indices, IoPriority::evacuation));
+    return fixture.read_request_count;
+  };
+  // The batch ends with a journal commit.
+  ASSERT_TRUE(fixture.write_batch(make_extent(0), make_data_blocks(0, 16, 1)));
+  EXPECT_EQ(count_read_requests(), 1);
+  ASSERT_TRUE(fixture.read(make_extent(0), 0));
+  EXPECT_EQ(count_read_requests(), 8);
+}
+
 }  // namespace
 }  // namespace evac
