@@ -12,6 +12,7 @@ namespace evac {
 namespace {
 
 constexpr Duration kPollInterval = 100ms;
+constexpr Duration kMinimumPollInterval = 10ms;
 constexpr Duration kPlainLineInterval = 1s;
 constexpr Duration kRateWindow = 5s;
 /// The drain itself survives an outage of the controllers, so the wait does too.
@@ -78,12 +79,19 @@ class DrainTracker {
     return 1 - static_cast<double>(remaining_extents_) / static_cast<double>(total_extents_);
   }
 
+  /// Limits `interval` to half of the estimated remaining time, so that the wait ends soon after
+  /// the drain.
+  Duration limit_poll_interval(Duration interval) const {
+    const double rate = get_fraction_per_second();
+    if (rate == 0) return interval;
+    const double seconds = std::min((1 - get_fraction()) / rate / 2, to_seconds(interval));
+    return std::max(from_seconds(seconds), kMinimumPollInterval);
+  }
+
   std::string describe_progress(const ClusterStatus& status) const {
     std::string line = fmt::format("{:3.0f}% {}/{} extents", std::floor(100 * get_fraction()),
                                    total_extents_ - remaining_extents_, total_extents_);
-    const double advance = samples_.back().fraction - samples_.front().fraction;
-    if (advance > 0) {
-      const double rate = advance / to_seconds(samples_.back().time - samples_.front().time);
+    if (const double rate = get_fraction_per_second(); rate > 0) {
       line += fmt::format(", {}/s", format_size(static_cast<uint64_t>(rate * total_bytes_)));
       if (remaining_extents_ != 0) {
         const double seconds_left = std::ceil((1 - get_fraction()) / rate);
@@ -109,6 +117,11 @@ class DrainTracker {
     TimePoint time;
     double fraction = 0;
   };
+
+  double get_fraction_per_second() const {
+    const double advance = samples_.back().fraction - samples_.front().fraction;
+    return advance > 0 ? advance / to_seconds(samples_.back().time - samples_.front().time) : 0;
+  }
 
   static Result<bool> update_disk(const DiskSummary& disk, TrackedDisk& tracked) {
     tracked.extent_count = disk.extent_count;
@@ -179,7 +192,8 @@ Result<void> wait_for_drain(ClusterSession& session, const std::vector<DiskSumma
     display.show_line(tracker.get_fraction(), tracker.describe_progress(status), is_complete);
     if (is_complete) return {};
     // Keeps a controller of a large fleet at most 10% busy with these requests.
-    session.wait_for(std::clamp<Duration>(9 * (get_now() - poll_time), kPollInterval, 1s));
+    const Duration interval = std::clamp<Duration>(9 * (get_now() - poll_time), kPollInterval, 1s);
+    session.wait_for(tracker.limit_poll_interval(interval));
   }
 }
 
