@@ -3,14 +3,18 @@
 
 import argparse
 import json
+from dataclasses import replace
 from pathlib import Path
 
-from cluster import Cluster, wait_until
+from cluster import MIB, Cluster, wait_until
 from compare import Ceph, make_device_target, open_ceph
 from drain import LOAD_RATE, measure_idle_drain, measure_loaded_drain
 from fio_load import FioTarget, run_fio
-from testbed import (Runs, Testbed, add_testbed_arguments, make_testbed, open_empty_cluster,
-                     prefill_volumes, print_runs)
+from testbed import (Figures, Runs, Testbed, add_testbed_arguments, make_testbed,
+                     open_empty_cluster, prefill_volumes, print_runs)
+
+# fio then copies about as much as a drain does. The scrubber starts 2 s after the drain.
+COPY_SECONDS = 1
 
 
 def recreate_volumes(cluster: Cluster, testbed: Testbed) -> None:
@@ -30,10 +34,26 @@ def run_ceph_drains(ceph: Ceph) -> Runs:
             "p99": result["during"]["p99_us"] / 1000}
 
 
-def measure_copy_limit(device: FioTarget, testbed: Testbed) -> float:
+def measure_copy_rates(device: FioTarget, testbed: Testbed) -> Figures:
     """Returns MB/s. A copy reads and writes each byte, so two requests of 1 MiB copy 1 MiB."""
-    copy = run_fio(device, ["--rw=randrw", "--bs=1M"], testbed.volume_count, 2, testbed.seconds)
-    return copy["ops"] * (1 << 20) / 2e6
+    # A request in huge pages takes one descriptor of the device's queue instead of up to 256.
+    huge_pages = replace(device, environment={"GLIBC_TUNABLES": "glibc.malloc.hugetlb=1"})
+    rates = {}
+    for name, target, job_count, queue_depth in (("device", device, testbed.volume_count, 2),
+                                                 ("tuned_device", huge_pages, 1, 64)):
+        copy = run_fio(target, ["--rw=randrw", "--bs=1M"], job_count, queue_depth, COPY_SECONDS)
+        rates[name] = copy["ops"] * MIB / 2e6
+    return rates
+
+
+def compare_idle_drain(cluster: Cluster, device: FioTarget, testbed: Testbed) -> Figures:
+    """Compares the drain with the faster of fio's runs just before and just after it."""
+    rates_before = measure_copy_rates(device, testbed)
+    figures = measure_idle_drain(cluster)
+    for name, rate_after in measure_copy_rates(device, testbed).items():
+        limit = max(rates_before[name], rate_after)
+        figures |= {f"{name}_mb_s": limit, f"{name}_percent": 100 * figures["mb_s"] / limit}
+    return figures
 
 
 def run_drains(arguments: argparse.Namespace, testbed: Testbed) -> Runs:
@@ -46,9 +66,7 @@ def run_drains(arguments: argparse.Namespace, testbed: Testbed) -> Runs:
                 recreate_volumes(cluster, testbed)
                 yield f"drain.evac.{ratio:g}", measure_loaded_drain(cluster, testbed, ratio)
             recreate_volumes(cluster, testbed)
-            rate = measure_idle_drain(cluster)["mb_s"]
-            limit = measure_copy_limit(device, testbed)
-            yield "idle_drain", {"mb_s": rate, "device_mb_s": limit, "percent": 100 * rate / limit}
+            yield "idle_drain", compare_idle_drain(cluster, device, testbed)
 
 
 def main() -> None:

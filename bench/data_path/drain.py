@@ -18,8 +18,8 @@ def drain_server(cluster: Cluster) -> tuple[float, float, float]:
     disk_ids = [disk["id"] for disk in disks if disk["server"] == server]
     moved_before = cluster.get_status()["blocks_moved_total"]
     start_time = time.time()
-    cluster.run("disk", "drain", *disk_ids)
-    end_time = cluster.wait_until_drained(disk_ids)
+    cluster.run("disk", "drain", "--wait", *disk_ids)
+    end_time = time.time()
     wait_until(lambda: cluster.get_status()["moves_active"] == 0, "moves_active=0")
     moved_bytes = (cluster.get_status()["blocks_moved_total"] - moved_before) * BLOCK_SIZE
     cluster.run("disk", "undrain", *disk_ids)
