@@ -112,7 +112,7 @@ bool ExtentMove::is_plan_valid() const {
          std::ranges::none_of(entry.current, has_recovered);
 }
 
-Task<Result<void>> ExtentMove::copy_to_target() {
+Task<Result<void>> ExtentMove::execute() {
   for (DiskId evicted_disk = DiskId::none;;) {
     if (observed_.entry.next != target_) {
       const ExtentEntry mirrored = observed_.entry.start_transition(*target_, evicted_disk);
@@ -123,7 +123,7 @@ Task<Result<void>> ExtentMove::copy_to_target() {
       }
     }
     const std::optional<Failure> failure = co_await synchronize_members();
-    if (!failure) co_return {};
+    if (!failure) break;
     const ErrorCode code = failure->error.code;
     if (code != ErrorCode::no_space && code != ErrorCode::io_error) {
       co_return std::unexpected(failure->error);
@@ -131,10 +131,8 @@ Task<Result<void>> ExtentMove::copy_to_target() {
     evicted_disk = failure->disk;
     EVAC_CO_TRY(choose_target(evicted_disk));
   }
-}
-
-Task<Result<void>> ExtentMove::commit_cutover() {
-  return controller_.committer.commit({extent_, observed_.entry.cut_over(), copied_block_count_});
+  co_return co_await controller_.committer.commit(
+      {extent_, observed_.entry.cut_over(), copied_block_count_});
 }
 
 /// Returns the first failure, without waiting for the other members.

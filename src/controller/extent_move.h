@@ -27,11 +27,8 @@ class ExtentMove {
   Task<Result<void>> plan();
   /// Like `plan`, for a caller that has chosen the member to replace and its successor.
   Task<Result<void>> plan_replacement(DiskId source, DiskId target);
-  /// Commits the new write set and synchronizes its members.
   /// Precondition: `plan` or `plan_replacement` has succeeded.
-  Task<Result<void>> copy_to_target();
-  /// Precondition: `copy_to_target` has succeeded.
-  Task<Result<void>> commit_cutover();
+  Task<Result<void>> execute();
 
   Urgency get_urgency() const { return urgency_; }
   std::optional<uint64_t> get_size() const { return size_bytes_; }

@@ -26,9 +26,8 @@ constexpr uint32_t kBlockingFailureCount = 8;
 }  // namespace
 
 Task<void> MoveScheduler::run() {
-  TaskScope tasks;
-  tasks.spawn(rebalancer_.run());
-  tasks.spawn(forward_condition_changes());
+  TaskScope rebalancing;
+  rebalancing.spawn(rebalancer_.run());
   std::optional<std::tuple<uint64_t, bool, bool>> seen_conditions;
   TimePoint rebuild_time;
   TimePoint earliest_rebuild_time;
@@ -52,14 +51,6 @@ Task<void> MoveScheduler::run() {
       rebuild_time = get_now() + kRebuildInterval + pause;
     }
     if (!co_await is_thread_saturated()) start_moves();
-  }
-}
-
-Task<void> MoveScheduler::forward_condition_changes() {
-  while (true) {
-    const uint64_t change_count = controller_.fleet.get_condition_changes();
-    co_await controller_.cache.get_change_signal().wait();
-    if (controller_.fleet.get_condition_changes() != change_count) progressed_.notify_all();
   }
 }
 
@@ -189,14 +180,7 @@ size_t MoveScheduler::get_move_limit() const {
     return fleet.is_writable(disk) && !disk.record.is_flagged();
   });
   const uint64_t moves_per_disk = get_moves_per_disk(*controller_.get_map().get_cluster());
-  return std::max(disk_count, kReplicaCount) * moves_per_disk;
-}
-
-bool MoveScheduler::can_start_move(Urgency urgency) const {
-  const size_t index = std::to_underlying(urgency);
-  // A move that waits for its cutover uses no disk, so the next copy overlaps that commit.
-  return running_counts_[index] - cutover_counts_[index] < move_limit_ &&
-         running_counts_[index] < kMaximumMoves && planning_counts_[index] < kMaximumPlanningMoves;
+  return std::min(std::max(disk_count, kReplicaCount) * moves_per_disk, kMaximumMoves);
 }
 
 void MoveScheduler::start_moves() {
@@ -205,7 +189,9 @@ void MoveScheduler::start_moves() {
   for (size_t index = 0; index < kUrgencyCount; ++index) {
     const auto urgency = static_cast<Urgency>(index);
     std::deque<ExtentId>& queue = queues_[index];
-    for (; !queue.empty() && can_start_move(urgency); queue.pop_front()) {
+    for (; !queue.empty() && running_counts_[index] < move_limit_ &&
+           planning_counts_[index] < kMaximumPlanningMoves;
+         queue.pop_front()) {
       if (slicer.add_steps(1)) return;
       const ExtentId extent = queue.front();
       if (moves_.contains(extent) || classify(extent) != urgency) continue;
@@ -237,14 +223,7 @@ Task<void> MoveScheduler::run_move(ExtentId extent, RunningMove& running) {
         deferral->second.blocking_error->code == ErrorCode::no_space) {
       deferral->second.blocking_error.reset();
     }
-    result = co_await running.move.copy_to_target();
-  }
-  if (result) {
-    size_t& cutover_count = cutover_counts_[std::to_underlying(running.move.get_urgency())];
-    ++cutover_count;
-    const ScopeExit end_cutover([&] { --cutover_count; });
-    progressed_.notify_all();
-    result = co_await running.move.commit_cutover();
+    result = co_await running.move.execute();
   }
   if (result) {
     deferrals_.erase(extent);

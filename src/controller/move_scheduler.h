@@ -37,7 +37,6 @@ class MoveScheduler {
     std::optional<Error> blocking_error;
   };
 
-  Task<void> forward_condition_changes();
   std::optional<Urgency> classify(ExtentId extent) const;
   Task<void> find_misplaced_extents();
   Task<std::vector<ExtentId>> collect_candidates();
@@ -47,7 +46,6 @@ class MoveScheduler {
   Task<bool> is_thread_saturated() const;
   void start_moves();
   size_t get_move_limit() const;
-  bool can_start_move(Urgency urgency) const;
   Task<void> run_move(ExtentId extent, RunningMove& running);
   void defer_extent(ExtentId extent, const ExtentMove& move, const Error& error);
   uint64_t count_copies_to_replace(ExtentId extent) const;
@@ -58,7 +56,6 @@ class MoveScheduler {
   std::array<std::deque<ExtentId>, kUrgencyCount> queues_;
   std::array<size_t, kUrgencyCount> running_counts_{};
   std::array<size_t, kUrgencyCount> planning_counts_{};
-  std::array<size_t, kUrgencyCount> cutover_counts_{};
   std::map<ExtentId, Deferral> deferrals_;
   /// Extents with two copies in one server, as of `scanned_relocation_count_`.
   ExtentSet misplaced_extents_;

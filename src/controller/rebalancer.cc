@@ -42,8 +42,7 @@ void Rebalancer::interrupt_moves() {
 Task<void> Rebalancer::run_move(RebalanceSelector::Proposal proposal) {
   ExtentMove move(controller_, proposal.extent, Urgency::rebalance, std::nullopt);
   if (co_await move.plan_replacement(proposal.source, proposal.target) &&
-      accept_move(proposal, *move.get_size()) && co_await move.copy_to_target() &&
-      co_await move.commit_cutover()) {
+      accept_move(proposal, *move.get_size()) && co_await move.execute()) {
     ++completed_count_;
   }
   moving_extents_.erase(proposal.extent);
