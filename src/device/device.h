@@ -15,8 +15,6 @@ struct DeviceProperties {
   bool is_rotational = false;
   /// Requests that the device serves in parallel.
   uint32_t queue_depth = 1;
-  /// The drive has a volatile cache and no forced unit access, so each durable write flushes it.
-  bool needs_flushes = false;
 };
 
 /// A change to the faults of a simulated disk. Absent fields keep their value.
@@ -47,13 +45,6 @@ class Device {
   /// Writes `buffers` back to back and completes when they are durable. After a power loss or an
   /// error, any subset of the pages of an incomplete write may be stored.
   virtual Task<Result<void>> write(uint64_t offset, std::vector<Buffer> buffers) = 0;
-  /// Like write, but the data need not be durable before the flush_after that runs this completes.
-  virtual Task<Result<void>> write_unflushed(uint64_t offset, std::vector<Buffer> buffers) {
-    return write(offset, std::move(buffers));
-  }
-  /// Runs `writes`, and completes when all its calls of write_unflushed are durable. After a power
-  /// loss or an error, any subset of their pages may be stored.
-  virtual Task<Result<void>> flush_after(Task<Result<void>> writes) { return writes; }
 
   /// True once the device is permanently gone.
   virtual bool is_dead() const = 0;

@@ -185,7 +185,7 @@ Result<DiskFile> open_disk_file(const DeviceOptions& options) {
     collapse_into_huge_pages(descriptor, file.properties.size_bytes);
   } else {
     file.is_buffered = !enable_direct_io(descriptor);
-    file.properties.needs_flushes = needs_cache_flushes(descriptor);
+    file.needs_flushes = needs_cache_flushes(descriptor);
   }
   // A killed process can have left a write in the drive's cache, which recovery must not report as
   // durable before it is.

@@ -11,6 +11,8 @@ struct DiskFile {
   DeviceProperties properties;
   /// The file is on tmpfs, where I/O is a memory copy.
   bool is_in_memory = false;
+  /// The drive has a volatile cache and no forced unit access, so RWF_DSYNC flushes it each time.
+  bool needs_flushes = false;
   /// The file system has no direct I/O, so writes pass through the page cache.
   bool is_buffered = false;
   bool is_new = false;

@@ -32,25 +32,18 @@ Task<Result<void>> FileDevice::read(uint64_t offset, Buffer destination) {
 }
 
 Task<Result<void>> FileDevice::write(uint64_t offset, std::vector<Buffer> buffers) {
-  if (!file_.is_buffered && !(ring_ && file_.properties.needs_flushes)) {
+  if (!file_.is_buffered && !(ring_ && file_.needs_flushes)) {
     co_return co_await execute_transfer(FileOperation::durable_write, offset, std::move(buffers));
   }
   ++write_count_;
   const ScopeExit complete([&] { --write_count_; });
   // In the page cache, one RWF_DSYNC write can also consume the error of another.
   if (file_.is_buffered || write_count_ >= kMinimumGroupedWriteCount) {
-    co_return co_await flush_after(write_unflushed(offset, std::move(buffers)));
+    co_return co_await flush_group_.write_durably(
+        execute_transfer(FileOperation::cached_write, offset, std::move(buffers)));
   }
   co_return co_await flush_group_.run_durable_write(
       execute_transfer(FileOperation::durable_write, offset, std::move(buffers)));
-}
-
-Task<Result<void>> FileDevice::write_unflushed(uint64_t offset, std::vector<Buffer> buffers) {
-  return execute_transfer(FileOperation::cached_write, offset, std::move(buffers));
-}
-
-Task<Result<void>> FileDevice::flush_after(Task<Result<void>> writes) {
-  return flush_group_.write_durably(std::move(writes));
 }
 
 HealthSample FileDevice::get_health_sample() {

@@ -49,7 +49,6 @@ SimulatedDevice::SimulatedDevice(std::unique_ptr<Device> inner, DiskModel model,
       write_faults_(std::move(write_faults)),
       properties_(inner_->get_properties()) {
   if (model_ == DiskModel::none) return;
-  properties_.needs_flushes = false;
   properties_.is_rotational = model_ == DiskModel::hdd;
   properties_.queue_depth = model_ == DiskModel::hdd ? 1 : kSsdQueueDepth;
   for (uint32_t index = 0; index < properties_.queue_depth; ++index) idle_times_.emplace();
@@ -62,17 +61,7 @@ Task<Result<void>> SimulatedDevice::read(uint64_t offset, Buffer destination) {
 
 Task<Result<void>> SimulatedDevice::write(uint64_t offset, std::vector<Buffer> buffers) {
   if (is_transparent()) return inner_->write(offset, std::move(buffers));
-  return simulate_write(&Device::write, offset, std::move(buffers));
-}
-
-Task<Result<void>> SimulatedDevice::write_unflushed(uint64_t offset, std::vector<Buffer> buffers) {
-  if (is_transparent()) return inner_->write_unflushed(offset, std::move(buffers));
-  return simulate_write(&Device::write_unflushed, offset, std::move(buffers));
-}
-
-Task<Result<void>> SimulatedDevice::flush_after(Task<Result<void>> writes) {
-  Result<void> result = co_await inner_->flush_after(std::move(writes));
-  co_return co_await complete_request(TimePoint::min(), std::move(result));
+  return simulate_write(offset, std::move(buffers));
 }
 
 HealthSample SimulatedDevice::get_health_sample() {
@@ -133,8 +122,7 @@ Task<Result<void>> SimulatedDevice::simulate_read(uint64_t offset, Buffer destin
   co_return co_await complete_request(completion_time, std::move(result));
 }
 
-Task<Result<void>> SimulatedDevice::simulate_write(WriteMethod method, uint64_t offset,
-                                                   std::vector<Buffer> buffers) {
+Task<Result<void>> SimulatedDevice::simulate_write(uint64_t offset, std::vector<Buffer> buffers) {
   if (faults_.is_dead) co_return make_dead_error();
   const uint64_t size = get_total_size(buffers);
   const TimePoint completion_time = schedule_request(offset, size);
@@ -143,7 +131,7 @@ Task<Result<void>> SimulatedDevice::simulate_write(WriteMethod method, uint64_t 
     result = make_error(ErrorCode::io_error, "injected write error: offset={}", offset);
   } else {
     if (get_random().draw_bool(faults_.corruption_rate)) corrupt_random_buffer(buffers, size);
-    result = co_await (*inner_.*method)(offset, std::move(buffers));
+    result = co_await inner_->write(offset, std::move(buffers));
   }
   co_return co_await complete_request(completion_time, std::move(result));
 }

@@ -36,22 +36,17 @@ class SimulatedDevice final : public Device {
   const DeviceProperties& get_properties() const override { return properties_; }
   Task<Result<void>> read(uint64_t offset, Buffer destination) override;
   Task<Result<void>> write(uint64_t offset, std::vector<Buffer> buffers) override;
-  Task<Result<void>> write_unflushed(uint64_t offset, std::vector<Buffer> buffers) override;
-  Task<Result<void>> flush_after(Task<Result<void>> writes) override;
   bool is_dead() const override { return faults_.is_dead || inner_->is_dead(); }
   HealthSample get_health_sample() override;
   Result<void> inject_faults(const FaultInjection& injection) override;
 
  private:
-  using WriteMethod = decltype(&Device::write);
-
   /// True if the inner device alone decides the outcome and the duration of a request.
   bool is_transparent() const;
   /// Queues a request in the model and returns the time at which it completes.
   TimePoint schedule_request(uint64_t offset, uint64_t size);
   Task<Result<void>> simulate_read(uint64_t offset, Buffer destination);
-  Task<Result<void>> simulate_write(WriteMethod method, uint64_t offset,
-                                    std::vector<Buffer> buffers);
+  Task<Result<void>> simulate_write(uint64_t offset, std::vector<Buffer> buffers);
   Task<Result<void>> complete_request(TimePoint completion_time, Result<void> result);
 
   std::unique_ptr<Device> inner_;

@@ -184,9 +184,7 @@ Result<std::vector<SlotClaim>> BlockWriter::claim_piece(Request& request,
                                                         std::vector<Buffer>& buffers) {
   Placement placement = request.blocks.size() == 1 ? Placement::single : Placement::batch;
   if (request.consecutive_error_count >= kRelocationErrorCount) placement = Placement::random;
-  const uint32_t piece_slots = scheduler_.get_device().get_properties().needs_flushes
-                                   ? 16
-                                   : scheduler_.get_piece_slots(request.priority);
+  const uint32_t piece_slots = scheduler_.get_piece_slots(request.priority);
   std::vector<SlotClaim> claims;
   while (request.next_block < request.blocks.size() && claims.size() < piece_slots) {
     if (skip_if_superseded(request)) continue;

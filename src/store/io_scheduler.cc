@@ -60,34 +60,9 @@ Task<Result<void>> IoStream::read(uint64_t offset, Buffer destination) {
 }
 
 Task<Result<void>> IoStream::write(uint64_t offset, std::vector<Buffer> buffers) {
-  Device& device = scheduler_.device_;
-  const size_t piece_buffer_count = 2 * scheduler_.get_piece_slots(priority_);
-  std::optional<IoScheduler::Request> request;
-  const auto write_pieces = [&]() -> Task<Result<void>> {
-    for (std::span rest(buffers); !rest.empty();) {
-      if (request) {
-        request.reset();
-        co_await acquire();
-      }
-      std::vector<Buffer> piece(rest.begin(),
-                                rest.begin() + std::min(rest.size(), piece_buffer_count));
-      rest = rest.subspan(piece.size());
-      const uint64_t size = get_total_size(piece);
-      request.emplace(scheduler_, priority_, offset, size);
-      EVAC_CO_TRY(co_await device.write_unflushed(offset, std::move(piece)));
-      offset += size;
-    }
-    co_return {};
-  };
-  Result<void> result;
-  if (is_background() && device.get_properties().needs_flushes &&
-      buffers.size() > piece_buffer_count) {
-    result = co_await device.flush_after(write_pieces());
-  } else {
-    request.emplace(scheduler_, priority_, offset, get_total_size(buffers));
-    result = co_await device.write(offset, std::move(buffers));
-  }
-  request->record_completion();
+  const IoScheduler::Request request(scheduler_, priority_, offset, get_total_size(buffers));
+  Result<void> result = co_await scheduler_.device_.write(offset, std::move(buffers));
+  request.record_completion();
   if (!result) ++scheduler_.faults_.write_errors;
   co_return result;
 }
