@@ -99,6 +99,25 @@ Three servers with one disk each, loaded, through shared memory, in three altern
 | Polling on a hint | 181 / 208 / 183 | 709 / 831 / 610 |
 | And `IORING_SETUP_COOP_TASKRUN`, which spares the polling thread an interrupt | 157 / 175 / 136 | 618 / 733 / 473 |
 
+Six further rounds, quiet, through shared memory. Nothing was kept:
+
+| Median, us | |
+|---|---|
+| Read | 153 / 146 / 140 / 153 / 148 / 142 |
+| Its mean time in the block layer | 87 / 82 / 83 / 85 / 88 / 83 |
+| fio read | 88 / 108 / 94 / 102 / 89 / 86 |
+| fio read with registered buffers and files | 82 / 98 / 81 / 91 / 85 / 97 |
+| Write | 502 / 578 / 514 / 569 / 522 / 586 |
+| Write with a concurrent `fdatasync`, to overlap the inode write with the data | 494 / 569 / 537 / 553 / 578 / 498 |
+| Write followed by `fdatasync`, instead of `RWF_DSYNC` | 618 / 578 / 561 / 659 / 733 / 553 |
+| fio write | 171 / 171 / 175 / 206 / 228 / 191 |
+| fio write with registered buffers and files | 198 / 224 / 208 / 212 / 202 / 198 |
+
+Registration saves fio at most 12 us of a read and nothing of a write, so it was not built. On this
+host the read's ratio, 1.4 to 1.7, varied with fio's time rather than its own; the 230 us of an earlier
+run did not recur. Three concurrent writes to twelve files took 395 to 553 us in three rounds, and
+over 3 ms in the others. That is at least 2.3 times one write, before any message or copy.
+
 ## Drain
 
 The benchmark had a flaw: the server that one drain emptied received most copies of the next, and
@@ -116,14 +135,81 @@ huge pages, with the throttle replaced by a fixed rate:
 
 With all changes and half as much data again, 136 KiB reach 642 / 529 / 653 MB/s at 4.4 / 5.8 / 4.5 ms.
 
-The idle drain stays at about two thirds of fio's copy rate. Slot headers cost 6%, and about 0.25 s
-of a 2 s drain pass before the first copy and after the last. The rest is not explained. Huge pages
-for the whole heap raised the share from 76 / 70 / 78% to 85 / 86 / 81% (loaded), so copy batches now
-come from the huge page arena; on the quiet machine it went from 54 / 49 / 45% to 66 / 62%, together
-with the other changes.
+### One flush per batch
 
-Not tried: one flush per copy batch instead of one per request, estimated at 10 to 20%. It needs
-writes that are not yet durable in the `Device` interface and in the crash tests.
+Commit `4d354a8` writes the requests of a batch without `RWF_DSYNC` and flushes once. MB/s at client
+p99 in ms:
+
+| Copy request while clients are active | Quiet | Loaded |
+|---|---|---|
+| **136 KiB, each durable** | 174 / 508 / 370 at 15.6 / 6.4 / 24.1 | 612 / 572 / 641 at 8.6 / 8.3 / 7.9 |
+| 136 KiB, one flush | 659 / 715 / 668 at 11.6 / 9.3 / 10.6 | 619 / 685 / 777 at 15.4 / 11.3 / 12.5 |
+| 68 KiB, one flush | 574 / 574 / 565 at 5.6 / 5.8 / 6.2 | 500 / 539 / 638 at 12.3 / 9.1 / 7.1 |
+
+**Wrong guess:** the estimate was a free gain of 10 to 20%. The rate does rise, but so does p99,
+because more copy data is queued at any time. Rejected: it does not beat the 642 MB/s at 4.4 ms above,
+and adds unflushed writes to the `Device` interface. The first quiet series is the evidence against
+this decision. It always ran first, just after a write test, and its low rate is not explained.
+
+## Idle drain
+
+The idle drain reached two thirds of fio's copy rate. Huge pages for the whole heap had raised the
+share from 76 / 70 / 78% to 85 / 86 / 81% (loaded), so copy batches come from the huge page arena.
+
+`/sys/block/vda/stat` showed the main cause: 11,900 reads, 35,600 writes and 9,000 flushes for 1.7 GB.
+A journal commit has the priority of a client, and counted as client activity. Every batch ends with
+one, so the copies limited themselves to one request of 136 KiB at a time. The same drain now takes
+about 1,500 reads, 6,500 writes and 1,300 flushes. Scrubbing, arming and the journal add under 2% to
+the bytes; slot headers add 6%.
+
+| MB/s | Quiet | Loaded | Decision |
+|---|---|---|---|
+| Before | 724 / 731 / 242 | 526 / 667 / 444 | |
+| Commits are not client activity | 1,184 / 1,418 / 699 | 1,169 / 1,331 / 1,267 | Kept |
+| And the scheduler wakes on a flag instead of polling every 50 ms | 997 / 1,135 / 1,333 | 1,197 / 1,360 / 1,389 | Removed |
+| And eight moves per disk instead of four | 1,248 / 926 / 1,082 | 1,424 / 1,432 / 1,435 | Rejected |
+
+The drain is now timed until `evac disk drain --wait` returns. That took up to 250 ms after the last
+copy, because a busy disk slows the controller's answers and the command polls at nine times their
+latency. The interval is now at most half of the estimated remaining time.
+
+Two further series, loaded, in random order; each variant below the second row includes that row:
+
+| | MB/s |
+|---|---|
+| The third row above | 1,445 / 1,400 / 1,445 / 1,445 / 972 |
+| A move that waits for its cutover does not count against the limit | 1,574 / 1,444 / 1,550 / 1,476 / 1,448 |
+| Eight moves per disk | 1,396 / 1,465 / 1,555 / 1,526 / 1,458 |
+| One contiguous buffer per write instead of 32 | 1,573 / 1,488 / 1,339 / 1,528 / 939 |
+| Batches of 2 MiB with one flush | 1,478 / 1,349 / 1,338 / 1,378 / 975 |
+| Batches of 4 MiB with one flush, contiguous buffers | 1,548 / 1,498 / 1,541 / 1,581 / 1,081 |
+| Second series: the second row | 1,315 / 1,173 / 1,236 / 1,269 |
+| 16 batches per disk instead of 4 | 1,368 / 1,406 / 1,185 / 1,312 |
+| And 16 requests per disk instead of 4 | 1,358 / 1,311 / 1,259 / 1,391 |
+
+The wake-up and the uncounted cutover (commit `c6ad507`) gain about 5% each at best. They were
+removed because the `sustained` storm on 31 `hdd` disks (loaded) ran at 8.0 / 4.7 / 3.1 / 11.5 MB/s per
+disk with them and 11.7 / 15.0 / 13.7 / 12.9 without. The first three pairs also differ in other
+commits, and the mechanism is not known.
+
+### The device's limit
+
+One fio run after the drain overlapped the scrubber, and varied from 436 to 1,195 MB/s. The benchmark
+now takes the faster of two runs, just before and just after the drain. fio's settings matter more:
+
+| fio with 1 MiB requests and `O_DSYNC`, loaded | MB/s copied |
+|---|---|
+| Eight jobs at depth 2, 4 KiB pages (`device`) | 855 / 873 / 722 / 738 |
+| One job at depth 16, huge pages | 1,655 / 1,949 / 1,647 / 1,708 |
+| One job at depth 64, huge pages (`tuned_device`) | 2,604 / 2,129 / 2,109 / 2,330 / 1,893 |
+
+The last row is paired with the first row of the previous table, so the drain has 51 to 69% of the
+best fio rate. Slot headers and the 0.1 s of start and end explain about 14 points. With a queue of 20
+requests the device moves the drain's bytes at 1,600 to 1,800 MB/s, and why fio's are faster is open.
+
+In the run against Ceph (quiet, with commit `c6ad507`, on a host whose disk was slow), the idle drain had
+579 / 930 / 846 MB/s, `device` 980 / 674 / 705 and `tuned_device` 667 / 543 / 556. The loaded drain had
+619 / 694 / 560 MB/s at 30.7 / 4.5 / 6.9 ms, and Ceph with one backfill 338 / 141 / 153 MB/s.
 
 ## Other sizes
 
