@@ -2,7 +2,8 @@
 
 The goal was a sixth of Ceph's CPU time and four times its throughput. The first series of changes
 gained next to nothing over the [first complete commit](first-complete-commit.md). The
-[second](#second-series) removed a copy and, within one host, TCP.
+[second](#second-series) removed a copy and, within one host, TCP. The [third](#third-series) removed
+packets and wake-ups.
 [docs/performance.md](../docs/performance.md) has the figures and the machine.
 
 ## Roofline
@@ -117,8 +118,71 @@ and one disk per server (`compare_cpu.py --baseline-binary`). So few cores limit
 
 With the cores as the limit, NBD gets only 61 to 70% of the library over shared memory.
 
+## Third series
+
+A profile of the mix over TCP, grouped by call stack instead of by symbol, contradicted the belief
+that copies dominate. Shares of all CPU time, on an EPYC of the Zen 5 generation:
+
+| Work | Share |
+|---|---|
+| TCP's work for each packet, at 4.5 packets an operation; a quarter of them only acknowledge | 24% |
+| Socket copies, with the allocation, zeroing and release of their pages | 15% |
+| Waking the receiving thread, nearly all of it paid by the client | 10% |
+| tmpfs | 6% |
+| This project's code, with its allocator and checksums | 26% |
+| fio's data and verification | 9% |
+
+The client's eight threads were saturated and the servers' twelve were not. The switches are in commit
+`90ce09f` (`src/base/x.h`). Measured alternately with fio, 2 s a run; cells give 1,000 operations a
+second and the median CPU time in us. Zen 5 had 20 cores of a shared machine, and Zen 3 had 32 quiet ones.
+
+| Over TCP | Zen 5 | Zen 3 | Decision |
+|---|---|---|---|
+| None | 113 / 115 / 125 / 124 / 119 at 135 | 100 / 105 / 101 / 104 at 169 | |
+| Send before receiving | 134 / 122 / 134 / 139 / 138 at 120 | 105 / 109 / 105 / 114 at 163 | Kept; the base of the next rows |
+| Coalescing at 250 us (Zen 3: 200) | 147 / 143 / 147 / 136 / 144 at 121 | 114 / 117 / 113 / 122 at 161 | Kept, at 300 us |
+| Coalescing at 500 us (Zen 3: 400) | 141 / 136 / 143 / 136 / 136 at 123 | 116 / 111 / 111 / 127 at 160 | |
+| Coalescing at 800 us | 130 / 127 / 136 / 129 / 128 at 127 | | |
+| Prefetch the next free coroutine frame | 136 / 137 / 135 / 132 / 152 at 117 | 100 / 109 / 102 / 114 at 166 | Removed: the sign depends on the processor |
+| Finish each event before the next | 133 / 124 / 125 / 127 / 146 at 127 | | Removed |
+| Read from replicas that already have unsent requests | 134 / 127 / 138 / 123 / 148 at 118 | | Removed; useless with hundreds of servers |
+| Write from the caller's memory (unsafe; an upper bound) | 143 / 133 / 128 / 134 / 155 at 120 | | Removed |
+
+- **Send before receiving** is one line in the polled client. It had read all responses first, so
+  each read sent an acknowledgement of its own, and the servers waited meanwhile. Packets fell from
+  4.3 to 3.8 an operation.
+- **Coalescing** moves the wake-up from the client's interprocessor interrupt to the server's timer. It
+  saves no CPU time in total, but the client is the bottleneck: 7% more operations, and p99 fell from
+  5.1 to 3.8 ms and from 4.7 to 4.0. Over shared memory it gained 9 to 10% on both machines. A first version
+  made the whole server thread sleep, which would also delay disk completions and other clients. A
+  server cannot see that a client is saturated, so the client sends a hint, as for busy polling.
+- **ThinLTO** gave 119 / 121 / 117 / 119 / 117 / 117 against 113 / 123 / 113 / 112 / 116 / 117. That is
+  within the spread, and it slows every link.
+- On Zen 3, socket copies and tmpfs take 36% instead of 21%, probably because the blocks cross
+  between core complexes. The same code therefore gains less there.
+
+NBD gains little from either change, so its share of the library's throughput fell. Its gateway
+threads are about 75% busy and fio's 45%: 32 requests are too few to fill a pipeline of three stages
+that each work in batches. A second thread for each connection was not built, because it adds two
+wake-ups to every request.
+
+### Large requests
+
+Against Ceph, 4 MiB reads are the worst size, not 4 KiB writes. Ceph pays its overhead once for 4 MiB,
+which leaves both systems with the same copies; those and fio are half of evacstore's CPU time.
+Zen 5, TCP, queue depth 4, CPU time in ms per read:
+
+| Change | Three alternating runs | Decision |
+|---|---|---|
+| None | 7.3 / 7.0 / 7.2 | |
+| Finish each event before the next, so that the checksum finds the block in the cache | 6.9 / 7.1 / 6.8 | Removed |
+| Prefetch frames | 7.4 / 6.7 / 6.7 | Removed |
+| 16 instead of 64 blocks of a request in parallel | 6.5 / 6.6 / 6.5 | Removed: a single request would need four round trips |
+
 ## Wrong guesses
 
+- **Kernel copies.** The largest symbol of the first profiles was the copy, but the many small symbols
+  of TCP add up to more.
 - **BBR's pacing.** On a loaded machine, `reno` seemed to gain 57%. On the quiet one it gained nothing.
 - **Keeping blocks in the CPU cache.** The loss at queue depth 128 suggested processing each block to
   completion. It cost throughput, probably because it gives up batching of system calls and wake-ups.
