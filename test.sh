@@ -5,7 +5,7 @@
 #   unit         the C++ unit tests and the deterministic simulation
 #   spec         the Spin model of the protocol
 #   integration  black-box tests of real processes; PYTEST_ADDOPTS passes options to pytest
-#   tidy         clang-tidy
+#   tidy         clang-tidy, which starts early and uses the cores that other steps leave idle
 #   asan, tsan   the C++ tests and a cluster test under ASan with UBSan, or under TSan
 #   fuzz         each libFuzzer target for FUZZ_SECONDS (default: 20)
 #   all          all of the above
@@ -16,7 +16,7 @@ set -euo pipefail
 cd "$(dirname "$0")"
 
 readonly basic_steps=(lint unit spec integration)
-readonly recompiling_steps=(tidy asan tsan fuzz)
+readonly recompiling_steps=(asan tsan fuzz tidy)
 core_count=$(nproc)
 
 # Arguments: preset, build directory, options of ctest.
@@ -44,7 +44,10 @@ step_lint() { tools/lint.sh format includes python shell javascript; }
 step_unit() { run_ctest release build; }
 step_spec() { [[ ! -f spec/check.sh ]] || spec/check.sh; }
 step_integration() { run_pytest tests/integration tests/history; }
-step_tidy() { tools/lint.sh tidy; }
+step_tidy() {
+  cat build/tidy.log
+  return "$tidy_status"
+}
 step_asan() { UBSAN_OPTIONS=print_stacktrace=1 run_sanitizer asan; }
 step_tsan() { TSAN_OPTIONS="suppressions='$PWD/tools/tsan_suppressions.txt'" run_sanitizer tsan; }
 step_fuzz() {
@@ -69,6 +72,15 @@ done
 tools/install_packages.sh tools/packages.txt tools/packages-test.txt
 ./build.sh
 
+if [[ " ${steps[*]} " == *" tidy "* ]]; then
+  # Job control gives it a process group, so that an interrupted run can end all its processes.
+  set -m
+  chrt --idle 0 tools/lint.sh tidy </dev/null >build/tidy.log 2>&1 &
+  tidy_pid=$!
+  set +m
+  trap '[[ -v tidy_status ]] || kill -- "-$tidy_pid"' EXIT
+fi
+
 summary=()
 status=0
 for step in "${steps[@]}"; do
@@ -76,6 +88,10 @@ for step in "${steps[@]}"; do
   start_seconds=$SECONDS
   # In a condition, the shell would ignore `set -e` inside the step.
   set +e
+  if [[ $step == tidy && ! -v tidy_status ]]; then
+    wait "$tidy_pid"
+    tidy_status=$?
+  fi
   (
     set -e
     "step_$step"
