@@ -233,6 +233,66 @@ TEST_F(SynchronizationTest, DrainsLastCopyThatStaysUnreadable) {
   });
 }
 
+TEST_F(SynchronizationTest, KeepsUnreadableLastCopyWhenPeersFailDuringItsDrain) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await create_unreadable_block(client));
+    EVAC_CO_TRY(co_await open_transition(client));
+    for (const DiskId disk : {entry.current[1], entry.current[2]}) {
+      cluster.inject_faults(get_slot(disk), {.fail = true});
+    }
+    EVAC_CO_TRY(co_await client.get_controllers().call(
+        UpdateSettingsRequest{.is_evacuation_paused = false}));
+    const auto volume = EVAC_CO_TRY(co_await client.open_volume("volume"));
+    EVAC_CO_TRY(co_await volume->write(2 * kBlockSize, make_block(kOtherValue)));
+    EXPECT_EQ(EVAC_CO_TRY(co_await read_value(client, 1)), kOtherValue);
+    co_await sleep_for(30s);
+    co_return co_await expect_recovery(client);
+  });
+}
+
+TEST_F(SynchronizationTest, EndsDrainWithinGracePeriodOnceUnreadableLastCopyIsOverwritten) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await drain_unreadable_survivor(client, 1h));
+    co_await sleep_for(20s);
+    EXPECT_TRUE(map.find_entry(extent)->has_member(entry.current[0]));
+    const auto volume = EVAC_CO_TRY(co_await client.open_volume("volume"));
+    EVAC_CO_TRY(co_await volume->write(0, make_block(kOtherValue)));
+    co_await sleep_for(10s);
+    EXPECT_FALSE(map.find_entry(extent)->has_member(entry.current[0]));
+    EXPECT_EQ(EVAC_CO_TRY(co_await read_value(client)), kOtherValue);
+    co_return {};
+  });
+}
+
+TEST_F(SynchronizationTest, KeepsUnreadableLastCopyWhileItsServerIsOffline) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await drain_unreadable_survivor(client, 1s));
+    co_await sleep_for(20s);
+    get_server(entry.current[0]).stop_process(StopKind::kill);
+    co_await sleep_for(70s);
+    EXPECT_EQ(EVAC_CO_TRY(co_await read_value(client, 1)), kOtherValue);
+    get_server(entry.current[0]).start_process();
+    co_return co_await expect_recovery(client);
+  });
+}
+
+TEST_F(SynchronizationTest, DrainsTwoLastCopiesThatStayUnreadable) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    ControllerClient& controllers = client.get_controllers();
+    EVAC_CO_TRY(co_await controllers.call(UpdateSettingsRequest{.grace_period = 1s}));
+    EVAC_CO_TRY(co_await create_unreadable_block(client));
+    get_image(entry.current[1]).unreadable_pages = find_pages(entry.current[1], kSavedValue);
+    corrupt_blocks(entry.current[2], kSavedValue);
+    for (const DiskId disk : {entry.current[0], entry.current[1]}) {
+      EVAC_CO_TRY(co_await controllers.call(ChangeDisksRequest{DiskAction::drain, {disk}}));
+    }
+    co_await wait_until_replaced(entry.current[0]);
+    co_await wait_until_replaced(entry.current[1]);
+    EXPECT_EQ(EVAC_CO_TRY(co_await read_value(client, 1)), kOtherValue);
+    co_return {};
+  });
+}
+
 TEST_F(SynchronizationTest, RepairsUnreadableBlockOfMemberOutsideWriteSet) {
   run_client([&](VolumeClient& client) -> Task<Result<void>> {
     EVAC_CO_TRY(co_await create_unreadable_block(client));
