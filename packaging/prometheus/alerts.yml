@@ -22,7 +22,7 @@ groups:
         for: 5m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $value }} extents have no safe target. `evac status` gives the reason."
+          summary: "{{ $value }} extents cannot move. `evac status` gives the reason."
 
       - alert: EvacstoreExtentsAtRisk
         expr: max by (job) (evac_extents_at_risk) > 0

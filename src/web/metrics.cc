@@ -65,7 +65,7 @@ void write_status(MetricWriter& writer, const ClusterStatus& status) {
               status.extents_degraded);
   write_value("extents_at_risk", "Extents with two or more copies on flagged or failed disks.",
               status.extents_at_risk);
-  write_value("extents_blocked", "Extents without a safe target.", status.extents_blocked);
+  write_value("extents_blocked", "Extents that cannot move.", status.extents_blocked);
   write_value("blocked_bytes", "Capacity to add for the blocked extents.", status.blocked_bytes);
   write_value("evacuation_paused", "1 if planned moves are paused.",
               status.settings.is_evacuation_paused);

@@ -39,7 +39,7 @@ tests:
         exp_alerts:
           - exp_labels: {job: evacstore, severity: critical}
             exp_annotations:
-              summary: "7 extents have no safe target. `evac status` gives the reason."
+              summary: "7 extents cannot move. `evac status` gives the reason."
 
   - name: ExtentsAtRisk
     interval: 1m

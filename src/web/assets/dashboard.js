@@ -145,7 +145,7 @@ function renderStatus({status, drain, controller, time}) {
   }
   renderTile('#moves', formatCount(status.moves_active),
     `${formatSize(status.blocks_moved_total * BLOCK_SIZE)} in ${formatCount(status.cutovers_total)} cutovers`);
-  renderTile('#blocked-moves', formatCount(status.extents_blocked), 'extents without a safe target',
+  renderTile('#blocked-moves', formatCount(status.extents_blocked), 'extents that cannot move',
     isBlocked ? 'critical' : 'ok');
   renderTile('#latency', formatLatency(Math.max(status.read_p99_seconds, status.write_p99_seconds)),
     `read ${formatLatency(status.read_p99_seconds)}, write ${formatLatency(status.write_p99_seconds)}`);
