@@ -56,7 +56,7 @@ def list_etcd_leaders(cluster: Cluster) -> list[str]:
              "-w", "json"], capture_output=True, env=environment,
         )
         status = json.loads(result.stdout)[0]["Status"] if result.returncode == 0 else {}
-        if not status.get("leader") or status.get("isLearner"):
+        if not status.get("leader"):
             return []
         if status["leader"] == status["header"]["member_id"]:
             leader_names.append(name)

@@ -9,7 +9,7 @@ inline constexpr Duration kCoalescingInterval = 300us;
 /// How long one call of coalesce_events lasts.
 inline constexpr Duration kCoalescingDuration = 20ms;
 
-/// Detects a **saturated client**: a thread with many requests in progress that rarely waits
+/// Detects a saturated client: a thread with many requests in progress that rarely waits
 /// for a response. Its responses queue in its sockets, so a server can delay its requests by
 /// kCoalescingInterval at no cost in throughput. See journal/data-path.md.
 class SaturationDetector {

@@ -9,9 +9,6 @@
 namespace evac {
 namespace {
 
-/// Creating, growing and deleting a volume commit one map entry for each extent.
-constexpr Duration kVolumeChangeTimeout = 2min;
-
 struct VolumeOptions {
   std::string name;
   uint64_t size_bytes = 0;

@@ -19,8 +19,6 @@ using ResultTask = Task<evac::Result<T>>;
 /// A task holds its own reference, so that a volume can be closed with requests in progress.
 using VolumePointer = std::shared_ptr<evac::Volume>;
 
-/// Creating, growing and deleting a volume commit one map entry for each extent.
-constexpr evac::Duration kVolumeChangeTimeout = 2min;
 constexpr std::chrono::milliseconds kMaximumIoTimeout = 365 * 24h;
 
 evac_status to_status(ErrorCode code) {
@@ -113,7 +111,7 @@ ResultTask<evac::VolumeId> fetch_volume_id(Executor& executor, std::string name)
 template <typename Request>
 ResultTask<void> change_volume(Executor& executor, Request request) {
   evac::ControllerClient& controllers = executor.get_client().get_controllers();
-  EVAC_CO_TRY(co_await controllers.call(std::move(request), kVolumeChangeTimeout));
+  EVAC_CO_TRY(co_await controllers.call(std::move(request), evac::kVolumeChangeTimeout));
   co_return {};
 }
 

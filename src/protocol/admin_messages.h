@@ -10,6 +10,9 @@
 /// Requests from operators to controllers. Any controller serves them, and all are idempotent.
 namespace evac {
 
+/// Creating, growing and deleting a volume commit one map entry for each extent.
+inline constexpr Duration kVolumeChangeTimeout = 2min;
+
 struct CreateVolumeRequest {
   static constexpr Method kMethod = Method::create_volume;
   using Response = VolumeRecord;

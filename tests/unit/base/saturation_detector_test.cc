@@ -7,7 +7,7 @@ namespace {
 
 class SaturationDetectorTest : public testing::Test {
  protected:
-  /// Completes one request in each `interval` for 200 ms, and returns the detector's verdict.
+  /// Completes one request in each `interval` for 200 ms, and returns is_saturated.
   bool run_load(Duration interval, Duration latency, Duration idle_time_per_request) {
     for (const TimePoint end_time = now_ + 200ms; now_ < end_time;) {
       detector_.record_idle_time(idle_time_per_request);
