@@ -190,7 +190,7 @@ Two further series, loaded, in random order; each variant below the second row i
 The wake-up and the uncounted cutover (commit `c6ad507`) gain about 5% each at best. They were
 removed because the `sustained` storm on 31 `hdd` disks (loaded) ran at 8.0 / 4.7 / 3.1 / 11.5 MB/s per
 disk with them and 11.7 / 15.0 / 13.7 / 12.9 without. The first three pairs also differ in other
-commits, and the mechanism is not known.
+commits, and no mechanism is known. Two later runs without them had 15.8 and 8.3, so it may be noise.
 
 ### The device's limit
 
