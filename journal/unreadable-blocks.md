@@ -69,3 +69,7 @@ Two more changes were needed:
 - The model completes a synchronization without data only if every member has answered. The code
   skipped that check if the replica already had the version. With all of `next` corrupt, the cutover
   freed an offline member with an intact copy (`KeepsOfflineMemberWhileAllOfWriteSetAreCorrupt`).
+
+The first version scanned all recorded read errors for expired ones whenever a block failed. With
+32,768 unreadable blocks, `TracksManyUnreadableBlocksUntilTheyAreRewritten` was stopped after 90 s.
+With a scan each time their number has doubled, it takes 1.3 s (measured, one run each).

@@ -103,11 +103,16 @@ void BlockReader::mark_corrupt(BlockKey key, bool has_stored_damage) {
   } else if (get_read_error_duration(key)) {
     read_errors_.at(key).last_time = get_now();
   } else if (!metadata_.get_index().is_corrupt(key)) {
-    std::erase_if(read_errors_,
-                  [&](const auto& element) { return !get_read_error_duration(element.first); });
+    if (read_errors_.size() >= 2 * retained_read_error_count_) erase_expired_read_errors();
     read_errors_[key] = {get_entry(key), get_now(), get_now()};
   }
   metadata_.set_corrupt(key, true);
+}
+
+void BlockReader::erase_expired_read_errors() {
+  std::erase_if(read_errors_,
+                [&](const auto& element) { return !get_read_error_duration(element.first); });
+  retained_read_error_count_ = read_errors_.size();
 }
 
 std::optional<Duration> BlockReader::get_read_error_duration(BlockKey key) const {

@@ -39,6 +39,7 @@ class BlockReader {
 
   IndexEntry get_entry(BlockKey key) const { return metadata_.get_index().get_entry(key); }
   void mark_corrupt(BlockKey key, bool has_stored_damage);
+  void erase_expired_read_errors();
   /// Returns the block if `slot` holds `entry`, and counts a checksum error if it should.
   std::optional<Block> verify_slot(BlockKey key, IndexEntry entry, const Buffer& slot);
   /// Plans the next request for `targets`, which are sorted by slot.
@@ -51,6 +52,9 @@ class BlockReader {
   Metadata& metadata_;
   /// The blocks that read errors have marked as corrupt. An element expires with its mark or entry.
   std::map<BlockKey, ReadErrors> read_errors_;
+  /// The size of `read_errors_` after its last scan for expired elements. The next scan waits until
+  /// the size has doubled, so that an insertion takes amortized logarithmic time.
+  size_t retained_read_error_count_ = 0;
 };
 
 }  // namespace evac::store

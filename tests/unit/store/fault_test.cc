@@ -63,6 +63,31 @@ TEST_F(StoreFaultTest, MarksDamagedBlockAndAcceptsEqualVersion) {
   EXPECT_TRUE(has_expected_data(read(extent_, 1).value()));
 }
 
+TEST(StoreReadErrorTest, TracksManyUnreadableBlocksUntilTheyAreRewritten) {
+  constexpr uint32_t kExtentBlocks = 64;
+  constexpr uint32_t kExtentCount = 512;
+  StoreFixture fixture(4 * kGiB, kExtentBlocks);
+  ASSERT_TRUE(fixture.reopen());
+  fixture.intercept_request = [](bool is_write, uint64_t offset, uint64_t) -> Result<void> {
+    if (is_write || offset == 0) return {};
+    return make_error(ErrorCode::io_error, "offset={} is unreadable", offset);
+  };
+  for (uint32_t extent_index = 0; extent_index < kExtentCount; ++extent_index) {
+    const ExtentId extent = make_extent(extent_index);
+    ASSERT_TRUE(fixture.write_batch(extent, make_data_blocks(0, kExtentBlocks, 1)));
+    for (uint32_t index = 0; index < kExtentBlocks; ++index) {
+      ASSERT_FALSE(fixture.read(extent, index));
+    }
+    ASSERT_TRUE(fixture.write(extent, make_data_block(0, 1)));
+  }
+  for (uint32_t extent_index = 0; extent_index < kExtentCount; ++extent_index) {
+    const ExtentId extent = make_extent(extent_index);
+    for (uint32_t index = 0; index < kExtentBlocks; ++index) {
+      ASSERT_EQ(fixture.store->get_read_error_duration(extent, index).has_value(), index != 0);
+    }
+  }
+}
+
 TEST_F(StoreFaultTest, DetectsMisdirectedWrite) {
   ASSERT_TRUE(write_batch(extent_, make_data_blocks(0, 2, 1)));
   const uint64_t source = find_slot_offset(0, 1) / kPageSize;
