@@ -10,7 +10,6 @@
 #include <utility>
 
 #include "base/buffer.h"
-#include "base/ids.h"
 
 namespace evac {
 namespace {
@@ -22,7 +21,6 @@ constexpr bool kIsPoolingEnabled = true;
 #endif
 
 constexpr size_t kCacheLineSize = 64;
-constexpr size_t kHugePageSize = 2 * kMiB;
 /// Small classes step by a cache line and medium ones by a page. Each power of two above them has
 /// four large classes, up to 8 MiB.
 constexpr size_t kSmallClassCount = kPageSize / kCacheLineSize;

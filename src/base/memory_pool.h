@@ -2,7 +2,11 @@
 
 #include <cstddef>
 
+#include "base/ids.h"
+
 namespace evac {
+
+inline constexpr size_t kHugePageSize = 2 * kMiB;
 
 /// Returns uninitialized memory from per-thread LIFO free lists, so that the most recently used and
 /// still cached memory is reused first. A `size` above 4032 is page-aligned.

@@ -191,7 +191,8 @@ Result<void> wait_for_drain(ClusterSession& session, const std::vector<DiskSumma
     const auto status = EVAC_TRY(session.call_controller(GetStatusRequest{}, kControllerTimeout));
     display.show_line(tracker.get_fraction(), tracker.describe_progress(status), is_complete);
     if (is_complete) return {};
-    // Keeps a controller of a large fleet at most 10% busy with these requests.
+    // Keeps a controller of a large fleet at most 10% busy with these requests, except near the
+    // end.
     const Duration interval = std::clamp<Duration>(9 * (get_now() - poll_time), kPollInterval, 1s);
     session.wait_for(tracker.limit_poll_interval(interval));
   }

@@ -1,11 +1,6 @@
 #include "controller/disk_risk.h"
 
 namespace evac {
-namespace {
-
-constexpr double kExternalRiskThreshold = 0.5;
-
-}  // namespace
 
 RiskAssessment assess_disk(const DiskRecord& record, const RiskContext& context) {
   RiskAssessment assessment = assess_risk(record.health, context);
@@ -13,10 +8,9 @@ RiskAssessment assess_disk(const DiskRecord& record, const RiskContext& context)
   const double risk = *record.external_risk;
   assessment.reasons.insert(
       risk > assessment.risk ? assessment.reasons.begin() : assessment.reasons.end(),
-      fmt::format("external score {:.2f} (drains at {:.2f})", risk, kExternalRiskThreshold));
+      fmt::format("external score {:.2f} (drains at {:.2f})", risk, kFlagRisk));
   assessment.risk = std::max(assessment.risk, risk);
-  assessment.is_flagged |=
-      risk >= kExternalRiskThreshold && risk > record.acknowledged_external_risk;
+  assessment.is_flagged |= risk >= kFlagRisk && risk > record.acknowledged_external_risk;
   return assessment;
 }
 

@@ -15,6 +15,7 @@
 #include <thread>
 
 #include "base/ids.h"
+#include "base/memory_pool.h"
 #include "base/signal.h"
 
 namespace evac {
@@ -156,7 +157,6 @@ bool is_on_tmpfs(int descriptor) {
 /// pages, the file stays as it is.
 void collapse_into_huge_pages(int descriptor, uint64_t size) {
   constexpr int kCollapseAdvice = 25;  // MADV_COLLAPSE, which glibc 2.36 does not define.
-  constexpr size_t kHugePageSize = 2 * kMiB;
   size_t reserved_size = size + kHugePageSize;
   void* const reserved =
       ::mmap(nullptr, reserved_size, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);

@@ -14,8 +14,6 @@
 namespace evac {
 namespace {
 
-constexpr size_t kMemberCount = 3;
-
 Result<std::string> find_executable(const std::string& name) {
   const char* search_path = std::getenv("PATH");
   std::istringstream directories(name.contains('/') || search_path == nullptr ? "." : search_path);
@@ -28,9 +26,9 @@ Result<std::string> find_executable(const std::string& name) {
 }
 
 Result<void> validate_members(const std::vector<EtcdMemberAddresses>& members) {
-  if (members.size() != kMemberCount) {
+  if (members.size() != kEtcdMemberCount) {
     return make_error(ErrorCode::invalid_argument, "etcd needs {} members, got member_count={}",
-                      kMemberCount, members.size());
+                      kEtcdMemberCount, members.size());
   }
   std::set<std::string> values;
   for (const auto& [name, client_address, peer_address] : members) {

@@ -11,7 +11,7 @@ namespace {
 /// Returns only errors.
 Result<void> launch_member(const EtcdMemberOptions& raw_options) {
   const EtcdMemberOptions options = EVAC_TRY(normalize_options(raw_options));
-  DataDirectory directory = EVAC_TRY(DataDirectory::lock_directory(options.data_directory));
+  const DataDirectory directory = EVAC_TRY(DataDirectory::lock_directory(options.data_directory));
   TcpNetwork tcp;
   std::optional<TlsNetwork> tls;
   if (options.tls) {

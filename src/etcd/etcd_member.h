@@ -10,6 +10,8 @@
 
 namespace evac {
 
+inline constexpr size_t kEtcdMemberCount = 3;
+
 /// The advertised "host:port" addresses of one etcd member.
 struct EtcdMemberAddresses {
   std::string name;

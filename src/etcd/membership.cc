@@ -2,7 +2,6 @@
 
 #include <boost/json/serialize.hpp>
 
-#include "base/log.h"
 #include "etcd/peer_probe.h"
 
 namespace evac {

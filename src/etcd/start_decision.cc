@@ -21,11 +21,11 @@ StartDecision decide_start(const StartEvidence& evidence) {
   if (first.stopped_position == position && second.stopped_position == position) {
     if (position != LogPosition{}) return StartDecision::resume;
     // New members start in name order: one that starts together with another waits 1 s for it.
-    const auto has_had_turn = [&](const PeerState& peer) {
+    const auto permits_bootstrap = [&](const PeerState& peer) {
       return peer.name > evidence.name || peer.running_view || evidence.has_leader_expired;
     };
-    return std::ranges::all_of(evidence.peers, has_had_turn) ? StartDecision::bootstrap
-                                                             : StartDecision::wait;
+    return std::ranges::all_of(evidence.peers, permits_bootstrap) ? StartDecision::bootstrap
+                                                                  : StartDecision::wait;
   }
   const bool are_all_stopped = first.stopped_position && second.stopped_position;
   if (!are_all_stopped && !evidence.has_leader_expired) return StartDecision::wait;

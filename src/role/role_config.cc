@@ -19,7 +19,6 @@ namespace {
 enum class Role : uint8_t { storage, controller, etcd, gateway };
 
 constexpr std::array kModelNames = {"none", "ssd", "hdd"};
-constexpr size_t kEtcdMemberCount = 3;
 constexpr uint32_t kMaximumDefaultShardCount = 4;
 constexpr uint64_t kMaximumExtentSize = 4 * kGiB;
 constexpr uint64_t kMinimumDiskSize = 64 * kMiB;

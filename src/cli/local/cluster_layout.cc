@@ -4,6 +4,7 @@
 #include "config/credentials.h"
 #include "config/text_file.h"
 #include "config/units.h"
+#include "etcd/etcd_member.h"
 #include "protocol/access.h"
 
 namespace evac {
@@ -13,7 +14,6 @@ constexpr std::string_view kOptionsFileName = "cluster.toml";
 constexpr std::string_view kCertificateDirectoryName = "certificates";
 constexpr const char* kHost = "127.0.0.1";
 constexpr uint32_t kLayoutVersion = 1;
-constexpr uint32_t kEtcdCount = 3;
 constexpr uint32_t kControllerCount = 3;
 constexpr uint32_t kFirmwareBatchCount = 5;
 
@@ -56,7 +56,7 @@ Result<void> write_if_missing(const std::filesystem::path& path, std::string_vie
 
 ClusterLayout::ClusterLayout(std::filesystem::path directory, const ClusterOptions& options)
     : directory_(std::move(directory)), options_(options) {
-  for (uint32_t index = 0; index < kEtcdCount; ++index) {
+  for (uint32_t index = 0; index < kEtcdMemberCount; ++index) {
     add_process("etcd", index, kEtcdPortOffset + 2 * index, 2);
   }
   for (uint32_t index = 0; index < kControllerCount; ++index) {

@@ -42,7 +42,7 @@ class EtcdMemberTest : public EtcdClusterTest {
 
   bool is_blocked(size_t index) const { return read_log(index).contains("force-start"); }
   /// True once the launcher has discarded the member's data and obtained a new member id.
-  bool has_rejoined(size_t index) const { return read_log(index).contains("starting etcd as a"); }
+  bool has_rejoined(size_t index) const { return read_log(index).contains("as a new member"); }
 
   void expect_value_on_all_members(const std::string& value) {
     wait_until_complete();
