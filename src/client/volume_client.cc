@@ -23,6 +23,20 @@ struct OpenedVolume {
 struct VolumeClient::State {
   State(Network& network, const VolumeClientOptions& options) : context(network, options) {}
 
+  /// The first opened volume decides the client's cluster.
+  Result<void> bind_cluster(Uuid cluster_id) {
+    if (const std::optional<Uuid>& bound_id = context.connections.get_cluster_id()) {
+      if (*bound_id == cluster_id) return {};
+      return make_error(ErrorCode::unavailable, "controllers answer for both cluster_id={} and {}",
+                        *bound_id, cluster_id);
+    }
+    context.connections.bind_new_clients(cluster_id);
+    for (RpcClient* controller : context.controllers.get_connections()) {
+      controller->bind_cluster(cluster_id);
+    }
+    return {};
+  }
+
   void update_volume(const OpenVolumeRequest::Response& response) {
     const VolumeRecord& record = response.volume;
     OpenedVolume& volume = volumes[record.name];
@@ -57,6 +71,7 @@ Task<Result<std::shared_ptr<Volume>>> VolumeClient::open_volume(std::string name
   const auto response = co_await get_controllers().call(
       OpenVolumeRequest{name}, state_->volumes.contains(name) ? kReopenTimeout : kOpenTimeout);
   if (response) {
+    EVAC_CO_TRY(state_->bind_cluster(response->cluster.id));
     state_->update_volume(*response);
   } else if (!is_transient(response.error().code) || !state_->volumes.contains(name)) {
     if (response.error().code == ErrorCode::not_found) state_->volumes.erase(name);

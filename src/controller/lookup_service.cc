@@ -13,6 +13,7 @@ constexpr size_t kSmallLookupSize = 16;
 }  // namespace
 
 LookupService::LookupService(MapView& view, RpcServer& server) : view_(view) {
+  server.set_cluster_source([this] { return view_.get_cluster_id(); });
   server.add_method(*this, &LookupService::lookup_extents);
   server.add_method(*this, &LookupService::lookup_disks);
   server.set_low_priority<OpenVolumeRequest>();

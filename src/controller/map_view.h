@@ -27,6 +27,8 @@ class MapView {
   void apply_update(const MapViewUpdate& update);
 
   Revision get_revision() const { return revision_; }
+  /// The zero Uuid until the view is of an existing cluster.
+  Uuid get_cluster_id() const { return cluster_ ? cluster_->id : Uuid{}; }
   /// True if the view is of an existing cluster and includes `revision`.
   bool has_reached(Revision revision) const { return revision_ >= revision && cluster_; }
   /// Waits briefly until `has_reached(revision)`; otherwise ErrorCode::retry.

@@ -17,6 +17,9 @@ inline constexpr uint16_t kPollHintMethod = 0;
 /// A request with this method lets the server coalesce the connection's events, and gets no
 /// response.
 inline constexpr uint16_t kCoalescingHintMethod = UINT16_MAX;
+/// A request with this method carries the Uuid of the cluster for which all later requests of the
+/// connection are meant, and gets no response.
+inline constexpr uint16_t kBindClusterMethod = UINT16_MAX - 1;
 
 enum class FrameKind : uint8_t {
   request = 1,

@@ -64,21 +64,27 @@ void RpcClient::send_request(PendingCall& call) {
   if (call.call_id % kCallsPerHint == 0) send_hint_if_due();
 }
 
+void RpcClient::bind_cluster(Uuid cluster_id) {
+  cluster_id_ = cluster_id;
+  if (writer_ != nullptr) send_notification(kBindClusterMethod, encode_message(cluster_id));
+}
+
+void RpcClient::send_notification(uint16_t method, Encoder message) {
+  // An older server answers with an error, which matches no call.
+  write_frame(*writer_, FrameKind::request, method, UINT64_MAX, std::move(message));
+}
+
 void RpcClient::send_hint_if_due() {
-  const auto send_hint = [&](uint16_t method) {
-    // An older server answers with an error, which matches no call.
-    write_frame(*writer_, FrameKind::request, method, UINT64_MAX, {});
-  };
   const auto& policy = Runtime::get_current().get_poll_policy();
   const auto& detector = Runtime::get_current().get_saturation_detector();
   const TimePoint now = get_now();
   const Duration interval = now - std::exchange(hint_check_time_, now);
   if (policy && policy->has_serial_client(now) && interval < BusyPollPolicy::kPollDuration) {
-    send_hint(kPollHintMethod);
+    send_notification(kPollHintMethod);
   } else if (detector && detector->is_saturated(now) && now >= next_coalescing_hint_time_ &&
              interval < kCallsPerHint * kCoalescingInterval) {
     next_coalescing_hint_time_ = now + kCoalescingDuration / 4;
-    send_hint(kCoalescingHintMethod);
+    send_notification(kCoalescingHintMethod);
   }
 }
 
@@ -112,6 +118,7 @@ Task<Error> RpcClient::exchange_until_failure(Stream& stream) {
     receiving_call_id_ = 0;
   });
   is_answer_due_ = true;  // The server greets with a keepalive.
+  if (cluster_id_) bind_cluster(*cluster_id_);
   for (PendingCall& call : pending_calls_) send_request(call);
 
   std::vector<Task<Error>> tasks;
@@ -188,7 +195,9 @@ void RpcClient::fail_calls(const Error& error) {
 
 RpcClient& RpcClientPool::get_client(const std::string& address) {
   std::unique_ptr<RpcClient>& client = clients_[address];
-  if (!client) client = std::make_unique<RpcClient>(network_, address, link_);
+  if (client) return *client;
+  client = std::make_unique<RpcClient>(network_, address, link_);
+  if (cluster_id_) client->bind_cluster(*cluster_id_);
   return *client;
 }
 

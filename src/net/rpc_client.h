@@ -37,6 +37,10 @@ class RpcClient {
   Task<Result<Frame>> exchange_frames(uint16_t method, Encoder request,
                                       std::span<std::byte> destination = {});
 
+  /// Makes a server of another cluster refuse all later calls, also after a reconnection. Disk and
+  /// volume ids are unique only within a cluster, and another one can take over the address.
+  void bind_cluster(Uuid cluster_id);
+
   const std::string& get_address() const { return address_; }
   /// True from a failure of the connection until the server answers again.
   bool is_down() const { return down_since_.has_value(); }
@@ -73,12 +77,14 @@ class RpcClient {
   Buffer allocate_payload(uint64_t call_id, size_t size);
   void send_request(PendingCall& call);
   void send_hint_if_due();
+  void send_notification(uint16_t method, Encoder message = {});
   void fail_calls(const Error& error);
 
   Network& network_;
   std::string address_;
   std::shared_ptr<LinkMonitor> link_;
   LinkMonitor::Peer& peer_;
+  std::optional<Uuid> cluster_id_;
   /// Set while a connection is established.
   StreamReader* reader_ = nullptr;
   StreamWriter* writer_ = nullptr;
@@ -108,10 +114,14 @@ class RpcClientPool {
 
   RpcClient& get_client(const std::string& address);
   LinkMonitor& get_link() { return *link_; }
+  /// Applies RpcClient::bind_cluster to the clients that the pool creates from now on.
+  void bind_new_clients(Uuid cluster_id) { cluster_id_ = cluster_id; }
+  const std::optional<Uuid>& get_cluster_id() const { return cluster_id_; }
 
  private:
   Network& network_;
   std::shared_ptr<LinkMonitor> link_ = std::make_shared<LinkMonitor>();
+  std::optional<Uuid> cluster_id_;
   boost::unordered_flat_map<std::string, std::unique_ptr<RpcClient>> clients_;
 };
 

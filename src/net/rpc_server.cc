@@ -58,6 +58,7 @@ struct RpcServer::Connection : RpcPeer {
   std::unique_ptr<Stream> stream;
   StreamReader reader;
   StreamWriter writer;
+  std::optional<Uuid> cluster_id;
   size_t active_requests = 0;
   size_t active_bytes = 0;
   size_t low_priority_count = 0;
@@ -99,6 +100,13 @@ Task<void> RpcServer::serve_connection(std::shared_ptr<Connection> connection) {
       frame = make_error(ErrorCode::invalid_argument, "malformed frame: kind={} is not a request",
                          std::to_underlying(frame->kind));
     }
+    if (frame && frame->method == kBindClusterMethod) {
+      if (const Result<Uuid> cluster_id = decode_value<Uuid>(frame->body)) {
+        connection->cluster_id = *cluster_id;
+        continue;
+      }
+      frame = make_error(ErrorCode::invalid_argument, "malformed frame: invalid cluster id");
+    }
     if (!frame) {
       if (frame.error().code == ErrorCode::unavailable) co_return;
       log_message(LogLevel::warning, "closing connection: cause={}", frame.error().message);
@@ -128,13 +136,32 @@ Task<void> RpcServer::serve_connection(std::shared_ptr<Connection> connection) {
 
 Task<void> RpcServer::serve_request(std::shared_ptr<Connection> connection, Frame frame) {
   const size_t size = frame.body.size() + frame.payload.size();
-  Result<Encoder> response = co_await dispatch_request(frame, connection);
+  Result<Encoder> response;
+  if (const Result<void> match = check_cluster(*connection)) {
+    response = co_await dispatch_request(frame, connection);
+  } else {
+    response = std::unexpected(match.error());
+  }
   connection->send_frame(response ? FrameKind::response : FrameKind::error, frame.method,
                          frame.call_id,
                          response ? std::move(*response) : encode_message(response.error()));
   --connection->active_requests;
   connection->active_bytes -= size;
   connection->request_completed.notify_all();
+}
+
+Result<void> RpcServer::check_cluster(const Connection& connection) const {
+  if (!connection.cluster_id || !get_cluster_id_) return {};
+  const Uuid own_id = get_cluster_id_();
+  if (own_id == *connection.cluster_id) return {};
+  if (own_id == Uuid{}) {
+    return make_error(ErrorCode::unavailable, "the server has not loaded the map; is etcd up?");
+  }
+  // The error is transient, because controllers have a new id until a lost map is restored.
+  return make_error(ErrorCode::unavailable,
+                    "the server belongs to cluster_id={}, not to {}; restart the client if the "
+                    "cluster was replaced",
+                    own_id, *connection.cluster_id);
 }
 
 Task<Result<Encoder>> RpcServer::dispatch_request(Frame& frame, const Peer& peer) {

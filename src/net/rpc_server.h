@@ -63,6 +63,10 @@ class RpcServer {
   using Authorizer = std::function<Result<void>(const RpcPeer& peer, uint16_t method)>;
   void set_authorizer(Authorizer authorizer) { authorizer_ = std::move(authorizer); }
 
+  /// `source` returns the server's cluster id, or the zero Uuid while that is unknown. Requests of
+  /// a connection that is bound to another id fail with ErrorCode::unavailable.
+  void set_cluster_source(std::function<Uuid()> source) { get_cluster_id_ = std::move(source); }
+
   /// Connections take turns to start requests of this type, a few in each scheduler round, and are
   /// not read while they wait. However many arrive, they hardly delay the other connections.
   template <typename Request>
@@ -81,10 +85,12 @@ class RpcServer {
   Task<void> accept_connections(std::unique_ptr<Listener> listener);
   Task<void> serve_connection(std::shared_ptr<Connection> connection);
   Task<void> serve_request(std::shared_ptr<Connection> connection, Frame frame);
+  Result<void> check_cluster(const Connection& connection) const;
 
   boost::unordered_flat_map<uint16_t, FrameHandler> handlers_;
   FrameHandler default_handler_;
   Authorizer authorizer_;
+  std::function<Uuid()> get_cluster_id_;
   boost::unordered_flat_set<uint16_t> low_priority_methods_;
   Semaphore turns_{8};
   TaskScope tasks_;

@@ -32,6 +32,8 @@ class ShardInstance {
     const auto known =
         EVAC_CO_TRY(co_await call_until_answered(GetClusterRequest{options_.server}));
     shard_.cluster = known.cluster;
+    // The connections to the controllers stay unbound, since heartbeats carry the id themselves.
+    shard_.connections.bind_new_clients(known.cluster.id);
 
     std::vector<Task<OpenedDisk>> openings;
     for (const DiskSpecification& specification : list_own_disks(known.disks)) {

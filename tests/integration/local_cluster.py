@@ -133,7 +133,7 @@ class LocalCluster:
 
     def start_all(self, **options: object) -> None:
         """Runs `cluster up`; the option `disk_size` becomes the flag `--disk-size`."""
-        if self._handles:
+        if self._handles and self.directory.exists():
             self._inspect_processes()
         flags = [f"--{name.replace('_', '-')}={value}" for name, value in options.items()]
         self.run("cluster", "up", "--cluster", self.directory, *flags)

@@ -7,7 +7,7 @@ namespace {
 class MapRecoveryTest : public ScriptedClusterTest {
  protected:
   /// Deletes every key while the controllers are stopped, and restores `backup`.
-  Task<Result<void>> lose_and_restore_map(VolumeClient& client, MapBackup backup) {
+  Task<Result<void>> lose_and_restore_map(MapBackup backup) {
     for (Machine& controller : cluster.get_controllers()) controller.stop_process(StopKind::kill);
     co_await sleep_for(1s);
     const std::unique_ptr<MapStore> store = database.create_store("client");
@@ -20,13 +20,16 @@ class MapRecoveryTest : public ScriptedClusterTest {
     is_map_observed = true;
     for (Machine& controller : cluster.get_controllers()) controller.start_process();
     co_await sleep_for(kStartTime);
-    EVAC_CO_TRY(co_await client.get_controllers().call(RestoreMapRequest{std::move(backup)}));
+    // Like `evac map restore`, these connections are bound to no cluster.
+    RpcClientPool connections(*client_network);
+    ControllerClient controllers(connections, cluster.get_controller_addresses());
+    EVAC_CO_TRY(co_await controllers.call(RestoreMapRequest{std::move(backup)}));
     co_await sleep_for(kStartTime);
     co_return {};
   }
 
   Task<Result<void>> recover_map(VolumeClient& client, MapBackup backup) {
-    EVAC_CO_TRY(co_await lose_and_restore_map(client, std::move(backup)));
+    EVAC_CO_TRY(co_await lose_and_restore_map(std::move(backup)));
     EVAC_CO_TRY(co_await client.get_controllers().call(ReconcileMapRequest{}));
     co_await sleep_for(kStartTime);
     co_return {};
@@ -77,7 +80,7 @@ TEST_F(MapRecoveryTest, WaitsForSoleCopyWhoseServerCrashesAfterReconciliation) {
     const ReplicaSet disks = map.find_entry({id, 0})->current;
     get_server(disks[0]).stop_process(StopKind::power_loss);
     get_server(disks[1]).stop_process(StopKind::power_loss);
-    EVAC_CO_TRY(co_await lose_and_restore_map(client, backup));
+    EVAC_CO_TRY(co_await lose_and_restore_map(backup));
     EVAC_CO_TRY(co_await controllers.call(
         ChangeDisksRequest{DiskAction::mark_failed, {disks[0], disks[1]}}));
     EVAC_CO_TRY(co_await controllers.call(ReconcileMapRequest{}));
@@ -106,7 +109,7 @@ TEST_F(MapRecoveryTest, ReconcilesWithoutUnrecordedDisksOnlyIfForced) {
       }
       backup.disks.pop_back();
     }
-    EVAC_CO_TRY(co_await lose_and_restore_map(client, backup));
+    EVAC_CO_TRY(co_await lose_and_restore_map(backup));
 
     const auto refusal = co_await controllers.call(ReconcileMapRequest{});
     EXPECT_TRUE(!refusal && refusal.error().message.contains("added after the backup"));
@@ -123,7 +126,7 @@ TEST_F(MapRecoveryTest, RecordsNoDrainedEventBeforeReconciliation) {
     ControllerClient& controllers = client.get_controllers();
     MapBackup backup = EVAC_CO_TRY(co_await controllers.call(BackupMapRequest{}));
     backup.disks[0].drain_cause = DrainCause::operator_order;
-    EVAC_CO_TRY(co_await lose_and_restore_map(client, backup));
+    EVAC_CO_TRY(co_await lose_and_restore_map(backup));
     const auto list = EVAC_CO_TRY(co_await controllers.call(ListDisksRequest{}));
     EXPECT_FALSE(list.disks[0].record.is_drain_recorded);
     co_return {};
@@ -141,7 +144,7 @@ TEST_F(MapRecoveryTest, RefusesUnknownDiskThatAppearsAfterEntriesWereRebuilt) {
     backup.disks.pop_back();
     Machine& late_server = get_server(late_disk.id);
     late_server.stop_process(StopKind::kill);
-    EVAC_CO_TRY(co_await lose_and_restore_map(client, backup));
+    EVAC_CO_TRY(co_await lose_and_restore_map(backup));
 
     {
       // Its sender disconnects, which interrupts the reconciliation before its last commit.

@@ -56,6 +56,7 @@ class ScriptedClusterTest : public ScriptedTest {
   void run_client(const std::function<Task<Result<void>>(VolumeClient&)>& script) {
     run_script([&](Network& network) -> Task<Result<void>> {
       co_await sleep_for(kStartTime);
+      client_network = &network;
       VolumeClient client(network, {.controllers = cluster.get_controller_addresses()});
       co_return co_await script(client);
     });
@@ -76,6 +77,8 @@ class ScriptedClusterTest : public ScriptedTest {
   MapState map;
   bool is_map_observed = true;
   SimulatedCluster cluster;
+  /// Valid while run_client runs.
+  Network* client_network = nullptr;
 };
 
 }  // namespace evac::simulation
