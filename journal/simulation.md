@@ -136,3 +136,15 @@ Seeds 600,001 to 614,000 passed on `f43b348`, without an undone write. The bug
 
 Seeds 1 to 102,000 passed on `2ae2698`, without an undone write: 132 million requests, 2.02 million
 cutovers, 16,031 CPU seconds.
+
+## A removed disk as a target
+
+One more frame at the start of each connection changed every schedule, and seed 750 then failed. A
+repair chose a drained, flagged disk as its target in the millisecond in which an operator removed it.
+Each transaction guarded only its own keys, so both committed. Two further disks then died, a retained
+set had no survivor, and the extent stayed blocked although one disk held all its data.
+
+A transition to a flagged or lost disk now rewrites that disk's record, so only one of the two
+transactions commits. Guarding every target would double the conditions of a storm's transactions. A
+controller whose map predates both the flag and the removal can therefore still choose the disk,
+which costs what the failure of a target does.

@@ -3,10 +3,25 @@
 namespace evac {
 namespace {
 
-constexpr size_t kMaximumPages = Transaction::kMaximumSize - 1;
+/// Leaves room for the totals, and for the disk records of the last change.
+constexpr size_t kMaximumPages = Transaction::kMaximumSize - 1 - kReplicaCount;
 /// These lanes commit whatever is queued. The others wait for a full batch, because etcd's cost for
 /// each change falls with the size of a transaction.
 constexpr size_t kEagerLaneCount = 3;
+
+/// Returns the disks that `entry` adds to `stored` and that `evac disk remove` can remove, or has.
+std::vector<const DiskRecord*> list_removable_targets(const MapState& state,
+                                                      const ExtentEntry& stored,
+                                                      const ExtentEntry& entry) {
+  std::vector<const DiskRecord*> records;
+  for (const DiskId disk : entry.get_write_set()) {
+    const DiskRecord* record = stored.has_member(disk) ? nullptr : state.find_disk(disk);
+    if (record != nullptr && (record->is_flagged() || record->is_lost())) records.push_back(record);
+  }
+  return records;
+}
+
+bool is_removed(const DiskRecord* record) { return record->presence == DiskPresence::removed; }
 
 }  // namespace
 
@@ -27,7 +42,9 @@ bool EntryCommitter::complete_if_decided(Request& request) const {
   const Change& change = request.change;
   const ExtentEntry* stored = cache_.get_state().find_entry(change.extent);
   if (stored != nullptr &&
-      std::to_underlying(stored->epoch) + 1 == std::to_underlying(change.entry.epoch)) {
+      std::to_underlying(stored->epoch) + 1 == std::to_underlying(change.entry.epoch) &&
+      std::ranges::none_of(list_removable_targets(cache_.get_state(), *stored, change.entry),
+                           is_removed)) {
     return false;
   }
   request.result = stored != nullptr && *stored == change.entry
@@ -45,7 +62,8 @@ Transaction EntryCommitter::build_transaction(size_t lane_index, RequestQueue& q
       stored_totals != state.get_totals().end() ? stored_totals->second : MoveTotals();
   bool has_cutover = false;
   std::map<ExtentId, ExtentPage> pages;
-  for (; !queue.empty() && pages.size() < kMaximumPages; queue.pop_front()) {
+  std::map<DiskId, const DiskRecord*> targets;
+  for (; !queue.empty() && pages.size() + targets.size() < kMaximumPages; queue.pop_front()) {
     const std::shared_ptr<Request>& request = queue.front();
     const Change& change = request->change;
     // A caller that was cancelled has dropped its reference.
@@ -64,6 +82,9 @@ Transaction EntryCommitter::build_transaction(size_t lane_index, RequestQueue& q
                              .first->second[change.extent.index % kEntriesPerPage];
     if (entry.epoch != stored.epoch) continue;  // An earlier request of this batch has won.
     entry = change.entry;
+    for (const DiskRecord* record : list_removable_targets(state, stored, entry)) {
+      targets[record->id] = record;
+    }
     if (entry.is_moving() || entry.current == stored.current) continue;
     has_cutover = true;
     ++totals.cutover_count;
@@ -73,6 +94,10 @@ Transaction EntryCommitter::build_transaction(size_t lane_index, RequestQueue& q
   Transaction transaction;
   for (const auto& [start, page] : pages) {
     add_guarded_change(transaction, state, encode_record(make_page_key(start), page));
+  }
+  // Rewriting the record makes this transaction and a concurrent removal of the disk conflict.
+  for (const auto& [disk, record] : targets) {
+    add_guarded_change(transaction, state, encode_record(make_disk_key(disk), *record));
   }
   if (has_cutover) add_guarded_change(transaction, state, encode_record(totals_key, totals));
   return transaction;

@@ -2,8 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "simulation/environment/machine.h"
-#include "simulation/environment/map_database.h"
+#include "simulation/scripted_cluster.h"
 
 namespace evac::simulation {
 namespace {
@@ -70,6 +69,43 @@ TEST(EntryCommitterTest, CountsEveryCutoverOnceWhenAllLanesShareTheirPages) {
   EXPECT_EQ(map.get_disk_extents(DiskId{4}).size(), 2 * kPageCount);
   EXPECT_GT(map.get_totals().size(), 10U);
 }
+
+/// The parameter is the head start of the removal; a negative one lets the transition start first.
+class DiskRemovalRaceTest : public ScriptedTest, public testing::WithParamInterface<Duration> {};
+
+TEST_P(DiskRemovalRaceTest, EitherRemovesTheFlaggedDiskOrMakesItATarget) {
+  MapDatabase database(simulator, fabric);
+  run_script([&](Network& /*network*/) -> Task<Result<void>> {
+    const std::unique_ptr<MapStore> store = database.create_store("client");
+    MapCache cache(*store, Revision::none);
+    EntryCommitter committer(cache);
+    TaskScope follower;
+    follower.spawn(follow_map(cache));
+    EVAC_CO_TRY(co_await create_pages(cache, *store));
+    DiskRecord disk{.id = kTarget.back(), .drain_cause = DrainCause::operator_order};
+    EVAC_CO_TRY(co_await cache.commit({.changes = {encode_record(make_disk_key(disk.id), disk)}}));
+
+    disk.presence = DiskPresence::removed;
+    Transaction removal;
+    add_guarded_change(removal, cache.get_state(), encode_record(make_disk_key(disk.id), disk));
+    bool is_removed = false;
+    const auto remove_disk = [&]() -> Task<void> {
+      co_await sleep_for(-GetParam());
+      is_removed = (co_await cache.commit(removal)).has_value();
+    };
+    TaskScope remover;
+    remover.spawn(remove_disk());
+    co_await sleep_for(GetParam());
+    const Result<void> transition = co_await committer.commit(
+        {{kVolume, 0}, ExtentEntry{Epoch::first, kDisks}.start_transition(kTarget)}, true);
+    co_await remover.join();
+    EXPECT_NE(is_removed, transition.has_value());
+    EXPECT_EQ(is_removed, cache.get_state().get_disk_extents(disk.id).empty());
+    co_return {};
+  });
+}
+
+INSTANTIATE_TEST_SUITE_P(HeadStarts, DiskRemovalRaceTest, testing::Values(-1s, 0s, 1s));
 
 }  // namespace
 }  // namespace evac::simulation
