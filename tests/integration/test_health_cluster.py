@@ -55,8 +55,13 @@ def test_failing_batch_raises_the_risk_of_its_other_disks_without_draining_them(
         batches[disk["firmware"]].append(disk["id"])
     batch = max(batches.values(), key=len)
     cluster.run("sim", "degrade", *batch[:3])
-    wait_until(lambda: cluster.get_disk(batch[3])["risk"] > 0.3, "a raised risk")
-    for disk in cluster.list_disks():
+
+    def list_reassessed_disks():
+        disks = {disk["id"]: disk for disk in cluster.list_disks()}
+        return list(disks.values()) if disks[batch[3]]["risk"] > 0.3 else []
+
+    # Each controller reassesses the batches on its own timer, so all checks use one answer.
+    for disk in wait_until(list_reassessed_disks, "a raised risk"):
         if disk["id"] not in batch[:3]:
             assert disk["state"] == "active"
             assert (disk["risk"] > 0.3) == (disk["id"] in batch), disk
