@@ -144,7 +144,17 @@ repair chose a drained, flagged disk as its target in the millisecond in which a
 Each transaction guarded only its own keys, so both committed. Two further disks then died, a retained
 set had no survivor, and the extent stayed blocked although one disk held all its data.
 
-A transition to a flagged or lost disk now rewrites that disk's record, so only one of the two
+A transition to a flagged or lost disk then rewrote that disk's record, so only one of the two
 transactions commits. Guarding every target would double the conditions of a storm's transactions. A
 controller whose map predates both the flag and the removal can therefore still choose the disk,
 which costs what the failure of a target does.
+
+A review found that these rewrites starve the record's other writers, such as the supervisor, which
+commits the changes of all disks in one attempt per tick. Now only the record of an empty disk is
+rewritten. Otherwise the transition has a condition on the page of one of the disk's extents, which
+rules out a removal. Simulated, with 64 concurrent repairs to one flagged disk and commits of 0.18 ms:
+
+| Guard | Failed updates of the record | Slowest urgent commit |
+|---|---|---|
+| Rewrite the record in every transaction | 66 of 74 | 9.2 ms |
+| Rewrite it only while the disk is empty | 0 of 53 | 0.3 ms |

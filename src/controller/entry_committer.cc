@@ -3,7 +3,7 @@
 namespace evac {
 namespace {
 
-/// Leaves room for the totals, and for the disk records of the last change.
+/// Leaves room for the totals, and for the removal guards of the last change.
 constexpr size_t kMaximumPages = Transaction::kMaximumSize - 1 - kReplicaCount;
 /// These lanes commit whatever is queued. The others wait for a full batch, because etcd's cost for
 /// each change falls with the size of a transaction.
@@ -22,6 +22,19 @@ std::vector<const DiskRecord*> list_removable_targets(const MapState& state,
 }
 
 bool is_removed(const DiskRecord* record) { return record->presence == DiskPresence::removed; }
+
+/// Makes `transaction` and a concurrent removal of the disk exclude each other. A disk with an
+/// extent cannot be removed, so a condition on that extent's page suffices. Only the record of an
+/// empty disk is rewritten, because constant rewrites would starve the record's other writers.
+void guard_against_removal(Transaction& transaction, const MapState& state,
+                           const DiskRecord& record) {
+  const ExtentSet& extents = state.get_disk_extents(record.id);
+  if (extents.empty()) {
+    add_guarded_change(transaction, state, encode_record(make_disk_key(record.id), record));
+  } else {
+    transaction.conditions.push_back(state.make_condition(make_page_key(*extents.begin())));
+  }
+}
 
 }  // namespace
 
@@ -95,10 +108,7 @@ Transaction EntryCommitter::build_transaction(size_t lane_index, RequestQueue& q
   for (const auto& [start, page] : pages) {
     add_guarded_change(transaction, state, encode_record(make_page_key(start), page));
   }
-  // Rewriting the record makes this transaction and a concurrent removal of the disk conflict.
-  for (const auto& [disk, record] : targets) {
-    add_guarded_change(transaction, state, encode_record(make_disk_key(disk), *record));
-  }
+  for (const auto& [disk, record] : targets) guard_against_removal(transaction, state, *record);
   if (has_cutover) add_guarded_change(transaction, state, encode_record(totals_key, totals));
   return transaction;
 }

@@ -70,24 +70,73 @@ TEST(EntryCommitterTest, CountsEveryCutoverOnceWhenAllLanesShareTheirPages) {
   EXPECT_GT(map.get_totals().size(), 10U);
 }
 
-/// The parameter is the head start of the removal; a negative one lets the transition start first.
-class DiskRemovalRaceTest : public ScriptedTest, public testing::WithParamInterface<Duration> {};
+class FlaggedTargetTest : public ScriptedTest {
+ protected:
+  /// Runs `script` on a map in which `disk` is flagged and has no extent.
+  void run_committer(const std::function<Task<Result<void>>(MapCache&, EntryCommitter&)>& script) {
+    run_script([&](Network& /*network*/) -> Task<Result<void>> {
+      const std::unique_ptr<MapStore> store = database.create_store("client");
+      MapCache cache(*store, Revision::none);
+      EntryCommitter committer(cache);
+      TaskScope follower;
+      follower.spawn(follow_map(cache));
+      EVAC_CO_TRY(co_await create_pages(cache, *store));
+      EVAC_CO_TRY(co_await cache.commit({.changes = {encode_record(disk_key, disk)}}));
+      co_return co_await script(cache, committer);
+    });
+  }
+
+  MapDatabase database{simulator, fabric};
+  DiskRecord disk{.id = kTarget.back(), .drain_cause = DrainCause::operator_order};
+  const std::string disk_key = make_disk_key(disk.id);
+  const ExtentEntry moving_entry = ExtentEntry{Epoch::first, kDisks}.start_transition(kTarget);
+};
+
+TEST_F(FlaggedTargetTest, DoesNotConflictWithRecordUpdateWhenTheDiskHasAnExtent) {
+  run_committer([&](MapCache& cache, EntryCommitter& committer) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await committer.commit({{kVolume, 0}, moving_entry}));
+    disk.presence = DiskPresence::offline;
+    Transaction update;
+    add_guarded_change(update, cache.get_state(), encode_record(disk_key, disk));
+    EVAC_CO_TRY(co_await committer.commit({{kVolume, kEntriesPerPage}, moving_entry}));
+    EVAC_CO_TRY(co_await cache.commit(update));
+    co_return {};
+  });
+}
+
+TEST_F(FlaggedTargetTest, RefusesTransitionWhenStaleMapShowsAnExtentOnTheRemovedDisk) {
+  run_committer([&](MapCache& cache, EntryCommitter& committer) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await committer.commit({{kVolume, 0}, moving_entry}));
+    const std::unique_ptr<MapStore> store = database.create_store("client");
+    MapCache stale_cache(*store, Revision::none);
+    EntryCommitter stale_committer(stale_cache);
+    {
+      TaskScope follower;
+      follower.spawn(follow_map(stale_cache));
+      EVAC_CO_TRY(co_await stale_cache.catch_up());
+    }
+    disk.presence = DiskPresence::removed;
+    EVAC_CO_TRY(co_await cache.commit(
+        {.changes = {{make_page_key({kVolume, 0})}, encode_record(disk_key, disk)}}));
+
+    const Result<void> transition =
+        co_await stale_committer.commit({{kVolume, kEntriesPerPage}, moving_entry});
+    EXPECT_FALSE(transition);
+    EVAC_CO_TRY(co_await cache.catch_up());
+    EXPECT_TRUE(cache.get_state().get_disk_extents(disk.id).empty());
+    co_return {};
+  });
+}
+
+/// The parameter is the delay of the transition; a negative one delays the removal.
+class DiskRemovalRaceTest : public FlaggedTargetTest,
+                            public testing::WithParamInterface<Duration> {};
 
 TEST_P(DiskRemovalRaceTest, EitherRemovesTheFlaggedDiskOrMakesItATarget) {
-  MapDatabase database(simulator, fabric);
-  run_script([&](Network& /*network*/) -> Task<Result<void>> {
-    const std::unique_ptr<MapStore> store = database.create_store("client");
-    MapCache cache(*store, Revision::none);
-    EntryCommitter committer(cache);
-    TaskScope follower;
-    follower.spawn(follow_map(cache));
-    EVAC_CO_TRY(co_await create_pages(cache, *store));
-    DiskRecord disk{.id = kTarget.back(), .drain_cause = DrainCause::operator_order};
-    EVAC_CO_TRY(co_await cache.commit({.changes = {encode_record(make_disk_key(disk.id), disk)}}));
-
+  run_committer([&](MapCache& cache, EntryCommitter& committer) -> Task<Result<void>> {
     disk.presence = DiskPresence::removed;
     Transaction removal;
-    add_guarded_change(removal, cache.get_state(), encode_record(make_disk_key(disk.id), disk));
+    add_guarded_change(removal, cache.get_state(), encode_record(disk_key, disk));
     bool is_removed = false;
     const auto remove_disk = [&]() -> Task<void> {
       co_await sleep_for(-GetParam());
@@ -96,8 +145,7 @@ TEST_P(DiskRemovalRaceTest, EitherRemovesTheFlaggedDiskOrMakesItATarget) {
     TaskScope remover;
     remover.spawn(remove_disk());
     co_await sleep_for(GetParam());
-    const Result<void> transition = co_await committer.commit(
-        {{kVolume, 0}, ExtentEntry{Epoch::first, kDisks}.start_transition(kTarget)}, true);
+    const Result<void> transition = co_await committer.commit({{kVolume, 0}, moving_entry}, true);
     co_await remover.join();
     EXPECT_NE(is_removed, transition.has_value());
     EXPECT_EQ(is_removed, cache.get_state().get_disk_extents(disk.id).empty());
@@ -105,7 +153,7 @@ TEST_P(DiskRemovalRaceTest, EitherRemovesTheFlaggedDiskOrMakesItATarget) {
   });
 }
 
-INSTANTIATE_TEST_SUITE_P(HeadStarts, DiskRemovalRaceTest, testing::Values(-1s, 0s, 1s));
+INSTANTIATE_TEST_SUITE_P(Delays, DiskRemovalRaceTest, testing::Values(-1s, 0s, 1s));
 
 }  // namespace
 }  // namespace evac::simulation
