@@ -158,3 +158,7 @@ rules out a removal. Simulated, with 64 concurrent repairs to one flagged disk a
 |---|---|---|
 | Rewrite the record in every transaction | 66 of 74 | 9.2 ms |
 | Rewrite it only while the disk is empty | 0 of 53 | 0.3 ms |
+
+Of the next 33,000 seeds, 29085 failed for a flaw of the scenario. A swap left one of three servers
+with only a removed disk. The cluster rightly reported blocked extents, but the simulated operator added
+disks only to servers that some record names. It now also adds them to others; no check changed.

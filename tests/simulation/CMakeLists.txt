@@ -17,12 +17,6 @@ file(GLOB test_sources CONFIGURE_DEPENDS *_test.cc)
 add_executable(simulation_test EXCLUDE_FROM_ALL ${test_sources})
 target_link_libraries(simulation_test evac_scenario GTest::gmock GTest::gtest_main)
 
-# A seed takes about ten times as long under a sanitizer.
-if(EVAC_SANITIZERS)
-  set(seed_count 150)
-else()
-  set(seed_count 1000)
-endif()
 add_test(NAME simulation_harness COMMAND simulation_test)
-add_test(NAME simulation_seeds COMMAND simulate --count ${seed_count})
+add_test(NAME simulation_seeds COMMAND simulate --count 1000)
 add_test(NAME simulation_determinism COMMAND simulate --count 10 --check-determinism)

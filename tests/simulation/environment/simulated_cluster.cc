@@ -14,6 +14,10 @@ std::string get_disk_path(size_t index) { return fmt::format("/dev/disk{}", inde
 
 }  // namespace
 
+std::string SimulatedCluster::get_shard_address(std::string_view host, uint32_t shard_index) {
+  return fmt::format("{}:{}", host, kFirstPort + shard_index);
+}
+
 SimulatedCluster::SimulatedCluster(Simulator& simulator, NetworkFabric& fabric,
                                    MapDatabase& database, const ClusterLayout& layout,
                                    StoreWrapper wrap_store)
@@ -68,7 +72,7 @@ Task<void> SimulatedCluster::run_server_process(Network& network, size_t index) 
   const StoreOpener opener = std::bind_front(&SimulatedCluster::open_store, this, index);
   TaskScope shards;
   for (; options.shard_index < options.shard_count; ++options.shard_index) {
-    options.listen_address = fmt::format("{}:{}", options.server, kFirstPort + options.shard_index);
+    options.listen_address = get_shard_address(options.server, options.shard_index);
     options.advertised_address = options.listen_address;
     shards.spawn(report_fatal_error(run_storage_shard(network, opener, options)));
   }

@@ -46,6 +46,7 @@ class SimulatedCluster {
                    const ClusterLayout& layout, StoreWrapper wrap_store = {});
 
   const std::vector<std::string>& get_controller_addresses() const { return controller_addresses_; }
+  static std::string get_shard_address(std::string_view host, uint32_t shard_index);
   std::deque<Machine>& get_controllers() { return controllers_; }
   std::deque<Machine>& get_servers() { return servers_; }
   std::deque<DiskSlot>& get_slots() { return slots_; }

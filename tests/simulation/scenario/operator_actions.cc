@@ -99,7 +99,11 @@ Task<void> OperatorActions::restore_cluster_health() {
   for (const AddedDisk& disk : std::vector(unconfirmed_disks_)) co_await send_addition(disk);
   if (usable_racks.size() >= kReplicaCount) co_return;
   const DiskId id = draw_disk([&](const auto& disk) { return !usable_racks.contains(disk.rack); });
-  if (id == DiskId::none) co_return;
+  if (id == DiskId::none) {
+    // No record names a server whose only disk was swapped for a removed one.
+    const Machine& server = simulator_.draw_element(testbed_.cluster.get_servers());
+    co_return co_await add_disk(SimulatedCluster::get_shard_address(server.get_host(), 0));
+  }
   const DiskRecord& disk = testbed_.map.get_disks().at(id);
   co_await (disk.is_lost() || simulator_.get_random().draw_bool(0.3)
                 ? add_disk(disk.address)
