@@ -67,7 +67,7 @@ storage server, and two partitions of the leader's machine (1,079 and 860 ms). B
 read took 125 ms and a write 237 ms.
 
 The cold start at 300 IOPS no longer reached `io_timeout`. Writes resumed 2 s and reads 5 s after
-the restart, and the backlog took until 20 s after it.
+the restart, and the backlog took until 20 s after it. The longest request took 22 s.
 
 ## Causes of the missed bounds
 
@@ -158,11 +158,36 @@ faults (671,836 operations). No check failed, and no phase was repeated.
 | Map recovery | All three directories erased, with a backup from 36 s earlier | Held; requests waited for up to 4.7 s, and the writers were fenced as documented. |
 | A saturated client has no replica replaced | Nine runs without drains; one at 100 Mbit/s in the storm, with requests of up to 2.4 s | Held |
 
+No fault exceeded its bound. A UDP round trip took up to 116 ms.
+
+| Fault | Count | Write bound (ms) | Longest write of each (ms) | Longest read (ms) |
+|---|---|---|---|---|
+| None, 30 s | 1 | | 27 | 26 |
+| None, the first 20 to 30 s of load, with new connections | 2 | | 157, 181 | 174 |
+| Storage server killed | 40 | 150 | 29 to 119 | 76 |
+| That server returns | 40 | | 20 to 205 | 72 |
+| Storage server paused | 3 | 1,000 | 563 to 594 | 50 |
+| Storage machine loses power | 6 | 1,000 | 324 to 662 | 60 |
+| Machine partitioned, both ways or one way | 9 | 1,000 | 326 to 600 | 73 |
+| Only one client and one server partitioned, both ways or one way | 9 | 1,000 | 583 to 718 | 63 |
+| Storage machine partitioned from the controllers' machines | 4 | 1,000 | 58 to 446 | 87 |
+| Machine with the etcd leader and elected controller killed or paused | 6 | 3,000 | 540 to 934 | 63 |
+| That machine loses power or is destroyed | 4 | 3,000 | 595 to 1,182 | 85 |
+| That machine partitioned, both ways or one way | 3 | 3,000 | 716 to 1,132 | 66 |
+| Machine with only the etcd leader loses power | 1 | 3,000 | 1,050 | 57 |
+| Return with old disks, empty disks, or an old or empty etcd directory | 4 | | 45 to 170 | 34 |
+| All of etcd, or all controllers, down for 8 s | 2 | | 22, 51 | 25 |
+| Clocks of two servers and a client jump by an hour | 2 | | 21, 79 | 20 |
+| Corrupt writes, I/O errors, overwritten disk files, a draining disk dies | 4 | | 50 to 65 | 37 |
+| A disk takes 2 s for each I/O | 1 | | 1,222 | 36 |
+| 10% packet loss on one server | 5 | | 159 to 264 | 64 |
+| All servers lose power for 2 or 3 s | 5 | | The outage and 1.5 to 1.8 s | The outage and 1.9 s |
+
 The servers had 8 cores instead of 4 and the load was lower, both chosen before the first fault, so
 the 40 kills within the bound do not explain the earlier 167 and 179 ms. This time, probes on every
 machine logged delays above 15 ms of a timer, a synchronous write and a UDP round trip. Round trips
 reached 79 ms during the kills, but the two slowest kills, 110 and 119 ms, had no probe delay.
-`docs/promises.md` attributes one power loss (1,050 ms) to the etcd leader's machine; that is inferred
+The table attributes one power loss (1,050 ms) to the etcd leader's machine; that is inferred
 from the other members' logs, whose linearizable reads stalled at that moment.
 
 Findings that break no bound:
@@ -188,7 +213,75 @@ Findings that break no bound:
 
 The replacement machine ran a copied binary with reissued credentials, not the package. The first
 three saturated write runs used the default Zipf pattern, whose merged writes completed at about 200
-a second and so did not show the link's capacity; the table has three uniform runs.
+a second and so did not show the link's capacity; three uniform runs completed 80 to 181 writes a
+second, and three others 306 to 400 reads.
+
+## Final check of version 0.1.2
+
+One cluster of commit `fa27aaf` ran nine phases, with the load of the previous check. No phase was
+repeated. Every safety claim held, but stall bounds were missed.
+
+| Claim | Check | Result |
+|---|---|---|
+| Promise 1 | 12 power losses, four of them of all servers; old and empty disks; reads of every block | Held |
+| Promise 2 | Linearizability; 133,050 operations through paused gateways | Held |
+| Promise 3 | 4,081 samples of `min_copies`; three disks died while they drained, with 63 to 98 extents left | Held |
+| Promise 4 | Corrupt writes, read and write errors; 900 pages overwritten in one server's disk files | No wrong byte. That server counted 460 checksum errors; with a scrub period of 5 s, `evac fsck` was clean after 13 s. |
+| Partial writes undo no other write | 721,183 operations with `--partial-blocks` | Held |
+| No safety property depends on a clock; I/O continues without etcd or controllers | As before | Held |
+| An old or empty etcd directory rejoins | One of each, a new machine, and a cold start with one old directory | Held |
+| Another etcd member can fail once a rejoining one has started | The leader or the follower failed as soon as the new member listened | A quorum after 0.8 and 0.1 s for kills, but 20.4 and 20.8 s for pauses |
+| A launcher can be killed at any step | 24 rejoins, with one to three members killed after 0 to 400 ms; a key written just before | Held: a quorum within 2.3 s of the restart, and no lost key. Twice, one member had not answered after 5 s. Once, the joining etcd exited while both peers were down, and was restarted. |
+| Map recovery | All three directories erased, with a backup from 15 s earlier | Held. It fenced 12 recorded writes, and 1,590 of `evac bench`, which does not reconnect. |
+| Coalescing changes no answer | 12 faults under two saturated clients, 2.9 million requests. `/proc/PID/fdinfo` showed servers' descriptors in the coalescing epoll instance before each fault. | Held |
+| A client with a saturated link has no replica replaced | Six runs without drains | Held |
+| Stall bounds | 50 faults, and 11 under saturated clients | Missed |
+
+### The missed bounds
+
+One kill stalled a write for 177 ms, while the UDP probes were quiet. Nine faults had a read of 101
+to 164 ms; in six of them it began within 0.5 s of the fault. **Unconfirmed guess:** the hosts were
+overcommitted. In the first phase, steal time was 9% to 82% of each machine's busy time, and the
+storm alone delayed a read by 143 ms, against 26 ms in the previous check.
+
+To look for a regression, `measure_stalls.py` ran both versions alternately, three times with three
+faults of each kind, on 4 cores of a busy machine. Each version missed a bound in its third run, so
+this shows only that no large regression exists on loopback.
+
+| Longest request of each fault (ms) | 0.1.1 | 0.1.2 |
+|---|---|---|
+| Write, server killed | 28 to 53, and 214 | 31 to 66, and 245 |
+| Read, server silent | 20 to 68 | 25 to 59, and 439 |
+
+A saturated client's reads waited 0.4 to 0.8 s for a silent server, and once 2.7 s. The other
+clients on those machines then saw reads of up to 361 ms, and writes of 109, 157 and 213 ms in the
+kills. To test whether coalescing is the cause, eight more pauses ran with a saturated client of
+each version, which exchanged machines after four:
+
+| Client | Longest read (ms) | Longest write (ms) |
+|---|---|---|
+| 0.1.1, which sends no coalescing hint | 570 | 964 |
+| 0.1.2 | 529 | 691 |
+
+So the reads of 0.5 s are older than coalescing. The stalls above 1 s did not recur, and remain
+unexplained. **Unconfirmed guesses:** attempts to the silent server hold the in-flight permits until
+its timeout; and late answers of other servers looked like congestion, which extends that timeout.
+
+### Findings that break no bound
+
+- A joining etcd 3.4 queries its peers in turn before it starts Raft, and waits 10 s for a silent
+  one's member list. A rehearsal on `eeed331` found the resulting delay, and `docs/etcd.md` now
+  states it.
+- A disk that fails every read counted 70,972 read errors in 5 s, and one that corrupts every write
+  7,026 checksum errors. That is far above the clients' rate, so some retry is apparently not paced.
+- In the rehearsal, `min_copies` was 1 for a second when a server was killed 3 s after another's disk
+  had stopped corrupting writes. `health` had just been `ok`; it counts only the damage found so far.
+  `evac fsck` also found four corrupt copies after 14 s of scrubbing with a period of 5 s, because the
+  scrubber yields to copies. Before the final run, the procedure was changed to repeat `evac fsck`
+  after damage until it is clean, as the integration tests do.
+
+One `etcdctl move-leader` of the procedure timed out, so the killed follower's role is inferred from
+the quorum's return after 0.1 s.
 
 ## The installation guide
 
