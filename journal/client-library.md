@@ -25,3 +25,17 @@ A client with its own thread needs two thread switches per request. In polled mo
 thread runs the event loop, which is what the fio engine uses. Measured with four jobs at queue depth
 16 and 64 KiB: 90,000 operations a second, 44 us of CPU each including fio, and 1,218 context
 switches in 3 s. The threaded mode was not timed.
+
+## Hedging with a deep queue
+
+On separate machines, a client with 256 requests on one extent stalled reads for 0.4 to 0.8 s when a
+replica went silent. `BoundsReadStallsOfADeepQueueOnOneExtent` reproduces it. The first guess, that
+attempts held all permits, was not the cause. Longest read in ms for three kinds of partition, simulated:
+
+| Change | |
+|---|---|
+| None | 354 / 343 / 290 |
+| Reads that waited for one silent disk count once toward the hedge delay, which had grown from 15 to 239 ms | 337 / 334 / 330 |
+| Only: later steps of a read do not wait for the silent disk again | 322 / 268 / 357 |
+| Both | 130 / 154 / 175 |
+| And those steps restart the timer, which had penalized healthy disks; silence for half of the read suffices | 50 / 52 / 51 |

@@ -28,7 +28,7 @@ Task<Result<Block>> ReadAttempt::run(std::span<std::byte> destination) {
   while (!round_.get_pending_disks().empty()) {
     const bool is_overdue = !co_await round_.wait_for_progress(hedge_time);
     if (has_usable_content() && quorum_.is_visible(content_->version)) {
-      selector_.record_read_latency(get_now() - start_time);
+      selector_.record_read_latency(get_now() - start_time, round_.get_pending_disks());
       co_return std::move(*content_);
     }
     if (round_.get_redirect()) break;
@@ -39,11 +39,13 @@ Task<Result<Block>> ReadAttempt::run(std::span<std::byte> destination) {
     if (is_overdue) {
       // A replica that hangs must not keep the read from a newer entry.
       if (get_now() - start_time > std::max<Duration>(5s, 8 * selector_.get_hedge_delay())) break;
-      hedge_time = get_now() + selector_.get_hedge_delay();
-      for (const DiskId disk : round_.get_pending_disks()) selector_.penalize_disk(disk);
+      overdue_ = round_.get_pending_disks();
+      for (const DiskId disk : overdue_) selector_.penalize_disk(disk);
       request_reconnected_versions();
     }
-    continue_attempt(is_overdue);
+    const bool is_stalled = is_overdue || is_waiting_only_for_silent_disks();
+    if (is_stalled) hedge_time = get_now() + selector_.get_hedge_delay();
+    continue_attempt(is_stalled);
   }
   if (quorum_.has_lowest_read_floor() && !has_usable_content() && round_.get_failures().empty() &&
       !round_.get_redirect() && round_.get_pending_disks().empty()) {
@@ -64,6 +66,16 @@ void ReadAttempt::continue_attempt(bool is_overdue) {
   // While no replica has answered, a second copy of the data would only load the client's link.
   const bool is_hedging = is_overdue && has_answer_;
   if (needs_content && (is_hedging || !is_content_pending())) request_other_content();
+}
+
+/// A read of a block that is being rewritten takes several steps, and a silent replica must not
+/// cost a hedge delay at each. Until some data has arrived, the silence can be that of the client's
+/// link.
+bool ReadAttempt::is_waiting_only_for_silent_disks() const {
+  const DiskList& pending = round_.get_pending_disks();
+  return content_ && !pending.empty() && std::ranges::all_of(pending, [&](DiskId disk) {
+           return contains_disk(overdue_, disk) && quorum_.find_answer(disk) == nullptr;
+         });
 }
 
 bool ReadAttempt::is_content_pending() const {

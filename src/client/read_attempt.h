@@ -25,6 +25,7 @@ class ReadAttempt {
 
  private:
   bool has_usable_content() const { return floor_ && content_ && content_->version >= *floor_; }
+  bool is_waiting_only_for_silent_disks() const;
   bool is_content_pending() const;
   void request_block(DiskId disk, bool is_version_only, std::span<std::byte> destination = {});
   void accept_response(DiskId disk, ReadBlockRequest::Response& response);
@@ -47,6 +48,8 @@ class ReadAttempt {
   DiskList content_requested_;
   DiskList content_answered_;
   DiskList reconnected_;
+  /// The disks that were pending when the last hedge delay ended.
+  DiskList overdue_;
   bool has_answer_ = false;
   bool has_written_back_ = false;
   /// The lowest floor seen so far, since every one of them is valid.

@@ -57,7 +57,15 @@ void ReplicaSelector::penalize_disk(DiskId disk) {
   loads_[disk].penalty_end = get_now() + kPenaltyDuration;
 }
 
-void ReplicaSelector::record_read_latency(Duration latency) {
+void ReplicaSelector::record_read_latency(Duration latency, const DiskList& pending_disks) {
+  // Concurrent reads that waited for one silent disk count once. Otherwise each hedge of a deep
+  // queue would multiply the hedge delay.
+  for (const DiskId disk : pending_disks) {
+    Load& load = loads_[disk];
+    if (latency < kMinimumHedgeDelay || load.status_time > get_now() - latency / 2) continue;
+    if (load.outlier_time > get_now() - latency) return;
+    load.outlier_time = get_now();
+  }
   // Outliers are clipped, so that one stall does not delay the next hedges.
   mean_read_latency_ += (std::min(latency, get_hedge_delay()) - mean_read_latency_) / 32;
 }

@@ -24,7 +24,8 @@ class ReplicaSelector {
   /// Avoids for a while a disk that failed or was overtaken by a hedged request.
   void penalize_disk(DiskId disk);
 
-  void record_read_latency(Duration latency);
+  /// `pending_disks` had not answered when the read completed.
+  void record_read_latency(Duration latency, const DiskList& pending_disks);
   /// How long a read waits before it also asks another replica.
   Duration get_hedge_delay() const;
 
@@ -35,6 +36,8 @@ class ReplicaSelector {
     bool is_flagged = false;
     bool is_slow = false;
     TimePoint status_time;
+    /// When a read that had waited for this disk in vain last counted toward the mean.
+    TimePoint outlier_time;
     TimePoint penalty_end;
   };
 

@@ -42,11 +42,16 @@ class ClientStallTest : public ScriptedClusterTest {
   }
 
   Task<void> run_request(Volume& volume, bool is_write) {
-    const TimePoint start_time = get_now();
     // Consecutive blocks, because queued writes to one block would merge.
     const uint64_t offset = request_count_++ * 5 % kBlockCount * kBlockSize;
-    const bool is_success = is_write ? (co_await volume.write(offset, block_)).has_value()
-                                     : (co_await volume.read(offset, kBlockSize)).has_value();
+    return run_request(volume, is_write, offset, kBlockSize);
+  }
+
+  Task<void> run_request(Volume& volume, bool is_write, uint64_t offset, size_t size) {
+    const TimePoint start_time = get_now();
+    const bool is_success = is_write
+                                ? (co_await volume.write(offset, block_.slice(0, size))).has_value()
+                                : (co_await volume.read(offset, size)).has_value();
     Outcome& outcome = is_write ? writes : reads;
     ++(is_success ? outcome.completed_count : outcome.failed_count);
     outcome.longest_latency = std::max(outcome.longest_latency, get_now() - start_time);
@@ -160,6 +165,31 @@ TEST_P(ClientPartitionTest, BoundsStallsWhenOneServerAfterAnotherIsUnreachable) 
   run_partitions(partitions);
   EXPECT_GT(count_changed_extents(), 0);
   EXPECT_LT(writes.longest_latency, 750ms);
+  EXPECT_LT(reads.longest_latency, 100ms);
+}
+
+TEST_P(ClientPartitionTest, BoundsReadStallsOfADeepQueueOnOneExtent) {
+  static constexpr size_t kQueueDepth = 256;
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    const std::shared_ptr<Volume> volume = EVAC_CO_TRY(co_await open_filled_volume(client, "a"));
+    const auto repeat_requests = [&]() -> Task<void> {
+      while (true) {
+        const uint64_t offset = get_random().draw_below(kExtentSize / kPageSize) * kPageSize;
+        co_await run_request(*volume, get_random().draw_bool(0.01), offset, kPageSize);
+      }
+    };
+    TaskScope loads;
+    for (size_t index = 0; index < kQueueDepth; ++index) loads.spawn(repeat_requests());
+    co_await sleep_for(200ms);
+    const DiskId disk = map.find_entry({map.get_volumes().begin()->first, 0})->current[0];
+    const Hosts hosts{get_server(disk).get_host()};
+    TaskScope partition;
+    partition.spawn(partition_hosts(hosts));
+    co_await sleep_for(1s);
+    co_return {};
+  });
+  EXPECT_EQ(reads.failed_count + writes.failed_count, 0);
+  EXPECT_GT(count_changed_extents(), 0);
   EXPECT_LT(reads.longest_latency, 100ms);
 }
 
