@@ -88,3 +88,6 @@ thirds of the cold data before the measurement. Replicas that had not been verif
 grace period of servers that started a second later: a product bug; they now do so only after 3 s.
 And a large disk's recovery probably outlasted the local grace period of 15 s, which the benchmark
 now raises for the restart.
+
+On a host that withheld 555 s of CPU time during three `sustained` and three `saturation` runs, `fa27aaf` drained
+13.9 / 12.6 / 15.0 MB/s per disk at read ratios of 1.20 / 1.24 / 1.20. The runs in docs/evacuation.md lost 78 s.

@@ -195,6 +195,7 @@ Zen 5, TCP, queue depth 4, CPU time in ms per read:
 |---|---|
 | CPU time and throughput over TCP | The roofline above, plus fio and its verification |
 | Depth 1, drains | See [device-path.md](device-path.md) |
+| NBD at 70% of the library | The library gained more; see the [third series](#third-series) |
 | 4 KiB writes | The unit of replication is 64 KiB: one read and three whole writes |
 
 Not tried: avoiding the first write to a
@@ -215,3 +216,19 @@ Two runs on another host, before a fix to the draining of fio's queue:
 In the three runs of docs/performance.md, the first complete commit had 100 / 92 / 90 thousand
 operations a second at 172 / 184 / 188 us. Shared memory gains 34 to 44% over it. TCP gains 7, -1 and
 -2%, and uses 3 to 10% less CPU time.
+
+## Total of all series
+
+Thousand operations a second at CPU us, each column measured alternately. docs/performance.md has the
+other rows of the second column. The third is from another host, with the prototype of the third series.
+
+| | Zen 5, `fa27aaf` | Zen 5, `23eb3fb` | Another EPYC |
+|---|---|---|---|
+| Ceph | 28 / 29 / 29 at 787 / 782 / 767 | | 37 / 33 at 701 / 745 |
+| First complete commit | 112 / 120 / 106 at 152 / 144 / 156 | 106 / 117 / 112 at 154 / 145 / 148 | |
+| TCP | 136 / 129 / 131 at 131 / 137 / 134 | | 120 / 122 at 153 / 151 |
+| Shared memory | 175 / 178 / 179 at 98 / 98 / 95 | | 160 / 161 at 117 / 116 |
+
+Over the first complete commit, TCP gains 8 to 28% in these six pairs, and shared memory 48 to 80%. The
+two commits differ only in hedging, so their difference is probably noise; the first misses the CPU
+target over TCP in two runs.
