@@ -309,3 +309,14 @@ stopped at a difference of 19.5% of capacity, not 5%, when the controllers resta
 | Silent server | 545, 520, 546 | 31, 41, 45 |
 | Killed server, etcd leader and elected controller | 1,253, 709, 666 | 18, 31, 26 |
 | The same three silent | 703, 571, 617 | 33, 31, 46 |
+
+### The saturated client before the hedging fix
+
+With TLS and a busy loop on its core, so not directly comparable with docs/promises.md. The cause is in
+[client-library.md](client-library.md#hedging-with-a-deep-queue).
+
+| Fault | Count | Longest write of each (ms) | Longest read of each (ms) |
+|---|---|---|---|
+| None, 8 s | 1 | 198 | 232 |
+| Storage server killed | 3 | 183 to 244 | 175 to 268 |
+| Storage server paused, partitioned or without power | 8 | 221 to 909, 1,434, 2,072 | 409 to 822, 2,654 |
