@@ -7,28 +7,32 @@ include(cmake/components.cmake)
 
 # A component may include headers only from the components that it lists, directly or transitively.
 # tools/check_includes.py enforces this.
-evac_add_component(base fmt::fmt spdlog::spdlog Boost::headers PkgConfig::isal Threads::Threads
-                   nlohmann_json::nlohmann_json)
-evac_add_component(net evac_base OpenSSL::SSL)
-evac_add_component(health evac_base nlohmann_json::nlohmann_json ZLIB::ZLIB ${CSV_LIBRARY})
-evac_add_component(device evac_health PkgConfig::uring)
-evac_add_component(store evac_device)
-evac_add_component(map evac_health)
-evac_add_component(etcd evac_map evac_net)
-evac_add_component(protocol evac_map evac_net evac_store)
-evac_add_component(storage evac_protocol)
-evac_add_component(client evac_protocol)
-evac_add_component(controller evac_protocol)
-evac_add_component(nbd evac_client)
-evac_add_component(config evac_protocol tomlplusplus::tomlplusplus)
-evac_add_component(web evac_config)
-evac_add_component(role evac_controller evac_etcd evac_nbd evac_storage evac_web)
-evac_add_component(bench evac_client evac_config PkgConfig::nbd)
+evac_add_component(base DIRECTORIES base LINKS fmt::fmt spdlog::spdlog Boost::headers
+                   PkgConfig::isal Threads::Threads nlohmann_json::nlohmann_json)
+evac_add_component(runtime DIRECTORIES runtime LINKS evac_base)
+evac_add_component(net DIRECTORIES net net/http net/rpc net/tls LINKS evac_runtime OpenSSL::SSL)
+evac_add_component(map DIRECTORIES map LINKS evac_runtime)
+evac_add_component(protocol DIRECTORIES protocol LINKS evac_map evac_net)
+evac_add_component(config DIRECTORIES config LINKS evac_protocol tomlplusplus::tomlplusplus)
+evac_add_component(etcd DIRECTORIES etcd/client etcd/launcher LINKS evac_map evac_net ZLIB::ZLIB)
+evac_add_component(health DIRECTORIES disk/health LINKS evac_config ZLIB::ZLIB ${CSV_LIBRARY})
+evac_add_component(device DIRECTORIES disk/device LINKS evac_health PkgConfig::uring)
+evac_add_component(engine DIRECTORIES disk/engine LINKS evac_device)
+evac_add_component(server DIRECTORIES server server/copy server/replica LINKS evac_engine)
+evac_add_component(client DIRECTORIES client LINKS evac_protocol)
+evac_add_component(nbd DIRECTORIES nbd LINKS evac_client)
+evac_add_component(controller DIRECTORIES controller controller/fleet controller/map
+                   controller/moves controller/services LINKS evac_health)
+evac_add_component(web DIRECTORIES controller/web LINKS evac_health)
+evac_add_component(roles DIRECTORIES config/roles
+                   LINKS evac_controller evac_etcd evac_nbd evac_server evac_web)
+evac_add_component(fsck DIRECTORIES tools/fsck LINKS evac_client)
+evac_add_component(loadgen DIRECTORIES tools/loadgen LINKS evac_client evac_config PkgConfig::nbd)
 
 enable_testing()
 # Programs, libraries for users and test suites each define their targets in their own directory.
-file(GLOB target_lists CONFIGURE_DEPENDS src/*/CMakeLists.txt bench/CMakeLists.txt
-     tests/*/CMakeLists.txt)
+file(GLOB target_lists CONFIGURE_DEPENDS src/*/CMakeLists.txt src/*/*/CMakeLists.txt
+     bench/CMakeLists.txt tests/*/CMakeLists.txt)
 add_custom_target(test_programs)
 foreach(target_list IN LISTS target_lists)
   get_filename_component(target_directory ${target_list} DIRECTORY)

@@ -1,18 +1,18 @@
 find_package(CLI11 REQUIRED)
 
-add_library(evac_stand_in STATIC EXCLUDE_FROM_ALL stand_in/stand_in_shard.cc)
-target_include_directories(evac_stand_in PUBLIC ${CMAKE_CURRENT_SOURCE_DIR})
-target_link_libraries(evac_stand_in PUBLIC evac_protocol CLI11::CLI11)
+add_library(evac_fake STATIC EXCLUDE_FROM_ALL fake/fake_shard.cc)
+target_include_directories(evac_fake PUBLIC ${CMAKE_CURRENT_SOURCE_DIR})
+target_link_libraries(evac_fake PUBLIC evac_engine CLI11::CLI11)
 if(NOT EVAC_SANITIZERS)
   find_library(MIMALLOC_LIBRARY mimalloc REQUIRED)
-  target_link_libraries(evac_stand_in PUBLIC ${MIMALLOC_LIBRARY})
+  target_link_libraries(evac_fake PUBLIC ${MIMALLOC_LIBRARY})
 endif()
 
 add_executable(map_load EXCLUDE_FROM_ALL map/map_load.cc map/client_load.cc map/shard_load.cc)
-target_link_libraries(map_load evac_stand_in evac_client)
+target_link_libraries(map_load evac_fake evac_client)
 
 add_executable(simulate_fleet EXCLUDE_FROM_ALL fleet/simulate_fleet.cc fleet/disk_model.cc)
-target_link_libraries(simulate_fleet evac_stand_in evac_simulation)
+target_link_libraries(simulate_fleet evac_fake evac_simulation)
 
 add_executable(estimate_loss EXCLUDE_FROM_ALL fleet/estimate_loss.cc)
 target_link_libraries(estimate_loss evac_health CLI11::CLI11)

@@ -1,14 +1,12 @@
-# Defines the library evac_NAME from src/NAME/*.cc, linked to the remaining arguments.
+# Defines the library evac_NAME from the sources in DIRECTORIES, which are relative to src/ and do
+# not include their subdirectories, and links it to LINKS.
 function(evac_add_component name)
-  file(GLOB_RECURSE sources CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/src/${name}/*.cc)
-  if(sources)
-    add_library(evac_${name} STATIC ${sources})
-    set(scope PUBLIC)
-  else()
-    add_library(evac_${name} INTERFACE)
-    set(scope INTERFACE)
-  endif()
-  target_include_directories(evac_${name} ${scope} ${PROJECT_SOURCE_DIR}/src
+  cmake_parse_arguments(PARSE_ARGV 1 component "" "" "DIRECTORIES;LINKS")
+  list(TRANSFORM component_DIRECTORIES REPLACE ".+" "${PROJECT_SOURCE_DIR}/src/\\0/*.cc"
+       OUTPUT_VARIABLE patterns)
+  file(GLOB sources CONFIGURE_DEPENDS ${patterns})
+  add_library(evac_${name} STATIC ${sources})
+  target_include_directories(evac_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src
                              ${PROJECT_SOURCE_DIR}/include)
-  target_link_libraries(evac_${name} ${scope} ${ARGN})
+  target_link_libraries(evac_${name} PUBLIC ${component_LINKS})
 endfunction()

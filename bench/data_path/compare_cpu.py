@@ -8,7 +8,6 @@ import os
 import subprocess
 from dataclasses import replace
 from pathlib import Path
-from unittest import mock
 
 from cluster import Cluster
 from compare import make_evac_target, open_ceph
@@ -20,7 +19,6 @@ from testbed import (Runs, Testbed, add_testbed_arguments, list_pids, make_testb
 # queue of any other job after `io_size` bytes.
 WORKLOADS = {"mix": MIX, "read": ["--rw=randrw", "--rwmixread=100"], "write": WRITE}
 SINGLE_PASS = ["--io_size=1024G"]
-TCP_ONLY = {"EVAC_SHARED_MEMORY": "0"}
 # Exceeds the port range of a cluster with six servers.
 PORT_STEP = 150
 
@@ -49,18 +47,16 @@ def make_nbd_target(cluster: Cluster, testbed: Testbed) -> FioTarget:
 
 
 def run_comparison(arguments: argparse.Namespace, testbed: Testbed) -> Runs:
-    variants = [("shm", testbed.binary, {}), ("tcp", testbed.binary, TCP_ONLY)]
+    variants = [("tcp", testbed.binary)]
     if arguments.baseline_binary:
-        variants.append(("baseline", arguments.baseline_binary, TCP_ONLY))
+        variants.append(("baseline", arguments.baseline_binary))
     with contextlib.ExitStack() as stack:
         ceph = stack.enter_context(open_ceph(arguments.ceph_launcher.resolve(), testbed, "tmpfs"))
         targets = {"ceph": ceph.make_target(testbed.volume_count)}
-        for index, (name, binary, environment) in enumerate(variants):
+        for index, (name, binary) in enumerate(variants):
             variant = replace(testbed, binary=binary,
                               base_port=testbed.base_port + index * PORT_STEP)
-            # Servers that start with TCP_ONLY offer shared memory to no client.
-            with mock.patch.dict(os.environ, environment):
-                cluster = stack.enter_context(open_filled_cluster(variant, "tmpfs"))
+            cluster = stack.enter_context(open_filled_cluster(variant, "tmpfs"))
             targets[name] = make_evac_target(cluster, variant)
             targets[f"{name}.nbd"] = make_nbd_target(cluster, variant)
         targets = {name: make_verified_target(target, testbed, arguments.request_kib)

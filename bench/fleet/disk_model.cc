@@ -57,8 +57,8 @@ StoreUsage DiskModel::get_usage(DiskId disk) const {
       map_.get_disk_extents(disk).size() * map_.get_cluster()->get_extent_size();
   const auto missing_bytes =
       static_cast<uint64_t>(disks_.at(std::to_underlying(disk)).missing_bytes);
-  return stand_in::make_usage(capacity_bytes_,
-                              assigned_bytes - std::min(missing_bytes, assigned_bytes));
+  return fake::make_usage(capacity_bytes_,
+                          assigned_bytes - std::min(missing_bytes, assigned_bytes));
 }
 
 Task<bool> DiskModel::copy_extent(const SynchronizeRequest& request, TimePoint deadline) {

@@ -1,8 +1,8 @@
 #pragma once
 
-#include "base/signal.h"
+#include "fake/fake_shard.h"
 #include "map/map_state.h"
-#include "stand_in/stand_in_shard.h"
+#include "runtime/signal.h"
 
 namespace evac::fleet {
 
@@ -16,7 +16,7 @@ struct DiskRates {
 
 /// A fluid model of the copies of a whole fleet. Higher priorities take a disk first. The copies of
 /// one priority get equal shares, and a share that a copy cannot use is lost.
-class DiskModel final : public stand_in::DiskBackend {
+class DiskModel final : public fake::DiskBackend {
  public:
   DiskModel(const MapState& map, size_t disk_count, uint64_t capacity_bytes, DiskRates rates);
 

@@ -10,8 +10,8 @@
 #include <random>
 
 #include "base/random.h"
-#include "health/risk.h"
-#include "health/synthetic_telemetry.h"
+#include "disk/health/risk.h"
+#include "disk/health/synthetic_telemetry.h"
 
 namespace evac::fleet {
 namespace {

@@ -86,15 +86,15 @@ class FleetSimulation {
   }
 
   Task<void> run_server(uint32_t index) {
-    stand_in::ShardOptions shard{.server = fmt::format("server-{}", index),
-                                 .rack = fmt::format("rack-{}", index / kServersPerRack),
-                                 .address = fmt::format("servers:{}", index + 1),
-                                 .controllers = {kControllerAddress},
-                                 .capacity_bytes = get_capacity_bytes()};
+    fake::ShardOptions shard{.server = fmt::format("server-{}", index),
+                             .rack = fmt::format("rack-{}", index / kServersPerRack),
+                             .address = fmt::format("servers:{}", index + 1),
+                             .controllers = {kControllerAddress},
+                             .capacity_bytes = get_capacity_bytes()};
     for (uint32_t slot = 0; slot < kDisksPerServer; ++slot) {
       shard.firmwares.push_back(fmt::format("FW{}", (index + slot) % options_.firmware_count));
     }
-    const Result<void> result = co_await stand_in::run_shard(network_, model_, counters_, shard);
+    const Result<void> result = co_await fake::run_shard(network_, model_, counters_, shard);
     log_message(LogLevel::error, "server={} ended: {}", shard.server, result.error().message);
     std::abort();
   }
@@ -192,7 +192,7 @@ class FleetSimulation {
   RpcClientPool connections_;
   ControllerClient controller_;
   DiskModel model_;
-  stand_in::ShardCounters counters_;
+  fake::ShardCounters counters_;
 
   TimePoint start_time_;
   TimePoint progress_time_;

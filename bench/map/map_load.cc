@@ -2,7 +2,7 @@
 
 #include <CLI/CLI.hpp>
 
-#include "base/event_loop.h"
+#include "runtime/event_loop.h"
 
 namespace evac::map_load {
 

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "base/result.h"
-#include "base/task.h"
+#include "runtime/task.h"
 
 /// The loads of the map benchmark. Each prints JSON lines for bench/map/run.py.
 namespace evac::map_load {
@@ -31,7 +31,7 @@ struct Options {
 
 void print_line(const nlohmann::json& line);
 
-/// Runs stand-in servers and prints their counters, until the process is killed.
+/// Runs fake servers and prints their counters, until the process is killed.
 Task<Result<void>> run_servers(const Options& options);
 Task<Result<void>> create_volumes(const Options& options);
 /// Sends lookups of single entries in an open loop, and the latency reports of busy clients.

@@ -1,8 +1,8 @@
 #include <deque>
 
+#include "fake/fake_shard.h"
 #include "map/map_load.h"
 #include "net/tcp.h"
-#include "stand_in/stand_in_shard.h"
 
 namespace evac::map_load {
 namespace {
@@ -13,13 +13,13 @@ constexpr uint32_t kFirmwareCount = 30;
 constexpr uint64_t kCapacityBytes = 4000 * kGiB;
 
 /// The disks of one server, which complete copies at a fixed rate.
-class PacedBackend final : public stand_in::DiskBackend {
+class PacedBackend final : public fake::DiskBackend {
  public:
   explicit PacedBackend(double copy_rate)
       : interval_(copy_rate > 0 ? from_seconds(1 / copy_rate) : Duration(0)) {}
 
   StoreUsage get_usage(DiskId /*disk*/) const override {
-    return stand_in::make_usage(kCapacityBytes, kCapacityBytes / 4);
+    return fake::make_usage(kCapacityBytes, kCapacityBytes / 4);
   }
 
   Task<bool> copy_extent(const SynchronizeRequest& /*request*/, TimePoint deadline) override {
@@ -34,22 +34,21 @@ class PacedBackend final : public stand_in::DiskBackend {
   TimePoint idle_time_;
 };
 
-stand_in::ShardOptions make_shard_options(const Options& options, uint32_t server, uint32_t shard) {
-  stand_in::ShardOptions result{
-      .server = fmt::format("server-{}", server),
-      .rack = fmt::format("rack-{}", server / kServersPerRack),
-      .shard_index = shard,
-      .address =
-          fmt::format("127.1.{}.{}:{}", server / 250, server % 250 + 1, options.shard_port + shard),
-      .controllers = options.controllers,
-      .capacity_bytes = kCapacityBytes};
+fake::ShardOptions make_shard_options(const Options& options, uint32_t server, uint32_t shard) {
+  fake::ShardOptions result{.server = fmt::format("server-{}", server),
+                            .rack = fmt::format("rack-{}", server / kServersPerRack),
+                            .shard_index = shard,
+                            .address = fmt::format("127.1.{}.{}:{}", server / 250, server % 250 + 1,
+                                                   options.shard_port + shard),
+                            .controllers = options.controllers,
+                            .capacity_bytes = kCapacityBytes};
   for (uint32_t slot = shard; slot < kDisksPerServer; slot += options.shards_per_server) {
     result.firmwares.push_back(fmt::format("FW{}", (server + slot) % kFirmwareCount));
   }
   return result;
 }
 
-Task<Result<void>> print_counters(const stand_in::ShardCounters& counters) {
+Task<Result<void>> print_counters(const fake::ShardCounters& counters) {
   while (true) {
     co_await sleep_for(100ms);
     print_line({{"started_count", counters.started_count},
@@ -62,7 +61,7 @@ Task<Result<void>> print_counters(const stand_in::ShardCounters& counters) {
 
 Task<Result<void>> run_servers(const Options& options) {
   TcpNetwork network;
-  stand_in::ShardCounters counters;
+  fake::ShardCounters counters;
   std::deque<PacedBackend> backends;
   std::vector<Task<Result<void>>> tasks;
   tasks.push_back(print_counters(counters));
@@ -70,8 +69,8 @@ Task<Result<void>> run_servers(const Options& options) {
     PacedBackend& backend = backends.emplace_back(options.copy_rate);
     for (uint32_t shard = 0; shard < options.shards_per_server; ++shard) {
       tasks.push_back(
-          stand_in::run_shard(network, backend, counters,
-                              make_shard_options(options, options.first_server + offset, shard)));
+          fake::run_shard(network, backend, counters,
+                          make_shard_options(options, options.first_server + offset, shard)));
     }
   }
   co_return co_await wait_for_first(std::move(tasks));

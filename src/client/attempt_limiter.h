@@ -1,7 +1,7 @@
 #pragma once
 
-#include "base/semaphore.h"
-#include "net/link_monitor.h"
+#include "net/rpc/link_monitor.h"
+#include "runtime/semaphore.h"
 
 namespace evac {
 

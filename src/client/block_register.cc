@@ -140,7 +140,7 @@ Task<Result<void>> BlockRegister::wait_for_write_set(BlockOperation& operation, 
   const auto is_missing = [&](DiskId disk) { return !quorum.is_holder(disk, version); };
   const ReplicaSet& write_set = entry.get_write_set();
 
-  TaskScope inquiries;
+  TaskScope replacement_requests;
   const auto ask_about_slow_disk = [&](ExtentCache::Entry observed) -> Task<void> {
     std::ignore = co_await retrier_.request_replacement(operation, *observed);
     round.notify_progress();
@@ -153,7 +153,7 @@ Task<Result<void>> BlockRegister::wait_for_write_set(BlockOperation& operation, 
          std::ranges::none_of(write_set, has_failed)) {
     const bool is_overdue = !co_await round.wait_for_progress(inquiry_time);
     if (quorum.is_saved(version)) co_return {};
-    if (!is_overdue && inquiries.is_empty() && !operation.blocking_failure) continue;
+    if (!is_overdue && replacement_requests.is_empty() && !operation.blocking_failure) continue;
     operation.update_elapsed();
     ExtentCache::Entry latest = cache_.find_entry(operation.extent.index);
     if (latest->entry.epoch > entry.epoch || operation.elapsed > context_.io_timeout) break;
@@ -167,9 +167,9 @@ Task<Result<void>> BlockRegister::wait_for_write_set(BlockOperation& operation, 
     const DiskId slow_disk = std::ranges::max(write_set, {}, [&](DiskId disk) {
       return std::pair(is_missing(disk), context_.selector.is_slow(disk));
     });
-    if (is_missing(slow_disk) && inquiries.is_empty()) {
+    if (is_missing(slow_disk) && replacement_requests.is_empty()) {
       record_blocking_disk(slow_disk, {ErrorCode::timeout});
-      inquiries.spawn(ask_about_slow_disk(std::move(latest)));
+      replacement_requests.spawn(ask_about_slow_disk(std::move(latest)));
     }
   }
 

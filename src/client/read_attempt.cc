@@ -138,7 +138,7 @@ void ReadAttempt::request_reconnected_versions() {
 
 void ReadAttempt::request_other_content() {
   for (const DiskId disk : ranking_) {
-    const ReplicaAnswer* answer = quorum_.find_answer(disk);
+    const ReplicaResponse* answer = quorum_.find_answer(disk);
     const bool is_outdated = answer != nullptr && floor_ && answer->version < *floor_;
     if (!is_outdated && !contains_disk(content_requested_, disk) &&
         round_.find_failure(disk) == nullptr) {

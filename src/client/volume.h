@@ -5,7 +5,7 @@
 
 #include "base/buffer.h"
 #include "base/ids.h"
-#include "base/task.h"
+#include "runtime/task.h"
 
 namespace evac {
 

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "net/certificates.h"
-#include "net/tls.h"
+#include "net/tls/certificates.h"
+#include "net/tls/tls.h"
 
 /// A credential directory holds one identity, under the file names that libnbd and qemu expect.
 /// A certificate directory holds the authorities of a cluster and the credential directories that

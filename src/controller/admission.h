@@ -1,7 +1,7 @@
 #pragma once
 
-#include "base/semaphore.h"
-#include "base/task_scope.h"
+#include "runtime/semaphore.h"
+#include "runtime/task_scope.h"
 
 /// Keeps a controller's one thread responsive under overload; see journal/map-service-scale.md.
 namespace evac {

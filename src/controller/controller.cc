@@ -1,11 +1,11 @@
 #include "controller/controller.h"
 
-#include "controller/admin_service.h"
-#include "controller/client_service.h"
-#include "controller/connection_threads.h"
 #include "controller/leadership.h"
-#include "controller/recovery_service.h"
-#include "controller/shard_service.h"
+#include "controller/services/admin_service.h"
+#include "controller/services/client_service.h"
+#include "controller/services/connection_threads.h"
+#include "controller/services/recovery_service.h"
+#include "controller/services/shard_service.h"
 #include "protocol/access.h"
 
 namespace evac {

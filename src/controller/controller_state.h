@@ -1,13 +1,13 @@
 #pragma once
 
 #include "controller/admission.h"
-#include "controller/entry_committer.h"
-#include "controller/fleet.h"
-#include "controller/latency_monitor.h"
-#include "controller/shard_caller.h"
+#include "controller/fleet/fleet.h"
+#include "controller/fleet/latency_monitor.h"
+#include "controller/fleet/shard_caller.h"
+#include "controller/map/entry_committer.h"
 #include "protocol/storage_messages.h"
 
-#include "net/rpc_client.h"
+#include "net/rpc/rpc_client.h"
 
 namespace evac {
 

@@ -1,8 +1,8 @@
 #include "controller/leadership.h"
 
 #include "base/log.h"
-#include "controller/disk_supervisor.h"
-#include "controller/throttle_driver.h"
+#include "controller/fleet/disk_supervisor.h"
+#include "controller/moves/throttle_driver.h"
 
 namespace evac {
 namespace {

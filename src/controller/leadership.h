@@ -1,7 +1,7 @@
 #pragma once
 
 #include "controller/controller_state.h"
-#include "controller/volume_service.h"
+#include "controller/services/volume_service.h"
 
 namespace evac {
 

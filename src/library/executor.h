@@ -3,9 +3,9 @@
 #include <memory>
 #include <optional>
 
-#include "base/event_loop_thread.h"
 #include "client/volume_client.h"
 #include "protocol/cluster_network.h"
+#include "runtime/event_loop_thread.h"
 
 namespace evacstore {
 

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "base/ids.h"
-#include "base/task.h"
+#include "runtime/task.h"
 
 namespace evac {
 

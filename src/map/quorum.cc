@@ -8,26 +8,26 @@ bool share_majority(const ReplicaSet& first, const ReplicaSet& second) {
   return shared_count >= kMajority;
 }
 
-void Quorum::record_answer(const ReplicaAnswer& answer) {
-  const auto found = std::ranges::find(answers_, answer.disk, &ReplicaAnswer::disk);
+void Quorum::record_answer(const ReplicaResponse& answer) {
+  const auto found = std::ranges::find(answers_, answer.disk, &ReplicaResponse::disk);
   (found != answers_.end() ? *found : answers_.emplace_back()) = answer;
 }
 
-const ReplicaAnswer* Quorum::find_answer(DiskId disk) const {
-  const auto found = std::ranges::find(answers_, disk, &ReplicaAnswer::disk);
+const ReplicaResponse* Quorum::find_answer(DiskId disk) const {
+  const auto found = std::ranges::find(answers_, disk, &ReplicaResponse::disk);
   return found != answers_.end() ? &*found : nullptr;
 }
 
 Version Quorum::get_highest_version() const {
   Version highest;
-  for (const ReplicaAnswer& answer : answers_) highest = std::max(highest, answer.version);
+  for (const ReplicaResponse& answer : answers_) highest = std::max(highest, answer.version);
   return highest;
 }
 
 bool Quorum::is_holder(DiskId disk, Version version) const {
-  const ReplicaAnswer* answer = find_answer(disk);
+  const ReplicaResponse* answer = find_answer(disk);
   if (answer == nullptr || answer->version < version) return false;
-  return std::ranges::all_of(answers_, [&](const ReplicaAnswer& other) {
+  return std::ranges::all_of(answers_, [&](const ReplicaResponse& other) {
     return other.disk == disk || other.peer_start_revision <= answer->map_revision;
   });
 }
@@ -48,12 +48,12 @@ bool Quorum::is_visible(Version version) const {
 
 Quorum::AnswerList Quorum::sort_answers(const ReplicaSet& disks, bool needs_verified) const {
   AnswerList sorted;
-  for (const ReplicaAnswer& answer : answers_) {
+  for (const ReplicaResponse& answer : answers_) {
     if (contains_disk(disks, answer.disk) && (answer.is_verified || !needs_verified)) {
       sorted.push_back(answer);
     }
   }
-  std::ranges::sort(sorted, {}, &ReplicaAnswer::version);
+  std::ranges::sort(sorted, {}, &ReplicaResponse::version);
   return sorted;
 }
 

@@ -10,7 +10,7 @@
 namespace evac {
 
 /// What one replica reported about one block.
-struct ReplicaAnswer {
+struct ReplicaResponse {
   DiskId disk = DiskId::none;
   /// The replica durably holds this version or a higher one.
   Version version;
@@ -28,8 +28,8 @@ class Quorum {
   /// `entry` must outlive this object.
   explicit Quorum(const ExtentEntry& entry) : entry_(entry) {}
 
-  void record_answer(const ReplicaAnswer& answer);
-  const ReplicaAnswer* find_answer(DiskId disk) const;
+  void record_answer(const ReplicaResponse& answer);
+  const ReplicaResponse* find_answer(DiskId disk) const;
   Version get_highest_version() const;
 
   /// True if `disk` reported `version` or higher, and cannot have lost it in a restart that another
@@ -65,7 +65,7 @@ class Quorum {
   Version get_exhaustive_floor() const;
 
  private:
-  using AnswerList = boost::container::small_vector<ReplicaAnswer, 6>;
+  using AnswerList = boost::container::small_vector<ReplicaResponse, 6>;
 
   size_t count_holders(const ReplicaSet& disks, Version version) const;
   /// Returns the answers of `disks`, lowest version first.

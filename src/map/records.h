@@ -5,7 +5,7 @@
 
 #include "base/ids.h"
 #include "base/time.h"
-#include "health/risk.h"
+#include "map/health_history.h"
 
 /// The records of the map other than extent entries; see docs/map-format.md.
 namespace evac {

@@ -2,10 +2,10 @@
 
 #include <unistd.h>
 
-#include "base/event_loop_thread.h"
 #include "base/log.h"
 #include "nbd/server.h"
 #include "protocol/client_messages.h"
+#include "runtime/event_loop_thread.h"
 
 namespace evac {
 namespace {

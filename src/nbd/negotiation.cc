@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "base/runtime.h"
 #include "protocol/access.h"
+#include "runtime/runtime.h"
 
 namespace evac::nbd {
 namespace {

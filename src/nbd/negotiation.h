@@ -6,7 +6,7 @@
 #include "nbd/export_catalog.h"
 #include "nbd/transmission.h"
 #include "nbd/wire_format.h"
-#include "net/tls.h"
+#include "net/tls/tls.h"
 
 namespace evac::nbd {
 

@@ -1,9 +1,9 @@
 #include "nbd/server.h"
 
-#include "base/event_loop_thread.h"
 #include "base/log.h"
 #include "nbd/negotiation.h"
 #include "net/tcp.h"
+#include "runtime/event_loop_thread.h"
 
 namespace evac::nbd {
 namespace {

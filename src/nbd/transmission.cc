@@ -1,11 +1,11 @@
 #include "nbd/transmission.h"
 
 #include "base/log.h"
-#include "base/semaphore.h"
-#include "base/task_scope.h"
 #include "nbd/request_validation.h"
 #include "net/stream_reader.h"
 #include "net/stream_writer.h"
+#include "runtime/semaphore.h"
+#include "runtime/task_scope.h"
 
 namespace evac::nbd {
 namespace {

@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "base/result.h"
-#include "base/task.h"
+#include "runtime/task.h"
 
 namespace evac {
 

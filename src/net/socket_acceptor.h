@@ -1,6 +1,6 @@
 #pragma once
 
-#include "base/event_loop.h"
+#include "runtime/event_loop.h"
 
 namespace evac {
 

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "base/runtime.h"
+#include "runtime/runtime.h"
 
 namespace evac {
 namespace {

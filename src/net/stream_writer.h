@@ -3,8 +3,8 @@
 #include <deque>
 
 #include "base/buffer.h"
-#include "base/signal.h"
 #include "net/network.h"
+#include "runtime/signal.h"
 
 namespace evac {
 

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "base/event_loop.h"
 #include "net/network.h"
+#include "runtime/event_loop.h"
 
 namespace evac {
 

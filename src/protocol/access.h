@@ -4,7 +4,7 @@
 #include <string_view>
 
 #include "base/time.h"
-#include "net/rpc_server.h"
+#include "net/rpc/rpc_server.h"
 
 /// What the holder of a certificate may do; see docs/security.md. A peer without an identity was
 /// admitted by a listener without TLS, and may do everything.

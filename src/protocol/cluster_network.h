@@ -1,8 +1,7 @@
 #pragma once
 
-#include "net/same_host_network.h"
 #include "net/tcp.h"
-#include "net/tls.h"
+#include "net/tls/tls.h"
 
 namespace evac {
 
@@ -28,11 +27,8 @@ class ClusterNetwork final : public Network {
 
  private:
   bool is_controller(const std::string& address) const;
-  /// Only connections to storage servers carry enough data to gain from shared memory.
-  Network& get_transport(const std::string& address);
 
   TcpNetwork tcp_;
-  SameHostNetwork same_host_{tcp_};
   std::optional<TlsContext> tls_;
   std::vector<std::string> controller_addresses_;
 };

@@ -3,7 +3,7 @@
 #include <string>
 #include <vector>
 
-#include "net/rpc_client.h"
+#include "net/rpc/rpc_client.h"
 
 namespace evac {
 

@@ -2,7 +2,7 @@
 
 namespace evac {
 
-ReplicaAnswer make_answer(DiskId disk, const ReplicaStatus& status, Version version) {
+ReplicaResponse make_answer(DiskId disk, const ReplicaStatus& status, Version version) {
   return {disk, version, status.is_verified, status.map_revision, status.peer_start_revision};
 }
 

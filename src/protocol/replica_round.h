@@ -5,7 +5,7 @@
 
 namespace evac {
 
-ReplicaAnswer make_answer(DiskId disk, const ReplicaStatus& status, Version version = {});
+ReplicaResponse make_answer(DiskId disk, const ReplicaStatus& status, Version version = {});
 
 /// Concurrent requests to the replicas of one extent at one epoch. Destruction abandons the
 /// requests that are still pending.

@@ -6,8 +6,9 @@
 
 #include "map/extent_entry.h"
 #include "map/records.h"
+#include "protocol/block.h"
 #include "protocol/method.h"
-#include "store/block_store.h"
+#include "protocol/store_statistics.h"
 
 /// Requests from storage shards to controllers.
 namespace evac {

@@ -4,11 +4,11 @@
 #include <string>
 #include <vector>
 
-#include "device/device.h"
 #include "map/extent_entry.h"
+#include "protocol/block.h"
 #include "protocol/client_messages.h"
+#include "protocol/fault_injection.h"
 #include "protocol/method.h"
-#include "store/block.h"
 
 /// Requests to storage shards.
 namespace evac {

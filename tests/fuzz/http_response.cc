@@ -1,7 +1,7 @@
-#include "base/event_loop.h"
-#include "etcd/peer_probe.h"
-#include "etcd/watch_decoder.h"
+#include "etcd/client/watch_decoder.h"
+#include "etcd/launcher/peer_probe.h"
 #include "input_stream.h"
+#include "runtime/event_loop.h"
 
 namespace evac {
 namespace {

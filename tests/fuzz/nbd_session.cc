@@ -3,8 +3,8 @@
 #include <bitset>
 #include <map>
 
-#include "base/event_loop.h"
 #include "nbd/negotiation.h"
+#include "runtime/event_loop.h"
 #include "support/memory_catalog.h"
 #include "support/scripted_stream.h"
 

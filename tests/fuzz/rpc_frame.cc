@@ -1,11 +1,11 @@
 #include "base/checksum.h"
-#include "base/event_loop.h"
 #include "input_stream.h"
-#include "net/frame.h"
+#include "net/rpc/frame.h"
 #include "protocol/admin_messages.h"
 #include "protocol/client_messages.h"
 #include "protocol/shard_messages.h"
 #include "protocol/storage_messages.h"
+#include "runtime/event_loop.h"
 
 namespace evac {
 namespace {

@@ -3,8 +3,8 @@
 
 #include <fuzzer/FuzzedDataProvider.h>
 
-#include "store/journal_format.h"
-#include "store/slot.h"
+#include "disk/engine/journal_format.h"
+#include "disk/engine/slot.h"
 #include "support/store_fixture.h"
 
 namespace evac::store {

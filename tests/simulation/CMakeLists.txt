@@ -4,7 +4,7 @@ find_package(GTest REQUIRED)
 file(GLOB environment_sources CONFIGURE_DEPENDS environment/*.cc)
 add_library(evac_simulation STATIC EXCLUDE_FROM_ALL ${environment_sources})
 target_include_directories(evac_simulation PUBLIC ${PROJECT_SOURCE_DIR}/tests)
-target_link_libraries(evac_simulation PUBLIC evac_client evac_controller evac_storage)
+target_link_libraries(evac_simulation PUBLIC evac_controller evac_fsck evac_server)
 
 file(GLOB scenario_sources CONFIGURE_DEPENDS scenario/*.cc)
 add_library(evac_scenario STATIC EXCLUDE_FROM_ALL ${scenario_sources})

@@ -1,4 +1,4 @@
-#include "net/rpc_server.h"
+#include "net/rpc/rpc_server.h"
 #include "protocol/client_messages.h"
 #include "simulation/scripted_cluster.h"
 

@@ -1,4 +1,4 @@
-#include "controller/entry_committer.h"
+#include "controller/map/entry_committer.h"
 
 #include <gtest/gtest.h>
 

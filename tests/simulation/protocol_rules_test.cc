@@ -1,7 +1,7 @@
 // Directed tests of the rules in docs/protocol.md whose removal random seeds do not detect.
 
 #include "client/block_register.h"
-#include "net/rpc_server.h"
+#include "net/rpc/rpc_server.h"
 #include "simulation/scripted_extent.h"
 
 namespace evac::simulation {

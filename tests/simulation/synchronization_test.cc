@@ -1,7 +1,7 @@
 // Directed tests of synchronization after rollbacks and with unreadable blocks.
 
+#include "server/copy/synchronizer.h"
 #include "simulation/scripted_extent.h"
-#include "storage/synchronizer.h"
 
 namespace evac::simulation {
 namespace {

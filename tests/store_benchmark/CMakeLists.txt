@@ -1,3 +1,3 @@
 add_executable(store_benchmark EXCLUDE_FROM_ALL store_benchmark.cc)
 target_include_directories(store_benchmark PRIVATE ${PROJECT_SOURCE_DIR}/tests)
-target_link_libraries(store_benchmark evac_store)
+target_link_libraries(store_benchmark evac_engine)

@@ -6,7 +6,7 @@
 #include <ctime>
 #include <filesystem>
 
-#include "base/event_loop.h"
+#include "runtime/event_loop.h"
 #include "support/store_fixture.h"
 
 namespace evac {

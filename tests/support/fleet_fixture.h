@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "controller/fleet.h"
+#include "controller/fleet/fleet.h"
 #include "support/virtual_runtime.h"
 
 namespace evac {

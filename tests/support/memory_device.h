@@ -6,8 +6,8 @@
 #include <memory>
 #include <set>
 
-#include "base/signal.h"
-#include "device/device.h"
+#include "disk/device/device.h"
+#include "runtime/signal.h"
 
 namespace evac {
 

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <functional>
 
-#include "base/runtime.h"
 #include "client/volume.h"
+#include "runtime/runtime.h"
 
 namespace evac {
 

@@ -4,8 +4,8 @@
 #include <cstring>
 #include <string>
 
-#include "base/signal.h"
 #include "net/network.h"
+#include "runtime/signal.h"
 
 namespace evac {
 

@@ -1,8 +1,8 @@
 #pragma once
 
 #include "base/checksum.h"
-#include "device/simulated_device.h"
-#include "store/block_store.h"
+#include "disk/device/simulated_device.h"
+#include "disk/engine/block_store.h"
 #include "support/memory_device.h"
 #include "support/virtual_runtime.h"
 

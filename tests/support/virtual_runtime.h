@@ -1,6 +1,6 @@
 #pragma once
 
-#include "base/task_scope.h"
+#include "runtime/task_scope.h"
 
 namespace evac {
 

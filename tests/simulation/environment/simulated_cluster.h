@@ -2,11 +2,11 @@
 
 #include <deque>
 
-#include "device/simulated_device.h"
+#include "disk/device/simulated_device.h"
 #include "map/records.h"
+#include "server/storage_shard.h"
 #include "simulation/environment/machine.h"
 #include "simulation/environment/map_database.h"
-#include "storage/storage_shard.h"
 #include "support/memory_device.h"
 
 namespace evac::simulation {

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "base/log.h"
-#include "base/task_scope.h"
+#include "runtime/task_scope.h"
 
 namespace evac::simulation {
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "store/block_store.h"
+#include "disk/engine/block_store.h"
 
 namespace evac::simulation {
 

@@ -1,8 +1,8 @@
 #include "simulation/scenario/scenario.h"
 
-#include "client/cluster_check.h"
 #include "simulation/scenario/fault_schedule.h"
 #include "simulation/scenario/operator_actions.h"
+#include "tools/fsck/cluster_check.h"
 
 namespace evac::simulation {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "base/event_loop.h"
+#include "runtime/event_loop.h"
 
 namespace evac {
 namespace {

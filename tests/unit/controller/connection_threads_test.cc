@@ -1,9 +1,9 @@
-#include "controller/connection_threads.h"
+#include "controller/services/connection_threads.h"
 
 #include <gtest/gtest.h>
 
-#include "controller/shard_caller.h"
-#include "net/rpc_client.h"
+#include "controller/fleet/shard_caller.h"
+#include "net/rpc/rpc_client.h"
 #include "unit/net/test_support.h"
 
 namespace evac {

@@ -1,4 +1,4 @@
-#include "controller/copy_throttle.h"
+#include "controller/moves/copy_throttle.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "controller/evacuation_plan.h"
+#include "controller/moves/evacuation_plan.h"
 
 #include "support/fleet_fixture.h"
 

@@ -1,6 +1,6 @@
-#include "controller/placement.h"
+#include "controller/moves/placement.h"
 
-#include "controller/extent_condition.h"
+#include "controller/moves/extent_condition.h"
 #include "support/fleet_fixture.h"
 
 namespace evac {

@@ -1,4 +1,4 @@
-#include "controller/rebalance_selector.h"
+#include "controller/moves/rebalance_selector.h"
 
 #include "support/fleet_fixture.h"
 

@@ -1,4 +1,4 @@
-#include "device/flush_group.h"
+#include "disk/device/flush_group.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "device/io_ring.h"
+#include "disk/device/io_ring.h"
 
 #include <fcntl.h>
 #include <gtest/gtest.h>

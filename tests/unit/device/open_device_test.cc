@@ -1,10 +1,10 @@
-#include "device/open_device.h"
+#include "disk/device/open_device.h"
 
 #include <gtest/gtest.h>
 
 #include <filesystem>
 
-#include "base/event_loop.h"
+#include "runtime/event_loop.h"
 
 namespace evac {
 namespace {

@@ -1,9 +1,9 @@
-#include "device/simulated_device.h"
+#include "disk/device/simulated_device.h"
 
 #include <gtest/gtest.h>
 
 #include "base/codec.h"
-#include "health/synthetic_telemetry.h"
+#include "disk/health/synthetic_telemetry.h"
 #include "support/memory_device.h"
 #include "support/virtual_runtime.h"
 

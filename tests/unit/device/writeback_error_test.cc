@@ -7,7 +7,7 @@
 #include <atomic>
 #include <latch>
 
-#include "device/file_device.h"
+#include "disk/device/file_device.h"
 #include "support/temporary_directory.h"
 
 namespace evac {

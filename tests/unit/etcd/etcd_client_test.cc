@@ -1,4 +1,4 @@
-#include "etcd/etcd_client.h"
+#include "etcd/client/etcd_client.h"
 
 #include <gtest/gtest.h>
 

@@ -9,7 +9,7 @@
 #include <sstream>
 
 #include "base/log.h"
-#include "etcd/etcd_command.h"
+#include "etcd/launcher/etcd_command.h"
 
 namespace evac {
 

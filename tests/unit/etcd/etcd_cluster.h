@@ -6,9 +6,9 @@
 #include <functional>
 #include <map>
 
-#include "etcd/etcd_member.h"
-#include "etcd/etcd_store.h"
-#include "etcd/gateway_json.h"
+#include "etcd/client/etcd_store.h"
+#include "etcd/client/gateway_json.h"
+#include "etcd/launcher/etcd_member.h"
 #include "net/tcp.h"
 #include "support/temporary_directory.h"
 #include "unit/net/test_support.h"

@@ -3,10 +3,10 @@
 #include <csignal>
 #include <fstream>
 
-#include "etcd/write_ahead_log.h"
+#include "etcd/launcher/write_ahead_log.h"
 #include "etcd_cluster.h"
-#include "net/certificates.h"
-#include "net/tls.h"
+#include "net/tls/certificates.h"
+#include "net/tls/tls.h"
 
 namespace evac {
 namespace {

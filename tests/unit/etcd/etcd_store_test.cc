@@ -2,7 +2,7 @@
 
 #include <csignal>
 
-#include "etcd/threaded_map_store.h"
+#include "etcd/client/threaded_map_store.h"
 #include "etcd_cluster.h"
 
 namespace evac {

@@ -1,4 +1,4 @@
-#include "health/field_parsers.h"
+#include "disk/health/field_parsers.h"
 
 #include <gtest/gtest.h>
 

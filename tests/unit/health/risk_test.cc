@@ -1,4 +1,4 @@
-#include "health/risk.h"
+#include "disk/health/risk.h"
 
 #include <gmock/gmock.h>
 

@@ -1,11 +1,11 @@
-#include "health/smart_monitor.h"
+#include "disk/health/smart_monitor.h"
 
 #include <gmock/gmock.h>
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
 
-#include "health/backing_device.h"
-#include "health/command_runner.h"
+#include "disk/health/backing_device.h"
+#include "disk/health/command_runner.h"
 #include "support/temporary_directory.h"
 
 namespace evac {

@@ -1,4 +1,4 @@
-#include "health/smartctl_json.h"
+#include "disk/health/smartctl_json.h"
 
 #include <gmock/gmock.h>
 

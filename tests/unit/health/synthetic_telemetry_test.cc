@@ -1,11 +1,11 @@
-#include "health/synthetic_telemetry.h"
+#include "disk/health/synthetic_telemetry.h"
 
 #include <gtest/gtest.h>
 
 #include <algorithm>
 #include <vector>
 
-#include "health/risk.h"
+#include "disk/health/risk.h"
 
 namespace evac {
 namespace {

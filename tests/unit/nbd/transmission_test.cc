@@ -2,8 +2,8 @@
 
 #include <gmock/gmock.h>
 
-#include "base/event_loop.h"
 #include "messages.h"
+#include "runtime/event_loop.h"
 #include "support/memory_volume.h"
 #include "support/scripted_stream.h"
 

@@ -1,4 +1,4 @@
-#include "net/gcm_provider.h"
+#include "net/tls/gcm_provider.h"
 
 #include <gtest/gtest.h>
 #include <openssl/evp.h>
@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "base/random.h"
-#include "net/tls_support.h"
+#include "net/tls/tls_support.h"
 
 namespace evac {
 namespace {

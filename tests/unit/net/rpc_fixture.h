@@ -2,8 +2,8 @@
 
 #include <gmock/gmock.h>
 
-#include "net/rpc_client.h"
-#include "net/rpc_server.h"
+#include "net/rpc/rpc_client.h"
+#include "net/rpc/rpc_server.h"
 #include "unit/net/test_support.h"
 
 namespace evac {

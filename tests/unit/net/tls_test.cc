@@ -1,6 +1,6 @@
-#include "net/tls.h"
+#include "net/tls/tls.h"
 
-#include "net/certificates.h"
+#include "net/tls/certificates.h"
 #include "rpc_fixture.h"
 #include "support/temporary_directory.h"
 

@@ -2,8 +2,8 @@
 
 #include <gtest/gtest.h>
 
-#include "base/event_loop.h"
 #include "protocol/method.h"
+#include "runtime/event_loop.h"
 
 namespace evac {
 namespace {

@@ -1,4 +1,4 @@
-#include "web/drain_estimator.h"
+#include "controller/web/drain_estimator.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "web/metrics.h"
+#include "controller/web/metrics.h"
 
 #include <gmock/gmock.h>
 

@@ -1,0 +1,173 @@
+#include "fake/fake_shard.h"
+
+#include "disk/engine/space_account.h"
+#include "disk/health/synthetic_telemetry.h"
+#include "net/rpc/rpc_server.h"
+#include "protocol/controller_client.h"
+
+namespace evac::fake {
+namespace {
+
+constexpr Duration kStartTimeout = 10min;
+constexpr Duration kHealthInterval = 500ms;
+constexpr Duration kRetryDelay = 50ms;
+constexpr Duration kRevisionTimeout = 250ms;
+constexpr const char* kModel = "fake";
+
+class Shard {
+ public:
+  Shard(Network& network, DiskBackend& backend, ShardCounters& counters, ShardOptions options)
+      : backend_(backend),
+        counters_(counters),
+        options_(std::move(options)),
+        connections_(network),
+        controllers_(connections_, options_.controllers) {
+    server_.add_method(*this, &Shard::get_table);
+    server_.add_method(*this, &Shard::synchronize);
+  }
+
+  Task<Result<void>> run(std::unique_ptr<Listener> listener) {
+    server_.start(std::move(listener));
+    EVAC_CO_TRY(co_await register_disks());
+    std::vector<Task<Result<void>>> followers;
+    for (RpcClient* controller : controllers_.get_connections()) {
+      followers.push_back(follow_controller(*controller));
+    }
+    co_return co_await wait_for_first(std::move(followers));
+  }
+
+ private:
+  Task<Result<void>> register_disks() {
+    cluster_ =
+        EVAC_CO_TRY(co_await controllers_.call(GetClusterRequest{options_.server}, kStartTimeout))
+            .cluster;
+    RegisterDisksRequest request{options_.server,  options_.rack, options_.shard_index,
+                                 options_.address, instance_,     cluster_.id};
+    for (const std::string& firmware : options_.firmwares) {
+      const std::string path = fmt::format("{}-{}", options_.shard_index, request.disks.size());
+      const uint64_t seed = std::hash<std::string>()(options_.server + '/' + path);
+      request.disks.push_back(
+          {path, Random(seed).draw_uuid(), kModel, firmware, options_.capacity_bytes});
+      HealthSample& sample = health_.emplace_back(generate_health_sample(seed, 0, {}));
+      sample.model = kModel;
+      sample.firmware = firmware;
+    }
+    const auto response = EVAC_CO_TRY(co_await controllers_.call(request, kStartTimeout));
+    disks_ = response.disks;
+    revision_ = response.start_revision;
+    co_return {};
+  }
+
+  HeartbeatRequest make_heartbeat(bool includes_health) const {
+    HeartbeatRequest request{cluster_.id, instance_, revision_, !is_loaded_, awaited_revision_};
+    request.disks.reserve(disks_.size());
+    for (size_t index = 0; index < disks_.size(); ++index) {
+      DiskReport& report = request.disks.emplace_back(disks_[index]);
+      report.usage = backend_.get_usage(report.disk);
+      report.statistics.service_time = 8ms;
+      if (!includes_health) continue;
+      report.health = health_[index];
+      report.health->time = get_wall_time();
+    }
+    return request;
+  }
+
+  using Outcome = std::optional<Result<HeartbeatRequest::Response>>;
+
+  static Task<Outcome> call_controller(RpcClient& controller, const HeartbeatRequest& request) {
+    co_return co_await controller.call(request);
+  }
+
+  Task<Outcome> detect_change(const HeartbeatRequest& request) {
+    if (awaited_revision_ == request.awaited_revision) co_await report_changed_.wait();
+    co_return std::nullopt;
+  }
+
+  Task<Result<void>> follow_controller(RpcClient& controller) {
+    for (TimePoint next_health_time;;) {
+      const bool includes_health = get_now() >= next_health_time;
+      if (includes_health) next_health_time = get_now() + kHealthInterval;
+      const HeartbeatRequest request = make_heartbeat(includes_health);
+      ++counters_.heartbeat_count;
+      std::vector<Task<Outcome>> tasks;
+      tasks.push_back(call_controller(controller, request));
+      tasks.push_back(detect_change(request));
+      const Outcome outcome = co_await wait_for_first(std::move(tasks));
+      if (!outcome) continue;
+      if (*outcome) {
+        apply_update(**outcome);
+      } else if (is_transient(outcome->error().code)) {
+        co_await sleep_for(kRetryDelay);
+      } else {
+        co_return std::unexpected(outcome->error());
+      }
+    }
+  }
+
+  void apply_update(const HeartbeatRequest::Response& update) {
+    counters_.snapshot_count += update.is_snapshot ? 1 : 0;
+    if (update.revision < revision_) return;
+    counters_.started_count += std::exchange(is_loaded_, true) ? 0 : 1;
+    revision_ = update.revision;
+    revision_advanced_.notify_all();
+  }
+
+  Task<Result<void>> wait_for_view(const ReplicaHeader& header) {
+    if (header.map_revision > std::max(revision_, awaited_revision_)) {
+      awaited_revision_ = header.map_revision;
+      report_changed_.notify_all();
+    }
+    if (co_await revision_advanced_.wait_until(get_now() + kRevisionTimeout,
+                                               [&] { return revision_ >= header.map_revision; })) {
+      co_return {};
+    }
+    awaited_revision_ = Revision::none;
+    co_return make_error(ErrorCode::retry, "the view is behind revision={}", header.map_revision);
+  }
+
+  /// The size of an extent is asked at an epoch that a real shard already knows, so nothing waits.
+  Task<Result<GetTableRequest::Response>> get_table(const GetTableRequest& /*request*/) {
+    co_return GetTableRequest::Response{.summary = {.data_block_count = cluster_.extent_blocks}};
+  }
+
+  Task<Result<SynchronizeRequest::Response>> synchronize(const SynchronizeRequest& request) {
+    const TimePoint deadline = get_now() + kSynchronizePollInterval;
+    EVAC_CO_TRY(co_await wait_for_view(request.header));
+    const bool is_new_member = request.preferred_source != DiskId::none;
+    const bool is_complete = !is_new_member || co_await backend_.copy_extent(request, deadline);
+    co_return SynchronizeRequest::Response{
+        .is_complete = is_complete,
+        .copied_block_count = is_new_member && is_complete ? cluster_.extent_blocks : 0};
+  }
+
+  DiskBackend& backend_;
+  ShardCounters& counters_;
+  ShardOptions options_;
+  RpcClientPool connections_;
+  ControllerClient controllers_;
+  Uuid instance_ = get_random().draw_uuid();
+  ClusterRecord cluster_;
+  std::vector<DiskId> disks_;
+  std::vector<HealthSample> health_;
+  bool is_loaded_ = false;
+  Revision revision_ = Revision::none;
+  Revision awaited_revision_ = Revision::none;
+  Signal report_changed_;
+  Signal revision_advanced_;
+  RpcServer server_;
+};
+
+}  // namespace
+
+StoreUsage make_usage(uint64_t capacity_bytes, uint64_t used_bytes) {
+  return {capacity_bytes, used_bytes,
+          store::compute_space_limits(store::Layout({.size_bytes = capacity_bytes}))};
+}
+
+Task<Result<void>> run_shard(Network& network, DiskBackend& backend, ShardCounters& counters,
+                             ShardOptions options) {
+  std::unique_ptr<Listener> listener = EVAC_CO_TRY(network.listen(options.address));
+  co_return co_await Shard(network, backend, counters, std::move(options)).run(std::move(listener));
+}
+
+}  // namespace evac::fake

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "net/network.h"
+#include "protocol/shard_messages.h"
+#include "protocol/storage_messages.h"
+
+/// Storage shards without data, for benchmarks of the controller at a size that no one machine can
+/// store.
+namespace evac::fake {
+
+/// What stands in for the disks of one or more shards.
+class DiskBackend {
+ public:
+  virtual ~DiskBackend() = default;
+
+  virtual StoreUsage get_usage(DiskId disk) const = 0;
+  /// Starts or continues the copy to a new member. Returns false if it is incomplete at `deadline`.
+  virtual Task<bool> copy_extent(const SynchronizeRequest& request, TimePoint deadline) = 0;
+};
+
+struct ShardOptions {
+  std::string server;
+  std::string rack;
+  uint32_t shard_index = 0;
+  std::string address;
+  std::vector<std::string> controllers;
+  /// One element for each disk.
+  std::vector<std::string> firmwares;
+  uint64_t capacity_bytes = 0;
+};
+
+struct ShardCounters {
+  /// Shards that have registered and received their snapshot.
+  uint64_t started_count = 0;
+  uint64_t heartbeat_count = 0;
+  uint64_t snapshot_count = 0;
+};
+
+/// Returns the usage of a disk with the fill limits of the block store.
+StoreUsage make_usage(uint64_t capacity_bytes, uint64_t used_bytes);
+
+/// Registers, sends heartbeats to every controller as a real shard does, and answers the table and
+/// synchronize requests of moves once its view has their revision. Every extent is full. The ids of
+/// the disks derive from the names in `options`. Returns only on a fatal error.
+Task<Result<void>> run_shard(Network& network, DiskBackend& backend, ShardCounters& counters,
+                             ShardOptions options);
+
+}  // namespace evac::fake

@@ -1,0 +1,43 @@
+#include "config/roles/added_disks.h"
+
+#include <algorithm>
+#include <climits>
+#include <set>
+
+#include "config/text_file.h"
+
+namespace evac {
+namespace {
+
+/// Holds one file for each disk, named after its stored id and containing its path.
+constexpr std::string_view kDirectoryName = "added-disks";
+
+}  // namespace
+
+bool contains_disk_path(const std::vector<DiskSpecification>& disks, const std::string& path) {
+  return std::ranges::find(disks, path, &DiskSpecification::path) != disks.end();
+}
+
+Result<void> record_added_disk(const std::filesystem::path& data_directory, Uuid disk,
+                               const std::string& path) {
+  EVAC_TRY(create_private_directory(data_directory / kDirectoryName));
+  return write_text_file(data_directory / kDirectoryName / fmt::format("{}", disk), path);
+}
+
+Result<void> append_added_disks(const std::filesystem::path& data_directory,
+                                std::vector<DiskSpecification>& disks) {
+  std::set<std::string> paths;
+  std::error_code absence;
+  for (const auto& file :
+       std::filesystem::directory_iterator(data_directory / kDirectoryName, absence)) {
+    paths.insert(EVAC_TRY(read_text_file(file.path(), PATH_MAX)));
+  }
+  for (const std::string& path : paths) {
+    if (!contains_disk_path(disks, path) && std::filesystem::exists(path, absence)) {
+      disks.push_back({.path = path});
+    }
+  }
+  return {};
+}
+
+}  // namespace evac

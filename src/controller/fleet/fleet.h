@@ -1,0 +1,137 @@
+#pragma once
+
+#include "controller/map/map_cache.h"
+#include "disk/health/risk.h"
+#include "net/rpc/rpc_server.h"
+#include "protocol/shard_messages.h"
+
+namespace evac {
+
+/// A controller's contact with one storage shard.
+struct ShardSession {
+  RpcServer::Peer peer;
+  /// Value of the fleet's tick counter at the last heartbeat.
+  uint64_t heartbeat_tick = 0;
+  /// The revision that the shard has reached.
+  Revision revision = Revision::none;
+  /// Notified when the map has changed in a way that concerns the shard.
+  Signal map_changed;
+  Signal heartbeat_received;
+  /// A shard has abandoned every heartbeat but its latest.
+  uint64_t heartbeat_count = 0;
+};
+
+/// Everything that a controller knows about one disk.
+struct FleetDisk {
+  /// Starts loading the fields that placement reads into the processor's cache. A large fleet does
+  /// not fit there, and loads that overlap cost little more than one.
+  void prefetch() const {
+    __builtin_prefetch(&record.id);
+    __builtin_prefetch(&record.presence);
+    __builtin_prefetch(&session);
+    __builtin_prefetch(&risk);
+    __builtin_prefetch(&report.usage);
+  }
+
+  DiskRecord record;
+  /// When this controller saw the disk become offline or slow.
+  TimePoint absence_start;
+  /// When this controller saw the disk's present process register it.
+  TimePoint registration_time;
+
+  /// Has no peer until the process that the record names has sent a heartbeat.
+  std::shared_ptr<ShardSession> session = std::make_shared<ShardSession>();
+  /// Equal numbers stand for equal names.
+  uint32_t server_number = 0;
+  uint32_t rack_number = 0;
+  uint32_t batch_number = 0;
+  /// The copies that this controller has in progress to and from the disk.
+  uint32_t copy_count = 0;
+  uint64_t reserved_bytes = 0;
+
+  RiskAssessment risk;
+  /// The latest report, with the latest health sample.
+  DiskReport report;
+};
+
+/// Combines the disk records of the map with the heartbeats of the shards.
+///
+/// Silence is counted in ticks of this process, so its own pause does not make shards look silent.
+class Fleet {
+ public:
+  static constexpr Duration kTickInterval = 100ms;
+
+  explicit Fleet(MapCache& cache);
+
+  /// Counts ticks and keeps the risk scores current.
+  Task<void> run();
+  std::shared_ptr<ShardSession> record_heartbeat(const HeartbeatRequest& request,
+                                                 const RpcServer::Peer& peer);
+
+  /// Ends the open heartbeat of the disk's shard, and waits briefly for the next one.
+  Task<void> refresh_report(DiskId id);
+
+  /// Disks are never erased, so references stay valid.
+  FleetDisk& get_disk(DiskId id);
+  const FleetDisk& get_disk(DiskId id) const;
+  /// Element i has id i + 1.
+  const std::deque<FleetDisk>& get_disks() const { return disks_; }
+  /// The number of racks with a disk that is not lost.
+  size_t get_rack_count() const { return rack_sizes_.size(); }
+  /// The most that a planned move can add to any unflagged disk, as of the last update, which is
+  /// at most a second old.
+  uint64_t get_largest_planned_room() const { return largest_planned_room_; }
+  void update_largest_planned_room();
+  RiskContext get_risk_context(const FleetDisk& disk) const;
+
+  /// Waits until the shard of a responsive disk reports `revision`, or until `deadline`.
+  Task<void> wait_for_view(DiskId id, Revision revision, TimePoint deadline) const;
+
+  /// Time since the last heartbeat that covered the disk, or since the warm-up began.
+  Duration get_silence(const FleetDisk& disk) const;
+  /// The disk's shard is connected and sends heartbeats.
+  bool is_responsive(const FleetDisk& disk) const;
+  /// The disk holds its copies and answers, as far as this controller can tell.
+  bool is_available(const FleetDisk& disk) const;
+  /// Available and not slow, so it may be in a write set.
+  bool is_writable(const FleetDisk& disk) const {
+    return is_available(disk) && !disk.record.is_slow;
+  }
+  /// False shortly after this controller started, was paused or was cut off, when
+  /// silence says nothing about a shard.
+  bool is_warmed_up() const;
+  /// True if the warm-up is over, or every disk that the map records as online is responsive.
+  bool has_all_heartbeats() const;
+
+  /// Counts the changes of disk records that call for new scheduling decisions.
+  uint64_t get_condition_changes() const { return condition_changes_; }
+  /// Counts the disks that have moved to another server.
+  uint64_t get_relocation_count() const { return relocation_count_; }
+
+ private:
+  struct Batch {
+    uint32_t size = 0;
+    uint32_t failure_count = 0;
+  };
+
+  void apply_changes(const MapState::Changes& changes);
+  void update_record(const DiskRecord& record);
+  uint32_t intern_name(const std::string& name);
+  Task<void> assess_disks();
+
+  MapCache& cache_;
+  std::deque<FleetDisk> disks_;
+  std::map<Uuid, std::weak_ptr<ShardSession>> sessions_;
+  std::map<std::string, uint32_t> name_numbers_;
+  boost::unordered_flat_map<uint32_t, Batch> batches_;
+  /// By rack number: the disks that are not lost.
+  boost::unordered_flat_map<uint32_t, uint32_t> rack_sizes_;
+  uint64_t largest_planned_room_ = UINT64_MAX;
+  uint64_t tick_ = 0;
+  uint64_t warm_up_start_tick_ = 0;
+  uint64_t change_tick_ = 0;
+  uint64_t condition_changes_ = 0;
+  uint64_t relocation_count_ = 0;
+};
+
+}  // namespace evac

@@ -1,0 +1,143 @@
+#include "controller/map/entry_committer.h"
+
+namespace evac {
+namespace {
+
+/// Leaves room for the totals, and for the removal guards of the last change.
+constexpr size_t kMaximumPages = Transaction::kMaximumSize - 1 - kReplicaCount;
+/// These lanes commit whatever is queued. The others wait for a full batch, because etcd's cost for
+/// each change falls with the size of a transaction.
+constexpr size_t kEagerLaneCount = 3;
+
+/// Returns the disks that `entry` adds to `stored` and that `evac disk remove` can remove, or has.
+std::vector<const DiskRecord*> list_removable_targets(const MapState& state,
+                                                      const ExtentEntry& stored,
+                                                      const ExtentEntry& entry) {
+  std::vector<const DiskRecord*> records;
+  for (const DiskId disk : entry.get_write_set()) {
+    const DiskRecord* record = stored.has_member(disk) ? nullptr : state.find_disk(disk);
+    if (record != nullptr && (record->is_flagged() || record->is_lost())) records.push_back(record);
+  }
+  return records;
+}
+
+bool is_removed(const DiskRecord* record) { return record->presence == DiskPresence::removed; }
+
+/// Makes `transaction` and a concurrent removal of the disk exclude each other. A disk with an
+/// extent cannot be removed, so a condition on that extent's page suffices. Only the record of an
+/// empty disk is rewritten, because constant rewrites would starve the record's other writers.
+void guard_against_removal(Transaction& transaction, const MapState& state,
+                           const DiskRecord& record) {
+  const ExtentSet& extents = state.get_disk_extents(record.id);
+  if (extents.empty()) {
+    add_guarded_change(transaction, state, encode_record(make_disk_key(record.id), record));
+  } else {
+    transaction.conditions.push_back(state.make_condition(make_page_key(*extents.begin())));
+  }
+}
+
+}  // namespace
+
+EntryCommitter::EntryCommitter(MapCache& cache) : cache_(cache) {
+  for (size_t index = 0; index < lanes_.size(); ++index) tasks_.spawn(run_lane(index));
+}
+
+Task<Result<void>> EntryCommitter::commit(Change change, bool is_urgent) {
+  const auto request = std::make_shared<Request>(std::move(change));
+  RequestQueue& queue = is_urgent ? urgent_queue_ : queue_;
+  queue.push_back(request);
+  if (queue.size() == 1 || queue.size() == kMaximumPages) filled_.notify_all();
+  co_await request->completed.wait();
+  co_return *request->result;
+}
+
+bool EntryCommitter::complete_if_decided(Request& request) const {
+  const Change& change = request.change;
+  const ExtentEntry* stored = cache_.get_state().find_entry(change.extent);
+  if (stored != nullptr &&
+      std::to_underlying(stored->epoch) + 1 == std::to_underlying(change.entry.epoch) &&
+      std::ranges::none_of(list_removable_targets(cache_.get_state(), *stored, change.entry),
+                           is_removed)) {
+    return false;
+  }
+  request.result = stored != nullptr && *stored == change.entry
+                       ? Result<void>()
+                       : make_error(ErrorCode::conflict, "extent={} has changed", change.extent);
+  request.completed.notify_all();
+  return true;
+}
+
+Transaction EntryCommitter::build_transaction(size_t lane_index, RequestQueue& queue) {
+  const MapState& state = cache_.get_state();
+  const std::string totals_key = make_totals_key(lane_index);
+  const auto stored_totals = state.get_totals().find(totals_key);
+  MoveTotals totals =
+      stored_totals != state.get_totals().end() ? stored_totals->second : MoveTotals();
+  bool has_cutover = false;
+  std::map<ExtentId, ExtentPage> pages;
+  std::map<DiskId, const DiskRecord*> targets;
+  for (; !queue.empty() && pages.size() + targets.size() < kMaximumPages; queue.pop_front()) {
+    const std::shared_ptr<Request>& request = queue.front();
+    const Change& change = request->change;
+    // A caller that was cancelled has dropped its reference.
+    if (request.use_count() == 1 || complete_if_decided(*request)) continue;
+    const ExtentId start = get_page_start(change.extent);
+    const size_t owner_index = &queue == &urgent_queue_
+                                   ? lane_index
+                                   : page_lanes_.try_emplace(start, lane_index).first->second;
+    if (owner_index != lane_index) {
+      lanes_[owner_index].successors.push_back(request);
+      continue;
+    }
+    lanes_[lane_index].batch.push_back(request);
+    const ExtentEntry& stored = *state.find_entry(change.extent);
+    ExtentEntry& entry = pages.try_emplace(start, *state.find_page(start))
+                             .first->second[change.extent.index % kEntriesPerPage];
+    if (entry.epoch != stored.epoch) continue;  // An earlier request of this batch has won.
+    entry = change.entry;
+    for (const DiskRecord* record : list_removable_targets(state, stored, entry)) {
+      targets[record->id] = record;
+    }
+    if (entry.is_moving() || entry.current == stored.current) continue;
+    has_cutover = true;
+    ++totals.cutover_count;
+    totals.block_count += change.copied_block_count;
+  }
+
+  Transaction transaction;
+  for (const auto& [start, page] : pages) {
+    add_guarded_change(transaction, state, encode_record(make_page_key(start), page));
+  }
+  for (const auto& [disk, record] : targets) guard_against_removal(transaction, state, *record);
+  if (has_cutover) add_guarded_change(transaction, state, encode_record(totals_key, totals));
+  return transaction;
+}
+
+Task<void> EntryCommitter::run_lane(size_t lane_index) {
+  Lane& lane = lanes_[lane_index];
+  const bool is_urgent = lane_index + 1 == lanes_.size();
+  RequestQueue& queue = is_urgent ? urgent_queue_ : queue_;
+  const size_t minimum_size = is_urgent || lane_index < kEagerLaneCount ? 1 : kMaximumPages;
+  while (true) {
+    while (queue.size() < minimum_size) co_await filled_.wait();
+    co_await yield_round();
+    if (queue.size() < minimum_size) continue;
+    Transaction transaction = build_transaction(lane_index, queue);
+    if (lane.batch.empty()) continue;
+    const Result<Revision> revision = co_await cache_.commit(std::move(transaction));
+    RequestQueue undecided = std::exchange(lane.successors, {});
+    for (const std::shared_ptr<Request>& request : std::exchange(lane.batch, {})) {
+      if (!is_urgent) page_lanes_.erase(get_page_start(request->change.extent));
+      if (!revision && revision.error().code != ErrorCode::conflict) {
+        request->result = std::unexpected(revision.error());
+        request->completed.notify_all();
+      } else if (!complete_if_decided(*request)) {
+        undecided.push_back(request);
+      }
+    }
+    queue.insert(queue.begin(), undecided.begin(), undecided.end());
+    if (!undecided.empty()) filled_.notify_all();
+  }
+}
+
+}  // namespace evac

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <functional>
+
+#include "controller/map/map_view.h"
+#include "controller/map/rebased_map_store.h"
+#include "runtime/task_scope.h"
+
+namespace evac {
+
+/// A controller's copy of the map, kept current by a watch, and the way to change the map.
+class MapCache {
+ public:
+  using Listener = std::function<void(const MapState::Changes&)>;
+  using ViewListener = std::function<void(const std::shared_ptr<const MapViewUpdate>&)>;
+  /// Adds the changes that the given state calls for, if any, to a transaction.
+  using Builder = std::function<Result<void>(const MapState&, Transaction&)>;
+
+  MapCache(MapStore& store, Revision revision_base)
+      : store_(store, revision_base), revision_base_(revision_base) {}
+
+  /// Loads and follows the map. Fails if the map is unreadable or was rolled back. Returns the
+  /// map's revision base if it is not the one that this cache was constructed with.
+  Task<Result<Revision>> run();
+  /// `listener` is called after each change of the state.
+  void add_listener(Listener listener) { listeners_.push_back(std::move(listener)); }
+  /// `listener` receives every update of `get_view()`, for the views of other threads.
+  void set_view_listener(ViewListener listener) { view_listener_ = std::move(listener); }
+
+  /// Valid until the caller suspends.
+  const MapState& get_state() const { return state_; }
+  bool is_loaded() const { return state_.get_revision() != Revision::none; }
+  MapView& get_view() { return view_; }
+  bool is_fresh() const { return view_.is_fresh(); }
+  TimePoint get_load_time() const { return load_time_; }
+  Signal& get_change_signal() { return view_.get_change_signal(); }
+
+  /// Waits briefly until the state has reached `revision`; otherwise ErrorCode::retry.
+  Task<Result<void>> wait_for_revision(Revision revision) {
+    return view_.wait_for_revision(revision);
+  }
+  /// Waits until the state includes every commit completed before the call.
+  Task<Result<void>> catch_up();
+  /// Fails, and ends `run`, if the store is behind a revision that `witness` has seen.
+  Task<Result<void>> verify_no_rollback(Revision seen_revision, std::string witness);
+
+  /// Commits, and waits until the state shows the result, whether a success or a conflict.
+  Task<Result<Revision>> commit(Transaction transaction);
+  /// Commits what `builder` builds, again after each conflict. The builder is also called again
+  /// after its own transaction if the store misreports that as a conflict. An error or an empty
+  /// transaction is returned only if it stems from a state that is current.
+  Task<Result<Revision>> update(Builder builder);
+
+ private:
+  Task<void> follow_store();
+  void publish_revision(Revision revision);
+  void apply_change(MapState& state, const KeyValue& change, Revision revision);
+
+  RebasedMapStore store_;
+  Revision revision_base_;
+  MapState state_;
+  MapView view_;
+  TimePoint load_time_;
+  std::vector<Listener> listeners_;
+  ViewListener view_listener_;
+  /// The result of `run`. The state is not published once it is set.
+  std::optional<Result<Revision>> outcome_;
+  Signal ended_;
+};
+
+/// Adds a change of `key` to `transaction`, on the condition that it is still as in `state`.
+void add_guarded_change(Transaction& transaction, const MapState& state, KeyValue change);
+
+}  // namespace evac

@@ -1,0 +1,122 @@
+#include "controller/map/map_view.h"
+
+namespace evac {
+namespace {
+
+constexpr Duration kFreshnessTimeout = 1s;
+constexpr Duration kRevisionTimeout = 1s;
+
+}  // namespace
+
+Result<void> check_reconciled(const ClusterRecord& cluster) {
+  if (!cluster.is_recovering) return {};
+  return make_error(ErrorCode::retry, "the map was restored; run `evac map reconcile`");
+}
+
+Error make_missing_extent_error(ExtentId extent) {
+  return {ErrorCode::not_found,
+          fmt::format("extent={} does not exist; its volume was deleted", extent)};
+}
+
+MapViewUpdate::MapViewUpdate(const MapState& state, const MapState::Changes& changes)
+    : revision(state.get_revision()),
+      is_complete(changes.is_complete),
+      cluster(state.get_cluster()) {
+  pages.reserve(changes.pages.size());
+  for (const ExtentId start : changes.pages) pages.emplace_back(start, state.share_page(start));
+  for (const VolumeId id : changes.volumes) {
+    const VolumeRecord* volume = state.find_volume(id);
+    volume_names.emplace_back(id, volume != nullptr ? std::optional(volume->name) : std::nullopt);
+  }
+  for (const DiskId id : changes.disk_records) {
+    const DiskRecord& record = *state.find_disk(id);
+    disks.push_back({id, record.address, record.presence});
+  }
+}
+
+void MapView::apply_update(const MapViewUpdate& update) {
+  if (update.is_complete) {
+    pages_.clear();
+    pages_.reserve(update.pages.size());
+    volume_names_.clear();
+    disks_.clear();
+  }
+  for (const auto& [start, page] : update.pages) {
+    if (page) {
+      pages_[start] = page;
+    } else {
+      pages_.erase(start);
+    }
+  }
+  for (const auto& [id, name] : update.volume_names) {
+    if (name) {
+      volume_names_[id] = *name;
+    } else {
+      volume_names_.erase(id);
+    }
+  }
+  for (const DiskLocation& location : update.disks) disks_[location.disk] = location;
+  cluster_ = update.cluster;
+  revision_ = update.revision;
+  change_time_ = get_now();
+  changed_.notify_all();
+}
+
+Task<Result<void>> MapView::wait_for_revision(Revision revision) {
+  if (co_await changed_.wait_until(get_now() + kRevisionTimeout,
+                                   [&] { return has_reached(revision); })) {
+    co_return {};
+  }
+  co_return make_error(ErrorCode::retry,
+                       "the controller's map is at revision={} and needs revision={}; is etcd up?",
+                       revision_, std::max(revision, Revision{1}));
+}
+
+bool MapView::is_fresh() const {
+  return revision_ != Revision::none && get_now() < change_time_ + kFreshnessTimeout;
+}
+
+const std::string* MapView::find_volume_name(VolumeId id) const {
+  const auto found = volume_names_.find(id);
+  return found != volume_names_.end() ? &found->second : nullptr;
+}
+
+std::vector<DiskLocation> MapView::locate_disks(std::span<const DiskId> disks) const {
+  std::vector<DiskLocation> locations;
+  locations.reserve(disks.size());
+  for (const DiskId disk : disks) {
+    const auto found = disks_.find(disk);
+    if (found != disks_.end()) locations.emplace_back(found->second).revision = revision_;
+  }
+  return locations;
+}
+
+Result<LookupExtentsRequest::Response> MapView::collect_entries(ExtentId first,
+                                                                uint32_t count) const {
+  EVAC_TRY(check_reconciled(*cluster_));
+  const auto get_rest_of_page = [&](ExtentId extent) -> std::span<const ExtentEntry> {
+    const auto found = pages_.find(get_page_start(extent));
+    const size_t index = extent.index % kEntriesPerPage;
+    if (found == pages_.end() || index >= found->second->size()) return {};
+    return std::span(*found->second).subspan(index);
+  };
+  std::span<const ExtentEntry> rest = get_rest_of_page(first);
+  if (rest.empty()) return std::unexpected(make_missing_extent_error(first));
+
+  LookupExtentsRequest::Response response{revision_};
+  count = std::min(count, LookupExtentsRequest::kMaximumCount);
+  response.entries.reserve(count);
+  boost::unordered_flat_set<DiskId> seen_disks(kReplicaCount * count);
+  DiskList disks;
+  for (uint32_t offset = 0; offset < count; ++offset, rest = rest.subspan(1)) {
+    if (rest.empty()) rest = get_rest_of_page({first.volume, first.index + offset});
+    if (rest.empty()) break;
+    for (const DiskId disk : response.entries.emplace_back(rest.front()).get_members()) {
+      if (seen_disks.insert(disk).second) disks.push_back(disk);
+    }
+  }
+  response.disks = locate_disks({disks.data(), disks.size()});
+  return response;
+}
+
+}  // namespace evac

@@ -1,0 +1,63 @@
+#pragma once
+
+#include "map/map_state.h"
+#include "protocol/client_messages.h"
+#include "runtime/signal.h"
+
+namespace evac {
+
+/// What one revision changes in a MapView. Immutable once built, so threads share it.
+struct MapViewUpdate {
+  MapViewUpdate(const MapState& state, const MapState::Changes& changes);
+
+  Revision revision;
+  /// The update lists the whole map, and replaces the view.
+  bool is_complete;
+  std::optional<ClusterRecord> cluster;
+  /// A null page, or an absent name, was deleted.
+  std::vector<std::pair<ExtentId, SharedPage>> pages;
+  std::vector<std::pair<VolumeId, std::optional<std::string>>> volume_names;
+  std::vector<DiskLocation> disks;
+};
+
+/// The part of the map that lookups read, for one thread. All views share the pages of the
+/// controller's MapState, so a view costs only its index and a lookup takes no lock.
+class MapView {
+ public:
+  void apply_update(const MapViewUpdate& update);
+
+  Revision get_revision() const { return revision_; }
+  /// The zero Uuid until the view is of an existing cluster.
+  Uuid get_cluster_id() const { return cluster_ ? cluster_->id : Uuid{}; }
+  /// True if the view is of an existing cluster and includes `revision`.
+  bool has_reached(Revision revision) const { return revision_ >= revision && cluster_; }
+  /// Waits briefly until `has_reached(revision)`; otherwise ErrorCode::retry.
+  Task<Result<void>> wait_for_revision(Revision revision);
+  /// True if a change arrived recently. The leader commits several times a second, so otherwise
+  /// the view may be outdated.
+  bool is_fresh() const;
+  Signal& get_change_signal() { return changed_; }
+
+  /// Valid until the caller suspends.
+  const std::string* find_volume_name(VolumeId id) const;
+  /// Omits unknown disks.
+  std::vector<DiskLocation> locate_disks(std::span<const DiskId> disks) const;
+  /// Returns up to `count` entries from `first`, and the locations of their members.
+  /// Precondition: `has_reached(Revision::none)`.
+  Result<LookupExtentsRequest::Response> collect_entries(ExtentId first, uint32_t count) const;
+
+ private:
+  Revision revision_ = Revision::none;
+  TimePoint change_time_;
+  std::optional<ClusterRecord> cluster_;
+  boost::unordered_flat_map<ExtentId, SharedPage> pages_;
+  boost::unordered_flat_map<VolumeId, std::string> volume_names_;
+  boost::unordered_flat_map<DiskId, DiskLocation> disks_;
+  Signal changed_;
+};
+
+/// Returns a retry hint while a restored map has not been reconciled with the disks.
+Result<void> check_reconciled(const ClusterRecord& cluster);
+Error make_missing_extent_error(ExtentId extent);
+
+}  // namespace evac

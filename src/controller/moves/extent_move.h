@@ -1,0 +1,63 @@
+#pragma once
+
+#include "controller/controller_state.h"
+#include "controller/moves/extent_condition.h"
+#include "controller/moves/placement.h"
+
+namespace evac {
+
+/// Takes one extent through a transition: mirror, copy, cut over. It continues whatever transition
+/// the map shows, so it can be cancelled at any point and repeated by any controller.
+class ExtentMove {
+ public:
+  /// `size_bytes` saves the query of the size, if it is known.
+  ExtentMove(ControllerState& controller, ExtentId extent, Urgency urgency,
+             std::optional<uint64_t> size_bytes)
+      : controller_(controller), extent_(extent), urgency_(urgency), size_bytes_(size_bytes) {
+    ++controller_.running_move_count;
+  }
+  ExtentMove(const ExtentMove&) = delete;
+  ~ExtentMove() {
+    --controller_.running_move_count;
+    release_disks();
+  }
+
+  /// Chooses the new write set and reserves space on it. ErrorCode::no_space if the extent is
+  /// blocked for lack of a target.
+  Task<Result<void>> plan();
+  /// Like `plan`, for a caller that has chosen the member to replace and its successor.
+  Task<Result<void>> plan_replacement(DiskId source, DiskId target);
+  /// Precondition: `plan` or `plan_replacement` has succeeded.
+  Task<Result<void>> execute();
+
+  Urgency get_urgency() const { return urgency_; }
+  std::optional<uint64_t> get_size() const { return size_bytes_; }
+  /// False if a change of some disk's condition calls for another write set.
+  bool is_plan_valid() const;
+
+ private:
+  struct Failure {
+    DiskId disk = DiskId::none;
+    Error error;
+  };
+
+  Task<Result<void>> observe_extent();
+  PlacementRequest make_placement_request() const;
+  Result<void> choose_target(DiskId excluded_disk);
+  void reserve_disks();
+  void release_disks();
+  Task<std::optional<Failure>> synchronize_members();
+  Task<Result<void>> synchronize_member(DiskId disk);
+
+  ControllerState& controller_;
+  ExtentId extent_;
+  Urgency urgency_;
+  std::optional<uint64_t> size_bytes_;
+  ObservedEntry observed_;
+  std::optional<ReplicaSet> target_;
+  /// The new members, and for each the disk that it should read from.
+  boost::container::small_vector<std::pair<DiskId, DiskId>, kReplicaCount> copies_;
+  uint64_t copied_block_count_ = 0;
+};
+
+}  // namespace evac

@@ -1,0 +1,238 @@
+#include "controller/services/admin_service.h"
+
+#include "controller/moves/evacuation_plan.h"
+#include "controller/services/cluster_status.h"
+
+namespace evac {
+namespace {
+
+/// Each changed disk takes one key for its record and one for its event.
+constexpr size_t kDisksPerTransaction = Transaction::kMaximumSize / 2;
+constexpr size_t kConcurrentScoreCommits = 4;
+
+Result<DiskRecord> find_disk(const MapState& state, DiskId id) {
+  const DiskRecord* record = state.find_disk(id);
+  if (record != nullptr && record->presence != DiskPresence::removed) return *record;
+  return make_error(ErrorCode::not_found, "unknown disk id '{}'; see `evac disk list`", id);
+}
+
+/// Changes `record`, and returns the kind of the resulting event; empty if nothing changed.
+Result<std::string> apply_action(const Fleet& fleet, const MapState& state, DiskAction action,
+                                 DiskRecord& record) {
+  switch (action) {
+    case DiskAction::drain:
+      return std::exchange(record.drain_cause, DrainCause::operator_order) == DrainCause::none
+                 ? "flagged"
+                 : "";
+    case DiskAction::undrain: {
+      if (record.is_lost()) {
+        return make_error(ErrorCode::conflict, "{} has failed and cannot return to service",
+                          record.id);
+      }
+      // The acknowledgement covers telemetry that the leader has not recorded yet.
+      const DiskReport& report = fleet.get_disk(record.id).report;
+      if (report.health) update_history(record.health, *report.health, report.statistics.faults);
+      acknowledge_history(record.health);
+      record.acknowledged_external_risk = record.external_risk.value_or(0);
+      record.is_drain_recorded = false;
+      return std::exchange(record.drain_cause, DrainCause::none) != DrainCause::none ? "undrained"
+                                                                                     : "";
+    }
+    case DiskAction::remove:
+      if (state.get_cluster()->is_recovering) {
+        return make_error(ErrorCode::conflict, "cannot remove {} before `evac map reconcile`",
+                          record.id);
+      }
+      if (const size_t count = state.get_disk_extents(record.id).size(); count > 0) {
+        return make_error(ErrorCode::conflict,
+                          "cannot remove {}: the map still records a copy of {} extents on it; "
+                          "wait for its drain or repair",
+                          record.id, count);
+      }
+      if (!record.is_flagged() && !record.is_lost() &&
+          !fleet.get_disk(record.id).report.has_failed) {
+        return make_error(ErrorCode::conflict, "cannot remove {}: it is neither drained nor failed",
+                          record.id);
+      }
+      record.presence = DiskPresence::removed;
+      return "removed";
+    case DiskAction::mark_failed:
+      if (fleet.is_available(fleet.get_disk(record.id))) {
+        return make_error(ErrorCode::conflict, "{} is in service; drain it instead", record.id);
+      }
+      return std::exchange(record.presence, DiskPresence::failed) != DiskPresence::failed ? "failed"
+                                                                                          : "";
+  }
+  return make_error(ErrorCode::invalid_argument, "unknown action={}", std::to_underlying(action));
+}
+
+Result<void> validate_scores(const MapState& state, std::span<const ExternalRisk> scores) {
+  std::set<DiskId> disks;
+  for (const auto& [disk, risk] : scores) {
+    if (risk && !(*risk >= 0 && *risk <= 1)) {
+      return make_error(ErrorCode::invalid_argument, "risk={} of {} is outside 0..1", *risk, disk);
+    }
+    EVAC_TRY(find_disk(state, disk));
+    if (!disks.insert(disk).second) {
+      return make_error(ErrorCode::invalid_argument, "{} has more than one score", disk);
+    }
+  }
+  return {};
+}
+
+/// Skips a disk that was removed after the validation, which discards a score anyway.
+void add_score_change(const MapState& state, const ExternalRisk& score, Transaction& transaction) {
+  Result<DiskRecord> record = find_disk(state, score.disk);
+  if (!record || std::exchange(record->external_risk, score.risk) == score.risk) return;
+  record->acknowledged_external_risk =
+      std::min(record->acknowledged_external_risk, score.risk.value_or(0));
+  add_guarded_change(transaction, state, encode_record(make_disk_key(score.disk), *record));
+}
+
+Result<void> validate_settings(const Settings& settings) {
+  if (!(settings.latency_ratio > 1)) {
+    return make_error(ErrorCode::invalid_argument, "latency_ratio={} must be above 1",
+                      settings.latency_ratio);
+  }
+  constexpr Duration kMaximumPeriod = 3650 * 24h;
+  if (settings.grace_period < 0s || settings.scrub_period < 1s ||
+      std::max(settings.grace_period, settings.scrub_period) > kMaximumPeriod) {
+    return make_error(ErrorCode::invalid_argument,
+                      "grace_period={}s and scrub_period={}s must be within 0s and 1s to 10 years",
+                      to_seconds(settings.grace_period), to_seconds(settings.scrub_period));
+  }
+  return {};
+}
+
+}  // namespace
+
+AdminService::AdminService(ControllerState& controller, RpcServer& server)
+    : controller_(controller) {
+  server.add_method(*this, &AdminService::list_disks);
+  server.add_method(*this, &AdminService::change_disks);
+  server.add_method(*this, &AdminService::set_disk_risk);
+  server.add_method(*this, &AdminService::update_settings);
+  server.add_method(*this, &AdminService::get_status);
+  server.add_method(*this, &AdminService::plan_evacuation);
+  server.add_method(*this, &AdminService::list_events);
+}
+
+Task<Result<void>> AdminService::prepare_fleet_read() {
+  EVAC_CO_TRY(co_await controller_.prepare_read());
+  if (controller_.fleet.has_all_heartbeats()) co_return {};
+  co_return make_error(ErrorCode::retry, "the controller has not heard from all servers yet");
+}
+
+Task<Result<ListDisksRequest::Response>> AdminService::list_disks(
+    const ListDisksRequest& /*request*/) {
+  EVAC_CO_TRY(co_await prepare_fleet_read());
+  co_return ListDisksRequest::Response{summarize_disks(controller_)};
+}
+
+Task<Result<ClusterStatus>> AdminService::get_status(const GetStatusRequest& /*request*/,
+                                                     const RpcServer::Peer& peer) {
+  EVAC_CO_TRY(co_await prepare_fleet_read());
+  EVAC_CO_TRY(controller_.check_reconciled());
+  const Semaphore::Permit permit = co_await status_computation_.acquire();
+  if (!peer->is_connected) co_return make_error(ErrorCode::unavailable, "the sender disconnected");
+  co_return co_await compute_status(controller_);
+}
+
+Task<Result<EvacuationPlan>> AdminService::plan_evacuation(const PlanEvacuationRequest& request) {
+  EVAC_CO_TRY(co_await prepare_fleet_read());
+  EVAC_CO_TRY(controller_.check_reconciled());
+  for (const DiskId id : request.disks) {
+    if (EVAC_CO_TRY(find_disk(controller_.get_map(), id)).is_lost()) {
+      co_return make_error(ErrorCode::conflict, "{} has failed, so repair replaces its copies", id);
+    }
+  }
+  co_return compute_evacuation_plan(controller_.fleet, controller_.get_map(), request.disks);
+}
+
+Task<Result<EmptyResponse>> AdminService::change_disks(const ChangeDisksRequest& request,
+                                                       const RpcServer::Peer& peer) {
+  const std::set<DiskId> disks(request.disks.begin(), request.disks.end());
+  std::set<DiskId> completed;
+  while (completed.size() < disks.size()) {
+    std::vector<DiskId> batch;
+    EVAC_CO_TRY(co_await controller_.update_map(
+        peer, [&](const MapState& state, Transaction& transaction) -> Result<void> {
+          batch.clear();
+          for (const DiskId id : disks) {
+            if (completed.contains(id)) continue;
+            const DiskRecord* stored = state.find_disk(id);
+            if (request.action == DiskAction::remove && stored != nullptr &&
+                stored->presence == DiskPresence::removed) {
+              batch.push_back(id);
+              continue;
+            }
+            DiskRecord record = EVAC_TRY(find_disk(state, id));
+            const std::string event =
+                EVAC_TRY(apply_action(controller_.fleet, state, request.action, record));
+            if (transaction.conditions.size() == kDisksPerTransaction) continue;
+            batch.push_back(id);
+            add_guarded_change(transaction, state, encode_record(make_disk_key(id), record));
+            if (!event.empty()) {
+              transaction.changes.push_back(encode_event(event, id, "by operator order"));
+            }
+          }
+          return {};
+        }));
+    completed.insert(batch.begin(), batch.end());
+  }
+  co_return EmptyResponse{};
+}
+
+Task<Result<EmptyResponse>> AdminService::set_disk_risk(const SetDiskRiskRequest& request,
+                                                        const RpcServer::Peer& peer) {
+  EVAC_CO_TRY(co_await controller_.cache.catch_up());
+  EVAC_CO_TRY(validate_scores(controller_.get_map(), request.scores));
+  const auto commit_batch = [&](size_t batch_index) -> Task<Result<void>> {
+    const auto rest = std::span(request.scores).subspan(batch_index * kDisksPerTransaction);
+    EVAC_CO_TRY(co_await controller_.update_map(
+        peer, [&](const MapState& state, Transaction& transaction) -> Result<void> {
+          for (const ExternalRisk& score :
+               rest.first(std::min(rest.size(), kDisksPerTransaction))) {
+            add_score_change(state, score, transaction);
+          }
+          return {};
+        }));
+    co_return {};
+  };
+  EVAC_CO_TRY(
+      co_await run_concurrently(divide_rounding_up(request.scores.size(), kDisksPerTransaction),
+                                kConcurrentScoreCommits, commit_batch));
+  co_return EmptyResponse{};
+}
+
+Task<Result<Settings>> AdminService::update_settings(const UpdateSettingsRequest& request,
+                                                     const RpcServer::Peer& peer) {
+  EVAC_CO_TRY(co_await controller_.update_map(
+      peer, [&](const MapState& state, Transaction& transaction) -> Result<void> {
+        const Settings& stored = state.get_settings();
+        const Settings settings{
+            request.is_evacuation_paused.value_or(stored.is_evacuation_paused),
+            request.is_rebalancing_enabled.value_or(stored.is_rebalancing_enabled),
+            request.latency_ratio.value_or(stored.latency_ratio),
+            request.grace_period.value_or(stored.grace_period),
+            request.scrub_period.value_or(stored.scrub_period)};
+        EVAC_TRY(validate_settings(settings));
+        if (encode_value(settings) != encode_value(stored)) {
+          add_guarded_change(transaction, state, encode_record(kSettingsKey, settings));
+        }
+        return {};
+      }));
+  co_return controller_.get_map().get_settings();
+}
+
+Task<Result<ListEventsRequest::Response>> AdminService::list_events(
+    const ListEventsRequest& /*request*/) {
+  EVAC_CO_TRY(co_await controller_.prepare_read());
+  ListEventsRequest::Response response;
+  for (const auto& [key, event] : controller_.get_map().get_events()) {
+    response.events.push_back(event);
+  }
+  co_return response;
+}
+
+}  // namespace evac

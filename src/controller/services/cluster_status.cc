@@ -1,0 +1,128 @@
+#include "controller/services/cluster_status.h"
+
+#include <bitset>
+
+#include "controller/moves/extent_condition.h"
+
+namespace evac {
+namespace {
+
+constexpr Duration kLatencyWindow = 5s;
+constexpr size_t kExtentsPerRound = 1024;
+
+DiskState get_disk_state(const Fleet& fleet, const FleetDisk& disk, size_t extent_count) {
+  if (disk.record.is_lost() || disk.report.has_failed) return DiskState::failed;
+  if (!fleet.is_available(disk)) return DiskState::offline;
+  if (!disk.record.is_flagged()) return DiskState::active;
+  const bool is_empty = extent_count == 0 && disk.report.usage.used_bytes == 0;
+  return is_empty ? DiskState::drained : DiskState::draining;
+}
+
+/// Extents, as one bit mask for each page.
+class ExtentBitmap {
+ public:
+  /// Returns 1 if `extent` was not in the set, and otherwise 0.
+  uint32_t insert_extent(ExtentId extent) {
+    std::bitset<kEntriesPerPage>& page = pages_[get_page_start(extent)];
+    const bool was_present = page.test(extent.index % kEntriesPerPage);
+    page.set(extent.index % kEntriesPerPage);
+    return was_present ? 0 : 1;
+  }
+
+ private:
+  boost::unordered_flat_map<ExtentId, std::bitset<kEntriesPerPage>> pages_;
+};
+
+/// Visits the extents of the disks that can make one degraded or at risk. With many such extents,
+/// the counts span several revisions.
+Task<void> count_endangered_extents(const ControllerState& controller, ClusterStatus& status) {
+  const Fleet& fleet = controller.fleet;
+  const MapState& state = controller.get_map();
+  ExtentBitmap visited;
+  ExtentBitmap failing;
+  ExtentBitmap at_risk;
+  const auto count_degraded = [&](ExtentId extent) {
+    if (visited.insert_extent(extent) == 0) return;
+    const ExtentEntry* entry = state.find_entry(extent);
+    if (entry == nullptr) return;
+    const uint32_t copy_count = count_copies(fleet, extent, *entry);
+    status.min_copies = std::min(status.min_copies, copy_count);
+    status.extents_degraded += copy_count < kReplicaCount ? 1 : 0;
+  };
+  const auto count_at_risk = [&](ExtentId extent) {
+    // The first visit stands for one failing copy, which saves reading most entries.
+    if (failing.insert_extent(extent) == 1 || !is_at_risk(fleet, *state.find_entry(extent))) return;
+    status.extents_at_risk += at_risk.insert_extent(extent);
+  };
+  LoopSlicer slicer(kExtentsPerRound);
+  // NOLINTNEXTLINE(modernize-loop-convert): disks are added while this task is suspended.
+  for (size_t index = 0; index < fleet.get_disks().size(); ++index) {
+    const FleetDisk& disk = fleet.get_disks()[index];
+    const DiskReport& report = disk.report;
+    const bool is_wholly_degraded =
+        !fleet.is_available(disk) || report.degraded_extent_count > report.degraded_extents.size();
+    const bool is_failing = disk.record.is_flagged() || disk.record.is_lost();
+    size_t step_count = 1 + report.degraded_extents.size();
+    std::ranges::for_each(report.degraded_extents, count_degraded);
+    if (is_wholly_degraded || is_failing) {
+      const ExtentSet& extents = state.get_disk_extents(disk.record.id);
+      if (is_wholly_degraded) std::ranges::for_each(extents, count_degraded);
+      if (is_failing) std::ranges::for_each(extents, count_at_risk);
+      step_count += extents.size();
+    }
+    if (slicer.add_steps(step_count)) co_await yield_round();
+  }
+}
+
+}  // namespace
+
+Task<ClusterStatus> compute_status(const ControllerState& controller) {
+  const MapState& state = controller.get_map();
+  ClusterStatus status{.min_copies = kReplicaCount,
+                       .extent_count = state.get_extent_count(),
+                       .moves_active = state.get_moving_extents().size(),
+                       .settings = state.get_settings(),
+                       .revision = state.get_revision()};
+  co_await count_endangered_extents(controller, status);
+  for (const auto& [key, totals] : state.get_totals()) {
+    status.cutovers_total += totals.cutover_count;
+    status.blocks_moved_total += totals.block_count;
+  }
+  if (const std::optional<LeaderRecord>& leader = state.get_leader()) {
+    if (controller.cache.is_fresh()) status.leader = leader->name;
+    status.extents_blocked = leader->blocked.extent_count;
+    status.blocked_bytes = leader->blocked.byte_count;
+    status.blocked_reason = leader->blocked.reason;
+  }
+  const ReportLatencyRequest latencies =
+      controller.latency.merge_reports(get_now() - kLatencyWindow);
+  status.read_p99 = latencies.reads.get_quantile(0.99);
+  status.write_p99 = latencies.writes.get_quantile(0.99);
+  if (status.min_copies < kReplicaCount || status.extents_blocked > 0) {
+    status.health =
+        status.min_copies < kMajority ? ClusterHealth::critical : ClusterHealth::degraded;
+  }
+  co_return status;
+}
+
+std::vector<DiskSummary> summarize_disks(const ControllerState& controller) {
+  std::vector<DiskSummary> summaries;
+  for (const FleetDisk& disk : controller.fleet.get_disks()) {
+    if (disk.record.presence == DiskPresence::removed) continue;
+    const size_t extent_count = controller.get_map().get_disk_extents(disk.record.id).size();
+    const DiskState state = get_disk_state(controller.fleet, disk, extent_count);
+    summaries.push_back(
+        {.record = disk.record,
+         .state = state,
+         .risk = disk.risk,
+         .used_bytes = state == DiskState::failed ? 0 : disk.report.usage.used_bytes,
+         .extent_count = extent_count,
+         .copied_block_count = disk.report.copied_block_count,
+         .client_request_count = disk.report.client_request_count,
+         .faults = disk.report.statistics.faults,
+         .service_time = disk.report.statistics.service_time});
+  }
+  return summaries;
+}
+
+}  // namespace evac

@@ -1,0 +1,137 @@
+#include "controller/services/connection_threads.h"
+
+#include "controller/services/lookup_service.h"
+#include "protocol/access.h"
+
+namespace evac {
+namespace {
+
+/// Returns the streams that another thread has accepted.
+class QueueListener final : public Listener {
+ public:
+  void add_stream(std::unique_ptr<Stream> stream) {
+    streams_.push_back(std::move(stream));
+    stream_added_.notify_all();
+  }
+
+  Task<std::unique_ptr<Stream>> accept() override {
+    while (streams_.empty()) co_await stream_added_.wait();
+    std::unique_ptr<Stream> stream = std::move(streams_.front());
+    streams_.pop_front();
+    co_return stream;
+  }
+
+ private:
+  std::deque<std::unique_ptr<Stream>> streams_;
+  Signal stream_added_;
+};
+
+/// The main thread's server authorizes all other requests.
+Result<void> authorize_lookup(const RpcPeer& peer, uint16_t method) {
+  const bool is_lookup =
+      Method{method} == Method::lookup_extents || Method{method} == Method::lookup_disks;
+  return is_lookup ? check_method_access(peer, method) : Result<void>();
+}
+
+struct PassedRequest {
+  Frame frame;
+  RpcServer::Peer peer;
+  std::optional<Result<Encoder>> response;
+  /// Belongs to the thread of the connection.
+  Signal answered;
+};
+
+Task<void> answer_request(RpcServer& server, std::shared_ptr<PassedRequest> request,
+                          EventLoopThread& connection_thread) {
+  request->response = co_await server.dispatch_request(request->frame, request->peer);
+  connection_thread.post([request = std::move(request)] { request->answered.notify_all(); });
+}
+
+}  // namespace
+
+class ConnectionThreads::Worker {
+ public:
+  Worker(RpcServer& main_server, std::weak_ptr<TaskScope> main_tasks,
+         const std::optional<TlsContext>& tls)
+      : main_server_(main_server), main_tasks_(std::move(main_tasks)) {
+    server_->set_authorizer(authorize_lookup);
+    server_->set_default_handler(
+        [this](Frame& frame, const RpcServer::Peer& peer) { return pass_request(frame, peer); });
+    thread_.call([&] {
+      auto listener = std::make_unique<QueueListener>();
+      listener_ = listener.get();
+      server_->start(tls ? tls->upgrade_listener(std::move(listener)) : std::move(listener));
+    });
+  }
+  Worker(const Worker&) = delete;
+  ~Worker() {
+    thread_.post([this] { server_.reset(); });
+  }
+
+  /// `stream` is a TcpStream of the calling thread.
+  void take_stream(std::unique_ptr<Stream> stream) {
+    auto& socket = dynamic_cast<TcpStream&>(*stream);
+    socket.detach();
+    thread_.post([this, &socket, stream = std::move(stream)]() mutable {
+      socket.attach();
+      listener_->add_stream(std::move(stream));
+    });
+  }
+
+  void publish_update(std::shared_ptr<const MapViewUpdate> update) {
+    thread_.post([this, update = std::move(update)] { view_.apply_update(*update); });
+  }
+
+ private:
+  Task<Result<Encoder>> pass_request(Frame& frame, const RpcServer::Peer& peer) {
+    const auto request = std::make_shared<PassedRequest>(std::move(frame), peer);
+    main_loop_.post([this, request, main_tasks = main_tasks_] {
+      if (const std::shared_ptr<TaskScope> tasks = main_tasks.lock()) {
+        tasks->spawn(answer_request(main_server_, request, thread_));
+      }
+    });
+    co_await request->answered.wait();
+    co_return std::move(*request->response);
+  }
+
+  EventLoop& main_loop_ = EventLoop::get_current();
+  RpcServer& main_server_;
+  const std::weak_ptr<TaskScope> main_tasks_;
+  MapView view_;
+  std::optional<RpcServer> server_{std::in_place};
+  LookupService lookups_{view_, *server_};
+  /// Owned by `server_`.
+  QueueListener* listener_ = nullptr;
+  EventLoopThread thread_;
+};
+
+ConnectionThreads::ConnectionThreads(RpcServer& server, const ConnectionThreadOptions& options)
+    : admission_(options.security.admission) {
+  while (workers_.size() < options.thread_count) {
+    workers_.push_back(std::make_unique<Worker>(server, requests_, options.security.tls));
+  }
+}
+
+ConnectionThreads::~ConnectionThreads() {
+  acceptor_thread_.post([this] { acceptor_.cancel_all(); });
+  requests_.reset();
+}
+
+Result<void> ConnectionThreads::listen(const std::string& address) {
+  return acceptor_thread_.call([&]() -> Result<void> {
+    acceptor_.spawn(distribute_connections(EVAC_TRY(TcpNetwork(admission_).listen(address))));
+    return {};
+  });
+}
+
+Task<void> ConnectionThreads::distribute_connections(std::unique_ptr<Listener> listener) {
+  for (size_t index = 0;; index = (index + 1) % workers_.size()) {
+    workers_[index]->take_stream(co_await listener->accept());
+  }
+}
+
+void ConnectionThreads::publish_update(const std::shared_ptr<const MapViewUpdate>& update) {
+  for (const std::unique_ptr<Worker>& worker : workers_) worker->publish_update(update);
+}
+
+}  // namespace evac

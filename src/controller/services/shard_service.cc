@@ -1,0 +1,257 @@
+#include "controller/services/shard_service.h"
+
+namespace evac {
+namespace {
+
+/// A registration changes up to three keys for each disk, and one more.
+constexpr size_t kMaximumDisksPerShard = (Transaction::kMaximumSize - 1) / 3;
+
+/// A snapshot of more extents takes over half a millisecond.
+constexpr size_t kLargeSnapshotExtents = 2048;
+/// Long enough for a shard to learn a later revision from another controller.
+constexpr Duration kSnapshotAvoidanceTime = 2 * kHeartbeatInterval;
+
+size_t count_extents(const MapState& state, const HeartbeatRequest& request) {
+  size_t extent_count = 0;
+  for (const DiskReport& report : request.disks) {
+    extent_count += state.get_disk_extents(report.disk).size();
+  }
+  return extent_count;
+}
+
+bool is_revoked(const MapState& state, const HeartbeatRequest& request, DiskId disk) {
+  const DiskRecord* record = state.find_disk(disk);
+  return record == nullptr || record->is_lost() || record->shard_instance != request.shard_instance;
+}
+
+/// Marks the disks as failed whose slots now hold another disk or none that is readable.
+void add_missing_disks(const RegisterDisksRequest& request, const std::vector<DiskId>& present,
+                       const MapState& state, Transaction& transaction) {
+  for (const DiskRecord* stored : state.list_server_disks(request.server)) {
+    if (stored->is_lost() || contains_disk(present, stored->id) ||
+        std::ranges::find(request.disks, stored->path, &DiskRegistration::path) ==
+            request.disks.end()) {
+      continue;
+    }
+    DiskRecord record = *stored;
+    record.presence = DiskPresence::failed;
+    add_guarded_change(transaction, state, encode_record(make_disk_key(record.id), record));
+  }
+}
+
+/// Returns the id of each disk of the request.
+Result<std::vector<DiskId>> add_registrations(const RegisterDisksRequest& request,
+                                              const MapState& state, Transaction& transaction) {
+  std::vector<DiskId> ids;
+  auto last_number = static_cast<uint32_t>(state.get_disks().size());
+  const bool accepts_used_disks =
+      state.get_cluster()->is_recovering && state.get_extent_count() == 0;
+  for (const DiskRegistration& disk : request.disks) {
+    const DiskRecord* stored = disk.uuid ? state.find_disk(*disk.uuid) : nullptr;
+    // A disk that has seen a map, but that this one does not know, missed a reconciliation. It may
+    // hold the only copy of some data, which serving it would free.
+    const bool is_foreign =
+        stored == nullptr && disk.map_revision != Revision::none && !accepts_used_disks;
+    if (!disk.uuid || is_foreign ||
+        (stored != nullptr && stored->presence == DiskPresence::removed)) {
+      ids.push_back(DiskId::none);
+      continue;
+    }
+    if (std::ranges::count(request.disks, disk.uuid, &DiskRegistration::uuid) > 1) {
+      return make_error(ErrorCode::invalid_argument,
+                        "path={} is a copy of another disk of server={}; remove one of them",
+                        disk.path, request.server);
+    }
+    DiskRecord record = stored != nullptr ? *stored : DiskRecord{DiskId{++last_number}, *disk.uuid};
+    if (stored == nullptr || !stored->is_online()) {
+      transaction.changes.push_back(
+          encode_event(stored == nullptr ? "added" : "online", record.id,
+                       fmt::format("registered by server={} path={}", request.server, disk.path)));
+    }
+    record.server = request.server;
+    record.rack = request.rack;
+    record.path = disk.path;
+    if (!disk.model.empty()) record.model = disk.model;
+    if (!disk.firmware.empty()) record.firmware = disk.firmware;
+    record.shard_index = request.shard_index;
+    record.address = request.address;
+    record.shard_instance = request.shard_instance;
+    record.capacity_bytes = disk.capacity_bytes;
+    record.presence = DiskPresence::online;
+    add_guarded_change(transaction, state, encode_record(make_disk_key(record.id), record));
+    ids.push_back(record.id);
+  }
+  // Conflicts with a reconciliation that has committed entries since `state`.
+  if (accepts_used_disks && last_number > state.get_disks().size()) {
+    transaction.conditions.push_back(state.make_condition(kSequenceKey));
+  }
+  return ids;
+}
+
+}  // namespace
+
+ShardService::ShardService(ControllerState& controller, RpcServer& server)
+    : controller_(controller) {
+  server.add_method(*this, &ShardService::get_cluster);
+  server.add_method(*this, &ShardService::register_disks);
+  server.add_method(*this, &ShardService::answer_heartbeat);
+}
+
+Task<Result<GetClusterRequest::Response>> ShardService::get_cluster(
+    const GetClusterRequest& request) {
+  EVAC_CO_TRY(co_await controller_.cache.catch_up());
+  GetClusterRequest::Response response{*controller_.get_map().get_cluster()};
+  for (const DiskRecord* record : controller_.get_map().list_server_disks(request.server)) {
+    if (record->presence != DiskPresence::removed) response.disks.push_back(*record);
+  }
+  co_return response;
+}
+
+Task<Result<RegisterDisksRequest::Response>> ShardService::register_disks(
+    const RegisterDisksRequest& request, const RpcServer::Peer& peer) {
+  if (peer->identity && peer->identity->name != request.server) {
+    co_return make_error(ErrorCode::permission_denied,
+                         "server name={} does not match its certificate, which has name={}",
+                         request.server, peer->identity->name);
+  }
+  if (request.disks.size() > kMaximumDisksPerShard) {
+    co_return make_error(ErrorCode::invalid_argument,
+                         "a thread serves at most {} disks, not {}; configure more threads",
+                         kMaximumDisksPerShard, request.disks.size());
+  }
+  const Semaphore::Permit admission = EVAC_CO_TRY(co_await registrations_.admit_request());
+  Semaphore::Permit permit;
+  for (const DiskRegistration& disk : request.disks) {
+    if (disk.map_revision > controller_.get_map().get_revision()) {
+      EVAC_CO_TRY(co_await controller_.cache.verify_no_rollback(
+          disk.map_revision, fmt::format("server={} path={}", request.server, disk.path)));
+    }
+    if (!permit && disk.uuid && controller_.get_map().find_disk(*disk.uuid) == nullptr) {
+      permit = co_await id_allocation_.acquire();
+    }
+  }
+  RegisterDisksRequest::Response response;
+  response.start_revision = EVAC_CO_TRY(co_await controller_.update_map(
+      peer, [&](const MapState& state, Transaction& transaction) -> Result<void> {
+        if (request.cluster_id != state.get_cluster()->id) {
+          return make_error(ErrorCode::conflict, "the map no longer belongs to cluster={}",
+                            request.cluster_id);
+        }
+        response.disks = EVAC_TRY(add_registrations(request, state, transaction));
+        add_missing_disks(request, response.disks, state, transaction);
+        transaction.changes.push_back(encode_record(kSequenceKey, request.shard_instance));
+        return {};
+      }));
+  co_return response;
+}
+
+Task<Result<HeartbeatRequest::Response>> ShardService::answer_heartbeat(
+    const HeartbeatRequest& request, const RpcServer::Peer& peer) {
+  MapCache& cache = controller_.cache;
+  const TimePoint deadline = get_now() + kHeartbeatInterval;
+  const std::shared_ptr<ShardSession> session = controller_.fleet.record_heartbeat(request, peer);
+  const auto has_reached = [&](Revision revision) {
+    return cache.get_state().get_revision() >= revision && cache.get_state().get_cluster();
+  };
+  const bool is_behind = !has_reached(request.revision);
+  if (!co_await cache.get_change_signal().wait_until(
+          deadline, [&] { return has_reached(request.revision); })) {
+    co_return make_error(ErrorCode::retry, "the controller's map is behind revision={}",
+                         request.revision);
+  }
+  if (request.cluster_id != controller_.get_map().get_cluster()->id) {
+    co_return make_error(ErrorCode::conflict, "the server belongs to cluster={}, not to cluster={}",
+                         request.cluster_id, controller_.get_map().get_cluster()->id);
+  }
+  if (is_behind) controller_.fleet.record_heartbeat(request, peer);
+  if (const Result<void> reconciled = controller_.check_reconciled(); !reconciled) {
+    const auto is_served = [&](const DiskReport& report) {
+      return !is_revoked(controller_.get_map(), request, report.disk);
+    };
+    if (std::ranges::all_of(request.disks, is_served)) {
+      co_return std::unexpected(reconciled.error());
+    }
+    co_return make_error(ErrorCode::conflict, "the map was restored");
+  }
+
+  const bool is_before_log = request.revision < controller_.get_map().get_load_revision();
+  if ((request.needs_snapshot || is_before_log) &&
+      count_extents(controller_.get_map(), request) > kLargeSnapshotExtents) {
+    if (!request.needs_snapshot && get_now() < cache.get_load_time() + kSnapshotAvoidanceTime) {
+      co_return make_error(ErrorCode::retry, "the controller has just loaded the map");
+    }
+    const Semaphore::Permit permit = EVAC_CO_TRY(co_await snapshots_.admit_request());
+    co_return make_update(request);
+  }
+  if (!request.needs_snapshot && !co_await wait_for_update(request, *session, deadline)) {
+    co_return make_error(ErrorCode::retry, "the heartbeat was superseded");
+  }
+  co_return make_update(request);
+}
+
+Task<bool> ShardService::wait_for_update(const HeartbeatRequest& request, ShardSession& session,
+                                         TimePoint deadline) {
+  const uint64_t heartbeat_count = session.heartbeat_count;
+  const MapState& state = controller_.get_map();
+  if (request.awaited_revision > request.revision) {
+    co_await controller_.cache.get_change_signal().wait_until(
+        deadline, [&] { return state.get_revision() >= request.awaited_revision; });
+    co_return session.heartbeat_count == heartbeat_count;
+  }
+  const auto has_changed = [&](const DiskReport& report) {
+    return state.has_changed_extents(report.disk, request.revision);
+  };
+  if (std::ranges::any_of(request.disks, has_changed) ||
+      !state.list_attached_volumes(request.revision).empty() ||
+      co_await session.map_changed.wait_until(deadline)) {
+    if (session.heartbeat_count != heartbeat_count) co_return false;
+    const TimePoint push_time = controller_.map_pushes.reserve_event(deadline);
+    if (push_time > get_now()) co_await sleep_until(push_time);
+  }
+  co_return session.heartbeat_count == heartbeat_count;
+}
+
+HeartbeatRequest::Response ShardService::make_update(const HeartbeatRequest& request) const {
+  const MapState& state = controller_.get_map();
+  HeartbeatRequest::Response update{.revision = state.get_revision(),
+                                    .is_snapshot = request.needs_snapshot,
+                                    .settings = state.get_settings(),
+                                    .copy_bytes_per_second = controller_.copy_bytes_per_second};
+  ExtentSet extents;
+  update.disks.reserve(request.disks.size());
+  for (const DiskReport& report : request.disks) {
+    DiskInstruction& instruction = update.disks.emplace_back(report.disk);
+    instruction.is_revoked = is_revoked(state, request, report.disk);
+    if (const DiskRecord* record = state.find_disk(report.disk)) {
+      instruction.is_flagged = record->is_flagged();
+      instruction.is_slow = record->is_slow;
+      instruction.is_removed = record->presence == DiskPresence::removed;
+    }
+    update.is_snapshot |= !state.collect_changed_extents(report.disk, request.revision, extents);
+  }
+  if (update.is_snapshot) {
+    extents.reserve(count_extents(state, request));
+    for (const DiskReport& report : request.disks) {
+      const ExtentSet& all = state.get_disk_extents(report.disk);
+      extents.insert(all.begin(), all.end());
+    }
+  }
+  boost::unordered_flat_set<VolumeId> volumes(std::min(extents.size(), state.get_volumes().size()));
+  update.extents.reserve(extents.size());
+  state.visit_entries(extents, [&](ExtentId extent, const ExtentEntry* entry) {
+    volumes.insert(extent.volume);
+    update.extents.push_back({extent, entry != nullptr ? std::optional(*entry) : std::nullopt});
+  });
+  update.volume_names.reserve(volumes.size());
+  for (const VolumeId id : volumes) {
+    const std::string* name = controller_.cache.get_view().find_volume_name(id);
+    if (name != nullptr) update.volume_names.push_back({id, *name});
+  }
+  for (const VolumeRecord* volume :
+       state.list_attached_volumes(update.is_snapshot ? Revision::none : request.revision)) {
+    update.generations.push_back({volume->id, volume->generation});
+  }
+  return update;
+}
+
+}  // namespace evac

@@ -1,0 +1,76 @@
+#include "controller/web/admin_json.h"
+
+#include <fmt/chrono.h>
+
+#include <array>
+
+namespace evac {
+
+std::string format_json(const Json& document, int indentation) {
+  return document.dump(indentation, ' ', false, Json::error_handler_t::replace);
+}
+
+std::string_view get_state_name(DiskState state) {
+  constexpr std::array kNames = {"active", "draining", "drained", "offline", "failed"};
+  const size_t index = std::to_underlying(state);
+  return index < kNames.size() ? kNames[index] : "unknown";
+}
+
+std::string_view get_health_name(ClusterHealth health) {
+  if (health == ClusterHealth::ok) return "ok";
+  return health == ClusterHealth::degraded ? "degraded" : "critical";
+}
+
+Json convert_to_json(const DiskSummary& disk) {
+  const DiskRecord& record = disk.record;
+  return {{"id", fmt::format("{}", record.id)},
+          {"server", record.server},
+          {"rack", record.rack},
+          {"firmware", record.firmware},
+          {"state", get_state_name(disk.state)},
+          {"risk", disk.risk.risk},
+          {"used_bytes", disk.used_bytes},
+          {"capacity_bytes", record.capacity_bytes},
+          {"extent_count", disk.extent_count},
+          {"model", record.model},
+          {"path", record.path},
+          {"address", record.address},
+          {"slow", record.is_slow},
+          {"copied_block_count", disk.copied_block_count},
+          {"client_request_count", disk.client_request_count},
+          {"read_errors", disk.faults.read_errors},
+          {"write_errors", disk.faults.write_errors},
+          {"checksum_errors", disk.faults.checksum_errors},
+          {"service_time_seconds", to_seconds(disk.service_time)},
+          {"external_risk", record.external_risk ? Json(*record.external_risk) : Json()},
+          {"risk_reasons", disk.risk.reasons}};
+}
+
+Json convert_to_json(const ClusterStatus& status) {
+  return {{"health", get_health_name(status.health)},
+          {"min_copies", status.min_copies},
+          {"extents_at_risk", status.extents_at_risk},
+          {"extents_blocked", status.extents_blocked},
+          {"moves_active", status.moves_active},
+          {"cutovers_total", status.cutovers_total},
+          {"blocks_moved_total", status.blocks_moved_total},
+          {"extent_count", status.extent_count},
+          {"extents_degraded", status.extents_degraded},
+          {"blocked_reason", status.blocked_reason},
+          {"blocked_bytes", status.blocked_bytes},
+          {"evacuation_paused", status.settings.is_evacuation_paused},
+          {"read_p99_seconds", to_seconds(status.read_p99)},
+          {"write_p99_seconds", to_seconds(status.write_p99)},
+          {"leader", status.leader},
+          {"revision", std::to_underlying(status.revision)}};
+}
+
+Json convert_to_json(const EventRecord& event) {
+  const std::tm time = fmt::gmtime(std::chrono::system_clock::to_time_t(event.time));
+  return {{"time", fmt::format("{:%Y-%m-%dT%H:%M:%SZ}", time)},
+          {"kind", event.kind},
+          {"disk", event.disk == DiskId::none ? "" : fmt::format("{}", event.disk)},
+          {"message", event.message}};
+}
+
+}  // namespace evac

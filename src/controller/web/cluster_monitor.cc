@@ -1,0 +1,53 @@
+#include "controller/web/cluster_monitor.h"
+
+namespace evac {
+namespace {
+
+/// Equal to the window of the controller's p99, so that the samples cover all requests.
+constexpr Duration kSamplingInterval = 5s;
+constexpr Duration kMinimumSnapshotLifetime = 1s;
+/// The controller's work for a snapshot grows with the number of disks, so its lifetime does too.
+constexpr Duration kLifetimePerDisk = 250us;
+constexpr Duration kCallTimeout = 3s;
+constexpr Duration kLatencyHistory = 15min;
+
+}  // namespace
+
+Task<void> ClusterMonitor::run() {
+  while (true) {
+    // The next request reports an error.
+    std::ignore = co_await get_snapshot();
+    co_await sleep_for(kSamplingInterval);
+  }
+}
+
+Task<ClusterMonitor::Snapshot> ClusterMonitor::get_snapshot() {
+  const TimePoint call_time = get_now();
+  const Semaphore::Permit permit = co_await fetch_permit_.acquire();
+  const bool is_current = snapshot_ && call_time < expiry_time_ && fetch_start_time_ > change_time_;
+  if (is_current || fetch_start_time_ > call_time) co_return snapshot_;
+  fetch_start_time_ = get_now();
+  snapshot_ = co_await fetch_snapshot();
+  const Duration lifetime = kLifetimePerDisk * (snapshot_ ? std::ssize((*snapshot_)->disks) : 0);
+  expiry_time_ = get_now() + std::clamp(lifetime, kMinimumSnapshotLifetime, kSamplingInterval);
+  co_return snapshot_;
+}
+
+Task<ClusterMonitor::Snapshot> ClusterMonitor::fetch_snapshot() {
+  const auto snapshot = std::make_shared<ClusterSnapshot>();
+  snapshot->status = EVAC_CO_TRY(co_await controller_.call(GetStatusRequest{}, kCallTimeout));
+  snapshot->disks = EVAC_CO_TRY(co_await controller_.call(ListDisksRequest{}, kCallTimeout)).disks;
+  snapshot->events =
+      EVAC_CO_TRY(co_await controller_.call(ListEventsRequest{}, kCallTimeout)).events;
+  snapshot->time = get_wall_time();
+  latencies_.push_back({snapshot->time, snapshot->status.read_p99, snapshot->status.write_p99});
+  while (std::chrono::abs(snapshot->time - latencies_.front().time) > kLatencyHistory) {
+    latencies_.pop_front();
+  }
+  snapshot->latencies = latencies_;
+  estimator_.add_listing(get_now(), snapshot->disks);
+  snapshot->drains = estimator_.compute_estimates();
+  co_return snapshot;
+}
+
+}  // namespace evac

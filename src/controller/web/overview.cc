@@ -1,0 +1,75 @@
+#include "controller/web/overview.h"
+
+#include <cmath>
+
+namespace evac {
+namespace {
+
+constexpr size_t kRecentEventCount = 100;
+
+double to_unix_seconds(WallTime time) { return to_seconds(time.time_since_epoch()); }
+
+Json convert_to_json(const DrainEstimate& estimate) {
+  const std::optional<double> seconds = estimate.get_remaining_seconds();
+  return {{"total_extents", estimate.total_extents},
+          {"remaining_extents", estimate.remaining_extents},
+          {"remaining_seconds", seconds ? Json(std::ceil(*seconds)) : Json()}};
+}
+
+/// Newest first; only those of `disk`, if it is given.
+Json list_recent_events(const ClusterSnapshot& snapshot, std::optional<DiskId> disk) {
+  Json events = Json::array();
+  for (auto event = snapshot.events.rbegin();
+       event != snapshot.events.rend() && events.size() < kRecentEventCount; ++event) {
+    if (!disk || event->disk == *disk) events.push_back(convert_to_json(*event));
+  }
+  return events;
+}
+
+Json list_disks(const ClusterSnapshot& snapshot) {
+  Json disks = Json::array();
+  for (const DiskSummary& disk : snapshot.disks) {
+    const DiskRecord& record = disk.record;
+    Json& row = disks.emplace_back(Json::object());
+    row["id"] = fmt::format("{}", record.id);
+    row["server"] = record.server;
+    row["rack"] = record.rack;
+    row["firmware"] = record.firmware;
+    row["state"] = get_state_name(disk.state);
+    row["risk"] = std::floor(disk.risk.risk * 1000) / 1000;
+    const auto drain = snapshot.drains.find(record.id);
+    if (drain != snapshot.drains.end()) row["drain"] = convert_to_json(drain->second);
+  }
+  return disks;
+}
+
+}  // namespace
+
+Json build_overview(std::string_view controller_name, const ClusterSnapshot& snapshot) {
+  Json latencies = Json::array();
+  for (const LatencySample& sample : snapshot.latencies) {
+    latencies.push_back({{"time", to_unix_seconds(sample.time)},
+                         {"read_p99_seconds", to_seconds(sample.read_p99)},
+                         {"write_p99_seconds", to_seconds(sample.write_p99)}});
+  }
+  return {{"controller", controller_name},
+          {"time", to_unix_seconds(snapshot.time)},
+          {"status", convert_to_json(snapshot.status)},
+          {"drain", convert_to_json(sum_estimates(snapshot.drains))},
+          {"latencies", std::move(latencies)},
+          {"events", list_recent_events(snapshot, std::nullopt)},
+          {"disks", list_disks(snapshot)}};
+}
+
+Result<Json> build_disk_details(const ClusterSnapshot& snapshot, DiskId id) {
+  const auto disk =
+      std::ranges::find(snapshot.disks, id, [](auto& summary) { return summary.record.id; });
+  if (disk == snapshot.disks.end()) {
+    return make_error(ErrorCode::not_found, "unknown disk id '{}'; see `evac disk list`", id);
+  }
+  Json details = convert_to_json(*disk);
+  details["events"] = list_recent_events(snapshot, id);
+  return details;
+}
+
+}  // namespace evac

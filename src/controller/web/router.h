@@ -1,0 +1,33 @@
+#pragma once
+
+#include "controller/web/cluster_monitor.h"
+#include "controller/web/web_options.h"
+#include "net/http/http.h"
+
+namespace evac {
+
+using WebRequest = boost::beast::http::request<boost::beast::http::string_body>;
+
+/// Returns the response {"error": message}.
+HttpResponse make_error_response(boost::beast::http::status status, std::string_view message);
+
+/// Authorizes and answers the HTTP requests; see docs/monitoring.md.
+class Router {
+ public:
+  Router(Network& network, const WebOptions& options, ClusterMonitor& monitor)
+      : network_(network), options_(options), monitor_(monitor) {}
+
+  /// `identity` is that of the TLS client; absent without TLS.
+  Task<HttpResponse> handle_request(const WebRequest& request,
+                                    const std::optional<PeerIdentity>& identity);
+
+ private:
+  Task<Result<HttpResponse>> serve_read(std::string_view path);
+  Task<Result<HttpResponse>> serve_push(std::string_view path, std::string_view body);
+
+  Network& network_;
+  const WebOptions& options_;
+  ClusterMonitor& monitor_;
+};
+
+}  // namespace evac

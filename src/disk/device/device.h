@@ -1,0 +1,47 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "base/buffer.h"
+#include "map/health_sample.h"
+#include "protocol/fault_injection.h"
+#include "runtime/task.h"
+
+namespace evac {
+
+struct DeviceProperties {
+  uint64_t size_bytes = 0;
+  /// A request that does not start where the last one ended pays a seek.
+  bool is_rotational = false;
+  /// Requests that the device serves in parallel.
+  uint32_t queue_depth = 1;
+};
+
+inline uint64_t get_total_size(const std::vector<Buffer>& buffers) {
+  uint64_t size = 0;
+  for (const Buffer& buffer : buffers) size += buffer.size();
+  return size;
+}
+
+/// A disk. Offsets, sizes and buffer addresses are multiples of kPageSize. A cancelled request may
+/// still execute; the device keeps its buffers referenced until then.
+class Device {
+ public:
+  virtual ~Device() = default;
+
+  virtual const DeviceProperties& get_properties() const = 0;
+  virtual Task<Result<void>> read(uint64_t offset, Buffer destination) = 0;
+  /// Writes `buffers` back to back and completes when they are durable. After a power loss or an
+  /// error, any subset of the pages of an incomplete write may be stored.
+  virtual Task<Result<void>> write(uint64_t offset, std::vector<Buffer> buffers) = 0;
+
+  /// True once the device is permanently gone.
+  virtual bool is_dead() const = 0;
+  /// Returns the latest telemetry without blocking.
+  virtual HealthSample get_health_sample() = 0;
+  /// Refused with ErrorCode::permission_denied unless the disk is simulated.
+  virtual Result<void> inject_faults(const FaultInjection& faults) = 0;
+};
+
+}  // namespace evac

@@ -1,0 +1,85 @@
+#include "disk/device/open_device.h"
+
+#include <sys/stat.h>
+
+#include <fstream>
+
+#include "base/codec.h"
+#include "base/log.h"
+#include "disk/device/file_device.h"
+#include "disk/device/simulated_device.h"
+
+namespace evac {
+namespace {
+
+struct FaultFile {
+  uint32_t format_version = 1;
+  SimulatedFaults faults;
+};
+
+std::string get_fault_path(const std::string& disk_path) { return disk_path + ".faults"; }
+
+/// A file that a power loss has torn counts as no faults.
+SimulatedFaults load_faults(const std::string& disk_path, const DiskFile& disk) {
+  const std::string path = get_fault_path(disk_path);
+  if (disk.is_new) ::unlink(path.c_str());
+  std::ifstream stream(path, std::ios::binary);
+  const std::string bytes(std::istreambuf_iterator<char>(stream), {});
+  const Result<FaultFile> file = decode_value<FaultFile>(bytes);
+  SimulatedFaults faults{.telemetry_seed = compute_crc32c(to_bytes(disk_path))};
+  if (file && file->format_version == FaultFile().format_version) faults = file->faults;
+  faults.is_dead |= disk.properties.size_bytes == 0;
+  return faults;
+}
+
+Result<void> store_faults(const std::string& disk_path, const SimulatedFaults& faults) {
+  const std::string path = get_fault_path(disk_path);
+  const std::string temporary_path = path + ".new";
+  std::ofstream stream(temporary_path, std::ios::binary);
+  stream << encode_value(FaultFile{.faults = faults});
+  stream.close();
+  if (!stream || ::rename(temporary_path.c_str(), path.c_str()) != 0) {
+    return make_system_error(ErrorCode::io_error, fmt::format("cannot write path={}", path), errno);
+  }
+  return {};
+}
+
+/// An empty file is too small to be formatted, so the disk stays dead even without its fault file.
+Task<void> erase_contents(std::shared_ptr<FileDescriptor> descriptor, std::string path) {
+  co_await EventLoop::get_current().run_blocking([&] {
+    if (::ftruncate(descriptor->get(), 0) != 0 || ::fsync(descriptor->get()) != 0) {
+      log_message(LogLevel::warning, "cannot erase a dead disk: path={} errno={}", path, errno);
+    }
+  });
+}
+
+std::unique_ptr<Device> make_simulated_device(DiskFile file, const DeviceOptions& options) {
+  const SimulatedFaults initial_faults = load_faults(options.path, file);
+  auto write_faults =
+      [path = options.path, descriptor = file.descriptor,
+       tasks = std::make_shared<TaskScope>()](const SimulatedFaults& faults) -> Result<void> {
+    EVAC_TRY(store_faults(path, faults));
+    if (faults.is_dead) tasks->spawn(erase_contents(descriptor, path));
+    return {};
+  };
+  return std::make_unique<SimulatedDevice>(std::make_unique<FileDevice>(std::move(file), nullptr),
+                                           *options.simulation_model, initial_faults,
+                                           std::move(write_faults));
+}
+
+}  // namespace
+
+Task<Result<std::unique_ptr<Device>>> open_device(DeviceOptions options) {
+  Result<DiskFile> opened;
+  co_await EventLoop::get_current().run_blocking([&] { opened = open_disk_file(options); });
+  DiskFile file = EVAC_CO_TRY(std::move(opened));
+  struct stat status{};
+  if (options.simulation_model && ::fstat(file.descriptor->get(), &status) == 0 &&
+      S_ISREG(status.st_mode)) {
+    co_return make_simulated_device(std::move(file), options);
+  }
+  co_return std::make_unique<FileDevice>(std::move(file),
+                                         std::make_unique<SmartMonitor>(options.path));
+}
+
+}  // namespace evac

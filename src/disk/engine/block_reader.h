@@ -1,0 +1,60 @@
+#pragma once
+
+#include "disk/engine/metadata.h"
+
+namespace evac::store {
+
+/// The read path. It pins no slot: a slot that is reused during a read fails verification, and the
+/// read starts again from the new index entry.
+class BlockReader {
+ public:
+  BlockReader(const Layout& layout, IoScheduler& scheduler, Metadata& metadata)
+      : layout_(layout), scheduler_(scheduler), metadata_(metadata) {}
+
+  /// Implements BlockStore::read_block.
+  Task<Result<Block>> read_block(BlockKey key, IoPriority priority);
+  /// Implements BlockStore::read_blocks. The result has the order of `indices`.
+  Task<std::vector<Block>> read_blocks(ExtentId extent, std::vector<uint32_t> indices,
+                                       IoPriority priority);
+  /// Implements BlockStore::get_read_error_duration.
+  std::optional<Duration> get_read_error_duration(BlockKey key) const;
+
+ private:
+  struct ReadErrors {
+    IndexEntry entry;
+    TimePoint first_time;
+    TimePoint last_time;
+  };
+  struct Target {
+    BlockKey key;
+    IndexEntry entry;
+    std::optional<Block>* result = nullptr;
+  };
+  struct Piece {
+    uint32_t first_slot = 0;
+    uint32_t slot_count = 0;
+    /// Can be 0 for a piece that only crosses a hole.
+    size_t target_count = 0;
+  };
+
+  IndexEntry get_entry(BlockKey key) const { return metadata_.get_index().get_entry(key); }
+  void mark_corrupt(BlockKey key, bool has_stored_damage);
+  void erase_expired_read_errors();
+  /// Returns the block if `slot` holds `entry`, and counts a checksum error if it should.
+  std::optional<Block> verify_slot(BlockKey key, IndexEntry entry, const Buffer& slot);
+  /// Plans the next request for `targets`, which are sorted by slot.
+  Piece plan_piece(std::span<const Target> targets, IoPriority priority) const;
+  /// Makes one attempt at each target.
+  Task<void> read_targets(std::span<const Target> targets, IoPriority priority);
+
+  const Layout& layout_;
+  IoScheduler& scheduler_;
+  Metadata& metadata_;
+  /// The blocks that read errors have marked as corrupt. An element expires with its mark or entry.
+  std::map<BlockKey, ReadErrors> read_errors_;
+  /// The size of `read_errors_` after its last scan for expired elements. The next scan waits until
+  /// the size has doubled, so that an insertion takes amortized logarithmic time.
+  size_t retained_read_error_count_ = 0;
+};
+
+}  // namespace evac::store

@@ -1,0 +1,108 @@
+#include "disk/engine/block_store.h"
+
+#include "disk/engine/block_reader.h"
+#include "disk/engine/block_writer.h"
+
+namespace evac {
+namespace store {
+namespace {
+
+class DiskStore final : public BlockStore {
+ public:
+  DiskStore(std::unique_ptr<Device> device, const Layout& layout, RecoveredState state)
+      : device_(std::move(device)),
+        layout_(layout),
+        scheduler_(*device_),
+        metadata_(layout_, scheduler_, std::move(state)),
+        reader_(layout_, scheduler_, metadata_),
+        writer_(layout_, scheduler_, metadata_) {}
+
+  Uuid get_uuid() const override { return layout_.uuid; }
+  Device& get_device() override { return *device_; }
+  StoreUsage get_usage() const override { return metadata_.get_space().get_usage(); }
+  StoreStatistics get_statistics() const override { return scheduler_.get_statistics(); }
+  bool has_failed() const override { return metadata_.get_journal().has_failed(); }
+
+  std::vector<ExtentId> list_extents() const override {
+    std::vector<ExtentId> extents;
+    extents.reserve(get_index().get_extents().size());
+    for (const auto& [extent, entries] : get_index().get_extents()) extents.push_back(extent);
+    return extents;
+  }
+  std::vector<ExtentId> list_corrupt_extents() const override {
+    return get_index().list_corrupt_extents();
+  }
+  ExtentSummary get_summary(ExtentId extent) const override {
+    return get_index().get_summary(extent);
+  }
+  BlockInfo get_block_info(ExtentId extent, uint32_t index) const override {
+    return get_index().get_block_info({extent, index});
+  }
+  std::vector<BlockInfo> get_table(ExtentId extent, uint32_t first_index,
+                                   uint32_t count) const override {
+    return get_index().get_table(extent, first_index, count);
+  }
+
+  Task<Result<Block>> read_block(ExtentId extent, uint32_t index, IoPriority priority) override {
+    return reader_.read_block({extent, index}, priority);
+  }
+  Task<std::vector<Block>> read_blocks(ExtentId extent, std::vector<uint32_t> indices,
+                                       IoPriority priority) override {
+    return reader_.read_blocks(extent, std::move(indices), priority);
+  }
+  std::optional<Duration> get_read_error_duration(ExtentId extent, uint32_t index) const override {
+    return reader_.get_read_error_duration({extent, index});
+  }
+
+  Task<Result<void>> write_block(ExtentId extent, Block block, IoPriority priority,
+                                 SpaceClass space_class) override {
+    std::vector<Block> blocks;
+    blocks.push_back(std::move(block));
+    return writer_.write_blocks(extent, std::move(blocks), priority, space_class);
+  }
+  Task<Result<void>> write_blocks(ExtentId extent, std::vector<Block> blocks, IoPriority priority,
+                                  SpaceClass space_class) override {
+    return writer_.write_blocks(extent, std::move(blocks), priority, space_class);
+  }
+  Task<Result<void>> write_lost_block(ExtentId extent, uint32_t index, Version version,
+                                      SpaceClass space_class) override {
+    return writer_.write_lost_block({extent, index}, version, space_class);
+  }
+  Result<std::unique_ptr<Reservation>> reserve_space(ExtentId extent, uint32_t block_count,
+                                                     SpaceClass space_class) override {
+    return metadata_.get_space().reserve_blocks(extent, block_count, space_class);
+  }
+
+  void drop_extent(ExtentId extent) override {
+    writer_.fail_requests(extent);
+    metadata_.drop_extent(extent);
+  }
+
+  Revision get_map_revision() const override { return metadata_.get_journal().get_map_revision(); }
+  void raise_map_revision(Revision revision) override {
+    metadata_.get_journal().raise_map_revision(revision);
+  }
+
+ private:
+  const BlockIndex& get_index() const { return metadata_.get_index(); }
+
+  std::unique_ptr<Device> device_;
+  Layout layout_;
+  IoScheduler scheduler_;
+  Metadata metadata_;
+  BlockReader reader_;
+  BlockWriter writer_;
+};
+
+}  // namespace
+}  // namespace store
+
+Task<Result<std::unique_ptr<BlockStore>>> open_block_store(std::unique_ptr<Device> device,
+                                                           StoreOptions options) {
+  if (device->is_dead()) co_return make_error(ErrorCode::io_error, "the device is dead");
+  const store::Layout layout = EVAC_CO_TRY(co_await store::load_layout(*device, options));
+  store::RecoveredState state = EVAC_CO_TRY(co_await store::recover_state(*device, layout));
+  co_return std::make_unique<store::DiskStore>(std::move(device), layout, std::move(state));
+}
+
+}  // namespace evac

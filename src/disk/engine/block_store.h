@@ -1,0 +1,96 @@
+#pragma once
+
+#include <array>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "disk/device/device.h"
+#include "protocol/block.h"
+#include "protocol/store_statistics.h"
+
+namespace evac {
+
+/// The versioned, checksummed block store of one disk; see docs/disk-format.md.
+///
+/// Every method reports only durable state, and an extent that was never written reads as zeros at
+/// version 0. Any task may be cancelled; a cancelled write may still complete. Destroying the store
+/// is equivalent to a crash. Tasks must not outlive the store.
+class BlockStore {
+ public:
+  /// Space held for a copy. Writes to its extent consume it; destruction releases the rest.
+  struct Reservation {
+    virtual ~Reservation() = default;
+  };
+
+  virtual ~BlockStore() = default;
+
+  virtual Uuid get_uuid() const = 0;
+  virtual Device& get_device() = 0;
+  virtual StoreUsage get_usage() const = 0;
+  virtual StoreStatistics get_statistics() const = 0;
+  /// True once the device is dead or the store can no longer commit. Every request then fails.
+  virtual bool has_failed() const = 0;
+
+  virtual std::vector<ExtentId> list_extents() const = 0;
+  virtual std::vector<ExtentId> list_corrupt_extents() const = 0;
+  /// Constant time.
+  virtual ExtentSummary get_summary(ExtentId extent) const = 0;
+  virtual BlockInfo get_block_info(ExtentId extent, uint32_t index) const = 0;
+  /// Returns the blocks in [first_index, first_index + count) whose version is not 0, in the order
+  /// of their position on the disk.
+  virtual std::vector<BlockInfo> get_table(ExtentId extent, uint32_t first_index,
+                                           uint32_t count) const = 0;
+
+  /// Returns a version that was the latest durable one at some time during the call, with its
+  /// identity and checksum verified. Transient errors are retried. For a block that stays
+  /// unreadable the result is ErrorCode::corrupt. Unless the device fails other reads too, it also
+  /// becomes BlockState::corrupt, until it is replaced or a later read succeeds.
+  virtual Task<Result<Block>> read_block(ExtentId extent, uint32_t index, IoPriority priority) = 0;
+  /// Like read_block for each index, with few large device requests. Omits unreadable blocks.
+  virtual Task<std::vector<Block>> read_blocks(ExtentId extent, std::vector<uint32_t> indices,
+                                               IoPriority priority) = 0;
+  /// For a block that is BlockState::corrupt although the disk has never returned the same wrong
+  /// bytes twice, returns the time from its first failed read to its latest one.
+  virtual std::optional<Duration> get_read_error_duration(ExtentId extent,
+                                                          uint32_t index) const = 0;
+
+  /// Write-if-newer: succeeds once the durable version of the block is at least `block.version`.
+  /// An equal version replaces a corrupt block. Atomic across crashes. The caller has verified the
+  /// checksum. A block that needs new space above the limit of `space_class` is
+  /// ErrorCode::no_space; overwriting a data block never is.
+  virtual Task<Result<void>> write_block(ExtentId extent, Block block, IoPriority priority,
+                                         SpaceClass space_class) = 0;
+  /// Like write_block for each block, with few large device requests. Not atomic as a whole.
+  virtual Task<Result<void>> write_blocks(ExtentId extent, std::vector<Block> blocks,
+                                          IoPriority priority, SpaceClass space_class) = 0;
+  /// Like write_block for a version whose data no replica can supply. The block is
+  /// BlockState::corrupt, also after a restart, until it is replaced.
+  virtual Task<Result<void>> write_lost_block(ExtentId extent, uint32_t index, Version version,
+                                              SpaceClass space_class) = 0;
+  virtual Result<std::unique_ptr<Reservation>> reserve_space(ExtentId extent, uint32_t block_count,
+                                                             SpaceClass space_class) = 0;
+
+  /// Removes the extent at once and fails its incomplete writes. It may be written again
+  /// immediately, and starts empty. The deletion becomes durable in the background, before the
+  /// space is reused and before any later write to the extent completes.
+  virtual void drop_extent(ExtentId extent) = 0;
+
+  /// The highest map revision that this disk has seen. It is stored with the next metadata commit,
+  /// so it is durable no later than a following drop_extent.
+  virtual Revision get_map_revision() const = 0;
+  virtual void raise_map_revision(Revision revision) = 0;
+};
+
+struct StoreOptions {
+  Uuid cluster_id;
+  /// Blocks per extent: a power of two.
+  uint32_t extent_blocks = 0;
+};
+
+/// Opens the store on `device`, or formats the device if it is blank. A device that holds anything
+/// else (another cluster, a newer format, foreign or damaged data) is refused and left unchanged.
+Task<Result<std::unique_ptr<BlockStore>>> open_block_store(std::unique_ptr<Device> device,
+                                                           StoreOptions options);
+
+}  // namespace evac

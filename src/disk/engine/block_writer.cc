@@ -1,0 +1,209 @@
+#include "disk/engine/block_writer.h"
+
+#include <algorithm>
+
+#include "disk/engine/slot.h"
+#include "disk/engine/startup_io.h"
+
+namespace evac::store {
+namespace {
+
+/// Consecutive write errors after which other slots are tried.
+constexpr uint32_t kRelocationErrorCount = 3;
+constexpr Duration kSlotWaitInterval = 1ms;
+
+}  // namespace
+
+Task<Result<void>> BlockWriter::write_blocks(ExtentId extent, std::vector<Block> blocks,
+                                             IoPriority priority, SpaceClass space_class) {
+  auto request = std::make_shared<Request>();
+  request->extent = extent;
+  request->blocks = std::move(blocks);
+  request->priority = priority;
+  request->space_class = space_class;
+  return submit_request(std::move(request));
+}
+
+Task<Result<void>> BlockWriter::write_lost_block(BlockKey key, Version version,
+                                                 SpaceClass space_class) {
+  auto request = std::make_shared<Request>();
+  request->extent = key.extent;
+  request->blocks = {{key.index, version}};
+  request->priority = IoPriority::repair;
+  request->space_class = space_class;
+  request->is_lost = true;
+  return submit_request(std::move(request));
+}
+
+Task<Result<void>> BlockWriter::submit_request(std::shared_ptr<Request> request) {
+  EVAC_CO_TRY(validate_blocks(request->blocks));
+  if (request->blocks.size() == 1 && !request->is_lost) request = merge_request(request);
+  if (!request->is_linked()) {
+    requests_.push_back(*request);
+    tasks_.spawn(run_request(request));
+  }
+  while (!request->result) co_await request->completed.wait();
+  co_return *request->result;
+}
+
+void BlockWriter::fail_requests(ExtentId extent) {
+  for (Request& request : requests_) {
+    if (request.extent != extent || request.result) continue;
+    request.result = make_error(ErrorCode::retry, "extent={} was dropped during the write", extent);
+    request.completed.notify_all();
+    stop_merging(request);
+  }
+}
+
+Result<void> BlockWriter::validate_blocks(std::span<const Block> blocks) const {
+  for (const Block& block : blocks) {
+    if (block.index >= layout_.extent_blocks) {
+      return make_error(ErrorCode::invalid_argument, "block index={} is not below extent_blocks={}",
+                        block.index, layout_.extent_blocks);
+    }
+    if (!block.data.empty() && block.data.size() != kBlockSize) {
+      return make_error(ErrorCode::invalid_argument, "block size={} is neither 0 nor {}",
+                        block.data.size(), kBlockSize);
+    }
+  }
+  return {};
+}
+
+std::shared_ptr<BlockWriter::Request> BlockWriter::merge_request(
+    const std::shared_ptr<Request>& request) {
+  const Block& block = request->blocks[0];
+  std::shared_ptr<Request>& queued = mergeable_requests_[{request->extent, block.index}];
+  // A zero block must not fail for the space that a data block needs.
+  if (!queued || queued->priority != request->priority ||
+      queued->space_class != request->space_class ||
+      queued->blocks[0].data.empty() != block.data.empty()) {
+    queued = request;
+  } else if (block.version > queued->blocks[0].version) {
+    queued->blocks[0] = block;
+  }
+  return queued;
+}
+
+void BlockWriter::stop_merging(const Request& request) {
+  if (request.blocks.size() != 1) return;
+  const auto it = mergeable_requests_.find({request.extent, request.blocks[0].index});
+  if (it != mergeable_requests_.end() && it->second.get() == &request) {
+    mergeable_requests_.erase(it);
+  }
+}
+
+Task<void> BlockWriter::run_request(std::shared_ptr<Request> request) {
+  JournalWriter& journal = metadata_.get_journal();
+  IoStream stream(scheduler_, request->priority);
+  Result<void> result = co_await write_all_blocks(*request, stream);
+  stop_merging(*request);
+  stream.release();
+  if (!journal.is_durable(request->position) && request->priority != IoPriority::client &&
+      scheduler_.is_rotational()) {
+    // Queues behind the other streams of this priority, so that one commit covers them all.
+    co_await stream.acquire();
+    stream.release();
+  }
+  if (!journal.is_durable(request->position)) {
+    Result<void> committed = co_await journal.commit(request->position);
+    if (result) result = std::move(committed);
+  }
+  if (!request->result) request->result = std::move(result);
+  request->completed.notify_all();
+  request->unlink();
+}
+
+Task<Result<void>> BlockWriter::write_all_blocks(Request& request, IoStream& stream) {
+  JournalWriter& journal = metadata_.get_journal();
+  while (!request.result && request.next_block < request.blocks.size()) {
+    if (journal.has_failed()) {
+      co_return make_error(ErrorCode::io_error, "the disk has failed: disk_uuid={}", layout_.uuid);
+    }
+    if (skip_if_superseded(request)) continue;
+    const bool is_backlogged = journal.is_backlogged();
+    if (!is_backlogged) {
+      Result<void> result = co_await write_next_piece(request, stream);
+      if (result) continue;
+      if (result.error().code != ErrorCode::retry) co_return result;
+    }
+    stream.release();
+    EVAC_CO_TRY(co_await journal.commit(journal.get_appended_position()));
+    if (!is_backlogged) co_await sleep_for(kSlotWaitInterval);
+  }
+  co_return {};
+}
+
+Task<Result<void>> BlockWriter::write_next_piece(Request& request, IoStream& stream) {
+  if (request.blocks[request.next_block].data.empty()) co_return write_zero_block(request);
+  // Slots are chosen only now, so that queued writes merge and hold no slots.
+  co_await stream.acquire();
+  stop_merging(request);
+  if (request.result) co_return {};
+  const size_t first_block = request.next_block;
+  std::vector<Buffer> buffers;
+  const std::vector<SlotClaim> claims = EVAC_CO_TRY(claim_piece(request, buffers));
+  if (claims.empty()) co_return {};
+  Result<void> result =
+      co_await stream.write(layout_.get_slot_offset(claims[0].entry.slot), std::move(buffers));
+  for (const SlotClaim& claim : claims) {
+    if (result && !request.result) {
+      request.position = std::max(request.position, metadata_.complete_claim(claim));
+    } else {
+      metadata_.abandon_claim(claim);
+    }
+  }
+  request.consecutive_error_count = result ? 0 : request.consecutive_error_count + 1;
+  if (request.consecutive_error_count >= kMaximumAttempts) co_return result;
+  if (!result) request.next_block = first_block;
+  co_return {};
+}
+
+Result<void> BlockWriter::write_zero_block(Request& request) {
+  stop_merging(request);
+  const Block& block = request.blocks[request.next_block];
+  const BlockKey key{request.extent, block.index};
+  const JournalPosition position =
+      EVAC_TRY(request.is_lost ? metadata_.write_lost(key, block.version, request.space_class)
+                               : metadata_.write_zero(key, block.version, request.space_class));
+  request.position = std::max(request.position, position);
+  ++request.next_block;
+  return {};
+}
+
+bool BlockWriter::skip_if_superseded(Request& request) const {
+  const Block& block = request.blocks[request.next_block];
+  const std::optional<JournalPosition> position =
+      metadata_.find_superseding_write({request.extent, block.index}, block.version);
+  if (!position) return false;
+  request.position = std::max(request.position, *position);
+  ++request.next_block;
+  return true;
+}
+
+Result<std::vector<SlotClaim>> BlockWriter::claim_piece(Request& request,
+                                                        std::vector<Buffer>& buffers) {
+  Placement placement = request.blocks.size() == 1 ? Placement::single : Placement::batch;
+  if (request.consecutive_error_count >= kRelocationErrorCount) placement = Placement::random;
+  const uint32_t piece_slots = scheduler_.get_piece_slots(request.priority);
+  std::vector<SlotClaim> claims;
+  while (request.next_block < request.blocks.size() && claims.size() < piece_slots) {
+    if (skip_if_superseded(request)) continue;
+    const Block& block = request.blocks[request.next_block];
+    if (block.data.empty()) break;
+    const BlockKey key{request.extent, block.index};
+    const Result<uint32_t> slot = metadata_.find_slot(key, placement);
+    if (!claims.empty() && slot != claims.back().entry.slot + 1) break;
+    const Result<SlotClaim> claim =
+        metadata_.claim_slot(key, {block.version, EVAC_TRY(slot)}, request.space_class, placement);
+    if (!claim && !claims.empty()) break;
+    claims.push_back(EVAC_TRY(claim));
+    buffers.push_back(build_slot_header(
+        layout_.uuid, {key, block.version, block.checksum, claim->arm_generation}));
+    const bool is_aligned = reinterpret_cast<uintptr_t>(block.data.data()) % kPageSize == 0;
+    buffers.push_back(is_aligned ? block.data : Buffer::copy_from(block.data.get_span()));
+    ++request.next_block;
+  }
+  return claims;
+}
+
+}  // namespace evac::store

@@ -1,0 +1,210 @@
+#include "disk/engine/metadata.h"
+
+namespace evac::store {
+
+Metadata::Metadata(const Layout& layout, IoScheduler& scheduler, RecoveredState state)
+    : layout_(layout),
+      index_(std::move(state.index)),
+      allocator_(layout, index_),
+      space_(layout, index_),
+      journal_(layout, scheduler, *this, state.tail),
+      armed_slots_(layout, allocator_, journal_),
+      durable_arm_generation_(state.arm_generation),
+      arm_generation_(state.arm_generation + 1) {
+  for (const BlockKey key : state.unjournaled_blocks) append_put(key, index_.get_entry(key));
+  const std::vector<uint32_t> slots(state.armed_slots.begin(), state.armed_slots.end());
+  journal_.append_slots(RecordType::disarm, slots);
+  pending_drops_.push_back(
+      {journal_.append_record({.type = RecordType::generation, .arm_generation = arm_generation_}),
+       arm_generation_});
+  if (!slots.empty()) journal_.request_commit();
+}
+
+std::optional<JournalPosition> Metadata::find_superseding_write(BlockKey key,
+                                                                Version version) const {
+  const Version durable_version = index_.get_entry(key).version;
+  if (version < durable_version || (version == durable_version && !index_.is_corrupt(key))) {
+    return 0;
+  }
+  const auto pending = pending_versions_.find(key);
+  if (pending == pending_versions_.end() || pending->second.version < version) return std::nullopt;
+  if (pending->second.is_lost && pending->second.version == version) return std::nullopt;
+  return pending->second.position;
+}
+
+Result<uint32_t> Metadata::find_slot(BlockKey key, Placement placement) {
+  if (allocator_.get_free_count() == 0) {
+    const bool is_busy = claim_count_ > 0 || !pending_puts_.empty() || !pending_drops_.empty();
+    return make_error(is_busy ? ErrorCode::retry : ErrorCode::no_space,
+                      "no slot is free: slot_count={}", layout_.slot_count);
+  }
+  if (placement == Placement::random) {
+    return allocator_.find_next_free(
+        static_cast<uint32_t>(get_random().draw_below(layout_.slot_count)));
+  }
+  const uint32_t zone = allocator_.select_zone(key.extent, index_.get_entry(key));
+  if (placement == Placement::single) {
+    if (const std::optional<uint32_t> slot = armed_slots_.find_free_slot(zone)) return *slot;
+  }
+  return allocator_.find_first_free(zone);
+}
+
+Result<SlotClaim> Metadata::claim_slot(BlockKey key, IndexEntry entry, SpaceClass space_class,
+                                       Placement placement) {
+  const bool is_new = EVAC_TRY(charge_if_new(key, space_class));
+  allocator_.take_slot(entry.slot);
+  armed_slots_.begin_write(entry.slot, placement == Placement::batch);
+  ++claim_count_;
+  return SlotClaim{key, entry, durable_arm_generation_, is_new};
+}
+
+void Metadata::abandon_claim(const SlotClaim& claim) {
+  --claim_count_;
+  armed_slots_.end_write(claim.entry.slot);
+  allocator_.free_slot(claim.entry.slot);
+  if (claim.is_charged) space_.release_charge();
+}
+
+JournalPosition Metadata::complete_claim(const SlotClaim& claim) {
+  if (const auto position = find_superseding_write(claim.key, claim.entry.version)) {
+    abandon_claim(claim);
+    return *position;
+  }
+  --claim_count_;
+  // Recovery takes an armed slot only if its version is higher than that of the journal.
+  const bool is_recoverable = armed_slots_.end_write(claim.entry.slot) &&
+                              claim.arm_generation == arm_generation_ &&
+                              !pending_versions_.contains(claim.key) &&
+                              claim.entry.version > index_.get_entry(claim.key).version;
+  if (!is_recoverable) return queue_put(claim);
+  append_put(claim.key, claim.entry);
+  apply_claim(claim);
+  if (armed_slots_.needs_refill(claim.entry.slot)) journal_.request_commit();
+  return 0;
+}
+
+Result<JournalPosition> Metadata::write_zero(BlockKey key, Version version,
+                                             SpaceClass space_class) {
+  const IndexEntry previous = index_.get_entry(key);
+  if (previous.version == Version{}) {
+    // Zero blocks leave room in the index for a data block in every slot; a repair can take half.
+    const uint64_t data_size = layout_.slot_count * BlockIndex::kMaximumSnapshotSizePerBlock;
+    EVAC_TRY(check_index_space(space_class == SpaceClass::repair ? data_size / 2 : data_size));
+  } else if (!previous.has_data()) {
+    EVAC_TRY(check_index_space(0));
+  }
+  return queue_put({key, {version, kZeroSlot}});
+}
+
+Result<JournalPosition> Metadata::write_lost(BlockKey key, Version version,
+                                             SpaceClass space_class) {
+  // A corrupt slot of this version can become readable again, so it stays.
+  if (index_.get_entry(key).version == version) return 0;
+  const bool is_new = EVAC_TRY(charge_if_new(key, space_class));
+  return queue_put({.key = key, .entry = {version, kLostSlot}, .is_charged = is_new});
+}
+
+Result<bool> Metadata::charge_if_new(BlockKey key, SpaceClass space_class) {
+  if (index_.get_entry(key).has_data()) return false;
+  EVAC_TRY(check_index_space(0));
+  EVAC_TRY(space_.charge_block(key.extent, space_class));
+  return true;
+}
+
+void Metadata::drop_extent(ExtentId extent) {
+  allocator_.erase_home_zone(extent);
+  PendingDrop drop;
+  const ExtentIndex* entries = index_.find_extent(extent);
+  bool has_records = entries != nullptr;
+  if (entries != nullptr) {
+    entries->visit_entries(0, [&](uint32_t /*index*/, IndexEntry entry) {
+      if (entry.has_slot()) drop.slots.push_back(entry.slot);
+      return true;
+    });
+    index_.erase_extent(extent);
+  }
+  for (PendingPut& put : pending_puts_) {
+    if (put.claim.key.extent != extent || put.is_dropped) continue;
+    has_records = put.is_dropped = true;
+    pending_versions_.erase(put.claim.key);
+    if (put.claim.entry.has_slot()) drop.slots.push_back(put.claim.entry.slot);
+    if (put.claim.is_charged) space_.release_charge();
+  }
+  // An incomplete write of the extent can still reach an armed slot.
+  if (!has_records && claim_count_ == 0) return;
+  drop.arm_generation = ++arm_generation_;
+  drop.position = journal_.append_record(
+      {.type = RecordType::drop, .extent = extent, .arm_generation = arm_generation_});
+  pending_drops_.push_back(std::move(drop));
+  journal_.request_commit();
+}
+
+void Metadata::complete_commit() {
+  for (; !pending_puts_.empty() && journal_.is_durable(pending_puts_.front().position);
+       pending_puts_.pop_front()) {
+    const PendingPut& put = pending_puts_.front();
+    if (put.is_dropped) continue;
+    apply_claim(put.claim);
+    const auto pending = pending_versions_.find(put.claim.key);
+    if (pending->second.position == put.position) pending_versions_.erase(pending);
+  }
+  for (; !pending_drops_.empty() && journal_.is_durable(pending_drops_.front().position);
+       pending_drops_.pop_front()) {
+    durable_arm_generation_ = pending_drops_.front().arm_generation;
+    for (const uint32_t slot : pending_drops_.front().slots) allocator_.free_slot(slot);
+  }
+}
+
+std::optional<BlockKey> Metadata::append_snapshot_record(BlockKey cursor) {
+  const auto& extents = index_.get_extents();
+  for (auto it = extents.lower_bound(cursor.extent); it != extents.end(); ++it) {
+    JournalRecord record{.type = RecordType::snapshot, .extent = it->first};
+    it->second.visit_entries(it->first == cursor.extent ? cursor.index : 0,
+                             [&](uint32_t index, IndexEntry entry) {
+                               record.entries.push_back(JournalEntry::encode(index, entry));
+                               return record.entries.size() < kMaximumRecordEntries;
+                             });
+    if (record.entries.empty()) continue;
+    journal_.append_record(record);
+    return BlockKey{record.extent, record.entries.back().index + 1};
+  }
+  armed_slots_.append_snapshot();
+  journal_.append_record({.type = RecordType::generation, .arm_generation = arm_generation_});
+  return std::nullopt;
+}
+
+Result<void> Metadata::check_index_space(uint64_t reserved_size) const {
+  const uint64_t pending_size =
+      (pending_puts_.size() + claim_count_) * BlockIndex::kMaximumSnapshotSizePerBlock;
+  const uint64_t limit = journal_.get_snapshot_size_limit() - reserved_size;
+  if (index_.get_snapshot_size() >= limit) {
+    return make_error(ErrorCode::no_space,
+                      "the disk's index is full of zero blocks: index_bytes={} limit_bytes={}",
+                      index_.get_snapshot_size(), limit);
+  }
+  if (index_.get_snapshot_size() + pending_size >= limit) {
+    return make_error(ErrorCode::retry, "the index can be full after the pending commits");
+  }
+  return {};
+}
+
+JournalPosition Metadata::append_put(BlockKey key, IndexEntry entry) {
+  return journal_.append_record({.type = RecordType::put,
+                                 .extent = key.extent,
+                                 .entries = {JournalEntry::encode(key.index, entry)}});
+}
+
+JournalPosition Metadata::queue_put(const SlotClaim& claim) {
+  const JournalPosition position = append_put(claim.key, claim.entry);
+  pending_puts_.push_back({claim, position});
+  pending_versions_[claim.key] = {claim.entry.version, position, claim.entry.slot == kLostSlot};
+  return position;
+}
+
+void Metadata::apply_claim(const SlotClaim& claim) {
+  const IndexEntry previous = index_.set_entry(claim.key, claim.entry);
+  if (previous.has_slot()) allocator_.free_slot(previous.slot);
+  if (claim.is_charged) space_.release_charge();
+}
+
+}  // namespace evac::store

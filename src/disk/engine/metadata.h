@@ -1,0 +1,114 @@
+#pragma once
+
+#include <deque>
+
+#include "disk/engine/armed_slots.h"
+#include "disk/engine/recovery.h"
+#include "disk/engine/space_account.h"
+
+namespace evac::store {
+
+enum class Placement : uint8_t {
+  /// An armed slot of the extent's zone, if there is one.
+  single,
+  /// The first free slot of the extent's zone, so that consecutive blocks are adjacent.
+  batch,
+  /// Any slot, after writes to the preferred one have failed.
+  random,
+};
+
+/// A slot that is being written.
+struct SlotClaim {
+  BlockKey key;
+  IndexEntry entry;
+  uint64_t arm_generation = 0;
+  /// The block is new, and holds a charge in the SpaceAccount.
+  bool is_charged = false;
+};
+
+/// Keeps the index, the free slots and the journal consistent. Invariants:
+///
+/// - The index holds only what recovery would find: by the journal, or in an armed slot.
+/// - Every change of the index has a journal record in the queue, which precedes the record that
+///   disarms its slot. The records of one block have non-decreasing versions.
+/// - A slot is freed only when recovery would no longer take it for the latest copy of a block.
+/// - Recovery accepts an armed slot only if it has the journal's arm generation. Each drop and each
+///   start raises the generation, so the slots of a dropped extent never return.
+class Metadata final : private JournalWriter::Source {
+ public:
+  Metadata(const Layout& layout, IoScheduler& scheduler, RecoveredState state);
+
+  const BlockIndex& get_index() const { return index_; }
+  void set_corrupt(BlockKey key, bool is_corrupt) { index_.set_corrupt(key, is_corrupt); }
+  JournalWriter& get_journal() { return journal_; }
+  const JournalWriter& get_journal() const { return journal_; }
+  SpaceAccount& get_space() { return space_; }
+  const SpaceAccount& get_space() const { return space_; }
+
+  /// If `version` need not be written, returns the position at which the block has at least that
+  /// version.
+  std::optional<JournalPosition> find_superseding_write(BlockKey key, Version version) const;
+
+  /// Fails with ErrorCode::retry if no slot is free until other writes and commits complete.
+  Result<uint32_t> find_slot(BlockKey key, Placement placement);
+  Result<SlotClaim> claim_slot(BlockKey key, IndexEntry entry, SpaceClass space_class,
+                               Placement placement);
+  /// Ends a claim whose write failed or is not needed.
+  void abandon_claim(const SlotClaim& claim);
+  /// Ends a claim whose slot is durable. Returns the position at which the write is complete.
+  JournalPosition complete_claim(const SlotClaim& claim);
+  /// Returns the position at which the write is complete. Precondition: it is not superseded.
+  Result<JournalPosition> write_zero(BlockKey key, Version version, SpaceClass space_class);
+  /// Like write_zero for a block that has data but no slot.
+  Result<JournalPosition> write_lost(BlockKey key, Version version, SpaceClass space_class);
+
+  void drop_extent(ExtentId extent);
+
+ private:
+  /// A write whose journal record is not durable yet.
+  struct PendingPut {
+    SlotClaim claim;
+    JournalPosition position = 0;
+    bool is_dropped = false;
+  };
+  struct PendingVersion {
+    Version version;
+    JournalPosition position = 0;
+    /// An equal version with data replaces it.
+    bool is_lost = false;
+  };
+  struct PendingDrop {
+    JournalPosition position = 0;
+    uint64_t arm_generation = 0;
+    std::vector<uint32_t> slots;
+  };
+
+  void prepare_commit() override { armed_slots_.refill_zones(); }
+  void complete_commit() override;
+  uint64_t get_snapshot_size() const override { return index_.get_snapshot_size(); }
+  std::optional<BlockKey> append_snapshot_record(BlockKey cursor) override;
+
+  Result<void> check_index_space(uint64_t reserved_size) const;
+  /// Returns true if the block is new, and therefore now holds a charge in the SpaceAccount.
+  Result<bool> charge_if_new(BlockKey key, SpaceClass space_class);
+  JournalPosition append_put(BlockKey key, IndexEntry entry);
+  JournalPosition queue_put(const SlotClaim& claim);
+  void apply_claim(const SlotClaim& claim);
+
+  const Layout& layout_;
+  BlockIndex index_;
+  SlotAllocator allocator_;
+  SpaceAccount space_;
+  JournalWriter journal_;
+  ArmedSlots armed_slots_;
+  uint64_t durable_arm_generation_;
+  /// Includes the records that are not durable yet.
+  uint64_t arm_generation_;
+  uint32_t claim_count_ = 0;
+  std::deque<PendingPut> pending_puts_;
+  /// The last element of `pending_puts_` for each block.
+  boost::unordered_flat_map<BlockKey, PendingVersion> pending_versions_;
+  std::deque<PendingDrop> pending_drops_;
+};
+
+}  // namespace evac::store

@@ -1,0 +1,123 @@
+#include "disk/engine/slot_allocator.h"
+
+namespace evac::store {
+namespace {
+
+/// Smaller extents gain nothing from clustering, so they all share one zone.
+constexpr uint32_t kMinimumClusteredBlocks = 16;
+/// An extent that is large for its disk takes several zones, so sparse extents do not all share
+/// one.
+constexpr uint32_t kMinimumZoneCount = 8;
+constexpr uint32_t kMinimumSlack = 4;
+constexpr uint32_t kSlackDivisor = 16;
+/// Zones that are compared when no empty one is left.
+constexpr uint32_t kSampledZoneCount = 64;
+
+uint32_t get_zone_blocks(const Layout& layout) {
+  return std::min(layout.extent_blocks, std::bit_floor(layout.slot_count / kMinimumZoneCount));
+}
+
+uint32_t get_zone_slack(const Layout& layout) {
+  return std::max(get_zone_blocks(layout) / kSlackDivisor, kMinimumSlack);
+}
+
+uint32_t compute_zone_size(const Layout& layout) {
+  if (get_zone_blocks(layout) < kMinimumClusteredBlocks) return layout.slot_count;
+  const uint32_t zone_count =
+      layout.slot_count / (get_zone_blocks(layout) + get_zone_slack(layout));
+  return layout.slot_count / zone_count;
+}
+
+}  // namespace
+
+SlotAllocator::SlotAllocator(const Layout& layout, const BlockIndex& index)
+    : zone_size_(compute_zone_size(layout)),
+      rewrite_reserve_(get_zone_slack(layout) / 2),
+      free_count_(layout.slot_count),
+      zones_(layout.slot_count / zone_size_) {
+  free_slots_.resize(layout.slot_count, true);
+  empty_zones_.resize(zones_.size(), true);
+  for (uint32_t zone = 0; zone < zones_.size(); ++zone) {
+    zones_[zone] = {get_zone_capacity(zone), zone * zone_size_};
+  }
+  for (const auto& [extent, entries] : index.get_extents()) restore_extent(extent, entries);
+}
+
+uint32_t SlotAllocator::get_zone_capacity(uint32_t zone) const {
+  if (zone + 1 < zones_.size()) return zone_size_;
+  return static_cast<uint32_t>(free_slots_.size()) - zone * zone_size_;
+}
+
+void SlotAllocator::restore_extent(ExtentId extent, const ExtentIndex& entries) {
+  // The Boyer-Moore majority vote finds the zone that holds most of the extent.
+  uint32_t home = 0;
+  int64_t vote_count = 0;
+  entries.visit_entries(0, [&](uint32_t /*index*/, IndexEntry entry) {
+    if (!entry.has_slot()) return true;
+    take_slot(entry.slot);
+    if (vote_count == 0) home = get_zone(entry.slot);
+    vote_count += home == get_zone(entry.slot) ? 1 : -1;
+    return true;
+  });
+  if (zones_.size() > 1 && entries.get_data_block_count() > 0) home_zones_[extent] = home;
+}
+
+uint32_t SlotAllocator::select_zone(ExtentId extent, IndexEntry previous) {
+  if (zones_.size() == 1) return 0;
+  const auto home = home_zones_.find(extent);
+  const bool has_home = home != home_zones_.end();
+  if (has_home && get_free_count(home->second) > rewrite_reserve_) return home->second;
+  if (previous.has_slot()) {
+    const uint32_t zone = get_zone(previous.slot);
+    return get_free_count(zone) > 0 ? zone : get_zone(find_next_free(previous.slot));
+  }
+  const uint32_t zone = select_new_home(has_home ? home->second + 1 : 0);
+  home_zones_[extent] = zone;
+  return zone;
+}
+
+uint32_t SlotAllocator::select_new_home(uint32_t preferred_zone) {
+  if (preferred_zone < zones_.size() && empty_zones_[preferred_zone]) return preferred_zone;
+  if (const size_t zone = empty_zones_.find_first(); zone < zones_.size()) {
+    return static_cast<uint32_t>(zone);
+  }
+  uint32_t best_zone = next_sampled_zone_;
+  for (uint32_t count = 0; count < kSampledZoneCount || get_free_count(best_zone) == 0; ++count) {
+    next_sampled_zone_ = (next_sampled_zone_ + 1) % get_zone_count();
+    if (get_free_count(next_sampled_zone_) > get_free_count(best_zone)) {
+      best_zone = next_sampled_zone_;
+    }
+  }
+  return best_zone;
+}
+
+uint32_t SlotAllocator::find_first_free(uint32_t zone) {
+  uint32_t& slot = zones_[zone].search_start;
+  if (!is_free(slot)) slot = find_next_free(slot);
+  return slot;
+}
+
+uint32_t SlotAllocator::find_next_free(uint32_t slot) const {
+  const size_t next = free_slots_.find_next(slot);
+  return static_cast<uint32_t>(next < free_slots_.size() ? next : free_slots_.find_first());
+}
+
+void SlotAllocator::take_slot(uint32_t slot) {
+  EVAC_CHECK(is_free(slot));
+  free_slots_.reset(slot);
+  --free_count_;
+  const uint32_t zone = get_zone(slot);
+  --zones_[zone].free_count;
+  empty_zones_.reset(zone);
+}
+
+void SlotAllocator::free_slot(uint32_t slot) {
+  EVAC_CHECK(!is_free(slot));
+  free_slots_.set(slot);
+  ++free_count_;
+  const uint32_t zone = get_zone(slot);
+  zones_[zone].search_start = std::min(zones_[zone].search_start, slot);
+  if (++zones_[zone].free_count == get_zone_capacity(zone)) empty_zones_.set(zone);
+}
+
+}  // namespace evac::store

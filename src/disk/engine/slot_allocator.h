@@ -1,0 +1,63 @@
+#pragma once
+
+#include <boost/dynamic_bitset.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <optional>
+
+#include "disk/engine/block_index.h"
+#include "disk/engine/layout.h"
+
+namespace evac::store {
+
+/// Tracks the free slots and keeps each extent physically clustered. The slots are divided into
+/// zones of one extent plus some slack, and each extent has a home zone whose holes its rewrites
+/// fill. This is only a policy, which is not stored: zones are shared when no empty one is left.
+class SlotAllocator {
+ public:
+  /// Marks the slots of `index` as used. Precondition: no two blocks have the same slot.
+  SlotAllocator(const Layout& layout, const BlockIndex& index);
+
+  uint32_t get_zone_count() const { return static_cast<uint32_t>(zones_.size()); }
+  uint32_t get_zone(uint32_t slot) const {
+    return std::min(slot / zone_size_, get_zone_count() - 1);
+  }
+  uint32_t get_free_count() const { return free_count_; }
+  uint32_t get_free_count(uint32_t zone) const { return zones_[zone].free_count; }
+  bool is_free(uint32_t slot) const { return free_slots_[slot]; }
+
+  /// Returns a zone with a free slot for a block of `extent` that replaces `previous`.
+  /// Precondition: get_free_count() is not 0.
+  uint32_t select_zone(ExtentId extent, IndexEntry previous);
+  /// Precondition: get_free_count(zone) is not 0.
+  uint32_t find_first_free(uint32_t zone);
+  /// Returns the next free slot after `slot`, wrapping around at the end of the disk.
+  /// Precondition: get_free_count() is not 0.
+  uint32_t find_next_free(uint32_t slot) const;
+
+  void take_slot(uint32_t slot);
+  void free_slot(uint32_t slot);
+  void erase_home_zone(ExtentId extent) { home_zones_.erase(extent); }
+
+ private:
+  struct Zone {
+    uint32_t free_count = 0;
+    /// No slot of the zone below this one is free.
+    uint32_t search_start = 0;
+  };
+
+  uint32_t get_zone_capacity(uint32_t zone) const;
+  void restore_extent(ExtentId extent, const ExtentIndex& entries);
+  uint32_t select_new_home(uint32_t preferred_zone);
+
+  uint32_t zone_size_;
+  /// New blocks leave this many slots of a zone free for rewrites, while other zones have room.
+  uint32_t rewrite_reserve_;
+  uint32_t free_count_;
+  boost::dynamic_bitset<> free_slots_;
+  boost::dynamic_bitset<> empty_zones_;
+  std::vector<Zone> zones_;
+  uint32_t next_sampled_zone_ = 0;
+  boost::unordered_flat_map<ExtentId, uint32_t> home_zones_;
+};
+
+}  // namespace evac::store

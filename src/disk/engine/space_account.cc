@@ -1,0 +1,90 @@
+#include "disk/engine/space_account.h"
+
+#include <algorithm>
+
+namespace evac::store {
+namespace {
+
+/// Seven eighths, so that whole extents can reach it on a small disk.
+constexpr uint64_t kClientPermille = 875;
+/// Planned moves stop this far below the limit of clients, so that thin volumes can still grow: by
+/// one extent of the default size, within these shares of the disk.
+constexpr uint64_t kGrowthBytes = kGiB;
+constexpr uint64_t kMinimumGrowthPermille = 15;
+constexpr uint64_t kMaximumGrowthPermille = 55;
+/// Never filled by new blocks, because an overwrite needs a slot before it frees one.
+constexpr uint64_t kMinimumSpareSlots = 4;
+constexpr uint64_t kMaximumSpareSlots = 256;
+
+}  // namespace
+
+class SpaceAccount::Reservation final : public BlockStore::Reservation {
+ public:
+  Reservation(std::shared_ptr<Ledger> ledger, ExtentId extent, uint32_t block_count)
+      : ledger_(std::move(ledger)), entry_(ledger_->remaining_counts.emplace(extent, block_count)) {
+    ledger_->total_count += block_count;
+  }
+  Reservation(const Reservation&) = delete;
+  ~Reservation() override {
+    ledger_->total_count -= entry_->second;
+    ledger_->remaining_counts.erase(entry_);
+  }
+
+ private:
+  std::shared_ptr<Ledger> ledger_;
+  std::multimap<ExtentId, uint32_t>::iterator entry_;
+};
+
+std::array<uint64_t, 3> compute_space_limits(const Layout& layout) {
+  const uint64_t spare_count =
+      std::clamp<uint64_t>(layout.slot_count / 128, kMinimumSpareSlots, kMaximumSpareSlots);
+  const uint64_t repair_limit = (layout.slot_count - spare_count) * kBlockSize;
+  const auto get_limit = [&](uint64_t permille) {
+    return std::min(layout.size_bytes * permille / 1000 / kBlockSize * kBlockSize, repair_limit);
+  };
+  const uint64_t growth_permille = std::clamp(kGrowthBytes * 1000 / layout.size_bytes,
+                                              kMinimumGrowthPermille, kMaximumGrowthPermille);
+  return {get_limit(kClientPermille - growth_permille), get_limit(kClientPermille), repair_limit};
+}
+
+SpaceAccount::SpaceAccount(const Layout& layout, const BlockIndex& index)
+    : index_(index),
+      capacity_bytes_(layout.size_bytes),
+      limit_bytes_(compute_space_limits(layout)) {}
+
+StoreUsage SpaceAccount::get_usage() const {
+  return {capacity_bytes_, index_.get_data_block_count() * kBlockSize, limit_bytes_};
+}
+
+Result<std::unique_ptr<BlockStore::Reservation>> SpaceAccount::reserve_blocks(
+    ExtentId extent, uint32_t block_count, SpaceClass space_class) {
+  if (block_count > 0) EVAC_TRY(check_limit(block_count, space_class));
+  return std::make_unique<Reservation>(ledger_, extent, block_count);
+}
+
+Result<void> SpaceAccount::charge_block(ExtentId extent, SpaceClass space_class) {
+  const auto [first, last] = ledger_->remaining_counts.equal_range(extent);
+  const auto reservation = std::find_if(first, last, [](auto& entry) { return entry.second > 0; });
+  if (reservation != last) {
+    --reservation->second;
+    --ledger_->total_count;
+  } else {
+    EVAC_TRY(check_limit(1, space_class));
+  }
+  ++charged_count_;
+  return {};
+}
+
+Result<void> SpaceAccount::check_limit(uint32_t block_count, SpaceClass space_class) const {
+  const uint64_t used_bytes = index_.get_data_block_count() * kBlockSize;
+  const uint64_t reserved_bytes = (charged_count_ + ledger_->total_count) * kBlockSize;
+  const uint64_t requested_bytes = block_count * kBlockSize;
+  const uint64_t limit_bytes = limit_bytes_[std::to_underlying(space_class)];
+  if (used_bytes + reserved_bytes + requested_bytes <= limit_bytes) return {};
+  return make_error(ErrorCode::no_space,
+                    "the disk is full: used_bytes={} reserved_bytes={} requested_bytes={} "
+                    "limit_bytes={}",
+                    used_bytes, reserved_bytes, requested_bytes, limit_bytes);
+}
+
+}  // namespace evac::store

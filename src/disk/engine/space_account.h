@@ -1,0 +1,44 @@
+#pragma once
+
+#include <map>
+
+#include "disk/engine/block_index.h"
+#include "disk/engine/layout.h"
+
+namespace evac::store {
+
+/// Returns the bytes of data up to which a disk admits new blocks, by SpaceClass.
+std::array<uint64_t, 3> compute_space_limits(const Layout& layout);
+
+/// Admits new blocks up to the limit of their SpaceClass. The committed space is the stored blocks,
+/// the charges of incomplete writes, and the reservations.
+class SpaceAccount {
+ public:
+  SpaceAccount(const Layout& layout, const BlockIndex& index);
+
+  StoreUsage get_usage() const;
+  Result<std::unique_ptr<BlockStore::Reservation>> reserve_blocks(ExtentId extent,
+                                                                  uint32_t block_count,
+                                                                  SpaceClass space_class);
+  /// Holds space for one new block until release_charge, from a reservation if `extent` has one.
+  Result<void> charge_block(ExtentId extent, SpaceClass space_class);
+  void release_charge() { --charged_count_; }
+
+ private:
+  class Reservation;
+  /// Shared with the reservations, which can outlive the store.
+  struct Ledger {
+    std::multimap<ExtentId, uint32_t> remaining_counts;
+    uint64_t total_count = 0;
+  };
+
+  Result<void> check_limit(uint32_t block_count, SpaceClass space_class) const;
+
+  const BlockIndex& index_;
+  uint64_t capacity_bytes_;
+  std::array<uint64_t, 3> limit_bytes_;
+  uint64_t charged_count_ = 0;
+  std::shared_ptr<Ledger> ledger_ = std::make_shared<Ledger>();
+};
+
+}  // namespace evac::store

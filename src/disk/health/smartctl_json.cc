@@ -1,0 +1,168 @@
+#include "disk/health/smartctl_json.h"
+
+#include <cstdlib>
+#include <initializer_list>
+#include <nlohmann/json.hpp>
+#include <stdexcept>
+
+namespace evac {
+namespace {
+
+using Json = nlohmann::json;
+
+constexpr int kMaximumDepth = 32;
+
+/// Returns null if a key of `path` is absent.
+const Json& find_value(const Json& root, std::initializer_list<const char*> path) {
+  static const Json null_value;
+  const Json* value = &root;
+  for (const char* key : path) {
+    const auto member = value->find(key);
+    if (member == value->end()) return null_value;
+    value = &*member;
+  }
+  return *value;
+}
+
+/// Throws std::invalid_argument for a malformed value, which must not be mistaken for zero.
+std::optional<uint64_t> find_count(const Json& root, std::initializer_list<const char*> path) {
+  const Json& value = find_value(root, path);
+  if (value.is_null()) return std::nullopt;
+  if (!value.is_number_unsigned()) {
+    throw std::invalid_argument(fmt::format("{}={:.40} is not a non-negative integer",
+                                            *std::prev(path.end()), value.dump()));
+  }
+  return value.get<uint64_t>();
+}
+
+/// Returns the value of the first of `keys` that holds a string.
+std::string find_text(const Json& object, std::initializer_list<const char*> keys) {
+  for (const char* key : keys) {
+    const Json& value = find_value(object, {key});
+    if (value.is_string()) return value.get<std::string>();
+  }
+  return {};
+}
+
+void set_alarm(HealthSample& sample, DeviceAlarm alarm, bool is_raised) {
+  sample.alarms = sample.alarms.value_or(0) | (is_raised ? alarm : 0);
+}
+
+/// Vendors pack other fields into `raw.value`. `raw.string` starts with the count as smartctl's
+/// drive database decodes it, unless its format is hexadecimal or a ratio.
+std::optional<uint64_t> read_ata_count(const Json& attribute) {
+  const std::optional<uint64_t> raw_value = find_count(attribute, {"raw", "value"});
+  const std::string text = find_text(find_value(attribute, {"raw"}), {"string"});
+  const bool is_packed = text.contains(' ') || text.contains('/');
+  if (raw_value && is_packed) return std::strtoull(text.c_str(), nullptr, 10);
+  return raw_value;
+}
+
+void read_ata_fields(const Json& root, HealthSample& sample) {
+  for (const Json& attribute : find_value(root, {"ata_smart_attributes", "table"})) {
+    for (const MediaCounter& counter : kMediaCounters) {
+      if (find_count(attribute, {"id"}) == static_cast<uint64_t>(counter.ata_attribute_id)) {
+        sample.*counter.field = read_ata_count(attribute);
+      }
+    }
+    if (find_value(attribute, {"flags", "prefailure"}) == true &&
+        find_value(attribute, {"when_failed"}) == "now") {
+      set_alarm(sample, kSelfAssessmentFailed, true);
+    }
+  }
+}
+
+void read_scsi_fields(const Json& root, HealthSample& sample) {
+  if (const auto count = find_count(root, {"scsi_grown_defect_list"})) {
+    sample.reallocated_sectors = count;
+  }
+  if (const auto count = find_count(root, {"scsi_pending_defects", "count"})) {
+    sample.pending_sectors = count;
+  }
+  for (const char* operation : {"read", "write", "verify"}) {
+    if (const auto count =
+            find_count(root, {"scsi_error_counter_log", operation, "total_uncorrected_errors"})) {
+      sample.uncorrectable_errors = sample.uncorrectable_errors.value_or(0) + *count;
+    }
+  }
+}
+
+void read_nvme_fields(const Json& root, HealthSample& sample) {
+  const Json& log = find_value(root, {"nvme_smart_health_information_log"});
+  if (const auto count = find_count(log, {"media_errors"})) sample.uncorrectable_errors = count;
+  const auto spare = find_count(log, {"available_spare"});
+  if (spare && spare < find_count(log, {"available_spare_threshold"})) {
+    set_alarm(sample, kSpareExhausted, true);
+  }
+  auto warning = find_count(log, {"critical_warning"});
+  if (!warning) warning = find_count(root, {"smart_status", "nvme", "value"});
+  if (!warning) return;
+  // Bit 1 is temperature, which heavy load alone can raise.
+  set_alarm(sample, kSpareExhausted, (*warning & 0x01U) != 0);
+  set_alarm(sample, kReliabilityDegraded, (*warning & 0x04U) != 0);
+  set_alarm(sample, kReadOnly, (*warning & 0x08U) != 0);
+  set_alarm(sample, kMemoryBackupFailed, (*warning & 0x10U) != 0);
+}
+
+/// smartctl reports a failed self-assessment for a temperature warning too.
+bool has_only_temperature_warning(const Json& root) {
+  constexpr uint64_t kScsiWarningCode = 0x0B;
+  constexpr uint64_t kScsiTemperatureQualifier = 0x01;
+  constexpr uint64_t kNvmeTemperatureWarning = 0x02;
+  return (find_count(root, {"smart_status", "scsi", "asc"}) == kScsiWarningCode &&
+          find_count(root, {"smart_status", "scsi", "ascq"}) == kScsiTemperatureQualifier) ||
+         find_count(root, {"smart_status", "nvme", "value"}) == kNvmeTemperatureWarning ||
+         find_count(root, {"nvme_smart_health_information_log", "critical_warning"}) ==
+             kNvmeTemperatureWarning;
+}
+
+void read_self_assessment(const Json& root, HealthSample& sample) {
+  const Json& passed = find_value(root, {"smart_status", "passed"});
+  if (passed.is_null()) return;
+  if (!passed.is_boolean()) {
+    throw std::invalid_argument(fmt::format("passed={:.40} is not a boolean", passed.dump()));
+  }
+  set_alarm(sample, kSelfAssessmentFailed, passed == false && !has_only_temperature_warning(root));
+}
+
+SmartctlReport read_report(const Json& root) {
+  SmartctlReport report;
+  report.drive = find_text(root, {"serial_number"});
+  if (report.drive.empty()) report.drive = find_text(find_value(root, {"device"}), {"name"});
+  const Json& messages = find_value(root, {"smartctl", "messages"});
+  if (!messages.empty()) report.message = find_text(messages.front(), {"string"});
+
+  HealthSample& sample = report.sample;
+  sample.model = find_text(root, {"model_name", "scsi_model_name"});
+  sample.firmware = find_text(root, {"firmware_version", "scsi_revision", "revision"});
+  read_ata_fields(root, sample);
+  read_scsi_fields(root, sample);
+  read_nvme_fields(root, sample);
+  read_self_assessment(root, sample);
+  return report;
+}
+
+bool check_depth(int depth, Json::parse_event_t /*event*/, Json& /*value*/) {
+  if (depth > kMaximumDepth) {
+    throw std::invalid_argument(fmt::format("nesting exceeds maximum_depth={}", kMaximumDepth));
+  }
+  return true;
+}
+
+}  // namespace
+
+Result<SmartctlReport> parse_smartctl_json(std::string_view text) {
+  if (text.size() > kMaximumSmartctlBytes) {
+    return make_error(ErrorCode::invalid_argument, "smartctl JSON exceeds maximum_bytes={}",
+                      kMaximumSmartctlBytes);
+  }
+  try {
+    const Json root = Json::parse(text, check_depth);
+    if (!root.is_object()) throw std::invalid_argument("the document is not an object");
+    return read_report(root);
+  } catch (const std::exception& error) {
+    return make_error(ErrorCode::invalid_argument, "invalid smartctl JSON: {:.300}", error.what());
+  }
+}
+
+}  // namespace evac

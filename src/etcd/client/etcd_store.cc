@@ -1,0 +1,249 @@
+#include "etcd/client/etcd_store.h"
+
+#include "base/log.h"
+#include "etcd/client/etcd_client.h"
+#include "etcd/client/watch_decoder.h"
+#include "runtime/semaphore.h"
+
+namespace evac {
+namespace {
+
+using RequestKind = EtcdClient::RequestKind;
+
+/// Each commit stores its random id under one of this many keys, so that a duplicate whose
+/// conditions fail can tell that the original was applied.
+constexpr uint64_t kCommitSlotCount = 1024;
+constexpr size_t kPageKeyCount = 2048;
+constexpr size_t kScanConcurrency = 12;
+constexpr size_t kKeysPerRound = 128;
+/// A watch that is silent for this long is compared with a linearizable read.
+constexpr Duration kWatchSilenceTimeout = 500ms;
+/// Time for a watch to deliver a revision that is known to exist. It doubles with every change of
+/// member, so that a long backlog can be delivered, and shrinks with every timely delivery.
+constexpr Duration kMinimumWatchLag = 150ms;
+constexpr Duration kMaximumWatchLag = 30s;
+constexpr Duration kWatchReconnectDelay = 20ms;
+
+std::string encode_map_key(const std::string& key) {
+  return encode_base64(std::string(kMapKeyPrefix) + key);
+}
+
+std::string format_put(std::string_view encoded_key, std::string_view value) {
+  return fmt::format(R"({{"request_put":{{"key":"{}","value":"{}"}}}})", encoded_key,
+                     encode_base64(value));
+}
+
+std::string format_transaction(const Transaction& transaction, std::string_view commit_id) {
+  std::vector<std::string> conditions;
+  conditions.reserve(transaction.conditions.size());
+  for (const auto& [key, revision] : transaction.conditions) {
+    conditions.push_back(fmt::format(R"({{"key":"{}","target":"MOD","mod_revision":"{}"}})",
+                                     encode_map_key(key), revision));
+  }
+  const std::string slot_key =
+      encode_base64(fmt::format("evac/commits/{}", get_random().draw_below(kCommitSlotCount)));
+  std::vector<std::string> changes = {format_put(slot_key, commit_id)};
+  for (const auto& [key, value] : transaction.changes) {
+    changes.push_back(
+        value ? format_put(encode_map_key(key), *value)
+              : fmt::format(R"({{"request_delete_range":{{"key":"{}"}}}})", encode_map_key(key)));
+  }
+  return fmt::format(
+      R"({{"compare":[{}],"success":[{}],"failure":[{{"request_range":{{"key":"{}"}}}}]}})",
+      fmt::join(conditions, ","), fmt::join(changes, ","), slot_key);
+}
+
+Revision get_header_revision(const Json& response) {
+  return Revision{get_integer(get_field(response, "header"), "revision")};
+}
+
+/// Returns the revision at which this or an earlier attempt applied the transaction.
+Result<Revision> get_commit_revision(const Json& response, std::string_view commit_id) {
+  if (get_flag(response, "succeeded")) return get_header_revision(response);
+  for (const Json& operation : get_array(response, "responses")) {
+    for (const Json& slot : get_array(get_field(operation, "response_range"), "kvs")) {
+      if (get_bytes(slot, "value") == commit_id) return Revision{get_integer(slot, "mod_revision")};
+    }
+  }
+  return make_error(ErrorCode::conflict, "a condition of the transaction failed at revision={}",
+                    get_header_revision(response));
+}
+
+/// Returns the ranges of the keys that `page` has omitted from `range`.
+Task<Result<std::vector<KeyRange>>> visit_page(const Json& page, const KeyRange& range,
+                                               const MapStore::KeyVisitor& visitor) {
+  const std::span<const Json> messages = get_array(page, "kvs");
+  std::string first_key;
+  for (size_t index = 0; index < messages.size(); ++index) {
+    const std::optional<KeyValue> entry = EVAC_CO_TRY(decode_key_value(messages[index]));
+    if (!entry) co_return make_error(ErrorCode::unavailable, "etcd returned a key out of range");
+    visitor(*entry, Revision{get_integer(messages[index], "mod_revision")});
+    if (index == 0) first_key = entry->key;
+    if (index + 1 == messages.size() && get_flag(page, "more")) {
+      const bool is_rest_small = get_integer(page, "count") <= 2 * kPageKeyCount;
+      co_return divide_remainder(range, is_rest_small ? std::string() : first_key, entry->key);
+    }
+    if ((index + 1) % kKeysPerRound == 0) co_await yield_round();
+  }
+  co_return std::vector<KeyRange>();
+}
+
+class EtcdStore final : public MapStore {
+ public:
+  EtcdStore(Network& network, std::vector<std::string> addresses)
+      : client_(network, std::move(addresses)) {}
+
+  Task<Result<Revision>> commit(Transaction transaction) override {
+    const std::string commit_id = fmt::format("{}", get_random().draw_uuid());
+    const Json response = EVAC_CO_TRY(co_await client_.call(
+        RequestKind::commit, {"/v3/kv/txn", format_transaction(transaction, commit_id)}));
+    observe_revision(get_header_revision(response));
+    co_return get_commit_revision(response, commit_id);
+  }
+
+  Task<Result<Revision>> get_revision() override {
+    const Revision previous_revision = known_revision_;
+    const Revision revision = get_header_revision(EVAC_CO_TRY(
+        co_await client_.call(RequestKind::read, {"/v3/kv/range", R"({"key":"AA=="})"})));
+    if (revision < previous_revision) known_revision_ = revision;  // etcd's data was replaced.
+    observe_revision(revision);
+    co_return revision;
+  }
+
+  Task<Result<Revision>> load_snapshot(KeyVisitor visitor) override {
+    const Revision revision = EVAC_CO_TRY(co_await get_revision());
+    Semaphore permits(kScanConcurrency);
+    EVAC_CO_TRY(co_await scan_range(get_map_range(), revision, visitor, permits));
+    co_return revision;
+  }
+
+  Task<Error> watch_changes(Revision revision, ChangeVisitor visitor) override {
+    // An empty etcd is at revision 1, which has no events.
+    Watch watch{std::max(revision, Revision{1}), std::move(visitor)};
+    for (size_t index = client_.get_preferred_index();; index = choose_other_member(index)) {
+      HttpClient& member = client_.get_member(index);
+      std::vector<Task<Error>> tasks;
+      tasks.push_back(receive_changes(watch, member));
+      tasks.push_back(detect_lag(watch));
+      tasks.push_back(poll_revision_when_silent(watch));
+      Error error = co_await wait_for_first(std::move(tasks));
+      if (error.code == ErrorCode::not_found) co_return error;
+      log_message(LogLevel::debug, "watch changes member: address={}: {}", member.get_address(),
+                  error.message);
+      co_await sleep_for(kWatchReconnectDelay);
+    }
+  }
+
+ private:
+  struct Watch {
+    Revision delivered_revision = Revision::none;
+    ChangeVisitor visitor;
+    TimePoint delivery_time = get_now();
+    Duration allowed_lag = 2 * kMinimumWatchLag;
+    Signal delivered;
+  };
+
+  Task<Result<void>> scan_range(KeyRange range, Revision revision, const KeyVisitor& visitor,
+                                Semaphore& permits) {
+    const std::vector<KeyRange> rest =
+        EVAC_CO_TRY(co_await scan_page(range, revision, visitor, permits));
+    co_return co_await run_concurrently(rest.size(), kScanConcurrency, [&](size_t index) {
+      // The last ranges are the widest, so they start first.
+      return scan_range(rest[rest.size() - 1 - index], revision, visitor, permits);
+    });
+  }
+
+  Task<Result<std::vector<KeyRange>>> scan_page(const KeyRange& range, Revision revision,
+                                                const KeyVisitor& visitor, Semaphore& permits) {
+    const Semaphore::Permit permit = co_await permits.acquire();
+    const std::string body =
+        fmt::format(R"({{"key":"{}","range_end":"{}","limit":"{}","revision":"{}"}})",
+                    encode_base64(range.start), encode_base64(range.end), kPageKeyCount, revision);
+    const Result<Json> page = co_await client_.call(RequestKind::scan, {"/v3/kv/range", body});
+    if (page) co_return co_await visit_page(*page, range, visitor);
+    const auto& [code, message] = page.error();
+    co_return make_error(code == ErrorCode::not_found ? ErrorCode::retry : code,
+                         "cannot load the map at revision={}: {}", revision, message);
+  }
+
+  void observe_revision(Revision revision) {
+    known_revision_ = std::max(known_revision_, revision);
+    revision_observed_.notify_all();
+  }
+
+  size_t choose_other_member(size_t index) const {
+    const size_t preferred_index = client_.get_preferred_index();
+    // Alternating between two members must not exclude the third.
+    const bool use_preferred = preferred_index != index && get_random().draw_bool(0.9);
+    return use_preferred ? preferred_index : (index + 1) % client_.get_member_count();
+  }
+
+  static Task<Error> receive_changes(Watch& watch, HttpClient& member) {
+    co_return (co_await stream_changes(watch, member)).error();
+  }
+
+  /// Returns only errors.
+  static Task<Result<void>> stream_changes(Watch& watch, HttpClient& member) {
+    WatchDecoder decoder(watch.delivered_revision);
+    const auto stream =
+        EVAC_CO_TRY(co_await member.open_stream({"/v3/watch", decoder.format_request()}));
+    for (HttpResponseReader reader; !reader.is_complete();) {
+      EVAC_CO_TRY(co_await reader.receive_some(*stream));
+      EVAC_CO_TRY(decoder.append_input(std::exchange(reader.get_message().body(), {})));
+      size_t key_count = 0;
+      while (const std::optional<RevisionChanges> next = decoder.take_revision()) {
+        watch.delivered_revision = next->revision;
+        watch.delivery_time = get_now();
+        watch.delivered.notify_all();
+        watch.visitor(next->changes, next->revision);
+        key_count += next->changes.size();
+        if (key_count < kKeysPerRound) continue;
+        key_count = 0;
+        co_await yield_round();
+      }
+    }
+    co_return make_error(ErrorCode::unavailable, "the member ended the watch");
+  }
+
+  Task<Error> detect_lag(Watch& watch) {
+    while (true) {
+      while (known_revision_ <= watch.delivered_revision) co_await revision_observed_.wait();
+      const Revision revision = known_revision_;
+      const auto is_delivered = [&] { return watch.delivered_revision >= revision; };
+      if (!co_await watch.delivered.wait_until(get_now() + watch.allowed_lag, is_delivered)) {
+        watch.allowed_lag = std::min(2 * watch.allowed_lag, kMaximumWatchLag);
+        co_return Error{ErrorCode::timeout, fmt::format("revision={} is overdue", revision)};
+      }
+      watch.allowed_lag = std::max(watch.allowed_lag * 3 / 4, kMinimumWatchLag);
+    }
+  }
+
+  Task<Error> poll_revision_when_silent(Watch& watch) {
+    while (true) {
+      co_await sleep_until(watch.delivery_time + kWatchSilenceTimeout);
+      if (get_now() < watch.delivery_time + kWatchSilenceTimeout) continue;
+      const Revision delivered_revision = watch.delivered_revision;
+      const Result<Revision> revision = co_await get_revision();
+      watch.delivery_time = get_now();
+      if (revision && *revision < delivered_revision) {
+        co_return Error{ErrorCode::not_found,
+                        fmt::format("etcd is at revision={}, below the watched revision={}",
+                                    *revision, delivered_revision)};
+      }
+    }
+  }
+
+  EtcdClient client_;
+  /// The highest revision that a commit or a linearizable read has returned.
+  Revision known_revision_ = Revision::none;
+  Signal revision_observed_;
+};
+
+}  // namespace
+
+std::unique_ptr<MapStore> create_etcd_store(Network& network,
+                                            std::vector<std::string> client_addresses) {
+  return std::make_unique<EtcdStore>(network, std::move(client_addresses));
+}
+
+}  // namespace evac

@@ -1,0 +1,158 @@
+#include "etcd/launcher/etcd_command.h"
+
+#include <arpa/inet.h>
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <csignal>
+#include <set>
+#include <sstream>
+
+#include "net/network.h"
+
+namespace evac {
+namespace {
+
+Result<std::string> find_executable(const std::string& name) {
+  const char* search_path = std::getenv("PATH");
+  std::istringstream directories(name.contains('/') || search_path == nullptr ? "." : search_path);
+  for (std::string directory; std::getline(directories, directory, ':');) {
+    const std::filesystem::path path = std::filesystem::path(directory) / name;
+    if (::access(path.c_str(), X_OK) == 0) return path.string();
+  }
+  return make_error(ErrorCode::not_found,
+                    "etcd_binary='{}' is not an executable; install the package etcd-server", name);
+}
+
+Result<void> validate_members(const std::vector<EtcdMemberAddresses>& members) {
+  if (members.size() != kEtcdMemberCount) {
+    return make_error(ErrorCode::invalid_argument, "etcd needs {} members, got member_count={}",
+                      kEtcdMemberCount, members.size());
+  }
+  std::set<std::string> values;
+  for (const auto& [name, client_address, peer_address] : members) {
+    if (name.empty() || name.find_first_of(",= ") != std::string::npos) {
+      return make_error(ErrorCode::invalid_argument,
+                        "etcd member name='{}' is empty or contains ',', '=' or a space", name);
+    }
+    EVAC_TRY(parse_address(client_address));
+    EVAC_TRY(parse_address(peer_address));
+    for (const std::string& value : {name, client_address, peer_address}) {
+      if (values.insert(value).second) continue;
+      return make_error(ErrorCode::invalid_argument, "'{}' occurs twice in the etcd members",
+                        value);
+    }
+  }
+  return {};
+}
+
+Result<std::string> choose_listen_address(const std::string& configured,
+                                          const std::string& advertised) {
+  const std::string& address = configured.empty() ? advertised : configured;
+  const std::string host = EVAC_TRY(parse_address(address)).host;
+  in6_addr parsed{};
+  if (host == "localhost" ||
+      ::inet_pton(host.contains(':') ? AF_INET6 : AF_INET, host.c_str(), &parsed) == 1) {
+    return address;
+  }
+  return make_error(ErrorCode::invalid_argument,
+                    "etcd cannot listen on the host name in '{}'; set a listen address with an IP "
+                    "address, such as 0.0.0.0",
+                    address);
+}
+
+std::vector<std::string> build_arguments(const EtcdMemberOptions& options, bool is_new_cluster) {
+  std::vector<std::string> cluster;
+  cluster.reserve(options.members.size());
+  for (const EtcdMemberAddresses& member : options.members) {
+    cluster.push_back(member.name + "=" + format_url(options, member.peer_address));
+  }
+  const EtcdMemberAddresses& self = options.members.front();
+  return {
+      options.etcd_binary,
+      "--name=" + options.name,
+      "--data-dir=" + options.data_directory.string(),
+      "--listen-client-urls=" + format_url(options, options.listen_client_address),
+      "--listen-peer-urls=" + format_url(options, options.listen_peer_address),
+      "--advertise-client-urls=" + format_url(options, self.client_address),
+      "--initial-advertise-peer-urls=" + format_url(options, self.peer_address),
+      fmt::format("--initial-cluster={}", fmt::join(cluster, ",")),
+      fmt::format("--initial-cluster-state={}", is_new_cluster ? "new" : "existing"),
+      "--initial-cluster-token=evacstore",
+      fmt::format("--election-timeout={}", kElectionTimeout / 1ms),
+      fmt::format("--heartbeat-interval={}", kElectionTimeout / 10ms),
+      "--pre-vote=true",
+      // The check delays a rejoin by 5 s. The launcher proves a quorum before every change.
+      "--strict-reconfig-check=false",
+      "--auto-compaction-mode=periodic",
+      "--auto-compaction-retention=1m",
+      "--quota-backend-bytes=8589934592",
+      // Bounds the log that a member keeps in memory and that a rejoining one replays.
+      "--snapshot-count=5000",
+      // A transaction of Transaction::kMaximumSize changes also stores its commit id.
+      "--max-txn-ops=256",
+      "--max-request-bytes=4194304",
+      "--logger=zap",
+      "--log-level=warn",
+  };
+}
+
+void append_tls_arguments(const TlsFiles& files, std::vector<std::string>& arguments) {
+  for (const std::string prefix : {"--", "--peer-"}) {
+    arguments.push_back(prefix + "client-cert-auth=true");
+    arguments.push_back(prefix + "trusted-ca-file=" + files.authority_certificate.string());
+    arguments.push_back(prefix + "cert-file=" + files.certificate.string());
+    arguments.push_back(prefix + "key-file=" + files.private_key.string());
+  }
+  // The source address of a host with several interfaces can differ from its advertised one.
+  arguments.emplace_back("--experimental-peer-skip-client-san-verification=true");
+}
+
+}  // namespace
+
+Result<EtcdMemberOptions> normalize_options(EtcdMemberOptions options) {
+  EVAC_TRY(validate_members(options.members));
+  const auto self = std::ranges::find(options.members, options.name, &EtcdMemberAddresses::name);
+  if (self == options.members.end()) {
+    return make_error(ErrorCode::invalid_argument, "name='{}' is not one of the etcd members",
+                      options.name);
+  }
+  options.listen_client_address =
+      EVAC_TRY(choose_listen_address(options.listen_client_address, self->client_address));
+  options.listen_peer_address =
+      EVAC_TRY(choose_listen_address(options.listen_peer_address, self->peer_address));
+  options.etcd_binary = EVAC_TRY(find_executable(options.etcd_binary));
+  std::iter_swap(options.members.begin(), self);
+  return options;
+}
+
+std::string format_url(const EtcdMemberOptions& options, const std::string& address) {
+  return (options.tls ? "https://" : "http://") + address;
+}
+
+Error execute_etcd(const EtcdMemberOptions& options, bool is_new_cluster) {
+  std::vector<std::string> arguments = build_arguments(options, is_new_cluster);
+  if (options.tls) append_tls_arguments(*options.tls, arguments);
+  std::vector<char*> argument_pointers(arguments.size() + 1);
+  std::ranges::transform(arguments, argument_pointers.begin(),
+                         [](std::string& argument) { return argument.data(); });
+  // etcd reads its flags from ETCD_* variables too, such as ETCD_FORCE_NEW_CLUSTER.
+  std::vector<char*> environment;
+  for (char** variable = environ; *variable != nullptr; ++variable) {
+    const std::string_view text = *variable;
+    const bool is_excluded = text.starts_with("ETCD_") && !text.starts_with("ETCD_UNSUPPORTED_");
+    if (!is_excluded) environment.push_back(*variable);
+  }
+  environment.push_back(nullptr);
+  sigset_t no_signals;
+  sigemptyset(&no_signals);
+  ::sigprocmask(SIG_SETMASK, &no_signals, nullptr);
+  ::execve(argument_pointers.front(), argument_pointers.data(), environment.data());
+  const int error_number = errno;
+  return make_system_error(ErrorCode::io_error, "cannot execute " + options.etcd_binary,
+                           error_number)
+      .error();
+}
+
+}  // namespace evac

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "net/tls/tls_files.h"
+
+namespace evac {
+
+inline constexpr size_t kEtcdMemberCount = 3;
+
+/// The advertised "host:port" addresses of one etcd member.
+struct EtcdMemberAddresses {
+  std::string name;
+  std::string client_address;
+  std::string peer_address;
+};
+
+struct EtcdMemberOptions {
+  /// The name of this member in `members`.
+  std::string name;
+  /// Created with mode 0700 if it is missing.
+  std::filesystem::path data_directory;
+  /// Local addresses to bind; empty for the advertised ones.
+  std::string listen_client_address;
+  std::string listen_peer_address;
+  /// All three members. Every member must have the same list.
+  std::vector<EtcdMemberAddresses> members;
+  /// A path, or a name to look up in PATH.
+  std::string etcd_binary = "etcd";
+  /// Enables mutual TLS on both ports. The certificate needs kEtcdRole and the advertised hosts.
+  /// Every certificate of the authority has full access, so give etcd an authority of its own.
+  std::optional<TlsFiles> tls;
+};
+
+/// Blocks until this member can start without endangering committed writes (see docs/etcd.md),
+/// then replaces the process with etcd, which keeps the process id. Returns only on failure.
+Error run_etcd_member(const EtcdMemberOptions& options);
+
+}  // namespace evac

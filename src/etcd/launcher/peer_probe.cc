@@ -1,0 +1,75 @@
+#include "etcd/launcher/peer_probe.h"
+
+#include <boost/json/serialize.hpp>
+
+#include "runtime/task_scope.h"
+
+namespace evac {
+namespace {
+
+constexpr Duration kProbeTimeout = 1s;
+constexpr uint64_t kProbeFormatVersion = 1;
+constexpr std::string_view kPositionHeader = "Evac-Launcher";
+
+std::string format_position(const StartEvidence& evidence) {
+  return boost::json::serialize(Json{{"version", kProbeFormatVersion},
+                                     {"name", evidence.name},
+                                     {"term", evidence.log.position.term},
+                                     {"index", evidence.log.position.index}});
+}
+
+/// Returns false if `message` is not a position of `peer`.
+bool record_position(const Json& message, PeerState& peer) {
+  if (get_integer(message, "version") != kProbeFormatVersion ||
+      get_text(message, "name") != peer.name) {
+    return false;
+  }
+  peer.stopped_position = LogPosition{get_integer(message, "term"), get_integer(message, "index")};
+  return true;
+}
+
+Task<Result<void>> answer_probe(Stream& stream, StartEvidence& evidence) {
+  HttpRequestReader reader;
+  while (!reader.is_header_complete()) EVAC_CO_TRY(co_await reader.receive_some(stream));
+  const Json message = parse_json(reader.get_message()[kPositionHeader]).value_or(nullptr);
+  HttpResponse response{503, ""};
+  for (PeerState& peer : evidence.peers) {
+    if (record_position(message, peer)) response = {200, format_position(evidence)};
+  }
+  co_return co_await send_http_response(stream, response);
+}
+
+Task<void> serve_connection(std::unique_ptr<Stream> stream, StartEvidence& evidence) {
+  std::ignore = co_await run_with_timeout(kProbeTimeout, answer_probe(*stream, evidence));
+}
+
+}  // namespace
+
+Task<void> serve_probes(Listener& listener, StartEvidence& evidence) {
+  TaskScope connections;
+  while (true) connections.spawn(serve_connection(co_await listener.accept(), evidence));
+}
+
+Task<void> probe_peer(HttpClient& client, const StartEvidence& evidence, PeerState& peer) {
+  const HttpRequest request{
+      .target = "/members",
+      .headers = fmt::format("{}: {}\r\n", kPositionHeader, format_position(evidence))};
+  const auto response = co_await run_with_timeout(kProbeTimeout, client.fetch(request));
+  peer.running_view.reset();
+  if (!response || response->status != 200) co_return;
+  const Json message = parse_json(response->body).value_or(nullptr);
+  if (record_position(message, peer) || !message.is_array()) co_return;
+  peer.running_view.emplace();
+  for (const Json& member : message.get_array()) {
+    peer.running_view->push_back(decode_member_entry(member, "id"));
+  }
+}
+
+MemberEntry decode_member_entry(const Json& member, std::string_view id_field) {
+  const std::span<const Json> urls = get_array(member, "peerURLs");
+  const bool has_url = !urls.empty() && urls.front().is_string();
+  return {.id = get_integer(member, id_field),
+          .peer_url = has_url ? std::string(urls.front().get_string()) : ""};
+}
+
+}  // namespace evac

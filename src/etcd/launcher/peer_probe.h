@@ -1,0 +1,20 @@
+#pragma once
+
+#include "etcd/client/gateway_json.h"
+#include "etcd/launcher/start_decision.h"
+
+/// Until etcd starts, its launcher listens on the peer port. One request, `GET /members`, is thus
+/// answered either by a launcher with its log position or by etcd with its view of the cluster.
+/// The request carries the sender's position, so both launchers learn from one exchange.
+namespace evac {
+
+/// Answers probes, and refuses Raft traffic, until it is cancelled.
+Task<void> serve_probes(Listener& listener, StartEvidence& evidence);
+
+/// Updates `peer`, an element of `evidence.peers`, from one exchange with `client`'s address.
+Task<void> probe_peer(HttpClient& client, const StartEvidence& evidence, PeerState& peer);
+
+/// The peer port names the id field "id", and the gateway "ID".
+MemberEntry decode_member_entry(const Json& member, std::string_view id_field);
+
+}  // namespace evac

@@ -1,0 +1,144 @@
+#include "etcd/launcher/start_guard.h"
+
+#include "base/log.h"
+#include "etcd/launcher/etcd_command.h"
+#include "etcd/launcher/membership.h"
+#include "etcd/launcher/peer_probe.h"
+
+namespace evac {
+namespace {
+
+constexpr Duration kPollInterval = 25ms;
+/// A leader without a quorum steps down within two election timeouts.
+constexpr Duration kLeaderExpiry = 2 * kElectionTimeout + 200ms;
+constexpr Duration kFirstReportDelay = 3s;
+constexpr Duration kReportInterval = 30s;
+
+std::string describe_peer(const PeerState& peer) {
+  if (peer.running_view) return peer.name + " is running";
+  if (!peer.stopped_position) return peer.name + " is unreachable at " + peer.peer_url;
+  return fmt::format("{} reported term={} index={}", peer.name, peer.stopped_position->term,
+                     peer.stopped_position->index);
+}
+
+class StartGuard {
+ public:
+  StartGuard(Network& network, const EtcdMemberOptions& options, const DataDirectory& directory,
+             LogSummary log)
+      : network_(network),
+        options_(options),
+        directory_(directory),
+        evidence_{options.name, log},
+        membership_(network, {options.members[1].client_address, options.members[2].client_address},
+                    format_url(options, options.members[0].peer_address)) {}
+
+  Task<Result<StartDecision>> run() {
+    const auto listener = EVAC_CO_TRY(network_.listen(options_.listen_peer_address));
+    TaskScope background;
+    background.spawn(serve_probes(*listener, evidence_));
+    for (size_t index = 0; index < evidence_.peers.size(); ++index) {
+      const EtcdMemberAddresses& member = options_.members[index + 1];
+      evidence_.peers[index] = {member.name, format_url(options_, member.peer_address)};
+      background.spawn(poll_peer(member.peer_address, evidence_.peers[index]));
+    }
+    background.spawn(report_waiting());
+    std::vector<Task<Result<StartDecision>>> tasks;
+    tasks.push_back(compare_logs());
+    tasks.push_back(rejoin_cluster());
+    co_return co_await wait_for_first(std::move(tasks));
+  }
+
+ private:
+  Task<void> poll_peer(std::string address, PeerState& peer) {
+    HttpClient client(network_, std::move(address));
+    while (true) {
+      co_await probe_peer(client, evidence_, peer);
+      co_await sleep_for(kPollInterval);
+    }
+  }
+
+  Task<void> report_waiting() const {
+    for (co_await sleep_for(kFirstReportDelay);; co_await sleep_for(kReportInterval)) {
+      log_message(LogLevel::warning,
+                  "etcd is not started: the other members have no quorum, and this member "
+                  "(term={} index={}) may have lost committed writes. {}; {}. Start the missing "
+                  "members. If one is lost for good, create the file {} to start this member as "
+                  "it is, which rolls the map back if its disk is old",
+                  evidence_.log.position.term, evidence_.log.position.index,
+                  describe_peer(evidence_.peers[0]), describe_peer(evidence_.peers[1]),
+                  directory_.get_force_start_path().string());
+    }
+  }
+
+  Task<Result<StartDecision>> compare_logs() {
+    for (const TimePoint start_time = get_now();; co_await sleep_for(kPollInterval)) {
+      evidence_.has_leader_expired = get_now() - start_time >= kLeaderExpiry;
+      if (const StartDecision decision = decide_start(evidence_); decision != StartDecision::wait) {
+        log_message(LogLevel::info, "starting etcd after comparing logs: term={} index={}; {}; {}",
+                    evidence_.log.position.term, evidence_.log.position.index,
+                    describe_peer(evidence_.peers[0]), describe_peer(evidence_.peers[1]));
+        co_return decision;
+      }
+      if (evidence_.has_leader_expired && directory_.take_force_start()) {
+        log_message(LogLevel::warning, "starting etcd unverified, as an operator requested");
+        co_return StartDecision::resume;
+      }
+    }
+  }
+
+  /// Every step follows from the cluster's state, so a killed launcher's successor completes it.
+  Task<Result<StartDecision>> rejoin_cluster() {
+    for (uint64_t added_id = 0;; co_await sleep_for(kPollInterval)) {
+      const Result<Membership::Status> status = co_await membership_.read_own_entry();
+      if (!status) continue;
+      EVAC_CO_TRY(discard_data(status->cluster_id));
+      if (status->own_entry && status->own_entry->id == added_id) {
+        if (!is_known_to_peers(added_id)) continue;
+        log_message(LogLevel::info, "starting etcd as a new member: member_id={:x}", added_id);
+        co_return StartDecision::resume;
+      }
+      if (status->own_entry && !co_await membership_.remove_member(status->own_entry->id)) continue;
+      added_id = (co_await membership_.add_member()).value_or(0);
+    }
+  }
+
+  /// Precondition: both of the other members hold every committed entry.
+  Result<void> discard_data(uint64_t cluster_id) {
+    if (evidence_.log.cluster_id != 0 && evidence_.log.cluster_id != cluster_id) {
+      return make_error(ErrorCode::conflict,
+                        "data_directory={} belongs to etcd cluster_id={:x}, but the other members "
+                        "have cluster_id={:x}; move it away to join them",
+                        options_.data_directory.string(), evidence_.log.cluster_id, cluster_id);
+    }
+    evidence_.log = {};
+    for (PeerState& peer : evidence_.peers) peer.stopped_position.reset();
+    return directory_.discard_data();
+  }
+
+  /// A joining etcd exits if the first peer that it reaches does not list it.
+  bool is_known_to_peers(uint64_t member_id) const {
+    const auto lists_member = [&](const PeerState& peer) {
+      return peer.running_view &&
+             std::ranges::count(*peer.running_view, member_id, &MemberEntry::id) == 1;
+    };
+    return std::ranges::all_of(evidence_.peers, lists_member);
+  }
+
+  Network& network_;
+  const EtcdMemberOptions& options_;
+  const DataDirectory& directory_;
+  StartEvidence evidence_;
+  Membership membership_;
+};
+
+}  // namespace
+
+Task<Result<StartDecision>> wait_until_safe_to_start(Network& network,
+                                                     const EtcdMemberOptions& options,
+                                                     const DataDirectory& directory) {
+  const LogSummary log = EVAC_CO_TRY(read_log_summary(options.data_directory));
+  StartGuard guard(network, options, directory, log);
+  co_return co_await guard.run();
+}
+
+}  // namespace evac

@@ -1,0 +1,204 @@
+#include "net/rpc/rpc_client.h"
+
+namespace evac {
+namespace {
+
+/// Silence is counted in intervals, not in elapsed time, so that a pause of this process counts as
+/// one interval.
+constexpr int kSilentIntervalLimit = 5;
+constexpr int kSuspectSilentIntervalLimit = 50;
+/// A server sends a keepalive at most two intervals after its last frame.
+constexpr int kLateIntervalCount = 3;
+constexpr Duration kConnectTimeout = kSilentIntervalLimit * kKeepaliveInterval;
+constexpr Duration kDelayedConnectTimeout = 3s;
+constexpr Duration kReconnectDelay = 25ms;
+/// The time of this many calls decides whether a connection is busy enough to gain from a hint.
+constexpr int kCallsPerHint = 8;
+/// A failure that no attempt has confirmed for this long says nothing about the server.
+constexpr Duration kFailureLifetime = 1s;
+
+}  // namespace
+
+RpcClient::RpcClient(Network& network, std::string address, std::shared_ptr<LinkMonitor> link)
+    : network_(network),
+      address_(std::move(address)),
+      link_(std::move(link)),
+      peer_(link_->get_peer(address_)) {}
+
+Task<Result<Frame>> RpcClient::exchange_frames(uint16_t method, Encoder request,
+                                               std::span<std::byte> destination) {
+  EVAC_CO_TRY(check_message_size(request));
+  request_reconnect();
+  if (is_down()) co_return std::unexpected(last_error_);
+
+  PendingCall call;
+  call.call_id = ++last_call_id_;
+  call.method = method;
+  call.unsent_request = std::move(request);
+  call.destination = destination;
+  pending_calls_.push_back(call);
+  calls_by_id_.emplace(call.call_id, &call);
+  const ScopeExit deregister([&] {
+    calls_by_id_.erase(call.call_id);
+    if (receiving_call_id_ == call.call_id) reader_->release_destination();
+  });
+  if (writer_ != nullptr) send_request(call);
+  co_await call.completed.wait();
+  co_return std::move(*call.response);
+}
+
+void RpcClient::request_reconnect() {
+  if (!connection_.is_empty() || get_now() < next_connect_time_) return;
+  if (get_now() > next_connect_time_ + kFailureLifetime) {
+    down_since_.reset();
+    is_late_ = false;
+  }
+  connection_.spawn(run_connection());
+}
+
+void RpcClient::send_request(PendingCall& call) {
+  write_frame(*writer_, FrameKind::request, call.method, call.call_id,
+              *std::exchange(call.unsent_request, std::nullopt));
+  is_answer_due_ = true;
+  request_sent_.notify_all();
+  if (call.call_id % kCallsPerHint == 0) send_hint_if_due();
+}
+
+void RpcClient::bind_cluster(Uuid cluster_id) {
+  cluster_id_ = cluster_id;
+  if (writer_ != nullptr) send_notification(kBindClusterMethod, encode_message(cluster_id));
+}
+
+void RpcClient::send_notification(uint16_t method, Encoder message) {
+  // An older server answers with an error, which matches no call.
+  write_frame(*writer_, FrameKind::request, method, UINT64_MAX, std::move(message));
+}
+
+void RpcClient::send_hint_if_due() {
+  const auto& policy = Runtime::get_current().get_poll_policy();
+  const auto& detector = Runtime::get_current().get_saturation_detector();
+  const TimePoint now = get_now();
+  const Duration interval = now - std::exchange(hint_check_time_, now);
+  if (policy && policy->has_serial_client(now) && interval < BusyPollPolicy::kPollDuration) {
+    send_notification(kPollHintMethod);
+  } else if (detector && detector->is_saturated(now) && now >= next_coalescing_hint_time_ &&
+             interval < kCallsPerHint * kCoalescingInterval) {
+    next_coalescing_hint_time_ = now + kCoalescingDuration / 4;
+    send_notification(kCoalescingHintMethod);
+  }
+}
+
+Task<void> RpcClient::run_connection() {
+  // An overloaded host may never complete a TLS handshake within kConnectTimeout. No call waits for
+  // the connection while the server is down.
+  const bool is_delayed =
+      link_->get_condition().has_delays || (is_down() && has_connect_timed_out_);
+  auto stream = co_await run_with_timeout(is_delayed ? kDelayedConnectTimeout : kConnectTimeout,
+                                          network_.connect(address_));
+  has_connect_timed_out_ = !stream && stream.error().code == ErrorCode::timeout;
+  const Error error = stream ? co_await exchange_until_failure(**stream) : stream.error();
+  is_late_ = false;
+  if (error.code == ErrorCode::timeout) record_lateness();
+  const ErrorCode code =
+      error.code == ErrorCode::permission_denied ? error.code : ErrorCode::unavailable;
+  last_error_ = {code, fmt::format("address={}: {}", address_, error.message)};
+  if (!down_since_) down_since_ = get_now();
+  next_connect_time_ = get_now() + kReconnectDelay;
+  fail_calls(last_error_);
+}
+
+Task<Error> RpcClient::exchange_until_failure(Stream& stream) {
+  StreamReader reader(stream);
+  StreamWriter writer(stream);
+  reader_ = &reader;
+  writer_ = &writer;
+  const ScopeExit disconnect([&] {
+    reader_ = nullptr;
+    writer_ = nullptr;
+    receiving_call_id_ = 0;
+  });
+  is_answer_due_ = true;  // The server greets with a keepalive.
+  if (cluster_id_) bind_cluster(*cluster_id_);
+  for (PendingCall& call : pending_calls_) send_request(call);
+
+  std::vector<Task<Error>> tasks;
+  tasks.push_back(receive_frames(reader));
+  tasks.push_back(writer.run());
+  tasks.push_back(detect_silence(reader));
+  co_return co_await wait_for_first(std::move(tasks));
+}
+
+Task<Error> RpcClient::receive_frames(StreamReader& reader) {
+  while (true) {
+    Result<Frame> frame = co_await read_frame(
+        reader, [this](uint64_t call_id, size_t size) { return allocate_payload(call_id, size); });
+    receiving_call_id_ = 0;
+    if (!frame) co_return std::move(frame).error();
+    const uint64_t call_id = frame->call_id;
+    if (frame->kind == FrameKind::error) {
+      Result<Error> error = decode_value<Error>(frame->body);
+      frame = std::unexpected(error ? std::move(*error) : std::move(error).error());
+      if (call_id == 0) co_return std::move(frame).error();
+    }
+    record_answer();
+    down_since_.reset();
+    is_answer_due_ = false;
+    const auto found = calls_by_id_.find(call_id);
+    if (found == calls_by_id_.end() || !found->second->is_linked()) continue;
+    PendingCall& call = *found->second;
+    call.response = std::move(frame);
+    call.unlink();
+    call.completed.notify_all();
+  }
+}
+
+Buffer RpcClient::allocate_payload(uint64_t call_id, size_t size) {
+  const auto found = calls_by_id_.find(call_id);
+  if (found == calls_by_id_.end() || !found->second->is_linked() ||
+      found->second->destination.size() != size) {
+    return Buffer::allocate(size);
+  }
+  receiving_call_id_ = call_id;
+  return {nullptr, found->second->destination};
+}
+
+Task<Error> RpcClient::detect_silence(const StreamReader& reader) {
+  int silent_intervals = 0;
+  while (silent_intervals < kSilentIntervalLimit ||
+         (silent_intervals < kSuspectSilentIntervalLimit && link_->get_condition().is_suspect)) {
+    if (!is_answer_due_ && pending_calls_.empty()) co_await request_sent_.wait();
+    peer_.active_time = get_now();
+    const uint64_t received_bytes = reader.get_received_bytes();
+    co_await sleep_for(kKeepaliveInterval);
+    silent_intervals = reader.get_received_bytes() == received_bytes ? silent_intervals + 1 : 0;
+    if (silent_intervals >= kLateIntervalCount) record_lateness();
+  }
+  co_return Error{ErrorCode::timeout,
+                  fmt::format("no answer for {} ms", silent_intervals * kKeepaliveInterval / 1ms)};
+}
+
+void RpcClient::record_lateness() {
+  is_late_ = true;
+  peer_.active_time = peer_.late_time = get_now();
+}
+
+void RpcClient::record_answer() {
+  if (std::exchange(is_late_, false)) peer_.late_answer_time = get_now();
+}
+
+void RpcClient::fail_calls(const Error& error) {
+  for (; !pending_calls_.empty(); pending_calls_.pop_front()) {
+    pending_calls_.front().response = std::unexpected(error);
+    pending_calls_.front().completed.notify_all();
+  }
+}
+
+RpcClient& RpcClientPool::get_client(const std::string& address) {
+  std::unique_ptr<RpcClient>& client = clients_[address];
+  if (client) return *client;
+  client = std::make_unique<RpcClient>(network_, address, link_);
+  if (cluster_id_) client->bind_cluster(*cluster_id_);
+  return *client;
+}
+
+}  // namespace evac

@@ -1,0 +1,128 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "net/rpc/frame.h"
+#include "net/rpc/link_monitor.h"
+#include "runtime/task_scope.h"
+
+namespace evac {
+
+/// Period of server keepalives and of the client's check for them.
+inline constexpr Duration kKeepaliveInterval = 100ms;
+
+/// A multiplexed, self-reconnecting connection to one server.
+///
+/// A call has no timeout while the server is alive, because a busy server sends keepalives. When
+/// the connection breaks or is silent, all calls fail with ErrorCode::unavailable, and later calls
+/// fail at once until a background reconnection succeeds or the client has been idle for a second.
+/// The silence may last longer while `link` is suspect, because resent requests would add to the
+/// congestion. Calls can be cancelled, and must not outlive the client.
+class RpcClient {
+ public:
+  RpcClient(Network& network, std::string address,
+            std::shared_ptr<LinkMonitor> link = std::make_shared<LinkMonitor>());
+
+  /// `Request` is an aggregate with a `kMethod` enumerator and a `Response` type. A response
+  /// payload of the size of `destination` is received into it and viewed by the response.
+  /// `destination` is not accessed after the call has ended or has been cancelled.
+  template <typename Request>
+  Task<Result<typename Request::Response>> call(const Request& request,
+                                                std::span<std::byte> destination = {}) {
+    return receive_response<typename Request::Response>(std::to_underlying(Request::kMethod),
+                                                        encode_message(request), destination);
+  }
+
+  /// Sends an encoded request and returns the response frame.
+  Task<Result<Frame>> exchange_frames(uint16_t method, Encoder request,
+                                      std::span<std::byte> destination = {});
+
+  /// Makes a server of another cluster refuse all later calls, also after a reconnection. Disk and
+  /// volume ids are unique only within a cluster, and another one can take over the address.
+  void bind_cluster(Uuid cluster_id);
+
+  const std::string& get_address() const { return address_; }
+  /// True from a failure of the connection until the server answers again.
+  bool is_down() const { return down_since_.has_value(); }
+  /// True while an answer is overdue.
+  bool is_late() const { return is_late_; }
+  Duration get_downtime() const { return is_down() ? get_now() - *down_since_ : Duration(0); }
+  /// Starts a background reconnection, unless one is running or failed a moment ago.
+  void request_reconnect();
+
+ private:
+  struct PendingCall : ListHook {
+    uint64_t call_id = 0;
+    uint16_t method = 0;
+    /// Holds the request until the connection is established.
+    std::optional<Encoder> unsent_request;
+    std::span<std::byte> destination;
+    std::optional<Result<Frame>> response;
+    Signal completed;
+  };
+
+  template <typename Response>
+  Task<Result<Response>> receive_response(uint16_t method, Encoder request,
+                                          std::span<std::byte> destination) {
+    Frame frame = EVAC_CO_TRY(co_await exchange_frames(method, std::move(request), destination));
+    co_return decode_value<Response>(frame.body, std::move(frame.payload));
+  }
+
+  Task<void> run_connection();
+  Task<Error> exchange_until_failure(Stream& stream);
+  Task<Error> receive_frames(StreamReader& reader);
+  Task<Error> detect_silence(const StreamReader& reader);
+  void record_lateness();
+  void record_answer();
+  Buffer allocate_payload(uint64_t call_id, size_t size);
+  void send_request(PendingCall& call);
+  void send_hint_if_due();
+  void send_notification(uint16_t method, Encoder message = {});
+  void fail_calls(const Error& error);
+
+  Network& network_;
+  std::string address_;
+  std::shared_ptr<LinkMonitor> link_;
+  LinkMonitor::Peer& peer_;
+  std::optional<Uuid> cluster_id_;
+  /// Set while a connection is established.
+  StreamReader* reader_ = nullptr;
+  StreamWriter* writer_ = nullptr;
+  /// The call into whose destination `reader_` is receiving, or 0.
+  uint64_t receiving_call_id_ = 0;
+  std::optional<TimePoint> down_since_;
+  TimePoint next_connect_time_;
+  bool has_connect_timed_out_ = false;
+  TimePoint hint_check_time_;
+  TimePoint next_coalescing_hint_time_;
+  Error last_error_;
+  uint64_t last_call_id_ = 0;
+  /// A request was sent after the last received frame, even if its call was cancelled since.
+  bool is_answer_due_ = false;
+  /// An answer is overdue, on this connection or on the one that it replaces.
+  bool is_late_ = false;
+  Signal request_sent_;
+  IntrusiveList<PendingCall> pending_calls_;
+  boost::unordered_flat_map<uint64_t, PendingCall*> calls_by_id_;
+  TaskScope connection_;
+};
+
+/// One RpcClient per address, created on first use and kept for the lifetime of the pool.
+class RpcClientPool {
+ public:
+  explicit RpcClientPool(Network& network) : network_(network) {}
+
+  RpcClient& get_client(const std::string& address);
+  LinkMonitor& get_link() { return *link_; }
+  /// Applies RpcClient::bind_cluster to the clients that the pool creates from now on.
+  void bind_new_clients(Uuid cluster_id) { cluster_id_ = cluster_id; }
+  const std::optional<Uuid>& get_cluster_id() const { return cluster_id_; }
+
+ private:
+  Network& network_;
+  std::shared_ptr<LinkMonitor> link_ = std::make_shared<LinkMonitor>();
+  std::optional<Uuid> cluster_id_;
+  boost::unordered_flat_map<std::string, std::unique_ptr<RpcClient>> clients_;
+};
+
+}  // namespace evac

@@ -1,0 +1,99 @@
+#pragma once
+
+#include <atomic>
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <boost/unordered/unordered_flat_set.hpp>
+#include <functional>
+
+#include "net/rpc/frame.h"
+#include "runtime/semaphore.h"
+#include "runtime/task_scope.h"
+
+namespace evac {
+
+/// The remote end of a server connection. Other threads may read it, and may drop the last
+/// reference to it.
+struct RpcPeer {
+  std::atomic<bool> is_connected = true;
+  /// Absent on a connection without TLS.
+  std::optional<PeerIdentity> identity;
+  /// Higher for a connection that any server of this process accepted later.
+  uint64_t connection_number = 0;
+};
+
+/// Dispatches requests to handlers, each in its own task. A handler runs to completion even if its
+/// connection closes; it is cancelled only when the server is destroyed.
+class RpcServer {
+ public:
+  using Peer = std::shared_ptr<const RpcPeer>;
+
+  /// `handler` is callable as `Task<Result<Request::Response>>(const Request&)`, optionally with a
+  /// second parameter `const Peer&`. The arguments outlive the task.
+  template <typename Request, typename Handler>
+  void add_handler(Handler handler) {
+    handlers_[std::to_underlying(Request::kMethod)] =
+        [handler](Frame& frame, const Peer& peer) -> Task<Result<Encoder>> {
+      Result<Request> request = decode_value<Request>(frame.body, std::move(frame.payload));
+      if (!request) {
+        co_return make_error(ErrorCode::invalid_argument, "request with method={}: {}",
+                             frame.method, request.error().message);
+      }
+      if constexpr (std::is_invocable_v<Handler, const Request&, const Peer&>) {
+        co_return encode_message(EVAC_CO_TRY(co_await handler(*request, peer)));
+      } else {
+        co_return encode_message(EVAC_CO_TRY(co_await handler(*request)));
+      }
+    };
+  }
+
+  /// Registers a member function of `object` as the handler of its request type.
+  template <typename Object, typename Response, typename Request, typename... PeerParameter>
+  void add_method(Object& object,
+                  Task<Result<Response>> (Object::*method)(const Request&, PeerParameter...)) {
+    add_handler<Request>([&object, method](const Request& request, PeerParameter... peer) {
+      return (object.*method)(request, peer...);
+    });
+  }
+
+  using FrameHandler = std::function<Task<Result<Encoder>>(Frame&, const Peer&)>;
+  /// `handler` receives the requests whose method has no handler.
+  void set_default_handler(FrameHandler handler) { default_handler_ = std::move(handler); }
+
+  /// Runs before a request is decoded. Its error becomes the response, and the connection stays.
+  using Authorizer = std::function<Result<void>(const RpcPeer& peer, uint16_t method)>;
+  void set_authorizer(Authorizer authorizer) { authorizer_ = std::move(authorizer); }
+
+  /// `source` returns the server's cluster id, or the zero Uuid while that is unknown. Requests of
+  /// a connection that is bound to another id fail with ErrorCode::unavailable.
+  void set_cluster_source(std::function<Uuid()> source) { get_cluster_id_ = std::move(source); }
+
+  /// Connections take turns to start requests of this type, a few in each scheduler round, and are
+  /// not read while they wait. However many arrive, they hardly delay the other connections.
+  template <typename Request>
+  void set_low_priority() {
+    low_priority_methods_.insert(std::to_underlying(Request::kMethod));
+  }
+
+  /// Starts accepting connections. Register the handlers first.
+  void start(std::unique_ptr<Listener> listener);
+  /// Authorizes and handles one request, which another server may have received.
+  Task<Result<Encoder>> dispatch_request(Frame& frame, const Peer& peer);
+
+ private:
+  struct Connection;
+
+  Task<void> accept_connections(std::unique_ptr<Listener> listener);
+  Task<void> serve_connection(std::shared_ptr<Connection> connection);
+  Task<void> serve_request(std::shared_ptr<Connection> connection, Frame frame);
+  Result<void> check_cluster(const Connection& connection) const;
+
+  boost::unordered_flat_map<uint16_t, FrameHandler> handlers_;
+  FrameHandler default_handler_;
+  Authorizer authorizer_;
+  std::function<Uuid()> get_cluster_id_;
+  boost::unordered_flat_set<uint16_t> low_priority_methods_;
+  Semaphore turns_{8};
+  TaskScope tasks_;
+};
+
+}  // namespace evac

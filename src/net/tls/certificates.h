@@ -1,0 +1,32 @@
+#pragma once
+
+#include <vector>
+
+#include "base/time.h"
+#include "net/network.h"
+#include "net/tls/tls_files.h"
+
+/// Creates ECDSA P-256 certificates. Keys have mode 0600, and new directories mode 0700. No file is
+/// ever overwritten: an existing one is ErrorCode::already_exists.
+namespace evac {
+
+struct CertificateRequest {
+  /// Role and name have 1 to 64 characters each.
+  PeerIdentity identity;
+  /// DNS names and IP addresses, for peers that check host names: etcd and NBD clients.
+  std::vector<std::string> hosts;
+  Duration lifetime = 5 * 365 * 24h;
+  /// Whether the certificate also authenticates a server, and not only a client.
+  bool is_server = true;
+};
+
+/// Writes a new authority, valid for 20 years, to `directory` as ca.crt and ca.key.
+Result<void> create_certificate_authority(const std::filesystem::path& directory);
+
+/// Writes `output_stem` + ".crt" and ".key": a certificate signed by the
+/// authority in `authority_directory`.
+Result<TlsFiles> issue_certificate(const std::filesystem::path& authority_directory,
+                                   const CertificateRequest& request,
+                                   const std::filesystem::path& output_stem);
+
+}  // namespace evac

@@ -1,0 +1,214 @@
+#include "net/tls/tls_stream.h"
+
+#include <algorithm>
+#include <array>
+
+#include "base/codec.h"
+#include "base/ids.h"
+
+namespace evac {
+namespace {
+
+constexpr size_t kRecordSize = SSL3_RT_MAX_PLAIN_LENGTH;
+/// Holds a block and its framing.
+constexpr size_t kInputSize = kBlockSize + kPageSize;
+/// Plaintext per write. Larger writes save few system calls and leave the CPU cache.
+constexpr size_t kMaximumWriteSize = 256 * kKiB;
+/// AES-GCM keeps its safety margin for 2^24.5 full records, or 360 GiB (RFC 8446, section 5.5).
+constexpr uint64_t kBytesPerKey = 64 * kGiB;
+
+std::span<std::byte> to_span(const iovec& buffer) {
+  return {static_cast<std::byte*>(buffer.iov_base), buffer.iov_len};
+}
+
+std::vector<std::string> list_subject_values(const X509& certificate, int field) {
+  const X509_NAME* subject = X509_get_subject_name(&certificate);
+  std::vector<std::string> values;
+  for (int index = -1; (index = X509_NAME_get_index_by_NID(subject, field, index)) >= 0;) {
+    const ASN1_STRING* text = X509_NAME_ENTRY_get_data(X509_NAME_get_entry(subject, index));
+    values.emplace_back(reinterpret_cast<const char*>(ASN1_STRING_get0_data(text)),
+                        ASN1_STRING_length(text));
+  }
+  return values;
+}
+
+std::string get_subject_field(const X509& certificate, int field) {
+  const std::vector<std::string> values = list_subject_values(certificate, field);
+  return values.empty() ? "" : values.front();
+}
+
+}  // namespace
+
+TlsStream::TlsStream(std::unique_ptr<Stream> inner, SSL_CTX& context, bool is_server)
+    : inner_(std::move(inner)), session_(SSL_new(&context)), input_(Buffer::allocate(kInputSize)) {
+  BIO* bio = BIO_new(get_bio_method());
+  EVAC_CHECK(session_ != nullptr && bio != nullptr);
+  BIO_set_data(bio, this);
+  BIO_set_init(bio, 1);
+  SSL_set_bio(session_.get(), bio, bio);
+  (is_server ? SSL_set_accept_state : SSL_set_connect_state)(session_.get());
+}
+
+const BIO_METHOD* TlsStream::get_bio_method() {
+  static const BIO_METHOD* const method = [] {
+    BIO_METHOD* created = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "evac stream");
+    BIO_meth_set_read_ex(created, read_ciphertext);
+    BIO_meth_set_write_ex(created, write_ciphertext);
+    BIO_meth_set_ctrl(created, [](BIO*, int command, long, void*) -> long {
+      return command == BIO_CTRL_FLUSH ? 1 : 0;
+    });
+    return created;
+  }();
+  return method;
+}
+
+int TlsStream::read_ciphertext(BIO* bio, char* destination, size_t size, size_t* read_size) {
+  auto& unread = static_cast<TlsStream*>(BIO_get_data(bio))->unread_input_;
+  BIO_clear_retry_flags(bio);
+  *read_size = std::min(size, unread.size());
+  if (unread.empty()) {
+    BIO_set_retry_read(bio);
+    return 0;
+  }
+  std::memcpy(destination, unread.data(), *read_size);
+  unread = unread.subspan(*read_size);
+  return 1;
+}
+
+int TlsStream::write_ciphertext(BIO* bio, const char* source, size_t size, size_t* written_size) {
+  static_cast<TlsStream*>(BIO_get_data(bio))->output_.append(source, size);
+  *written_size = size;
+  return 1;
+}
+
+Task<Result<void>> TlsStream::perform_handshake() {
+  while (true) {
+    ERR_clear_error();
+    const int status = SSL_do_handshake(session_.get());
+    const bool is_complete = status == 1;
+    if (!is_complete && SSL_get_error(session_.get(), status) != SSL_ERROR_WANT_READ) {
+      Error error = take_error();
+      std::ignore = co_await send_output();  // The alert tells the peer the reason.
+      co_return std::unexpected(std::move(error));
+    }
+    EVAC_CO_TRY(co_await send_output());
+    if (is_complete) co_return {};
+    EVAC_CO_TRY(co_await receive_input());
+  }
+}
+
+Task<Result<size_t>> TlsStream::read_some(std::span<const iovec> buffers) {
+  while (!read_error_) {
+    if (const size_t size = decrypt_input(buffers); size > 0) co_return size;
+    if (!read_error_) EVAC_CO_TRY(co_await receive_input());
+  }
+  co_return std::unexpected(*read_error_);
+}
+
+size_t TlsStream::decrypt_input(std::span<const iovec> buffers) {
+  ERR_clear_error();
+  size_t total_size = 0;
+  for (const iovec& buffer : buffers) {
+    for (std::span<std::byte> rest = to_span(buffer); !rest.empty();) {
+      size_t size = 0;
+      if (SSL_read_ex(session_.get(), rest.data(), rest.size(), &size) != 1) {
+        if (SSL_get_error(session_.get(), 0) != SSL_ERROR_WANT_READ) read_error_ = take_error();
+        return total_size;
+      }
+      rest = rest.subspan(size);
+      total_size += size;
+    }
+  }
+  return total_size;
+}
+
+Task<Result<size_t>> TlsStream::write_some(std::span<const iovec> buffers) {
+  if (!output_in_flight_.empty()) {
+    co_return make_error(ErrorCode::unavailable, "an earlier TLS write failed or was cancelled");
+  }
+  const size_t size = EVAC_CO_TRY(encrypt_output(buffers));
+  EVAC_CO_TRY(co_await send_output());
+  co_return size;
+}
+
+/// Full records are encrypted from their source; smaller pieces are gathered into shared records.
+Result<size_t> TlsStream::encrypt_output(std::span<const iovec> buffers) {
+  std::array<std::byte, kRecordSize> gathered;
+  size_t gathered_size = 0;
+  size_t total_size = 0;
+  for (const iovec& buffer : buffers) {
+    std::span<const std::byte> rest = to_span(buffer);
+    rest = rest.first(std::min(rest.size(), kMaximumWriteSize - total_size));
+    total_size += rest.size();
+    while (!rest.empty()) {
+      const auto piece = rest.first(std::min(rest.size(), kRecordSize - gathered_size));
+      rest = rest.subspan(piece.size());
+      if (piece.size() == kRecordSize) {
+        EVAC_TRY(encrypt_record(piece));
+        continue;
+      }
+      std::memcpy(gathered.data() + gathered_size, piece.data(), piece.size());
+      gathered_size = (gathered_size + piece.size()) % kRecordSize;
+      if (gathered_size == 0) EVAC_TRY(encrypt_record(gathered));
+    }
+  }
+  if (gathered_size > 0) EVAC_TRY(encrypt_record(std::span(gathered).first(gathered_size)));
+  return total_size;
+}
+
+Result<void> TlsStream::encrypt_record(std::span<const std::byte> plaintext) {
+  bytes_since_key_update_ += plaintext.size();
+  if (bytes_since_key_update_ > kBytesPerKey) {
+    bytes_since_key_update_ = 0;
+    SSL_key_update(session_.get(), SSL_KEY_UPDATE_NOT_REQUESTED);
+  }
+  size_t size = 0;
+  if (SSL_write_ex(session_.get(), plaintext.data(), plaintext.size(), &size) == 1) return {};
+  Error error = take_error();
+  return std::unexpected(read_error_.value_or(std::move(error)));
+}
+
+Task<Result<void>> TlsStream::receive_input() {
+  if (!unread_input_.empty()) co_return {};
+  const iovec buffer{input_.data(), input_.size()};
+  unread_input_ = input_.get_span().first(EVAC_CO_TRY(co_await inner_->read_some({&buffer, 1})));
+  co_return {};
+}
+
+Task<Result<void>> TlsStream::send_output() {
+  output_in_flight_.swap(output_);
+  EVAC_CO_TRY(co_await write_all(*inner_, to_bytes(output_in_flight_)));
+  output_in_flight_.clear();
+  if (output_.empty()) output_.swap(output_in_flight_);  // Only one buffer needs to grow.
+  co_return {};
+}
+
+Error TlsStream::take_error() const {
+  const int reason = ERR_GET_REASON(ERR_peek_error());
+  if (reason == 0) return {ErrorCode::unavailable, "connection closed by peer"};
+  constexpr std::array kRejections = {
+      SSL_R_CERTIFICATE_VERIFY_FAILED,        SSL_R_PEER_DID_NOT_RETURN_A_CERTIFICATE,
+      SSL_R_TLSV1_ALERT_UNKNOWN_CA,           SSL_R_SSLV3_ALERT_BAD_CERTIFICATE,
+      SSL_R_SSLV3_ALERT_CERTIFICATE_EXPIRED,  SSL_R_TLSV1_ALERT_DECRYPT_ERROR,
+      SSL_R_TLSV13_ALERT_CERTIFICATE_REQUIRED};
+  const bool is_rejection = std::ranges::count(kRejections, reason) > 0;
+  Error error = make_openssl_error(
+                    is_rejection ? ErrorCode::permission_denied : ErrorCode::unavailable, "TLS")
+                    .error();
+  if (const long result = SSL_get_verify_result(session_.get()); result != X509_V_OK) {
+    error.message += fmt::format(" ({})", X509_verify_cert_error_string(result));
+  }
+  return error;
+}
+
+std::optional<PeerIdentity> TlsStream::get_peer_identity() const {
+  return read_identity(*SSL_get0_peer_certificate(session_.get()));
+}
+
+PeerIdentity read_identity(const X509& certificate) {
+  return PeerIdentity{get_subject_field(certificate, NID_organizationalUnitName),
+                      get_subject_field(certificate, NID_commonName),
+                      list_subject_values(certificate, NID_description)};
+}
+
+}  // namespace evac

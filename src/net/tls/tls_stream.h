@@ -1,0 +1,53 @@
+#pragma once
+
+#include <openssl/ssl.h>
+
+#include <optional>
+
+#include "base/buffer.h"
+#include "net/network.h"
+#include "net/tls/tls_support.h"
+
+namespace evac {
+
+PeerIdentity read_identity(const X509& certificate);
+
+/// Runs OpenSSL over a Stream. OpenSSL only touches two memory buffers, so it never blocks, and a
+/// read and a write can be pending together.
+class TlsStream final : public Stream {
+ public:
+  TlsStream(std::unique_ptr<Stream> inner, SSL_CTX& context, bool is_server);
+  TlsStream(const TlsStream&) = delete;
+
+  /// Must succeed before the first read or write.
+  Task<Result<void>> perform_handshake();
+
+  Task<Result<size_t>> read_some(std::span<const iovec> buffers) override;
+  Task<Result<size_t>> write_some(std::span<const iovec> buffers) override;
+  void coalesce_events() override { inner_->coalesce_events(); }
+  std::optional<PeerIdentity> get_peer_identity() const override;
+
+ private:
+  static const BIO_METHOD* get_bio_method();
+  static int read_ciphertext(BIO* bio, char* destination, size_t size, size_t* read_size);
+  static int write_ciphertext(BIO* bio, const char* source, size_t size, size_t* written_size);
+
+  size_t decrypt_input(std::span<const iovec> buffers);
+  Result<size_t> encrypt_output(std::span<const iovec> buffers);
+  Result<void> encrypt_record(std::span<const std::byte> plaintext);
+  Task<Result<void>> receive_input();
+  Task<Result<void>> send_output();
+  Error take_error() const;
+
+  std::unique_ptr<Stream> inner_;
+  OpensslPointer<SSL, SSL_free> session_;
+  Buffer input_;
+  std::span<const std::byte> unread_input_;
+  std::string output_;
+  /// Separate from `output_`, to which a concurrent read can append an alert.
+  std::string output_in_flight_;
+  uint64_t bytes_since_key_update_ = 0;
+  std::optional<Error> read_error_;
+};
+
+}  // namespace evac

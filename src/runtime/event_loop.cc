@@ -1,0 +1,190 @@
+#include "runtime/event_loop.h"
+
+#include <sys/eventfd.h>
+#include <sys/prctl.h>
+#include <sys/random.h>
+
+#include <algorithm>
+#include <array>
+#include <cstdlib>
+#include <ctime>
+#include <span>
+#include <thread>
+
+namespace evac {
+namespace {
+
+constexpr size_t kMaximumEventCount = 256;
+
+uint64_t read_random_seed() {
+  uint64_t seed = 0;
+  EVAC_CHECK(::getrandom(&seed, sizeof seed, 0) == sizeof seed);
+  return seed;
+}
+
+void add_to_epoll(int epoll, int descriptor, uint32_t events, void* context) {
+  epoll_event event{.events = events, .data = {.ptr = context}};
+  EVAC_CHECK(::epoll_ctl(epoll, EPOLL_CTL_ADD, descriptor, &event) == 0);
+}
+
+bool is_busy_poll_enabled() {
+  const char* const setting = ::secure_getenv("EVAC_BUSY_POLL");
+  return setting == nullptr || std::string_view(setting) != "0";
+}
+
+Duration read_thread_cpu_time() {
+  timespec time{};
+  ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return time.tv_sec * 1s + time.tv_nsec * 1ns;
+}
+
+/// Returns the elements of `events` that it has filled.
+std::span<epoll_event> wait_for_events(int epoll, std::span<epoll_event> events, Duration timeout) {
+  const timespec timeout_spec{.tv_sec = timeout / 1s, .tv_nsec = (timeout % 1s).count()};
+  const int count =
+      ::epoll_pwait2(epoll, events.data(), static_cast<int>(events.size()), &timeout_spec, nullptr);
+  EVAC_CHECK(count >= 0 || errno == EINTR);
+  return events.first(std::max(count, 0));
+}
+
+/// Like wait_for_events, but sleeps only once `policy` has no reason to poll.
+std::span<epoll_event> poll_for_events(int epoll, std::span<epoll_event> events, Duration timeout,
+                                       BusyPollPolicy& policy) {
+  TimePoint now = std::chrono::steady_clock::now();
+  const TimePoint deadline = now + std::min<Duration>(timeout, 1h);
+  if (policy.should_poll(now)) policy.record_cpu_time(now, read_thread_cpu_time());
+  for (; now < deadline && policy.should_poll(now); now = std::chrono::steady_clock::now()) {
+    if (const auto ready = wait_for_events(epoll, events, 0s); !ready.empty()) return ready;
+    // The thread that this one waits for can be queued on the same core.
+    std::this_thread::yield();
+  }
+  return wait_for_events(epoll, events, std::max<Duration>(deadline - now, 0s));
+}
+
+}  // namespace
+
+EventLoop::Watch::Watch(int descriptor) : loop_(get_current()), descriptor_(descriptor) {
+  move_to_epoll(&loop_.epoll_);
+}
+
+EventLoop::Watch::~Watch() { move_to_epoll(nullptr); }
+
+void EventLoop::Watch::coalesce_events() {
+  if (!is_coalesced()) move_to_epoll(&loop_.coalescing_epoll_);
+  unlink();
+  loop_.coalesced_watches_.push_back(*this);
+  coalescing_end_time_ = loop_.get_now() + kCoalescingDuration;
+}
+
+/// No event is lost, because epoll reports the readiness that a descriptor has when it is added.
+void EventLoop::Watch::move_to_epoll(const FileDescriptor* epoll) {
+  if (epoll_ != nullptr) ::epoll_ctl(epoll_->get(), EPOLL_CTL_DEL, descriptor_, nullptr);
+  epoll_ = epoll;
+  if (epoll == nullptr) return;
+  add_to_epoll(epoll->get(), descriptor_, EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLET, this);
+}
+
+EventLoop::EventLoop()
+    : Runtime(read_random_seed()),
+      activation_(std::in_place, *this),
+      epoll_(::epoll_create1(EPOLL_CLOEXEC)),
+      coalescing_epoll_(::epoll_create1(EPOLL_CLOEXEC)),
+      wakeup_(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
+  EVAC_CHECK(epoll_.is_valid() && coalescing_epoll_.is_valid() && wakeup_.is_valid());
+  add_to_epoll(epoll_.get(), wakeup_.get(), EPOLLIN | EPOLLET, nullptr);
+  // The default slack of 50 us is half the service time of a request to a solid-state disk.
+  ::prctl(PR_SET_TIMERSLACK, 1000UL);
+  if (is_busy_poll_enabled()) get_poll_policy().emplace();
+  get_saturation_detector().emplace();
+}
+
+EventLoop::~EventLoop() = default;
+
+EventLoop& EventLoop::get_current() { return dynamic_cast<EventLoop&>(Runtime::get_current()); }
+
+void EventLoop::post(std::move_only_function<void()> function) {
+  const std::scoped_lock lock(posted_mutex_);
+  posted_.push_back(std::move(function));
+  if (posted_.size() == 1) ::eventfd_write(wakeup_.get(), 1);
+}
+
+Task<void> EventLoop::run_blocking(std::move_only_function<void()> function) {
+  const auto completed = std::make_shared<Signal>();
+  const std::jthread thread([&] {
+    function();
+    post([completed] { completed->notify_all(); });
+  });
+  co_await completed->wait();
+}
+
+void EventLoop::run_until_empty(const TaskScope& scope) {
+  for (run_round(); !scope.is_empty(); run_round()) poll_events(1h);
+}
+
+void EventLoop::run_once(Duration timeout) {
+  poll_events(timeout);
+  run_round();
+}
+
+void EventLoop::poll_events(Duration maximum_timeout) {
+  const TimePoint start_time = get_now();
+  TimePoint deadline = has_ready() ? start_time : get_next_deadline().value_or(TimePoint::max());
+  if (!coalesced_watches_.empty()) deadline = std::min(deadline, next_coalesced_poll_time_);
+  const Duration timeout = std::clamp(deadline - start_time, Duration(0), maximum_timeout);
+  std::array<epoll_event, kMaximumEventCount> buffer;
+  const std::span<epoll_event> events =
+      timeout > 0s && get_poll_policy()
+          ? poll_for_events(epoll_.get(), buffer, timeout, *get_poll_policy())
+          : wait_for_events(epoll_.get(), buffer, timeout);
+  if (auto& detector = get_saturation_detector(); detector && timeout > 0s) {
+    detector->record_idle_time(get_now() - start_time);
+  }
+  dispatch_events(events);
+  if (!coalesced_watches_.empty()) poll_coalesced_events();
+}
+
+void EventLoop::poll_coalesced_events() {
+  const TimePoint now = get_now();
+  if (now < next_coalesced_poll_time_) return;
+  std::array<epoll_event, kMaximumEventCount> buffer;
+  const std::span<epoll_event> events = wait_for_events(coalescing_epoll_.get(), buffer, 0s);
+  if (events.size() < buffer.size()) next_coalesced_poll_time_ = now + kCoalescingInterval;
+  dispatch_events(events);
+  while (!coalesced_watches_.empty() && coalesced_watches_.front().coalescing_end_time_ <= now) {
+    coalesced_watches_.front().move_to_epoll(&epoll_);
+    coalesced_watches_.pop_front();
+  }
+}
+
+void EventLoop::dispatch_events(std::span<const epoll_event> events) {
+  bool has_posted_functions = false;
+  for (const epoll_event& event : events) {
+    auto* watch = static_cast<Watch*>(event.data.ptr);
+    if (watch == nullptr) {
+      has_posted_functions = true;
+      continue;
+    }
+    watch->is_hung_up |= (event.events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) != 0;
+    if ((event.events & EPOLLIN) != 0 || watch->is_hung_up) {
+      watch->is_readable = true;
+      watch->readable.notify_all();
+    }
+    if ((event.events & EPOLLOUT) != 0 || watch->is_hung_up) {
+      watch->is_writable = true;
+      watch->writable.notify_all();
+    }
+  }
+  // Posted functions can destroy watches, so they run after the events have been dispatched.
+  if (has_posted_functions) run_posted_functions();
+}
+
+void EventLoop::run_posted_functions() {
+  std::vector<std::move_only_function<void()>> functions;
+  {
+    const std::scoped_lock lock(posted_mutex_);
+    functions.swap(posted_);
+  }
+  for (auto& function : functions) function();
+}
+
+}  // namespace evac

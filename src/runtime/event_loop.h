@@ -1,0 +1,108 @@
+#pragma once
+
+#include <sys/epoll.h>
+
+#include <functional>
+#include <mutex>
+#include <span>
+#include <type_traits>
+#include <vector>
+
+#include "base/file_descriptor.h"
+#include "runtime/task_scope.h"
+
+namespace evac {
+
+/// The Runtime of real processes: one per thread, on epoll. It is the current runtime of the
+/// constructing thread until it is destroyed.
+class EventLoop final : public Runtime {
+ public:
+  /// Edge-triggered readiness of one descriptor. The flags are set by the loop; the owner clears
+  /// them when a system call would block. Destroy it before closing the descriptor.
+  class Watch : public ListHook {
+   public:
+    explicit Watch(int descriptor);
+    Watch(const Watch&) = delete;
+    ~Watch();
+
+    /// For the next kCoalescingDuration, the descriptor's events do not wake the thread, which
+    /// instead collects them every kCoalescingInterval. That spares their sender an interprocessor
+    /// interrupt. Timers and other watches are not delayed.
+    void coalesce_events();
+    bool is_coalesced() const { return is_linked(); }
+
+    bool is_readable = true;
+    bool is_writable = true;
+    /// The peer has closed its side, so no further event will report the end of the stream.
+    bool is_hung_up = false;
+    Signal readable;
+    Signal writable;
+
+   private:
+    friend class EventLoop;
+
+    void move_to_epoll(const FileDescriptor* epoll);
+
+    EventLoop& loop_;
+    int descriptor_;
+    const FileDescriptor* epoll_ = nullptr;
+    TimePoint coalescing_end_time_;
+  };
+
+  EventLoop();
+  ~EventLoop() override;
+
+  /// Precondition: the current runtime is an EventLoop.
+  static EventLoop& get_current();
+
+  TimePoint get_now() const override { return std::chrono::steady_clock::now(); }
+  WallTime get_wall_time() const override { return std::chrono::system_clock::now(); }
+
+  /// Runs the loop until `task` completes.
+  template <typename T>
+  T run(Task<T> task) {
+    TaskScope scope;
+    if constexpr (std::is_void_v<T>) {
+      scope.spawn(std::move(task));
+      run_until_empty(scope);
+    } else {
+      std::optional<T> result;
+      scope.spawn(internal::store_result(std::move(task), result));
+      run_until_empty(scope);
+      return std::move(*result);
+    }
+  }
+
+  /// Waits for events for at most `timeout`, unless a coroutine is ready, and runs one round.
+  void run_once(Duration timeout);
+
+  /// Restores the thread's previous runtime, for a loop that is embedded in another program. From
+  /// then on, every use of the loop needs a Runtime::Activation.
+  void deactivate() { activation_.reset(); }
+
+  /// Queues `function` to run on the loop's thread. The only thread-safe member.
+  void post(std::move_only_function<void()> function);
+
+  /// Runs `function` on a new thread, for calls that block. Cancellation joins the thread.
+  Task<void> run_blocking(std::move_only_function<void()> function);
+
+ private:
+  void run_until_empty(const TaskScope& scope);
+  void poll_events(Duration maximum_timeout);
+  void poll_coalesced_events();
+  void dispatch_events(std::span<const epoll_event> events);
+  void run_posted_functions();
+
+  std::optional<Activation> activation_;
+  FileDescriptor epoll_;
+  /// Holds the descriptors of `coalesced_watches_`. The thread never sleeps on it.
+  FileDescriptor coalescing_epoll_;
+  /// In the order of their end times.
+  IntrusiveList<Watch> coalesced_watches_;
+  TimePoint next_coalesced_poll_time_;
+  FileDescriptor wakeup_;
+  std::mutex posted_mutex_;
+  std::vector<std::move_only_function<void()>> posted_;
+};
+
+}  // namespace evac

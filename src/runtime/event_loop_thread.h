@@ -1,0 +1,43 @@
+#pragma once
+
+#include <functional>
+#include <future>
+#include <thread>
+
+#include "runtime/event_loop.h"
+
+namespace evac {
+
+/// A thread that runs an EventLoop and executes work for other threads. Objects that use the
+/// loop must be destroyed on its thread before this object is.
+class EventLoopThread {
+ public:
+  EventLoopThread();
+  EventLoopThread(const EventLoopThread&) = delete;
+  ~EventLoopThread();
+
+  /// Thread-safe. Functions run in the order in which they were posted.
+  void post(std::move_only_function<void()> function) { loop_->post(std::move(function)); }
+
+  /// Runs `function` on the loop's thread and returns its result. Precondition: the caller is
+  /// another thread.
+  template <typename Function>
+  auto call(Function function) {
+    std::packaged_task<decltype(function())()> task(std::move(function));
+    auto result = task.get_future();
+    post(std::move(task));
+    return result.get();
+  }
+
+  bool is_current_thread() const { return std::this_thread::get_id() == thread_.get_id(); }
+
+ private:
+  EventLoop* loop_ = nullptr;
+  bool is_stopping_ = false;
+  std::jthread thread_;
+};
+
+/// Returns the number of cores on which this process may run.
+size_t get_available_core_count();
+
+}  // namespace evac

@@ -1,0 +1,59 @@
+#include "server/copy/copy_plan.h"
+
+namespace evac {
+
+bool MissingBlock::is_obtained(const BlockInfo& local) const {
+  const Version offered = sources[tried_count].block.version;
+  return local.state == BlockState::corrupt ? local.version > offered : local.version >= offered;
+}
+
+bool MissingBlock::is_acceptable(const BlockInfo& local) const {
+  if (local.version < floor) return false;
+  // A corrupt copy keeps its version, and loses nothing unless a peer has an intact one.
+  return local.state != BlockState::corrupt ||
+         std::ranges::none_of(sources, [&](const Source& source) {
+           return source.block.state != BlockState::corrupt &&
+                  source.block.version >= local.version;
+         });
+}
+
+bool MissingBlock::is_lost(const BlockInfo& local) const {
+  return local.version < floor &&
+         std::ranges::all_of(
+             sources,
+             [](const Source& source) { return source.block.state == BlockState::corrupt; });
+}
+
+std::vector<MissingBlock> find_missing_blocks(
+    const ExtentEntry& entry, const TableSet& tables,
+    const std::function<BlockInfo(uint32_t)>& get_local_block, const DiskList& source_order,
+    bool is_exhaustive) {
+  std::vector<MissingBlock> missing_blocks;
+  for (const uint32_t index : tables.get_written_indices()) {
+    const BlockInfo local = get_local_block(index);
+    const Quorum quorum = tables.get_quorum(entry, index);
+    MissingBlock missing{
+        index, is_exhaustive ? quorum.get_exhaustive_floor() : quorum.get_synchronization_floor()};
+    // Under the quorum rule a higher version is neither saved nor visible. It can stem from a write
+    // that this disk refused for lack of space, which copying would move into the reserve.
+    if (quorum.get_read_floor() && local.version >= missing.floor &&
+        local.state != BlockState::corrupt) {
+      continue;
+    }
+    for (const DiskId disk : source_order) {
+      const BlockInfo block = tables.get_tables().at(disk).get_block(index);
+      const bool is_useful = block.version > local.version ||
+                             (block.version == local.version && local.state == BlockState::corrupt);
+      if (is_useful && block.version >= missing.floor) missing.sources.push_back({disk, block});
+    }
+    if (missing.sources.empty()) continue;
+    std::ranges::sort(missing.sources, std::greater(), [&](const MissingBlock::Source& source) {
+      return std::tuple(source.block.version, source.block.state != BlockState::corrupt,
+                        source_order.end() - std::ranges::find(source_order, source.disk));
+    });
+    missing_blocks.push_back(std::move(missing));
+  }
+  return missing_blocks;
+}
+
+}  // namespace evac

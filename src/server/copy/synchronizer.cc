@@ -1,0 +1,275 @@
+#include "server/copy/synchronizer.h"
+
+#include "base/log.h"
+#include "server/copy/block_copier.h"
+#include "server/copy/copy_plan.h"
+
+namespace evac {
+namespace {
+
+/// How long sufficient answers wait for the other members, which may be better sources.
+constexpr Duration kStragglerTimeout = 100ms;
+/// Up to this extent size, a table costs no more than the round trip that a digest could save.
+constexpr uint32_t kSmallExtentBlocks = 64;
+constexpr size_t kMaximumUnscrubbedCopies = 65536;
+
+/// One run of a SynchronizationJob. It is cancelled when the replica's epoch changes.
+class Synchronization {
+ public:
+  Synchronization(ShardState& shard, HostedDisk& disk, Replica& replica, SynchronizationJob& job)
+      : shard_(shard),
+        disk_(disk),
+        replica_(replica),
+        job_(job),
+        observed_{replica.entry, std::max(shard.revision, replica.offer_revision)},
+        copier_(shard, disk, replica.extent, observed_, job) {}
+
+  Task<Result<void>> run() {
+    if (shard_.cluster.extent_blocks > kSmallExtentBlocks) {
+      EVAC_CO_TRY(co_await collect_tables(0));
+      if (has_matching_digests()) co_return {};
+    }
+    EVAC_CO_TRY(co_await collect_tables(shard_.cluster.extent_blocks));
+    EVAC_CO_TRY(co_await copy_missing_blocks(false));
+    if (!check_missing_blocks(false)) {
+      const Result<void> result = co_await resolve_unreadable_blocks();
+      // The floor of a read needs only versions, so the other blocks do not wait for this data.
+      if (has_all_versions()) disk_.mark_verified(replica_);
+      EVAC_CO_TRY(result);
+    }
+    if (job_.copied_block_count > 0 && disk_.unscrubbed_copies.size() < kMaximumUnscrubbedCopies) {
+      disk_.unscrubbed_copies.push_back(replica_.extent);
+    }
+    co_return {};
+  }
+
+ private:
+  Task<Result<void>> copy_missing_blocks(bool is_exhaustive) {
+    // This replica's own table can mask its read errors.
+    missing_ = find_missing_blocks(observed_.entry, tables_,
+                                   std::bind_front(&Synchronization::get_local_block, this),
+                                   rank_sources(), is_exhaustive);
+    if (missing_.empty()) co_return {};
+    const auto new_block_count = std::ranges::count_if(missing_, [&](const MissingBlock& block) {
+      return block.sources[0].block.state != BlockState::zero &&
+             get_local_block(block.index).state == BlockState::zero;
+    });
+    const auto reservation = EVAC_CO_TRY(disk_.store->reserve_space(
+        replica_.extent, static_cast<uint32_t>(new_block_count), copier_.get_space_class()));
+    while (const std::optional<DiskId> source = find_next_source()) {
+      EVAC_CO_TRY(co_await copy_from_source(*source));
+    }
+    co_return {};
+  }
+
+  bool has_all_versions() const {
+    return std::ranges::all_of(missing_, [&](const MissingBlock& block) {
+      return get_local_block(block.index).version >= block.floor;
+    });
+  }
+
+  Result<void> check_missing_blocks(bool is_exhaustive) const {
+    // A cutover could free the last intact copy on a member that has not answered.
+    const bool needs_data = !is_exhaustive && observed_.entry.is_moving();
+    for (const MissingBlock& block : missing_) {
+      const BlockInfo local = get_local_block(block.index);
+      if (block.is_acceptable(local) && !(needs_data && local.state == BlockState::corrupt))
+        continue;
+      return make_error(ErrorCode::corrupt,
+                        "no readable copy of extent={} block_index={} at version={}",
+                        replica_.extent, block.index, block.floor);
+    }
+    return {};
+  }
+
+  /// Once no member is left to ask, takes a lower version in place of one that was never saved, and
+  /// otherwise stores the version without its data.
+  Task<Result<void>> resolve_unreadable_blocks() {
+    co_await refresh_silent_members();
+    if (!tables_.get_quorum(observed_.entry).is_exhaustive(make_presence_lookup())) {
+      co_return check_missing_blocks(false);
+    }
+    EVAC_CO_TRY(co_await copy_missing_blocks(true));
+    for (const MissingBlock& block : missing_) {
+      if (!block.is_lost(get_local_block(block.index))) continue;
+      log_message(LogLevel::error, "no intact copy: disk={} extent={} block_index={} version={}",
+                  disk_.id, replica_.extent, block.index, block.floor);
+      EVAC_CO_TRY(co_await disk_.store->write_lost_block(replica_.extent, block.index, block.floor,
+                                                         copier_.get_space_class()));
+      disk_.degraded.notify_all();
+    }
+    co_return check_missing_blocks(true);
+  }
+
+  BlockInfo get_local_block(uint32_t index) const {
+    return disk_.store->get_block_info(replica_.extent, index);
+  }
+
+  Quorum::PresenceLookup make_presence_lookup() const {
+    return [this](DiskId disk) { return shard_.directory.get_presence(disk, observed_.revision); };
+  }
+
+  Task<void> refresh_silent_members() {
+    DiskList silent_disks;
+    for (const DiskId disk : observed_.entry.get_members()) {
+      if (!tables_.get_tables().contains(disk)) silent_disks.push_back(disk);
+    }
+    return shard_.directory.refresh_locations(silent_disks);
+  }
+
+  /// Fails while the union rule would skip an offline member that has had too little time to
+  /// return.
+  Result<void> check_offline_timeout(const Quorum& quorum) {
+    const DiskId skipped = quorum.find_skipped_member(make_presence_lookup());
+    if (std::exchange(replica_.awaited_member, skipped) != skipped) replica_.wait_start = get_now();
+    if (skipped == DiskId::none || get_now() >= replica_.wait_start + kOfflineMemberTimeout) {
+      return {};
+    }
+    return make_error(ErrorCode::unavailable, "extent={} waits up to timeout={}s for offline {}",
+                      replica_.extent, to_seconds(kOfflineMemberTimeout), skipped);
+  }
+
+  Task<Result<void>> collect_tables(uint32_t block_count) {
+    const ExtentEntry& entry = observed_.entry;
+    tables_ = {};
+    ReplicaRound round(shard_.directory, replica_.extent, observed_);
+    tables_.request_tables(
+        round, entry.get_members(),
+        {.block_count = block_count,
+         .peer_start_revision = replica_.is_verified ? Revision::none : disk_.start_revision});
+    while (!round.get_pending_disks().empty() && !round.get_redirect()) {
+      const Quorum quorum = tables_.get_quorum(entry);
+      const bool can_proceed = quorum.get_read_floor() && quorum.find_answer(disk_.id) != nullptr;
+      if (!co_await round.wait_for_progress(can_proceed ? get_now() + kStragglerTimeout
+                                                        : TimePoint::max())) {
+        break;
+      }
+    }
+    if (!round.get_redirect() && !tables_.get_quorum(entry).get_read_floor()) {
+      co_await refresh_silent_members();
+    }
+    if (round.get_redirect()) co_return std::unexpected(round.describe_failure());
+    const Quorum quorum = tables_.get_quorum(entry);
+    EVAC_CO_TRY(check_offline_timeout(quorum));
+    if (quorum.find_answer(disk_.id) != nullptr && quorum.can_synchronize(make_presence_lookup())) {
+      co_return {};
+    }
+    co_return std::unexpected(round.describe_failure());
+  }
+
+  /// True if the members whose versions equal the local ones are sufficient by themselves.
+  bool has_matching_digests() const {
+    const ExtentSummary& local = tables_.get_tables().at(disk_.id).response.summary;
+    if (local.corrupt_block_count > 0) return false;
+    Quorum matching(observed_.entry);
+    bool do_all_match = true;
+    for (const auto& [disk, table] : tables_.get_tables()) {
+      const bool does_match = table.response.summary.digest == local.digest;
+      if (does_match) matching.record_answer(make_answer(disk, table.response.status));
+      do_all_match &= does_match;
+    }
+    return do_all_match || matching.get_read_floor();
+  }
+
+  DiskList rank_sources() const {
+    DiskList sources;
+    for (const auto& [disk, table] : tables_.get_tables()) {
+      if (disk != disk_.id) sources.push_back(disk);
+    }
+    std::ranges::sort(sources, {}, [&](DiskId disk) {
+      const ReplicaStatus& status = tables_.get_tables().at(disk).response.status;
+      return std::tuple(disk != job_.preferred_source, status.is_slow, status.is_flagged,
+                        !contains_disk(observed_.entry.current, disk), status.queue_length, disk);
+    });
+    return sources;
+  }
+
+  /// Returns the source to try next for `block`, or null if it is obtained or none is left.
+  const MissingBlock::Source* find_untried_source(const MissingBlock& block) const {
+    const bool is_done = block.tried_count == block.sources.size() ||
+                         block.is_obtained(get_local_block(block.index));
+    return is_done ? nullptr : &block.sources[block.tried_count];
+  }
+
+  std::optional<DiskId> find_next_source() const {
+    for (const MissingBlock& block : missing_) {
+      if (const MissingBlock::Source* source = find_untried_source(block)) return source->disk;
+    }
+    return std::nullopt;
+  }
+
+  /// Copies the blocks whose next source is `source`, in the order of their position on it.
+  Task<Result<void>> copy_from_source(DiskId source) {
+    const TableSet::Table& table = tables_.get_tables().at(source);
+    std::vector<uint32_t> positions;
+    std::vector<Block> zero_blocks;
+    for (MissingBlock& block : missing_) {
+      const MissingBlock::Source* next = find_untried_source(block);
+      if (next == nullptr || next->disk != source) continue;
+      ++block.tried_count;
+      if (next->block.state == BlockState::zero) {
+        zero_blocks.push_back({block.index, next->block.version});
+      } else {
+        positions.push_back(table.positions.at(block.index));
+      }
+    }
+    EVAC_CO_TRY(co_await copier_.store_blocks(std::move(zero_blocks)));
+    std::ranges::sort(positions);
+    std::vector<uint32_t> indices;
+    indices.reserve(positions.size());
+    for (const uint32_t position : positions)
+      indices.push_back(table.response.blocks[position].index);
+    co_return co_await copier_.copy_blocks(source, std::move(indices));
+  }
+
+  ShardState& shard_;
+  HostedDisk& disk_;
+  Replica& replica_;
+  SynchronizationJob& job_;
+  ObservedEntry observed_;
+  BlockCopier copier_;
+  TableSet tables_;
+  std::vector<MissingBlock> missing_;
+};
+
+Task<void> run_job(ShardState& shard, HostedDisk& disk, Replica& replica, SynchronizationJob& job) {
+  job.result = co_await Synchronization(shard, disk, replica, job).run();
+  if (*job.result) disk.mark_verified(replica);
+  job.ended.notify_all();
+}
+
+}  // namespace
+
+Task<Result<SynchronizationProgress>> synchronize_replica(ShardState& shard, HostedDisk& disk,
+                                                          std::shared_ptr<Replica> replica,
+                                                          IoPriority priority,
+                                                          DiskId preferred_source,
+                                                          TimePoint deadline) {
+  uint32_t copied_block_count = 0;
+  // The batches of a throttled job wait behind other throttled ones, possibly for many seconds.
+  if (replica->job && !replica->job->result && is_throttled(replica->job->priority) &&
+      !is_throttled(priority)) {
+    copied_block_count = replica->job->copied_block_count;
+    replica->cancel_synchronization();
+  }
+  if (!replica->job || (replica->job->result && !*replica->job->result)) {
+    replica->job = std::make_shared<SynchronizationJob>();
+    replica->job->copied_block_count = copied_block_count;
+    replica->job->task.spawn(run_job(shard, disk, *replica, *replica->job));
+  }
+  const std::shared_ptr<SynchronizationJob> job = replica->job;
+  job->priority = job->waiter_count == 0 ? priority : std::min(job->priority, priority);
+  job->preferred_source = preferred_source;
+  ++job->waiter_count;
+  const ScopeExit leave([&] {
+    --job->waiter_count;
+    job->last_wait_end = get_now();
+  });
+  if (!job->result) co_await job->ended.wait_until(deadline);
+  if (!job->result) co_return SynchronizationProgress{false, job->copied_block_count};
+  if (replica->job == job) replica->job.reset();
+  EVAC_CO_TRY(*job->result);
+  co_return SynchronizationProgress{true, job->copied_block_count};
+}
+
+}  // namespace evac

@@ -1,0 +1,165 @@
+#include "server/map_follower.h"
+
+#include <boost/unordered/unordered_flat_set.hpp>
+
+#include "base/log.h"
+
+namespace evac {
+namespace {
+
+constexpr Duration kHealthInterval = 500ms;
+constexpr Duration kRetryDelay = 50ms;
+
+DiskReport make_disk_report(HostedDisk& disk, bool includes_health) {
+  DiskReport report{.disk = disk.id,
+                    .has_failed = disk.store->has_failed(),
+                    .usage = disk.store->get_usage(),
+                    .statistics = disk.store->get_statistics(),
+                    .copied_block_count = disk.copied_block_count,
+                    .client_request_count = disk.client_request_count};
+  if (disk.probe_time) report.statistics.service_time = *disk.probe_time;
+  if (includes_health) report.health = disk.store->get_device().get_health_sample();
+  if (!disk.is_loaded) {
+    report.degraded_extent_count = UINT32_MAX;
+  } else if (disk.unverified_extents.size() > DiskReport::kMaximumListedExtents) {
+    report.degraded_extent_count = disk.unverified_extents.size();
+  } else {
+    report.degraded_extents = disk.list_degraded_extents();
+    report.degraded_extent_count = report.degraded_extents.size();
+    if (report.degraded_extent_count > DiskReport::kMaximumListedExtents) {
+      report.degraded_extents.clear();
+    }
+  }
+  return report;
+}
+
+HeartbeatRequest make_heartbeat(const ShardState& shard, bool includes_health) {
+  HeartbeatRequest request{.cluster_id = shard.cluster.id,
+                           .shard_instance = shard.instance,
+                           .revision = shard.revision,
+                           .awaited_revision = shard.awaited_revision};
+  for (const auto& disk : shard.disks) {
+    request.disks.push_back(make_disk_report(*disk, includes_health));
+    if (disk->is_loaded) continue;
+    request.needs_snapshot = true;
+    request.revision = std::max(request.revision, disk->start_revision);
+  }
+  return request;
+}
+
+/// Frees what the disk holds of the extents that a snapshot does not assign to it.
+void drop_unlisted_extents(HostedDisk& disk, const HeartbeatRequest::Response& snapshot) {
+  boost::unordered_flat_set<ExtentId> listed;
+  for (const ExtentUpdate& update : snapshot.extents) listed.insert(update.extent);
+  std::vector<ExtentId> unlisted;
+  for (const auto& [extent, replica] : disk.replicas) {
+    if (!listed.contains(extent)) unlisted.push_back(extent);
+  }
+  for (const ExtentId extent : unlisted) {
+    disk.apply_entry(extent, std::nullopt, snapshot.revision, true);
+  }
+  for (const ExtentId extent : disk.store->list_extents()) {
+    if (!disk.replicas.contains(extent)) disk.store->drop_extent(extent);
+  }
+}
+
+void apply_map_update(ShardState& shard, const HeartbeatRequest::Response& update) {
+  for (const VolumeName& volume : update.volume_names) {
+    shard.volume_names[volume.volume] = volume.name;
+  }
+  for (const VolumeGeneration& volume : update.generations) {
+    shard.raise_generation(volume.volume, volume.generation);
+  }
+  for (size_t index = 0; index < shard.disks.size(); ++index) {
+    HostedDisk& disk = *shard.disks[index];
+    disk.instruction = update.disks[index];
+    disk.store->raise_map_revision(update.revision);
+    for (const ExtentUpdate& extent : update.extents) {
+      if (extent.entry && disk.replicas.contains(extent.extent) &&
+          !extent.entry->has_member(disk.id)) {
+        disk.record_redirect(extent.extent, {*extent.entry, update.revision});
+      }
+      disk.apply_entry(extent.extent, extent.entry, update.revision, update.is_snapshot);
+    }
+    if (update.is_snapshot) drop_unlisted_extents(disk, update);
+    disk.is_loaded = !disk.instruction.is_removed;
+  }
+  std::erase_if(shard.disks, [](const auto& disk) { return disk->instruction.is_removed; });
+  // A redirect names the locations of the new members, so that it works without a controller.
+  for (const ExtentUpdate& extent : update.extents) {
+    if (extent.entry && extent.entry->is_moving()) {
+      shard.directory.prefetch_locations(extent.entry->get_members());
+    }
+  }
+  if (update.revision > shard.revision) shard.advance_time = get_now();
+  shard.settings = update.settings;
+  shard.revision = update.revision;
+  shard.revision_advanced.notify_all();
+}
+
+/// Returns nothing if the request became outdated before it was answered.
+Task<std::optional<Result<HeartbeatRequest::Response>>> send_heartbeat(
+    ShardState& shard, RpcClient& controller, const HeartbeatRequest& request) {
+  std::optional<Result<HeartbeatRequest::Response>> response;
+  Signal ended;
+  const auto call_controller = [&]() -> Task<void> {
+    response = co_await controller.call(request);
+    ended.notify_all();
+  };
+  const auto detect_change = [&]() -> Task<void> {
+    if (shard.awaited_revision == request.awaited_revision) co_await shard.report_changed.wait();
+    ended.notify_all();
+  };
+  TaskScope tasks;
+  tasks.spawn(call_controller());
+  tasks.spawn(detect_change());
+  co_await ended.wait();
+  co_return response;
+}
+
+}  // namespace
+
+Task<void> follow_controller(ShardState& shard, RpcClient& controller) {
+  TimePoint next_health_time;
+  std::string last_error;
+  while (true) {
+    const bool includes_health = get_now() >= next_health_time;
+    if (includes_health) next_health_time = get_now() + kHealthInterval;
+    const HeartbeatRequest request = make_heartbeat(shard, includes_health);
+    const auto outcome = co_await send_heartbeat(shard, controller, request);
+    if (!outcome) continue;
+    if (!*outcome) {
+      const Error& error = outcome->error();
+      if (error.code == ErrorCode::conflict) co_return;
+      if (!is_transient(error.code) && std::exchange(last_error, error.message) != error.message) {
+        log_message(LogLevel::error, "heartbeat refused: cause={}", error.message);
+      }
+      co_await sleep_for(kRetryDelay);
+      continue;
+    }
+
+    const HeartbeatRequest::Response& update = **outcome;
+    if (update.copy_bytes_per_second) {
+      const auto target_count = std::ranges::count_if(shard.disks, [](const auto& disk) {
+        return disk->is_serving() && !disk->instruction.is_flagged;
+      });
+      shard.copy_pacer.set_rate(*update.copy_bytes_per_second, target_count);
+    }
+    // The update covers only the disks of the request, and the view must never move backward.
+    if (update.revision < shard.revision ||
+        !std::ranges::equal(update.disks, shard.disks, {}, &DiskInstruction::disk,
+                            &HostedDisk::id)) {
+      continue;
+    }
+    for (size_t index = 0; index < shard.disks.size(); ++index) {
+      const DiskInstruction& instruction = update.disks[index];
+      if (instruction.is_revoked && !instruction.is_removed &&
+          !shard.disks[index]->store->has_failed()) {
+        co_return;
+      }
+    }
+    apply_map_update(shard, update);
+  }
+}
+
+}  // namespace evac

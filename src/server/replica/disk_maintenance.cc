@@ -1,0 +1,67 @@
+#include "server/replica/disk_maintenance.h"
+
+#include "base/backoff.h"
+#include "base/log.h"
+#include "server/copy/synchronizer.h"
+#include "server/replica/scrubber.h"
+
+namespace evac {
+namespace {
+
+constexpr size_t kExtentsInParallel = 16;
+constexpr Duration kFirstRetryDelay = 20ms;
+constexpr Duration kMaximumRetryDelay = 500ms;
+constexpr Duration kProbeInterval = 500ms;
+
+Task<void> synchronize_degraded_replicas(ShardState& shard, HostedDisk& disk) {
+  Backoff backoff(kFirstRetryDelay);
+  while (!disk.store->has_failed()) {
+    const std::vector<ExtentId> extents = disk.list_degraded_extents();
+    if (extents.empty()) {
+      backoff = Backoff(kFirstRetryDelay);
+      co_await disk.degraded.wait();
+      continue;
+    }
+    std::ignore = co_await run_concurrently(
+        extents.size(), kExtentsInParallel, [&](size_t index) -> Task<Result<void>> {
+          const auto found = disk.replicas.find(extents[index]);
+          if (found == disk.replicas.end()) co_return {};
+          const auto result = co_await synchronize_replica(
+              shard, disk, found->second, IoPriority::repair, DiskId::none, TimePoint::max());
+          if (!result) {
+            log_message(is_transient(result.error().code) ? LogLevel::debug : LogLevel::warning,
+                        "synchronization failed: disk={} cause={}", disk.id,
+                        result.error().message);
+          }
+          co_return {};
+        });
+    if (disk.unverified_extents.empty()) shard.report_changed.notify_all();
+    co_await sleep_for(backoff.take_delay({kMaximumRetryDelay}));
+  }
+}
+
+/// A slow disk gets no requests, so only a probe can show that it has recovered.
+Task<void> probe_while_slow(HostedDisk& disk) {
+  while (!disk.store->has_failed()) {
+    co_await sleep_for(kProbeInterval);
+    if (!disk.instruction.is_slow) {
+      disk.probe_time.reset();
+      continue;
+    }
+    const TimePoint start_time = get_now();
+    std::ignore = co_await disk.store->get_device().read(0, Buffer::allocate(kPageSize));
+    disk.probe_time = get_now() - start_time;
+  }
+}
+
+}  // namespace
+
+Task<void> maintain_disk(ShardState& shard, HostedDisk& disk) {
+  TaskScope tasks;
+  tasks.spawn(synchronize_degraded_replicas(shard, disk));
+  tasks.spawn(run_scrubber(shard, disk));
+  tasks.spawn(probe_while_slow(disk));
+  co_await tasks.join();
+}
+
+}  // namespace evac

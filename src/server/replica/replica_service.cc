@@ -1,0 +1,362 @@
+#include "server/replica/replica_service.h"
+
+#include "map/quorum.h"
+#include "protocol/access.h"
+#include "server/copy/synchronizer.h"
+#include "server/replica/scrubber.h"
+
+namespace evac {
+namespace {
+
+/// Above the interval at which the leader commits, plus that of heartbeats.
+constexpr Duration kMapSilence = 600ms;
+/// Applies if the grace period is shorter.
+constexpr Duration kMinimumReadErrorTimeout = 1min;
+
+Result<void> validate_priority(IoPriority priority) {
+  if (priority > IoPriority::client && priority <= IoPriority::scrub) return {};
+  return make_error(ErrorCode::invalid_argument, "priority={} is no background priority",
+                    std::to_underlying(priority));
+}
+
+Result<void> validate_range(BlockRange range) {
+  if (range.length > 0 && uint64_t{range.offset} + range.length <= kBlockSize) return {};
+  return make_error(ErrorCode::invalid_argument, "offset={} length={} is not within a block",
+                    range.offset, range.length);
+}
+
+/// The store has verified the whole block, so the new checksum only has to cover the transfer.
+Block slice_block(Block block, BlockRange range) {
+  if (block.data.empty() || range.is_whole()) return block;
+  block.data = block.data.slice(range.offset, range.length);
+  block.checksum = compute_crc32c(block.data.get_span());
+  return block;
+}
+
+/// Reports a block as intact until its read errors have lasted for `timeout`. Without another copy,
+/// the peers then cannot complete the synchronization whose cutover would free the block.
+void mask_recent_read_errors(std::span<BlockInfo> table, const BlockStore& store, ExtentId extent,
+                             Duration timeout) {
+  for (BlockInfo& block : table) {
+    if (block.state != BlockState::corrupt) continue;
+    const std::optional<Duration> duration = store.get_read_error_duration(extent, block.index);
+    if (duration && *duration < timeout) block.state = BlockState::data;
+  }
+}
+
+}  // namespace
+
+ReplicaService::ReplicaService(ShardState& shard, RpcServer& server) : shard_(shard) {
+  server.set_authorizer(check_method_access);
+  server.set_cluster_source([this] { return shard_.cluster.id; });
+  server.add_method(*this, &ReplicaService::read_block);
+  server.add_method(*this, &ReplicaService::write_block);
+  server.add_method(*this, &ReplicaService::offer_entry);
+  server.add_method(*this, &ReplicaService::get_table);
+  server.add_method(*this, &ReplicaService::fetch_blocks);
+  server.add_method(*this, &ReplicaService::synchronize);
+  server.add_method(*this, &ReplicaService::check_extent);
+  server.add_method(*this, &ReplicaService::list_extents);
+  server.add_method(*this, &ReplicaService::inject_faults);
+}
+
+Result<std::shared_ptr<HostedDisk>> ReplicaService::find_serving_disk(DiskId id) const {
+  std::shared_ptr<HostedDisk> disk = shard_.find_disk(id);
+  if (disk != nullptr && disk->is_serving()) return disk;
+  const bool has_failed = disk != nullptr && disk->store->has_failed();
+  return make_error(ErrorCode::unavailable, "{} {}", id,
+                    has_failed ? "has failed" : "is not served at this address");
+}
+
+Result<void> ReplicaService::validate_index(uint32_t index) const {
+  if (index < shard_.cluster.extent_blocks) return {};
+  return make_error(ErrorCode::invalid_argument, "block index={} is not below extent_blocks={}",
+                    index, shard_.cluster.extent_blocks);
+}
+
+Task<Result<ReplicaService::Target>> ReplicaService::admit_request(const ReplicaHeader& header,
+                                                                   const RpcPeer* peer) {
+  Target target{EVAC_CO_TRY(find_serving_disk(header.disk)), header.extent, nullptr, header.epoch};
+  while (true) {
+    const auto found = target.disk->replicas.find(header.extent);
+    target.replica = found != target.disk->replicas.end() ? found->second : nullptr;
+    const bool is_behind = !target.replica || target.replica->entry.epoch < header.epoch;
+    if (!is_behind || shard_.revision >= header.map_revision) break;
+    if (!co_await shard_.wait_for_revision(header.map_revision)) {
+      co_return make_error(ErrorCode::retry, "map revision={} is behind request revision={}",
+                           shard_.revision, header.map_revision);
+    }
+  }
+  // A former replica answers with the newer entry, which is also for the volume's users only.
+  if (peer != nullptr && is_restricted(peer->identity) &&
+      (target.replica || target.disk->redirects.contains(header.extent))) {
+    EVAC_CO_TRY(check_volume_access(peer->identity, shard_.volume_names[header.extent.volume]));
+  }
+  if (!target.is_stale()) shard_.raise_generation(header.extent.volume, header.generation);
+  co_return target;
+}
+
+ReplicaStatus ReplicaService::make_current_status(const Target& target) const {
+  const HostedDisk& disk = *target.disk;
+  return {.is_verified = target.replica->is_verified,
+          .map_revision = shard_.revision,
+          .peer_start_revision = target.replica->peer_start_revision,
+          .queue_length = disk.store->get_statistics().client_queue_length,
+          .is_flagged = disk.instruction.is_flagged,
+          .is_slow = disk.instruction.is_slow};
+}
+
+ReplicaStatus ReplicaService::make_status(const Target& target) const {
+  if (!target.is_stale()) return make_current_status(target);
+  ReplicaStatus status{.is_stale = true, .map_revision = shard_.revision};
+  if (target.replica && target.replica->entry.epoch > target.epoch) {
+    status.newer_entry = target.replica->entry;
+    status.map_revision = std::max(shard_.revision, target.replica->offer_revision);
+  } else if (const auto redirect = target.disk->redirects.find(target.extent);
+             redirect != target.disk->redirects.end() &&
+             redirect->second.entry.epoch > target.epoch) {
+    status.newer_entry = redirect->second.entry;
+    status.map_revision = redirect->second.revision;
+  }
+  if (status.newer_entry) {
+    status.locations = shard_.directory.list_known_locations(status.newer_entry->get_members());
+  }
+  return status;
+}
+
+Task<Result<ReadBlockRequest::Response>> ReplicaService::read_block(const ReadBlockRequest& request,
+                                                                    const RpcServer::Peer& peer) {
+  const Target target = EVAC_CO_TRY(co_await admit_request(request.header, peer.get()));
+  EVAC_CO_TRY(validate_index(request.index));
+  EVAC_CO_TRY(validate_range(request.range));
+  // Others can read the former writer's last writes, so the base of a partial write includes them.
+  while (!target.is_stale() && target.replica->has_fenced_write(request.header.generation)) {
+    co_await target.replica->write_completed.wait();
+    EVAC_CO_TRY(find_serving_disk(request.header.disk));
+  }
+  ReadBlockRequest::Response response{make_status(target)};
+  if (target.is_stale()) co_return response;
+
+  BlockStore& store = *target.disk->store;
+  const ExtentId extent = request.header.extent;
+  if (!request.is_version_only) {
+    ++target.disk->client_request_count;
+    Result<Block> block = co_await store.read_block(extent, request.index, IoPriority::client);
+    EVAC_CO_TRY(find_serving_disk(request.header.disk));
+    // The version may date from before a synchronization that completed during the read.
+    const bool was_verified = response.status.is_verified;
+    response.status = make_status(target);
+    response.status.is_verified &= was_verified;
+    if (target.is_stale()) co_return response;
+    response.has_content = block.has_value();
+    if (block) response.block = slice_block(std::move(*block), request.range);
+    if (!block) target.disk->degraded.notify_all();
+  }
+  if (!response.has_content) {
+    response.block = {request.index, store.get_block_info(extent, request.index).version};
+  }
+  co_return response;
+}
+
+Result<void> ReplicaService::check_generation(const Target& target,
+                                              const WriteBlockRequest& request) {
+  const ReplicaHeader& header = request.header;
+  // The writers of a shared volume have no generation, though a recovered one has it in the map.
+  if (request.is_write_back || header.generation == Generation::none) return {};
+  // The stored version remembers a writer whose generation has not reached the map.
+  const Version stored =
+      target.disk->store->get_block_info(header.extent, request.block.index).version;
+  const Generation latest = shard_.raise_generation(
+      header.extent.volume, std::max(header.generation, Generation{stored.major}));
+  if (header.generation == latest) return {};
+  return make_error(ErrorCode::fenced,
+                    "write refused: another writer has attached to volume={} (generation={} is "
+                    "below {}); reconnect to write",
+                    header.extent.volume, header.generation, latest);
+}
+
+Task<Result<WriteBlockRequest::Response>> ReplicaService::write_block(
+    const WriteBlockRequest& request, const RpcServer::Peer& peer) {
+  const Target target = EVAC_CO_TRY(co_await admit_request(request.header, peer.get()));
+  EVAC_CO_TRY(validate_index(request.block.index));
+  if (target.is_stale()) co_return WriteBlockRequest::Response{make_status(target)};
+  EVAC_CO_TRY(check_generation(target, request));
+  if (!is_intact(request.block)) {
+    co_return make_error(ErrorCode::retry, "block of size={} does not match checksum={:#x}",
+                         request.block.data.size(), request.block.checksum);
+  }
+
+  Replica& replica = *target.replica;
+  Replica::AdmittedWrite admitted;
+  admitted.sequence = ++write_sequence_;
+  if (!request.is_write_back) admitted.generation = request.header.generation;
+  replica.admitted_writes.push_back(admitted);
+  const ScopeExit complete([&] { replica.write_completed.notify_all(); });
+  ++target.disk->client_request_count;
+  // The members of `current` limit how much clients store. A new member must take whatever they
+  // take, or a move would make overwrites fail.
+  const bool is_limited =
+      !request.is_write_back && contains_disk(replica.entry.current, target.disk->id);
+  const Result<void> result = co_await target.disk->store->write_block(
+      request.header.extent, request.block, IoPriority::client,
+      is_limited ? SpaceClass::client : SpaceClass::repair);
+
+  // A write that completes after a later fence counts, because tables wait for it.
+  const bool is_dropped = replica.entry.epoch == Epoch::none;
+  if (is_dropped || (!result && target.is_stale())) {
+    co_return WriteBlockRequest::Response{make_status(target)};
+  }
+  EVAC_CO_TRY(find_serving_disk(request.header.disk));
+  EVAC_CO_TRY(result);
+  // A newer writer that read the block meanwhile did not see this write.
+  EVAC_CO_TRY(check_generation(target, request));
+  co_return WriteBlockRequest::Response{make_current_status(target)};
+}
+
+Task<Result<OfferEntryRequest::Response>> ReplicaService::offer_entry(
+    const OfferEntryRequest& request, const RpcServer::Peer& peer) {
+  const ReplicaHeader& header = request.header;
+  const std::shared_ptr<HostedDisk> disk = EVAC_CO_TRY(find_serving_disk(header.disk));
+  const auto name = shard_.volume_names.find(header.extent.volume);
+  if (name != shard_.volume_names.end()) {
+    EVAC_CO_TRY(check_volume_access(peer->identity, name->second));
+  }
+  // An entry that is not newer than the view could create a replica again that the map has dropped.
+  if (get_now() < shard_.advance_time + kMapSilence || header.map_revision <= shard_.revision ||
+      (name == shard_.volume_names.end() && is_restricted(peer->identity))) {
+    co_return make_error(ErrorCode::retry, "the entry of extent={} has to come from the map",
+                         header.extent);
+  }
+  if (request.entry.epoch != header.epoch || !request.entry.has_member(disk->id)) {
+    co_return make_error(ErrorCode::invalid_argument, "the entry does not name {} at epoch={}",
+                         disk->id, header.epoch);
+  }
+  // An offer lacks the volume's generation, so a former writer must still need a member that the
+  // latest writer's reads have fenced.
+  if (const auto found = disk->replicas.find(header.extent);
+      found != disk->replicas.end() &&
+      !share_majority(request.entry.current, found->second->entry.current)) {
+    co_return make_error(ErrorCode::retry, "the cutover of extent={} has to come from the map",
+                         header.extent);
+  }
+  disk->apply_entry(header.extent, request.entry, header.map_revision, true);
+  Replica& replica = *disk->replicas.at(header.extent);
+  replica.offer_revision = std::max(replica.offer_revision, header.map_revision);
+  co_return OfferEntryRequest::Response{};
+}
+
+Task<Result<GetTableRequest::Response>> ReplicaService::get_table(const GetTableRequest& request,
+                                                                  const RpcServer::Peer& peer) {
+  if (request.peer_start_revision != Revision::none && peer->identity &&
+      peer->identity->role != kStorageRole) {
+    co_return make_error(ErrorCode::permission_denied, "role={} cannot send peer_start_revision={}",
+                         peer->identity->role, request.peer_start_revision);
+  }
+  if (request.peer_start_revision > shard_.revision &&
+      !co_await shard_.wait_for_revision(request.peer_start_revision)) {
+    co_return make_error(ErrorCode::retry, "map revision={} is behind peer start revision={}",
+                         shard_.revision, request.peer_start_revision);
+  }
+  const Target target = EVAC_CO_TRY(co_await admit_request(request.header, peer.get()));
+  EVAC_CO_TRY(validate_index(request.first_index));
+  if (!target.is_stale()) {
+    Replica& replica = *target.replica;
+    replica.peer_start_revision =
+        std::max(replica.peer_start_revision, request.peer_start_revision);
+    const uint64_t last_sequence = write_sequence_;
+    while (!replica.admitted_writes.empty() &&
+           replica.admitted_writes.front().sequence <= last_sequence) {
+      co_await replica.write_completed.wait();
+    }
+    EVAC_CO_TRY(find_serving_disk(request.header.disk));
+  }
+  GetTableRequest::Response response{make_status(target)};
+  if (target.is_stale()) co_return response;
+  const BlockStore& store = *target.disk->store;
+  response.summary = store.get_summary(request.header.extent);
+  if (request.block_count > 0) {
+    response.blocks = store.get_table(
+        request.header.extent, request.first_index,
+        std::min(request.block_count, shard_.cluster.extent_blocks - request.first_index));
+  }
+  if (!contains_disk(target.replica->entry.get_write_set(), target.disk->id)) {
+    mask_recent_read_errors(response.blocks, store, request.header.extent,
+                            std::max(shard_.settings.grace_period, kMinimumReadErrorTimeout));
+  }
+  co_return response;
+}
+
+Task<Result<FetchBlocksRequest::Response>> ReplicaService::fetch_blocks(
+    const FetchBlocksRequest& request) {
+  const Target target = EVAC_CO_TRY(co_await admit_request(request.header));
+  EVAC_CO_TRY(validate_priority(request.priority));
+  if (request.indices.size() > FetchBlocksRequest::kMaximumBlocks) {
+    co_return make_error(ErrorCode::invalid_argument, "block count={} exceeds {}",
+                         request.indices.size(), FetchBlocksRequest::kMaximumBlocks);
+  }
+  for (const uint32_t index : request.indices) EVAC_CO_TRY(validate_index(index));
+  std::vector<Block> blocks;
+  if (!target.is_stale()) {
+    blocks = co_await target.disk->store->read_blocks(request.header.extent, request.indices,
+                                                      request.priority);
+    EVAC_CO_TRY(find_serving_disk(request.header.disk));
+    target.disk->last_copy_time = get_now();
+    if (blocks.size() < request.indices.size()) target.disk->degraded.notify_all();
+  }
+  if (target.is_stale()) blocks.clear();
+  co_return FetchBlocksRequest::Response{make_status(target), std::move(blocks)};
+}
+
+Task<Result<SynchronizeRequest::Response>> ReplicaService::synchronize(
+    const SynchronizeRequest& request) {
+  const Target target = EVAC_CO_TRY(co_await admit_request(request.header));
+  EVAC_CO_TRY(validate_priority(request.priority));
+  // A cutover must not make a replica current whose shard lacks the volume's generation.
+  if (target.replica && !co_await shard_.wait_for_revision(target.replica->offer_revision)) {
+    co_return make_error(ErrorCode::retry, "map revision={} is behind the offered entry",
+                         shard_.revision);
+  }
+  if (target.is_stale()) co_return SynchronizeRequest::Response{make_status(target)};
+  const Result<SynchronizationProgress> progress =
+      co_await synchronize_replica(shard_, *target.disk, target.replica, request.priority,
+                                   request.preferred_source, get_now() + kSynchronizePollInterval);
+  if (target.is_stale()) co_return SynchronizeRequest::Response{make_status(target)};
+  EVAC_CO_TRY(find_serving_disk(request.header.disk));
+  EVAC_CO_TRY(progress);
+  co_return SynchronizeRequest::Response{make_status(target), progress->is_complete,
+                                         progress->copied_block_count};
+}
+
+Task<Result<CheckExtentRequest::Response>> ReplicaService::check_extent(
+    const CheckExtentRequest& request) {
+  const Target target = EVAC_CO_TRY(co_await admit_request(request.header));
+  std::vector<uint32_t> corrupt_indices;
+  if (!target.is_stale()) {
+    corrupt_indices = co_await scrub_extent(shard_, *target.disk, request.header.extent);
+    EVAC_CO_TRY(find_serving_disk(request.header.disk));
+  }
+  co_return CheckExtentRequest::Response{make_status(target), std::move(corrupt_indices)};
+}
+
+Task<Result<ListExtentsRequest::Response>> ReplicaService::list_extents(
+    const ListExtentsRequest& request) {
+  // A reconciliation asks before the disk is served.
+  const std::shared_ptr<HostedDisk> disk = shard_.find_disk(request.disk);
+  if (disk == nullptr || disk->store->has_failed()) {
+    co_return std::unexpected(find_serving_disk(request.disk).error());
+  }
+  co_return ListExtentsRequest::Response{disk->store->list_extents()};
+}
+
+Task<Result<EmptyResponse>> ReplicaService::inject_faults(const InjectFaultsRequest& request) {
+  // A dead disk accepts the request too, and stays dead.
+  if (const std::shared_ptr<HostedDisk> disk = shard_.find_disk(request.disk)) {
+    EVAC_CO_TRY(disk->store->get_device().inject_faults(request.faults));
+    shard_.report_changed.notify_all();
+    co_await yield_round();
+    co_return EmptyResponse{};
+  }
+  co_return std::unexpected(find_serving_disk(request.disk).error());
+}
+
+}  // namespace evac

@@ -1,0 +1,17 @@
+#pragma once
+
+#include <functional>
+
+#include "server/shard_state.h"
+
+namespace evac {
+
+/// Reads every block of an extent at the lowest priority, and returns the indices of the corrupt
+/// ones. `get_bytes_per_second`, if set, limits the rate.
+Task<std::vector<uint32_t>> scrub_extent(const ShardState& shard, HostedDisk& disk, ExtentId extent,
+                                         std::function<double()> get_bytes_per_second = {});
+
+/// Reads back fresh copies soon, and all blocks of the disk once per scrub period.
+Task<void> run_scrubber(const ShardState& shard, HostedDisk& disk);
+
+}  // namespace evac

@@ -1,0 +1,108 @@
+#include "server/shard_state.h"
+
+namespace evac {
+namespace {
+
+constexpr Duration kRevisionTimeout = 250ms;
+constexpr size_t kMaximumRedirects = 1024;
+
+}  // namespace
+
+bool Replica::has_fenced_write(Generation generation) const {
+  return std::ranges::any_of(admitted_writes, [&](const AdmittedWrite& write) {
+    return write.generation != Generation::none && write.generation < generation;
+  });
+}
+
+void Replica::cancel_synchronization() {
+  const std::shared_ptr<SynchronizationJob> cancelled = std::move(job);
+  if (!cancelled) return;
+  cancelled->task.cancel_all();
+  cancelled->result =
+      make_error(ErrorCode::retry, "the entry or urgency of extent={} changed", extent);
+  cancelled->ended.notify_all();
+}
+
+HostedDisk::~HostedDisk() {
+  maintenance.cancel_all();
+  for (const auto& [extent, replica] : replicas) replica->cancel_synchronization();
+}
+
+void HostedDisk::apply_entry(ExtentId extent, const std::optional<ExtentEntry>& entry,
+                             Revision revision, bool is_snapshot) {
+  const auto found = replicas.find(extent);
+  if (found != replicas.end() && revision < found->second->offer_revision) return;
+  if (!entry || !entry->has_member(id)) {
+    if (found == replicas.end()) return;
+    found->second->cancel_synchronization();
+    found->second->entry = {};
+    replicas.erase(found);
+    unverified_extents.erase(extent);
+    store->drop_extent(extent);
+    return;
+  }
+
+  std::shared_ptr<Replica> replica = found != replicas.end() ? found->second : nullptr;
+  if (!replica) {
+    replica = replicas[extent] = std::make_shared<Replica>();
+    replica->extent = extent;
+    replica->peer_start_revision = start_revision;
+    // No earlier process can have acknowledged a write to an extent created after the first view.
+    replica->is_verified = entry->epoch == Epoch::first && !is_snapshot;
+  }
+  if (entry->epoch <= replica->entry.epoch) return;
+  replica->cancel_synchronization();
+  replica->entry = *entry;
+  // A member of any copy set can have lost an acknowledged write before this process started.
+  if (!replica->is_verified && (contains_disk(entry->current, id) || !is_loaded)) {
+    unverified_extents.insert(extent);
+    degraded.notify_all();
+  }
+}
+
+void HostedDisk::record_redirect(ExtentId extent, ObservedEntry observed) {
+  if (!redirects.insert_or_assign(extent, std::move(observed)).second) return;
+  redirect_order.push_back(extent);
+  if (redirect_order.size() <= kMaximumRedirects) return;
+  redirects.erase(redirect_order.front());
+  redirect_order.pop_front();
+}
+
+void HostedDisk::mark_verified(Replica& replica) {
+  replica.is_verified = true;
+  unverified_extents.erase(replica.extent);
+}
+
+std::vector<ExtentId> HostedDisk::list_degraded_extents() const {
+  std::vector<ExtentId> extents(unverified_extents.begin(), unverified_extents.end());
+  for (const ExtentId extent : store->list_corrupt_extents()) {
+    if (!unverified_extents.contains(extent)) extents.push_back(extent);
+  }
+  return extents;
+}
+
+std::shared_ptr<HostedDisk> ShardState::find_disk(DiskId id) const {
+  const auto found = std::ranges::find_if(disks, [&](const auto& disk) { return disk->id == id; });
+  return found != disks.end() ? *found : nullptr;
+}
+
+Task<bool> ShardState::wait_for_revision(Revision target) {
+  const TimePoint deadline = get_now() + kRevisionTimeout;
+  while (revision < target) {
+    // `target` comes from a client and may not exist, so the heartbeats only ask for any newer
+    // revision. They then restart at most once for each revision.
+    if (awaited_revision <= revision) {
+      awaited_revision = Revision{std::to_underlying(revision) + 1};
+      report_changed.notify_all();
+    }
+    if (!co_await revision_advanced.wait_until(deadline)) break;
+  }
+  co_return revision >= target;
+}
+
+Generation ShardState::raise_generation(VolumeId volume, Generation generation) {
+  Generation& known = generations[volume];
+  return known = std::max(known, generation);
+}
+
+}  // namespace evac

@@ -1,0 +1,65 @@
+#include "tools/cli/cluster_session.h"
+
+#include <set>
+
+#include "tools/local_cluster/process_control.h"
+
+namespace evac {
+namespace {
+
+Task<void> sleep_as_task(Duration duration) { co_await sleep_for(duration); }
+
+/// Returns a hint for a local cluster with stopped processes; otherwise an empty text.
+std::string describe_stopped_processes(const std::filesystem::path& cluster_path) {
+  const Result<ClusterLayout> layout = ClusterLayout::load(cluster_path);
+  if (!layout) return "";
+  const auto stopped_count =
+      std::ranges::count_if(layout->get_processes(),
+                            [](const LocalProcess& process) { return !find_process_id(process); });
+  if (stopped_count == 0) return "";
+  return fmt::format(
+      "\n{} of the cluster's {} processes are stopped; `evac cluster up` starts them.",
+      stopped_count, layout->get_processes().size());
+}
+
+}  // namespace
+
+void ClusterSession::wait_for(Duration duration) { loop_.run(sleep_as_task(duration)); }
+
+Result<std::vector<DiskSummary>> ClusterSession::list_disks() {
+  return EVAC_TRY(call_controller(ListDisksRequest{})).disks;
+}
+
+Result<std::vector<DiskSummary>> ClusterSession::find_disks(const std::vector<std::string>& ids) {
+  const std::vector<DiskSummary> all_disks = EVAC_TRY(list_disks());
+  std::vector<DiskSummary> disks;
+  std::set<DiskId> seen_ids;
+  for (const std::string& text : ids) {
+    const DiskId id = EVAC_TRY(parse_disk_id(text));
+    const auto disk = std::ranges::lower_bound(
+        all_disks, id, {}, [](const DiskSummary& summary) { return summary.record.id; });
+    if (disk == all_disks.end() || disk->record.id != id) {
+      return make_error(ErrorCode::not_found,
+                        "{} does not exist or was removed; see `evac disk list`", id);
+    }
+    if (seen_ids.insert(id).second) disks.push_back(*disk);
+  }
+  return disks;
+}
+
+Action make_cluster_action(std::function<Result<void>(Invocation&, ClusterSession&)> function) {
+  return [function = std::move(function)](Invocation& invocation) -> Result<void> {
+    ClusterSession session(EVAC_TRY(invocation.load_client_config()));
+    Result<void> result = function(invocation, session);
+    if (!result && result.error().code == ErrorCode::unavailable) {
+      if (!session.get_config().security.tls && !ClusterLayout::exists(invocation.cluster_path)) {
+        result.error().message +=
+            "\nIf the cluster uses TLS, set `certificates` in the client configuration.";
+      }
+      result.error().message += describe_stopped_processes(invocation.cluster_path);
+    }
+    return result;
+  };
+}
+
+}  // namespace evac

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <functional>
+
+#include "protocol/admin_messages.h"
+#include "protocol/controller_client.h"
+#include "tools/cli/command.h"
+
+namespace evac {
+
+/// One command's connections to a cluster, with a blocking interface.
+class ClusterSession {
+ public:
+  explicit ClusterSession(ClientConfig config)
+      : config_(std::move(config)),
+        network_(config_.security, config_.controllers),
+        connections_(network_),
+        controllers_(connections_, config_.controllers) {}
+
+  template <typename Request>
+  Result<typename Request::Response> call_controller(Request request, Duration timeout = 10s) {
+    return loop_.run(controllers_.call(std::move(request), timeout));
+  }
+
+  /// Repeats the request for at most 10 s while the shard gives a retry hint.
+  template <typename Request>
+  Task<Result<typename Request::Response>> call_shard(std::string address, Request request) {
+    const TimePoint deadline = get_now() + 10s;
+    while (true) {
+      auto response = co_await connections_.get_client(address).call(request);
+      if (response || response.error().code != ErrorCode::retry || get_now() > deadline) {
+        co_return response;
+      }
+      co_await sleep_for(100ms);
+    }
+  }
+
+  /// Keeps the connections serviced while it waits.
+  void wait_for(Duration duration);
+  Result<std::vector<DiskSummary>> list_disks();
+  /// Returns the named disks in the given order, without repetitions.
+  Result<std::vector<DiskSummary>> find_disks(const std::vector<std::string>& ids);
+
+  const ClientConfig& get_config() const { return config_; }
+  EventLoop& get_loop() { return loop_; }
+  RpcClientPool& get_connections() { return connections_; }
+  ControllerClient& get_controllers() { return controllers_; }
+
+ private:
+  ClientConfig config_;
+  EventLoop loop_;
+  ClusterNetwork network_;
+  RpcClientPool connections_;
+  ControllerClient controllers_;
+};
+
+/// Returns an action that connects to the selected cluster and calls `function`.
+Action make_cluster_action(std::function<Result<void>(Invocation&, ClusterSession&)> function);
+
+/// Like the above, for a function that also takes the command's options.
+template <typename Options, typename Function>
+Action make_cluster_action(Function function, const std::shared_ptr<Options>& options) {
+  return make_cluster_action([=](Invocation& invocation, ClusterSession& session) {
+    return function(invocation, session, *options);
+  });
+}
+
+/// The argument that ClusterSession::find_disks resolves.
+inline OptionSpecification make_disk_list_option() {
+  return {"ID", "", "Disk ids from `evac disk list`", Presence::required};
+}
+
+}  // namespace evac

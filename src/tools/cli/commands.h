@@ -1,0 +1,43 @@
+#pragma once
+
+#include <array>
+
+#include "tools/cli/command.h"
+
+/// Each *_command.cc file defines one registrar.
+namespace evac {
+
+void register_cluster_commands(Command root);
+void register_volume_commands(Command root);
+void register_health_commands(Command root);
+void register_disk_commands(Command root);
+void register_status_commands(Command root);
+void register_evacuation_commands(Command root);
+void register_settings_commands(Command root);
+void register_fsck_command(Command root);
+void register_map_commands(Command root);
+void register_bench_commands(Command root);
+void register_sim_commands(Command root);
+void register_certificates_commands(Command root);
+void register_run_command(Command root);
+
+/// In the order of `evac --help`.
+// clang-format off
+inline constexpr std::array kCommandRegistrars = {
+    register_cluster_commands,
+    register_volume_commands,
+    register_health_commands,
+    register_disk_commands,
+    register_status_commands,
+    register_evacuation_commands,
+    register_settings_commands,
+    register_fsck_command,
+    register_map_commands,
+    register_bench_commands,
+    register_sim_commands,
+    register_certificates_commands,
+    register_run_command,
+};
+// clang-format on
+
+}  // namespace evac

@@ -1,0 +1,65 @@
+#include "tools/cli/nbd_arguments.h"
+
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <boost/algorithm/string/replace.hpp>
+#include <cstdlib>
+
+#include "controller/web/admin_json.h"
+
+namespace evac {
+namespace {
+
+namespace fs = std::filesystem;
+
+/// The directory that libnbd reads first if the URI names none; see nbd_set_tls_certificates(3).
+fs::path get_default_credential_directory() {
+  const char* const home = std::getenv("HOME");
+  if (::geteuid() == 0 || home == nullptr) return "/etc/pki/libnbd";
+  return fs::path(home) / ".pki/libnbd";
+}
+
+std::string quote_for_shell(const fs::path& path) {
+  return fmt::format("'{}'", boost::replace_all_copy(path.string(), "'", R"('\'')"));
+}
+
+void warn_unless_default_credentials(const fs::path& credential_directory) {
+  const fs::path link = get_default_credential_directory();
+  if (std::error_code absence; fs::equivalent(link, credential_directory, absence)) return;
+  fmt::print(stderr,
+             "evac: warning: fio reads its credentials only from {}; link these with:\n"
+             "mkdir -p {} && ln -sT {} {}\n",
+             link.string(), quote_for_shell(link.parent_path()),
+             quote_for_shell(credential_directory), quote_for_shell(link));
+}
+
+std::vector<std::string> make_qemu_arguments(const fs::path& credential_directory,
+                                             const HostPort& gateway,
+                                             const std::string& volume_name) {
+  // qemu refuses a second object with the same id, and one command can name several volumes.
+  const std::string id = fmt::format("evac-{}", volume_name);
+  const Json server = {
+      {"type", "inet"}, {"host", gateway.host}, {"port", fmt::to_string(gateway.port)}};
+  const Json file = {
+      {"driver", "nbd"}, {"server", server}, {"export", volume_name}, {"tls-creds", id}};
+  return {fmt::format("--object=tls-creds-x509,id={},endpoint=client,dir={}", id,
+                      boost::replace_all_copy(credential_directory.string(), ",", ",,")),
+          "json:" + Json{{"driver", "raw"}, {"file", file}}.dump()};
+}
+
+}  // namespace
+
+std::vector<std::string> make_nbd_arguments(const ClientConfig& config, size_t gateway_index,
+                                            const std::string& volume_name, NbdProgram program) {
+  const std::string uri = format_nbd_uri(config, gateway_index, volume_name);
+  if (config.certificates.empty() || program == NbdProgram::libnbd) return {uri};
+  if (program == NbdProgram::qemu) {
+    return make_qemu_arguments(config.certificates, *parse_address(config.gateways[gateway_index]),
+                               volume_name);
+  }
+  warn_unless_default_credentials(config.certificates);
+  return {uri.substr(0, uri.find('?'))};
+}
+
+}  // namespace evac

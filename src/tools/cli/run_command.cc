@@ -1,0 +1,166 @@
+#include <sys/stat.h>
+
+#include <thread>
+
+#ifdef EVAC_HAS_MIMALLOC
+#include <mimalloc.h>
+#endif
+
+#include "config/credentials.h"
+#include "config/roles/added_disks.h"
+#include "config/roles/role_config.h"
+#include "config/text_file.h"
+#include "controller/services/connection_threads.h"
+#include "controller/web/web_server.h"
+#include "etcd/client/etcd_store.h"
+#include "etcd/client/threaded_map_store.h"
+#include "protocol/access.h"
+#include "protocol/cluster_network.h"
+#include "tools/cli/commands.h"
+#include "tools/cli/output.h"
+
+namespace evac {
+namespace {
+
+/// One such thread of a controller answers about 50,000 lookups a second.
+constexpr size_t kMaximumConnectionThreads = 4;
+
+struct RunOptions {
+  std::string path;
+  bool is_check_only = false;
+};
+
+Task<Result<std::unique_ptr<BlockStore>>> open_store(const StorageConfig& config,
+                                                     DiskSpecification disk, StoreOptions options) {
+  auto device = EVAC_CO_TRY(
+      co_await open_device({disk.path, disk.size_bytes, config.simulation_model, config.prewrite}));
+  auto store = EVAC_CO_TRY(co_await open_block_store(std::move(device), options));
+  if (!contains_disk_path(config.first_shard.disks, disk.path)) {
+    Result<void> result;
+    co_await EventLoop::get_current().run_blocking(
+        [&] { result = record_added_disk(config.data_directory, store->get_uuid(), disk.path); });
+    EVAC_CO_TRY(result);
+  }
+  co_return store;
+}
+
+/// A fatal error of one shard ends the process, without waiting for the other threads.
+[[noreturn]] void run_shard(Network& network, const StorageConfig& config, uint32_t shard_index) {
+  const StoreOpener opener = [&config](DiskSpecification disk, StoreOptions options) {
+    return open_store(config, std::move(disk), options);
+  };
+  EventLoop loop;
+  const Error error =
+      loop.run(run_storage_shard(network, opener, config.get_shard_options(shard_index)));
+  exit_with_error(error.message);
+}
+
+Error run_role(const TransportSecurity& security, StorageConfig config) {
+  const Result<void> added = append_added_disks(config.data_directory, config.first_shard.disks);
+  if (!added) return added.error();
+  ClusterNetwork network(security, config.first_shard.controllers);
+  std::vector<std::jthread> threads;
+  for (uint32_t index = 1; index < config.first_shard.shard_count; ++index) {
+    threads.emplace_back([&, index] { run_shard(network, config, index); });
+  }
+  run_shard(network, config, 0);
+}
+
+/// A large map is accessed at random, so with 4 KiB pages most accesses miss the TLB.
+void use_huge_pages() {
+#ifdef EVAC_HAS_MIMALLOC
+  mi_option_enable(mi_option_large_os_pages);
+#endif
+}
+
+Error run_role(const TransportSecurity& security, ControllerConfig config) {
+  use_huge_pages();
+  if (security.tls) {
+    config.options.certificate_name = security.tls->get_identity().name;
+    config.web.certificate_expiry_time =
+        std::chrono::system_clock::now() + security.tls->get_remaining_lifetime();
+  }
+  const auto etcd_credentials = load_credentials(config.etcd_certificates);
+  if (!etcd_credentials) return etcd_credentials.error();
+  TcpNetwork tcp;
+  std::optional<TlsNetwork> tls;
+  if (*etcd_credentials) tls.emplace(tcp, **etcd_credentials, std::vector<std::string>{kEtcdRole});
+  ClusterNetwork network(security, {config.options.listen_address});
+  std::optional<WebServer> web_server;
+  if (!config.web.listen_address.empty()) {
+    const Result<void> started = web_server.emplace().start(network, config.web);
+    if (!started) return started.error();
+  }
+  EventLoop loop;
+  const std::unique_ptr<MapStore> store = create_threaded_map_store([&] {
+    return create_etcd_store(tls ? static_cast<Network&>(*tls) : tcp, config.etcd_addresses);
+  });
+  const ConnectionThreadOptions threads{
+      security, std::clamp<size_t>(get_available_core_count() / 2, 1, kMaximumConnectionThreads)};
+  return loop.run(run_controller(network, *store, config.options, &threads));
+}
+
+Error run_role(const TransportSecurity& /*security*/, const EtcdMemberOptions& options) {
+  return run_etcd_member(options);
+}
+
+Error run_role(const TransportSecurity& security, const GatewayOptions& options) {
+  return run_gateway(security, options);
+}
+
+/// Refuses credentials that the peers of the process would reject.
+Result<std::optional<TlsContext>> load_role_credentials(const RoleConfig& config) {
+  constexpr std::array kRoleNames = {kStorageRole, kControllerRole, kEtcdRole, kGatewayRole};
+  static_assert(kRoleNames.size() == std::variant_size_v<decltype(config.role)>);
+  std::optional<TlsContext> tls = EVAC_TRY(load_credentials(config.certificates));
+  if (!tls) return tls;
+  const PeerIdentity identity = tls->get_identity();
+  const std::string_view role = kRoleNames[config.role.index()];
+  if (identity.role == role && (role != kStorageRole || identity.name == config.name)) return tls;
+  return make_error(ErrorCode::invalid_argument,
+                    "certificates={} has role={} name={}, but this process needs those of `evac "
+                    "certificates issue {} {}`",
+                    config.certificates.string(), identity.role, identity.name, role, config.name);
+}
+
+/// A file can be checked on another machine than the one that holds its credentials.
+Result<void> check_config(const Invocation& invocation, const RoleConfig& config) {
+  std::error_code ignored_error;
+  if (config.certificates.empty() || std::filesystem::exists(config.certificates, ignored_error)) {
+    EVAC_TRY(load_role_credentials(config));
+  } else {
+    fmt::print(stderr, "evac: warning: certificates={} does not exist\n",
+               config.certificates.string());
+  }
+  print_result(invocation, {{"name", config.name}},
+               fmt::format("The configuration of {} is valid", config.name));
+  return {};
+}
+
+/// Every role is crash-only, so SIGTERM and SIGINT keep their default action.
+Result<void> run_process(Invocation& invocation, const RunOptions& options) {
+  const RoleConfig config = EVAC_TRY(load_role_config(options.path));
+  if (options.is_check_only) return check_config(invocation, config);
+  TransportSecurity security{EVAC_TRY(load_role_credentials(config))};
+  configure_log(config.name, config.log_level, config.log_format);
+  ::umask(S_IRWXG | S_IRWXO);
+  if (!security.tls && !config.is_network_trusted) security.admission = Admission::same_user;
+  EVAC_TRY(create_private_directory(config.data_directory));
+  const Error error =
+      std::visit([&](const auto& role) { return run_role(security, role); }, config.role);
+  exit_with_error(error.message);
+}
+
+}  // namespace
+
+void register_run_command(Command root) {
+  const auto options = std::make_shared<RunOptions>();
+  root.add_command("run", "Run a storage server, controller, etcd member or gateway",
+                   {"evac run /etc/evacstore/storage.toml", "evac run --check gateway.toml"},
+                   [options](Invocation& invocation) { return run_process(invocation, *options); })
+      .add_option({"FILE", "", "TOML configuration of the process", Presence::required},
+                  options->path, parse_text)
+      .add_flag("--check", "Validate FILE and its credentials, and exit", options->is_check_only);
+}
+
+}  // namespace evac

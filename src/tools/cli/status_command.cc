@@ -1,0 +1,142 @@
+#include <map>
+
+#include "tools/cli/cluster_session.h"
+#include "tools/cli/commands.h"
+#include "tools/cli/output.h"
+
+namespace evac {
+namespace {
+
+constexpr Duration kProbeTimeout = 3s;
+constexpr Duration kPollInterval = 500ms;
+/// The controllers can still report the state from before a restart that has just begun.
+constexpr Duration kStabilityPeriod = 1s;
+
+struct StatusOptions {
+  bool is_waiting = false;
+  Duration timeout = 1h;
+};
+
+std::vector<TableRow> describe_disks(const std::vector<DiskSummary>& disks) {
+  std::map<DiskState, size_t> counts;
+  uint64_t used_bytes = 0;
+  uint64_t capacity_bytes = 0;
+  for (const DiskSummary& disk : disks) {
+    ++counts[disk.state];
+    if (disk.record.is_lost()) continue;
+    used_bytes += disk.used_bytes;
+    capacity_bytes += disk.record.capacity_bytes;
+  }
+  std::vector<std::string> parts;
+  parts.reserve(counts.size());
+  for (const auto& [state, count] : counts) {
+    parts.push_back(fmt::format("{} {}", count, get_state_name(state)));
+  }
+  return {{"Disks", disks.empty() ? "none" : fmt::to_string(fmt::join(parts, ", "))},
+          {"Space", fmt::format("{} of {} used, counting every copy", format_size(used_bytes),
+                                format_size(capacity_bytes))}};
+}
+
+std::string format_status(const ClusterStatus& status, const std::vector<DiskSummary>& disks) {
+  std::vector<TableRow> rows = {{"Health", std::string(get_health_name(status.health))},
+                                {"Minimum copies", fmt::to_string(status.min_copies)}};
+  std::ranges::move(describe_disks(disks), std::back_inserter(rows));
+  rows.push_back({"Extents", fmt::format("{} in total, {} degraded, {} at risk, {} blocked",
+                                         status.extent_count, status.extents_degraded,
+                                         status.extents_at_risk, status.extents_blocked)});
+  if (status.extents_blocked != 0) rows.push_back({"Blocked", describe_blocked_extents(status)});
+  rows.push_back({"Evacuation", status.settings.is_evacuation_paused ? "paused" : "enabled"});
+  rows.push_back({"Moves", fmt::format("{} active; {} cutovers and {} moved so far",
+                                       status.moves_active, status.cutovers_total,
+                                       format_size(status.blocks_moved_total * kBlockSize))});
+  rows.push_back({"Client p99", describe_client_latency(status)});
+  rows.push_back({"Leader", status.leader.empty() ? "none" : status.leader});
+  return format_table(rows);
+}
+
+Task<Result<void>> check_controller(RpcClient& controller) {
+  const ClusterStatus status = EVAC_CO_TRY(co_await controller.call(GetStatusRequest{}));
+  if (status.leader.empty()) co_return make_error(ErrorCode::retry, "it knows no leader");
+  if (status.health == ClusterHealth::ok) co_return {};
+  co_return make_error(ErrorCode::retry, "health={} min_copies={} extents_blocked={}",
+                       get_health_name(status.health), status.min_copies, status.extents_blocked);
+}
+
+/// Succeeds if the cluster tolerates the next restart.
+Result<void> check_readiness(ClusterSession& session) {
+  for (const std::string& address : session.get_config().controllers) {
+    const Result<void> result = session.get_loop().run(run_with_timeout(
+        kProbeTimeout, check_controller(session.get_connections().get_client(address))));
+    if (!result) {
+      return make_error(ErrorCode::retry, "controller {}: {}", address, result.error().message);
+    }
+  }
+  for (const DiskSummary& disk : EVAC_TRY(session.list_disks())) {
+    if (disk.state != DiskState::offline) continue;
+    return make_error(ErrorCode::retry, "{} of server {} is offline", disk.record.id,
+                      disk.record.server);
+  }
+  return {};
+}
+
+Result<void> wait_until_ready(ClusterSession& session, Duration timeout) {
+  const TimePoint start_time = get_now();
+  TimePoint last_failure_time = start_time;
+  for (std::string shown_cause;; session.wait_for(kPollInterval)) {
+    const Result<void> readiness = check_readiness(session);
+    if (readiness) {
+      if (get_now() - last_failure_time >= kStabilityPeriod) return {};
+      continue;
+    }
+    last_failure_time = get_now();
+    const std::string& cause = readiness.error().message;
+    if (last_failure_time - start_time >= timeout) {
+      return make_error(ErrorCode::timeout, "the cluster is not ready after --timeout {}: {}",
+                        format_exact_duration(timeout), cause);
+    }
+    if (std::exchange(shown_cause, cause) != cause) fmt::print(stderr, "Waiting: {}\n", cause);
+  }
+}
+
+Result<void> show_status(Invocation& invocation, ClusterSession& session,
+                         const StatusOptions& options) {
+  if (options.is_waiting) EVAC_TRY(wait_until_ready(session, options.timeout));
+  const ClusterStatus status = EVAC_TRY(session.call_controller(GetStatusRequest{}));
+  std::string text;
+  if (!invocation.is_json) text = format_status(status, EVAC_TRY(session.list_disks()));
+  print_result(invocation, convert_to_json(status), text);
+  return {};
+}
+
+Result<void> list_events(Invocation& invocation, ClusterSession& session,
+                         const std::optional<DiskId>& selected_disk) {
+  Json document = Json::array();
+  std::vector<TableRow> rows = {{"TIME", "EVENT", "DISK", "MESSAGE"}};
+  for (const EventRecord& event : EVAC_TRY(session.call_controller(ListEventsRequest{})).events) {
+    if (selected_disk && event.disk != *selected_disk) continue;
+    const Json& row = document.emplace_back(convert_to_json(event));
+    rows.push_back({row["time"], event.kind, row["disk"], event.message});
+  }
+  print_result(invocation, document, format_table(rows));
+  return {};
+}
+
+}  // namespace
+
+void register_status_commands(Command root) {
+  const auto options = std::make_shared<StatusOptions>();
+  root.add_command("status", "Show the health of the cluster",
+                   {"evac status", "evac status --json", "evac status --wait --timeout 10m"},
+                   make_cluster_action(show_status, options))
+      .add_flag("--wait", "First wait until every controller reports ok and no disk is offline",
+                options->is_waiting)
+      .add_option({"--timeout", "DURATION", "Limit of --wait (default: 1h)"}, options->timeout,
+                  parse_positive_duration);
+  const auto disk = std::make_shared<std::optional<DiskId>>();
+  root.add_command("events", "Show why and when disks changed state, oldest first",
+                   {"evac events", "evac events --disk disk-1 --json"},
+                   make_cluster_action(list_events, disk))
+      .add_option({"--disk", "ID", "Show only the events of this disk"}, *disk, parse_disk_id);
+}
+
+}  // namespace evac

@@ -1,0 +1,187 @@
+#include <fmt/format.h>
+
+#include "protocol/client_messages.h"
+#include "tools/cli/cluster_session.h"
+#include "tools/cli/commands.h"
+#include "tools/cli/nbd_arguments.h"
+#include "tools/cli/output.h"
+
+namespace evac {
+namespace {
+
+struct VolumeOptions {
+  std::string name;
+  uint64_t size_bytes = 0;
+  bool is_shared = false;
+  uint64_t gateway_index = 0;
+  uint64_t block_index = 0;
+  NbdProgram program = NbdProgram::libnbd;
+};
+
+Result<VolumeRecord> find_volume(const ListVolumesRequest::Response& listing,
+                                 const std::string& name) {
+  const auto volume = std::ranges::find(listing.volumes, name, &VolumeRecord::name);
+  if (volume != listing.volumes.end()) return *volume;
+  return make_error(ErrorCode::not_found, "volume '{}' does not exist; see `evac volume list`",
+                    name);
+}
+
+Result<VolumeRecord> fetch_volume(ClusterSession& session, const std::string& name) {
+  return find_volume(EVAC_TRY(session.call_controller(ListVolumesRequest{})), name);
+}
+
+Json convert_to_json(const VolumeRecord& volume) {
+  return {{"name", volume.name},
+          {"id", std::to_underlying(volume.id)},
+          {"size_bytes", volume.size_bytes},
+          {"shared", volume.is_shared}};
+}
+
+Result<void> create_volume(Invocation& invocation, ClusterSession& session,
+                           const VolumeOptions& options) {
+  // Reports an unreachable cluster after the short default timeout.
+  EVAC_TRY(session.call_controller(ListVolumesRequest{}));
+  const CreateVolumeRequest request{options.name, options.size_bytes, options.is_shared,
+                                    get_random().draw_uuid()};
+  const VolumeRecord volume = EVAC_TRY(session.call_controller(request, kVolumeChangeTimeout));
+  print_result(invocation, convert_to_json(volume),
+               fmt::format("Created volume {} of {}", volume.name, format_size(volume.size_bytes)));
+  return {};
+}
+
+Result<void> list_volumes(Invocation& invocation, ClusterSession& session) {
+  const auto listing = EVAC_TRY(session.call_controller(ListVolumesRequest{}));
+  Json document = Json::array();
+  std::vector<TableRow> rows = {{"NAME", "SIZE", "SHARED"}};
+  for (const VolumeRecord& volume : listing.volumes) {
+    document.push_back(convert_to_json(volume));
+    rows.push_back({volume.name, format_size(volume.size_bytes), volume.is_shared ? "yes" : "no"});
+  }
+  print_result(invocation, document, format_table(rows));
+  return {};
+}
+
+Result<void> grow_volume(Invocation& invocation, ClusterSession& session,
+                         const VolumeOptions& options) {
+  const GrowVolumeRequest request{EVAC_TRY(fetch_volume(session, options.name)).id,
+                                  options.size_bytes};
+  const VolumeRecord volume = EVAC_TRY(session.call_controller(request, kVolumeChangeTimeout));
+  print_result(invocation, convert_to_json(volume),
+               fmt::format("Volume {} now has {}", volume.name, format_size(volume.size_bytes)));
+  return {};
+}
+
+Result<void> delete_volume(Invocation& invocation, ClusterSession& session,
+                           const VolumeOptions& options) {
+  const VolumeRecord volume = EVAC_TRY(fetch_volume(session, options.name));
+  EVAC_TRY(session.call_controller(DeleteVolumeRequest{volume.id}, kVolumeChangeTimeout));
+  print_result(invocation, convert_to_json(volume), fmt::format("Deleted volume {}", volume.name));
+  return {};
+}
+
+Result<void> print_volume_uri(Invocation& invocation, ClusterSession& session,
+                              const VolumeOptions& options) {
+  const std::vector<std::string>& gateways = session.get_config().gateways;
+  if (options.gateway_index >= gateways.size()) {
+    return make_error(ErrorCode::not_found,
+                      "--gateway {} is out of range: the cluster configuration lists {} gateways, "
+                      "and INDEX starts at 0",
+                      options.gateway_index, gateways.size());
+  }
+  // The URI does not depend on the map, and gateways serve known volumes without controllers.
+  const auto listing = session.call_controller(ListVolumesRequest{}, 3s);
+  if (listing) {
+    EVAC_TRY(find_volume(*listing, options.name));
+  } else {
+    fmt::print(stderr, "evac: warning: cannot check that volume '{}' exists: {}\n", options.name,
+               listing.error().message);
+  }
+  const std::vector<std::string> arguments = make_nbd_arguments(
+      session.get_config(), options.gateway_index, options.name, options.program);
+  print_result(invocation, {{"uri", arguments.back()}, {"arguments", arguments}},
+               fmt::to_string(fmt::join(arguments, "\n")));
+  return {};
+}
+
+std::vector<std::string> format_disks(const ReplicaSet& disks) {
+  std::vector<std::string> ids;
+  for (const DiskId disk : disks) ids.push_back(fmt::format("{}", disk));
+  return ids;
+}
+
+Result<void> locate_block(Invocation& invocation, ClusterSession& session,
+                          const VolumeOptions& options) {
+  const auto listing = EVAC_TRY(session.call_controller(ListVolumesRequest{}));
+  const VolumeRecord volume = EVAC_TRY(find_volume(listing, options.name));
+  const uint64_t block_count = divide_rounding_up(volume.size_bytes, kBlockSize);
+  if (options.block_index >= block_count) {
+    return make_error(ErrorCode::invalid_argument,
+                      "--block {} is out of range: volume '{}' has {} blocks of 64 KiB",
+                      options.block_index, volume.name, block_count);
+  }
+  const auto extent_index =
+      static_cast<uint32_t>(options.block_index / listing.cluster.extent_blocks);
+  const auto lookup = EVAC_TRY(session.call_controller(
+      LookupExtentsRequest{{volume.id, extent_index}, 1, listing.revision}));
+  if (lookup.entries.empty()) {
+    return make_error(ErrorCode::not_found, "volume '{}' has no extent_index={}", volume.name,
+                      extent_index);
+  }
+  const ExtentEntry& entry = lookup.entries.front();
+  Json document = {{"epoch", std::to_underlying(entry.epoch)},
+                   {"disks", format_disks(entry.current)},
+                   {"moving", entry.is_moving()},
+                   {"extent", extent_index}};
+  std::vector<TableRow> rows = {{"Extent", fmt::to_string(extent_index)},
+                                {"Epoch", fmt::format("{}", entry.epoch)},
+                                {"Disks", fmt::format("{}", fmt::join(entry.current, " "))}};
+  if (entry.next) {
+    document["next_disks"] = format_disks(*entry.next);
+    rows.push_back({"Moving to", fmt::format("{}", fmt::join(*entry.next, " "))});
+  }
+  print_result(invocation, document, format_table(rows));
+  return {};
+}
+
+}  // namespace
+
+void register_volume_commands(Command root) {
+  const auto options = std::make_shared<VolumeOptions>();
+  Command group = root.add_group("volume", "Create, find and delete volumes");
+  const auto add_command = [&](const std::string& name, const std::string& description,
+                               const std::vector<std::string>& examples, auto function) {
+    return group.add_command(name, description, examples, make_cluster_action(function, options))
+        .add_option({"NAME", "", "Name of the volume", Presence::required}, options->name,
+                    parse_text);
+  };
+  const OptionSpecification size{"--size", "SIZE", "Size of the volume", Presence::required};
+
+  add_command(
+      "create", "Create a thin volume that reads as zeros",
+      {"evac volume create scans --size 10GiB", "evac volume create index --size 1GiB --shared"},
+      create_volume)
+      .add_option(size, options->size_bytes, parse_size)
+      .add_flag("--shared", "Let several gateways write at once, in whole 64 KiB blocks",
+                options->is_shared);
+  group.add_command("list", "List the volumes", {"evac volume list --json"},
+                    make_cluster_action(list_volumes));
+  add_command("grow", "Enlarge a volume; clients see the size when they reconnect",
+              {"evac volume grow scans --size 20GiB"}, grow_volume)
+      .add_option(size, options->size_bytes, parse_size);
+  add_command("delete", "Delete a volume and all of its data", {"evac volume delete scans"},
+              delete_volume);
+  add_command("uri", "Print the NBD URI of a volume",
+              {"nbdinfo \"$(evac volume uri scans)\"", "evac volume uri scans --gateway 1",
+               "qemu-img info $(evac volume uri scans --program qemu)"},
+              print_volume_uri)
+      .add_option({"--gateway", "INDEX", "Index of the gateway (default: 0)"},
+                  options->gateway_index, make_integer_parser(0, UINT32_MAX))
+      .add_option({"--program", "NAME", "With TLS, the form for libnbd (default), qemu or fio"},
+                  options->program, make_enumeration_parser<NbdProgram>({"libnbd", "qemu", "fio"}));
+  add_command("locate", "Show the disks that hold a block",
+              {"evac volume locate scans --block 0 --json"}, locate_block)
+      .add_option({"--block", "INDEX", "Index of the 64 KiB block", Presence::required},
+                  options->block_index, make_integer_parser(0, UINT64_MAX));
+}
+
+}  // namespace evac

@@ -1,0 +1,266 @@
+#include "tools/fsck/cluster_check.h"
+
+#include <boost/unordered/unordered_flat_set.hpp>
+
+#include "protocol/admin_messages.h"
+#include "protocol/table_set.h"
+#include "runtime/semaphore.h"
+
+namespace evac {
+namespace {
+
+constexpr size_t kMaximumErrors = 1000;
+constexpr size_t kMaximumAttempts = 100;
+/// Time in which a write that was in progress, or the freeing of an extent, completes.
+constexpr Duration kSettleTime = 500ms;
+/// Enough to keep nearly every disk busy, although extents are checked in the order of the map.
+constexpr size_t kConcurrentExtentsPerDisk = 4;
+/// Bounds the memory for the version tables of the extents in progress, to about 2 GiB.
+constexpr size_t kMaximumConcurrentBlocks = 1U << 24U;
+constexpr size_t kMinimumConcurrency = 16;
+constexpr size_t kMaximumConcurrency = 16384;
+
+class ClusterChecker {
+ public:
+  ClusterChecker(ControllerClient& controllers, RpcClientPool& connections)
+      : controllers_(controllers),
+        connections_(connections),
+        directory_(controllers, connections) {}
+
+  Task<Result<ClusterCheckReport>> run() {
+    const auto listing = EVAC_CO_TRY(co_await controllers_.call(ListVolumesRequest{}));
+    const auto disks = EVAC_CO_TRY(co_await controllers_.call(ListDisksRequest{})).disks;
+    extent_blocks_ = listing.cluster.extent_blocks;
+    concurrency_ = std::clamp(std::min(kConcurrentExtentsPerDisk * disks.size(),
+                                       kMaximumConcurrentBlocks / extent_blocks_),
+                              kMinimumConcurrency, kMaximumConcurrency);
+    EVAC_CO_TRY(co_await check_volumes(listing));
+    EVAC_CO_TRY(co_await run_concurrently(disks.size(), concurrency_, [&](size_t index) {
+      return find_leaked_extents(disks[index].record);
+    }));
+    if (error_count_ > kMaximumErrors) {
+      report_.errors.push_back(fmt::format("and {} more errors", error_count_ - kMaximumErrors));
+    }
+    co_return report_;
+  }
+
+ private:
+  /// The blocks that failed verification on each disk.
+  using Damage = std::map<DiskId, std::vector<uint32_t>>;
+
+  void add_error(std::string message) {
+    if (++error_count_ <= kMaximumErrors) report_.errors.push_back(std::move(message));
+  }
+
+  Task<Result<std::vector<ObservedEntry>>> lookup_entries(LookupExtentsRequest request) {
+    auto response = EVAC_CO_TRY(co_await controllers_.call(request));
+    directory_.add_locations(response.disks);
+    std::vector<ObservedEntry> entries;
+    entries.reserve(response.entries.size());
+    for (ExtentEntry& entry : response.entries) {
+      entries.push_back({std::move(entry), response.revision});
+    }
+    co_return entries;
+  }
+
+  /// Checks extents of several volumes at a time, because one volume can have too few to keep the
+  /// disks busy.
+  Task<Result<void>> check_volumes(const ListVolumesRequest::Response& listing) {
+    Result<void> status;
+    const auto record_result = [&](const auto& result) {
+      // A volume may be deleted during the check.
+      if (status && !result && result.error().code != ErrorCode::not_found) {
+        status = std::unexpected(result.error());
+      }
+    };
+    const auto run_check = [&](Task<Result<void>> check,
+                               Semaphore::Permit /*permit*/) -> Task<void> {
+      record_result(co_await check);
+    };
+    Semaphore permits(concurrency_);
+    TaskScope checks;
+    for (const VolumeRecord& volume : listing.volumes) {
+      const uint64_t extent_count =
+          divide_rounding_up(volume.size_bytes, extent_blocks_ * kBlockSize);
+      constexpr uint32_t kCount = LookupExtentsRequest::kMaximumCount;
+      for (uint32_t first = 0; status && first < extent_count; first += kCount) {
+        const auto entries =
+            co_await lookup_entries({{volume.id, first}, kCount, listing.revision});
+        record_result(entries);
+        if (!entries) break;
+        for (uint32_t index = first; const ObservedEntry& observed : *entries) {
+          Semaphore::Permit permit = co_await permits.acquire();
+          checks.spawn(run_check(check_extent(volume, index++, observed), std::move(permit)));
+        }
+      }
+    }
+    co_await checks.join();
+    co_return status;
+  }
+
+  Task<Result<void>> check_extent(const VolumeRecord& volume, uint32_t index,
+                                  ObservedEntry observed) {
+    const ExtentId extent{volume.id, index};
+    for (size_t attempt = 0; attempt < kMaximumAttempts; ++attempt) {
+      const std::optional<Revision> newer = co_await check_at_epoch(volume, extent, observed);
+      if (!newer) co_return {};
+      observed = EVAC_CO_TRY(co_await lookup_entries({extent, 1, *newer})).at(0);
+    }
+    co_return make_error(ErrorCode::retry, "extent={} changed {} times during its check", extent,
+                         kMaximumAttempts);
+  }
+
+  Task<TableSet> collect_tables(ReplicaRound& round, DiskList disks) const {
+    TableSet tables;
+    tables.request_tables(round, disks, {.block_count = extent_blocks_});
+    // Waits for all, even after a redirect, because the callbacks refer to `tables`.
+    while (!round.get_pending_disks().empty()) co_await round.wait_for_progress();
+    co_return tables;
+  }
+
+  /// Returns the version of a block that must have three copies: the second highest one, since a
+  /// version on one replica alone was never acknowledged.
+  static Version get_expected_version(const TableSet& tables, uint32_t index) {
+    std::vector<Version> versions;
+    for (const auto& [disk, table] : tables.get_tables()) {
+      versions.push_back(table.get_block(index).version);
+    }
+    std::ranges::sort(versions, std::greater());
+    return versions[std::min(kMajority, versions.size()) - 1];
+  }
+
+  /// Returns the blocks with fewer than three replicas at the version that `before` requires.
+  static std::vector<uint32_t> find_incomplete_blocks(const TableSet& before,
+                                                      const TableSet& after) {
+    std::vector<uint32_t> indices = before.get_written_indices();
+    std::erase_if(indices, [&](uint32_t index) {
+      return count_copies(after, {}, index, get_expected_version(before, index)) >=
+             std::min(kReplicaCount, after.get_tables().size());
+    });
+    return indices;
+  }
+
+  static size_t count_copies(const TableSet& tables, const Damage& damage, uint32_t index,
+                             Version version) {
+    return std::ranges::count_if(tables.get_tables(), [&](const auto& element) {
+      const auto damaged = damage.find(element.first);
+      return element.second.get_block(index).version >= version &&
+             (damaged == damage.end() || !std::ranges::binary_search(damaged->second, index));
+    });
+  }
+
+  /// Adds the extent to the report, or returns the revision of a newer entry to retry with.
+  Task<std::optional<Revision>> check_at_epoch(const VolumeRecord& volume, ExtentId extent,
+                                               const ObservedEntry& observed) {
+    Damage damage;
+    ReplicaRound round(directory_, extent, observed);
+    const TableSet before = co_await collect_tables(round, observed.entry.get_members());
+    DiskList disks;
+    for (const auto& [disk, table] : before.get_tables()) {
+      disks.push_back(disk);
+      if (table.response.summary.data_block_count == 0) continue;
+      round.send(disk, CheckExtentRequest{},
+                 [&damage, disk](CheckExtentRequest::Response& response) {
+                   std::ranges::sort(damage[disk] = std::move(response.corrupt_indices));
+                 });
+    }
+    co_await round.wait_for_responses();
+
+    TableSet after = before;
+    size_t completed_count = 0;
+    if (!round.get_redirect() && !find_incomplete_blocks(before, after).empty()) {
+      co_await sleep_for(kSettleTime);
+      after = co_await collect_tables(round, disks);
+      completed_count = find_incomplete_blocks(before, after).size();
+    }
+    if (completed_count > 0) {
+      for (const DiskId disk : observed.entry.get_write_set()) {
+        round.send(disk, SynchronizeRequest{.priority = IoPriority::repair}, [](const auto&) {});
+      }
+      co_await round.wait_for_responses();
+      after = co_await collect_tables(round, disks);
+    }
+    if (round.get_redirect()) co_return round.get_redirect()->map_revision;
+
+    report_.blocks_completed += completed_count;
+    report_extent(volume, extent, round, before, after, damage);
+    co_return std::nullopt;
+  }
+
+  void report_extent(const VolumeRecord& volume, ExtentId extent, const ReplicaRound& round,
+                     const TableSet& before, const TableSet& after, const Damage& damage) {
+    const uint64_t first_block = uint64_t{extent.index} * extent_blocks_;
+    for (const ReplicaRound::Failure& failure : round.get_failures()) {
+      add_error(fmt::format("volume '{}' extent={}: the copy on {} cannot be read: {}", volume.name,
+                            extent.index, failure.disk, failure.error.message));
+    }
+    for (const auto& [disk, indices] : damage) {
+      for (const uint32_t index : indices) {
+        add_error(fmt::format("volume '{}' block={}: the copy on {} is corrupt", volume.name,
+                              first_block + index, disk));
+      }
+    }
+    size_t min_copies = after.get_tables().size();
+    for (const uint32_t index : before.get_written_indices()) {
+      ++report_.blocks_checked;
+      const Version version = get_expected_version(before, index);
+      const size_t copy_count = count_copies(after, damage, index, version);
+      min_copies = std::min(min_copies, copy_count);
+      if (round.get_failures().empty() && count_copies(after, {}, index, version) < kReplicaCount) {
+        add_error(fmt::format("volume '{}' block={}: version={} has only {} copies", volume.name,
+                              first_block + index, version, copy_count));
+      }
+    }
+    report_.min_copies = std::min<uint32_t>(report_.min_copies, min_copies);
+    for (const DiskId disk : round.get_entry().get_members()) recorded_.emplace(disk, extent);
+  }
+
+  /// Reports data that stays on a disk although the map does not name the disk for it.
+  Task<Result<void>> find_leaked_extents(const DiskRecord& disk) {
+    if (!disk.is_online()) co_return {};
+    RpcClient& connection = connections_.get_client(disk.address);
+    auto stored = co_await connection.call(ListExtentsRequest{disk.id});
+    if (!stored) co_return {};  // Reported for each extent that the disk should hold.
+    std::erase_if(stored->extents,
+                  [&](ExtentId extent) { return recorded_.contains({disk.id, extent}); });
+    std::set<ExtentId> unrecorded_extents;
+    for (const ExtentId extent : stored->extents) {
+      if (!EVAC_CO_TRY(co_await is_recorded(disk.id, extent))) unrecorded_extents.insert(extent);
+    }
+    if (unrecorded_extents.empty()) co_return {};
+    co_await sleep_for(kSettleTime);
+    stored = co_await connection.call(ListExtentsRequest{disk.id});
+    for (const ExtentId extent : stored ? stored->extents : std::vector<ExtentId>()) {
+      if (unrecorded_extents.contains(extent) &&
+          !EVAC_CO_TRY(co_await is_recorded(disk.id, extent))) {
+        add_error(
+            fmt::format("{} holds extent={}, which the map does not record", disk.id, extent));
+      }
+    }
+    co_return {};
+  }
+
+  Task<Result<bool>> is_recorded(DiskId disk, ExtentId extent) {
+    const auto entries = co_await lookup_entries({extent});
+    if (!entries && entries.error().code == ErrorCode::not_found) co_return false;
+    co_return EVAC_CO_TRY(entries).at(0).entry.has_member(disk);
+  }
+
+  ControllerClient& controllers_;
+  RpcClientPool& connections_;
+  DiskDirectory directory_;
+  uint32_t extent_blocks_ = 0;
+  size_t concurrency_ = 0;
+  size_t error_count_ = 0;
+  boost::unordered_flat_set<std::pair<DiskId, ExtentId>> recorded_;
+  ClusterCheckReport report_{.min_copies = kReplicaCount};
+};
+
+}  // namespace
+
+Task<Result<ClusterCheckReport>> check_cluster(ControllerClient& controllers,
+                                               RpcClientPool& connections) {
+  co_return co_await ClusterChecker(controllers, connections).run();
+}
+
+}  // namespace evac
