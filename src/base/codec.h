@@ -16,9 +16,12 @@
 #include "base/buffer.h"
 #include "base/result.h"
 
-/// The binary encoding of messages and map records; see docs/wire-format.md. An aggregate is
-/// encoded as its fields in declaration order, so changing a field list requires a new format
-/// version.
+/// The binary encoding of messages and records; see docs/wire-format.md.
+///
+/// An aggregate is encoded as its fields in declaration order. To extend one, declare
+/// `static constexpr size_t kPositionalFieldCount` as its present number of fields, and append the
+/// new ones. Those are tagged with their index, follow the whole value, and are omitted while they
+/// have their default value. They are never removed or reordered, and contain no Buffer.
 namespace evac {
 
 static_assert(std::endian::native == std::endian::little);
@@ -31,7 +34,27 @@ inline std::string_view to_text(std::span<const std::byte> bytes) {
   return {reinterpret_cast<const char*>(bytes.data()), bytes.size()};
 }
 
+/// As the last field of an extended aggregate, holds the tagged fields that this version does not
+/// know, so that they survive a rewrite.
+struct UnknownFields {
+  bool operator==(const UnknownFields&) const = default;
+
+  /// The index and the encoding of each field.
+  std::vector<std::pair<uint64_t, std::string>> fields;
+};
+
+template <typename T>
+std::string encode_value(const T& value);
+template <typename T>
+Result<T> decode_value(std::string_view body, Buffer payload = {});
+
 namespace internal {
+
+template <typename T>
+inline constexpr size_t kPositionalFieldCount = SIZE_MAX;
+template <typename T>
+  requires requires { T::kPositionalFieldCount; }
+inline constexpr size_t kPositionalFieldCount<T> = T::kPositionalFieldCount;
 
 template <typename T, template <typename...> typename Template>
 inline constexpr bool kIsInstance = false;
@@ -71,11 +94,39 @@ struct Encoder {
       if constexpr (!internal::FixedArray<T>) encode(value.size());
       for (const auto& element : value) encode(element);
     } else {
-      boost::pfr::for_each_field(value, [&](const auto& field) { this->encode(field); });
+      encode_aggregate(value);
     }
   }
 
+  template <typename T>
+  void encode_aggregate(const T& value) {
+    const uint64_t number = aggregate_count++;
+    boost::pfr::for_each_field(value, [&]<typename Field>(const Field& field, auto position) {
+      constexpr size_t kIndex = decltype(position)::value;
+      if constexpr (kIndex < internal::kPositionalFieldCount<T>) {
+        this->encode(field);
+      } else if constexpr (std::is_same_v<Field, UnknownFields>) {
+        for (const auto& [index, bytes] : field.fields) add_tagged_field(number, index, bytes);
+      } else {
+        static const std::string kDefaultBytes = encode_value(boost::pfr::get<kIndex>(T{}));
+        const std::string bytes = encode_value(field);
+        if (bytes != kDefaultBytes) add_tagged_field(number, kIndex, bytes);
+      }
+    });
+  }
+
+  void add_tagged_field(uint64_t aggregate_number, uint64_t index, const std::string& bytes) {
+    body.swap(tagged_fields);
+    encode(aggregate_number);
+    encode(index);
+    encode(bytes);
+    body.swap(tagged_fields);
+  }
+
+  /// The positional fields, which alone are the encoding of format 1.
   std::string body;
+  std::string tagged_fields;
+  uint64_t aggregate_count = 0;
   /// The contents of Buffer fields, which are referenced instead of copied.
   std::vector<Buffer> payload;
 };
@@ -122,7 +173,36 @@ class Decoder {
     } else if constexpr (internal::FixedArray<T>) {
       for (auto& element : value) decode(element);
     } else {
-      boost::pfr::for_each_field(value, [&](auto& field) { this->decode(field); });
+      boost::pfr::for_each_field(value, [&](auto& field, auto position) {
+        if constexpr (decltype(position)::value < internal::kPositionalFieldCount<T>) {
+          this->decode(field);
+        }
+      });
+    }
+  }
+
+  /// Completes `value`, which `decode` has just read, by visiting its aggregates again.
+  template <typename T>
+  void decode_tagged_fields(T& value) {
+    if (body_.empty()) return;
+    if constexpr (internal::kIsInstance<T, std::optional>) {
+      if (value) decode_tagged_fields(*value);
+    } else if constexpr (internal::kIsInstance<T, std::vector> || internal::FixedArray<T>) {
+      if constexpr (std::is_class_v<typename T::value_type>) {
+        for (auto& element : value) decode_tagged_fields(element);
+      }
+    } else if constexpr (std::is_aggregate_v<T>) {
+      const uint64_t number = aggregate_count_++;
+      boost::pfr::for_each_field(value, [&](auto& field, auto position) {
+        if constexpr (decltype(position)::value < internal::kPositionalFieldCount<T>) {
+          this->decode_tagged_fields(field);
+        }
+      });
+      while (is_valid_ && !body_.empty() && Decoder(body_).read_varint() == number) {
+        read_varint();
+        const uint64_t index = read_varint();
+        assign_tagged_field(value, index, take_bytes(read_varint()));
+      }
     }
   }
 
@@ -134,6 +214,23 @@ class Decoder {
   }
 
  private:
+  template <typename T>
+  void assign_tagged_field(T& value, uint64_t index, std::string_view bytes) {
+    is_valid_ &= index >= std::min(internal::kPositionalFieldCount<T>, boost::pfr::tuple_size_v<T>);
+    if constexpr (internal::kPositionalFieldCount<T> != SIZE_MAX) {
+      boost::pfr::for_each_field(value, [&]<typename Field>(Field& field, auto position) {
+        if constexpr (std::is_same_v<Field, UnknownFields>) {
+          if (index >= position) field.fields.emplace_back(index, bytes);
+        } else if constexpr (decltype(position)::value >= internal::kPositionalFieldCount<T>) {
+          if (index != position) return;
+          Result<Field> decoded = decode_value<Field>(bytes);
+          is_valid_ &= decoded.has_value();
+          if (decoded) field = *std::move(decoded);
+        }
+      });
+    }
+  }
+
   uint64_t read_varint() {
     uint64_t number = 0;
     for (unsigned shift = 0; shift < 64 && !body_.empty(); shift += 7) {
@@ -164,6 +261,7 @@ class Decoder {
 
   std::string_view body_;
   Buffer payload_;
+  uint64_t aggregate_count_ = 0;
   bool is_valid_ = true;
 };
 
@@ -173,13 +271,14 @@ std::string encode_value(const T& value) {
   Encoder encoder;
   encoder.encode(value);
   EVAC_CHECK(encoder.payload.empty());
-  return std::move(encoder.body);
+  return std::move(encoder.body) + encoder.tagged_fields;
 }
 
 template <typename T>
-Result<T> decode_value(std::string_view body, Buffer payload = {}) {
+Result<T> decode_value(std::string_view body, Buffer payload) {
   Decoder decoder(body, std::move(payload));
   T value = decoder.read<T>();
+  decoder.decode_tagged_fields(value);
   if (!decoder.is_complete()) {
     return make_error(ErrorCode::corrupt, "malformed encoding: body_size={}", body.size());
   }

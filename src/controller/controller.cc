@@ -20,7 +20,9 @@ Task<void> ensure_cluster(MapCache& cache, const ControllerOptions& options) {
     Transaction transaction;
     add_guarded_change(
         transaction, cache.get_state(),
-        encode_record(kClusterKey, ClusterRecord{get_random().draw_uuid(), options.extent_blocks}));
+        encode_record(kClusterKey, ClusterRecord{.id = get_random().draw_uuid(),
+                                                 .extent_blocks = options.extent_blocks,
+                                                 .format_version = kMapFormatVersion}));
     transaction.changes.push_back(encode_record(kSettingsKey, options.initial_settings));
     if (!co_await cache.commit(std::move(transaction))) co_await sleep_for(kRetryDelay);
   }

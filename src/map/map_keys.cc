@@ -7,6 +7,9 @@
 namespace evac {
 namespace {
 
+/// The format version and the size of the positional fields.
+constexpr size_t kTaggedHeaderSize = 1 + sizeof(uint32_t);
+
 constexpr size_t kNumberDigits = 8;
 
 Result<uint32_t> parse_number(std::string_view key, size_t offset) {
@@ -42,6 +45,32 @@ Result<ExtentId> parse_page_key(std::string_view key) {
 
 Result<VolumeId> parse_volume_key(std::string_view key) {
   return VolumeId{EVAC_TRY(parse_number(key, kVolumePrefix.size()))};
+}
+
+std::string format_record(const Encoder& record) {
+  if (record.tagged_fields.empty()) return static_cast<char>(kFirstMapFormatVersion) + record.body;
+  const auto positional_size =
+      std::bit_cast<std::array<char, 4>>(static_cast<uint32_t>(record.body.size()));
+  return static_cast<char>(kMapFormatVersion) +
+         std::string(positional_size.begin(), positional_size.end()) + record.body +
+         record.tagged_fields;
+}
+
+Result<std::string_view> parse_record(std::string_view value) {
+  if (value.starts_with(kFirstMapFormatVersion)) return value.substr(1);
+  if (value.starts_with(kMapFormatVersion) && value.size() >= kTaggedHeaderSize) {
+    return value.substr(kTaggedHeaderSize);
+  }
+  return make_error(ErrorCode::corrupt, "unsupported map format: version={}, expected at most {}",
+                    value.empty() ? 0 : static_cast<uint8_t>(value.front()), kMapFormatVersion);
+}
+
+void remove_tagged_fields(std::string& value) {
+  if (!value.starts_with(kMapFormatVersion) || value.size() < kTaggedHeaderSize) return;
+  uint32_t positional_size = 0;
+  std::memcpy(&positional_size, &value[1], sizeof positional_size);
+  value =
+      static_cast<char>(kFirstMapFormatVersion) + value.substr(kTaggedHeaderSize, positional_size);
 }
 
 KeyValue encode_event(std::string kind, DiskId disk, std::string message) {

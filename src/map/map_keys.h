@@ -11,8 +11,6 @@
 /// The layout of the map in the MapStore; see docs/map-format.md.
 namespace evac {
 
-inline constexpr uint8_t kMapFormatVersion = 1;
-
 /// Entries per key. More would save etcd's per-key overhead, but make every change larger.
 inline constexpr uint32_t kEntriesPerPage = 16;
 using ExtentPage = std::vector<ExtentEntry>;
@@ -45,18 +43,24 @@ std::string make_totals_key(size_t lane);
 Result<ExtentId> parse_page_key(std::string_view key);
 Result<VolumeId> parse_volume_key(std::string_view key);
 
+/// Returns the stored form of a record, in the lowest format that can express it.
+std::string format_record(const Encoder& record);
+/// Returns the encoding of the record in a stored `value`.
+Result<std::string_view> parse_record(std::string_view value);
+/// Converts a stored `value` to format 1.
+void remove_tagged_fields(std::string& value);
+
+/// Tagged fields are committed only if MapState::is_upgraded.
 template <typename Record>
 KeyValue encode_record(std::string_view key, const Record& record) {
-  return {std::string(key), static_cast<char>(kMapFormatVersion) + encode_value(record)};
+  Encoder encoder;
+  encoder.encode(record);
+  return {std::string(key), format_record(encoder)};
 }
 
 template <typename Record>
 Result<Record> decode_record(std::string_view value) {
-  if (value.empty() || value.front() != kMapFormatVersion) {
-    return make_error(ErrorCode::corrupt, "unsupported map format: version={}, expected {}",
-                      value.empty() ? 0 : static_cast<uint8_t>(value.front()), kMapFormatVersion);
-  }
-  return decode_value<Record>(value.substr(1));
+  return decode_value<Record>(EVAC_TRY(parse_record(value)));
 }
 
 /// Returns the change that records an event at the present time.

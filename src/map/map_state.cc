@@ -45,7 +45,12 @@ Result<void> MapState::apply(const KeyValue& change, Revision revision) {
 
 Result<void> MapState::apply_record(const KeyValue& change) {
   if (change.key == kLeaderKey) return assign_record<LeaderRecord>(change, leader_);
-  if (change.key == kClusterKey) return assign_record<ClusterRecord>(change, cluster_);
+  if (change.key == kClusterKey) {
+    EVAC_TRY(assign_record<ClusterRecord>(change, cluster_));
+    if (!cluster_ || cluster_->required_features == 0) return {};
+    return make_error(ErrorCode::corrupt, "unknown required_features={:#x}; upgrade this program",
+                      cluster_->required_features);
+  }
   if (change.key == kDeletedVolumesKey) {
     return assign_record<std::vector<Uuid>>(change, deleted_creations_);
   }

@@ -49,6 +49,8 @@ class MapState {
   Transaction::Condition make_condition(std::string_view key) const;
 
   const std::optional<ClusterRecord>& get_cluster() const { return cluster_; }
+  /// False while a process of format 1 may be running, and tagged fields are thus not stored.
+  bool is_upgraded() const { return cluster_ && cluster_->is_upgraded(); }
   const Settings& get_settings() const { return settings_; }
   const std::optional<LeaderRecord>& get_leader() const { return leader_; }
   const std::vector<Uuid>& get_deleted_creations() const { return deleted_creations_; }

@@ -3,6 +3,7 @@
 #include <optional>
 #include <string>
 
+#include "base/codec.h"
 #include "base/ids.h"
 #include "base/time.h"
 #include "map/health_history.h"
@@ -10,8 +11,16 @@
 /// The records of the map other than extent entries; see docs/map-format.md.
 namespace evac {
 
+inline constexpr uint8_t kMapFormatVersion = 2;
+/// The version without tagged fields.
+inline constexpr uint8_t kFirstMapFormatVersion = 1;
+
 struct ClusterRecord {
+  static constexpr size_t kPositionalFieldCount = 4;
+
   uint64_t get_extent_size() const { return uint64_t{extent_blocks} * kBlockSize; }
+  /// True if the features of format 2 may be used.
+  bool is_upgraded() const { return format_version > kFirstMapFormatVersion; }
 
   Uuid id;
   uint32_t extent_blocks = 0;
@@ -21,10 +30,17 @@ struct ClusterRecord {
   /// The map was restored and has not been reconciled with the disks, so nothing is served or
   /// freed.
   bool is_recovering = false;
+  /// Raised once every process knows the newer format.
+  uint8_t format_version = kFirstMapFormatVersion;
+  /// A controller that does not know one of these bits must not use the map. None is defined.
+  uint64_t required_features = 0;
+  UnknownFields unknown_fields;
 };
 
 /// Cluster-wide settings that an operator can change at any time.
 struct Settings {
+  static constexpr size_t kPositionalFieldCount = 5;
+
   bool is_evacuation_paused = false;
   bool is_rebalancing_enabled = true;
   /// Planned moves slow down to keep client p99 within this multiple of its value without them.
@@ -33,6 +49,7 @@ struct Settings {
   Duration grace_period = 10min;
   /// Time in which the scrubber reads every block once.
   Duration scrub_period = 14 * 24h;
+  UnknownFields unknown_fields;
 };
 
 enum class DiskPresence : uint8_t {
@@ -48,6 +65,8 @@ enum class DiskPresence : uint8_t {
 enum class DrainCause : uint8_t { none = 0, operator_order = 1, risk_score = 2 };
 
 struct DiskRecord {
+  static constexpr size_t kPositionalFieldCount = 18;
+
   bool is_flagged() const { return drain_cause != DrainCause::none; }
   bool is_online() const { return presence == DiskPresence::online; }
   bool is_lost() const { return presence >= DiskPresence::failed; }
@@ -74,11 +93,14 @@ struct DiskRecord {
   /// A score in 0..1 from the operator's own health model, and the one that `undrain` overruled.
   std::optional<double> external_risk;
   double acknowledged_external_risk = 0;
+  UnknownFields unknown_fields;
 };
 
 enum class VolumeState : uint8_t { creating = 0, ready = 1, deleting = 2 };
 
 struct VolumeRecord {
+  static constexpr size_t kPositionalFieldCount = 7;
+
   VolumeId id = VolumeId::none;
   std::string name;
   uint64_t size_bytes = 0;
@@ -88,6 +110,7 @@ struct VolumeRecord {
   Generation generation = Generation::none;
   /// Identifies the request that created the volume, so that a retry of it succeeds.
   Uuid creation_id;
+  UnknownFields unknown_fields;
 };
 
 /// Extents that cannot be moved or repaired.

@@ -111,7 +111,19 @@ struct UpdateSettingsRequest {
 
 enum class ClusterHealth : uint8_t { ok = 0, degraded = 1, critical = 2 };
 
+enum class CheckSeverity : uint8_t { info = 0, degraded = 1, critical = 2 };
+
+/// A condition that an operator should know about; see docs/monitoring.md.
+struct HealthCheck {
+  std::string code;
+  CheckSeverity severity = CheckSeverity::info;
+  std::string message;
+  std::string action;
+};
+
 struct ClusterStatus {
+  static constexpr size_t kPositionalFieldCount = 16;
+
   ClusterHealth health = ClusterHealth::ok;
   uint32_t min_copies = 0;
   uint64_t extent_count = 0;
@@ -132,6 +144,8 @@ struct ClusterStatus {
   std::string leader;
   Settings settings;
   Revision revision = Revision::none;
+  /// Most severe first.
+  std::vector<HealthCheck> checks;
 };
 
 struct GetStatusRequest {

@@ -9,6 +9,12 @@ constexpr Duration kReloadDelay = 100ms;
 constexpr Duration kConflictDeliveryTimeout = 20ms;
 constexpr size_t kMaximumConflicts = 32;
 
+bool is_upgrade(const KeyValue& change) {
+  if (change.key != kClusterKey) return false;
+  const Result<ClusterRecord> cluster = decode_record<ClusterRecord>(*change.value);
+  return cluster && cluster->is_upgraded();
+}
+
 }  // namespace
 
 void add_guarded_change(Transaction& transaction, const MapState& state, KeyValue change) {
@@ -89,6 +95,11 @@ Task<Result<void>> MapCache::verify_no_rollback(Revision seen_revision, std::str
 }
 
 Task<Result<Revision>> MapCache::commit(Transaction transaction) {
+  if (state_.get_cluster() && !state_.is_upgraded()) {
+    for (KeyValue& change : transaction.changes) {
+      if (change.value && !is_upgrade(change)) remove_tagged_fields(*change.value);
+    }
+  }
   const std::vector<Transaction::Condition> conditions = transaction.conditions;
   const auto is_conflict_visible = [&] {
     return std::ranges::any_of(conditions, [&](const Transaction::Condition& condition) {

@@ -3,6 +3,7 @@
 #include <bitset>
 
 #include "controller/moves/extent_condition.h"
+#include "controller/services/health_checks.h"
 
 namespace evac {
 namespace {
@@ -98,9 +99,9 @@ Task<ClusterStatus> compute_status(const ControllerState& controller) {
       controller.latency.merge_reports(get_now() - kLatencyWindow);
   status.read_p99 = latencies.reads.get_quantile(0.99);
   status.write_p99 = latencies.writes.get_quantile(0.99);
-  if (status.min_copies < kReplicaCount || status.extents_blocked > 0) {
-    status.health =
-        status.min_copies < kMajority ? ClusterHealth::critical : ClusterHealth::degraded;
+  status.checks = run_health_checks(controller, status);
+  if (!status.checks.empty()) {
+    status.health = ClusterHealth{std::to_underlying(status.checks.front().severity)};
   }
   co_return status;
 }

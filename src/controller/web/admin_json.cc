@@ -21,6 +21,12 @@ std::string_view get_health_name(ClusterHealth health) {
   return health == ClusterHealth::degraded ? "degraded" : "critical";
 }
 
+std::string_view get_severity_name(CheckSeverity severity) {
+  return severity == CheckSeverity::info
+             ? "info"
+             : get_health_name(ClusterHealth{std::to_underlying(severity)});
+}
+
 Json convert_to_json(const DiskSummary& disk) {
   const DiskRecord& record = disk.record;
   return {{"id", fmt::format("{}", record.id)},
@@ -47,7 +53,15 @@ Json convert_to_json(const DiskSummary& disk) {
 }
 
 Json convert_to_json(const ClusterStatus& status) {
+  Json checks = Json::array();
+  for (const HealthCheck& check : status.checks) {
+    checks.push_back({{"code", check.code},
+                      {"severity", get_severity_name(check.severity)},
+                      {"message", check.message},
+                      {"action", check.action}});
+  }
   return {{"health", get_health_name(status.health)},
+          {"checks", checks},
           {"min_copies", status.min_copies},
           {"extents_at_risk", status.extents_at_risk},
           {"extents_blocked", status.extents_blocked},

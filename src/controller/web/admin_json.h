@@ -15,6 +15,7 @@ std::string format_json(const Json& document, int indentation = -1);
 
 std::string_view get_state_name(DiskState state);
 std::string_view get_health_name(ClusterHealth health);
+std::string_view get_severity_name(CheckSeverity severity);
 
 Json convert_to_json(const DiskSummary& disk);
 Json convert_to_json(const ClusterStatus& status);

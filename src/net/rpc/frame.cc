@@ -37,9 +37,9 @@ Result<void> validate_header(const FrameHeader& header) {
     return make_error(ErrorCode::invalid_argument, "malformed frame: magic={:#x}, expected {:#x}",
                       header.magic, kMagic);
   }
-  if (header.version != kWireFormatVersion) {
+  if (header.version < kFirstWireFormatVersion || header.version > kWireFormatVersion) {
     return make_error(ErrorCode::invalid_argument,
-                      "unsupported wire format: version={}, expected {}", header.version,
+                      "unsupported wire format: version={}, expected at most {}", header.version,
                       kWireFormatVersion);
   }
   if (header.header_checksum != compute_header_checksum(header)) {
@@ -54,7 +54,10 @@ Task<Result<Frame>> read_frame(StreamReader& reader, PayloadAllocator allocate_p
   FrameHeader header{};
   EVAC_CO_TRY(co_await reader.read_exact(std::as_writable_bytes(std::span(&header, 1))));
   EVAC_CO_TRY(validate_header(header));
-  Frame frame{header.kind, header.method, header.call_id};
+  Frame frame{.kind = header.kind,
+              .method = header.method,
+              .call_id = header.call_id,
+              .version = header.version};
   // The body grows as it arrives, so a header alone cannot commit the maximum size.
   while (frame.body.size() < header.body_size) {
     const size_t offset = frame.body.size();
@@ -76,13 +79,14 @@ Task<Result<Frame>> read_frame(StreamReader& reader, PayloadAllocator allocate_p
 Result<void> check_message_size(const Encoder& message) {
   size_t payload_size = 0;
   for (const Buffer& buffer : message.payload) payload_size += buffer.size();
-  return check_frame_size(message.body.size(), payload_size);
+  return check_frame_size(message.body.size() + message.tagged_fields.size(), payload_size);
 }
 
 void write_frame(StreamWriter& writer, FrameKind kind, uint16_t method, uint64_t call_id,
-                 Encoder message) {
+                 Encoder message, uint8_t version) {
+  if (version > kFirstWireFormatVersion) message.body += message.tagged_fields;
   FrameHeader header{.magic = kMagic,
-                     .version = kWireFormatVersion,
+                     .version = version,
                      .kind = kind,
                      .method = method,
                      .call_id = call_id,

@@ -9,7 +9,9 @@
 
 namespace evac {
 
-inline constexpr uint8_t kWireFormatVersion = 1;
+inline constexpr uint8_t kWireFormatVersion = 2;
+/// The version without tagged fields.
+inline constexpr uint8_t kFirstWireFormatVersion = 1;
 inline constexpr size_t kMaximumBodySize = 64 * kMiB;
 inline constexpr size_t kMaximumPayloadSize = 16 * kMiB;
 /// A request with this method asks the server's thread to busy-poll, and gets no response.
@@ -37,6 +39,15 @@ struct Frame {
   std::string body;
   /// Block data, page-aligned by default. The blocks' own checksums cover it; the frame's does not.
   Buffer payload;
+  uint8_t version = kWireFormatVersion;
+};
+
+/// The body of a server's first keepalive, which is empty if the server knows only format 1.
+struct Greeting {
+  /// The highest version that the server knows.
+  uint8_t version = kFirstWireFormatVersion;
+  /// A client that does not know one of these bits must not use the server. None is defined.
+  uint64_t required_features = 0;
 };
 
 /// Returns `size` bytes of memory for the payload of a frame with `call_id`.
@@ -48,8 +59,9 @@ Task<Result<Frame>> read_frame(StreamReader& reader, PayloadAllocator allocate_p
 /// Fails with ErrorCode::invalid_argument if the receiver would refuse `message` for its size.
 Result<void> check_message_size(const Encoder& message);
 
+/// Format 1 omits the tagged fields of `message`.
 void write_frame(StreamWriter& writer, FrameKind kind, uint16_t method, uint64_t call_id,
-                 Encoder message);
+                 Encoder message, uint8_t version = kWireFormatVersion);
 
 template <typename T>
 Encoder encode_message(const T& message) {

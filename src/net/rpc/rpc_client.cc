@@ -58,7 +58,7 @@ void RpcClient::request_reconnect() {
 
 void RpcClient::send_request(PendingCall& call) {
   write_frame(*writer_, FrameKind::request, call.method, call.call_id,
-              *std::exchange(call.unsent_request, std::nullopt));
+              *std::exchange(call.unsent_request, std::nullopt), version_);
   is_answer_due_ = true;
   request_sent_.notify_all();
   if (call.call_id % kCallsPerHint == 0) send_hint_if_due();
@@ -71,7 +71,7 @@ void RpcClient::bind_cluster(Uuid cluster_id) {
 
 void RpcClient::send_notification(uint16_t method, Encoder message) {
   // An older server answers with an error, which matches no call.
-  write_frame(*writer_, FrameKind::request, method, UINT64_MAX, std::move(message));
+  write_frame(*writer_, FrameKind::request, method, UINT64_MAX, std::move(message), version_);
 }
 
 void RpcClient::send_hint_if_due() {
@@ -111,24 +111,36 @@ Task<Error> RpcClient::exchange_until_failure(Stream& stream) {
   StreamReader reader(stream);
   StreamWriter writer(stream);
   reader_ = &reader;
-  writer_ = &writer;
   const ScopeExit disconnect([&] {
     reader_ = nullptr;
     writer_ = nullptr;
     receiving_call_id_ = 0;
   });
   is_answer_due_ = true;  // The server greets with a keepalive.
-  if (cluster_id_) bind_cluster(*cluster_id_);
-  for (PendingCall& call : pending_calls_) send_request(call);
 
   std::vector<Task<Error>> tasks;
-  tasks.push_back(receive_frames(reader));
+  tasks.push_back(receive_frames(reader, writer));
   tasks.push_back(writer.run());
   tasks.push_back(detect_silence(reader));
   co_return co_await wait_for_first(std::move(tasks));
 }
 
-Task<Error> RpcClient::receive_frames(StreamReader& reader) {
+Result<void> RpcClient::start_sending(const Frame& first_frame, StreamWriter& writer) {
+  Greeting greeting;
+  if (!first_frame.body.empty()) greeting = EVAC_TRY(decode_value<Greeting>(first_frame.body));
+  if (greeting.required_features != 0) {
+    return make_error(ErrorCode::permission_denied,
+                      "the server has unknown required_features={:#x}; upgrade this program",
+                      greeting.required_features);
+  }
+  version_ = std::min(greeting.version, kWireFormatVersion);
+  writer_ = &writer;
+  if (cluster_id_) bind_cluster(*cluster_id_);
+  for (PendingCall& call : pending_calls_) send_request(call);
+  return {};
+}
+
+Task<Error> RpcClient::receive_frames(StreamReader& reader, StreamWriter& writer) {
   while (true) {
     Result<Frame> frame = co_await read_frame(
         reader, [this](uint64_t call_id, size_t size) { return allocate_payload(call_id, size); });
@@ -143,6 +155,11 @@ Task<Error> RpcClient::receive_frames(StreamReader& reader) {
     record_answer();
     down_since_.reset();
     is_answer_due_ = false;
+    if (writer_ == nullptr && frame) {
+      if (const Result<void> started = start_sending(*frame, writer); !started) {
+        co_return started.error();
+      }
+    }
     const auto found = calls_by_id_.find(call_id);
     if (found == calls_by_id_.end() || !found->second->is_linked()) continue;
     PendingCall& call = *found->second;

@@ -42,6 +42,8 @@ class RpcClient {
   void bind_cluster(Uuid cluster_id);
 
   const std::string& get_address() const { return address_; }
+  /// The wire format of the latest connection; 0 before the first one.
+  uint8_t get_version() const { return version_; }
   /// True from a failure of the connection until the server answers again.
   bool is_down() const { return down_since_.has_value(); }
   /// True while an answer is overdue.
@@ -70,7 +72,8 @@ class RpcClient {
 
   Task<void> run_connection();
   Task<Error> exchange_until_failure(Stream& stream);
-  Task<Error> receive_frames(StreamReader& reader);
+  Task<Error> receive_frames(StreamReader& reader, StreamWriter& writer);
+  Result<void> start_sending(const Frame& first_frame, StreamWriter& writer);
   Task<Error> detect_silence(const StreamReader& reader);
   void record_lateness();
   void record_answer();
@@ -87,7 +90,9 @@ class RpcClient {
   std::optional<Uuid> cluster_id_;
   /// Set while a connection is established.
   StreamReader* reader_ = nullptr;
+  /// Set once the server has also sent its Greeting.
   StreamWriter* writer_ = nullptr;
+  uint8_t version_ = 0;
   /// The call into whose destination `reader_` is receiving, or 0.
   uint64_t receiving_call_id_ = 0;
   std::optional<TimePoint> down_since_;

@@ -26,14 +26,14 @@ struct RpcServer::Connection : RpcPeer {
 
   void send_frame(FrameKind kind, uint16_t method, uint64_t call_id, Encoder message) {
     if (!is_connected) return;
-    write_frame(writer, kind, method, call_id, std::move(message));
+    write_frame(writer, kind, method, call_id, std::move(message), version);
     ++sent_frame_count;
   }
 
   Task<void> send_output() { co_await writer.run(); }
 
   Task<void> send_keepalives() {
-    send_frame(FrameKind::keepalive, 0, 0, {});
+    send_frame(FrameKind::keepalive, 0, 0, encode_message(Greeting{kWireFormatVersion}));
     for (uint64_t received_bytes = 0;;) {
       // An idle connection costs no timer.
       if (active_requests == 0 && received_bytes == reader.get_received_bytes()) {
@@ -96,6 +96,7 @@ Task<void> RpcServer::serve_connection(std::shared_ptr<Connection> connection) {
       co_await connection->writer.wait_until_at_most(kMaximumBufferedBytes);
     }
     Result<Frame> frame = co_await read_frame(connection->reader);
+    if (frame) connection->version.store(frame->version, std::memory_order_relaxed);
     if (frame && frame->kind != FrameKind::request) {
       frame = make_error(ErrorCode::invalid_argument, "malformed frame: kind={} is not a request",
                          std::to_underlying(frame->kind));

@@ -15,6 +15,8 @@ namespace evac {
 /// reference to it.
 struct RpcPeer {
   std::atomic<bool> is_connected = true;
+  /// The wire format of the peer's requests, in which it is answered.
+  std::atomic<uint8_t> version = kFirstWireFormatVersion;
   /// Absent on a connection without TLS.
   std::optional<PeerIdentity> identity;
   /// Higher for a connection that any server of this process accepted later.

@@ -51,7 +51,12 @@ std::string format_status(const ClusterStatus& status, const std::vector<DiskSum
                                        format_size(status.blocks_moved_total * kBlockSize))});
   rows.push_back({"Client p99", describe_client_latency(status)});
   rows.push_back({"Leader", status.leader.empty() ? "none" : status.leader});
-  return format_table(rows);
+  std::string text = format_table(rows);
+  for (const HealthCheck& check : status.checks) {
+    text += fmt::format("\n{} ({}): {}\n  {}\n", check.code, get_severity_name(check.severity),
+                        check.message, check.action);
+  }
+  return text;
 }
 
 Task<Result<void>> check_controller(RpcClient& controller) {
