@@ -5,6 +5,7 @@
 #include "controller/services/client_service.h"
 #include "controller/services/connection_threads.h"
 #include "controller/services/recovery_service.h"
+#include "controller/services/registration_service.h"
 #include "controller/services/shard_service.h"
 #include "protocol/access.h"
 
@@ -38,6 +39,7 @@ class Controller {
         state_(network, store, revision_base,
                thread_options != nullptr ? create_threaded_shard_caller(network)
                                          : create_shard_caller(network)),
+        registration_service_(state_, *server_),
         shard_service_(state_, *server_),
         client_service_(state_, *server_),
         volume_service_(state_, *server_),
@@ -85,6 +87,7 @@ class Controller {
   ControllerState state_;
   CommitRateLimiter rate_limiter_;
   std::optional<RpcServer> server_{std::in_place};
+  RegistrationService registration_service_;
   ShardService shard_service_;
   ClientService client_service_;
   VolumeService volume_service_;

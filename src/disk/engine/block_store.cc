@@ -100,7 +100,7 @@ class DiskStore final : public BlockStore {
 Task<Result<std::unique_ptr<BlockStore>>> open_block_store(std::unique_ptr<Device> device,
                                                            StoreOptions options) {
   if (device->is_dead()) co_return make_error(ErrorCode::io_error, "the device is dead");
-  const store::Layout layout = EVAC_CO_TRY(co_await store::load_layout(*device, options));
+  const store::Layout layout(EVAC_CO_TRY(co_await store::load_superblock(*device, options)));
   store::RecoveredState state = EVAC_CO_TRY(co_await store::recover_state(*device, layout));
   co_return std::make_unique<store::DiskStore>(std::move(device), layout, std::move(state));
 }

@@ -1,0 +1,129 @@
+#include "controller/services/registration_service.h"
+
+namespace evac {
+namespace {
+
+/// A registration changes up to three keys for each disk, and one more.
+constexpr size_t kMaximumDisksPerShard = (Transaction::kMaximumSize - 1) / 3;
+
+/// Marks the disks as failed whose slots now hold another disk or none that is readable.
+void add_missing_disks(const RegisterDisksRequest& request, const std::vector<DiskId>& present,
+                       const MapState& state, Transaction& transaction) {
+  for (const DiskRecord* stored : state.list_server_disks(request.server)) {
+    if (stored->is_lost() || contains_disk(present, stored->id) ||
+        std::ranges::find(request.disks, stored->path, &DiskRegistration::path) ==
+            request.disks.end()) {
+      continue;
+    }
+    DiskRecord record = *stored;
+    record.presence = DiskPresence::failed;
+    add_guarded_change(transaction, state, encode_record(make_disk_key(record.id), record));
+  }
+}
+
+/// Returns the id of each disk of the request.
+Result<std::vector<DiskId>> add_registrations(const RegisterDisksRequest& request,
+                                              const MapState& state, Transaction& transaction) {
+  std::vector<DiskId> ids;
+  auto last_number = static_cast<uint32_t>(state.get_disks().size());
+  const bool accepts_used_disks =
+      state.get_cluster()->is_recovering && state.get_extent_count() == 0;
+  for (const DiskRegistration& disk : request.disks) {
+    const DiskRecord* stored = disk.uuid ? state.find_disk(*disk.uuid) : nullptr;
+    // A disk that has seen a map, but that this one does not know, missed a reconciliation. It may
+    // hold the only copy of some data, which serving it would free.
+    const bool is_foreign =
+        stored == nullptr && disk.map_revision != Revision::none && !accepts_used_disks;
+    if (!disk.uuid || is_foreign ||
+        (stored != nullptr && stored->presence == DiskPresence::removed)) {
+      ids.push_back(DiskId::none);
+      continue;
+    }
+    if (std::ranges::count(request.disks, disk.uuid, &DiskRegistration::uuid) > 1) {
+      return make_error(ErrorCode::invalid_argument,
+                        "path={} is a copy of another disk of server={}; remove one of them",
+                        disk.path, request.server);
+    }
+    DiskRecord record = stored != nullptr ? *stored : DiskRecord{DiskId{++last_number}, *disk.uuid};
+    if (stored == nullptr || !stored->is_online()) {
+      transaction.changes.push_back(
+          encode_event(stored == nullptr ? "added" : "online", record.id,
+                       fmt::format("registered by server={} path={}", request.server, disk.path)));
+    }
+    record.server = request.server;
+    record.rack = request.rack;
+    record.path = disk.path;
+    if (!disk.model.empty()) record.model = disk.model;
+    if (!disk.firmware.empty()) record.firmware = disk.firmware;
+    record.shard_index = request.shard_index;
+    record.address = request.address;
+    record.shard_instance = request.shard_instance;
+    record.capacity_bytes = disk.capacity_bytes;
+    record.presence = DiskPresence::online;
+    add_guarded_change(transaction, state, encode_record(make_disk_key(record.id), record));
+    ids.push_back(record.id);
+  }
+  // Conflicts with a reconciliation that has committed entries since `state`.
+  if (accepts_used_disks && last_number > state.get_disks().size()) {
+    transaction.conditions.push_back(state.make_condition(kSequenceKey));
+  }
+  return ids;
+}
+
+}  // namespace
+
+RegistrationService::RegistrationService(ControllerState& controller, RpcServer& server)
+    : controller_(controller) {
+  server.add_method(*this, &RegistrationService::get_cluster);
+  server.add_method(*this, &RegistrationService::register_disks);
+}
+
+Task<Result<GetClusterRequest::Response>> RegistrationService::get_cluster(
+    const GetClusterRequest& request) {
+  EVAC_CO_TRY(co_await controller_.cache.catch_up());
+  GetClusterRequest::Response response{*controller_.get_map().get_cluster()};
+  for (const DiskRecord* record : controller_.get_map().list_server_disks(request.server)) {
+    if (record->presence != DiskPresence::removed) response.disks.push_back(*record);
+  }
+  co_return response;
+}
+
+Task<Result<RegisterDisksRequest::Response>> RegistrationService::register_disks(
+    const RegisterDisksRequest& request, const RpcServer::Peer& peer) {
+  if (peer->identity && peer->identity->name != request.server) {
+    co_return make_error(ErrorCode::permission_denied,
+                         "server name={} does not match its certificate, which has name={}",
+                         request.server, peer->identity->name);
+  }
+  if (request.disks.size() > kMaximumDisksPerShard) {
+    co_return make_error(ErrorCode::invalid_argument,
+                         "a thread serves at most {} disks, not {}; configure more threads",
+                         kMaximumDisksPerShard, request.disks.size());
+  }
+  const Semaphore::Permit admission = EVAC_CO_TRY(co_await registrations_.admit_request());
+  Semaphore::Permit permit;
+  for (const DiskRegistration& disk : request.disks) {
+    if (disk.map_revision > controller_.get_map().get_revision()) {
+      EVAC_CO_TRY(co_await controller_.cache.verify_no_rollback(
+          disk.map_revision, fmt::format("server={} path={}", request.server, disk.path)));
+    }
+    if (!permit && disk.uuid && controller_.get_map().find_disk(*disk.uuid) == nullptr) {
+      permit = co_await id_allocation_.acquire();
+    }
+  }
+  RegisterDisksRequest::Response response;
+  response.start_revision = EVAC_CO_TRY(co_await controller_.update_map(
+      peer, [&](const MapState& state, Transaction& transaction) -> Result<void> {
+        if (request.cluster_id != state.get_cluster()->id) {
+          return make_error(ErrorCode::conflict, "the map no longer belongs to cluster={}",
+                            request.cluster_id);
+        }
+        response.disks = EVAC_TRY(add_registrations(request, state, transaction));
+        add_missing_disks(request, response.disks, state, transaction);
+        transaction.changes.push_back(encode_record(kSequenceKey, request.shard_instance));
+        return {};
+      }));
+  co_return response;
+}
+
+}  // namespace evac

@@ -1,0 +1,25 @@
+#pragma once
+
+#include "controller/controller_state.h"
+#include "runtime/semaphore.h"
+
+namespace evac {
+
+/// Records in the map which shard serves which disk.
+class RegistrationService {
+ public:
+  RegistrationService(ControllerState& controller, RpcServer& server);
+
+ private:
+  Task<Result<GetClusterRequest::Response>> get_cluster(const GetClusterRequest& request);
+  Task<Result<RegisterDisksRequest::Response>> register_disks(const RegisterDisksRequest& request,
+                                                              const RpcServer::Peer& peer);
+
+  ControllerState& controller_;
+  /// Concurrent registrations of new disks would all choose the same ids and conflict.
+  Semaphore id_allocation_{1};
+  /// The timeout is below the delay after which a request is also sent to another controller.
+  AdmissionQueue registrations_{4, 80ms};
+};
+
+}  // namespace evac
