@@ -93,6 +93,11 @@ struct DiskRecord {
   /// A score in 0..1 from the operator's own health model, and the one that `undrain` overruled.
   std::optional<double> external_risk;
   double acknowledged_external_risk = 0;
+  /// When the disk was flagged or failed. It outlasts removal, as evidence against the batch.
+  std::optional<WallTime> incident_time;
+  std::optional<WallTime> firmware_change_time;
+  /// The disk was drained and has received data since, for lack of another target.
+  bool is_refilled = false;
   UnknownFields unknown_fields;
 };
 
@@ -113,19 +118,34 @@ struct VolumeRecord {
   UnknownFields unknown_fields;
 };
 
+/// Disk capacity that blocked moves need in one rack.
+struct RackShortfall {
+  std::string rack;
+  uint64_t byte_count = 0;
+};
+
 /// Extents that cannot be moved or repaired.
 struct BlockedWork {
+  static constexpr size_t kPositionalFieldCount = 3;
+
   uint64_t extent_count = 0;
   /// The capacity whose addition would unblock them.
   uint64_t byte_count = 0;
   std::string reason;
+  std::vector<RackShortfall> rack_shortfalls;
+  /// Sorted. Their shards send heartbeats, but cannot take part in a copy.
+  std::vector<DiskId> unreachable_disks;
 };
 
 /// Rewritten by the elected controller several times a second.
 struct LeaderRecord {
+  static constexpr size_t kPositionalFieldCount = 3;
+
   std::string name;
   Uuid instance;
   BlockedWork blocked;
+  /// The rate at which the target disks of recent moves received data; 0 before the first move.
+  double measured_bytes_per_second = 0;
 };
 
 /// Committed together with the cutovers that it counts.

@@ -121,6 +121,26 @@ struct HealthCheck {
   std::string action;
 };
 
+/// The disks of one model and firmware.
+struct BatchStatus {
+  static constexpr size_t kPositionalFieldCount = 10;
+
+  std::string model;
+  std::string firmware;
+  /// Of the disks that are neither failed nor removed.
+  uint32_t disk_count = 0;
+  uint32_t flagged_count = 0;
+  uint64_t capacity_bytes = 0;
+  /// The most copies of one extent that the batch should hold.
+  uint32_t copy_limit = 0;
+  bool is_suspect = false;
+  /// The extents that the loss of the batch would leave with one copy, and with none.
+  uint64_t extents_with_two_copies = 0;
+  uint64_t extents_with_all_copies = 0;
+  /// The data in the latter, estimated from the mean size of the batch's extents.
+  uint64_t bytes_with_all_copies = 0;
+};
+
 struct ClusterStatus {
   static constexpr size_t kPositionalFieldCount = 16;
 
@@ -146,6 +166,9 @@ struct ClusterStatus {
   Revision revision = Revision::none;
   /// Most severe first.
   std::vector<HealthCheck> checks;
+  std::vector<BatchStatus> batches;
+  /// Where `blocked_bytes` is needed.
+  std::vector<RackShortfall> rack_shortfalls;
 };
 
 struct GetStatusRequest {
@@ -154,6 +177,8 @@ struct GetStatusRequest {
 };
 
 struct EvacuationPlan {
+  static constexpr size_t kPositionalFieldCount = 9;
+
   struct Target {
     DiskId disk = DiskId::none;
     uint64_t byte_count = 0;
@@ -168,12 +193,15 @@ struct EvacuationPlan {
   /// Extents with two or more copies on `disks`.
   uint64_t exposed_extent_count = 0;
   std::vector<Target> targets;
-  /// The time that the copies to `targets` take at the assumed rate.
+  /// The time that the copies to `targets` take at `bytes_per_second_per_disk`.
   Duration duration{};
   double bytes_per_second_per_disk = 0;
   /// Extents that would keep a flagged copy, and the capacity whose addition would unblock them.
   uint64_t blocked_extent_count = 0;
   uint64_t shortfall_bytes = 0;
+  std::vector<RackShortfall> rack_shortfalls;
+  /// False until the cluster has completed a move.
+  bool is_rate_measured = false;
 };
 
 /// Predicts the drain of the flagged disks together with `disks`.

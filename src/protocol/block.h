@@ -61,7 +61,15 @@ enum class IoPriority : uint8_t {
   evacuation = 3,
   rebalance = 4,
   scrub = 5,
+  /// Repair of an extent that has one copy, or no safe copy, left. It precedes every other copy and
+  /// may preempt clients. Wire format 1 does not have it.
+  critical = 6,
 };
+
+/// True if background work of priority `first` precedes that of priority `second`.
+constexpr bool is_more_urgent(IoPriority first, IoPriority second) {
+  return second != IoPriority::critical && (first == IoPriority::critical || first < second);
+}
 
 /// Selects the fill level up to which new blocks are admitted.
 enum class SpaceClass : uint8_t { planned_move = 0, client = 1, repair = 2 };
