@@ -106,15 +106,22 @@ enum class VolumeState : uint8_t { creating = 0, ready = 1, deleting = 2 };
 struct VolumeRecord {
   static constexpr size_t kPositionalFieldCount = 7;
 
+  bool has_owner() const { return !owner.empty(); }
+
   VolumeId id = VolumeId::none;
   std::string name;
   uint64_t size_bytes = 0;
   bool is_shared = false;
   VolumeState state = VolumeState::creating;
-  /// The latest writer of an ordinary volume.
+  /// Replicas refuse the writes of lower generations.
   Generation generation = Generation::none;
   /// Identifies the request that created the volume, so that a retry of it succeeds.
   Uuid creation_id;
+  /// The only client that may write an ordinary volume, as "certificate name@host" or, without
+  /// TLS, "host". Empty if there is none.
+  std::string owner;
+  /// Evicted and displaced owners, which cannot write until an operator unfences them.
+  std::vector<std::string> fenced_owners;
   UnknownFields unknown_fields;
 };
 
