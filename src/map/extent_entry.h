@@ -23,6 +23,8 @@ inline bool contains_disk(const auto& disks, DiskId disk) {
 
 /// The map entry of one extent; see docs/protocol.md.
 struct ExtentEntry {
+  static constexpr size_t kPositionalFieldCount = 5;
+
   bool is_moving() const { return next.has_value(); }
   /// The disks that must all hold a write before it is acknowledged.
   const ReplicaSet& get_write_set() const { return next ? *next : current; }
@@ -51,6 +53,9 @@ struct ExtentEntry {
   /// Healthy-looking disks that this transition avoids, because they refused a write of the extent.
   /// Only placement reads it.
   std::vector<DiskId> evicted;
+  /// A reconciliation could not prove that the members hold every acknowledged write. The extent is
+  /// not served, moved or freed, and only a further reconciliation changes the entry.
+  bool is_unconfirmed = false;
 };
 
 /// An entry and a map revision at which it was the latest one.

@@ -11,6 +11,7 @@ namespace {
 constexpr size_t kTaggedHeaderSize = 1 + sizeof(uint32_t);
 
 constexpr size_t kNumberDigits = 8;
+constexpr uint32_t kPurgeKeyCount = 256;
 
 Result<uint32_t> parse_number(std::string_view key, size_t offset) {
   const std::string_view digits = key.substr(std::min(offset, key.size()), kNumberDigits);
@@ -21,6 +22,11 @@ Result<uint32_t> parse_number(std::string_view key, size_t offset) {
 }
 
 }  // namespace
+
+bool is_copied_to_all_disks(std::string_view key) {
+  return key == kClusterKey || key == kSettingsKey || key == kVolumeCounterKey ||
+         key.starts_with(kPurgePrefix);
+}
 
 std::string make_disk_key(DiskId disk) {
   return fmt::format("{}{:08x}", kDiskPrefix, std::to_underlying(disk));
@@ -37,6 +43,10 @@ std::string make_page_key(ExtentId extent) {
 
 std::string make_totals_key(size_t lane) { return fmt::format("{}{}", kTotalsPrefix, lane); }
 
+std::string make_purge_key(VolumeId volume) {
+  return fmt::format("{}{:02x}", kPurgePrefix, std::to_underlying(volume) % kPurgeKeyCount);
+}
+
 Result<ExtentId> parse_page_key(std::string_view key) {
   const uint32_t volume = EVAC_TRY(parse_number(key, kPagePrefix.size()));
   const uint32_t page = EVAC_TRY(parse_number(key, kPagePrefix.size() + kNumberDigits + 1));
@@ -45,6 +55,10 @@ Result<ExtentId> parse_page_key(std::string_view key) {
 
 Result<VolumeId> parse_volume_key(std::string_view key) {
   return VolumeId{EVAC_TRY(parse_number(key, kVolumePrefix.size()))};
+}
+
+Result<DiskId> parse_disk_key(std::string_view key) {
+  return DiskId{EVAC_TRY(parse_number(key, kDiskPrefix.size()))};
 }
 
 std::string format_record(const Encoder& record) {

@@ -29,6 +29,16 @@ inline constexpr std::string_view kVolumePrefix = "volumes/";
 inline constexpr std::string_view kPagePrefix = "extents/";
 inline constexpr std::string_view kTotalsPrefix = "totals/";
 inline constexpr std::string_view kEventPrefix = "events/";
+/// Each key holds the id of a timeline, which starts at the key's revision.
+inline constexpr std::string_view kTimelinePrefix = "timelines/";
+/// Each key holds the creation id of a purged volume.
+inline constexpr std::string_view kPurgePrefix = "purges/";
+/// The parts of a backup, from `evac map restore` until `evac map reconcile`.
+inline constexpr std::string_view kBackupPrefix = "backup/";
+
+/// True if every disk stores a copy of `key`. Such a key is small, rarely changes and is never
+/// deleted.
+bool is_copied_to_all_disks(std::string_view key);
 
 /// Returns the first extent of the page that holds `extent`.
 constexpr ExtentId get_page_start(ExtentId extent) {
@@ -39,9 +49,12 @@ std::string make_disk_key(DiskId disk);
 std::string make_volume_key(VolumeId volume);
 std::string make_page_key(ExtentId extent);
 std::string make_totals_key(size_t lane);
+/// Volumes share a bounded number of these keys.
+std::string make_purge_key(VolumeId volume);
 /// Returns the first extent of a page.
 Result<ExtentId> parse_page_key(std::string_view key);
 Result<VolumeId> parse_volume_key(std::string_view key);
+Result<DiskId> parse_disk_key(std::string_view key);
 
 /// Returns the stored form of a record, in the lowest format that can express it.
 std::string format_record(const Encoder& record);

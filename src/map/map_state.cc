@@ -35,11 +35,20 @@ Result<void> MapState::apply(const KeyValue& change, Revision revision) {
   if (change.key.starts_with(kPagePrefix)) return apply_page(change, revision);
   EVAC_TRY(change.key.starts_with(kVolumePrefix) ? apply_volume(change, revision)
                                                  : apply_record(change));
-  if (change.value) {
-    key_revisions_[change.key] = revision;
-  } else {
+  if (!change.value) {
     key_revisions_.erase(change.key);
+    stored_values_.erase(change.key);
+    return {};
   }
+  key_revisions_[change.key] = revision;
+  if (change.key.starts_with(kTimelinePrefix)) {
+    timelines_[revision] = EVAC_TRY(decode_record<Uuid>(*change.value));
+  }
+  const bool is_copied = is_copied_to_all_disks(change.key);
+  if (is_copied || change.key.starts_with(kBackupPrefix))
+    stored_values_[change.key] = *change.value;
+  if (is_copied) changes_.copied_keys.insert(change.key);
+  changes_.affects_all_shards |= is_copied || change.key.starts_with(kVolumePrefix);
   return {};
 }
 
@@ -140,6 +149,8 @@ void MapState::index_entry(ExtentId extent, const ExtentEntry* before, const Ext
   } else if (before != nullptr) {
     moving_extents_.erase(extent);
   }
+  if (before != nullptr && before->is_unconfirmed) unconfirmed_extents_.erase(extent);
+  if (after != nullptr && after->is_unconfirmed) unconfirmed_extents_.insert(extent);
 }
 
 void MapState::log_change(DiskId disk, ExtentId extent, Revision revision) {
@@ -169,6 +180,23 @@ Transaction::Condition MapState::make_condition(std::string_view key) const {
   }
   const Revision* revision = find_value(key_revisions_, key);
   return {std::string(key), revision != nullptr ? *revision : Revision::none};
+}
+
+std::vector<std::string> MapState::list_keys() const {
+  std::vector<std::string> keys;
+  keys.reserve(pages_.size() + key_revisions_.size());
+  for (const auto& [start, page] : pages_) keys.push_back(make_page_key(start));
+  for (const auto& [key, revision] : key_revisions_) keys.push_back(key);
+  return keys;
+}
+
+const std::string* MapState::find_stored_value(std::string_view key) const {
+  return find_value(stored_values_, key);
+}
+
+Uuid MapState::find_timeline(Revision revision) const {
+  const auto successor = timelines_.upper_bound(revision);
+  return successor != timelines_.begin() ? std::prev(successor)->second : Uuid();
 }
 
 const DiskRecord* MapState::find_disk(DiskId id) const {

@@ -27,6 +27,8 @@ class MapState {
     ExtentSet pages;
     std::set<VolumeId> volumes;
     std::set<DiskId> disk_records;
+    /// The keys for which is_copied_to_all_disks holds.
+    std::set<std::string> copied_keys;
     /// Disks that are, or were, members of a changed extent.
     boost::unordered_flat_set<DiskId> disk_extents;
     bool affects_all_shards = false;
@@ -47,6 +49,11 @@ class MapState {
   Revision get_load_revision() const { return load_revision_; }
   /// Returns the condition that `key` has not changed since this state.
   Transaction::Condition make_condition(std::string_view key) const;
+  std::vector<std::string> list_keys() const;
+  /// Returns the stored value of a key that is copied to all disks or has kBackupPrefix.
+  const std::string* find_stored_value(std::string_view key) const;
+  /// Returns the timeline that `revision` belongs to, or the zero Uuid before the first one.
+  Uuid find_timeline(Revision revision) const;
 
   const std::optional<ClusterRecord>& get_cluster() const { return cluster_; }
   /// False while a process of format 1 may be running, and tagged fields are thus not stored.
@@ -90,6 +97,7 @@ class MapState {
   /// The entries of a volume have consecutive indices from 0.
   uint32_t get_extent_count(VolumeId volume) const;
   const ExtentSet& get_moving_extents() const { return moving_extents_; }
+  const ExtentSet& get_unconfirmed_extents() const { return unconfirmed_extents_; }
   const ExtentSet& get_disk_extents(DiskId disk) const;
   /// Adds the extents of `disk` that changed after `revision`; false if the log is too short.
   bool collect_changed_extents(DiskId disk, Revision revision, ExtentSet& extents) const;
@@ -124,6 +132,9 @@ class MapState {
   Changes changes_;
   /// For every key that is not a page.
   std::map<std::string, Revision, std::less<>> key_revisions_;
+  std::map<std::string, std::string, std::less<>> stored_values_;
+  /// By first revision.
+  std::map<Revision, Uuid> timelines_;
 
   std::optional<ClusterRecord> cluster_;
   Settings settings_;
@@ -145,6 +156,7 @@ class MapState {
   boost::unordered_flat_map<VolumeId, uint32_t> volume_extent_counts_;
   uint64_t extent_count_ = 0;
   ExtentSet moving_extents_;
+  ExtentSet unconfirmed_extents_;
   boost::unordered_flat_map<DiskId, DiskIndex> disk_indexes_;
 };
 

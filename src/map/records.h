@@ -24,16 +24,21 @@ struct ClusterRecord {
 
   Uuid id;
   uint32_t extent_blocks = 0;
-  /// Added to the store's revisions; above all revisions of the map that this one was restored
-  /// from.
+  /// Added to the store's revisions; above all revisions from before the latest reconciliation.
   Revision revision_base = Revision::none;
-  /// The map was restored and has not been reconciled with the disks, so nothing is served or
-  /// freed.
+  /// The map was lost or rolled back, so nothing is served or freed until it is reconciled.
   bool is_recovering = false;
   /// Raised once every process knows the newer format.
   uint8_t format_version = kFirstMapFormatVersion;
   /// A controller that does not know one of these bits must not use the map. None is defined.
   uint64_t required_features = 0;
+  /// Why `is_recovering` is set.
+  std::string recovery_cause;
+  /// A volume up to this id can be absent from the map without having been purged.
+  VolumeId last_recovered_volume = VolumeId::none;
+  /// The ids of the empty clusters that controllers formed after a loss of the map. A blank disk
+  /// can have been formatted with one.
+  std::vector<Uuid> interim_ids;
   UnknownFields unknown_fields;
 };
 

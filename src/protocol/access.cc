@@ -36,6 +36,7 @@ bool is_permitted(std::string_view role, Method method) {
       return is_storage;
     case Method::synchronize:
     case Method::list_extents:
+    case Method::read_inventory:
       return is_controller || is_operator;
     case Method::set_disk_risk:
       return is_operator || role == kScorerRole;

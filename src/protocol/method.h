@@ -18,6 +18,7 @@ enum class Method : uint16_t {
   inject_faults = 9,
   probe_shard = 10,
   offer_entry = 11,
+  read_inventory = 30,
 
   // Served by controllers, for storage shards.
   get_cluster = 100,
@@ -48,6 +49,7 @@ enum class Method : uint16_t {
   restore_map = 311,
   reconcile_map = 312,
   force_reconcile_map = 313,
+  rebuild_map = 330,
 };
 
 struct EmptyResponse {};

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "map/extent_entry.h"
-#include "map/records.h"
+#include "map/record_copies.h"
 #include "protocol/block.h"
 #include "protocol/method.h"
 #include "protocol/store_statistics.h"
@@ -24,7 +24,17 @@ struct GetClusterRequest {
   std::string server;
 };
 
+/// The cluster that the superblock of a refused disk names.
+struct ForeignDisk {
+  auto operator<=>(const ForeignDisk&) const = default;
+
+  Uuid cluster_id;
+  uint32_t extent_blocks = 0;
+};
+
 struct DiskRegistration {
+  static constexpr size_t kPositionalFieldCount = 6;
+
   std::string path;
   /// Absent if the disk at `path` cannot be opened.
   std::optional<Uuid> uuid;
@@ -33,6 +43,11 @@ struct DiskRegistration {
   uint64_t capacity_bytes = 0;
   /// The highest map revision stored on the disk.
   Revision map_revision = Revision::none;
+  /// The latest state of the map that the disk has acted on, and the id that it had there.
+  HistoryPosition position;
+  DiskId recorded_id = DiskId::none;
+  /// Set instead of `uuid` if the disk belongs to another cluster.
+  std::optional<ForeignDisk> foreign;
 };
 
 struct RegisterDisksRequest {
@@ -98,13 +113,50 @@ struct DiskInstruction {
   bool is_removed = false;
 };
 
+/// An extent that a disk stores although the shard's view does not assign it to that disk.
+struct UnassignedExtent {
+  ExtentId extent;
+  /// From the disk's records of the extent and its volume; zero where it has none.
+  Epoch epoch = Epoch::none;
+  Uuid creation_id;
+  bool has_data = false;
+};
+
+/// What a controller needs to recognize a lost or rolled-back map.
+struct HistoryReport {
+  static constexpr size_t kPositionalFieldCount = 5;
+
+  /// The shard's view.
+  HistoryPosition position;
+  uint32_t extent_blocks = 0;
+  std::vector<ForeignDisk> foreign_disks;
+  /// The answer includes each of them that the map proves to be moved or purged.
+  std::vector<UnassignedExtent> unassigned_extents;
+  /// The disks that do not store all their records of the map.
+  uint32_t undescribed_disk_count = 0;
+};
+
+/// The records that the disks of a shard store beside their extent entries.
+struct RecordUpdate {
+  static constexpr size_t kPositionalFieldCount = 3;
+
+  /// The timeline of the update's revision.
+  Uuid timeline;
+  uint32_t disk_group_count = 1;
+  /// The changed records, and those of the volumes of the update's extents.
+  std::vector<RecordCopy> records;
+};
+
 inline constexpr Duration kHeartbeatInterval = 200ms;
 
 /// A long poll that reports the shard's state, and returns when the shard's part of the map changes
 /// or after kHeartbeatInterval. Each shard keeps one open to every controller.
 struct HeartbeatRequest {
   static constexpr Method kMethod = Method::heartbeat;
+  static constexpr size_t kPositionalFieldCount = 6;
   struct Response {
+    static constexpr size_t kPositionalFieldCount = 8;
+
     Revision revision = Revision::none;
     /// `extents` lists every extent of the reported disks instead of the changed ones.
     bool is_snapshot = false;
@@ -116,6 +168,8 @@ struct HeartbeatRequest {
     std::optional<double> copy_bytes_per_second;
     /// The volumes of `extents`, for authorization.
     std::vector<VolumeName> volume_names;
+    /// Absent until the cluster is upgraded.
+    std::optional<RecordUpdate> copies;
   };
 
   Uuid cluster_id;
@@ -126,6 +180,7 @@ struct HeartbeatRequest {
   /// The shard needs at least this revision even if nothing of its own changed.
   Revision awaited_revision = Revision::none;
   std::vector<DiskReport> disks;
+  HistoryReport history;
 };
 
 }  // namespace evac

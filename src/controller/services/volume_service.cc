@@ -175,6 +175,8 @@ Task<Result<void>> VolumeService::erase_volume(VolumeId id) {
             add_guarded_change(transaction, state, {make_page_key(start)});
             end = start.index;
           }
+          transaction.changes.push_back(
+              encode_record(make_purge_key(id), state.find_volume(id)->creation_id));
           if (end == 0) add_guarded_change(transaction, state, {make_volume_key(id)});
           return {};
         }));
