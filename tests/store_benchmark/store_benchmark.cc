@@ -181,7 +181,8 @@ void measure_file(const std::string& path) {
   EventLoop loop;
   auto device = loop.run(open_device({path, kGiB, DiskModel::none, true})).value();
   std::filesystem::remove(path);
-  const auto store = loop.run(open_block_store(std::move(device), {kTestClusterId, 1024})).value();
+  const auto store =
+      loop.run(format_and_open_store(std::move(device), {kTestClusterId, 1024})).value();
   const auto measure = [&](std::string_view name, size_t depth, auto send_request) {
     const TimePoint start_time = get_now();
     const double start_cpu_seconds = get_cpu_seconds();

@@ -2,7 +2,7 @@
 
 #include "base/checksum.h"
 #include "disk/device/simulated_device.h"
-#include "disk/engine/block_store.h"
+#include "support/format_store.h"
 #include "support/memory_device.h"
 #include "support/virtual_runtime.h"
 
@@ -67,7 +67,7 @@ struct StoreFixture {
       return intercept_request ? intercept_request(is_write, offset, size) : Result<void>();
     };
     auto device = std::make_unique<SimulatedDevice>(std::move(memory), model, faults);
-    store = EVAC_TRY(runtime.run(open_block_store(std::move(device), options)));
+    store = EVAC_TRY(runtime.run(format_and_open_store(std::move(device), options)));
     return {};
   }
 

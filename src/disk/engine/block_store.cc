@@ -12,6 +12,7 @@ class DiskStore final : public BlockStore {
   DiskStore(std::unique_ptr<Device> device, const Layout& layout, RecoveredState state)
       : device_(std::move(device)),
         layout_(layout),
+        superblock_writer_(*device_, layout),
         scheduler_(*device_),
         metadata_(layout_, scheduler_, std::move(state)),
         reader_(layout_, scheduler_, metadata_),
@@ -22,6 +23,13 @@ class DiskStore final : public BlockStore {
   StoreUsage get_usage() const override { return metadata_.get_space().get_usage(); }
   StoreStatistics get_statistics() const override { return scheduler_.get_statistics(); }
   bool has_failed() const override { return metadata_.get_journal().has_failed(); }
+
+  const Superblock& get_superblock() const override { return superblock_writer_.get_superblock(); }
+  Task<Result<void>> write_key_slots(std::vector<KeySlot> key_slots) override {
+    co_return co_await superblock_writer_.apply_change(
+        [&](Superblock& superblock) { superblock.key_slots = key_slots; });
+  }
+  Task<SuperblockRepair> scrub_superblock() override { return superblock_writer_.repair_copies(); }
 
   std::vector<ExtentId> list_extents() const override {
     std::vector<ExtentId> extents;
@@ -88,20 +96,53 @@ class DiskStore final : public BlockStore {
 
   std::unique_ptr<Device> device_;
   Layout layout_;
+  SuperblockWriter superblock_writer_;
   IoScheduler scheduler_;
   Metadata metadata_;
   BlockReader reader_;
   BlockWriter writer_;
 };
 
+Result<void> check_superblock(const Superblock& superblock, const StoreOptions& options) {
+  if (superblock.cluster_id != options.cluster_id) {
+    return make_error(ErrorCode::invalid_argument, "the disk belongs to cluster_id={}, not to {}",
+                      superblock.cluster_id, options.cluster_id);
+  }
+  if (superblock.extent_blocks != options.extent_blocks) {
+    return make_error(ErrorCode::invalid_argument,
+                      "the disk has extent_blocks={}, but the cluster has extent_blocks={}",
+                      superblock.extent_blocks, options.extent_blocks);
+  }
+  if (superblock.is_being_erased()) {
+    return make_error(ErrorCode::invalid_argument, "the disk is partly erased");
+  }
+  return {};
+}
+
+/// Moves no region. The disk gains an end copy if its slots leave the last page unused.
+Task<Result<void>> upgrade_superblock(Device& device, Layout& layout) {
+  if (layout.format_version == kFormatVersion) co_return {};
+  layout.format_version = kFormatVersion;
+  layout.has_end_copy = layout.get_slot_offset(layout.slot_count) < layout.size_bytes;
+  ++layout.rewrite_count;
+  co_return co_await write_superblock(device, layout);
+}
+
 }  // namespace
 }  // namespace store
 
+Task<Result<void>> format_disk(Device& device, store::Superblock superblock) {
+  co_return co_await store::write_superblock(device, std::move(superblock));
+}
+
 Task<Result<std::unique_ptr<BlockStore>>> open_block_store(std::unique_ptr<Device> device,
                                                            StoreOptions options) {
-  if (device->is_dead()) co_return make_error(ErrorCode::io_error, "the device is dead");
-  const store::Layout layout(EVAC_CO_TRY(co_await store::load_superblock(*device, options)));
+  const auto superblock = EVAC_CO_TRY(co_await store::read_superblock(*device));
+  if (!superblock) co_return make_error(ErrorCode::not_found, "the device is blank");
+  EVAC_CO_TRY(store::check_superblock(*superblock, options));
+  store::Layout layout(*superblock);
   store::RecoveredState state = EVAC_CO_TRY(co_await store::recover_state(*device, layout));
+  EVAC_CO_TRY(co_await store::upgrade_superblock(*device, layout));
   co_return std::make_unique<store::DiskStore>(std::move(device), layout, std::move(state));
 }
 

@@ -5,7 +5,7 @@
 #include <span>
 #include <vector>
 
-#include "disk/device/device.h"
+#include "disk/engine/superblock_writer.h"
 #include "protocol/block.h"
 #include "protocol/store_statistics.h"
 
@@ -31,6 +31,11 @@ class BlockStore {
   virtual StoreStatistics get_statistics() const = 0;
   /// True once the device is dead or the store can no longer commit. Every request then fails.
   virtual bool has_failed() const = 0;
+
+  virtual const store::Superblock& get_superblock() const = 0;
+  virtual Task<Result<void>> write_key_slots(std::vector<store::KeySlot> key_slots) = 0;
+  /// Reads every copy of the superblock, and rewrites the damaged ones.
+  virtual Task<store::SuperblockRepair> scrub_superblock() = 0;
 
   virtual std::vector<ExtentId> list_extents() const = 0;
   virtual std::vector<ExtentId> list_corrupt_extents() const = 0;
@@ -88,8 +93,12 @@ struct StoreOptions {
   uint32_t extent_blocks = 0;
 };
 
-/// Opens the store on `device`, or formats the device if it is blank. A device that holds anything
-/// else (another cluster, a newer format, foreign or damaged data) is refused and left unchanged.
+/// Makes an empty store of a device that store::read_superblock has found blank.
+Task<Result<void>> format_disk(Device& device, store::Superblock superblock);
+
+/// Opens the store on a device that format_disk has formatted. Any other device (blank,
+/// of another cluster or a newer format, with foreign data) is refused and left unchanged.
+/// A disk of an older format is upgraded, after which older programs refuse it.
 Task<Result<std::unique_ptr<BlockStore>>> open_block_store(std::unique_ptr<Device> device,
                                                            StoreOptions options);
 

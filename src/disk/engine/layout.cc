@@ -15,6 +15,6 @@ Layout::Layout(const Superblock& superblock)
     : Superblock(superblock),
       half_page_count(static_cast<uint32_t>(
           std::max(size_bytes / kHalfSizeDivisor / kPagePairSize, kMinimumHalfPageCount))),
-      slot_count(static_cast<uint32_t>((size_bytes - get_slot_offset(0)) / kSlotSize)) {}
+      slot_count(static_cast<uint32_t>((get_data_end() - get_slot_offset(0)) / kSlotSize)) {}
 
 }  // namespace evac::store

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "disk/engine/superblock.h"
+#include "disk/engine/block_store.h"
 
 namespace evac::store {
 

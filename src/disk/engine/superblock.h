@@ -1,23 +1,66 @@
 #pragma once
 
-#include "disk/engine/block_store.h"
+#include "base/codec.h"
+#include "base/ids.h"
+#include "disk/device/device.h"
 
 namespace evac::store {
 
-inline constexpr uint32_t kFormatVersion = 1;
+inline constexpr uint32_t kFirstFormatVersion = 1;
+inline constexpr uint32_t kFormatVersion = 2;
 inline constexpr uint64_t kMinimumDeviceSize = 8 * kMiB;
 inline constexpr uint32_t kMaximumExtentBlocks = 1U << 24U;
+/// The two copies at the start of a disk.
+inline constexpr uint64_t kSuperblockAreaSize = 2 * kPageSize;
 
-/// Written once, when the disk is formatted.
+/// The bits of Superblock::required_features.
+inline constexpr uint64_t kEncryptionFeature = 1U << 0U;
+/// The disk is being overwritten, so its store must not be opened.
+inline constexpr uint64_t kErasureFeature = 1U << 1U;
+inline constexpr uint64_t kKnownFeatures = kEncryptionFeature | kErasureFeature;
+
+/// The disk's key, wrapped by the cluster key `key_id`.
+struct KeySlot {
+  Uuid key_id;
+  std::string wrapped_key;
+};
+
+/// Identifies a disk, and is never encrypted. The tagged fields default to a disk of format 1.
 struct Superblock {
+  static constexpr size_t kPositionalFieldCount = 5;
+
+  bool is_encrypted() const { return (required_features & kEncryptionFeature) != 0; }
+  bool is_being_erased() const { return (required_features & kErasureFeature) != 0; }
+  /// The journal and the slots lie in [kSuperblockAreaSize, get_data_end()).
+  uint64_t get_data_end() const { return size_bytes - (has_end_copy ? kPageSize : 0); }
+  std::vector<uint64_t> list_copy_offsets() const;
+
+  /// The oldest format that a program must know to open the disk.
   uint32_t format_version = kFormatVersion;
   Uuid cluster_id;
   Uuid uuid;
   uint64_t size_bytes = 0;
   uint32_t extent_blocks = 0;
+  /// A program that does not know one of these bits must not open the disk.
+  uint64_t required_features = 0;
+  /// Counts the rewrites. The copy with the highest value is the current one.
+  uint64_t rewrite_count = 0;
+  /// The last page holds a third copy.
+  bool has_end_copy = false;
+  /// One on an encrypted disk; two while its cluster key changes.
+  std::vector<KeySlot> key_slots;
+  /// With kErasureFeature, the offset up to which the data has been overwritten.
+  uint64_t erased_end = 0;
+  UnknownFields unknown_fields;
 };
 
-/// Reads and validates the superblock, or writes a new one if the device is blank.
-Task<Result<Superblock>> load_superblock(Device& device, StoreOptions options);
+/// Returns the superblock of a new, unencrypted disk with a random uuid.
+Superblock make_superblock(Uuid cluster_id, uint32_t extent_blocks, uint64_t device_size);
+Buffer build_superblock_page(const Superblock& superblock);
+bool is_superblock_page(const Buffer& page);
+
+/// Returns the current superblock, or nothing if the device is blank. Writes nothing. Any other
+/// contents are ErrorCode::corrupt, and a newer format is ErrorCode::invalid_argument.
+Task<Result<std::optional<Superblock>>> read_superblock(Device& device);
 
 }  // namespace evac::store

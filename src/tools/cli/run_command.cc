@@ -34,6 +34,11 @@ Task<Result<std::unique_ptr<BlockStore>>> open_store(const StorageConfig& config
                                                      DiskSpecification disk, StoreOptions options) {
   auto device = EVAC_CO_TRY(
       co_await open_device({disk.path, disk.size_bytes, config.simulation_model, config.prewrite}));
+  if (!EVAC_CO_TRY(co_await store::read_superblock(*device))) {
+    EVAC_CO_TRY(co_await format_disk(
+        *device, store::make_superblock(options.cluster_id, options.extent_blocks,
+                                        device->get_properties().size_bytes)));
+  }
   auto store = EVAC_CO_TRY(co_await open_block_store(std::move(device), options));
   if (!contains_disk_path(config.first_shard.disks, disk.path)) {
     Result<void> result;

@@ -1,6 +1,7 @@
 #include "simulation/environment/simulated_cluster.h"
 
 #include "controller/controller.h"
+#include "support/format_store.h"
 
 namespace evac::simulation {
 namespace {
@@ -97,7 +98,7 @@ Task<Result<std::unique_ptr<BlockStore>>> SimulatedCluster::open_store(
     co_return make_error(ErrorCode::conflict, "path={} is locked", slot.path);
   }
   std::unique_ptr<BlockStore> store =
-      EVAC_CO_TRY(co_await open_block_store(create_device(slot), options));
+      EVAC_CO_TRY(co_await format_and_open_store(create_device(slot), options));
   co_return wrap_store_ ? wrap_store_(slot, std::move(store)) : std::move(store);
 }
 

@@ -27,6 +27,11 @@ class ObservedStore final : public BlockStore {
   StoreUsage get_usage() const override { return inner_->get_usage(); }
   StoreStatistics get_statistics() const override { return inner_->get_statistics(); }
   bool has_failed() const override { return inner_->has_failed(); }
+  const store::Superblock& get_superblock() const override { return inner_->get_superblock(); }
+  Task<Result<void>> write_key_slots(std::vector<store::KeySlot> key_slots) override {
+    return inner_->write_key_slots(std::move(key_slots));
+  }
+  Task<store::SuperblockRepair> scrub_superblock() override { return inner_->scrub_superblock(); }
   std::vector<ExtentId> list_extents() const override { return inner_->list_extents(); }
   std::vector<ExtentId> list_corrupt_extents() const override {
     return inner_->list_corrupt_extents();

@@ -253,8 +253,8 @@ TEST_F(StoreFaultTest, RefusesDamageToFirstPageOfNewerHalf) {
 
 TEST_F(StoreFaultTest, RefusesDamagedSuperblock) {
   commit_pages(1);
-  disk->pages.erase(0);
-  disk->pages.erase(1);
+  for (const uint64_t offset : store->get_superblock().list_copy_offsets())
+    disk->pages.erase(offset / kPageSize);
   expect_refusal("not blank");
 }
 
@@ -269,13 +269,14 @@ TEST_F(StoreFaultTest, RefusesForeignDataAtEitherEnd) {
 TEST_F(StoreFaultTest, RefusesOtherClusterExtentSizeDeviceSizeAndFormat) {
   disk->size_bytes /= 2;
   expect_refusal("size_bytes=33554432");
+  disk->size_bytes *= 2;
   options.extent_blocks = 128;
   expect_refusal("extent_blocks=128");
   options.cluster_id = {9, 9};
   expect_refusal("cluster_id=");
   disk->pages[0] = store::build_page(store::PageType::superblock, {},
-                                     encode_value(store::Superblock{.format_version = 2}));
-  expect_refusal("format_version=2");
+                                     encode_value(store::Superblock{.format_version = 3}));
+  expect_refusal("format_version=3");
   disk->size_bytes = kMiB;
   expect_refusal("below the minimum");
 }

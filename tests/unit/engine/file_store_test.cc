@@ -15,7 +15,8 @@ class FileStoreTest : public testing::TestWithParam<std::string> {
 
   std::unique_ptr<BlockStore> open_store() {
     auto device = loop_.run(open_device({path_, 64 * kMiB, DiskModel::none}));
-    return loop_.run(open_block_store(std::move(device).value(), {kTestClusterId, 64})).value();
+    return loop_.run(format_and_open_store(std::move(device).value(), {kTestClusterId, 64}))
+        .value();
   }
 
   EventLoop loop_;
