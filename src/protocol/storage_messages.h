@@ -174,10 +174,13 @@ struct ProbeShardRequest {
 
 struct InjectFaultsRequest {
   static constexpr Method kMethod = Method::inject_faults;
+  static constexpr size_t kPositionalFieldCount = 2;
   using Response = EmptyResponse;
 
   DiskId disk = DiskId::none;
   FaultInjection faults;
+  /// Identifies a disk whose store is not open yet.
+  std::string path;
 };
 
 }  // namespace evac

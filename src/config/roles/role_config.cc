@@ -18,7 +18,7 @@ namespace {
 
 enum class Role : uint8_t { storage, controller, etcd, gateway };
 
-constexpr std::array kModelNames = {"none", "ssd", "hdd"};
+constexpr std::array kModelNames = {"none", "ssd", "hdd", "nearline"};
 constexpr uint32_t kMaximumDefaultShardCount = 4;
 constexpr uint64_t kMaximumExtentSize = 4 * kGiB;
 constexpr uint64_t kMinimumDiskSize = 64 * kMiB;

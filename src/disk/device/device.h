@@ -16,6 +16,8 @@ struct DeviceProperties {
   bool is_rotational = false;
   /// Requests that the device serves in parallel.
   uint32_t queue_depth = 1;
+  /// A simulated disk that stores benchmark data as its headers, which encryption would prevent.
+  bool is_compact = false;
 };
 
 inline uint64_t get_total_size(const std::vector<Buffer>& buffers) {
@@ -35,6 +37,12 @@ class Device {
   /// Writes `buffers` back to back and completes when they are durable. After a power loss or an
   /// error, any subset of the pages of an incomplete write may be stored.
   virtual Task<Result<void>> write(uint64_t offset, std::vector<Buffer> buffers) = 0;
+  /// Like write, but completes once reads return the data. A power loss keeps any subset of its
+  /// pages, until a flush that starts after its completion has succeeded.
+  virtual Task<Result<void>> write_volatile(uint64_t offset, std::vector<Buffer> buffers) = 0;
+  /// Makes the completed volatile writes durable. After an error, every volatile write that started
+  /// before the error can be lost, even if a later flush succeeds.
+  virtual Task<Result<void>> flush() = 0;
 
   /// True once the device is permanently gone.
   virtual bool is_dead() const = 0;

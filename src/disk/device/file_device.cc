@@ -33,7 +33,10 @@ Task<Result<void>> FileDevice::read(uint64_t offset, Buffer destination) {
 
 Task<Result<void>> FileDevice::write(uint64_t offset, std::vector<Buffer> buffers) {
   if (!file_.is_buffered && !(ring_ && file_.needs_flushes)) {
-    co_return co_await execute_transfer(FileOperation::durable_write, offset, std::move(buffers));
+    const Result<void> result =
+        co_await execute_transfer(FileOperation::durable_write, offset, std::move(buffers));
+    flush_group_.record_result(result);
+    co_return result;
   }
   ++write_count_;
   const ScopeExit complete([&] { --write_count_; });
@@ -45,6 +48,12 @@ Task<Result<void>> FileDevice::write(uint64_t offset, std::vector<Buffer> buffer
   co_return co_await flush_group_.run_durable_write(
       execute_transfer(FileOperation::durable_write, offset, std::move(buffers)));
 }
+
+Task<Result<void>> FileDevice::write_volatile(uint64_t offset, std::vector<Buffer> buffers) {
+  return execute_transfer(FileOperation::cached_write, offset, std::move(buffers));
+}
+
+Task<Result<void>> FileDevice::flush() { return flush_group_.flush_volatile_writes(); }
 
 HealthSample FileDevice::get_health_sample() {
   return smart_monitor_ ? smart_monitor_->get_latest_sample()

@@ -20,6 +20,8 @@ class FileDevice final : public Device {
   const DeviceProperties& get_properties() const override { return file_.properties; }
   Task<Result<void>> read(uint64_t offset, Buffer destination) override;
   Task<Result<void>> write(uint64_t offset, std::vector<Buffer> buffers) override;
+  Task<Result<void>> write_volatile(uint64_t offset, std::vector<Buffer> buffers) override;
+  Task<Result<void>> flush() override;
   bool is_dead() const override { return is_dead_; }
   HealthSample get_health_sample() override;
   Result<void> inject_faults(const FaultInjection& faults) override;

@@ -5,9 +5,19 @@ namespace evac {
 Task<Result<void>> FlushGroup::write_durably(Task<Result<void>> write) {
   const uint64_t initial_failure_count = failure_count_;
   EVAC_CO_TRY(co_await write);
+  co_return co_await wait_for_flush(request_flush(), initial_failure_count);
+}
+
+Task<Result<void>> FlushGroup::flush_volatile_writes() {
+  const Result<void> result = co_await wait_for_flush(request_flush(), reported_failure_count_);
+  reported_failure_count_ = failure_count_;
+  co_return result;
+}
+
+uint64_t FlushGroup::request_flush() {
   requested_count_ = started_count_ + 1;
   if (tasks_.is_empty()) tasks_.spawn(run_flushes());
-  co_return co_await wait_for_flush(requested_count_, initial_failure_count);
+  return requested_count_;
 }
 
 Task<Result<void>> FlushGroup::run_durable_write(Task<Result<void>> write) {

@@ -22,10 +22,16 @@ class FlushGroup {
   /// Runs `write`, which flushes by itself, and waits for the shared flush that overlaps it, if
   /// any.
   Task<Result<void>> run_durable_write(Task<Result<void>> write);
+  /// Waits for a flush that starts after this call. Fails if a flush of either kind has failed
+  /// since the previous call ended.
+  Task<Result<void>> flush_volatile_writes();
+  /// Counts the failure of a durable write that ran outside the group.
+  void record_result(const Result<void>& result);
 
  private:
+  /// Returns the number of a flush that has not started yet.
+  uint64_t request_flush();
   Task<void> run_flushes();
-  void record_result(const Result<void>& result);
   Task<Result<void>> wait_for_flush(uint64_t flush_number, uint64_t initial_failure_count);
 
   Flush flush_;
@@ -33,6 +39,8 @@ class FlushGroup {
   uint64_t started_count_ = 0;
   uint64_t completed_count_ = 0;
   uint64_t failure_count_ = 0;
+  /// `failure_count_` at the end of the last flush_volatile_writes.
+  uint64_t reported_failure_count_ = 0;
   Result<void> last_failure_;
   uint64_t durable_write_count_ = 0;
   /// The numbers of the calls of run_durable_write whose `write` is in progress.

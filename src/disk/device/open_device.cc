@@ -3,11 +3,13 @@
 #include <sys/stat.h>
 
 #include <fstream>
+#include <map>
 
 #include "base/codec.h"
 #include "base/log.h"
 #include "disk/device/file_device.h"
 #include "disk/device/simulated_device.h"
+#include "disk/device/write_cache.h"
 
 namespace evac {
 namespace {
@@ -15,6 +17,15 @@ namespace {
 struct FaultFile {
   uint32_t format_version = 1;
   SimulatedFaults faults;
+};
+
+thread_local std::map<std::string, Device*> simulated_devices;
+
+/// An element of `simulated_devices`, which its device owns.
+struct DeviceRegistration {
+  ~DeviceRegistration() { simulated_devices.erase(path); }
+
+  std::string path;
 };
 
 std::string get_fault_path(const std::string& disk_path) { return disk_path + ".faults"; }
@@ -55,16 +66,18 @@ Task<void> erase_contents(std::shared_ptr<FileDescriptor> descriptor, std::strin
 
 std::unique_ptr<Device> make_simulated_device(DiskFile file, const DeviceOptions& options) {
   const SimulatedFaults initial_faults = load_faults(options.path, file);
-  auto write_faults =
-      [path = options.path, descriptor = file.descriptor,
-       tasks = std::make_shared<TaskScope>()](const SimulatedFaults& faults) -> Result<void> {
-    EVAC_TRY(store_faults(path, faults));
-    if (faults.is_dead) tasks->spawn(erase_contents(descriptor, path));
+  auto write_faults = [registration = std::make_shared<DeviceRegistration>(options.path),
+                       descriptor = file.descriptor, tasks = std::make_shared<TaskScope>()](
+                          const SimulatedFaults& faults) -> Result<void> {
+    EVAC_TRY(store_faults(registration->path, faults));
+    if (faults.is_dead) tasks->spawn(erase_contents(descriptor, registration->path));
     return {};
   };
-  return std::make_unique<SimulatedDevice>(std::make_unique<FileDevice>(std::move(file), nullptr),
-                                           *options.simulation_model, initial_faults,
-                                           std::move(write_faults));
+  auto device = std::make_unique<SimulatedDevice>(
+      std::make_unique<WriteCache>(std::make_unique<FileDevice>(std::move(file), nullptr)),
+      *options.simulation_model, initial_faults, std::move(write_faults));
+  simulated_devices[options.path] = device.get();
+  return device;
 }
 
 }  // namespace
@@ -80,6 +93,11 @@ Task<Result<std::unique_ptr<Device>>> open_device(DeviceOptions options) {
   }
   co_return std::make_unique<FileDevice>(std::move(file),
                                          std::make_unique<SmartMonitor>(options.path));
+}
+
+Device* find_simulated_device(const std::string& path) {
+  const auto found = simulated_devices.find(path);
+  return found == simulated_devices.end() ? nullptr : found->second;
 }
 
 }  // namespace evac

@@ -9,7 +9,7 @@
 namespace evac {
 
 /// The service time that a simulated disk adds to the real I/O.
-enum class DiskModel : uint8_t { none, ssd, hdd };
+enum class DiskModel : uint8_t { none, ssd, hdd, nearline };
 
 struct DeviceOptions {
   /// A regular file or a block device.
@@ -27,5 +27,9 @@ struct DeviceOptions {
 /// Opens and exclusively locks the disk. The device belongs to the calling thread's EventLoop.
 /// A simulated disk that has died opens as a dead device.
 Task<Result<std::unique_ptr<Device>>> open_device(DeviceOptions options);
+
+/// Returns the simulated disk that this thread has open at `path`, or null. It reaches a disk that
+/// hangs while its store is being opened.
+Device* find_simulated_device(const std::string& path);
 
 }  // namespace evac

@@ -6,11 +6,6 @@
 namespace evac {
 namespace {
 
-constexpr Duration kSeekTime = 8ms;
-constexpr double kHddBytesPerSecond = 150e6;
-constexpr Duration kSsdLatency = 100us;
-constexpr double kSsdBytesPerSecond = 500e6;
-constexpr uint32_t kSsdQueueDepth = 32;
 constexpr Duration kMaximumLatency = 1h;
 
 void corrupt_random_byte(const Buffer& buffer) {
@@ -44,24 +39,31 @@ Result<void> assign_rate(double& rate, std::optional<double> value, std::string_
 SimulatedDevice::SimulatedDevice(std::unique_ptr<Device> inner, DiskModel model,
                                  SimulatedFaults faults, FaultWriter write_faults)
     : inner_(std::move(inner)),
-      model_(model),
       faults_(faults),
       write_faults_(std::move(write_faults)),
       properties_(inner_->get_properties()) {
-  if (model_ == DiskModel::none) return;
-  properties_.is_rotational = model_ == DiskModel::hdd;
-  properties_.queue_depth = model_ == DiskModel::hdd ? 1 : kSsdQueueDepth;
-  for (uint32_t index = 0; index < properties_.queue_depth; ++index) idle_times_.emplace();
+  if (model == DiskModel::none) return;
+  timing_.emplace(model);
+  properties_.is_rotational = timing_->is_rotational();
+  properties_.queue_depth = timing_->get_queue_depth();
 }
 
 Task<Result<void>> SimulatedDevice::read(uint64_t offset, Buffer destination) {
   if (is_transparent()) return inner_->read(offset, std::move(destination));
-  return simulate_read(offset, std::move(destination));
+  return simulate_request(DiskOperation::read, offset, {std::move(destination)});
 }
 
 Task<Result<void>> SimulatedDevice::write(uint64_t offset, std::vector<Buffer> buffers) {
   if (is_transparent()) return inner_->write(offset, std::move(buffers));
-  return simulate_write(offset, std::move(buffers));
+  return simulate_request(DiskOperation::durable_write, offset, std::move(buffers));
+}
+
+Task<Result<void>> SimulatedDevice::write_volatile(uint64_t offset, std::vector<Buffer> buffers) {
+  return simulate_request(DiskOperation::volatile_write, offset, std::move(buffers));
+}
+
+Task<Result<void>> SimulatedDevice::flush() {
+  return simulate_request(DiskOperation::flush, 0, {});
 }
 
 HealthSample SimulatedDevice::get_health_sample() {
@@ -73,7 +75,8 @@ Result<void> SimulatedDevice::inject_faults(const FaultInjection& injection) {
   if (injection.heal) {
     faults = {.telemetry_seed = faults.telemetry_seed,
               .peak_degradation_level = faults.peak_degradation_level,
-              .is_dead = faults.is_dead};
+              .is_dead = faults.is_dead,
+              .is_timing_suspended = faults.is_timing_suspended};
   }
   if (injection.degrade) faults.degradation_level = ++faults.peak_degradation_level;
   faults.is_dead |= injection.fail;
@@ -85,62 +88,75 @@ Result<void> SimulatedDevice::inject_faults(const FaultInjection& injection) {
     return make_error(ErrorCode::invalid_argument, "latency={}s is not between 0s and {}s",
                       to_seconds(faults.latency), to_seconds(kMaximumLatency));
   }
+  if (injection.hang) {
+    EVAC_TRY(validate_hang(*injection.hang));
+    faults.hang = injection.hang;
+    faults.hang_start_time = get_wall_time();
+  }
+  faults.is_timing_suspended = injection.is_timing_suspended.value_or(faults.is_timing_suspended);
   if (write_faults_) EVAC_TRY(write_faults_(faults));
   faults_ = faults;
+  faults_changed_.notify_all();
   return {};
 }
 
 bool SimulatedDevice::is_transparent() const {
-  return model_ == DiskModel::none && !faults_.is_dead && faults_.latency == 0s &&
+  return !timing_ && !faults_.is_dead && !faults_.hang && faults_.latency == 0s &&
          faults_.read_error_rate + faults_.write_error_rate + faults_.corruption_rate == 0;
 }
 
-TimePoint SimulatedDevice::schedule_request(uint64_t offset, uint64_t size) {
-  if (model_ == DiskModel::none) return get_now() + faults_.latency;
-  const auto byte_count = static_cast<double>(size);
-  const Duration service_time = model_ == DiskModel::ssd
-                                    ? kSsdLatency + from_seconds(byte_count / kSsdBytesPerSecond)
-                                    : (offset == head_offset_ ? 0s : kSeekTime) +
-                                          from_seconds(byte_count / kHddBytesPerSecond);
-  head_offset_ = offset + size;
-  const TimePoint end_time = std::max(get_now(), idle_times_.top()) + service_time;
-  idle_times_.pop();
-  idle_times_.push(end_time);
-  return end_time + faults_.latency;
+TimePoint SimulatedDevice::get_hang_end_time() const {
+  if (!faults_.hang || faults_.is_dead) return {};
+  if (faults_.hang->duration == 0s) return TimePoint::max();
+  Duration elapsed_time = std::max<Duration>(get_wall_time() - faults_.hang_start_time, 0s);
+  if (faults_.hang->period > 0s) elapsed_time %= faults_.hang->period;
+  return get_now() + (faults_.hang->duration - elapsed_time);
 }
 
-Task<Result<void>> SimulatedDevice::simulate_read(uint64_t offset, Buffer destination) {
-  if (faults_.is_dead) co_return make_dead_error();
-  const TimePoint completion_time = schedule_request(offset, destination.size());
-  Result<void> result;
-  if (get_random().draw_bool(faults_.read_error_rate)) {
-    result = make_error(ErrorCode::io_error, "injected read error: offset={}", offset);
-  } else {
-    result = co_await inner_->read(offset, destination);
-    if (get_random().draw_bool(faults_.corruption_rate)) corrupt_random_byte(destination);
+Task<void> SimulatedDevice::wait_for_hang_end() {
+  for (TimePoint end_time = get_hang_end_time(); end_time > get_now();
+       end_time = get_hang_end_time()) {
+    co_await faults_changed_.wait_until(end_time);
   }
-  co_return co_await complete_request(completion_time, std::move(result));
 }
 
-Task<Result<void>> SimulatedDevice::simulate_write(uint64_t offset, std::vector<Buffer> buffers) {
+Task<Result<void>> SimulatedDevice::simulate_request(DiskOperation operation, uint64_t offset,
+                                                     std::vector<Buffer> buffers) {
+  if (faults_.hang) co_await wait_for_hang_end();
   if (faults_.is_dead) co_return make_dead_error();
-  const uint64_t size = get_total_size(buffers);
-  const TimePoint completion_time = schedule_request(offset, size);
-  Result<void> result;
-  if (get_random().draw_bool(faults_.write_error_rate)) {
-    result = make_error(ErrorCode::io_error, "injected write error: offset={}", offset);
-  } else {
-    if (get_random().draw_bool(faults_.corruption_rate)) corrupt_random_buffer(buffers, size);
-    result = co_await inner_->write(offset, std::move(buffers));
-  }
-  co_return co_await complete_request(completion_time, std::move(result));
-}
-
-Task<Result<void>> SimulatedDevice::complete_request(TimePoint completion_time,
-                                                     Result<void> result) {
+  const bool is_timed = timing_ && !faults_.is_timing_suspended;
+  const TimePoint completion_time =
+      faults_.latency + (is_timed
+                             ? timing_->schedule_request(operation, offset, get_total_size(buffers))
+                             : get_now());
+  const Result<void> result = co_await execute_with_errors(operation, offset, std::move(buffers));
   if (completion_time > get_now()) co_await sleep_until(completion_time);
+  if (faults_.hang) co_await wait_for_hang_end();
   if (faults_.is_dead) co_return make_dead_error();
   co_return result;
+}
+
+Task<Result<void>> SimulatedDevice::execute_with_errors(DiskOperation operation, uint64_t offset,
+                                                        std::vector<Buffer> buffers) {
+  if (operation == DiskOperation::read) {
+    if (get_random().draw_bool(faults_.read_error_rate)) {
+      co_return make_error(ErrorCode::io_error, "injected read error: offset={}", offset);
+    }
+    const Result<void> result = co_await inner_->read(offset, buffers[0]);
+    if (get_random().draw_bool(faults_.corruption_rate)) corrupt_random_byte(buffers[0]);
+    co_return result;
+  }
+  if (get_random().draw_bool(faults_.write_error_rate)) {
+    co_return make_error(ErrorCode::io_error, "injected write error: offset={}", offset);
+  }
+  if (operation == DiskOperation::flush) co_return co_await inner_->flush();
+  if (get_random().draw_bool(faults_.corruption_rate)) {
+    corrupt_random_buffer(buffers, get_total_size(buffers));
+  }
+  if (operation == DiskOperation::volatile_write) {
+    co_return co_await inner_->write_volatile(offset, std::move(buffers));
+  }
+  co_return co_await inner_->write(offset, std::move(buffers));
 }
 
 }  // namespace evac

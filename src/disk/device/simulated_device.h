@@ -2,15 +2,17 @@
 
 #include <functional>
 #include <memory>
-#include <queue>
 
 #include "base/random.h"
-#include "disk/device/open_device.h"
+#include "disk/device/disk_timing.h"
+#include "runtime/signal.h"
 
 namespace evac {
 
 /// The injected faults of a simulated disk, which outlive the process.
 struct SimulatedFaults {
+  static constexpr size_t kPositionalFieldCount = 8;
+
   /// Identifies the disk's synthetic telemetry.
   uint64_t telemetry_seed = 0;
   uint32_t degradation_level = 0;
@@ -21,10 +23,14 @@ struct SimulatedFaults {
   double write_error_rate = 0;
   double corruption_rate = 0;
   Duration latency{};
+  std::optional<Hang> hang;
+  WallTime hang_start_time;
+  bool is_timing_suspended = false;
 };
 
 /// Adds a service-time model, injected faults and synthetic telemetry to another device. A request
-/// completes when both the modelled time and the inner request are done.
+/// completes when both the modelled time and the inner request are done. A request that arrives
+/// during a hang reaches the inner device only when the hang ends.
 class SimulatedDevice final : public Device {
  public:
   /// Stores changed faults before they take effect. An error rejects the change.
@@ -36,6 +42,8 @@ class SimulatedDevice final : public Device {
   const DeviceProperties& get_properties() const override { return properties_; }
   Task<Result<void>> read(uint64_t offset, Buffer destination) override;
   Task<Result<void>> write(uint64_t offset, std::vector<Buffer> buffers) override;
+  Task<Result<void>> write_volatile(uint64_t offset, std::vector<Buffer> buffers) override;
+  Task<Result<void>> flush() override;
   bool is_dead() const override { return faults_.is_dead || inner_->is_dead(); }
   HealthSample get_health_sample() override;
   Result<void> inject_faults(const FaultInjection& injection) override;
@@ -43,20 +51,22 @@ class SimulatedDevice final : public Device {
  private:
   /// True if the inner device alone decides the outcome and the duration of a request.
   bool is_transparent() const;
-  /// Queues a request in the model and returns the time at which it completes.
-  TimePoint schedule_request(uint64_t offset, uint64_t size);
-  Task<Result<void>> simulate_read(uint64_t offset, Buffer destination);
-  Task<Result<void>> simulate_write(uint64_t offset, std::vector<Buffer> buffers);
-  Task<Result<void>> complete_request(TimePoint completion_time, Result<void> result);
+  /// Returns the end of the current pause, which is not in the future if there is none.
+  TimePoint get_hang_end_time() const;
+  Task<void> wait_for_hang_end();
+  /// `buffers` holds the destination of a read.
+  Task<Result<void>> simulate_request(DiskOperation operation, uint64_t offset,
+                                      std::vector<Buffer> buffers);
+  Task<Result<void>> execute_with_errors(DiskOperation operation, uint64_t offset,
+                                         std::vector<Buffer> buffers);
 
   std::unique_ptr<Device> inner_;
-  DiskModel model_;
+  /// Absent for DiskModel::none.
+  std::optional<DiskTiming> timing_;
   SimulatedFaults faults_;
   FaultWriter write_faults_;
   DeviceProperties properties_;
-  /// The time at which each of the model's parallel servers becomes idle, earliest on top.
-  std::priority_queue<TimePoint, std::vector<TimePoint>, std::greater<>> idle_times_;
-  uint64_t head_offset_ = 0;
+  Signal faults_changed_;
 };
 
 }  // namespace evac

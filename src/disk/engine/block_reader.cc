@@ -60,7 +60,8 @@ Task<bool> probe_device(IoStream& stream) {
 
 }  // namespace
 
-Task<Result<Block>> BlockReader::read_block(BlockKey key, IoPriority priority) {
+Task<Result<Block>> BlockReader::read_block(BlockKey key, IoPriority priority,
+                                            std::function<void()> on_start) {
   if (key.index >= layout_.extent_blocks) {
     co_return make_error(ErrorCode::invalid_argument,
                          "block index={} is not below extent_blocks={}", key.index,
@@ -71,6 +72,7 @@ Task<Result<Block>> BlockReader::read_block(BlockKey key, IoPriority priority) {
   bool is_device_reliable = false;
   while (!metadata_.get_journal().has_failed()) {
     if (get_entry(key).has_slot()) co_await stream.acquire();
+    if (on_start) std::exchange(on_start, {})();
     const IndexEntry entry = get_entry(key);
     if (!entry.has_data()) co_return Block{key.index, entry.version};
     if (entry.has_slot()) {

@@ -12,7 +12,8 @@ class BlockReader {
       : layout_(layout), scheduler_(scheduler), metadata_(metadata) {}
 
   /// Implements BlockStore::read_block.
-  Task<Result<Block>> read_block(BlockKey key, IoPriority priority);
+  Task<Result<Block>> read_block(BlockKey key, IoPriority priority,
+                                 std::function<void()> on_start = {});
   /// Implements BlockStore::read_blocks. The result has the order of `indices`.
   Task<std::vector<Block>> read_blocks(ExtentId extent, std::vector<uint32_t> indices,
                                        IoPriority priority);

@@ -51,8 +51,9 @@ class DiskStore final : public BlockStore {
     return get_index().get_table(extent, first_index, count);
   }
 
-  Task<Result<Block>> read_block(ExtentId extent, uint32_t index, IoPriority priority) override {
-    return reader_.read_block({extent, index}, priority);
+  Task<Result<Block>> read_block(ExtentId extent, uint32_t index, IoPriority priority,
+                                 std::function<void()> on_start) override {
+    return reader_.read_block({extent, index}, priority, std::move(on_start));
   }
   Task<std::vector<Block>> read_blocks(ExtentId extent, std::vector<uint32_t> indices,
                                        IoPriority priority) override {
@@ -69,8 +70,10 @@ class DiskStore final : public BlockStore {
     return writer_.write_blocks(extent, std::move(blocks), priority, space_class);
   }
   Task<Result<void>> write_blocks(ExtentId extent, std::vector<Block> blocks, IoPriority priority,
-                                  SpaceClass space_class) override {
-    return writer_.write_blocks(extent, std::move(blocks), priority, space_class);
+                                  SpaceClass space_class,
+                                  std::function<void()> on_written) override {
+    return writer_.write_blocks(extent, std::move(blocks), priority, space_class,
+                                std::move(on_written));
   }
   Task<Result<void>> write_lost_block(ExtentId extent, uint32_t index, Version version,
                                       SpaceClass space_class) override {

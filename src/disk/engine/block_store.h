@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <functional>
 #include <memory>
 #include <span>
 #include <vector>
@@ -51,7 +52,9 @@ class BlockStore {
   /// identity and checksum verified. Transient errors are retried. For a block that stays
   /// unreadable the result is ErrorCode::corrupt. Unless the device fails other reads too, it also
   /// becomes BlockState::corrupt, until it is replaced or a later read succeeds.
-  virtual Task<Result<Block>> read_block(ExtentId extent, uint32_t index, IoPriority priority) = 0;
+  /// `on_start` runs when the read leaves the queue, or needs no I/O. It must not destroy the task.
+  virtual Task<Result<Block>> read_block(ExtentId extent, uint32_t index, IoPriority priority,
+                                         std::function<void()> on_start = {}) = 0;
   /// Like read_block for each index, with few large device requests. Omits unreadable blocks.
   virtual Task<std::vector<Block>> read_blocks(ExtentId extent, std::vector<uint32_t> indices,
                                                IoPriority priority) = 0;
@@ -67,8 +70,12 @@ class BlockStore {
   virtual Task<Result<void>> write_block(ExtentId extent, Block block, IoPriority priority,
                                          SpaceClass space_class) = 0;
   /// Like write_block for each block, with few large device requests. Not atomic as a whole.
+  /// Below IoPriority::client, batches share a flush that can be a second away, and a batch that
+  /// the drive may have lost before it fails with ErrorCode::retry. `on_written` runs when the
+  /// store has released the data of `blocks`, unless the task was cancelled or has failed by then.
   virtual Task<Result<void>> write_blocks(ExtentId extent, std::vector<Block> blocks,
-                                          IoPriority priority, SpaceClass space_class) = 0;
+                                          IoPriority priority, SpaceClass space_class,
+                                          std::function<void()> on_written = {}) = 0;
   /// Like write_block for a version whose data no replica can supply. The block is
   /// BlockState::corrupt, also after a restart, until it is replaced.
   virtual Task<Result<void>> write_lost_block(ExtentId extent, uint32_t index, Version version,

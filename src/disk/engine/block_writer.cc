@@ -15,13 +15,14 @@ constexpr Duration kSlotWaitInterval = 1ms;
 }  // namespace
 
 Task<Result<void>> BlockWriter::write_blocks(ExtentId extent, std::vector<Block> blocks,
-                                             IoPriority priority, SpaceClass space_class) {
+                                             IoPriority priority, SpaceClass space_class,
+                                             std::function<void()> on_written) {
   auto request = std::make_shared<Request>();
   request->extent = extent;
   request->blocks = std::move(blocks);
   request->priority = priority;
   request->space_class = space_class;
-  return submit_request(std::move(request));
+  return submit_request(std::move(request), std::move(on_written));
 }
 
 Task<Result<void>> BlockWriter::write_lost_block(BlockKey key, Version version,
@@ -35,14 +36,18 @@ Task<Result<void>> BlockWriter::write_lost_block(BlockKey key, Version version,
   return submit_request(std::move(request));
 }
 
-Task<Result<void>> BlockWriter::submit_request(std::shared_ptr<Request> request) {
+Task<Result<void>> BlockWriter::submit_request(std::shared_ptr<Request> request,
+                                               std::function<void()> on_written) {
   EVAC_CO_TRY(validate_blocks(request->blocks));
   if (request->blocks.size() == 1 && !request->is_lost) request = merge_request(request);
   if (!request->is_linked()) {
     requests_.push_back(*request);
     tasks_.spawn(run_request(request));
   }
-  while (!request->result) co_await request->completed.wait();
+  while (!request->result) {
+    co_await request->completed.wait();
+    if (request->is_written && on_written) std::exchange(on_written, {})();
+  }
   co_return *request->result;
 }
 
@@ -98,6 +103,11 @@ Task<void> BlockWriter::run_request(std::shared_ptr<Request> request) {
   Result<void> result = co_await write_all_blocks(*request, stream);
   stop_merging(*request);
   stream.release();
+  if (result && request->priority != IoPriority::client) {
+    request->blocks.clear();
+    request->is_written = true;
+    request->completed.notify_all();
+  }
   if (!journal.is_durable(request->position) && request->priority != IoPriority::client &&
       scheduler_.is_rotational()) {
     // Queues behind the other streams of this priority, so that one commit covers them all.

@@ -13,7 +13,7 @@ class BlockWriter {
 
   /// Implements BlockStore::write_blocks.
   Task<Result<void>> write_blocks(ExtentId extent, std::vector<Block> blocks, IoPriority priority,
-                                  SpaceClass space_class);
+                                  SpaceClass space_class, std::function<void()> on_written = {});
   Task<Result<void>> write_lost_block(BlockKey key, Version version, SpaceClass space_class);
   /// Fails the incomplete requests of `extent`.
   void fail_requests(ExtentId extent);
@@ -31,12 +31,15 @@ class BlockWriter {
     size_t next_block = 0;
     JournalPosition position = 0;
     uint32_t consecutive_error_count = 0;
+    /// The device has all blocks, and their data is released.
+    bool is_written = false;
     /// Set early if the extent is dropped.
     std::optional<Result<void>> result;
     Signal completed;
   };
 
-  Task<Result<void>> submit_request(std::shared_ptr<Request> request);
+  Task<Result<void>> submit_request(std::shared_ptr<Request> request,
+                                    std::function<void()> on_written = {});
   Result<void> validate_blocks(std::span<const Block> blocks) const;
   /// Returns a queued request for the same single block, after giving it the newer version, or else
   /// `request`, which later ones can then merge into.

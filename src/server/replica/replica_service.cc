@@ -1,5 +1,6 @@
 #include "server/replica/replica_service.h"
 
+#include "disk/device/open_device.h"
 #include "map/quorum.h"
 #include "protocol/access.h"
 #include "server/copy/synchronizer.h"
@@ -354,6 +355,10 @@ Task<Result<EmptyResponse>> ReplicaService::inject_faults(const InjectFaultsRequ
     EVAC_CO_TRY(disk->store->get_device().inject_faults(request.faults));
     shard_.report_changed.notify_all();
     co_await yield_round();
+    co_return EmptyResponse{};
+  }
+  if (Device* device = find_simulated_device(request.path)) {
+    EVAC_CO_TRY(device->inject_faults(request.faults));
     co_return EmptyResponse{};
   }
   co_return std::unexpected(find_serving_disk(request.disk).error());

@@ -9,24 +9,29 @@ namespace {
 struct SimOptions {
   std::vector<std::string> disk_ids;
   FaultInjection faults;
+  std::optional<Duration> hang_duration;
+  std::optional<Duration> hang_period;
 };
 
 Task<Result<void>> inject_disk_faults(ClusterSession& session, DiskRecord disk,
                                       FaultInjection faults) {
   if (disk.is_lost()) co_return {};  // A dead disk stays dead, whatever is injected.
   const auto response =
-      co_await session.call_shard(disk.address, InjectFaultsRequest{disk.id, faults});
+      co_await session.call_shard(disk.address, InjectFaultsRequest{disk.id, faults, disk.path});
   if (response) co_return {};
   co_return make_error(response.error().code, "cannot change the faults of {} on server {}: {}",
                        disk.id, disk.server, response.error().message);
 }
 
-/// Changes all disks concurrently, so that one stopped server does not affect the other disks.
+/// Changes the disks concurrently, so that one stopped server does not affect the other disks.
+/// Without `disk_ids`, changes every disk.
 Result<void> inject_faults(Invocation& invocation, ClusterSession& session,
                            const SimOptions& options) {
   std::vector<Task<Result<void>>> injections;
   Json changed_ids = Json::array();
-  for (const DiskSummary& disk : EVAC_TRY(session.find_disks(options.disk_ids))) {
+  for (const DiskSummary& disk :
+       EVAC_TRY(options.disk_ids.empty() ? session.list_disks()
+                                         : session.find_disks(options.disk_ids))) {
     injections.push_back(inject_disk_faults(session, disk.record, options.faults));
     changed_ids.push_back(fmt::format("{}", disk.record.id));
   }
@@ -45,6 +50,21 @@ Result<void> inject_errors(Invocation& invocation, ClusterSession& session,
         "expected at least one of --read-rate, --write-rate and --corrupt-rate");
   }
   return inject_faults(invocation, session, options);
+}
+
+Result<void> inject_hang(Invocation& invocation, ClusterSession& session,
+                         const SimOptions& options) {
+  if (options.hang_duration == 0s || options.hang_period == 0s) {
+    return invocation.make_usage_error("--for and --every must be above 0s");
+  }
+  if (options.hang_period && !options.hang_duration) {
+    return invocation.make_usage_error("--every needs --for");
+  }
+  const Hang hang{options.hang_duration.value_or(0s), options.hang_period.value_or(0s)};
+  if (const Result<void> valid = validate_hang(hang); !valid) {
+    return invocation.make_usage_error(valid.error().message);
+  }
+  return inject_faults(invocation, session, {options.disk_ids, {.hang = hang}});
 }
 
 }  // namespace
@@ -80,7 +100,22 @@ void register_sim_commands(Command root) {
               inject_faults, options)
       .add_option({"--latency", "DURATION", "Added latency; 0ms removes it", Presence::required},
                   faults.latency, parse_duration);
-  add_command("heal", "End injected errors, latency and bad telemetry; a dead disk stays dead",
+  add_command("hang", "Complete no I/O, until `sim heal` or in recurring pauses",
+              {"evac sim hang disk-1", "evac sim hang disk-1 --for 8s --every 30s"}, inject_hang,
+              options)
+      .add_option({"--for", "DURATION", "Length of a pause (default: until `sim heal`)"},
+                  options->hang_duration, parse_duration)
+      .add_option({"--every", "DURATION", "Time from the start of one pause to the next"},
+                  options->hang_period, parse_duration);
+  Command timing = group.add_group("timing", "Suspend or resume the disk model on all disks");
+  timing.add_command(
+      "off", "Suspend the service time, to fill disks quickly", {"evac sim timing off"},
+      make_cluster_action(inject_faults, create_options({.is_timing_suspended = true})));
+  timing.add_command(
+      "on", "Resume the service time", {"evac sim timing on"},
+      make_cluster_action(inject_faults, create_options({.is_timing_suspended = false})));
+  add_command("heal",
+              "End injected errors, latency, hangs and bad telemetry; a dead disk stays dead",
               {"evac sim heal disk-1"}, inject_faults, create_options({.heal = true}));
 }
 

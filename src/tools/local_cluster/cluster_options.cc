@@ -56,7 +56,7 @@ std::span<const ClusterOptionField> get_cluster_option_fields() {
                          kMaximumServerCount),
       make_field("disk_size", "SIZE", "Size of each disk file", &Options::disk_size,
                  parse_disk_size, format_exact_size),
-      make_field("disk_model", "none|ssd|hdd", "Service time added to the file I/O",
+      make_field("disk_model", "none|ssd|hdd|nearline", "Service time added to the file I/O",
                  &Options::disk_model, parse_disk_model, get_model_name),
       make_field("extent_size", "SIZE", "Unit of placement: a power of two from 64KiB",
                  &Options::extent_size, parse_extent_size, format_exact_size),

@@ -50,9 +50,10 @@ class ObservedStore final : public BlockStore {
   Revision get_map_revision() const override { return inner_->get_map_revision(); }
   void raise_map_revision(Revision revision) override { inner_->raise_map_revision(revision); }
 
-  Task<Result<Block>> read_block(ExtentId extent, uint32_t index, IoPriority priority) override {
-    Result<Block> block =
-        co_await observe_request(extent, inner_->read_block(extent, index, priority));
+  Task<Result<Block>> read_block(ExtentId extent, uint32_t index, IoPriority priority,
+                                 std::function<void()> on_start) override {
+    Result<Block> block = co_await observe_request(
+        extent, inner_->read_block(extent, index, priority, std::move(on_start)));
     if (block) observer_.observe_read(extent, *block);
     co_return block;
   }
@@ -73,10 +74,11 @@ class ObservedStore final : public BlockStore {
   }
 
   Task<Result<void>> write_blocks(ExtentId extent, std::vector<Block> blocks, IoPriority priority,
-                                  SpaceClass space_class) override {
+                                  SpaceClass space_class,
+                                  std::function<void()> on_written) override {
     for (const Block& block : blocks) observer_.observe_write(extent, block);
-    return observe_request(extent,
-                           inner_->write_blocks(extent, std::move(blocks), priority, space_class));
+    return observe_request(extent, inner_->write_blocks(extent, std::move(blocks), priority,
+                                                        space_class, std::move(on_written)));
   }
 
   Task<Result<void>> write_lost_block(ExtentId extent, uint32_t index, Version version,

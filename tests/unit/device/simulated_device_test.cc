@@ -27,6 +27,13 @@ class SimulatedDeviceTest : public testing::Test {
     return to_seconds(get_now() - start_time) * 1e6;
   }
 
+  /// Returns the microseconds that `request` takes.
+  double time_request(Task<Result<void>> request) {
+    const TimePoint start_time = get_now();
+    EXPECT_TRUE(runtime_.run(std::move(request)));
+    return to_seconds(get_now() - start_time) * 1e6;
+  }
+
   bool reads_zeros(Device& device) {
     const Buffer buffer = Buffer::allocate(kBlockSize);
     EXPECT_TRUE(runtime_.run(device.read(0, buffer)));
@@ -43,6 +50,65 @@ TEST_F(SimulatedDeviceTest, HddServesOneRequestAtATimeAndSeeksUnlessSequential) 
   EXPECT_NEAR(time_reads(device, {kMiB + kRequestSize}), 2048, 0.1);
   EXPECT_NEAR(time_reads(device, {0, 0}), 2 * (8000 + 2048), 0.1);
   EXPECT_TRUE(device.get_properties().is_rotational);
+}
+
+TEST_F(SimulatedDeviceTest, NearlineSeeksAndRotatesUnlessSequential) {
+  SimulatedDevice device = make_device(DiskModel::nearline);
+  constexpr int kReadCount = 2000;
+  double total_time = 0;
+  for (int count = 0; count < kReadCount; ++count) {
+    const double positioning_time = time_reads(device, {kMiB}) - 2048;
+    EXPECT_TRUE(positioning_time >= 800 && positioning_time <= 800 + 13500 + 8330);
+    total_time += positioning_time;
+  }
+  // The mean of sqrt(abs(u - v)) is 8/15.
+  EXPECT_NEAR(total_time / kReadCount, 800 + 13500.0 * 8 / 15 + 8330.0 / 2, 300);
+  EXPECT_NEAR(time_reads(device, {kMiB + kRequestSize}), 2048, 0.1);
+}
+
+TEST_F(SimulatedDeviceTest, NearlineChargesRevolutionsForDurableWritesAndFlushes) {
+  SimulatedDevice device = make_device(DiskModel::nearline);
+  const Buffer data = Buffer::allocate_zeroed(kRequestSize);
+  EXPECT_EQ(time_request(device.flush()), 0);
+  EXPECT_NEAR(time_request(device.write_volatile(0, {data})), 2048, 0.1);
+  EXPECT_NEAR(time_request(device.write(kRequestSize, {data})), 8330 + 2048, 0.1);
+  runtime_.run_for(10ms);
+  EXPECT_NEAR(time_request(device.write(2 * kRequestSize, {data})), 2 * 8330 - 10000 + 2048, 0.1);
+  EXPECT_NEAR(time_request(device.flush()), 8330, 0.1);
+  EXPECT_EQ(time_request(device.flush()), 0);
+}
+
+TEST_F(SimulatedDeviceTest, SuspendedTimingOutlastsHealing) {
+  SimulatedDevice device = make_device(DiskModel::hdd);
+  ASSERT_TRUE(device.inject_faults({.is_timing_suspended = true}));
+  ASSERT_TRUE(device.inject_faults({.heal = true}));
+  EXPECT_EQ(time_reads(device, {kMiB}), 0);
+  ASSERT_TRUE(device.inject_faults({.is_timing_suspended = false}));
+  EXPECT_NEAR(time_reads(device, {kMiB}), 8000 + 2048, 0.1);
+}
+
+TEST_F(SimulatedDeviceTest, HangHoldsWriteUntilHealed) {
+  SimulatedDevice device = make_device(DiskModel::none);
+  ASSERT_TRUE(device.inject_faults({.hang = Hang{}}));
+  const auto heal_later = [&]() -> Task<void> {
+    co_await sleep_for(100s);
+    EXPECT_TRUE(disk_->pages.empty());
+    EXPECT_TRUE(device.inject_faults({.heal = true}));
+  };
+  TaskScope tasks;
+  tasks.spawn(heal_later());
+  EXPECT_NEAR(time_request(device.write(0, {get_zero_block()})), 100e6, 0.1);
+  EXPECT_FALSE(disk_->pages.empty());
+}
+
+TEST_F(SimulatedDeviceTest, HangRecursWithItsPeriod) {
+  SimulatedDevice device = make_device(DiskModel::none);
+  EXPECT_FALSE(device.inject_faults({.hang = Hang{5s, 5s}}));
+  ASSERT_TRUE(device.inject_faults({.hang = Hang{2s, 5s}}));
+  EXPECT_NEAR(time_reads(device, {0}), 2e6, 0.1);
+  EXPECT_EQ(time_reads(device, {0}), 0);
+  runtime_.run_for(3500ms);
+  EXPECT_NEAR(time_request(device.flush()), 1.5e6, 0.1);
 }
 
 TEST_F(SimulatedDeviceTest, SsdServes32RequestsInParallel) {
