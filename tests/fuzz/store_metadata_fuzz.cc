@@ -3,7 +3,7 @@
 
 #include <fuzzer/FuzzedDataProvider.h>
 
-#include "disk/engine/journal_format.h"
+#include "disk/engine/journal_page.h"
 #include "disk/engine/slot.h"
 #include "support/store_fixture.h"
 
@@ -24,13 +24,17 @@ void write_fuzzed_pages(FuzzedDataProvider& input, const Layout& layout, MemoryD
       const uint64_t offset = layout.get_slot_offset(input.ConsumeIntegralInRange(0U, 7U));
       disk.pages[offset / kPageSize] = build_page(PageType::slot_header, kDiskUuid, payload);
     } else if (choice == 5 || tail.page_index == layout.half_page_count) {
-      tail.half ^= 1U;
+      tail.half.index ^= 1U;
       tail.page_index = 0;
     } else {
-      const JournalPageHeader header{tail.sequence, tail.sequence, tail.previous_checksum};
-      const Buffer page = build_page(PageType::journal, kDiskUuid,
-                                     (choice == 6 ? "" : encode_value(header)) + payload);
-      disk.pages[layout.get_journal_offset(tail.half, tail.page_index++) / kPageSize] = page;
+      const uint32_t format_version = choice < 9 ? 1 : 2;
+      if (tail.page_index == 0) tail.half.is_paired = format_version == 1;
+      const Buffer page =
+          choice == 6 ? build_page(PageType::journal, kDiskUuid, payload)
+                      : build_journal_page(
+                            kDiskUuid, {tail.sequence, tail.sequence, tail.previous_checksum},
+                            {format_version, payload, input.ConsumeIntegralInRange(0U, 7U)});
+      disk.pages[get_copy_offset(layout, tail.half, tail.page_index++, 0) / kPageSize] = page;
       ++tail.sequence;
       tail.previous_checksum = get_page_prefix(page).checksum;
     }

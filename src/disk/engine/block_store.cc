@@ -2,6 +2,7 @@
 
 #include "disk/engine/block_reader.h"
 #include "disk/engine/block_writer.h"
+#include "disk/engine/journal_scrubber.h"
 
 namespace evac {
 namespace store {
@@ -89,6 +90,12 @@ class DiskStore final : public BlockStore {
     metadata_.drop_extent(extent);
   }
 
+  RecordStore& get_records() override { return metadata_.get_records(); }
+  const RecordStore& get_records() const override { return metadata_.get_records(); }
+  Task<Result<uint32_t>> scrub_journal() override {
+    return store::scrub_journal(layout_, scheduler_, metadata_.get_journal());
+  }
+
   Revision get_map_revision() const override { return metadata_.get_journal().get_map_revision(); }
   void raise_map_revision(Revision revision) override {
     metadata_.get_journal().raise_map_revision(revision);
@@ -135,6 +142,7 @@ Task<Result<void>> upgrade_superblock(Device& device, Layout& layout) {
 }  // namespace store
 
 Task<Result<void>> format_disk(Device& device, store::Superblock superblock) {
+  EVAC_CO_TRY(co_await store::initialize_journal(device, store::Layout(superblock)));
   co_return co_await store::write_superblock(device, std::move(superblock));
 }
 
@@ -145,6 +153,10 @@ Task<Result<std::unique_ptr<BlockStore>>> open_block_store(std::unique_ptr<Devic
   EVAC_CO_TRY(store::check_superblock(*superblock, options));
   store::Layout layout(*superblock);
   store::RecoveredState state = EVAC_CO_TRY(co_await store::recover_state(*device, layout));
+  if (state.tail.sequence == 0) {
+    EVAC_CO_TRY(co_await store::initialize_journal(*device, layout));
+    state = EVAC_CO_TRY(co_await store::recover_state(*device, layout));
+  }
   EVAC_CO_TRY(co_await store::upgrade_superblock(*device, layout));
   co_return std::make_unique<store::DiskStore>(std::move(device), layout, std::move(state));
 }

@@ -6,6 +6,7 @@
 #include <span>
 #include <vector>
 
+#include "disk/engine/record_store.h"
 #include "disk/engine/superblock_writer.h"
 #include "protocol/block.h"
 #include "protocol/store_statistics.h"
@@ -87,6 +88,11 @@ class BlockStore {
   /// immediately, and starts empty. The deletion becomes durable in the background, before the
   /// space is reused and before any later write to the extent completes.
   virtual void drop_extent(ExtentId extent) = 0;
+
+  virtual RecordStore& get_records() = 0;
+  virtual const RecordStore& get_records() const = 0;
+  /// Verifies both copies of the journal and repairs them. Returns the number of damaged pages.
+  virtual Task<Result<uint32_t>> scrub_journal() = 0;
 
   /// The highest map revision that this disk has seen. It is stored with the next metadata commit,
   /// so it is durable no later than a following drop_extent.

@@ -22,7 +22,17 @@ enum class RecordType : uint8_t {
   generation = 5,
   /// This half of the journal now holds the whole state.
   snapshot_end = 6,
+  /// A `chunk` of a key-value record. The last chunk sets the record.
+  value = 7,
+  /// The same within a snapshot.
+  snapshot_value = 8,
+  /// Erases the key-value record `chunk.key`.
+  erase_value = 9,
 };
+
+/// A reader skips the records of this type and above. It refuses a disk that has a lower type that
+/// it does not know.
+inline constexpr uint8_t kFirstOptionalRecordType = 128;
 
 struct JournalEntry {
   static JournalEntry encode(uint32_t index, IndexEntry entry) {
@@ -36,19 +46,34 @@ struct JournalEntry {
   uint32_t slot_code = 0;
 };
 
-/// Both limits keep a record below 512 bytes, which bounds the unused end of a page.
+/// These limits keep a record below 512 bytes, which bounds the unused end of a page.
 inline constexpr size_t kMaximumRecordEntries = 16;
 inline constexpr size_t kMaximumRecordSlots = 64;
+inline constexpr size_t kMaximumChunkSize = 320;
+
+struct ValueChunk {
+  /// Only in the first chunk.
+  std::string key;
+  /// The position of `bytes` in the value.
+  uint64_t offset = 0;
+  bool is_last = true;
+  std::string bytes;
+};
 
 struct JournalRecord {
+  static constexpr size_t kPositionalFieldCount = 5;
+
   RecordType type = RecordType::put;
   ExtentId extent;
   std::vector<JournalEntry> entries;
   std::vector<uint32_t> slots;
   uint64_t arm_generation = 0;
+  std::optional<ValueChunk> chunk;
 };
 
 struct JournalPageHeader {
+  static constexpr size_t kPositionalFieldCount = 5;
+
   /// Counts all pages since the disk was formatted.
   uint64_t sequence = 0;
   /// The sequence of the first page of this write. All pages below it were durable.
@@ -58,22 +83,41 @@ struct JournalPageHeader {
   /// Random for each start, so that a rewritten page has a new checksum.
   uint64_t session_id = 0;
   Revision map_revision = Revision::none;
+  /// The position within the half. Format 1 does not store it.
+  uint32_t page_index = 0;
 };
 
-struct JournalPage {
-  JournalPageHeader header;
-  std::vector<JournalRecord> records;
+struct JournalHalf {
+  uint32_t index = 0;
+  /// The half began in format 1, so the two copies of each page are adjacent.
+  bool is_paired = false;
+};
+
+/// The position at which a snapshot continues. The key-value records precede the blocks.
+struct SnapshotCursor {
+  /// Empty once all key-value records are written.
+  std::optional<std::string> record_key = "";
+  BlockKey block;
+};
+
+/// The right bytes for a damaged or missing copy of a page.
+struct PageRepair {
+  uint64_t offset = 0;
+  Buffer page;
 };
 
 /// The position of the next page, and what it must continue.
 struct JournalTail {
-  uint32_t half = 0;
+  JournalHalf half;
   uint32_t page_index = 0;
   uint64_t sequence = 0;
   uint32_t previous_checksum = 0;
   Revision map_revision = Revision::none;
-  /// The block at which the incomplete snapshot of this half continues.
-  std::optional<BlockKey> snapshot_cursor;
+  /// Set while the snapshot of this half is incomplete.
+  std::optional<SnapshotCursor> snapshot_cursor;
+  /// Set until the first page of the other half is erased.
+  std::optional<JournalHalf> older_half;
+  std::vector<PageRepair> repairs;
 };
 
 }  // namespace evac::store

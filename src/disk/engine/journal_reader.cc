@@ -2,18 +2,27 @@
 
 #include <algorithm>
 
-#include "disk/engine/page.h"
+#include "disk/engine/journal_page.h"
 #include "disk/engine/startup_io.h"
 
 namespace evac::store {
 namespace {
 
-constexpr uint32_t kChunkPages = 128;
+constexpr uint32_t kChunkPages = 256;
 /// Pages after the end of the journal that are searched for proof that it continued.
 constexpr uint32_t kDamageSearchPages = 1024;
 
-struct StoredPage : JournalPage {
-  uint32_t checksum = 0;
+/// One copy of a journal page.
+struct PageCopy {
+  uint64_t offset = 0;
+  /// Empty if the copy is unreadable.
+  Buffer bytes;
+  std::optional<StoredPage> page;
+};
+
+struct FirstPage {
+  JournalHalf half;
+  JournalPageHeader header;
 };
 
 class JournalReader {
@@ -23,120 +32,164 @@ class JournalReader {
   Task<Result<JournalState>> replay();
 
  private:
-  std::optional<StoredPage> parse_page(const Buffer& page) const;
-  /// Returns the copies of up to `page_limit - page_index` pages, or nothing if one is unreadable.
-  Task<Buffer> read_chunk(uint32_t half, uint32_t page_index, uint32_t page_limit);
-  /// Reads each copy of a page by itself, and returns the valid ones.
-  Task<Result<std::vector<StoredPage>>> read_copies(uint32_t half, uint32_t page_index);
-  Task<Result<std::optional<JournalPageHeader>>> read_first_header(uint32_t half);
-  Task<Result<void>> replay_half(uint32_t half, JournalPageHeader first_header);
-  bool continues_journal(const StoredPage& page) const;
+  /// Returns one copy of up to kChunkPages pages below `page_limit`, or no page if one is
+  /// unreadable.
+  Task<Result<std::vector<Buffer>>> read_chunk(JournalHalf half, uint32_t copy, uint32_t page_index,
+                                               uint32_t page_limit);
+  Task<Result<PageCopy>> read_copy(JournalHalf half, uint32_t page_index, uint32_t copy);
+  Task<Result<std::optional<FirstPage>>> read_first_page(uint32_t half_index);
+  Task<Result<void>> replay_half(FirstPage first_page);
+  /// Reads both copies of the page at the tail. Returns nothing at the end of the journal.
+  Task<Result<std::optional<StoredPage>>> read_next_page();
+  bool continues_journal(const std::optional<StoredPage>& page) const;
   Result<void> apply_page(const StoredPage& page);
-  Result<void> apply_record(const JournalRecord& record);
-  Result<void> apply_entries(const JournalRecord& record);
-  Task<Result<void>> check_for_later_commits(uint32_t half, uint32_t first_page_index);
+  /// A crash can come between the two copies of a commit.
+  Task<Result<void>> verify_last_commit();
+  Task<Result<void>> check_for_later_commits(JournalHalf half, uint32_t first_page_index);
   std::unexpected<Error> make_damage_error() const;
 
   Device& device_;
   const Layout& layout_;
   JournalState state_;
+  std::vector<StoredPage> last_commit_pages_;
 };
 
-Task<Result<JournalState>> JournalReader::replay() {
-  const std::array first_headers{EVAC_CO_TRY(co_await read_first_header(0)),
-                                 EVAC_CO_TRY(co_await read_first_header(1))};
-  const auto get_rank = [&](uint32_t half) {
-    return first_headers[half] ? std::optional(first_headers[half]->sequence) : std::nullopt;
-  };
-  const uint32_t half = get_rank(1) > get_rank(0) ? 1 : 0;
-  const uint32_t other_half = half ^ 1U;
-  if (first_headers[half]) EVAC_CO_TRY(co_await replay_half(half, *first_headers[half]));
-  EVAC_CO_TRY(co_await check_for_later_commits(half, state_.tail.page_index));
-  EVAC_CO_TRY(co_await check_for_later_commits(other_half, 0));
-  if (!state_.tail.snapshot_cursor) co_return std::move(state_);
+/// Turns an unreadable sector into empty bytes. Any other error says nothing about the sector.
+Result<Buffer> accept_media_error(const Device& device, Result<Buffer> bytes) {
+  if (!bytes && bytes.error().code == ErrorCode::io_error && !device.is_dead()) return Buffer();
+  return bytes;
+}
 
-  // The snapshot of the newer half is incomplete, so it continues the older half.
-  if (!first_headers[other_half]) co_return make_damage_error();
-  state_ = {};
-  EVAC_CO_TRY(co_await replay_half(other_half, *first_headers[other_half]));
-  if (state_.tail.snapshot_cursor || state_.tail.sequence != first_headers[half]->sequence ||
-      state_.tail.previous_checksum != first_headers[half]->previous_checksum) {
-    co_return make_damage_error();
+Task<Result<JournalState>> JournalReader::replay() {
+  std::optional<FirstPage> newer = EVAC_CO_TRY(co_await read_first_page(0));
+  std::optional<FirstPage> older = EVAC_CO_TRY(co_await read_first_page(1));
+  if (older && (!newer || older->header.sequence > newer->header.sequence)) std::swap(newer, older);
+  if (!newer && layout_.format_version > 1) co_return make_damage_error();
+  if (newer) EVAC_CO_TRY(co_await replay_half(*newer));
+  EVAC_CO_TRY(co_await check_for_later_commits(state_.tail.half, state_.tail.page_index));
+  EVAC_CO_TRY(co_await check_for_later_commits({state_.tail.half.index ^ 1U}, 0));
+  if (state_.tail.snapshot_cursor) {
+    // The snapshot of the newer half is incomplete, so it continues the older half.
+    if (!newer || !older) co_return make_damage_error();
+    state_ = {};
+    EVAC_CO_TRY(co_await replay_half(*older));
+    if (state_.tail.snapshot_cursor || state_.tail.sequence != newer->header.sequence ||
+        state_.tail.previous_checksum != newer->header.previous_checksum) {
+      co_return make_damage_error();
+    }
+    EVAC_CO_TRY(co_await replay_half(*newer));
   }
-  EVAC_CO_TRY(co_await replay_half(half, *first_headers[half]));
+  if (older) state_.tail.older_half = older->half;
+  EVAC_CO_TRY(co_await verify_last_commit());
   co_return std::move(state_);
 }
 
-std::optional<StoredPage> JournalReader::parse_page(const Buffer& page) const {
-  auto decoded = decode_page<JournalPage>(page, PageType::journal, layout_.uuid);
-  if (!decoded) return std::nullopt;
-  return StoredPage{std::move(*decoded), get_page_prefix(page).checksum};
-}
-
-Task<Buffer> JournalReader::read_chunk(uint32_t half, uint32_t page_index, uint32_t page_limit) {
-  const size_t size = std::min(kChunkPages, page_limit - page_index) * kPagePairSize;
-  const Result<Buffer> chunk =
-      co_await read_until_stable(device_, layout_.get_journal_offset(half, page_index), size,
-                                 [](const Buffer& /*bytes*/) { return true; });
-  co_return chunk.value_or(Buffer());
-}
-
-Task<Result<std::vector<StoredPage>>> JournalReader::read_copies(uint32_t half,
-                                                                 uint32_t page_index) {
-  const auto is_valid = [&](const Buffer& page) { return is_all_zero(page) || parse_page(page); };
-  const uint64_t offset = layout_.get_journal_offset(half, page_index);
-  const std::array copies{
-      co_await read_until_stable(device_, offset, kPageSize, is_valid),
-      co_await read_until_stable(device_, offset + kPageSize, kPageSize, is_valid)};
-  if (!copies[0] && !copies[1]) co_return std::unexpected(copies[0].error());
-  std::vector<StoredPage> pages;
-  for (const Result<Buffer>& copy : copies) {
-    if (auto page = copy ? parse_page(*copy) : std::nullopt) pages.push_back(std::move(*page));
+Task<Result<std::vector<Buffer>>> JournalReader::read_chunk(JournalHalf half, uint32_t copy,
+                                                            uint32_t page_index,
+                                                            uint32_t page_limit) {
+  const uint32_t end_index = std::min(page_index + kChunkPages, page_limit);
+  const auto get_offset = [&](uint32_t index) {
+    return get_copy_offset(layout_, half, index, copy);
+  };
+  const uint64_t offset = get_offset(page_index);
+  const Buffer chunk = EVAC_CO_TRY(accept_media_error(
+      device_,
+      co_await read_until_stable(device_, offset, get_offset(end_index - 1) - offset + kPageSize,
+                                 [](const Buffer& /*bytes*/) { return true; })));
+  std::vector<Buffer> pages;
+  for (uint32_t index = page_index; index < end_index && !chunk.empty(); ++index) {
+    pages.push_back(chunk.slice(get_offset(index) - offset, kPageSize));
   }
   co_return pages;
 }
 
-Task<Result<std::optional<JournalPageHeader>>> JournalReader::read_first_header(uint32_t half) {
-  const std::vector<StoredPage> copies = EVAC_CO_TRY(co_await read_copies(half, 0));
-  std::optional<JournalPageHeader> newest;
-  for (const StoredPage& copy : copies) {
-    if (!newest || copy.header.sequence > newest->sequence) newest = copy.header;
+Task<Result<PageCopy>> JournalReader::read_copy(JournalHalf half, uint32_t page_index,
+                                                uint32_t copy) {
+  const auto is_valid = [&](const Buffer& page) {
+    return is_all_zero(page) || parse_journal_page(layout_.uuid, page);
+  };
+  const uint64_t offset = get_copy_offset(layout_, half, page_index, copy);
+  const Buffer bytes = EVAC_CO_TRY(accept_media_error(
+      device_, co_await read_until_stable(device_, offset, kPageSize, is_valid)));
+  co_return PageCopy{offset, bytes,
+                     bytes.empty() ? std::nullopt : parse_journal_page(layout_.uuid, bytes)};
+}
+
+Task<Result<std::optional<FirstPage>>> JournalReader::read_first_page(uint32_t half_index) {
+  const std::array copies{EVAC_CO_TRY(co_await read_copy({half_index, false}, 0, 0)),
+                          EVAC_CO_TRY(co_await read_copy({half_index, true}, 0, 1)),
+                          EVAC_CO_TRY(co_await read_copy({half_index, false}, 0, 1))};
+  std::optional<FirstPage> newest;
+  for (const PageCopy& copy : copies) {
+    if (!copy.page || copy.page->header.page_index != 0) continue;
+    const JournalHalf half{half_index, copy.page->format_version == 1};
+    const bool is_first_page =
+        copy.offset == copies[0].offset || copy.offset == get_copy_offset(layout_, half, 0, 1);
+    if (is_first_page && (!newest || copy.page->header.sequence > newest->header.sequence)) {
+      newest = {half, copy.page->header};
+    }
+  }
+  const PageCopy& second_copy = copies[layout_.format_version == 1 ? 1 : 2];
+  if (!newest && copies[0].bytes.empty() && second_copy.bytes.empty()) {
+    co_return make_damage_error();
   }
   co_return newest;
 }
 
-Task<Result<void>> JournalReader::replay_half(uint32_t half, JournalPageHeader first_header) {
+Task<Result<void>> JournalReader::replay_half(FirstPage first_page) {
   JournalTail& tail = state_.tail;
-  tail = {half, 0, first_header.sequence, first_header.previous_checksum, tail.map_revision};
+  tail.half = first_page.half;
+  tail.page_index = 0;
+  tail.sequence = first_page.header.sequence;
+  tail.previous_checksum = first_page.header.previous_checksum;
   // The first half of a new disk starts from the empty state and needs no snapshot.
-  if (first_header.sequence != 0) tail.snapshot_cursor = BlockKey{};
-  Buffer chunk;
+  if (tail.sequence != 0) tail.snapshot_cursor = SnapshotCursor{};
+  std::vector<Buffer> chunk;
   while (tail.page_index < layout_.half_page_count) {
     const uint32_t chunk_index = tail.page_index % kChunkPages;
     if (chunk_index == 0) {
-      chunk = co_await read_chunk(half, tail.page_index, layout_.half_page_count);
+      chunk =
+          EVAC_CO_TRY(co_await read_chunk(tail.half, 0, tail.page_index, layout_.half_page_count));
     }
     std::optional<StoredPage> page;
-    if (!chunk.empty()) page = parse_page(chunk.slice(chunk_index * kPagePairSize, kPageSize));
-    if (!page || !continues_journal(*page)) {
-      std::vector<StoredPage> copies = EVAC_CO_TRY(co_await read_copies(half, tail.page_index));
-      const auto copy =
-          std::ranges::find_if(copies, [&](const auto& copy) { return continues_journal(copy); });
-      if (copy == copies.end()) break;
-      page = std::move(*copy);
-    }
+    if (!chunk.empty()) page = parse_journal_page(layout_.uuid, chunk[chunk_index]);
+    if (!continues_journal(page)) page = EVAC_CO_TRY(co_await read_next_page());
+    if (!page) break;
     EVAC_CO_TRY(apply_page(*page));
   }
   co_return {};
 }
 
-bool JournalReader::continues_journal(const StoredPage& page) const {
-  return page.header.sequence == state_.tail.sequence &&
-         page.header.previous_checksum == state_.tail.previous_checksum;
+Task<Result<std::optional<StoredPage>>> JournalReader::read_next_page() {
+  JournalTail& tail = state_.tail;
+  const std::array copies{EVAC_CO_TRY(co_await read_copy(tail.half, tail.page_index, 0)),
+                          EVAC_CO_TRY(co_await read_copy(tail.half, tail.page_index, 1))};
+  if (continues_journal(copies[0].page)) co_return copies[0].page;
+  if (continues_journal(copies[1].page)) {
+    tail.repairs.push_back({copies[0].offset, copies[1].bytes});
+    co_return copies[1].page;
+  }
+  // A power loss tears at most one of two copies that are written one after the other.
+  const auto is_damaged = [&](const PageCopy& copy) {
+    return copy.bytes.empty() ||
+           (!tail.half.is_paired && !copy.page && peek_page_sequence(copy.bytes) == tail.sequence);
+  };
+  if (std::ranges::all_of(copies, is_damaged)) co_return make_damage_error();
+  co_return std::nullopt;
+}
+
+bool JournalReader::continues_journal(const std::optional<StoredPage>& page) const {
+  return page && page->header.sequence == state_.tail.sequence &&
+         page->header.previous_checksum == state_.tail.previous_checksum;
 }
 
 Result<void> JournalReader::apply_page(const StoredPage& page) {
-  for (const JournalRecord& record : page.records) EVAC_TRY(apply_record(record));
+  EVAC_TRY(page.visit_records(
+      [&](const JournalRecord& record) { return state_.apply_record(layout_, record); }));
+  if (page.header.sequence == page.header.commit_sequence || state_.tail.page_index == 0) {
+    last_commit_pages_.clear();
+  }
+  last_commit_pages_.push_back(page);
   JournalTail& tail = state_.tail;
   ++tail.page_index;
   ++tail.sequence;
@@ -145,61 +198,30 @@ Result<void> JournalReader::apply_page(const StoredPage& page) {
   return {};
 }
 
-Result<void> JournalReader::apply_record(const JournalRecord& record) {
-  switch (record.type) {
-    case RecordType::put:
-    case RecordType::snapshot:
-      return apply_entries(record);
-    case RecordType::drop:
-      state_.index.erase_extent(record.extent);
-      [[fallthrough]];
-    case RecordType::generation:
-      state_.arm_generation = record.arm_generation;
-      return {};
-    case RecordType::arm:
-      for (const uint32_t slot : record.slots) {
-        if (slot >= layout_.slot_count) return make_damage_error();
-        state_.armed_slots.insert(slot);
-      }
-      return {};
-    case RecordType::disarm:
-      for (const uint32_t slot : record.slots) state_.armed_slots.erase(slot);
-      return {};
-    case RecordType::snapshot_end:
-      state_.tail.snapshot_cursor.reset();
-      return {};
-  }
-  return make_damage_error();
-}
-
-Result<void> JournalReader::apply_entries(const JournalRecord& record) {
-  for (const JournalEntry& stored : record.entries) {
-    const BlockKey key{record.extent, stored.index};
-    const IndexEntry entry = stored.decode();
-    if (key.index >= layout_.extent_blocks || entry.version == Version{} ||
-        (entry.has_slot() && entry.slot >= layout_.slot_count)) {
-      return make_damage_error();
-    }
-    const IndexEntry previous = state_.index.set_entry(key, entry);
-    if (record.type == RecordType::snapshot) {
-      if (previous.version != Version{}) state_.index.set_entry(key, previous);
-      state_.tail.snapshot_cursor = BlockKey{key.extent, key.index + 1};
+Task<Result<void>> JournalReader::verify_last_commit() {
+  JournalTail& tail = state_.tail;
+  auto page_index = static_cast<uint32_t>(tail.page_index - last_commit_pages_.size());
+  for (const StoredPage& page : last_commit_pages_) {
+    const PageCopy copy = EVAC_CO_TRY(co_await read_copy(tail.half, page_index++, 1));
+    if (!copy.page || copy.page->checksum != page.checksum) {
+      tail.repairs.push_back({copy.offset, page.bytes});
     }
   }
-  return {};
+  co_return {};
 }
 
-Task<Result<void>> JournalReader::check_for_later_commits(uint32_t half,
+Task<Result<void>> JournalReader::check_for_later_commits(JournalHalf half,
                                                           uint32_t first_page_index) {
   const uint32_t limit = std::min(first_page_index + kDamageSearchPages, layout_.half_page_count);
-  for (uint32_t page_index = first_page_index; page_index < limit; page_index += kChunkPages) {
-    const Buffer chunk = co_await read_chunk(half, page_index, limit);
-    for (size_t offset = 0; offset < chunk.size(); offset += kPageSize) {
-      const auto payload =
-          get_page_payload(chunk.slice(offset, kPageSize), PageType::journal, layout_.uuid);
-      if (payload &&
-          Decoder(*payload).read<JournalPageHeader>().commit_sequence > state_.tail.sequence) {
-        co_return make_damage_error();
+  for (uint32_t copy = 0; copy < kJournalCopyCount; ++copy) {
+    for (uint32_t page_index = first_page_index; page_index < limit; page_index += kChunkPages) {
+      const std::vector<Buffer> chunk =
+          EVAC_CO_TRY(co_await read_chunk(half, copy, page_index, limit));
+      for (const Buffer& bytes : chunk) {
+        const std::optional<StoredPage> page = parse_journal_page(layout_.uuid, bytes);
+        if (page && page->header.commit_sequence > state_.tail.sequence) {
+          co_return make_damage_error();
+        }
       }
     }
   }
@@ -210,7 +232,7 @@ std::unexpected<Error> JournalReader::make_damage_error() const {
   return make_error(ErrorCode::corrupt,
                     "the journal is damaged: disk_uuid={} sequence={} offset={}", layout_.uuid,
                     state_.tail.sequence,
-                    layout_.get_journal_offset(state_.tail.half, state_.tail.page_index));
+                    get_copy_offset(layout_, state_.tail.half, state_.tail.page_index, 0));
 }
 
 }  // namespace

@@ -3,21 +3,22 @@
 #include <algorithm>
 
 #include "base/log.h"
-#include "disk/engine/page.h"
 #include "disk/engine/startup_io.h"
 
 namespace evac::store {
 namespace {
 
-/// Leaves room for the page header and the record count.
-constexpr size_t kRecordCapacity = kPagePayloadCapacity - 48;
-constexpr size_t kMaximumCommitPages = 16;
+constexpr size_t kMaximumCommitPages = 64;
+/// This many full pages start a commit.
+constexpr size_t kEagerCommitPages = 8;
 constexpr size_t kMaximumBacklogPages = 64;
 /// A half is used up to this length even if the index is small.
 constexpr uint64_t kMinimumRotationPages = 1024;
 /// Snapshot bytes for each byte of other records, which bounds a half at 5/3 of the snapshot.
 constexpr uint64_t kSnapshotRatio = 4;
 constexpr Duration kStalledRetryInterval = 100ms;
+/// Leaves a disk the time to complete the commit within a second.
+constexpr Duration kCommitDelay = 950ms;
 
 }  // namespace
 
@@ -26,20 +27,24 @@ JournalWriter::JournalWriter(const Layout& layout, IoScheduler& scheduler, Sourc
     : layout_(layout),
       scheduler_(scheduler),
       source_(source),
-      tail_(tail),
+      tail_(std::move(tail)),
+      written_pages_{tail_.half, tail_.sequence - tail_.page_index, tail_.page_index},
       backlog_page_limit_(std::min<size_t>(layout.half_page_count / 8, kMaximumBacklogPages)) {
   tasks_.spawn(run_commits());
 }
 
 JournalPosition JournalWriter::append_record(const JournalRecord& record) {
-  const std::string bytes = encode_value(record);
-  if (queue_.empty() || queue_.back().records.size() + bytes.size() > kRecordCapacity) {
-    if (queue_.size() >= std::min(backlog_page_limit_, kMaximumCommitPages) / 2) request_commit();
-    queue_.emplace_back();
+  size_t previous_size = queue_.empty() ? 0 : queue_.back().records.size();
+  if (queue_.empty() || queue_.back().format_version != layout_.format_version ||
+      !queue_.back().add_record(record)) {
+    if (queue_.size() >= std::min(backlog_page_limit_ / 2, kEagerCommitPages)) request_commit();
+    queue_.push_back({layout_.format_version});
+    previous_size = 0;
+    EVAC_CHECK(queue_.back().add_record(record));
   }
-  queue_.back().records += bytes;
-  ++queue_.back().record_count;
-  unmatched_size_ += bytes.size();
+  const size_t size = queue_.back().records.size() - previous_size;
+  queued_size_ += size;
+  unmatched_size_ += size;
   return ++appended_position_;
 }
 
@@ -57,20 +62,29 @@ void JournalWriter::request_commit() {
   commit_requested_.notify_all();
 }
 
+void JournalWriter::schedule_commit() {
+  scheduled_position_ = appended_position_;
+  if (commit_deadline_ != TimePoint::max()) return;
+  commit_deadline_ = get_now() + kCommitDelay;
+  commit_requested_.notify_all();
+}
+
 Task<Result<void>> JournalWriter::commit(JournalPosition position) {
   requested_position_ = std::max(requested_position_, position);
   commit_requested_.notify_all();
   while (!is_durable(position)) {
-    if (is_stalled_ || has_failed()) {
-      co_return make_error(ErrorCode::io_error, "cannot write the journal: disk_uuid={}",
-                           layout_.uuid);
-    }
+    EVAC_CO_TRY(check_progress());
     co_await progressed_.wait();
   }
   co_return {};
 }
 
-uint64_t JournalWriter::get_snapshot_size_limit() const {
+Result<void> JournalWriter::check_progress() const {
+  if (!is_stalled_ && !has_failed()) return {};
+  return make_error(ErrorCode::io_error, "cannot write the journal: disk_uuid={}", layout_.uuid);
+}
+
+uint64_t JournalWriter::get_index_size_limit() const {
   return uint64_t{layout_.half_page_count} * kRecordCapacity / 3;
 }
 
@@ -78,15 +92,62 @@ void JournalWriter::raise_map_revision(Revision revision) {
   tail_.map_revision = std::max(tail_.map_revision, revision);
 }
 
+void JournalWriter::repair_page(PageRepair repair) {
+  tail_.repairs.push_back(std::move(repair));
+  commit_requested_.notify_all();
+}
+
+void JournalWriter::request_rewrite() {
+  is_rewrite_requested_ = true;
+  commit_deadline_ = get_now();
+  commit_requested_.notify_all();
+}
+
+Task<Result<void>> JournalWriter::wait_for_repairs() {
+  while (!tail_.repairs.empty() || is_rewriting()) {
+    EVAC_CO_TRY(check_progress());
+    commit_requested_.notify_all();
+    co_await progressed_.wait();
+  }
+  co_return {};
+}
+
+bool JournalWriter::is_rewriting() const {
+  return tail_.snapshot_cursor || !is_durable(snapshot_end_position_) || is_rewrite_requested_ ||
+         (tail_.half.is_paired && layout_.format_version > 1);
+}
+
 Task<void> JournalWriter::run_commits() {
   while (!has_failed_) {
-    while (is_durable(requested_position_)) co_await commit_requested_.wait();
+    co_await wait_for_work();
     IoStream stream(scheduler_, JournalCommitTag{});
-    co_await stream.acquire();
-    co_await yield_round();  // Collects the records of the other writes of this round.
-    has_failed_ = !co_await write_commit(stream);
+    if (tail_.repairs.empty()) {
+      co_await stream.acquire();
+      co_await yield_round();  // Collects the records of the other writes of this round.
+      has_failed_ = !co_await write_commit(stream);
+    } else {
+      co_await write_repairs(stream);
+    }
     progressed_.notify_all();
   }
+}
+
+Task<void> JournalWriter::wait_for_work() {
+  while (tail_.repairs.empty() && is_durable(requested_position_)) {
+    if (is_rewriting()) schedule_commit();
+    if (commit_deadline_ <= get_now()) co_return;
+    co_await commit_requested_.wait_until(commit_deadline_);
+  }
+}
+
+Task<void> JournalWriter::write_repairs(IoStream& stream) {
+  // The list can grow meanwhile.
+  for (size_t index = 0; index < tail_.repairs.size(); ++index) {  // NOLINT(modernize-loop-convert)
+    co_await stream.acquire();
+    co_await write_pages(stream, tail_.repairs[index].offset, {tail_.repairs[index].page});
+    stream.release();
+  }
+  tail_.repairs.clear();
 }
 
 Task<bool> JournalWriter::write_commit(IoStream& stream) {
@@ -100,26 +161,51 @@ Task<bool> JournalWriter::write_commit(IoStream& stream) {
                 layout_.uuid);
     co_return false;
   }
-  const uint64_t offset = layout_.get_journal_offset(tail_.half, tail_.page_index);
+  const uint32_t page_index = tail_.page_index;
+  if (page_index == 0) tail_.half.is_paired = queue_.front().format_version == 1;
   const uint64_t commit_sequence = tail_.sequence;
   JournalPosition end_position = durable_position_;
   std::vector<Buffer> pages;
   for (size_t count = 0; count < page_count; ++count) {
     end_position += queue_.front().record_count;
-    pages.insert(pages.end(), 2, build_next_page(commit_sequence));
+    pages.insert(pages.end(), tail_.half.is_paired ? kJournalCopyCount : 1,
+                 build_next_page(commit_sequence));
   }
-  if (!co_await write_pages(stream, offset, pages)) co_return false;
+  if (end_position >= scheduled_position_) commit_deadline_ = TimePoint::max();
+  const std::optional<uint32_t> copy = co_await write_first_copy(stream, page_index, pages);
+  if (!copy) co_return false;
+  if (!tail_.half.is_paired) {
+    // If the sectors of the second copy cannot be written, scrubbing finds out.
+    stream.release();
+    co_await stream.acquire();
+    co_await write_pages(stream, get_copy_offset(layout_, tail_.half, page_index, *copy ^ 1U),
+                         std::move(pages));
+  }
   durable_position_ = end_position;
   source_.complete_commit();
+  written_pages_ = {tail_.half, tail_.sequence - tail_.page_index, tail_.page_index};
+  erase_older_half();
+  co_return true;
+}
+
+Task<bool> JournalWriter::write_pages(IoStream& stream, uint64_t offset,
+                                      std::vector<Buffer> pages) {
+  for (uint32_t attempt = 1; !co_await stream.write(offset, pages); ++attempt) {
+    if (attempt == kMaximumAttempts || has_failed()) co_return false;
+    co_await stream.acquire();
+  }
   co_return true;
 }
 
 /// Retries for as long as the device lives, so that the store outlasts any period of write errors.
-Task<bool> JournalWriter::write_pages(IoStream& stream, uint64_t offset,
-                                      const std::vector<Buffer>& pages) {
-  for (uint64_t attempt = 1; !co_await stream.write(offset, pages); ++attempt) {
-    if (has_failed()) co_return false;
-    if (attempt >= kMaximumAttempts) {
+Task<std::optional<uint32_t>> JournalWriter::write_first_copy(IoStream& stream, uint32_t page_index,
+                                                              const std::vector<Buffer>& pages) {
+  uint32_t copy = 0;
+  while (!co_await write_pages(stream, get_copy_offset(layout_, tail_.half, page_index, copy),
+                               pages)) {
+    if (has_failed()) co_return std::nullopt;
+    if (!tail_.half.is_paired) copy ^= 1U;
+    if (copy == 0) {
       is_stalled_ = true;
       progressed_.notify_all();
       stream.release();
@@ -128,7 +214,17 @@ Task<bool> JournalWriter::write_pages(IoStream& stream, uint64_t offset,
     co_await stream.acquire();
   }
   is_stalled_ = false;
-  co_return true;
+  co_return copy;
+}
+
+/// Otherwise the older half would pass for the journal if the newer one were destroyed.
+void JournalWriter::erase_older_half() {
+  if (!tail_.older_half || tail_.snapshot_cursor || !is_durable(snapshot_end_position_)) return;
+  for (uint32_t copy = 0; copy < kJournalCopyCount; ++copy) {
+    repair_page({get_copy_offset(layout_, *tail_.older_half, 0, copy),
+                 get_zero_block().slice(0, kPageSize)});
+  }
+  tail_.older_half.reset();
 }
 
 void JournalWriter::rotate_if_due() {
@@ -136,15 +232,20 @@ void JournalWriter::rotate_if_due() {
   const uint64_t snapshot_pages = source_.get_snapshot_size() / kRecordCapacity;
   const uint64_t page_limit = std::min<uint64_t>(
       std::max(2 * snapshot_pages, kMinimumRotationPages), layout_.half_page_count);
-  if (tail_.page_index < page_limit) return;
-  tail_.half ^= 1U;
+  if (tail_.page_index < page_limit && !is_rewriting()) return;
+  is_rewrite_requested_ = false;
+  tail_.older_half = std::exchange(tail_.half, {tail_.half.index ^ 1U});
   tail_.page_index = 0;
-  tail_.snapshot_cursor = BlockKey{};
+  tail_.snapshot_cursor = SnapshotCursor{};
 }
 
 void JournalWriter::advance_snapshot() {
   // Each commit can also leave most of its last page unused.
-  const uint64_t target_size = kSnapshotRatio * (unmatched_size_ + kRecordCapacity);
+  uint64_t target_size = kSnapshotRatio * (unmatched_size_ + kRecordCapacity);
+  if (is_durable(requested_position_)) {
+    // Nobody waits for this commit, so it can be a large one.
+    target_size = std::max<uint64_t>(target_size, backlog_page_limit_ * kRecordCapacity * 3 / 4);
+  }
   for (unmatched_size_ = 0; tail_.snapshot_cursor && unmatched_size_ < target_size;) {
     tail_.snapshot_cursor = source_.append_snapshot_record(*tail_.snapshot_cursor);
     if (!tail_.snapshot_cursor) {
@@ -155,17 +256,29 @@ void JournalWriter::advance_snapshot() {
 }
 
 Buffer JournalWriter::build_next_page(uint64_t commit_sequence) {
-  Encoder encoder;
-  encoder.encode(JournalPageHeader{tail_.sequence, commit_sequence, tail_.previous_checksum,
-                                   session_id_, tail_.map_revision});
-  encoder.encode(queue_.front().record_count);
-  encoder.body += queue_.front().records;
+  Buffer page = build_journal_page(layout_.uuid,
+                                   {tail_.sequence, commit_sequence, tail_.previous_checksum,
+                                    session_id_, tail_.map_revision, tail_.page_index},
+                                   queue_.front());
+  queued_size_ -= queue_.front().records.size();
   queue_.pop_front();
-  Buffer page = build_page(PageType::journal, layout_.uuid, encoder.body);
   ++tail_.page_index;
   ++tail_.sequence;
   tail_.previous_checksum = get_page_prefix(page).checksum;
   return page;
+}
+
+Task<Result<void>> initialize_journal(Device& device, const Layout& layout) {
+  const Buffer page = build_journal_page(layout.uuid, {}, {kFormatVersion});
+  for (uint32_t copy = 0; copy < kJournalCopyCount; ++copy) {
+    for (uint32_t attempt = 1;; ++attempt) {
+      Result<void> result = co_await device.write(get_copy_offset(layout, {}, 0, copy), {page});
+      if (result) break;
+      if (attempt == kMaximumAttempts || result.error().code != ErrorCode::io_error)
+        co_return result;
+    }
+  }
+  co_return {};
 }
 
 }  // namespace evac::store

@@ -4,8 +4,7 @@
 #include <span>
 
 #include "disk/engine/io_scheduler.h"
-#include "disk/engine/journal_format.h"
-#include "disk/engine/layout.h"
+#include "disk/engine/journal_page.h"
 #include "runtime/task_scope.h"
 
 namespace evac::store {
@@ -13,6 +12,13 @@ namespace evac::store {
 /// Counts the records appended since start-up. A record is durable once the durable position has
 /// reached the position that append_record returned.
 using JournalPosition = uint64_t;
+
+/// The pages of one half whose copies have both been written.
+struct WrittenPages {
+  JournalHalf half;
+  uint64_t first_sequence = 0;
+  uint32_t page_count = 0;
+};
 
 /// Queues records and writes them in group commits. When a half is long enough, it continues in the
 /// other half and adds part of a snapshot to each commit, until the older half is not needed.
@@ -28,9 +34,9 @@ class JournalWriter {
     virtual void complete_commit() = 0;
     /// An upper bound of the encoded size of a snapshot.
     virtual uint64_t get_snapshot_size() const = 0;
-    /// Appends one snapshot record and returns the block after it, or appends the state outside the
-    /// index and returns nothing if no block is left from `cursor` on.
-    virtual std::optional<BlockKey> append_snapshot_record(BlockKey cursor) = 0;
+    /// Appends one snapshot record and returns the position after it, or appends the remaining
+    /// state and returns nothing if no block is left from `cursor` on.
+    virtual std::optional<SnapshotCursor> append_snapshot_record(const SnapshotCursor& cursor) = 0;
   };
 
   JournalWriter(const Layout& layout, IoScheduler& scheduler, Source& source, JournalTail tail);
@@ -44,42 +50,75 @@ class JournalWriter {
 
   /// Starts a commit of everything appended so far.
   void request_commit();
+  /// Makes everything appended so far durable within a second, by an earlier commit if there is
+  /// one.
+  void schedule_commit();
+  /// The position up to which a commit has been requested or scheduled.
+  JournalPosition get_scheduled_position() const {
+    return std::max(requested_position_, scheduled_position_);
+  }
+  /// The time at which the scheduled commit starts, or TimePoint::max().
+  TimePoint get_commit_deadline() const { return commit_deadline_; }
   /// Commits up to `position`. After an error the records stay queued and can become durable later.
   Task<Result<void>> commit(JournalPosition position);
   /// True while writers must commit before they append more.
   bool is_backlogged() const { return queue_.size() > backlog_page_limit_; }
   bool has_failed() const { return has_failed_ || scheduler_.get_device().is_dead(); }
 
-  /// The largest get_snapshot_size() for which a rotation is certain to fit in one half.
-  uint64_t get_snapshot_size_limit() const;
+  uint64_t get_queued_size() const { return queued_size_; }
+
+  /// The largest snapshots of the index and of the key-value records for which a rotation is
+  /// certain to fit in one half.
+  uint64_t get_index_size_limit() const;
+  uint64_t get_record_size_limit() const { return get_index_size_limit() / 2; }
   Revision get_map_revision() const { return tail_.map_revision; }
   void raise_map_revision(Revision revision);
 
- private:
-  struct QueuedPage {
-    std::string records;
-    uint32_t record_count = 0;
-  };
+  WrittenPages get_written_pages() const { return written_pages_; }
+  /// False once the journal has continued in the other half.
+  bool is_current(const WrittenPages& pages) const {
+    return pages.first_sequence == tail_.sequence - tail_.page_index;
+  }
+  /// Precondition: the page belongs to the current half.
+  void repair_page(PageRepair repair);
+  /// Writes the whole state again, in the other half.
+  void request_rewrite();
+  /// Completes when all repairs and rewrites have.
+  Task<Result<void>> wait_for_repairs();
 
+ private:
   Task<void> run_commits();
+  Task<void> wait_for_work();
+  Task<void> write_repairs(IoStream& stream);
   Task<bool> write_commit(IoStream& stream);
-  Task<bool> write_pages(IoStream& stream, uint64_t offset, const std::vector<Buffer>& pages);
+  Task<bool> write_pages(IoStream& stream, uint64_t offset, std::vector<Buffer> pages);
+  /// Returns the copy that was written, or nothing if the device has died.
+  Task<std::optional<uint32_t>> write_first_copy(IoStream& stream, uint32_t page_index,
+                                                 const std::vector<Buffer>& pages);
+  bool is_rewriting() const;
   void rotate_if_due();
   void advance_snapshot();
+  void erase_older_half();
   Buffer build_next_page(uint64_t commit_sequence);
+  Result<void> check_progress() const;
 
   const Layout& layout_;
   IoScheduler& scheduler_;
   Source& source_;
   JournalTail tail_;
+  WrittenPages written_pages_;
   const uint64_t session_id_ = get_random()();
   const size_t backlog_page_limit_;
 
-  std::deque<QueuedPage> queue_;
+  std::deque<PageContents> queue_;
+  uint64_t queued_size_ = 0;
   JournalPosition appended_position_ = 0;
   JournalPosition requested_position_ = 0;
+  JournalPosition scheduled_position_ = 0;
   JournalPosition durable_position_ = 0;
   JournalPosition snapshot_end_position_ = 0;
+  TimePoint commit_deadline_ = TimePoint::max();
+  bool is_rewrite_requested_ = false;
   /// Bytes appended since the snapshot last advanced.
   uint64_t unmatched_size_ = 0;
   /// The current commit has failed kMaximumAttempts times and is still being retried.
@@ -89,5 +128,8 @@ class JournalWriter {
   Signal progressed_;
   TaskScope tasks_;
 };
+
+/// Writes the first page of an empty journal. From format 2 on, a disk without one is damaged.
+Task<Result<void>> initialize_journal(Device& device, const Layout& layout);
 
 }  // namespace evac::store

@@ -6,7 +6,7 @@ namespace evac::store {
 
 /// A header page followed by the data of one block.
 inline constexpr size_t kSlotSize = kPageSize + kBlockSize;
-/// The superblock and every journal page are stored twice, back to back.
+/// Every journal page is stored twice.
 inline constexpr size_t kPagePairSize = 2 * kPageSize;
 
 /// The position of everything on a disk: superblock, two journal halves, slots.

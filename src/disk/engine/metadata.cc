@@ -7,7 +7,8 @@ Metadata::Metadata(const Layout& layout, IoScheduler& scheduler, RecoveredState 
       index_(std::move(state.index)),
       allocator_(layout, index_),
       space_(layout, index_),
-      journal_(layout, scheduler, *this, state.tail),
+      journal_(layout, scheduler, *this, std::move(state.tail)),
+      records_(layout, journal_, std::move(state.records)),
       armed_slots_(layout, allocator_, journal_),
       durable_arm_generation_(state.arm_generation),
       arm_generation_(state.arm_generation + 1) {
@@ -79,6 +80,8 @@ JournalPosition Metadata::complete_claim(const SlotClaim& claim) {
   if (!is_recoverable) return queue_put(claim);
   append_put(claim.key, claim.entry);
   apply_claim(claim);
+  // Until then, recovery would take damage to the slot for a torn write.
+  journal_.schedule_commit();
   if (armed_slots_.needs_refill(claim.entry.slot)) journal_.request_commit();
   return 0;
 }
@@ -155,18 +158,19 @@ void Metadata::complete_commit() {
   }
 }
 
-std::optional<BlockKey> Metadata::append_snapshot_record(BlockKey cursor) {
+std::optional<SnapshotCursor> Metadata::append_snapshot_record(const SnapshotCursor& cursor) {
+  if (cursor.record_key) return SnapshotCursor{records_.append_snapshot_record(*cursor.record_key)};
   const auto& extents = index_.get_extents();
-  for (auto it = extents.lower_bound(cursor.extent); it != extents.end(); ++it) {
+  for (auto it = extents.lower_bound(cursor.block.extent); it != extents.end(); ++it) {
     JournalRecord record{.type = RecordType::snapshot, .extent = it->first};
-    it->second.visit_entries(it->first == cursor.extent ? cursor.index : 0,
+    it->second.visit_entries(it->first == cursor.block.extent ? cursor.block.index : 0,
                              [&](uint32_t index, IndexEntry entry) {
                                record.entries.push_back(JournalEntry::encode(index, entry));
                                return record.entries.size() < kMaximumRecordEntries;
                              });
     if (record.entries.empty()) continue;
     journal_.append_record(record);
-    return BlockKey{record.extent, record.entries.back().index + 1};
+    return SnapshotCursor{std::nullopt, {record.extent, record.entries.back().index + 1}};
   }
   armed_slots_.append_snapshot();
   journal_.append_record({.type = RecordType::generation, .arm_generation = arm_generation_});
@@ -176,7 +180,7 @@ std::optional<BlockKey> Metadata::append_snapshot_record(BlockKey cursor) {
 Result<void> Metadata::check_index_space(uint64_t reserved_size) const {
   const uint64_t pending_size =
       (pending_puts_.size() + claim_count_) * BlockIndex::kMaximumSnapshotSizePerBlock;
-  const uint64_t limit = journal_.get_snapshot_size_limit() - reserved_size;
+  const uint64_t limit = journal_.get_index_size_limit() - reserved_size;
   if (index_.get_snapshot_size() >= limit) {
     return make_error(ErrorCode::no_space,
                       "the disk's index is full of zero blocks: index_bytes={} limit_bytes={}",

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "disk/engine/armed_slots.h"
+#include "disk/engine/record_table.h"
 #include "disk/engine/recovery.h"
 #include "disk/engine/space_account.h"
 
@@ -42,6 +43,8 @@ class Metadata final : private JournalWriter::Source {
   void set_corrupt(BlockKey key, bool is_corrupt) { index_.set_corrupt(key, is_corrupt); }
   JournalWriter& get_journal() { return journal_; }
   const JournalWriter& get_journal() const { return journal_; }
+  RecordStore& get_records() { return records_; }
+  const RecordStore& get_records() const { return records_; }
   SpaceAccount& get_space() { return space_; }
   const SpaceAccount& get_space() const { return space_; }
 
@@ -85,8 +88,10 @@ class Metadata final : private JournalWriter::Source {
 
   void prepare_commit() override { armed_slots_.refill_zones(); }
   void complete_commit() override;
-  uint64_t get_snapshot_size() const override { return index_.get_snapshot_size(); }
-  std::optional<BlockKey> append_snapshot_record(BlockKey cursor) override;
+  uint64_t get_snapshot_size() const override {
+    return index_.get_snapshot_size() + records_.get_snapshot_size();
+  }
+  std::optional<SnapshotCursor> append_snapshot_record(const SnapshotCursor& cursor) override;
 
   Result<void> check_index_space(uint64_t reserved_size) const;
   /// Returns true if the block is new, and therefore now holds a charge in the SpaceAccount.
@@ -100,6 +105,7 @@ class Metadata final : private JournalWriter::Source {
   SlotAllocator allocator_;
   SpaceAccount space_;
   JournalWriter journal_;
+  RecordTable records_;
   ArmedSlots armed_slots_;
   uint64_t durable_arm_generation_;
   /// Includes the records that are not durable yet.

@@ -47,6 +47,9 @@ class ObservedStore final : public BlockStore {
   std::optional<Duration> get_read_error_duration(ExtentId extent, uint32_t index) const override {
     return inner_->get_read_error_duration(extent, index);
   }
+  RecordStore& get_records() override { return inner_->get_records(); }
+  const RecordStore& get_records() const override { return inner_->get_records(); }
+  Task<Result<uint32_t>> scrub_journal() override { return inner_->scrub_journal(); }
   Revision get_map_revision() const override { return inner_->get_map_revision(); }
   void raise_map_revision(Revision revision) override { inner_->raise_map_revision(revision); }
 

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "disk/engine/journal_page.h"
 #include "disk/engine/slot.h"
 #include "support/store_fixture.h"
 
@@ -31,7 +32,7 @@ class StoreFaultTest : public testing::Test, protected StoreFixture {
   }
 
   void corrupt_journal_copy(uint32_t half, uint32_t page_index, uint32_t copy) {
-    disk->corrupt_byte(layout_.get_journal_offset(half, page_index) + copy * kPageSize + 20);
+    disk->corrupt_byte(store::get_copy_offset(layout_, {half}, page_index, copy) + 20);
   }
 
   void expect_refusal(const std::string& message) {
@@ -231,8 +232,10 @@ TEST_F(StoreFaultTest, IgnoresLeftoverPageOfTornCommit) {
                                         IoPriority::client, SpaceClass::client));
   }
   runtime.run(wait_for_all(std::move(writes)));
-  ASSERT_TRUE(disk->pages.contains(layout_.get_journal_offset(0, 2) / kPageSize));
-  for (const uint32_t copy : {0, 1}) corrupt_journal_copy(0, 1, copy);
+  ASSERT_TRUE(disk->pages.contains(store::get_copy_offset(layout_, {0}, 3, 0) / kPageSize));
+  for (const uint32_t copy : {0, 1}) {
+    disk->pages.erase(store::get_copy_offset(layout_, {0}, 2, copy) / kPageSize);
+  }
   ASSERT_TRUE(reopen());
   ASSERT_TRUE(write(extent_, make_zero_block(1, 1)));
   ASSERT_TRUE(reopen());

@@ -80,7 +80,8 @@ TEST_F(SuperblockTest, UpgradesFormat1InPlaceAndAddsAnEndCopy) {
 TEST_F(SuperblockTest, PreservesUnknownFieldsAndRefusesUnknownFeatures) {
   store::Superblock superblock = store::make_superblock(kTestClusterId, 64, 64 * kMiB);
   superblock.unknown_fields.fields = {{99, "future"}};
-  install_superblock(superblock);
+  MemoryDevice device(disk);
+  ASSERT_TRUE(runtime.run(format_disk(device, superblock)));
   ASSERT_TRUE(reopen());
   ASSERT_TRUE(write_key_id(1));
   ASSERT_TRUE(reopen());

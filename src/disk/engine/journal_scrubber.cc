@@ -1,0 +1,78 @@
+#include "disk/engine/journal_scrubber.h"
+
+#include "base/log.h"
+
+namespace evac::store {
+namespace {
+
+constexpr uint32_t kChunkPages = 64;
+/// A transient error that outlasts these attempts only causes a needless repair.
+constexpr uint32_t kReadAttempts = 3;
+
+using Copies = std::vector<std::optional<StoredPage>>;
+
+/// Returns one copy of `page_count` pages, with nothing in place of each damaged one.
+Task<Copies> read_copies(const Layout& layout, IoScheduler& scheduler, WrittenPages written,
+                         uint32_t copy, uint32_t first_index, uint32_t page_count) {
+  const auto get_offset = [&](uint32_t position) {
+    return get_copy_offset(layout, written.half, first_index + position, copy);
+  };
+  IoStream stream(scheduler, IoPriority::scrub);
+  const Buffer chunk = Buffer::allocate(get_offset(page_count - 1) - get_offset(0) + kPageSize);
+  co_await stream.acquire();
+  const bool is_readable = (co_await stream.read(get_offset(0), chunk)).has_value();
+  Copies copies(page_count);
+  for (uint32_t position = 0; position < page_count; ++position) {
+    std::optional<StoredPage>& page = copies[position];
+    if (is_readable) {
+      page = parse_journal_page(layout.uuid,
+                                chunk.slice(get_offset(position) - get_offset(0), kPageSize));
+    }
+    for (uint32_t attempt = 0; !page && attempt < kReadAttempts; ++attempt) {
+      const Buffer bytes = Buffer::allocate(kPageSize);
+      co_await stream.acquire();
+      if (co_await stream.read(get_offset(position), bytes)) {
+        page = parse_journal_page(layout.uuid, bytes);
+      }
+    }
+    if (page && page->header.sequence != written.first_sequence + first_index + position) {
+      page.reset();
+    }
+  }
+  co_return copies;
+}
+
+}  // namespace
+
+Task<Result<uint32_t>> scrub_journal(const Layout& layout, IoScheduler& scheduler,
+                                     JournalWriter& journal) {
+  const WrittenPages written = journal.get_written_pages();
+  uint32_t damaged_count = 0;
+  for (uint32_t first_index = 0; first_index < written.page_count; first_index += kChunkPages) {
+    const uint32_t page_count = std::min(kChunkPages, written.page_count - first_index);
+    const std::array copies{
+        co_await read_copies(layout, scheduler, written, 0, first_index, page_count),
+        co_await read_copies(layout, scheduler, written, 1, first_index, page_count)};
+    if (journal.has_failed() || !journal.is_current(written)) break;
+    for (uint32_t position = 0; position < page_count; ++position) {
+      for (uint32_t copy = 0; copy < kJournalCopyCount; ++copy) {
+        if (copies[copy][position]) continue;
+        ++damaged_count;
+        if (const std::optional<StoredPage>& other = copies[copy ^ 1U][position]) {
+          journal.repair_page(
+              {get_copy_offset(layout, written.half, first_index + position, copy), other->bytes});
+        } else {
+          journal.request_rewrite();
+        }
+      }
+    }
+  }
+  if (damaged_count > 0) {
+    log_message(LogLevel::warning, "repairing the journal: disk_uuid={} damaged_page_count={}",
+                layout.uuid, damaged_count);
+    EVAC_CO_TRY(co_await journal.wait_for_repairs());
+  }
+  co_return damaged_count;
+}
+
+}  // namespace evac::store

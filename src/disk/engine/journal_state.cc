@@ -1,0 +1,85 @@
+#include "disk/engine/journal_state.h"
+
+namespace evac::store {
+namespace {
+
+std::unexpected<Error> make_record_error(const Layout& layout, const JournalRecord& record) {
+  return make_error(ErrorCode::corrupt, "a journal record is invalid: disk_uuid={} type={}",
+                    layout.uuid, std::to_underlying(record.type));
+}
+
+Result<void> apply_entries(JournalState& state, const Layout& layout, const JournalRecord& record) {
+  for (const JournalEntry& stored : record.entries) {
+    const BlockKey key{record.extent, stored.index};
+    const IndexEntry entry = stored.decode();
+    if (key.index >= layout.extent_blocks || entry.version == Version{} ||
+        (entry.has_slot() && entry.slot >= layout.slot_count)) {
+      return make_record_error(layout, record);
+    }
+    const IndexEntry previous = state.index.set_entry(key, entry);
+    if (record.type == RecordType::snapshot) {
+      if (previous.version != Version{}) state.index.set_entry(key, previous);
+      state.tail.snapshot_cursor = {std::nullopt, {key.extent, key.index + 1}};
+    }
+  }
+  return {};
+}
+
+void apply_chunk(JournalState& state, RecordType type, const ValueChunk& chunk) {
+  std::optional<ValueChunk>& value = state.partial_value;
+  if (chunk.offset == 0) {
+    value = chunk;
+  } else if (value && value->bytes.size() == chunk.offset) {
+    value->bytes += chunk.bytes;
+  } else {
+    return;  // The value began in the older half, and the snapshot repeats it.
+  }
+  if (!chunk.is_last) return;
+  if (type == RecordType::snapshot_value) {
+    state.tail.snapshot_cursor = SnapshotCursor{value->key + '\0'};
+  }
+  state.records.insert_or_assign(std::move(value->key), std::move(value->bytes));
+  value.reset();
+}
+
+}  // namespace
+
+Result<void> JournalState::apply_record(const Layout& layout, const JournalRecord& record) {
+  switch (record.type) {
+    case RecordType::put:
+    case RecordType::snapshot:
+      return apply_entries(*this, layout, record);
+    case RecordType::drop:
+      index.erase_extent(record.extent);
+      [[fallthrough]];
+    case RecordType::generation:
+      arm_generation = record.arm_generation;
+      return {};
+    case RecordType::arm:
+      for (const uint32_t slot : record.slots) {
+        if (slot >= layout.slot_count) return make_record_error(layout, record);
+        armed_slots.insert(slot);
+      }
+      return {};
+    case RecordType::disarm:
+      for (const uint32_t slot : record.slots) armed_slots.erase(slot);
+      return {};
+    case RecordType::snapshot_end:
+      tail.snapshot_cursor.reset();
+      return {};
+    case RecordType::value:
+    case RecordType::snapshot_value:
+      if (!record.chunk) return make_record_error(layout, record);
+      apply_chunk(*this, record.type, *record.chunk);
+      return {};
+    case RecordType::erase_value:
+      if (!record.chunk) return make_record_error(layout, record);
+      records.erase(record.chunk->key);
+      return {};
+  }
+  return make_error(ErrorCode::invalid_argument,
+                    "the journal has a record of type={}, which only a newer program reads",
+                    std::to_underlying(record.type));
+}
+
+}  // namespace evac::store

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <set>
+
+#include "disk/engine/journal_format.h"
+#include "disk/engine/layout.h"
+
+namespace evac::store {
+
+/// The state that the journal of a disk describes.
+struct JournalState {
+  /// Fails with ErrorCode::corrupt if `record` contradicts `layout`, and with
+  /// ErrorCode::invalid_argument if a newer program wrote it.
+  Result<void> apply_record(const Layout& layout, const JournalRecord& record);
+
+  BlockIndex index;
+  RecordStore::Records records;
+  /// The chunks read so far of a value that has more.
+  std::optional<ValueChunk> partial_value;
+  std::set<uint32_t> armed_slots;
+  uint64_t arm_generation = 0;
+  JournalTail tail;
+};
+
+}  // namespace evac::store

@@ -1,0 +1,34 @@
+#pragma once
+
+#include "disk/engine/journal_writer.h"
+#include "disk/engine/record_store.h"
+
+namespace evac::store {
+
+/// Keeps the key-value records in memory and their changes in the journal.
+class RecordTable final : public RecordStore {
+ public:
+  RecordTable(const Layout& layout, JournalWriter& journal, Records records);
+
+  const Records& list_records() const override { return records_; }
+  Result<void> put_record(std::string key, std::string value) override;
+  void erase_record(std::string_view key) override;
+  Task<Result<void>> commit_records() override;
+  uint64_t get_free_bytes() const override;
+
+  /// An upper bound of the journal payload that a snapshot of the records takes.
+  uint64_t get_snapshot_size() const { return snapshot_size_; }
+  /// Appends the first record whose key is at least `first_key`, and returns the lowest possible
+  /// key after it. Returns nothing if there is no such record.
+  std::optional<std::string> append_snapshot_record(std::string_view first_key);
+
+ private:
+  void append_value(RecordType type, const std::string& key, std::string_view value);
+
+  const Layout& layout_;
+  JournalWriter& journal_;
+  Records records_;
+  uint64_t snapshot_size_ = 0;
+};
+
+}  // namespace evac::store
