@@ -11,7 +11,7 @@ struct Asset {
   std::string_view content;
 };
 
-/// The files of src/web/assets.
+/// The files of src/controller/web/assets.
 extern const std::array<Asset, 3> kAssets;
 
 }  // namespace evac
