@@ -216,7 +216,7 @@ def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     commands = parser.add_subparsers(required=True, dest="command")
     fit = commands.add_parser("fit", help="write the model parameters as a C++ header")
-    fit.add_argument("--output", type=Path, default=repository / "src/health/risk_model.h")
+    fit.add_argument("--output", type=Path, default=repository / "src/disk/health/risk_model.h")
     fit.set_defaults(function=fit_model)
     evaluate = commands.add_parser("evaluate", help="print the rates of `evac health score`")
     evaluate.add_argument("--evac", type=Path, default=repository / "build/bin/evac")

@@ -142,7 +142,7 @@ def test_fitting_tool_features_match_scorer(tmp_path, score):
     path = tmp_path / "series.csv.gz"
     write_series(path, np.random.default_rng(0), failure_probability=0)
     rows = score(path.read_bytes())
-    weights = read_weights((REPOSITORY_ROOT / "src/health/risk_model.h").read_text())
+    weights = read_weights((REPOSITORY_ROOT / "src/disk/health/risk_model.h").read_text())
     compared_count = 0
     for drive in fit_risk_model.load_drives(path):
         terms = fit_risk_model.compute_features(drive.days, drive.counters)[-1] * weights

@@ -102,14 +102,20 @@ IoRing::~IoRing() {
 }
 
 Task<void> IoRing::execute(std::shared_ptr<FileTransfer> transfer) {
-  while (io_uring_sq_space_left(&ring_) == 0) co_await submitted_.wait();
-  io_uring_sqe* entry = io_uring_get_sqe(&ring_);
-  prepare_entry(entry, *transfer);
-  io_uring_sqe_set_data(entry, transfer.get());
-  transfer->self = transfer;
-  ++transfer_count_;
-  queued_.notify_all();
-  while (!transfer->result) co_await transfer->completed.wait();
+  while (true) {
+    while (io_uring_sq_space_left(&ring_) == 0) co_await submitted_.wait();
+    io_uring_sqe* entry = io_uring_get_sqe(&ring_);
+    prepare_entry(entry, *transfer);
+    io_uring_sqe_set_data(entry, transfer.get());
+    transfer->self = transfer;
+    ++transfer_count_;
+    queued_.notify_all();
+    while (!transfer->result) co_await transfer->completed.wait();
+    // These report a full kernel queue or an interrupted worker, and nothing about the device.
+    if (transfer->result != -EAGAIN && transfer->result != -EINTR) co_return;
+    transfer->result.reset();
+    co_await sleep_for(kSubmitRetryInterval);
+  }
 }
 
 Task<void> IoRing::run_submissions() {

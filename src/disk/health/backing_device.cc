@@ -3,13 +3,32 @@
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
 
+#include <algorithm>
 #include <cerrno>
+#include <fstream>
 #include <vector>
 
 namespace evac {
 namespace {
 
 namespace fs = std::filesystem;
+
+std::string read_attribute(const fs::path& path) {
+  std::string value;
+  std::ifstream(path) >> value;
+  return value;
+}
+
+/// The members of a dm-multipath device are paths to one drive.
+bool is_multipath(const fs::path& directory) {
+  return read_attribute(directory / "dm/uuid").starts_with("mpath-");
+}
+
+fs::path choose_path(const std::vector<fs::path>& members) {
+  return std::ranges::max(members, {}, [](const fs::path& member) {
+    return read_attribute(member / "device/state") == "running";
+  });
+}
 
 /// `link` points to the sysfs directory of a block device. Throws fs::filesystem_error.
 Result<std::string> find_whole_disk(const fs::path& link) {
@@ -20,7 +39,7 @@ Result<std::string> find_whole_disk(const fs::path& link) {
     members.assign(fs::directory_iterator(directory / "slaves"), {});
   }
   if (members.empty()) return (fs::path("/dev") / directory.filename()).string();
-  if (members.size() == 1) return find_whole_disk(members.front());
+  if (members.size() == 1 || is_multipath(directory)) return find_whole_disk(choose_path(members));
   return make_error(ErrorCode::not_found, "device={} spans member_count={} devices",
                     directory.filename().string(), members.size());
 }

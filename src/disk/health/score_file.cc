@@ -15,9 +15,8 @@ Result<std::vector<DriveScore>> score_smartctl_json(std::string_view text,
                                                     const std::string& path) {
   const SmartctlReport report = EVAC_TRY(parse_smartctl_json(text));
   if (!report.sample.has_telemetry()) {
-    return make_error(
-        ErrorCode::not_found, "no health data, so the drive's health is unknown: {}",
-        report.message.empty() ? "the report has no SMART status and no counters" : report.message);
+    return make_error(ErrorCode::not_found, "no health data, so the drive's health is unknown: {}",
+                      report.message.empty() ? "the report has no SMART counters" : report.message);
   }
   HealthHistory history;
   update_history(history, report.sample, {});
@@ -37,8 +36,7 @@ Result<std::vector<DriveScore>> read_scores(const std::string& path,
     return make_error(ErrorCode::invalid_argument,
                       "the file has NUL bytes, as in UTF-16, ZIP or XLSX; save it as UTF-8 text");
   }
-  const size_t start = text.find_first_not_of(" \t\r\n");
-  if (start != std::string::npos && text[start] == '{') return score_smartctl_json(text, path);
+  if (is_smartctl_json(text)) return score_smartctl_json(text, path);
 
   std::vector<DriveScore> scores = EVAC_TRY(score_drive_csv(text, file, date_format));
   if (std::ranges::none_of(scores, &DriveScore::has_telemetry)) {

@@ -1,5 +1,6 @@
 #include "disk/health/smartctl_json.h"
 
+#include <algorithm>
 #include <cstdlib>
 #include <initializer_list>
 #include <nlohmann/json.hpp>
@@ -28,6 +29,8 @@ const Json& find_value(const Json& root, std::initializer_list<const char*> path
 std::optional<uint64_t> find_count(const Json& root, std::initializer_list<const char*> path) {
   const Json& value = find_value(root, path);
   if (value.is_null()) return std::nullopt;
+  // NVMe counters have 128 bits, and the parser reads the larger ones as floating point.
+  if (value.is_number_float() && value.get<double>() >= 0x1p64) return UINT64_MAX;
   if (!value.is_number_unsigned()) {
     throw std::invalid_argument(fmt::format("{}={:.40} is not a non-negative integer",
                                             *std::prev(path.end()), value.dump()));
@@ -58,15 +61,40 @@ std::optional<uint64_t> read_ata_count(const Json& attribute) {
   return raw_value;
 }
 
+/// Some drives use the id of a media counter for something else, such as Host_Reads_GiB. Every
+/// name that smartctl's drive database has for a count of defects contains one of these words.
+bool is_defect_count(const Json& attribute) {
+  constexpr std::array kWords = {"Bad",     "Error",   "Fail", "Pending", "Realloc",
+                                 "Retired", "Retried", "UE_",  "Unc"};
+  const std::string name = find_text(attribute, {"name"});
+  return name.empty() ||
+         std::ranges::any_of(kWords, [&](const char* word) { return name.contains(word); });
+}
+
+bool is_temperature(const Json& attribute) {
+  const std::string name = find_text(attribute, {"name"});
+  const std::optional<uint64_t> id = find_count(attribute, {"id"});
+  return name.empty() ? id == 190 || id == 194 : name.contains("Temp");
+}
+
+bool is_below_threshold(const Json& attribute) {
+  return find_value(attribute, {"flags", "prefailure"}) == true &&
+         find_value(attribute, {"when_failed"}) == "now";
+}
+
+const Json& find_ata_attributes(const Json& root) {
+  return find_value(root, {"ata_smart_attributes", "table"});
+}
+
 void read_ata_fields(const Json& root, HealthSample& sample) {
-  for (const Json& attribute : find_value(root, {"ata_smart_attributes", "table"})) {
+  for (const Json& attribute : find_ata_attributes(root)) {
     for (const MediaCounter& counter : kMediaCounters) {
-      if (find_count(attribute, {"id"}) == static_cast<uint64_t>(counter.ata_attribute_id)) {
+      if (find_count(attribute, {"id"}) == static_cast<uint64_t>(counter.ata_attribute_id) &&
+          is_defect_count(attribute)) {
         sample.*counter.field = read_ata_count(attribute);
       }
     }
-    if (find_value(attribute, {"flags", "prefailure"}) == true &&
-        find_value(attribute, {"when_failed"}) == "now") {
+    if (is_below_threshold(attribute) && !is_temperature(attribute)) {
       set_alarm(sample, kSelfAssessmentFailed, true);
     }
   }
@@ -104,13 +132,23 @@ void read_nvme_fields(const Json& root, HealthSample& sample) {
   set_alarm(sample, kMemoryBackupFailed, (*warning & 0x10U) != 0);
 }
 
-/// smartctl reports a failed self-assessment for a temperature warning too.
-bool has_only_temperature_warning(const Json& root) {
-  constexpr uint64_t kScsiWarningCode = 0x0B;
-  constexpr uint64_t kScsiTemperatureQualifier = 0x01;
+bool has_scsi_environment_warning(const Json& root) {
+  constexpr uint64_t kWarningCode = 0x0B;
+  const uint64_t qualifier = find_count(root, {"smart_status", "scsi", "ascq"}).value_or(0);
+  // Temperature, enclosure, expected power loss, and the limits of temperature and humidity.
+  return find_count(root, {"smart_status", "scsi", "asc"}) == kWarningCode &&
+         (qualifier == 0x01 || qualifier == 0x02 || qualifier == 0x08 ||
+          (qualifier >= 0x0A && qualifier <= 0x11));
+}
+
+/// smartctl also reports a failed self-assessment for a fault of the drive's environment, which
+/// would flag a whole enclosure or room at once.
+bool has_environment_warning(const Json& root) {
   constexpr uint64_t kNvmeTemperatureWarning = 0x02;
-  return (find_count(root, {"smart_status", "scsi", "asc"}) == kScsiWarningCode &&
-          find_count(root, {"smart_status", "scsi", "ascq"}) == kScsiTemperatureQualifier) ||
+  for (const Json& attribute : find_ata_attributes(root)) {
+    if (is_below_threshold(attribute) && is_temperature(attribute)) return true;
+  }
+  return has_scsi_environment_warning(root) ||
          find_count(root, {"smart_status", "nvme", "value"}) == kNvmeTemperatureWarning ||
          find_count(root, {"nvme_smart_health_information_log", "critical_warning"}) ==
              kNvmeTemperatureWarning;
@@ -122,7 +160,9 @@ void read_self_assessment(const Json& root, HealthSample& sample) {
   if (!passed.is_boolean()) {
     throw std::invalid_argument(fmt::format("passed={:.40} is not a boolean", passed.dump()));
   }
-  set_alarm(sample, kSelfAssessmentFailed, passed == false && !has_only_temperature_warning(root));
+  // The logical volume of a RAID controller always passes, whatever the state of its drives.
+  if (passed == true && !sample.has_telemetry() && find_ata_attributes(root).empty()) return;
+  set_alarm(sample, kSelfAssessmentFailed, passed == false && !has_environment_warning(root));
 }
 
 SmartctlReport read_report(const Json& root) {
@@ -149,7 +189,21 @@ bool check_depth(int depth, Json::parse_event_t /*event*/, Json& /*value*/) {
   return true;
 }
 
+/// smartctl 7.1 and 7.2 print this label before the document of some SAS drives.
+std::string_view remove_label(std::string_view text) {
+  constexpr std::string_view kLabel = "Pending defect count:";
+  const auto skip_whitespace = [&] {
+    text.remove_prefix(std::min(text.size(), text.find_first_not_of(" \t\r\n")));
+  };
+  skip_whitespace();
+  if (text.starts_with(kLabel)) text.remove_prefix(kLabel.size());
+  skip_whitespace();
+  return text;
+}
+
 }  // namespace
+
+bool is_smartctl_json(std::string_view text) { return remove_label(text).starts_with('{'); }
 
 Result<SmartctlReport> parse_smartctl_json(std::string_view text) {
   if (text.size() > kMaximumSmartctlBytes) {
@@ -157,7 +211,7 @@ Result<SmartctlReport> parse_smartctl_json(std::string_view text) {
                       kMaximumSmartctlBytes);
   }
   try {
-    const Json root = Json::parse(text, check_depth);
+    const Json root = Json::parse(remove_label(text), check_depth);
     if (!root.is_object()) throw std::invalid_argument("the document is not an object");
     return read_report(root);
   } catch (const std::exception& error) {

@@ -24,4 +24,7 @@ struct SmartctlReport {
 /// smartctl is irrelevant: it is also nonzero for complete data from a healthy disk.
 Result<SmartctlReport> parse_smartctl_json(std::string_view text);
 
+/// True if `text` starts like such a report.
+bool is_smartctl_json(std::string_view text);
+
 }  // namespace evac

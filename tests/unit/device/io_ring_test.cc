@@ -6,8 +6,38 @@
 #include <atomic>
 #include <thread>
 
+namespace {
+
+thread_local int injected_error_count = 0;
+
+}  // namespace
+
+/// Replaces the function of liburing.
+extern "C" int io_uring_submit(io_uring* ring) {
+  const int status = io_uring_submit_and_wait(ring, 0);
+  io_uring_cqe* completion = nullptr;
+  if (injected_error_count > 0 && io_uring_wait_cqe(ring, &completion) == 0) {
+    --injected_error_count;
+    completion->res = -EAGAIN;
+  }
+  return status;
+}
+
 namespace evac {
 namespace {
+
+TEST(IoRingTest, RepeatsARequestThatCompletesWithEagain) {
+  EventLoop loop;
+  const std::shared_ptr<IoRing> ring = IoRing::open_for_thread();
+  if (!ring) GTEST_SKIP() << "io_uring is unavailable";
+  const auto transfer = std::make_shared<FileTransfer>(
+      std::make_shared<FileDescriptor>(::open("/dev/zero", O_RDONLY | O_CLOEXEC)),
+      FileOperation::read, 0, std::vector{Buffer::allocate(kPageSize)});
+  injected_error_count = 9;
+  loop.run(ring->execute(transfer));
+  EXPECT_EQ(std::exchange(injected_error_count, 0), 0);
+  EXPECT_EQ(transfer->result, kPageSize);
+}
 
 // Each ring is usually mapped at the addresses of the previous one, which TSan must not report.
 TEST(IoRingTest, UnsynchronizedThreadsReopenTheirRingsAlternately) {

@@ -92,6 +92,10 @@ TEST_F(BackingDeviceTest, FollowsLayersOnlyToSingleDisk) {
 
   add_link("devices/dm-0/slaves/sdy", "devices/sdy");
   EXPECT_THAT(find_backing_device(file, directory).error().message, HasSubstr("member_count=2"));
+
+  write_file("devices/dm-0/dm/uuid", "mpath-35000c500a1b2c3d4\n");
+  write_file("devices/sdy/device/state", "running\n");
+  EXPECT_EQ(find_backing_device(file, directory).value(), "/dev/sdy");
 }
 
 }  // namespace

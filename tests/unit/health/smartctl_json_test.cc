@@ -70,6 +70,53 @@ TEST(SmartctlJsonTest, ReportWithoutHealthFieldsHasNoTelemetry) {
       parse_sample(R"({"model_name": "M", "temperature": {"current": 0}})").has_telemetry());
 }
 
+TEST(SmartctlJsonTest, ScsiWarningIsAlarmOnlyIfItConcernsTheDrive) {
+  const auto parse_warning = [](int qualifier) {
+    return parse_sample(
+               fmt::format(
+                   R"({{"smart_status": {{"passed": false, "scsi": {{"asc": 11, "ascq": {}}}}}}})",
+                   qualifier))
+        .alarms;
+  };
+  for (const int qualifier : {0x02, 0x0A, 0x0C, 0x0D}) EXPECT_EQ(parse_warning(qualifier), 0);
+  for (const int qualifier : {0x03, 0x05, 0x06}) {
+    EXPECT_EQ(parse_warning(qualifier), kSelfAssessmentFailed);
+  }
+}
+
+TEST(SmartctlJsonTest, AtaTemperatureIsNoAlarmAndHidesNone) {
+  const std::string start = R"({"smart_status": {"passed": false}, "ata_smart_attributes": {
+    "table": [{"name": "Temperature_Celsius", "when_failed": "now", "flags": {"prefailure": true}})";
+  const std::string spin_retries =
+      R"(, {"id": 10, "when_failed": "now", "flags": {"prefailure": true}})";
+  EXPECT_EQ(parse_sample(start + "]}}").alarms, 0);
+  EXPECT_EQ(parse_sample(start + spin_retries + "]}}").alarms, kSelfAssessmentFailed);
+}
+
+TEST(SmartctlJsonTest, IgnoresAttributeWhoseNameIsNotADefectCount) {
+  EXPECT_EQ(parse_sample(R"({"ata_smart_attributes": {"table": [
+    {"id": 5, "name": "Retired_Block_Count", "raw": {"value": 3}},
+    {"id": 197, "name": "Not_In_Use", "raw": {"value": 9}},
+    {"id": 198, "name": "Host_Reads_GiB", "raw": {"value": 17}}]}})"),
+            HealthSample{.reallocated_sectors = 3});
+}
+
+TEST(SmartctlJsonTest, CounterAbove64BitsSaturates) {
+  EXPECT_EQ(parse_sample(R"({"nvme_smart_health_information_log": {
+    "critical_warning": 8, "media_errors": 18446744073709551616}})"),
+            (HealthSample{.uncorrectable_errors = UINT64_MAX, .alarms = kReadOnly}));
+}
+
+TEST(SmartctlJsonTest, PassedStatusWithoutCountersIsUnknown) {
+  EXPECT_FALSE(parse_sample(R"({"smart_status": {"passed": true}})").has_telemetry());
+}
+
+TEST(SmartctlJsonTest, SkipsTheLabelOfOldVersions) {
+  constexpr std::string_view kText = R"(  Pending defect count:{"scsi_grown_defect_list": 12})";
+  EXPECT_TRUE(is_smartctl_json(kText));
+  EXPECT_EQ(parse_sample(kText).reallocated_sectors, 12);
+}
+
 TEST(SmartctlJsonTest, RejectsMalformedDocuments) {
   const std::vector<std::pair<std::string, const char*>> cases = {
       {R"({"scsi_grown_defect_list": -1})", "scsi_grown_defect_list=-1"},
