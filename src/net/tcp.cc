@@ -1,31 +1,16 @@
 #include "net/tcp.h"
 
-#include <netdb.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <sys/socket.h>
 
 #include "base/log.h"
+#include "net/resolver.h"
 #include "net/socket_acceptor.h"
 #include "net/socket_owner.h"
 
 namespace evac {
 namespace {
-
-using AddressList = std::unique_ptr<addrinfo, decltype([](addrinfo* list) { freeaddrinfo(list); })>;
-
-Result<AddressList> resolve_address(const std::string& address, int flags) {
-  const HostPort parsed = EVAC_TRY(parse_address(address));
-  const addrinfo hints{.ai_flags = flags | AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
-  addrinfo* list = nullptr;
-  const int status =
-      ::getaddrinfo(parsed.host.c_str(), std::to_string(parsed.port).c_str(), &hints, &list);
-  if (status != 0) {
-    return make_error(ErrorCode::unavailable, "cannot resolve address={}: {}", address,
-                      ::gai_strerror(status));
-  }
-  return AddressList(list);
-}
 
 void set_option(const FileDescriptor& socket, int level, int name, int value) {
   ::setsockopt(socket.get(), level, name, &value, sizeof value);
@@ -153,10 +138,7 @@ Task<Result<void>> TcpStream::finish_connect() {
 }
 
 Task<Result<std::unique_ptr<Stream>>> TcpNetwork::connect(std::string address) {
-  Result<AddressList> list = resolve_address(address, AI_NUMERICHOST);
-  if (!list) {
-    co_await EventLoop::get_current().run_blocking([&] { list = resolve_address(address, 0); });
-  }
+  const Result<AddressList> list = co_await look_up_address(address);
   if (!list) co_return std::unexpected(list.error());
   const bool checks_owner = admission_ == Admission::same_user && is_loopback_address(address);
   for (const addrinfo* candidate = list->get();; candidate = candidate->ai_next) {

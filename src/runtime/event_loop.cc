@@ -11,6 +11,8 @@
 #include <span>
 #include <thread>
 
+#include "base/signal_blocker.h"
+
 namespace evac {
 namespace {
 
@@ -90,7 +92,9 @@ EventLoop::EventLoop()
       epoll_(::epoll_create1(EPOLL_CLOEXEC)),
       coalescing_epoll_(::epoll_create1(EPOLL_CLOEXEC)),
       wakeup_(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
-  EVAC_CHECK(epoll_.is_valid() && coalescing_epoll_.is_valid() && wakeup_.is_valid());
+  if (!epoll_.is_valid() || !coalescing_epoll_.is_valid() || !wakeup_.is_valid()) {
+    throw std::system_error(errno, std::system_category(), "cannot create an event loop");
+  }
   add_to_epoll(epoll_.get(), wakeup_.get(), EPOLLIN | EPOLLET, nullptr);
   // The default slack of 50 us is half the service time of a request to a solid-state disk.
   ::prctl(PR_SET_TIMERSLACK, 1000UL);
@@ -108,13 +112,29 @@ void EventLoop::post(std::move_only_function<void()> function) {
   if (posted_.size() == 1) ::eventfd_write(wakeup_.get(), 1);
 }
 
-Task<void> EventLoop::run_blocking(std::move_only_function<void()> function) {
-  const auto completed = std::make_shared<Signal>();
-  const std::jthread thread([&] {
-    function();
-    post([completed] { completed->notify_all(); });
+Task<void> EventLoop::run_on_new_thread(std::move_only_function<void()> function) {
+  struct Call {
+    std::mutex mutex;
+    /// Null once the caller has been cancelled, after which the loop may be destroyed.
+    EventLoop* loop = nullptr;
+    Signal completed;
+  };
+  const auto call = std::make_shared<Call>();
+  call->loop = this;
+  const ScopeExit detach_loop([&] {
+    const std::scoped_lock lock(call->mutex);
+    call->loop = nullptr;
   });
-  co_await completed->wait();
+  {
+    const SignalBlocker blocker;
+    std::thread([call, function = std::move(function)]() mutable {
+      // Whatever the function holds, such as a file's lock, is released before the caller resumes.
+      std::exchange(function, nullptr)();
+      const std::scoped_lock lock(call->mutex);
+      if (call->loop != nullptr) call->loop->post([call] { call->completed.notify_all(); });
+    }).detach();
+  }
+  co_await call->completed.wait();
 }
 
 void EventLoop::run_until_empty(const TaskScope& scope) {

@@ -49,6 +49,7 @@ class EventLoop final : public Runtime {
     TimePoint coalescing_end_time_;
   };
 
+  /// Throws std::system_error if the process has no file descriptors left.
   EventLoop();
   ~EventLoop() override;
 
@@ -83,10 +84,22 @@ class EventLoop final : public Runtime {
   /// Queues `function` to run on the loop's thread. The only thread-safe member.
   void post(std::move_only_function<void()> function);
 
-  /// Runs `function` on a new thread, for calls that block. Cancellation joins the thread.
-  Task<void> run_blocking(std::move_only_function<void()> function);
+  /// Runs `function` on a new thread, for calls that block, and returns its result. It continues
+  /// after a cancellation, so it must own everything that it uses.
+  template <typename Function, typename Value = std::invoke_result_t<Function>>
+  Task<Value> run_blocking(Function function) {
+    if constexpr (std::is_void_v<Value>) {
+      co_await run_on_new_thread(std::move(function));
+    } else {
+      const auto result = std::make_shared<std::optional<Value>>();
+      co_await run_on_new_thread(
+          [result, call = std::move(function)]() mutable { result->emplace(call()); });
+      co_return std::move(**result);
+    }
+  }
 
  private:
+  Task<void> run_on_new_thread(std::move_only_function<void()> function);
   void run_until_empty(const TaskScope& scope);
   void poll_events(Duration maximum_timeout);
   void poll_coalesced_events();

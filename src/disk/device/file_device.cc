@@ -76,7 +76,8 @@ Task<Result<void>> FileDevice::execute_transfer(FileOperation operation, uint64_
     if (size > kMaximumUnyieldedSize) co_await yield_round();
     transfer->execute_synchronously();
   } else {
-    co_await EventLoop::get_current().run_blocking([&] { transfer->execute_synchronously(); });
+    co_await EventLoop::get_current().run_blocking(
+        [transfer] { transfer->execute_synchronously(); });
   }
   if (std::cmp_equal(*transfer->result, size)) co_return {};
   // A short transfer means that the file has been truncated or its file system is full.

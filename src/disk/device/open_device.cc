@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include <fstream>
+#include <future>
 #include <map>
 
 #include "base/codec.h"
@@ -57,11 +58,16 @@ Result<void> store_faults(const std::string& disk_path, const SimulatedFaults& f
 
 /// An empty file is too small to be formatted, so the disk stays dead even without its fault file.
 Task<void> erase_contents(std::shared_ptr<FileDescriptor> descriptor, std::string path) {
-  co_await EventLoop::get_current().run_blocking([&] {
-    if (::ftruncate(descriptor->get(), 0) != 0 || ::fsync(descriptor->get()) != 0) {
-      log_message(LogLevel::warning, "cannot erase a dead disk: path={} errno={}", path, errno);
-    }
-  });
+  std::promise<void> erased;
+  // The thread holds the file's lock, which the next opening of the disk needs.
+  const ScopeExit wait_for_erasure([is_erased = erased.get_future().share()] { is_erased.wait(); });
+  co_await EventLoop::get_current().run_blocking(
+      [descriptor, path, erased = std::move(erased)]() mutable {
+        erased.set_value_at_thread_exit();
+        if (::ftruncate(descriptor->get(), 0) != 0 || ::fsync(descriptor->get()) != 0) {
+          log_message(LogLevel::warning, "cannot erase a dead disk: path={} errno={}", path, errno);
+        }
+      });
 }
 
 std::unique_ptr<Device> make_simulated_device(DiskFile file, const DeviceOptions& options) {
@@ -83,9 +89,8 @@ std::unique_ptr<Device> make_simulated_device(DiskFile file, const DeviceOptions
 }  // namespace
 
 Task<Result<std::unique_ptr<Device>>> open_device(DeviceOptions options) {
-  Result<DiskFile> opened;
-  co_await EventLoop::get_current().run_blocking([&] { opened = open_disk_file(options); });
-  DiskFile file = EVAC_CO_TRY(std::move(opened));
+  DiskFile file = EVAC_CO_TRY(co_await EventLoop::get_current().run_blocking(
+      [options] { return open_disk_file(options); }));
   struct stat status{};
   if (options.simulation_model && ::fstat(file.descriptor->get(), &status) == 0 &&
       S_ISREG(status.st_mode)) {

@@ -41,10 +41,8 @@ Task<Result<std::unique_ptr<BlockStore>>> open_store(const StorageConfig& config
   }
   auto store = EVAC_CO_TRY(co_await open_block_store(std::move(device), options));
   if (!contains_disk_path(config.first_shard.disks, disk.path)) {
-    Result<void> result;
-    co_await EventLoop::get_current().run_blocking(
-        [&] { result = record_added_disk(config.data_directory, store->get_uuid(), disk.path); });
-    EVAC_CO_TRY(result);
+    EVAC_CO_TRY(co_await EventLoop::get_current().run_blocking(
+        std::bind_front(record_added_disk, config.data_directory, store->get_uuid(), disk.path)));
   }
   co_return store;
 }

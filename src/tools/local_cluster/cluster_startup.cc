@@ -1,7 +1,5 @@
 #include "tools/local_cluster/cluster_startup.h"
 
-#include <thread>
-
 #include "protocol/storage_messages.h"
 #include "tools/local_cluster/process_control.h"
 
@@ -26,7 +24,8 @@ Result<void> retry_while_transient(Duration timeout, const std::function<Result<
   while (true) {
     Result<void> result = attempt();
     if (result || !is_transient(result.error().code) || get_now() >= deadline) return result;
-    std::this_thread::sleep_for(kPollInterval);
+    // The loop has to run meanwhile, because failed connections are reopened in the background.
+    EventLoop::get_current().run([]() -> Task<void> { co_await sleep_for(kPollInterval); }());
   }
 }
 
@@ -91,7 +90,7 @@ Result<void> wait_for_recovery(ClusterSession& session) {
 }  // namespace
 
 Result<void> check_ports(std::span<const LocalProcess> processes) {
-  const EventLoop loop;
+  EventLoop loop;
   for (const LocalProcess& process : processes) {
     std::vector<std::string> addresses = process.addresses;
     if (!process.http_address.empty()) addresses.push_back(process.http_address);

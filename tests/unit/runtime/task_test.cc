@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include <future>
 #include <thread>
 
 #include "runtime/event_loop.h"
@@ -149,6 +150,23 @@ TEST_F(TaskTest, CancelledSemaphoreWaiterUnblocksItsSuccessor) {
   cancelled.cancel_all();
   advance_time();
   EXPECT_THAT(events, ElementsAre(1, 3));
+}
+
+TEST(EventLoopTest, CancelledBlockingFunctionOutlivesItsCallerAndLoop) {
+  std::promise<void> released;
+  std::promise<void> ended;
+  std::future<void> has_ended = ended.get_future();
+  {
+    EventLoop loop;
+    auto block_thread = [is_released = released.get_future(), ended = std::move(ended)]() mutable {
+      is_released.wait();
+      ended.set_value_at_thread_exit();
+      return Result<void>();
+    };
+    EXPECT_FALSE(loop.run(run_with_timeout(1ms, loop.run_blocking(std::move(block_thread)))));
+  }
+  released.set_value();
+  has_ended.get();
 }
 
 TEST(EventLoopTest, RunsBlockingFunctionOnAnotherThreadAndPostedOneOnItsOwn) {
