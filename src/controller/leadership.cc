@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "controller/fleet/disk_supervisor.h"
+#include "controller/fleet/format_upgrade.h"
 #include "controller/moves/throttle_driver.h"
 
 namespace evac {
@@ -53,6 +54,7 @@ Task<void> act_as_leader(ControllerState& controller, VolumeService& volumes, Le
   duties.spawn(drive_copy_throttle(controller, scheduler));
   duties.spawn(supervise_disks(controller));
   duties.spawn(volumes.collect_garbage());
+  duties.spawn(upgrade_format(controller.cache, controller.fleet));
   for (TimePoint renewal_time = get_now();
        is_leader(controller, record) && get_now() < renewal_time + kRenewalTimeout;) {
     co_await sleep_for(kRenewalInterval);

@@ -69,6 +69,7 @@ struct RegisterDisksRequest {
 };
 
 struct DiskReport {
+  static constexpr size_t kPositionalFieldCount = 9;
   /// Limit of `degraded_extents`.
   static constexpr size_t kMaximumListedExtents = 256;
 
@@ -84,6 +85,8 @@ struct DiskReport {
   /// Totals since the shard started.
   uint64_t copied_block_count = 0;
   uint64_t client_request_count = 0;
+  /// The cluster uses format 1, but all controllers and all peers of this server know format 2.
+  bool is_ready_for_upgrade = false;
 };
 
 struct ExtentUpdate {
@@ -170,6 +173,8 @@ struct HeartbeatRequest {
     std::vector<VolumeName> volume_names;
     /// Absent until the cluster is upgraded.
     std::optional<RecordUpdate> copies;
+    /// Absent in format 1.
+    std::optional<ClusterRecord> cluster;
   };
 
   Uuid cluster_id;

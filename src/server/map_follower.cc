@@ -3,6 +3,7 @@
 #include <boost/unordered/unordered_flat_set.hpp>
 
 #include "base/log.h"
+#include "net/rpc/rpc_server.h"
 
 namespace evac {
 namespace {
@@ -33,6 +34,13 @@ DiskReport make_disk_report(HostedDisk& disk, bool includes_health) {
   return report;
 }
 
+bool is_ready_for_upgrade(const ShardState& shard) {
+  return !shard.cluster.is_upgraded() && !RpcServer::has_old_peers() &&
+         std::ranges::all_of(shard.controllers.get_connections(), [](const RpcClient* controller) {
+           return controller->get_version() == kWireFormatVersion && !controller->is_down();
+         });
+}
+
 HeartbeatRequest make_heartbeat(const ShardState& shard, bool includes_health) {
   HeartbeatRequest request{.cluster_id = shard.cluster.id,
                            .shard_instance = shard.instance,
@@ -40,6 +48,7 @@ HeartbeatRequest make_heartbeat(const ShardState& shard, bool includes_health) {
                            .awaited_revision = shard.awaited_revision};
   for (const auto& disk : shard.disks) {
     request.disks.push_back(make_disk_report(*disk, includes_health));
+    request.disks.back().is_ready_for_upgrade = is_ready_for_upgrade(shard);
     if (disk->is_loaded) continue;
     request.needs_snapshot = true;
     request.revision = std::max(request.revision, disk->start_revision);
@@ -64,6 +73,7 @@ void drop_unlisted_extents(HostedDisk& disk, const HeartbeatRequest::Response& s
 }
 
 void apply_map_update(ShardState& shard, const HeartbeatRequest::Response& update) {
+  if (update.cluster) shard.cluster = *update.cluster;
   for (const VolumeName& volume : update.volume_names) {
     shard.volume_names[volume.volume] = volume.name;
   }

@@ -13,7 +13,8 @@ constexpr size_t kSmallLookupSize = 16;
 }  // namespace
 
 LookupService::LookupService(MapView& view, RpcServer& server) : view_(view) {
-  server.set_cluster_source([this] { return view_.get_cluster_id(); });
+  server.set_cluster_source(
+      [this] { return ServedCluster{view_.get_cluster_id(), view_.is_upgraded()}; });
   server.add_method(*this, &LookupService::lookup_extents);
   server.add_method(*this, &LookupService::lookup_disks);
   server.set_low_priority<OpenVolumeRequest>();

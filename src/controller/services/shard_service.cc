@@ -100,6 +100,7 @@ HeartbeatRequest::Response ShardService::make_update(const HeartbeatRequest& req
                                     .is_snapshot = request.needs_snapshot,
                                     .settings = state.get_settings(),
                                     .copy_bytes_per_second = controller_.copy_bytes_per_second};
+  update.cluster = state.get_cluster();
   ExtentSet extents;
   update.disks.reserve(request.disks.size());
   for (const DiskReport& report : request.disks) {

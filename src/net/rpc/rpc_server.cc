@@ -12,6 +12,8 @@ constexpr size_t kMaximumBufferedBytes = 64 * kMiB;
 /// The low-priority requests that a connection may start after one turn.
 constexpr size_t kRequestsPerTurn = 16;
 
+std::atomic<size_t> old_peer_count = 0;
+
 void record_poll_hint() {
   if (auto& policy = Runtime::get_current().get_poll_policy()) policy->record_poll_hint(get_now());
 }
@@ -67,6 +69,8 @@ struct RpcServer::Connection : RpcPeer {
   Signal request_completed;
 };
 
+bool RpcServer::has_old_peers() { return old_peer_count > 0; }
+
 void RpcServer::start(std::unique_ptr<Listener> listener) {
   tasks_.spawn(accept_connections(std::move(listener)));
 }
@@ -80,7 +84,9 @@ Task<void> RpcServer::accept_connections(std::unique_ptr<Listener> listener) {
 Task<void> RpcServer::serve_connection(std::shared_ptr<Connection> connection) {
   static std::atomic<uint64_t> connection_count = 0;
   connection->connection_number = ++connection_count;
+  bool is_old_peer = false;
   const ScopeExit disconnect([&] {
+    if (is_old_peer) --old_peer_count;
     connection->is_connected = false;
     connection->stream.reset();
   });
@@ -97,6 +103,9 @@ Task<void> RpcServer::serve_connection(std::shared_ptr<Connection> connection) {
     }
     Result<Frame> frame = co_await read_frame(connection->reader);
     if (frame) connection->version.store(frame->version, std::memory_order_relaxed);
+    if (frame && frame->version < kWireFormatVersion && !std::exchange(is_old_peer, true)) {
+      ++old_peer_count;
+    }
     if (frame && frame->kind != FrameKind::request) {
       frame = make_error(ErrorCode::invalid_argument, "malformed frame: kind={} is not a request",
                          std::to_underlying(frame->kind));
@@ -152,9 +161,15 @@ Task<void> RpcServer::serve_request(std::shared_ptr<Connection> connection, Fram
 }
 
 Result<void> RpcServer::check_cluster(const Connection& connection) const {
-  if (!connection.cluster_id || !get_cluster_id_) return {};
-  const Uuid own_id = get_cluster_id_();
-  if (own_id == *connection.cluster_id) return {};
+  if (!get_cluster_) return {};
+  const auto [own_id, is_upgraded] = get_cluster_();
+  if (is_upgraded && connection.version < kWireFormatVersion) {
+    return make_error(
+        ErrorCode::permission_denied,
+        "the cluster uses wire format version={}; upgrade this program to evacstore 0.2 or later",
+        kWireFormatVersion);
+  }
+  if (connection.cluster_id.value_or(own_id) == own_id) return {};
   if (own_id == Uuid{}) {
     return make_error(ErrorCode::unavailable, "the server has not loaded the map; is etcd up?");
   }

@@ -23,6 +23,13 @@ struct RpcPeer {
   uint64_t connection_number = 0;
 };
 
+struct ServedCluster {
+  /// Zero while it is unknown.
+  Uuid id;
+  /// Peers that know only wire format 1 are refused.
+  bool is_upgraded = false;
+};
+
 /// Dispatches requests to handlers, each in its own task. A handler runs to completion even if its
 /// connection closes; it is cancelled only when the server is destroyed.
 class RpcServer {
@@ -65,9 +72,13 @@ class RpcServer {
   using Authorizer = std::function<Result<void>(const RpcPeer& peer, uint16_t method)>;
   void set_authorizer(Authorizer authorizer) { authorizer_ = std::move(authorizer); }
 
-  /// `source` returns the server's cluster id, or the zero Uuid while that is unknown. Requests of
-  /// a connection that is bound to another id fail with ErrorCode::unavailable.
-  void set_cluster_source(std::function<Uuid()> source) { get_cluster_id_ = std::move(source); }
+  /// Requests of a connection that is bound to another id than that of `source` fail with
+  /// ErrorCode::unavailable.
+  void set_cluster_source(std::function<ServedCluster()> source) {
+    get_cluster_ = std::move(source);
+  }
+  /// True while a peer that knows only wire format 1 is connected to any server of this process.
+  static bool has_old_peers();
 
   /// Connections take turns to start requests of this type, a few in each scheduler round, and are
   /// not read while they wait. However many arrive, they hardly delay the other connections.
@@ -92,7 +103,7 @@ class RpcServer {
   boost::unordered_flat_map<uint16_t, FrameHandler> handlers_;
   FrameHandler default_handler_;
   Authorizer authorizer_;
-  std::function<Uuid()> get_cluster_id_;
+  std::function<ServedCluster()> get_cluster_;
   boost::unordered_flat_set<uint16_t> low_priority_methods_;
   Semaphore turns_{8};
   TaskScope tasks_;

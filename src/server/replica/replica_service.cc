@@ -49,7 +49,8 @@ void mask_recent_read_errors(std::span<BlockInfo> table, const BlockStore& store
 
 ReplicaService::ReplicaService(ShardState& shard, RpcServer& server) : shard_(shard) {
   server.set_authorizer(check_method_access);
-  server.set_cluster_source([this] { return shard_.cluster.id; });
+  server.set_cluster_source(
+      [this] { return ServedCluster{shard_.cluster.id, shard_.cluster.is_upgraded()}; });
   server.add_method(*this, &ReplicaService::read_block);
   server.add_method(*this, &ReplicaService::write_block);
   server.add_method(*this, &ReplicaService::offer_entry);

@@ -27,6 +27,45 @@ Record make_record() {
   return {DiskId{7}, -5, UINT64_MAX, 0.25, -3ms, "text", {{VolumeId{1}, 300}}, {true, false}};
 }
 
+struct FirstVersion {
+  static constexpr size_t kPositionalFieldCount = 1;
+
+  ExtentId extent;
+  UnknownFields unknown_fields;
+};
+
+struct SecondVersion {
+  static constexpr size_t kPositionalFieldCount = 1;
+  bool operator==(const SecondVersion&) const = default;
+
+  ExtentId extent;
+  uint32_t width = 4;
+  std::optional<Record> nested;
+};
+
+TEST(CodecTest, TaggedFieldsWithDefaultValuesAddNothing) {
+  const ExtentId extent{VolumeId{1}, 300};
+  EXPECT_EQ(encode_value(SecondVersion{extent}), encode_value(extent));
+  EXPECT_EQ(decode_value<SecondVersion>(encode_value(extent))->width, 4);
+  EXPECT_EQ(encode_value(SecondVersion{extent, 0}), "\x01\xac\x02\x00\x01\x01\x00"s);
+}
+
+TEST(CodecTest, UnknownFieldsStayWithTheirAggregateThroughARewrite) {
+  std::vector<SecondVersion> records = {{{}, 0, make_record()}, {}, {{}, 9}};
+  auto rewritten = decode_value<std::vector<FirstVersion>>(encode_value(records)).value();
+  std::ranges::reverse(rewritten);
+  std::ranges::reverse(records);
+  EXPECT_EQ(decode_value<std::vector<SecondVersion>>(encode_value(rewritten)).value(), records);
+}
+
+TEST(CodecTest, RejectsMalformedTaggedFields) {
+  // An absent aggregate, a positional index, a truncated field and a malformed value.
+  for (const std::string& tagged :
+       {"\x05\x01\x01\x00"s, "\x00\x00\x01\x00"s, "\x00\x01\x02\x00"s, "\x00\x01\x01\x80"s}) {
+    EXPECT_FALSE(decode_value<SecondVersion>(encode_value(SecondVersion{}) + tagged));
+  }
+}
+
 TEST(CodecTest, RoundTripsEveryType) {
   EXPECT_EQ(decode_value<Record>(encode_value(make_record())).value(), make_record());
   EXPECT_EQ(decode_value<Record>(encode_value(Record{})).value(), Record{});

@@ -67,7 +67,7 @@ TEST_F(MapStateTest, RefusesNewerFormatVersion) {
   change.value->front() = kMapFormatVersion + 1;
   const Result<void> result = state.apply(change, Revision{6});
   ASSERT_FALSE(result);
-  EXPECT_EQ(result.error().message, "unsupported map format: version=3, expected 1");
+  EXPECT_EQ(result.error().message, "unsupported map format: version=3, expected at most 2");
 }
 
 }  // namespace
