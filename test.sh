@@ -4,19 +4,18 @@
 #   lint         clang-format, component dependencies, flake8, mypy, shellcheck and eslint
 #   unit         the C++ unit tests and the deterministic simulation
 #   spec         the Spin model of the protocol
-#   integration  black-box tests of real processes; PYTEST_ADDOPTS passes options to pytest
-#   tidy         clang-tidy, which starts early and uses the cores that other steps leave idle
+#   smoke        black-box tests of the main paths, with real processes
+#   integration  all black-box tests; PYTEST_ADDOPTS passes options to pytest
+#   tidy         clang-tidy
 #   asan, tsan   the C++ tests and a cluster test under ASan with UBSan, or under TSan
 #   fuzz         each libFuzzer target for FUZZ_SECONDS (default: 20)
-#   all          all of the above
-# The default is all. With fewer than 8 cores it is the first four steps, because each of the
-# others compiles the whole project again.
+#   all          every test, as in CI
+# The default is lint, unit and smoke. clang-tidy and the sanitizers' builds start early, and use
+# the cores that other steps leave idle.
 # shellcheck disable=SC2317 # The steps are called by name.
 set -euo pipefail
 cd "$(dirname "$0")"
 
-readonly basic_steps=(lint unit spec integration)
-readonly recompiling_steps=(asan tsan fuzz tidy)
 core_count=$(nproc)
 
 # Arguments: preset, build directory, options of ctest.
@@ -42,25 +41,24 @@ run_sanitizer() {
 
 step_lint() { tools/lint.sh format includes python shell javascript; }
 step_unit() { run_ctest release build; }
-step_spec() { [[ ! -f spec/check.sh ]] || spec/check.sh; }
-step_integration() { run_pytest tests/integration tests/history; }
-step_tidy() {
-  cat build/tidy.log
-  return "$tidy_status"
+step_spec() { spec/check.sh; }
+step_smoke() { run_pytest tests/integration/test_{cli_lifecycle,drain,nbd}.py; }
+step_integration() {
+  ./build.sh release test_programs
+  # Without the git history, the tests that need the previous release are skipped.
+  [[ $(git rev-parse --is-shallow-repository) != false ]] || tools/build_previous_release.sh
+  run_pytest tests/integration tests/history
 }
+step_tidy() { echo "clang-tidy found nothing"; }
 step_asan() { UBSAN_OPTIONS=print_stacktrace=1 run_sanitizer asan; }
 step_tsan() { TSAN_OPTIONS="suppressions='$PWD/tools/tsan_suppressions.txt'" run_sanitizer tsan; }
-step_fuzz() {
-  ./build.sh fuzz fuzz_targets
-  tools/fuzz.sh "${FUZZ_SECONDS:-20}"
-}
+step_fuzz() { tools/fuzz.sh "${FUZZ_SECONDS:-20}"; }
 
 steps=("$@")
-if [[ $* == all ]] || (($# == 0 && core_count >= 8)); then
-  steps=("${basic_steps[@]}" "${recompiling_steps[@]}")
+if [[ $* == all ]]; then
+  steps=(lint unit spec integration asan tsan fuzz tidy)
 elif (($# == 0)); then
-  steps=("${basic_steps[@]}")
-  echo "Omitting ${recompiling_steps[*]} on $core_count cores; ./test.sh all includes them."
+  steps=(lint unit smoke)
 fi
 for step in "${steps[@]}"; do
   if ! declare -F "step_$step" >/dev/null; then
@@ -72,14 +70,21 @@ done
 tools/install_packages.sh tools/packages.txt tools/packages-test.txt
 ./build.sh
 
-if [[ " ${steps[*]} " == *" tidy "* ]]; then
-  # Job control gives it a process group, so that an interrupted run can end all its processes.
-  set -m
-  chrt --idle 0 tools/lint.sh tidy </dev/null >build/tidy.log 2>&1 &
-  tidy_pid=$!
-  set +m
-  trap '[[ -v tidy_status ]] || kill -- "-$tidy_pid"' EXIT
-fi
+# The part of each step that runs in the background.
+declare -A preparations=(
+  [asan]="./build.sh asan evac test_programs" [tsan]="./build.sh tsan evac test_programs"
+  [fuzz]="./build.sh fuzz fuzz_targets" [tidy]="tools/lint.sh tidy"
+)
+declare -A preparation_pids=()
+trap 'for pid in "${preparation_pids[@]}"; do kill -- "-$pid"; done' EXIT
+# Job control gives each a process group, so that an interrupted run can end all its processes.
+set -m
+for step in "${steps[@]}"; do
+  [[ -v preparations[$step] ]] || continue
+  chrt --idle 0 bash -c "${preparations[$step]}" </dev/null >"build/$step.log" 2>&1 &
+  preparation_pids[$step]=$!
+done
+set +m
 
 summary=()
 status=0
@@ -88,12 +93,16 @@ for step in "${steps[@]}"; do
   start_seconds=$SECONDS
   # In a condition, the shell would ignore `set -e` inside the step.
   set +e
-  if [[ $step == tidy && ! -v tidy_status ]]; then
-    wait "$tidy_pid"
-    tidy_status=$?
+  preparation_status=0
+  if [[ -v preparation_pids[$step] ]]; then
+    wait "${preparation_pids[$step]}"
+    preparation_status=$?
+    unset "preparation_pids[$step]"
+    grep -v '^\[[0-9/]*\] ' "build/$step.log"
   fi
   (
     set -e
+    ((preparation_status == 0))
     "step_$step"
   )
   step_status=$?

@@ -1,17 +1,25 @@
 """The runbook's rolling upgrade, under recorded load and during drains.
 
-EVAC_PREVIOUS_BINARY names the release to start from; by default the same binary is restarted.
+EVAC_PREVIOUS_BINARY names the release to start from; by default it is built from the git history.
 """
 
 import os
 from pathlib import Path
 
+import pytest
+
 import commands
 from background import drain_continuously, require_two_copies
 from polling import wait_until
 from recorded_load import record_load
+from volume_data import assert_three_copies
 
-PREVIOUS_BINARY = Path(os.environ.get("EVAC_PREVIOUS_BINARY", commands.EVAC_BINARY)).resolve()
+PREVIOUS_BINARY = Path(os.environ.get(
+    "EVAC_PREVIOUS_BINARY", commands.REPOSITORY_ROOT / "build-previous/build/bin/evac")).resolve()
+
+
+def is_mixed(cluster):
+    return "mixed_versions" in [check["code"] for check in cluster.get_status()["checks"]]
 
 
 def restart_process(cluster, name):
@@ -28,6 +36,7 @@ def restart_process(cluster, name):
     cluster.run("status", "--wait", "--timeout", "100s")
 
 
+@pytest.mark.skipif(not PREVIOUS_BINARY.exists(), reason="run tools/build_previous_release.sh")
 def test_clients_see_no_error_and_two_copies_remain(start_cluster, monkeypatch):
     with monkeypatch.context() as patch:
         patch.setattr(commands, "EVAC_BINARY", PREVIOUS_BINARY)
@@ -37,10 +46,16 @@ def test_clients_see_no_error_and_two_copies_remain(start_cluster, monkeypatch):
             for name in cluster.list_process_names(role):
                 restart_process(cluster, name)
                 load.wait_for_progress()
+        assert is_mixed(cluster)
         load.stop_clients()
         for name in cluster.list_process_names("gateway"):
             restart_process(cluster, name)
         load.start_clients()
+        wait_until(lambda: not is_mixed(cluster), "the switch to the new format")
+        load.wait_for_progress()
+    assert_three_copies(cluster)
+    monkeypatch.setattr(commands, "EVAC_BINARY", PREVIOUS_BINARY)
+    assert "upgrade this program" in cluster.run("volume", "list", expected_status=1).stderr
 
 
 def test_wait_names_the_process_that_has_not_returned(cluster):
