@@ -4,7 +4,7 @@ include(GNUInstallDirs)
 
 set(cmake_package_directory ${CMAKE_INSTALL_LIBDIR}/cmake/evacstore)
 set_target_properties(evac_library PROPERTIES EXPORT_NAME evac)
-write_basic_package_version_file(evacstoreConfigVersion.cmake COMPATIBILITY SameMinorVersion)
+write_basic_package_version_file(evacstoreConfigVersion.cmake COMPATIBILITY SameMajorVersion)
 
 install(TARGETS evac)
 install(TARGETS evac_library EXPORT evacstore INCLUDES DESTINATION ${CMAKE_INSTALL_INCLUDEDIR})
@@ -12,6 +12,9 @@ install(EXPORT evacstore NAMESPACE evacstore:: FILE evacstoreConfig.cmake
         DESTINATION ${cmake_package_directory})
 install(FILES ${CMAKE_BINARY_DIR}/evacstoreConfigVersion.cmake
         DESTINATION ${cmake_package_directory})
+file(RELATIVE_PATH relative_include_directory /${CMAKE_INSTALL_LIBDIR} /${CMAKE_INSTALL_INCLUDEDIR})
+configure_file(packaging/evacstore.pc.in evacstore.pc @ONLY)
+install(FILES ${CMAKE_BINARY_DIR}/evacstore.pc DESTINATION ${CMAKE_INSTALL_LIBDIR}/pkgconfig)
 install(DIRECTORY include/evac TYPE INCLUDE)
 install(PROGRAMS packaging/evac-demo TYPE BIN)
 install(FILES packaging/evac.bash DESTINATION ${CMAKE_INSTALL_DATADIR}/bash-completion/completions

@@ -65,6 +65,10 @@ Task<void> run_and_complete(Executor& executor, ResultTask<void> request, Comple
 }
 
 void submit_request(Executor& executor, ResultTask<void> request, Completion completion) {
+  if (const evac::Result<void> usable = executor.check_process(); !usable) {
+    if (completion) completion(to_public_result(usable));
+    return;
+  }
   executor.submit_task(run_and_complete(executor, std::move(request), std::move(completion)));
 }
 
@@ -98,7 +102,9 @@ Task<void> release_volume(VolumePointer volume) {
 
 ResultTask<std::vector<evac::VolumeRecord>> fetch_volumes(Executor& executor) {
   evac::ControllerClient& controllers = executor.get_client().get_controllers();
-  co_return EVAC_CO_TRY(co_await controllers.call(evac::ListVolumesRequest{})).volumes;
+  co_return EVAC_CO_TRY(
+      co_await controllers.call(evac::ListVolumesRequest{}, executor.get_io_timeout()))
+      .volumes;
 }
 
 ResultTask<evac::VolumeId> fetch_volume_id(Executor& executor, std::string name) {
@@ -111,7 +117,7 @@ ResultTask<evac::VolumeId> fetch_volume_id(Executor& executor, std::string name)
 template <typename Request>
 ResultTask<void> change_volume(Executor& executor, Request request) {
   evac::ControllerClient& controllers = executor.get_client().get_controllers();
-  EVAC_CO_TRY(co_await controllers.call(std::move(request), evac::kVolumeChangeTimeout));
+  EVAC_CO_TRY(co_await controllers.call(std::move(request), executor.get_io_timeout()));
   co_return {};
 }
 
@@ -123,7 +129,14 @@ struct Volume::State {
         volume(std::move(opened)),
         size(volume->get_size()),
         is_shared(volume->is_shared()) {}
-  ~State() { executor->submit_task(release_volume(std::move(volume))); }
+  ~State() {
+    if (executor->check_process()) {
+      executor->submit_task(release_volume(std::move(volume)));
+    } else {
+      // The volume belongs to the parent process, so this reference is never dropped.
+      std::construct_at(&volume);
+    }
+  }
 
   std::shared_ptr<Executor> executor;
   /// Used and destroyed only by the executor's tasks.
@@ -174,7 +187,8 @@ Result<Client> Client::open(const std::string& cluster_path, const ClientOptions
   const auto config = EVAC_TRY(to_public_result(evac::load_client_config(cluster_path)));
   const evac::VolumeClientOptions client_options{.controllers = config.controllers,
                                                  .io_timeout = options.io_timeout};
-  return Client(std::make_shared<Executor>(client_options, config.security, options.is_polled));
+  return Client(EVAC_TRY(to_public_result(
+      Executor::create_shared(client_options, config.security, options.is_polled))));
 }
 
 Result<void> Client::create_volume(const std::string& name, uint64_t size_bytes,
@@ -208,7 +222,8 @@ Result<void> Client::delete_volume(const std::string& name) const {
 
 Result<Volume> Client::open_volume(const std::string& name) const {
   const auto open_handle = [&]() -> ResultTask<Volume> {
-    VolumePointer volume = EVAC_CO_TRY(co_await executor_->get_client().open_volume(name));
+    VolumePointer volume = EVAC_CO_TRY(co_await evac::run_with_timeout(
+        executor_->get_io_timeout(), executor_->get_client().open_volume(name)));
     co_return Volume(std::make_shared<Volume::State>(executor_, std::move(volume)));
   };
   return run_request(*executor_, open_handle());

@@ -1,5 +1,9 @@
 #include "library/executor.h"
 
+#include <pthread.h>
+
+#include "base/signal_blocker.h"
+
 namespace evacstore {
 
 using evac::Duration;
@@ -9,6 +13,14 @@ using evac::Task;
 using namespace std::chrono_literals;
 
 namespace {
+
+/// Changes in a forked child. Unlike getpid, it needs no system call.
+uint64_t get_fork_count() {
+  static uint64_t fork_count = 0;
+  [[maybe_unused]] static const int kStatus =
+      ::pthread_atfork(nullptr, nullptr, [] { ++fork_count; });
+  return fork_count;
+}
 
 Task<void> run_and_notify(Task<void> task, std::promise<void> completed) {
   co_await task;
@@ -31,9 +43,31 @@ class PollingScope {
 
 }  // namespace
 
+evac::Result<std::shared_ptr<Executor>> Executor::create_shared(
+    const evac::VolumeClientOptions& options, const evac::TransportSecurity& security,
+    bool is_polled) {
+  const evac::SignalBlocker blocker;
+  try {
+    return std::shared_ptr<Executor>(new Executor(options, security, is_polled),
+                                     [](Executor* executor) {
+                                       if (executor->check_process()) delete executor;
+                                     });
+  } catch (const std::system_error& error) {
+    return make_error(ErrorCode::unavailable, "cannot open the client: {}", error.what());
+  }
+}
+
+evac::Result<void> Executor::check_process() const {
+  if (fork_count_ == get_fork_count()) return {};
+  return make_error(ErrorCode::invalid_argument,
+                    "the client was opened before a fork; open a new one in this process");
+}
+
 Executor::Executor(const evac::VolumeClientOptions& options,
                    const evac::TransportSecurity& security, bool is_polled)
-    : network_(security, options.controllers) {
+    : fork_count_(get_fork_count()),
+      io_timeout_(options.io_timeout),
+      network_(security, options.controllers) {
   if (is_polled) {
     polled_loop_.emplace();
     client_.emplace(network_, options);
@@ -102,6 +136,7 @@ evac::Result<void> Executor::run_to_completion(Task<void> task) {
 }
 
 evac::Result<void> Executor::check_may_block() const {
+  EVAC_TRY(check_process());
   if (polled_loop_ ? !is_polling_ : !thread_->is_current_thread()) return {};
   return make_error(ErrorCode::invalid_argument,
                     "a completion callback must not make a blocking call on its client");

@@ -13,13 +13,19 @@ namespace evacstore {
 /// be created on any thread, because they start lazily. Destruction waits for all tasks.
 class Executor {
  public:
-  Executor(const evac::VolumeClientOptions& options, const evac::TransportSecurity& security,
-           bool is_polled);
-  ~Executor();
+  /// Fails if the process has no file descriptors or threads left.
+  static evac::Result<std::shared_ptr<Executor>> create_shared(
+      const evac::VolumeClientOptions& options, const evac::TransportSecurity& security,
+      bool is_polled);
+
+  /// Fails in a forked child, which lacks the thread and shares the sockets with its parent.
+  evac::Result<void> check_process() const;
+  evac::Duration get_io_timeout() const { return io_timeout_; }
 
   /// Only for use within tasks.
   evac::VolumeClient& get_client() { return *client_; }
 
+  /// Precondition: `check_process` succeeds.
   void submit_task(evac::Task<void> task);
 
   template <typename T>
@@ -34,11 +40,17 @@ class Executor {
   evac::Result<size_t> poll(evac::Duration timeout);
 
  private:
+  Executor(const evac::VolumeClientOptions& options, const evac::TransportSecurity& security,
+           bool is_polled);
+  ~Executor();
+
   evac::Result<void> run_to_completion(evac::Task<void> task);
   /// Fails within a completion, where waiting for the loop would never end.
   evac::Result<void> check_may_block() const;
   evac::Task<void> close_client();
 
+  uint64_t fork_count_;
+  evac::Duration io_timeout_;
   /// Exactly one of these two exists.
   std::optional<evac::EventLoop> polled_loop_;
   std::optional<evac::EventLoopThread> thread_;

@@ -8,9 +8,13 @@ EventLoopThread::EventLoopThread() {
   std::promise<EventLoop*> started;
   std::future<EventLoop*> started_loop = started.get_future();
   thread_ = std::jthread([this, started = std::move(started)]() mutable {
-    EventLoop loop;
-    started.set_value(&loop);
-    while (!is_stopping_) loop.run_once(1h);
+    std::optional<EventLoop> loop;
+    try {
+      started.set_value(&loop.emplace());
+    } catch (const std::system_error&) {
+      return started.set_exception(std::current_exception());
+    }
+    while (!is_stopping_) loop->run_once(1h);
   });
   loop_ = started_loop.get();
 }

@@ -12,6 +12,7 @@ namespace evac {
 /// loop must be destroyed on its thread before this object is.
 class EventLoopThread {
  public:
+  /// Throws std::system_error if the thread or its loop cannot be created.
   EventLoopThread();
   EventLoopThread(const EventLoopThread&) = delete;
   ~EventLoopThread();

@@ -57,6 +57,13 @@ def test_c_program_builds_against_the_cmake_package(package_root, module_cluster
     run_program(tmp_path / "consumer", module_cluster.directory)
 
 
+def test_c_program_builds_with_pkg_config(package_root, tmp_path):
+    (description,) = package_root.glob("usr/lib/**/evacstore.pc")
+    flags = run_program("pkg-config", "--cflags", "--libs", description).stdout.split()
+    source = REPOSITORY_ROOT / "tests/library/c_example.c"
+    run_program("clang-19", source, *flags, "-o", tmp_path / "consumer")
+
+
 def test_completion_offers_commands_options_disks_and_volumes(package_root, module_cluster):
     module_cluster.create_volume("completed", "1MiB")
     for line, expected in [

@@ -1,0 +1,76 @@
+"""libevac must not harm the process that it is loaded into."""
+
+import sys
+
+import pytest
+
+from commands import EVAC_BINARY, run_program
+
+PROLOGUE = """
+import ctypes, os, resource, signal, sys
+library, client, volume = ctypes.CDLL(sys.argv[1]), ctypes.c_void_p(), ctypes.c_void_p()
+library.evac_get_error_message.restype = ctypes.c_char_p
+def open_client(timeout_ms=0):
+    flags = int(sys.argv[3])
+    return library.evac_open_client(sys.argv[2].encode(), flags, timeout_ms, ctypes.byref(client))
+def open_volume(name):
+    return library.evac_open_volume(client, name, ctypes.byref(volume))
+def create_volume(name):
+    return library.evac_create_volume(client, name, ctypes.c_uint64(1 << 20), False)
+"""
+
+pytestmark = pytest.mark.parametrize("flags", [0, 1], ids=["threaded", "polled"])
+
+
+def run_script(cluster_path, flags, source):
+    library_path = EVAC_BINARY.parents[1] / "lib/libevac.so"
+    run_program(sys.executable, "-c", PROLOGUE + source, library_path, cluster_path, flags)
+
+
+def test_open_fails_without_file_descriptors(module_cluster, flags):
+    run_script(module_cluster.directory, flags, """
+for limit in (3, 4):
+    resource.setrlimit(resource.RLIMIT_NOFILE, (limit, 64))
+    assert open_client() != 0
+assert b"Too many open files" in library.evac_get_error_message()
+resource.setrlimit(resource.RLIMIT_NOFILE, (64, 64))
+assert open_client() == 0
+""")
+
+
+def test_forked_child_closes_its_handles_and_leaves_the_parent_alone(module_cluster, flags):
+    run_script(module_cluster.directory, flags, """
+def write_sector():
+    return library.evac_write(volume, ctypes.c_uint64(0), b"x" * 512, ctypes.c_size_t(512))
+name = b"forked-" + sys.argv[3].encode()
+assert (open_client(), create_volume(name), open_volume(name), write_sector()) == (0, 0, 0, 0)
+if os.fork() == 0:
+    signal.alarm(60)
+    is_refused = write_sector() != 0 and b"fork" in library.evac_get_error_message()
+    library.evac_close_volume(volume)
+    library.evac_close_client(client)
+    os._exit(0 if is_refused and (open_client(), open_volume(name)) == (0, 0) else 1)
+assert os.wait()[1] == 0
+assert write_sector() == 0
+""")
+
+
+def test_signal_stays_pending_for_the_application(module_cluster, flags):
+    run_script(module_cluster.directory, flags, """
+assert open_client() == 0
+assert signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM]) == set()
+os.kill(os.getpid(), signal.SIGTERM)
+assert open_volume(b"absent") != 0
+assert signal.sigpending() == {signal.SIGTERM}
+""")
+
+
+def test_opening_and_creating_honour_io_timeout(tmp_path, base_port, flags):
+    config_path = tmp_path / "client.toml"
+    config_path.write_text(f'controllers = ["127.0.0.1:{base_port}"]\n')
+    run_script(config_path, flags, """
+assert open_client(timeout_ms=300) == 0
+for call in (open_volume, create_volume):
+    assert call(b"scans") != 0
+    assert b"timeout=0.3s" in library.evac_get_error_message(), library.evac_get_error_message()
+""")
