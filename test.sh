@@ -76,7 +76,10 @@ declare -A preparations=(
   [fuzz]="./build.sh fuzz fuzz_targets" [tidy]="tools/lint.sh tidy"
 )
 declare -A preparation_pids=()
-trap 'for pid in "${preparation_pids[@]}"; do kill -- "-$pid"; done' EXIT
+stop_preparations() {
+  for pid in "${preparation_pids[@]}"; do kill -- "-$pid"; done
+}
+trap stop_preparations EXIT
 # Job control gives each a process group, so that an interrupted run can end all its processes.
 set -m
 for step in "${steps[@]}"; do
