@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "controller/fleet/disk_supervisor.h"
 #include "controller/fleet/format_upgrade.h"
+#include "controller/fleet/risk_supervisor.h"
 #include "controller/moves/throttle_driver.h"
 
 namespace evac {
@@ -53,12 +54,13 @@ Task<void> act_as_leader(ControllerState& controller, VolumeService& volumes, Le
   duties.spawn(scheduler.run());
   duties.spawn(drive_copy_throttle(controller, scheduler));
   duties.spawn(supervise_disks(controller));
+  duties.spawn(supervise_risk(controller));
   duties.spawn(volumes.collect_garbage());
   duties.spawn(upgrade_format(controller.cache, controller.fleet));
   for (TimePoint renewal_time = get_now();
        is_leader(controller, record) && get_now() < renewal_time + kRenewalTimeout;) {
     co_await sleep_for(kRenewalInterval);
-    record.blocked = scheduler.summarize_blocked_work();
+    scheduler.summarize_moves(record);
     if (is_leader(controller, record) && co_await write_leader_record(controller, record)) {
       renewal_time = get_now();
     }
@@ -74,6 +76,7 @@ Task<void> compete_for_leadership(ControllerState& controller, VolumeService& vo
     co_await wait_for_vacancy(controller, record);
     if (const std::optional<LeaderRecord>& leader = controller.get_map().get_leader()) {
       record.blocked = leader->blocked;
+      record.measured_bytes_per_second = leader->measured_bytes_per_second;
     }
     if (!co_await write_leader_record(controller, record)) {
       co_await sleep_for(kRenewalInterval);

@@ -23,10 +23,12 @@ class FleetFixture : public testing::Test {
 
   const MapState& get_map() const { return cache_.get_state(); }
 
-  DiskId add_disk(int server, int rack) {
+  DiskId add_disk(int server, int rack, std::string firmware = "", std::string model = "") {
     const DiskRecord record{.id = DiskId{static_cast<uint32_t>(fleet.get_disks().size() + 1)},
                             .server = fmt::format("server-{}", server),
                             .rack = fmt::format("rack-{}", rack),
+                            .model = std::move(model),
+                            .firmware = std::move(firmware),
                             .shard_instance = get_random().draw_uuid(),
                             .capacity_bytes = kDiskSize};
     store_.apply_change(encode_record(make_disk_key(record.id), record));
@@ -38,29 +40,37 @@ class FleetFixture : public testing::Test {
   }
 
   /// Adds `count` disks, each in its own server and rack.
-  void add_disks(int count) {
+  void add_disks(int count, const std::string& firmware = "", const std::string& model = "") {
     for (int index = 0; index < count; ++index) {
       const auto number = static_cast<int>(fleet.get_disks().size() + 1);
-      add_disk(number, number);
+      add_disk(number, number, firmware, model);
     }
   }
 
-  void flag_disk(uint32_t number) {
+  void change_disk(uint32_t number, auto change) {
     DiskRecord record = fleet.get_disk(DiskId{number}).record;
-    record.drain_cause = DrainCause::operator_order;
+    change(record);
     store_.apply_change(encode_record(make_disk_key(record.id), record));
+  }
+
+  void flag_disk(uint32_t number) {
+    change_disk(number,
+                [](DiskRecord& record) { record.drain_cause = DrainCause::operator_order; });
+  }
+
+  void set_presence(uint32_t number, DiskPresence presence) {
+    change_disk(number, [&](DiskRecord& record) { record.presence = presence; });
+  }
+
+  void set_settings(const Settings& settings) {
+    store_.apply_change(encode_record(kSettingsKey, settings));
   }
 
   void advance_time(Duration duration) { runtime_.run_for(duration); }
 
-  void set_presence(uint32_t number, DiskPresence presence) {
-    DiskRecord record = fleet.get_disk(DiskId{number}).record;
-    record.presence = presence;
-    store_.apply_change(encode_record(make_disk_key(record.id), record));
-  }
-
   void set_used_bytes(uint32_t number, uint64_t byte_count) {
     fleet.get_disk(DiskId{number}).report.usage.used_bytes = byte_count;
+    fleet.get_ledger().record_report(DiskId{number}, byte_count);
   }
 
   static ReplicaSet make_set(uint32_t first, uint32_t second, uint32_t third) {
@@ -75,7 +85,10 @@ class FleetFixture : public testing::Test {
       ExtentPage page = stored != nullptr ? *stored : ExtentPage();
       page.push_back({Epoch::first, disks});
       store_.apply_change(encode_record(make_page_key(extent), page));
-      for (const DiskId disk : disks) fleet.get_disk(disk).report.usage.used_bytes += kMiB;
+      for (const DiskId disk : disks) {
+        set_used_bytes(std::to_underlying(disk),
+                       fleet.get_disk(disk).report.usage.used_bytes + kMiB);
+      }
     }
   }
 

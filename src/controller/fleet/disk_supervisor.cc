@@ -1,9 +1,6 @@
 #include "controller/fleet/disk_supervisor.h"
 
-#include <fmt/ranges.h>
-
 #include "base/log.h"
-#include "controller/fleet/disk_risk.h"
 
 namespace evac {
 namespace {
@@ -18,8 +15,6 @@ constexpr int kSlowFactor = 8;
 constexpr Duration kSlowConfirmationTime = 600ms;
 constexpr Duration kRecoveryConfirmationTime = 2s;
 
-/// Scoring a disk's telemetry copies its record, so a large fleet spreads that over several ticks.
-constexpr size_t kScoredDisksPerTick = 1024;
 constexpr size_t kDisksPerRound = 1024;
 
 constexpr size_t kMaximumEvents = 10000;
@@ -34,7 +29,6 @@ class DiskSupervisor {
   Task<void> run() {
     for (bool is_backlogged = false;;) {
       if (!is_backlogged) co_await sleep_for(Fleet::kTickInterval);
-      ++pass_count_;
       Transaction transaction = co_await build_transaction();
       is_backlogged = transaction.changes.size() + kChangesPerDisk > Transaction::kMaximumSize;
       if (transaction.changes.empty()) continue;
@@ -56,28 +50,20 @@ class DiskSupervisor {
     const Duration slow_threshold = compute_slow_threshold();
     Transaction transaction;
     pending_log_events_.clear();
-    const size_t scoring_period = 1 + fleet_.get_disks().size() / kScoredDisksPerTick;
     LoopSlicer slicer(kDisksPerRound);
     for (size_t index = 0; index < fleet_.get_disks().size(); ++index) {
       if (slicer.add_steps(1)) co_await yield_round();
       const FleetDisk& disk = fleet_.get_disks()[index];
       if (transaction.changes.size() + kChangesPerDisk > Transaction::kMaximumSize) break;
       if (disk.record.is_lost()) continue;
-      if ((index + pass_count_) % scoring_period != 0 && is_steady(disk, slow_threshold)) continue;
+      if (is_steady(disk, slow_threshold)) continue;
       DiskRecord record = disk.record;
       events_.clear();
       update_presence(disk, record);
-      bool has_changed = false;
       if (record.is_online() && fleet_.is_responsive(disk)) {
         update_slowness(disk, slow_threshold, record);
-        has_changed = update_risk(disk, record);
       }
-      if (record.is_flagged() && !record.is_drain_recorded && controller_.check_reconciled() &&
-          state.get_disk_extents(record.id).empty()) {
-        record.is_drain_recorded = true;
-        add_event("drained", record, "the map records no copy on the disk");
-      }
-      if (!has_changed && events_.empty()) continue;
+      if (events_.empty()) continue;
       add_guarded_change(transaction, state, encode_record(make_disk_key(record.id), record));
       transaction.changes.insert(transaction.changes.end(), events_.begin(), events_.end());
     }
@@ -90,10 +76,9 @@ class DiskSupervisor {
     co_return transaction;
   }
 
-  /// True if only telemetry can change the disk's record.
+  /// True if the disk's record needs no change.
   bool is_steady(const FleetDisk& disk, Duration slow_threshold) const {
-    return fleet_.is_writable(disk) && !disk.record.is_flagged() &&
-           disk.report.statistics.service_time <= slow_threshold &&
+    return fleet_.is_writable(disk) && disk.report.statistics.service_time <= slow_threshold &&
            !suspicions_.contains(disk.record.id);
   }
 
@@ -156,25 +141,6 @@ class DiskSupervisor {
               fmt::format("service_time={:.1f}ms", to_seconds(service_time) * 1000));
   }
 
-  /// Returns true if the history in `record` has changed.
-  bool update_risk(const FleetDisk& disk, DiskRecord& record) {
-    const DiskReport& report = disk.report;
-    const bool has_changed =
-        report.health && update_history(record.health, *report.health, report.statistics.faults);
-    if (has_changed && record.firmware.empty()) {
-      record.model = report.health->model;
-      record.firmware = report.health->firmware;
-    }
-    if (record.is_flagged() || (!has_changed && !disk.risk.is_flagged)) return has_changed;
-    const RiskAssessment risk = assess_disk(record, fleet_.get_risk_context(disk));
-    if (risk.is_flagged) {
-      record.drain_cause = DrainCause::risk_score;
-      add_event("flagged", record,
-                fmt::format("risk={:.2f}: {}", risk.risk, fmt::join(risk.reasons, "; ")));
-    }
-    return has_changed;
-  }
-
   /// An observation that disagrees with the recorded value of `is_slow`.
   struct Suspicion {
     TimePoint start_time;
@@ -183,7 +149,6 @@ class DiskSupervisor {
 
   ControllerState& controller_;
   const Fleet& fleet_;
-  uint64_t pass_count_ = 0;
   std::map<DiskId, Suspicion> suspicions_;
   std::vector<KeyValue> events_;
   std::vector<EventRecord> pending_log_events_;

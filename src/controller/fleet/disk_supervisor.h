@@ -4,7 +4,7 @@
 
 namespace evac {
 
-/// Run by the leader: records in the map which disks are offline, failed, slow, flagged or drained.
+/// Run by the leader: records in the map which disks are offline, failed or slow.
 Task<void> supervise_disks(ControllerState& controller);
 
 }  // namespace evac

@@ -15,17 +15,7 @@ constexpr Duration kPauseThreshold = 400ms;
 constexpr Duration kAssessmentInterval = 1s;
 constexpr size_t kDisksPerRound = 512;
 
-bool counts_as_batch_failure(const DiskRecord& record) {
-  return record.presence == DiskPresence::failed || record.drain_cause == DrainCause::risk_score;
-}
-
 bool is_absent(const DiskRecord& record) { return !record.is_online() || record.is_slow; }
-
-uint64_t get_planned_room(const FleetDisk& disk) {
-  const StoreUsage& usage = disk.report.usage;
-  const uint64_t limit_bytes = usage.limit_bytes[std::to_underlying(SpaceClass::planned_move)];
-  return limit_bytes - std::min(usage.used_bytes + disk.reserved_bytes, limit_bytes);
-}
 
 }  // namespace
 
@@ -40,6 +30,7 @@ Task<void> Fleet::run() {
     const TimePoint tick_time = get_now() + kTickInterval;
     co_await sleep_until(tick_time);
     ++tick_;
+    ledger_.expire_reservations();
     if (get_now() > tick_time + kPauseThreshold || !cache_.is_loaded()) warm_up_start_tick_ = tick_;
   }
 }
@@ -48,14 +39,13 @@ FleetDisk& Fleet::get_disk(DiskId id) { return disks_.at(std::to_underlying(id) 
 
 const FleetDisk& Fleet::get_disk(DiskId id) const { return disks_.at(std::to_underlying(id) - 1); }
 
-uint32_t Fleet::intern_name(const std::string& name) {
-  return name_numbers_.try_emplace(name, name_numbers_.size()).first->second;
-}
-
 void Fleet::apply_changes(const MapState::Changes& changes) {
   // A controller that was cut off from the map was probably cut off from the shards too.
   if (tick_ - std::exchange(change_tick_, tick_) > kMapSilenceTicks) warm_up_start_tick_ = tick_;
-  for (const DiskId id : changes.disk_records) update_record(*cache_.get_state().find_disk(id));
+  const MapState& state = cache_.get_state();
+  domains_.apply_changes(state, changes);
+  census_.apply_changes(state, changes, domains_);
+  for (const DiskId id : changes.disk_records) update_record(*state.find_disk(id));
 
   const auto wake_shard = [](const FleetDisk& disk) { disk.session->map_changed.notify_all(); };
   if (changes.affects_all_shards) std::ranges::for_each(disks_, wake_shard);
@@ -67,12 +57,10 @@ void Fleet::update_record(const DiskRecord& record) {
   if (disks_.size() < std::to_underlying(record.id)) disks_.resize(std::to_underlying(record.id));
   FleetDisk& disk = get_disk(record.id);
   const DiskRecord& previous = disk.record;
-  const bool is_new = previous.id == DiskId::none;
   const auto get_condition = [](const DiskRecord& value) {
     return std::tie(value.presence, value.is_slow, value.drain_cause, value.shard_instance);
   };
   if (get_condition(previous) != get_condition(record)) ++condition_changes_;
-  if (!is_new && previous.server != record.server) ++relocation_count_;
   if (is_absent(record) && !is_absent(previous)) disk.absence_start = get_now();
   if (previous.shard_instance != record.shard_instance) {
     // Until its first heartbeat, the new process counts as just heard from and wholly unverified.
@@ -81,57 +69,31 @@ void Fleet::update_record(const DiskRecord& record) {
     disk.session->heartbeat_tick = tick_;
     disk.report = {.usage = disk.report.usage, .degraded_extent_count = UINT32_MAX};
   }
-  if (!is_new && !previous.is_lost() && --rack_sizes_[disk.rack_number] == 0) {
-    rack_sizes_.erase(disk.rack_number);
-  }
   disk.record = record;
-  disk.server_number = intern_name(record.server);
-  disk.rack_number = intern_name(record.rack);
-  if (!record.is_lost()) ++rack_sizes_[disk.rack_number];
-  disk.batch_number = intern_name(record.model + '\n' + record.firmware);
+  disk.server_number = domains_.get_location(record.id).server;
+  ledger_.add_disk(record.id);
   disk.risk = assess_disk(record, get_risk_context(disk));
 }
 
 Task<void> Fleet::assess_disks() {
   for (LoopSlicer slicer(kDisksPerRound);;) {
     co_await sleep_for(kAssessmentInterval);
-    boost::unordered_flat_map<uint32_t, Batch> batches;
+    domains_.update_groups();
     // NOLINTNEXTLINE(modernize-loop-convert): disks are added while this task is suspended.
-    for (size_t index = 0; index < disks_.size(); ++index) {
-      FleetDisk& disk = disks_[index];
-      if (disk.record.presence == DiskPresence::removed) continue;
-      ++batches[disk.batch_number].size;
-      batches[disk.batch_number].failure_count += counts_as_batch_failure(disk.record) ? 1 : 0;
-      if (slicer.add_steps(1)) co_await yield_round();
-    }
-    batches_ = std::move(batches);
-    // NOLINTNEXTLINE(modernize-loop-convert): as above.
     for (size_t index = 0; index < disks_.size(); ++index) {
       FleetDisk& disk = disks_[index];
       disk.risk = assess_disk(disk.record, get_risk_context(disk));
       if (slicer.add_steps(1)) co_await yield_round();
     }
-    update_largest_planned_room();
     std::erase_if(sessions_, [](const auto& element) { return element.second.expired(); });
   }
 }
 
-void Fleet::update_largest_planned_room() {
-  largest_planned_room_ = 0;
-  for (const FleetDisk& disk : disks_) {
-    const uint64_t room = get_planned_room(disk);
-    if (room > largest_planned_room_ && is_writable(disk) && !disk.record.is_flagged()) {
-      largest_planned_room_ = room;
-    }
-  }
-}
-
 RiskContext Fleet::get_risk_context(const FleetDisk& disk) const {
-  const auto found = batches_.find(disk.batch_number);
-  const Batch batch = found != batches_.end() ? found->second : Batch();
-  const uint32_t own_failures = counts_as_batch_failure(disk.record) ? 1 : 0;
-  return {.batch_size = std::max(batch.size, 1U) - 1,
-          .batch_failure_count = std::max(batch.failure_count, own_failures) - own_failures,
+  const FailureDomains::Batch& batch = domains_.get_batch(disk.record.id);
+  const uint32_t own_count = disk.record.is_flagged() || disk.record.is_lost() ? 1 : 0;
+  return {.batch_size = std::max(batch.observed_disk_count, 1U) - 1,
+          .batch_failure_count = batch.is_suspect ? batch.incident_count - own_count : 0,
           .is_slow = disk.record.is_slow};
 }
 
@@ -157,6 +119,7 @@ std::shared_ptr<ShardSession> Fleet::record_heartbeat(const HeartbeatRequest& re
     std::optional<HealthSample> health;
     if (!report.health) health = std::move(disk.report.health);
     disk.report = report;
+    ledger_.record_report(report.disk, report.usage.used_bytes);
     if (!report.health) disk.report.health = std::move(health);
   }
   return session;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include "controller/fleet/extent_census.h"
+#include "controller/fleet/move_ledger.h"
 #include "controller/map/map_cache.h"
 #include "disk/health/risk.h"
 #include "net/rpc/rpc_server.h"
@@ -23,16 +25,6 @@ struct ShardSession {
 
 /// Everything that a controller knows about one disk.
 struct FleetDisk {
-  /// Starts loading the fields that placement reads into the processor's cache. A large fleet does
-  /// not fit there, and loads that overlap cost little more than one.
-  void prefetch() const {
-    __builtin_prefetch(&record.id);
-    __builtin_prefetch(&record.presence);
-    __builtin_prefetch(&session);
-    __builtin_prefetch(&risk);
-    __builtin_prefetch(&report.usage);
-  }
-
   DiskRecord record;
   /// When this controller saw the disk become offline or slow.
   TimePoint absence_start;
@@ -43,11 +35,6 @@ struct FleetDisk {
   std::shared_ptr<ShardSession> session = std::make_shared<ShardSession>();
   /// Equal numbers stand for equal names.
   uint32_t server_number = 0;
-  uint32_t rack_number = 0;
-  uint32_t batch_number = 0;
-  /// The copies that this controller has in progress to and from the disk.
-  uint32_t copy_count = 0;
-  uint64_t reserved_bytes = 0;
 
   RiskAssessment risk;
   /// The latest report, with the latest health sample.
@@ -76,12 +63,11 @@ class Fleet {
   const FleetDisk& get_disk(DiskId id) const;
   /// Element i has id i + 1.
   const std::deque<FleetDisk>& get_disks() const { return disks_; }
-  /// The number of racks with a disk that is not lost.
-  size_t get_rack_count() const { return rack_sizes_.size(); }
-  /// The most that a planned move can add to any unflagged disk, as of the last update, which is
-  /// at most a second old.
-  uint64_t get_largest_planned_room() const { return largest_planned_room_; }
-  void update_largest_planned_room();
+  FailureDomains& get_domains() { return domains_; }
+  const FailureDomains& get_domains() const { return domains_; }
+  const ExtentCensus& get_census() const { return census_; }
+  MoveLedger& get_ledger() { return ledger_; }
+  const MoveLedger& get_ledger() const { return ledger_; }
   RiskContext get_risk_context(const FleetDisk& disk) const;
 
   /// Waits until the shard of a responsive disk reports `revision`, or until `deadline`.
@@ -105,33 +91,22 @@ class Fleet {
 
   /// Counts the changes of disk records that call for new scheduling decisions.
   uint64_t get_condition_changes() const { return condition_changes_; }
-  /// Counts the disks that have moved to another server.
-  uint64_t get_relocation_count() const { return relocation_count_; }
 
  private:
-  struct Batch {
-    uint32_t size = 0;
-    uint32_t failure_count = 0;
-  };
-
   void apply_changes(const MapState::Changes& changes);
   void update_record(const DiskRecord& record);
-  uint32_t intern_name(const std::string& name);
   Task<void> assess_disks();
 
   MapCache& cache_;
   std::deque<FleetDisk> disks_;
   std::map<Uuid, std::weak_ptr<ShardSession>> sessions_;
-  std::map<std::string, uint32_t> name_numbers_;
-  boost::unordered_flat_map<uint32_t, Batch> batches_;
-  /// By rack number: the disks that are not lost.
-  boost::unordered_flat_map<uint32_t, uint32_t> rack_sizes_;
-  uint64_t largest_planned_room_ = UINT64_MAX;
+  FailureDomains domains_;
+  ExtentCensus census_;
+  MoveLedger ledger_;
   uint64_t tick_ = 0;
   uint64_t warm_up_start_tick_ = 0;
   uint64_t change_tick_ = 0;
   uint64_t condition_changes_ = 0;
-  uint64_t relocation_count_ = 0;
 };
 
 }  // namespace evac

@@ -4,7 +4,7 @@ namespace evac {
 namespace {
 
 /// Leaves room for the totals, and for the removal guards of the last change.
-constexpr size_t kMaximumPages = Transaction::kMaximumSize - 1 - kReplicaCount;
+constexpr size_t kMaximumPages = Transaction::kMaximumSize - 1 - 2 * kReplicaCount;
 /// These lanes commit whatever is queued. The others wait for a full batch, because etcd's cost for
 /// each change falls with the size of a transaction.
 constexpr size_t kEagerLaneCount = 3;
@@ -30,7 +30,14 @@ void guard_against_removal(Transaction& transaction, const MapState& state,
                            const DiskRecord& record) {
   const ExtentSet& extents = state.get_disk_extents(record.id);
   if (extents.empty()) {
-    add_guarded_change(transaction, state, encode_record(make_disk_key(record.id), record));
+    DiskRecord refilled = record;
+    if (!record.is_lost()) {
+      refilled.is_drain_recorded = false;
+      refilled.is_refilled = true;
+      transaction.changes.push_back(encode_event(
+          "refilled", record.id, "draining again: a write or repair had no other target"));
+    }
+    add_guarded_change(transaction, state, encode_record(make_disk_key(record.id), refilled));
   } else {
     transaction.conditions.push_back(state.make_condition(make_page_key(*extents.begin())));
   }
@@ -76,7 +83,7 @@ Transaction EntryCommitter::build_transaction(size_t lane_index, RequestQueue& q
   bool has_cutover = false;
   std::map<ExtentId, ExtentPage> pages;
   std::map<DiskId, const DiskRecord*> targets;
-  for (; !queue.empty() && pages.size() + targets.size() < kMaximumPages; queue.pop_front()) {
+  for (; !queue.empty() && pages.size() + 2 * targets.size() < kMaximumPages; queue.pop_front()) {
     const std::shared_ptr<Request>& request = queue.front();
     const Change& change = request->change;
     // A caller that was cancelled has dropped its reference.

@@ -3,12 +3,13 @@
 #include <cmath>
 
 #include "controller/moves/placement.h"
+#include "controller/moves/shortfall.h"
 
 namespace evac {
 namespace {
 
-/// What a rotational disk receives under the reference load; see docs/evacuation.md.
-constexpr double kAssumedBytesPerSecond = 16e6;
+/// For a cluster that has not moved anything yet: what a rotational disk receives under load.
+constexpr double kAssumedBytesPerSecond = 15e6;
 /// These bound the time for which a plan occupies the controller's thread. A failed search
 /// examines every disk; after that many examinations, the remaining extents count as blocked.
 constexpr size_t kMaximumSampleSize = 32768;
@@ -20,17 +21,23 @@ class Planner {
 
   EvacuationPlan compute_plan(const std::vector<DiskId>& further_disks) {
     for (const DiskId disk : further_disks) {
-      fleet_.get_disk(disk).record.drain_cause = DrainCause::operator_order;
+      DiskRecord& record = fleet_.get_disk(disk).record;
+      record.drain_cause = DrainCause::operator_order;
+      fleet_.get_domains().update_disk(record);
     }
+    fleet_.get_domains().update_groups();
+    // The running moves are planned again.
+    MoveLedger& ledger = fleet_.get_ledger() = {};
+    for (const FleetDisk& disk : fleet_.get_disks()) {
+      ledger.add_disk(disk.record.id);
+      ledger.record_report(disk.record.id, disk.report.usage.used_bytes);
+    }
+    renew_planned_budgets(fleet_);
     std::vector<ReplicaSet> sample = collect_extents();
-    fleet_.update_largest_planned_room();
     // Like the scheduler: three flagged copies, then two, down to one; then the last ones.
     for (size_t flagged_count = kReplicaCount; flagged_count > 0; --flagged_count) {
       for (ReplicaSet& disks : sample) {
-        const size_t count = count_flagged(disks);
-        if (count == flagged_count || (flagged_count == 1 && count > 0)) {
-          move_extent(disks, flagged_count > 1 ? 1 : 0);
-        }
+        if (count_flagged(disks) == flagged_count) move_extent(disks);
       }
     }
     summarize_targets();
@@ -60,9 +67,6 @@ class Planner {
     std::vector<ReplicaSet> extents;
     for (const FleetDisk& disk : fleet_.get_disks()) {
       const DiskId id = disk.record.id;
-      // The running moves are planned again.
-      fleet_.get_disk(id).reserved_bytes = 0;
-      fleet_.get_disk(id).copy_count = 0;
       if (!is_draining(id)) continue;
       plan_.disks.push_back(id);
       plan_.byte_count += disk.report.usage.used_bytes;
@@ -85,48 +89,51 @@ class Planner {
     return extents;
   }
 
-  void move_extent(ReplicaSet& disks, size_t maximum_flagged_count) {
+  void move_extent(ReplicaSet& disks) {
     if (failure_count_ * fleet_.get_disks().size() > kMaximumFailedExaminations) return;
-    const uint64_t size_bytes =
-        get_copy_size(*std::ranges::find_if(disks, [&](DiskId id) { return is_draining(id); }));
+    const DiskId source = *std::ranges::find_if(disks, [&](DiskId id) { return is_draining(id); });
+    const uint64_t size_bytes = get_copy_size(source);
     const ReplicaSet targets =
-        Placement(fleet_, state_)
-            .choose_write_set({.current = disks},
-                              {size_bytes, SpaceClass::planned_move, maximum_flagged_count});
+        Placement(fleet_, state_).choose_drain_set({.current = disks}, size_bytes);
     for (const DiskId target : targets) {
       if (contains_disk(disks, target)) continue;
-      fleet_.get_disk(target).reserved_bytes += size_bytes;
-      ++fleet_.get_disk(target).copy_count;
+      copies_.emplace_back(fleet_.get_ledger(), source, target, size_bytes);
+      received_bytes_[target] += size_bytes;
     }
-    failure_count_ += count_flagged(targets) > maximum_flagged_count ? 1 : 0;
-    disks = targets;
+    failure_count_ += std::exchange(disks, targets) == targets ? 1 : 0;
   }
 
   void summarize_targets() {
     uint64_t highest_byte_count = 0;
-    for (const FleetDisk& disk : fleet_.get_disks()) {
-      if (disk.copy_count == 0) continue;
-      plan_.targets.push_back({disk.record.id, disk.reserved_bytes, get_fill_level(disk)});
-      highest_byte_count = std::max(highest_byte_count, disk.reserved_bytes);
+    for (const auto& [disk, byte_count] : received_bytes_) {
+      plan_.targets.push_back({disk, byte_count, get_fill_level(fleet_, disk)});
+      highest_byte_count = std::max(highest_byte_count, byte_count);
     }
-    plan_.bytes_per_second_per_disk = kAssumedBytesPerSecond;
+    const double rate = state_.get_leader() ? state_.get_leader()->measured_bytes_per_second : 0;
+    plan_.is_rate_measured = rate > 0;
+    plan_.bytes_per_second_per_disk = plan_.is_rate_measured ? rate : kAssumedBytesPerSecond;
     plan_.duration =
         from_seconds(static_cast<double>(highest_byte_count) / plan_.bytes_per_second_per_disk);
   }
 
   void summarize_shortfall(const std::vector<ReplicaSet>& sample) {
     size_t blocked_count = 0;
-    uint64_t blocked_bytes = 0;
+    Shortfall shortfall(fleet_);
     for (const ReplicaSet& disks : sample) {
       blocked_count += count_flagged(disks) > 0 ? 1 : 0;
-      for (const DiskId disk : disks) blocked_bytes += is_draining(disk) ? get_copy_size(disk) : 0;
+      for (const DiskId disk : disks) {
+        if (is_draining(disk)) shortfall.add_copy(disk, get_copy_size(disk));
+      }
     }
     plan_.blocked_extent_count = std::llround(sample_weight_ * static_cast<double>(blocked_count));
-    plan_.shortfall_bytes = compute_required_capacity(fleet_, blocked_bytes);
+    plan_.rack_shortfalls = shortfall.list_racks();
+    plan_.shortfall_bytes = sum_shortfalls(plan_.rack_shortfalls);
   }
 
   Fleet fleet_;
   const MapState& state_;
+  std::deque<MoveLedger::Reservation> copies_;
+  std::map<DiskId, uint64_t> received_bytes_;
   EvacuationPlan plan_;
   /// The number of extents that each sampled one stands for.
   double sample_weight_ = 1;

@@ -9,6 +9,17 @@ namespace {
 /// their peers. Otherwise a cold start repairs the extents of every server that starts a bit later.
 constexpr Duration kVerificationTime = 3s;
 
+/// The safety of a copy is -log2 of the probability that a storm destroys it: 0 for an absent one.
+/// That of an extent is the sum over its copies.
+constexpr uint8_t kFlaggedSafety = 2;
+constexpr uint8_t kSuspectSafety = 3;
+constexpr uint8_t kHealthySafety = 10;
+/// Two copies in one rack rank between a repair and a drain that each have two healthy copies.
+constexpr uint8_t kSharedRackSafety = 2 * kHealthySafety + 1;
+/// The ranks below are those of critical repairs, and the ranks above those of all other moves.
+constexpr uint8_t kCompletionRank = kHealthySafety + 1;
+static_assert(kCompletionRank + 1 + kReplicaCount * kHealthySafety < Urgency::kRankCount);
+
 bool is_degraded(const FleetDisk& disk, ExtentId extent) {
   const DiskReport& report = disk.report;
   return report.degraded_extent_count > report.degraded_extents.size() ||
@@ -33,20 +44,72 @@ bool is_flagged(const FleetDisk& disk) { return disk.record.is_flagged(); }
 
 bool is_absent(const FleetDisk& disk) { return !disk.record.is_online() || disk.record.is_slow; }
 
-/// True if an absent member of `current` is not worth waiting for.
-bool needs_repair(const Fleet& fleet, const Settings& settings, ExtentId extent,
-                  const ExtentEntry& entry) {
+bool is_suspect(const Fleet& fleet, const FleetDisk& disk) {
+  return fleet.get_domains().get_batch(disk.record.id).is_suspect;
+}
+
+/// A batch that makes up most of the fleet counts as safe, because a move would find no safer one.
+bool has_safe_copy(const Fleet& fleet, const ExtentEntry& entry) {
+  const FailureDomains& domains = fleet.get_domains();
+  return count_disks(fleet, entry.current, [&](const FleetDisk& disk) {
+           return !is_absent(disk) && !is_flagged(disk) &&
+                  !domains.is_avoided(domains.get_batch(disk.record.id));
+         }) > 0;
+}
+
+Urgency make_urgency(const Fleet& fleet, const ExtentEntry& entry, MoveKind kind) {
+  uint8_t safety = 0;
+  for (const DiskId id : entry.current) {
+    const FleetDisk& disk = fleet.get_disk(id);
+    if (is_absent(disk)) continue;
+    safety += is_flagged(disk)          ? kFlaggedSafety
+              : is_suspect(fleet, disk) ? kSuspectSafety
+                                        : kHealthySafety;
+  }
+  if (kind == MoveKind::rack_restoration) safety = std::min(safety, kSharedRackSafety);
+  if (kind == MoveKind::repair) safety = std::min<uint8_t>(safety, 2 * kHealthySafety);
+  const uint32_t absent_count = count_disks(fleet, entry.current, is_absent);
+  const bool is_safe = has_safe_copy(fleet, entry);
+  if (absent_count > 1 || (absent_count == 1 && !is_safe)) {
+    return {kind, safety, IoPriority::critical};
+  }
+  const uint8_t rank = kCompletionRank + 1 + safety;
+  if (kind == MoveKind::repair || absent_count > 0 || !is_safe)
+    return {kind, rank, IoPriority::repair};
+  const bool is_exposed = count_disks(fleet, entry.current, is_flagged) > 1;
+  return {kind, rank, is_exposed ? IoPriority::exposed : IoPriority::evacuation};
+}
+
+/// For an extent with an absent member of `current`.
+std::optional<MoveKind> find_repair_kind(const Fleet& fleet, const Settings& settings,
+                                         ExtentId extent, const ExtentEntry& entry) {
   const TimePoint now = get_now();
+  const auto has_disk = [&](auto predicate) {
+    return count_disks(fleet, entry.current, predicate) > 0;
+  };
   const auto is_overdue = [&](const FleetDisk& disk) {
     return disk.record.is_lost() ||
            (is_absent(disk) && now >= disk.absence_start + settings.grace_period);
   };
   const auto is_endangered = [&](const FleetDisk& disk) {
-    return is_flagged(disk) || (!is_absent(disk) && is_degraded(disk, extent) &&
-                                now >= disk.registration_time + kVerificationTime);
+    if (!disk.record.is_online()) return false;
+    // A suspect disk that stalls on a running server is probably dying.
+    if (is_flagged(disk) || is_absent(disk)) return is_flagged(disk) || is_suspect(fleet, disk);
+    return is_degraded(disk, extent) && now >= disk.registration_time + kVerificationTime;
   };
-  return count_disks(fleet, entry.current, is_overdue) > 0 ||
-         count_disks(fleet, entry.current, is_endangered) > 0;
+  if (has_disk(is_overdue)) return MoveKind::repair;
+  const bool has_only_suspects = !has_safe_copy(fleet, entry) && has_disk(std::not_fn(is_absent));
+  if (has_disk(is_endangered) || has_only_suspects) return MoveKind::early_repair;
+  if (has_disk(is_flagged) && count_disks(fleet, entry.current, is_absent) == 1) {
+    return MoveKind::drain;
+  }
+  return std::nullopt;
+}
+
+/// True if the transition was cancelled, or replaces a member that refuses a client's writes.
+bool is_client_transition(const ExtentEntry& entry) {
+  return entry.next == entry.current ||
+         std::ranges::find_first_of(entry.evicted, entry.current) != entry.evicted.end();
 }
 
 }  // namespace
@@ -63,6 +126,23 @@ bool is_at_risk(const Fleet& fleet, const ExtentEntry& entry) {
          }) >= 2;
 }
 
+bool needs_attention(const FleetDisk& disk) { return is_absent(disk) || is_flagged(disk); }
+
+std::optional<MoveKind> find_misplacement(const Fleet& fleet, const MapState& state,
+                                          const ExtentEntry& entry) {
+  const Placement placement(fleet, state);
+  if (placement.has_shared_server(entry.current)) return MoveKind::repair;
+  const Violations violations = placement.count_violations(entry.current);
+  if (violations[Constraint::wholly_suspect] > 0 && !has_safe_copy(fleet, entry)) {
+    return MoveKind::precaution;
+  }
+  if (kReplicaCount - violations[Constraint::shared_rack] <
+      fleet.get_domains().get_expected_rack_count()) {
+    return MoveKind::rack_restoration;
+  }
+  return std::nullopt;
+}
+
 std::optional<Urgency> classify_extent(const Fleet& fleet, const MapState& state, ExtentId extent,
                                        const ExtentEntry& entry) {
   // A disk that has just failed or just registered is decided on once its record and its heartbeats
@@ -75,27 +155,23 @@ std::optional<Urgency> classify_extent(const Fleet& fleet, const MapState& state
   const Settings& settings = state.get_settings();
   const uint32_t online_count = count_in_worst_set(
       fleet, entry, [](const FleetDisk& disk) { return disk.record.is_online(); });
-  const Urgency repair_urgency = online_count <= 1 ? Urgency::last_copy : Urgency::repair;
-  const uint32_t flagged_count = count_disks(fleet, entry.current, is_flagged);
+  std::optional<MoveKind> kind;
   if (count_disks(fleet, entry.current, is_absent) > 0) {
-    if (needs_repair(fleet, settings, extent, entry)) return repair_urgency;
+    kind = find_repair_kind(fleet, settings, extent, entry);
     // Writes that went to a target which has since failed must not wait for the grace period.
-    return online_count <= 1 && entry.is_moving() ? std::optional(repair_urgency) : std::nullopt;
+    if (online_count <= 1 && (kind || entry.is_moving())) kind = MoveKind::repair;
+  } else {
+    kind = find_misplacement(fleet, state, entry);
+    if (kind != MoveKind::repair && count_disks(fleet, entry.current, is_flagged) > 0) {
+      kind = MoveKind::drain;
+    }
+    if (entry.is_moving() &&
+        (!kind || online_count < kReplicaCount || is_client_transition(entry))) {
+      return Urgency{MoveKind::completion, kCompletionRank, IoPriority::repair};
+    }
   }
-  if (online_count < kReplicaCount) return repair_urgency;
-
-  const bool is_evacuating = flagged_count > 0 && entry.evicted.empty();
-  if (entry.is_moving() && (!is_evacuating || entry.next == entry.current)) {
-    return Urgency::completion;
-  }
-  if (flagged_count == 0) {
-    const bool is_misplaced = Placement(fleet, state).has_shared_server(entry.current);
-    return is_misplaced ? std::optional(Urgency::repair) : std::nullopt;
-  }
-  if (settings.is_evacuation_paused) return std::nullopt;
-  return flagged_count == 3   ? Urgency::three_flagged
-         : flagged_count == 2 ? Urgency::two_flagged
-                              : Urgency::one_flagged;
+  if (!kind || (is_planned(*kind) && settings.is_evacuation_paused)) return std::nullopt;
+  return make_urgency(fleet, entry, *kind);
 }
 
 }  // namespace evac

@@ -4,27 +4,46 @@
 
 namespace evac {
 
-/// Why an extent needs a transition, in the order of the probability of losing it.
-enum class Urgency : uint8_t {
-  last_copy,
+/// Why an extent needs a transition.
+enum class MoveKind : uint8_t {
   repair,
-  /// An open transition that no flagged or missing copy calls for.
+  /// An open transition that nothing else calls for.
   completion,
-  three_flagged,
-  two_flagged,
-  one_flagged,
+  /// A repair within the grace period. The absent disk may return, so it uses no reserved space.
+  early_repair,
+  drain,
+  rack_restoration,
+  /// All copies are in one suspect batch.
+  precaution,
   rebalance,
 };
-inline constexpr size_t kUrgencyCount = std::to_underlying(Urgency::rebalance) + 1;
 
-/// True if the move can be paused and throttled, and must leave the reserves of space alone.
-constexpr bool is_planned(Urgency urgency) { return urgency >= Urgency::three_flagged; }
+/// True if the move can be paused, and gives up nothing that the extent's placement has.
+constexpr bool is_planned(MoveKind kind) { return kind >= MoveKind::drain; }
+
+struct Urgency {
+  static constexpr size_t kRankCount = 43;
+
+  bool operator==(const Urgency&) const = default;
+
+  MoveKind kind = MoveKind::rebalance;
+  /// Moves start in ascending order of rank, which is that of descending probability of loss.
+  uint8_t rank = kRankCount - 1;
+  IoPriority priority = IoPriority::rebalance;
+};
 
 /// Returns the lowest number of available, verified and intact copies of any acknowledged write.
 uint32_t count_copies(const Fleet& fleet, ExtentId extent, const ExtentEntry& entry);
 
 /// True if two or more of `current` are flagged or lost.
 bool is_at_risk(const Fleet& fleet, const ExtentEntry& entry);
+
+/// True if the state of the disk can call for a move of its extents.
+bool needs_attention(const FleetDisk& disk);
+
+/// Returns the move that the locations of the copies call for, other than rebalancing.
+std::optional<MoveKind> find_misplacement(const Fleet& fleet, const MapState& state,
+                                          const ExtentEntry& entry);
 
 /// Returns nothing if the extent is in order, or waits for an absent disk within its grace period.
 std::optional<Urgency> classify_extent(const Fleet& fleet, const MapState& state, ExtentId extent,

@@ -1,22 +1,6 @@
 #include "controller/moves/extent_move.h"
 
 namespace evac {
-namespace {
-
-IoPriority get_io_priority(Urgency urgency) {
-  if (!is_planned(urgency)) return IoPriority::repair;
-  if (urgency == Urgency::rebalance) return IoPriority::rebalance;
-  return urgency == Urgency::one_flagged ? IoPriority::evacuation : IoPriority::exposed;
-}
-
-}  // namespace
-
-PlacementRequest ExtentMove::make_placement_request() const {
-  if (!is_planned(urgency_)) return {*size_bytes_, SpaceClass::repair};
-  // An exposed extent keeps one flagged copy for later, so that time and space go to the others.
-  const bool is_exposed = urgency_ == Urgency::three_flagged || urgency_ == Urgency::two_flagged;
-  return {*size_bytes_, SpaceClass::planned_move, is_exposed ? 1U : 0U};
-}
 
 Task<Result<void>> ExtentMove::observe_extent() {
   observed_ = EVAC_CO_TRY(controller_.observe_entry(extent_));
@@ -37,7 +21,7 @@ Task<Result<void>> ExtentMove::plan_replacement(DiskId source, DiskId target) {
   if (entry.is_moving() || !contains_disk(entry.current, source) || entry.has_member(target)) {
     co_return make_error(ErrorCode::conflict, "extent={} has changed", extent_);
   }
-  if (!has_free_space(controller_.fleet.get_disk(target), *size_bytes_, SpaceClass::planned_move)) {
+  if (!has_free_space(controller_.fleet, target, *size_bytes_, SpaceClass::planned_move)) {
     co_return make_error(ErrorCode::no_space, "{} has no room for extent={}", target, extent_);
   }
   target_ = replace_disk(entry.current, source, target);
@@ -45,20 +29,42 @@ Task<Result<void>> ExtentMove::plan_replacement(DiskId source, DiskId target) {
   co_return {};
 }
 
+ReplicaSet ExtentMove::choose_disks(DiskId excluded_disk) const {
+  const Placement placement(controller_.fleet, controller_.get_map());
+  const ExtentEntry& entry = observed_.entry;
+  const auto improve_set = [&](Constraint goal) {
+    return placement.improve_write_set(entry, goal, *size_bytes_, excluded_disk);
+  };
+  switch (urgency_.kind) {
+    case MoveKind::repair:
+    case MoveKind::completion:
+      return placement.choose_write_set(entry, {*size_bytes_, SpaceClass::repair, excluded_disk});
+    case MoveKind::early_repair:
+      return placement.choose_write_set(entry,
+                                        {*size_bytes_, SpaceClass::planned_move, excluded_disk});
+    case MoveKind::drain:
+      return placement.choose_drain_set(entry, *size_bytes_, excluded_disk);
+    case MoveKind::rack_restoration:
+      return improve_set(Constraint::shared_rack);
+    case MoveKind::precaution:
+      return improve_set(Constraint::wholly_suspect);
+    case MoveKind::rebalance:
+      return placement.separate_batches(entry, *size_bytes_, excluded_disk);
+  }
+  return entry.current;
+}
+
 Result<void> ExtentMove::choose_target(DiskId excluded_disk) {
-  release_disks();
+  copies_.clear();
   const Fleet& fleet = controller_.fleet;
   const ExtentEntry& entry = observed_.entry;
-  PlacementRequest request = make_placement_request();
-  request.excluded_disk = excluded_disk;
-  const ReplicaSet target =
-      Placement(fleet, controller_.get_map()).choose_write_set(entry, request);
+  const ReplicaSet target = choose_disks(excluded_disk);
   const bool is_complete = std::ranges::all_of(target, [&](DiskId disk) {
     return disk != excluded_disk && fleet.is_available(fleet.get_disk(disk));
   });
   if (!is_complete || (!entry.is_moving() && target == entry.current)) {
     return make_error(ErrorCode::no_space, "{}",
-                      is_planned(urgency_)
+                      is_planned(urgency_.kind)
                           ? "no unflagged disk on another server and rack has room below its limit"
                           : "no working disk on another server has room");
   }
@@ -73,24 +79,13 @@ void ExtentMove::reserve_disks() {
     if (contains_disk(observed_.entry.current, disk)) continue;
     const DiskId source = std::ranges::min(observed_.entry.current, {}, [&](DiskId id) {
       const FleetDisk& peer = fleet.get_disk(id);
-      return std::tuple(!fleet.is_writable(peer), peer.record.is_flagged(), peer.copy_count,
+      // A critical repair has only unsafe sources, and needs the one that is soonest done.
+      const bool is_spared = peer.record.is_flagged() && urgency_.priority != IoPriority::critical;
+      return std::tuple(!fleet.is_writable(peer), is_spared, fleet.get_ledger().get_copy_count(id),
                         mix_bits(hash_value(extent_) + std::to_underlying(id)));
     });
-    copies_.emplace_back(disk, source);
-    fleet.get_disk(disk).reserved_bytes += *size_bytes_;
-    ++fleet.get_disk(disk).copy_count;
-    ++fleet.get_disk(source).copy_count;
+    copies_.emplace_back(fleet.get_ledger(), source, disk, *size_bytes_);
   }
-}
-
-void ExtentMove::release_disks() {
-  Fleet& fleet = controller_.fleet;
-  for (const auto& [disk, source] : copies_) {
-    fleet.get_disk(disk).reserved_bytes -= *size_bytes_;
-    --fleet.get_disk(disk).copy_count;
-    --fleet.get_disk(source).copy_count;
-  }
-  copies_.clear();
 }
 
 bool ExtentMove::is_plan_valid() const {
@@ -98,15 +93,14 @@ bool ExtentMove::is_plan_valid() const {
   const Fleet& fleet = controller_.fleet;
   const Placement placement(fleet, controller_.get_map());
   const ExtentEntry& entry = observed_.entry;
-  const auto is_healthy = [&](DiskId disk) {
-    return placement.is_usable(entry, disk) && !fleet.get_disk(disk).record.is_flagged();
-  };
-  const auto is_bad_target = [&](const auto& copy) {
-    return is_planned(urgency_) ? !is_healthy(copy.first) : !placement.is_usable(entry, copy.first);
+  const auto is_bad_target = [&](const MoveLedger::Reservation& copy) {
+    return !placement.is_usable(entry, copy.get_target()) ||
+           (is_planned(urgency_.kind) && fleet.get_disk(copy.get_target()).record.is_flagged());
   };
   const auto has_recovered = [&](DiskId disk) {
-    return !contains_disk(*target_, disk) && is_healthy(disk) &&
-           !placement.has_shared_server(entry.current);
+    if (contains_disk(*target_, disk) || !placement.is_usable(entry, disk)) return false;
+    if (urgency_.kind == MoveKind::drain) return !fleet.get_disk(disk).record.is_flagged();
+    return !is_planned(urgency_.kind) && !placement.has_shared_server(entry.current);
   };
   return std::ranges::none_of(copies_, is_bad_target) &&
          std::ranges::none_of(entry.current, has_recovered);
@@ -131,6 +125,7 @@ Task<Result<void>> ExtentMove::execute() {
     evicted_disk = failure->disk;
     EVAC_CO_TRY(choose_target(evicted_disk));
   }
+  std::ranges::for_each(copies_, &MoveLedger::Reservation::complete_copy);
   co_return co_await controller_.committer.commit(
       {extent_, observed_.entry.cut_over(), copied_block_count_});
 }
@@ -156,9 +151,10 @@ Task<std::optional<ExtentMove::Failure>> ExtentMove::synchronize_members() {
 }
 
 Task<Result<void>> ExtentMove::synchronize_member(DiskId disk) {
-  SynchronizeRequest request{.priority = get_io_priority(urgency_)};
-  for (const auto& [target, source] : copies_) {
-    if (target == disk) request.preferred_source = source;
+  SynchronizeRequest request{.priority = urgency_.priority};
+  if (request.priority == IoPriority::critical) request.priority = IoPriority::repair;
+  for (const MoveLedger::Reservation& copy : copies_) {
+    if (copy.get_target() == disk) request.preferred_source = copy.get_source();
   }
   while (true) {
     const auto response =

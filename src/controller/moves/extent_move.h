@@ -1,5 +1,7 @@
 #pragma once
 
+#include <list>
+
 #include "controller/controller_state.h"
 #include "controller/moves/extent_condition.h"
 #include "controller/moves/placement.h"
@@ -17,10 +19,7 @@ class ExtentMove {
     ++controller_.running_move_count;
   }
   ExtentMove(const ExtentMove&) = delete;
-  ~ExtentMove() {
-    --controller_.running_move_count;
-    release_disks();
-  }
+  ~ExtentMove() { --controller_.running_move_count; }
 
   /// Chooses the new write set and reserves space on it. ErrorCode::no_space if the extent is
   /// blocked for lack of a target.
@@ -42,10 +41,9 @@ class ExtentMove {
   };
 
   Task<Result<void>> observe_extent();
-  PlacementRequest make_placement_request() const;
+  ReplicaSet choose_disks(DiskId excluded_disk) const;
   Result<void> choose_target(DiskId excluded_disk);
   void reserve_disks();
-  void release_disks();
   Task<std::optional<Failure>> synchronize_members();
   Task<Result<void>> synchronize_member(DiskId disk);
 
@@ -55,8 +53,8 @@ class ExtentMove {
   std::optional<uint64_t> size_bytes_;
   ObservedEntry observed_;
   std::optional<ReplicaSet> target_;
-  /// The new members, and for each the disk that it should read from.
-  boost::container::small_vector<std::pair<DiskId, DiskId>, kReplicaCount> copies_;
+  /// One for each new member.
+  std::list<MoveLedger::Reservation> copies_;
   uint64_t copied_block_count_ = 0;
 };
 

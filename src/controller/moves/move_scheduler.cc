@@ -1,6 +1,7 @@
 #include "controller/moves/move_scheduler.h"
 
 #include "base/log.h"
+#include "controller/moves/shortfall.h"
 
 namespace evac {
 namespace {
@@ -9,6 +10,8 @@ constexpr Duration kPollInterval = 50ms;
 /// The queues are rebuilt at this interval, plus a time per candidate that bounds the CPU share.
 constexpr Duration kRebuildInterval = 250ms;
 constexpr Duration kRebuildIntervalPerCandidate = 10us;
+/// Likewise for the scan of the whole map.
+constexpr Duration kScanIntervalPerExtent = 2us;
 
 constexpr size_t kMaximumMoves = 32768;
 /// More moves started at once would fill the thread's ready queue, and delay heartbeats.
@@ -22,27 +25,30 @@ constexpr Duration kMaximumRetryDelay = 2s;
 constexpr Duration kRetryDelayPerDeferral = 200us;
 /// After this many failures in a row, an extent is reported as blocked whatever the cause.
 constexpr uint32_t kBlockingFailureCount = 8;
+/// A blocked extent is usually blocked again, so its size is queried only in every this many tries.
+constexpr uint32_t kSizeQueryPeriod = 8;
 
 }  // namespace
 
 Task<void> MoveScheduler::run() {
-  TaskScope rebalancing;
-  rebalancing.spawn(rebalancer_.run());
-  std::optional<std::tuple<uint64_t, bool, bool>> seen_conditions;
+  const Fleet& fleet = controller_.fleet;
+  TaskScope tasks;
+  tasks.spawn(rebalancer_.run());
+  tasks.spawn(find_misplaced_extents());
+  std::optional<std::tuple<uint64_t, uint64_t, bool, bool>> seen_conditions;
   TimePoint rebuild_time;
   TimePoint earliest_rebuild_time;
   while (true) {
     co_await progressed_.wait_for(kPollInterval);
     erase_ended_moves();
-    if (!controller_.fleet.has_all_heartbeats() || !controller_.check_reconciled()) continue;
+    if (!fleet.has_all_heartbeats() || !controller_.check_reconciled()) continue;
 
     const Settings settings = controller_.get_map().get_settings();
-    const std::tuple conditions(controller_.fleet.get_condition_changes(),
+    const std::tuple conditions(fleet.get_condition_changes(),
+                                fleet.get_domains().get_change_count(),
                                 settings.is_evacuation_paused, settings.is_rebalancing_enabled);
     const bool have_conditions_changed = conditions != seen_conditions;
-    if (have_conditions_changed || !moves_.empty() || !deferrals_.empty()) {
-      rebalancer_.interrupt_moves();
-    }
+    if (have_conditions_changed) rebalancer_.interrupt_moves();
     if (get_now() >= (have_conditions_changed ? earliest_rebuild_time : rebuild_time)) {
       seen_conditions = conditions;
       co_await rebuild_queues(have_conditions_changed);
@@ -51,6 +57,7 @@ Task<void> MoveScheduler::run() {
       rebuild_time = get_now() + kRebuildInterval + pause;
     }
     if (!co_await is_thread_saturated()) start_moves();
+    rebalancer_.set_idle(moves_.empty() && std::ranges::all_of(queues_, std::ranges::empty));
   }
 }
 
@@ -65,46 +72,46 @@ void MoveScheduler::erase_ended_moves() {
   for (const ExtentId extent : std::exchange(ended_moves_, {})) {
     erase_move(extent);
     if (deferrals_.contains(extent)) continue;
-    if (const auto urgency = classify(extent)) {
-      queues_[std::to_underlying(*urgency)].push_back(extent);
-    }
+    if (const auto urgency = classify(extent)) queues_[urgency->rank].push_back(extent);
   }
 }
 
 std::optional<Urgency> MoveScheduler::classify(ExtentId extent) const {
   const ExtentEntry* entry = controller_.get_map().find_entry(extent);
-  if (entry == nullptr) return std::nullopt;
-  const auto urgency = classify_extent(controller_.fleet, controller_.get_map(), extent, *entry);
-  return urgency == Urgency::completion && rebalancer_.is_moving(extent) ? std::nullopt : urgency;
+  if (entry == nullptr || rebalancer_.is_moving(extent)) return std::nullopt;
+  return classify_extent(controller_.fleet, controller_.get_map(), extent, *entry);
 }
 
 Task<void> MoveScheduler::find_misplaced_extents() {
-  const Fleet& fleet = controller_.fleet;
+  const FailureDomains& domains = controller_.fleet.get_domains();
+  const ExtentCensus& census = controller_.fleet.get_census();
   const MapState& state = controller_.get_map();
-  const Placement placement(fleet, state);
-  const uint64_t relocation_count = fleet.get_relocation_count();
-  ExtentSet misplaced;
-  LoopSlicer slicer(kExtentsPerRound);
-  for (ExtentId extent{}; extent.volume <= state.get_last_volume_id();) {
-    if (const ExtentEntry* entry = state.find_entry(extent)) {
-      if (placement.has_shared_server(entry->current)) misplaced.insert(extent);
-      ++extent.index;
-    } else {
-      extent = {VolumeId{std::to_underlying(extent.volume) + 1}, 0};
+  for (LoopSlicer slicer(kExtentsPerRound);; co_await sleep_for(kRebuildInterval)) {
+    if (census.count_shared_servers() + census.count_missing_racks(domains) +
+            census.count_wholly_suspect(domains) ==
+        0) {
+      misplaced_extents_.clear();
+      continue;
     }
-    if (slicer.add_steps(1)) co_await yield_round();
+    std::vector<ExtentId> misplaced;
+    for (ExtentId extent{}; extent.volume <= state.get_last_volume_id();) {
+      if (const ExtentEntry* entry = state.find_entry(extent)) {
+        if (find_misplacement(controller_.fleet, state, *entry)) misplaced.push_back(extent);
+        ++extent.index;
+      } else {
+        extent = {VolumeId{std::to_underlying(extent.volume) + 1}, 0};
+      }
+      if (slicer.add_steps(1)) co_await yield_round();
+    }
+    misplaced_extents_ = std::move(misplaced);
+    co_await sleep_for(kScanIntervalPerExtent * state.get_extent_count());
   }
-  misplaced_extents_ = std::move(misplaced);
-  scanned_relocation_count_ = relocation_count;
 }
 
 Task<std::vector<ExtentId>> MoveScheduler::collect_candidates() {
   const Fleet& fleet = controller_.fleet;
   const MapState& state = controller_.get_map();
-  if (scanned_relocation_count_ != fleet.get_relocation_count() && misplacement_scan_.is_empty()) {
-    misplacement_scan_.spawn(find_misplaced_extents());
-  }
-  std::vector<ExtentId> candidates(misplaced_extents_.begin(), misplaced_extents_.end());
+  std::vector<ExtentId> candidates = misplaced_extents_;
   const auto add_candidates = [&](const ExtentSet& extents) {
     candidates.insert(candidates.end(), extents.begin(), extents.end());
     return extents.size();
@@ -113,9 +120,10 @@ Task<std::vector<ExtentId>> MoveScheduler::collect_candidates() {
   LoopSlicer slicer(8 * kExtentsPerRound);
   // NOLINTNEXTLINE(modernize-loop-convert): disks are added while this task is suspended.
   for (size_t index = 0; index < fleet.get_disks().size(); ++index) {
-    const DiskRecord& record = fleet.get_disks()[index].record;
-    if (record.is_online() && !record.is_slow && !record.is_flagged()) continue;
-    if (slicer.add_steps(add_candidates(state.get_disk_extents(record.id)))) co_await yield_round();
+    const FleetDisk& disk = fleet.get_disks()[index];
+    if (!needs_attention(disk)) continue;
+    if (slicer.add_steps(add_candidates(state.get_disk_extents(disk.record.id))))
+      co_await yield_round();
   }
   co_return candidates;
 }
@@ -123,31 +131,42 @@ Task<std::vector<ExtentId>> MoveScheduler::collect_candidates() {
 /// An extent can be queued more than once; start_moves checks each element again.
 Task<void> MoveScheduler::rebuild_queues(bool have_conditions_changed) {
   if (have_conditions_changed) cancel_outdated_moves();
-  move_limit_ = get_move_limit();
-  controller_.fleet.update_largest_planned_room();
-  const std::vector<ExtentId> candidates = co_await collect_candidates();
-  candidate_count_ = candidates.size();
-  std::array<std::deque<ExtentId>, kUrgencyCount> queues;
   const TimePoint now = get_now();
+  const bool renews_budgets = have_conditions_changed || now >= budget_renewal_time_;
+  std::vector<ExtentId> candidates = co_await collect_candidates();
+  candidate_count_ = candidates.size();
+  Queues queues;
   LoopSlicer slicer(kExtentsPerRound);
-  for (const ExtentId extent : candidates) {
-    if (slicer.add_steps(1)) {
+  // NOLINTNEXTLINE(modernize-loop-convert): the loop appends candidates.
+  for (size_t index = 0; index < candidates.size(); ++index) {
+    if (slicer.add_steps(1) && index < candidate_count_) {
       co_await yield_round();
+      candidates.insert(candidates.end(), ended_moves_.begin(), ended_moves_.end());
       erase_ended_moves();
       if (!have_conditions_changed && !co_await is_thread_saturated()) start_moves();
     }
+    const ExtentId extent = candidates[index];
     const std::optional<Urgency> urgency = classify(extent);
-    if (!urgency || moves_.contains(extent)) continue;
+    if (!urgency) continue;
     const auto deferral = deferrals_.find(extent);
-    if (deferral != deferrals_.end() && have_conditions_changed) deferral->second.retry_time = now;
-    if (deferral == deferrals_.end() || now >= deferral->second.retry_time) {
+    if (deferral != deferrals_.end() && deferral->second.lacks_space() && renews_budgets) {
+      deferral->second.retry_time = now;
+    }
+    if (deferral == deferrals_.end() || have_conditions_changed ||
+        now >= deferral->second.retry_time) {
       // A random order spreads the moves over all disks.
-      std::deque<ExtentId>& queue = queues[std::to_underlying(*urgency)];
+      std::deque<ExtentId>& queue = queues[urgency->rank];
       queue.push_back(extent);
       std::swap(queue.back(), queue[get_random().draw_below(queue.size())]);
     }
   }
+  // An open transition already holds space, and doubles some client writes.
+  for (const ExtentId extent : controller_.get_map().get_moving_extents()) {
+    if (moves_.contains(extent) || deferrals_.contains(extent)) continue;
+    if (const auto urgency = classify(extent)) queues[urgency->rank].push_front(extent);
+  }
   queues_ = std::move(queues);
+  if (renews_budgets) renew_budgets();
   for (auto deferral = deferrals_.begin(); deferral != deferrals_.end();) {
     const ExtentId extent = deferral->first;
     deferral = classify(extent) ? std::next(deferral) : deferrals_.erase(deferral);
@@ -155,6 +174,14 @@ Task<void> MoveScheduler::rebuild_queues(bool have_conditions_changed) {
     co_await yield_round();
     deferral = deferrals_.upper_bound(extent);
   }
+}
+
+void MoveScheduler::renew_budgets() {
+  const size_t target_count = renew_planned_budgets(controller_.fleet);
+  const uint64_t moves_per_disk = get_moves_per_disk(*controller_.get_map().get_cluster());
+  move_limit_ = std::min(std::max(target_count, kReplicaCount) * moves_per_disk, kMaximumMoves);
+  budget_renewal_time_ = get_now() + kRetryDelayPerDeferral * deferrals_.size();
+  rebalancer_.set_idle(false);
 }
 
 void MoveScheduler::cancel_outdated_moves() {
@@ -169,60 +196,57 @@ void MoveScheduler::cancel_outdated_moves() {
 
 void MoveScheduler::erase_move(ExtentId extent) {
   const std::unique_ptr<RunningMove> running = std::move(moves_.extract(extent).mapped());
-  const size_t urgency = std::to_underlying(running->move.get_urgency());
-  --running_counts_[urgency];
-  planning_counts_[urgency] -= running->is_planning ? 1 : 0;
-}
-
-size_t MoveScheduler::get_move_limit() const {
-  const Fleet& fleet = controller_.fleet;
-  const size_t disk_count = std::ranges::count_if(fleet.get_disks(), [&](const FleetDisk& disk) {
-    return fleet.is_writable(disk) && !disk.record.is_flagged();
-  });
-  const uint64_t moves_per_disk = get_moves_per_disk(*controller_.get_map().get_cluster());
-  return std::min(std::max(disk_count, kReplicaCount) * moves_per_disk, kMaximumMoves);
+  const size_t rank = running->move.get_urgency().rank;
+  --running_counts_[rank];
+  planning_counts_[rank] -= running->is_planning ? 1 : 0;
 }
 
 void MoveScheduler::start_moves() {
   // While many shards look silent, the queues can hold millions of undecided extents.
   LoopSlicer slicer(kExtentsPerRound);
-  for (size_t index = 0; index < kUrgencyCount; ++index) {
-    const auto urgency = static_cast<Urgency>(index);
-    std::deque<ExtentId>& queue = queues_[index];
-    for (; !queue.empty() && running_counts_[index] < move_limit_ &&
-           planning_counts_[index] < kMaximumPlanningMoves;
+  // Less urgent moves do not count toward the limit, so that a more urgent one never waits for
+  // them.
+  size_t running_count = 0;
+  for (size_t rank = 0; rank < Urgency::kRankCount; ++rank) {
+    std::deque<ExtentId>& queue = queues_[rank];
+    running_count += running_counts_[rank];
+    for (; !queue.empty() && running_count < move_limit_ &&
+           planning_counts_[rank] < kMaximumPlanningMoves;
          queue.pop_front()) {
-      if (slicer.add_steps(1)) return;
       const ExtentId extent = queue.front();
-      if (moves_.contains(extent) || classify(extent) != urgency) continue;
-      const auto deferral = deferrals_.find(extent);
-      if (deferral != deferrals_.end() && get_now() < deferral->second.retry_time) continue;
-      // A blocked extent is usually blocked again, which then costs no request.
-      const bool reuses_size =
-          deferral != deferrals_.end() && deferral->second.failure_count % 8 != 0;
-      std::unique_ptr<RunningMove>& running = moves_[extent];
-      running = std::make_unique<RunningMove>(
-          controller_, extent, urgency, reuses_size ? deferral->second.size_bytes : std::nullopt);
-      running->task.spawn(run_move(extent, *running));
-      ++running_counts_[index];
-      ++planning_counts_[index];
+      if (moves_.contains(extent)) continue;
+      if (slicer.add_steps(1)) return;
+      const std::optional<Urgency> urgency = classify(extent);
+      if (!urgency || urgency->rank != rank) continue;
+      start_move(extent, *urgency);
+      ++running_count;
     }
     // Less urgent extents must not take the time or the space that these need.
-    if (!queue.empty() || planning_counts_[index] > 0) return;
+    if (!queue.empty() || planning_counts_[rank] > 0) return;
   }
+}
+
+void MoveScheduler::start_move(ExtentId extent, Urgency urgency) {
+  std::optional<uint64_t> size_bytes;
+  const auto deferral = deferrals_.find(extent);
+  if (deferral != deferrals_.end() && ++deferral->second.size_reuse_count % kSizeQueryPeriod != 0) {
+    size_bytes = deferral->second.size_bytes;
+  }
+  std::unique_ptr<RunningMove>& running = moves_[extent];
+  running = std::make_unique<RunningMove>(controller_, extent, urgency, size_bytes);
+  running->task.spawn(run_move(extent, *running));
+  ++running_counts_[urgency.rank];
+  ++planning_counts_[urgency.rank];
 }
 
 Task<void> MoveScheduler::run_move(ExtentId extent, RunningMove& running) {
   Result<void> result = co_await running.move.plan();
   running.is_planning = false;
-  --planning_counts_[std::to_underlying(running.move.get_urgency())];
+  --planning_counts_[running.move.get_urgency().rank];
   progressed_.notify_all();
   if (result) {
     const auto deferral = deferrals_.find(extent);
-    if (deferral != deferrals_.end() && deferral->second.blocking_error &&
-        deferral->second.blocking_error->code == ErrorCode::no_space) {
-      deferral->second.blocking_error.reset();
-    }
+    if (deferral != deferrals_.end() && deferral->second.lacks_space()) deferrals_.erase(deferral);
     result = co_await running.move.execute();
   }
   if (result) {
@@ -236,51 +260,50 @@ Task<void> MoveScheduler::run_move(ExtentId extent, RunningMove& running) {
 
 void MoveScheduler::defer_extent(ExtentId extent, const ExtentMove& move, const Error& error) {
   Deferral& deferral = deferrals_[extent];
+  deferral.kind = move.get_urgency().kind;
+  deferral.size_bytes = move.get_size();
+  if (error.code == ErrorCode::no_space) {
+    deferral.retry_time = TimePoint::max();
+    deferral.blocking_error = error;
+    return;
+  }
   const Duration delay = kFirstRetryDelay * (1U << std::min(deferral.failure_count++, 8U));
   deferral.retry_time =
       get_now() + std::min(delay, kMaximumRetryDelay) + kRetryDelayPerDeferral * deferrals_.size();
-  deferral.size_bytes = move.get_size();
-  if (error.code == ErrorCode::no_space &&
-      move.get_size() <= controller_.fleet.get_largest_planned_room()) {
-    controller_.fleet.update_largest_planned_room();
-  }
-  const bool is_blocked = error.code == ErrorCode::no_space || error.code == ErrorCode::corrupt ||
-                          deferral.failure_count >= kBlockingFailureCount;
+  const bool is_blocked =
+      error.code == ErrorCode::corrupt || deferral.failure_count >= kBlockingFailureCount;
   deferral.blocking_error = is_blocked ? std::optional(error) : std::nullopt;
-  log_message(deferral.failure_count == kBlockingFailureCount && error.code != ErrorCode::no_space
-                  ? LogLevel::warning
-                  : LogLevel::debug,
+  log_message(deferral.failure_count == kBlockingFailureCount ? LogLevel::warning : LogLevel::debug,
               "move failed: extent={} cause={}", extent, error.message);
-}
-
-bool MoveScheduler::has_executing_moves(bool is_throttled) const {
-  for (size_t index = 0; index < kUrgencyCount; ++index) {
-    const bool is_match = (static_cast<Urgency>(index) >= Urgency::one_flagged) == is_throttled;
-    if (is_match && running_counts_[index] > planning_counts_[index]) return true;
-  }
-  return is_throttled && rebalancer_.has_moves();
-}
-
-uint64_t MoveScheduler::count_copies_to_replace(ExtentId extent) const {
   const ExtentEntry* entry = controller_.get_map().find_entry(extent);
-  if (entry == nullptr) return 0;
-  return std::max<uint64_t>(1, std::ranges::count_if(entry->current, [&](DiskId disk) {
-                              const DiskRecord& record = controller_.fleet.get_disk(disk).record;
-                              return record.is_flagged() || !record.is_online();
-                            }));
+  if (entry != nullptr &&
+      (error.code == ErrorCode::unavailable || error.code == ErrorCode::timeout)) {
+    reachability_.report_failure(*entry, deferral.failure_count);
+  }
 }
 
-BlockedWork MoveScheduler::summarize_blocked_work() const {
-  BlockedWork blocked;
+void MoveScheduler::summarize_moves(LeaderRecord& record) const {
+  const Fleet& fleet = controller_.fleet;
+  BlockedWork blocked{.unreachable_disks = reachability_.list_unreachable_disks()};
+  Shortfall shortfall(fleet);
   for (const auto& [extent, deferral] : deferrals_) {
-    if (!deferral.blocking_error) continue;
+    // Racks and batches that cannot be restored have health checks of their own.
+    if (!deferral.blocking_error || deferral.kind > MoveKind::drain) continue;
     if (blocked.extent_count++ == 0) blocked.reason = deferral.blocking_error->message;
-    if (deferral.blocking_error->code == ErrorCode::no_space) {
-      blocked.byte_count += deferral.size_bytes.value_or(0) * count_copies_to_replace(extent);
+    const ExtentEntry* entry = controller_.get_map().find_entry(extent);
+    if (!deferral.lacks_space() || entry == nullptr) continue;
+    for (const DiskId disk : entry->current) {
+      if (needs_attention(fleet.get_disk(disk)) || contains_disk(entry->evicted, disk)) {
+        shortfall.add_copy(disk, deferral.size_bytes.value_or(0));
+      }
     }
   }
-  blocked.byte_count = compute_required_capacity(controller_.fleet, blocked.byte_count);
-  return blocked;
+  blocked.rack_shortfalls = shortfall.list_racks();
+  blocked.byte_count = sum_shortfalls(blocked.rack_shortfalls);
+  record.blocked = std::move(blocked);
+  if (const double rate = fleet.get_ledger().get_measured_rate(); rate > 0) {
+    record.measured_bytes_per_second = rate;
+  }
 }
 
 }  // namespace evac

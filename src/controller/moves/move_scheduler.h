@@ -1,6 +1,7 @@
 #pragma once
 
 #include "controller/moves/extent_move.h"
+#include "controller/moves/reachability_monitor.h"
 #include "controller/moves/rebalancer.h"
 
 namespace evac {
@@ -10,12 +11,22 @@ namespace evac {
 class MoveScheduler {
  public:
   explicit MoveScheduler(ControllerState& controller)
-      : controller_(controller), rebalancer_(controller) {}
+      : controller_(controller), rebalancer_(controller), reachability_(controller) {}
 
   Task<void> run();
-  BlockedWork summarize_blocked_work() const;
+  /// Sets the fields of `record` that describe the moves.
+  void summarize_moves(LeaderRecord& record) const;
   /// True if a move has a target and is, or is not, subject to the throttle.
-  bool has_executing_moves(bool is_throttled) const;
+  bool has_executing_moves(bool is_throttled) const {
+    return std::ranges::any_of(moves_,
+                               [&](const auto& element) {
+                                 const IoPriority priority =
+                                     element.second->move.get_urgency().priority;
+                                 return !element.second->is_planning &&
+                                        (priority == IoPriority::evacuation) == is_throttled;
+                               }) ||
+           (is_throttled && controller_.running_move_count > moves_.size());
+  }
 
  private:
   struct RunningMove {
@@ -30,42 +41,51 @@ class MoveScheduler {
 
   /// An extent whose last move failed.
   struct Deferral {
+    /// Such an extent is retried with each new budget, and any other at `retry_time`.
+    bool lacks_space() const {
+      return blocking_error && blocking_error->code == ErrorCode::no_space;
+    }
+
+    MoveKind kind = MoveKind::repair;
     TimePoint retry_time;
     uint32_t failure_count = 0;
+    uint32_t size_reuse_count = 0;
     std::optional<uint64_t> size_bytes;
     /// Set if waiting alone will not help.
     std::optional<Error> blocking_error;
   };
+
+  using Queues = std::array<std::deque<ExtentId>, Urgency::kRankCount>;
 
   std::optional<Urgency> classify(ExtentId extent) const;
   Task<void> find_misplaced_extents();
   Task<std::vector<ExtentId>> collect_candidates();
   void erase_ended_moves();
   Task<void> rebuild_queues(bool have_conditions_changed);
+  void renew_budgets();
   void cancel_outdated_moves();
   Task<bool> is_thread_saturated() const;
   void start_moves();
-  size_t get_move_limit() const;
+  void start_move(ExtentId extent, Urgency urgency);
   Task<void> run_move(ExtentId extent, RunningMove& running);
   void defer_extent(ExtentId extent, const ExtentMove& move, const Error& error);
-  uint64_t count_copies_to_replace(ExtentId extent) const;
   void erase_move(ExtentId extent);
 
   ControllerState& controller_;
   Rebalancer rebalancer_;
-  std::array<std::deque<ExtentId>, kUrgencyCount> queues_;
-  std::array<size_t, kUrgencyCount> running_counts_{};
-  std::array<size_t, kUrgencyCount> planning_counts_{};
+  ReachabilityMonitor reachability_;
+  Queues queues_;
+  std::array<size_t, Urgency::kRankCount> running_counts_{};
+  std::array<size_t, Urgency::kRankCount> planning_counts_{};
   std::map<ExtentId, Deferral> deferrals_;
-  /// Extents with two copies in one server, as of `scanned_relocation_count_`.
-  ExtentSet misplaced_extents_;
-  std::optional<uint64_t> scanned_relocation_count_;
+  TimePoint budget_renewal_time_;
+  /// The result of the last scan for extents that need a move although their disks are in order.
+  std::vector<ExtentId> misplaced_extents_;
   size_t candidate_count_ = 0;
   size_t move_limit_ = 0;
   std::vector<ExtentId> ended_moves_;
   Signal progressed_;
   std::map<ExtentId, std::unique_ptr<RunningMove>> moves_;
-  TaskScope misplacement_scan_;
 };
 
 }  // namespace evac

@@ -1,22 +1,18 @@
 #include "controller/moves/placement.h"
 
+#include <numeric>
+
 namespace evac {
 namespace {
 
-/// A fleet up to this size is searched completely. In a larger one, the best of kSampleSize
-/// eligible disks is nearly as good.
+/// A fleet up to this size is searched completely. In a larger one, the cheapest of kSampleSize
+/// random disks that add no violation is nearly as good, and at most this many are drawn.
 constexpr size_t kExhaustiveFleetSize = 256;
 constexpr size_t kSampleSize = 16;
 /// New extents are placed by the thousand, and have no copies in progress to balance.
 constexpr size_t kNewExtentSampleSize = 5;
-/// Disks at or above this risk are targets only when no other is eligible.
-constexpr double kElevatedRisk = 0.1;
-/// The cost of sharing a firmware batch, and the random part of a cost, in extents. Random choices
-/// scatter the peers of each disk over the fleet, which lets them copy in parallel.
-constexpr double kSharedBatchCost = 1.5;
-constexpr double kRandomCost = 1.0;
 
-/// Each urgency keeps about this much data in motion per disk, within the bounds below.
+/// The scheduler keeps about this much data in motion per disk, within the bounds below.
 constexpr uint64_t kMovingBytesPerDisk = 16 * kMiB;
 constexpr uint64_t kMinimumMovesPerDisk = 2;
 constexpr uint64_t kMaximumMovesPerDisk = 32;
@@ -27,30 +23,45 @@ ReplicaSet make_replica_set(const DiskList& disks) {
   return set;
 }
 
+DiskList remove_disk(std::span<const DiskId> disks, DiskId removed) {
+  DiskList rest;
+  std::ranges::remove_copy(disks, std::back_inserter(rest), removed);
+  return rest;
+}
+
+std::span<const DiskId> to_span(const DiskList& disks) { return {disks.data(), disks.size()}; }
+
 }  // namespace
 
-double get_fill_level(const FleetDisk& disk) {
-  return static_cast<double>(disk.report.usage.used_bytes + disk.reserved_bytes) /
-         static_cast<double>(disk.record.capacity_bytes);
+double get_fill_level(const Fleet& fleet, DiskId disk) {
+  return static_cast<double>(fleet.get_ledger().get_committed_bytes(disk)) /
+         static_cast<double>(fleet.get_disk(disk).record.capacity_bytes);
 }
 
-bool has_free_space(const FleetDisk& disk, uint64_t size_bytes, SpaceClass space_class) {
-  const StoreUsage& usage = disk.report.usage;
-  return usage.used_bytes + disk.reserved_bytes + size_bytes <=
-         usage.limit_bytes[std::to_underlying(space_class)];
+uint64_t get_free_bytes(const Fleet& fleet, DiskId disk, SpaceClass space_class) {
+  const uint64_t limit_bytes =
+      fleet.get_disk(disk).report.usage.limit_bytes[std::to_underlying(space_class)];
+  return limit_bytes - std::min(fleet.get_ledger().get_committed_bytes(disk), limit_bytes);
 }
 
-bool has_elevated_risk(const FleetDisk& disk) { return disk.risk.risk >= kElevatedRisk; }
+bool has_free_space(const Fleet& fleet, DiskId disk, uint64_t size_bytes, SpaceClass space_class) {
+  const MoveLedger& ledger = fleet.get_ledger();
+  return (space_class != SpaceClass::planned_move ||
+          size_bytes <= ledger.get_planned_budget(disk)) &&
+         ledger.get_committed_bytes(disk) + size_bytes <=
+             fleet.get_disk(disk).report.usage.limit_bytes[std::to_underlying(space_class)];
+}
 
-uint64_t compute_required_capacity(const Fleet& fleet, uint64_t byte_count) {
+size_t renew_planned_budgets(Fleet& fleet) {
+  size_t target_count = 0;
   for (const FleetDisk& disk : fleet.get_disks()) {
-    const StoreUsage& usage = disk.report.usage;
-    const uint64_t limit_bytes = usage.limit_bytes[std::to_underlying(SpaceClass::planned_move)];
-    if (limit_bytes == 0) continue;
-    return static_cast<uint64_t>(static_cast<unsigned __int128>(byte_count) * usage.capacity_bytes /
-                                 limit_bytes);
+    const DiskId id = disk.record.id;
+    const bool is_target = fleet.is_writable(disk) && !disk.record.is_flagged();
+    fleet.get_ledger().set_planned_budget(
+        id, is_target ? get_free_bytes(fleet, id, SpaceClass::planned_move) : 0);
+    target_count += is_target ? 1 : 0;
   }
-  return byte_count;
+  return target_count;
 }
 
 uint64_t get_moves_per_disk(const ClusterRecord& cluster) {
@@ -68,15 +79,14 @@ bool Placement::is_usable(const ExtentEntry& entry, DiskId disk) const {
   return fleet_.is_writable(fleet_.get_disk(disk)) && !contains_disk(entry.evicted, disk);
 }
 
-bool Placement::shares_server(const DiskList& chosen, DiskId disk) const {
-  return std::ranges::any_of(chosen, [&](DiskId other) {
-    return fleet_.get_disk(other).server_number == fleet_.get_disk(disk).server_number;
-  });
+bool Placement::is_unreachable(DiskId disk) const {
+  const std::optional<LeaderRecord>& leader = state_.get_leader();
+  return leader && std::ranges::binary_search(leader->blocked.unreachable_disks, disk);
 }
 
-bool Placement::shares_rack(const DiskList& chosen, DiskId disk) const {
+bool Placement::shares_server(const DiskList& chosen, DiskId disk) const {
   return std::ranges::any_of(chosen, [&](DiskId other) {
-    return fleet_.get_disk(other).rack_number == fleet_.get_disk(disk).rack_number;
+    return domains_.get_location(other).server == domains_.get_location(disk).server;
   });
 }
 
@@ -84,111 +94,149 @@ bool Placement::has_shared_server(const ReplicaSet& disks) const {
   return shares_server({disks[0]}, disks[1]) || shares_server({disks[0], disks[1]}, disks[2]);
 }
 
-size_t Placement::count_racks(std::span<const DiskId> disks) const {
-  DiskList distinct;
-  for (const DiskId disk : disks) {
-    if (!shares_rack(distinct, disk)) distinct.push_back(disk);
-  }
-  return distinct.size();
-}
-
-bool Placement::is_eligible(const FleetDisk& disk, const DiskList& chosen,
-                            const TargetFilter& filter) const {
-  const DiskId id = disk.record.id;
-  return fleet_.is_writable(disk) && (filter.allows_flagged || !disk.record.is_flagged()) &&
-         has_free_space(disk, filter.size_bytes, filter.space_class) &&
-         !contains_disk(filter.excluded_disks, id) && !shares_server(chosen, id) &&
-         (filter.allows_shared_rack || !shares_rack(chosen, id));
-}
-
-double Placement::compute_fill_cost(const FleetDisk& disk, const DiskList& chosen) const {
-  const auto placed = placed_counts_.find(disk.record.id);
-  const size_t extent_count = state_.get_disk_extents(disk.record.id).size() +
-                              (placed != placed_counts_.end() ? placed->second : 0);
-  const auto shared_batch_count = std::ranges::count_if(chosen, [&](DiskId other) {
-    return fleet_.get_disk(other).batch_number == disk.batch_number;
-  });
-  // Thin extents count with the size that they can reach as well as with the size that they have.
-  const double extents = static_cast<double>(extent_count) +
-                         kSharedBatchCost * static_cast<double>(shared_batch_count) +
-                         kRandomCost * get_random().draw_fraction();
-  return (extents * static_cast<double>(state_.get_cluster()->get_extent_size()) +
-          static_cast<double>(disk.report.usage.used_bytes)) /
-         static_cast<double>(disk.record.capacity_bytes);
-}
-
-bool Placement::add_best_target(DiskList& chosen, const TargetFilter& filter) const {
-  const std::deque<FleetDisk>& disks = fleet_.get_disks();
-  std::optional<std::tuple<bool, uint32_t, double, DiskId>> best;
-  size_t eligible_count = 0;
-  const auto consider_disk = [&](const FleetDisk& disk) {
-    if (!is_eligible(disk, chosen, filter)) return;
-    ++eligible_count;
-    const std::tuple load(has_elevated_risk(disk), filter.size_bytes > 0 ? disk.copy_count : 0);
-    if (best && load > std::tie(std::get<0>(*best), std::get<1>(*best))) return;
-    const auto cost =
-        std::tuple_cat(load, std::tuple(compute_fill_cost(disk, chosen), disk.record.id));
-    best = std::min(cost, best.value_or(cost));
+Violations Placement::count_violations(std::span<const DiskId> disks) const {
+  using Location = FailureDomains::Location;
+  Violations violations;
+  const auto count_if = [&](Constraint constraint, bool is_violated) {
+    violations[constraint] += is_violated ? 1 : 0;
   };
-  if (disks.size() > kExhaustiveFleetSize) {
-    // In a full fleet, every blocked extent would otherwise examine all disks at each retry.
-    if (filter.space_class == SpaceClass::planned_move &&
-        filter.size_bytes > fleet_.get_largest_planned_room()) {
-      return false;
-    }
-    const size_t sample_size = filter.size_bytes > 0 ? kSampleSize : kNewExtentSampleSize;
-    for (size_t draw_count = 0;
-         draw_count < kExhaustiveFleetSize && eligible_count < sample_size;) {
-      std::array<const FleetDisk*, kSampleSize> storage{};
-      const std::span sample = std::span(storage).first(sample_size - eligible_count);
-      for (const FleetDisk*& disk : sample) {
-        disk = &disks[get_random().draw_below(disks.size())];
-        disk->prefetch();
-      }
-      for (const FleetDisk* disk : sample) consider_disk(*disk);
-      draw_count += sample.size();
-    }
+  for (size_t index = 0; index < disks.size(); ++index) {
+    const DiskId disk = disks[index];
+    // The copies in one group of `disk`, among those up to `disk`.
+    const auto count_copies = [&](uint32_t Location::* group) {
+      return 1 + std::ranges::count_if(disks.first(index), [&](DiskId other) {
+               return domains_.get_location(other).*group == domains_.get_location(disk).*group;
+             });
+    };
+    const FailureDomains::Batch& batch = domains_.get_batch(disk);
+    const auto batch_copy_count = count_copies(&Location::batch);
+    count_if(Constraint::unreachable_disk, is_unreachable(disk));
+    count_if(Constraint::shared_rack, count_copies(&Location::rack) > 1);
+    count_if(Constraint::flagged_disk, fleet_.get_disk(disk).record.is_flagged());
+    count_if(Constraint::wholly_suspect, batch.is_suspect && batch_copy_count == kReplicaCount);
+    count_if(Constraint::model_limit,
+             count_copies(&Location::model) > domains_.get_model(disk).copy_limit);
+    count_if(Constraint::batch_limit, batch_copy_count > batch.copy_limit);
   }
-  if (!best) std::ranges::for_each(disks, consider_disk);
-  if (best) chosen.push_back(std::get<DiskId>(*best));
-  return best.has_value();
+  return violations;
 }
 
-/// Adds unflagged targets as long as the set can still span `rack_count` racks.
-void Placement::add_safe_targets(DiskList& chosen, TargetFilter filter, size_t rack_count) const {
-  while (chosen.size() < kReplicaCount && add_best_target(chosen, filter)) {
+/// Returns the violations of `chosen` together with `target`; nothing if that set is not allowed.
+std::optional<Violations> Placement::evaluate_target(const DiskList& chosen, DiskId target,
+                                                     const Search& search) const {
+  const bool is_member = contains_disk(search.members, target);
+  if (!is_member && !has_free_space(fleet_, target, search.size_bytes, search.space_class)) {
+    return std::nullopt;
   }
-  filter.allows_shared_rack = true;
-  while (chosen.size() < kReplicaCount &&
-         count_racks({chosen.data(), chosen.size()}) + (kReplicaCount - chosen.size() - 1) >=
-             rack_count &&
-         add_best_target(chosen, filter)) {
+  const FleetDisk& disk = fleet_.get_disk(target);
+  const StoreUsage& usage = disk.report.usage;
+  if (shares_server(chosen, target) || contains_disk(search.excluded_disks, target) ||
+      !fleet_.is_writable(disk) ||
+      usage.used_bytes > usage.limit_bytes[std::to_underlying(search.space_class)]) {
+    return std::nullopt;
   }
-}
-
-/// Adds targets, accepting first a flagged disk and then a shared rack.
-void Placement::add_any_targets(DiskList& chosen, TargetFilter filter) const {
-  for (const bool allows_shared_rack : {false, true}) {
-    for (const bool allows_flagged : {false, true}) {
-      filter.allows_shared_rack = allows_shared_rack;
-      filter.allows_flagged = allows_flagged;
-      while (chosen.size() < kReplicaCount && add_best_target(chosen, filter)) {
-      }
+  ReplicaSet disks{};
+  *std::ranges::copy(chosen, disks.begin()).out = target;
+  Violations violations = count_violations(std::span(disks).first(chosen.size() + 1));
+  if (!search.counts_wholly_suspect) violations[Constraint::wholly_suspect] = 0;
+  violations[Constraint::suspect_target] = domains_.is_avoided(domains_.get_batch(target)) ? 1 : 0;
+  if (!is_member) {
+    const bool is_drained = disk.record.is_flagged() &&
+                            (disk.record.is_refilled || state_.get_disk_extents(target).empty());
+    // Only work that has tried all other space may take a disk that an operator may be pulling.
+    if (is_drained && search.space_class == SpaceClass::planned_move) return std::nullopt;
+    violations[Constraint::drained_target] = is_drained ? 1 : 0;
+    violations[Constraint::elevated_risk_target] = domains_.has_avoidable_risk(target) ? 1 : 0;
+    const uint64_t expected_bytes =
+        search.is_new_extent ? state_.get_cluster()->get_extent_size() : search.size_bytes;
+    for (const SpaceClass space_class : {SpaceClass::planned_move, SpaceClass::client}) {
+      violations[Constraint::reserved_space] +=
+          get_free_bytes(fleet_, target, space_class) < expected_bytes ? 1 : 0;
     }
   }
+  const bool is_within_limits =
+      !search.limits ||
+      std::ranges::equal(violations.counts, search.limits->counts, std::less_equal());
+  return is_within_limits ? std::optional(violations) : std::nullopt;
 }
 
-std::optional<std::pair<DiskId, DiskId>> Placement::find_rack_replacement(
-    const ReplicaSet& disks) const {
-  const TargetFilter filter{state_.get_cluster()->get_extent_size(), SpaceClass::planned_move};
-  for (const DiskId source : disks) {
-    DiskList chosen(disks.begin(), disks.end());
-    chosen.erase(std::ranges::find(chosen, source));
-    if (!shares_rack(chosen, source)) continue;
-    if (!add_best_target(chosen, filter)) break;
-    return std::pair(source, chosen.back());
+/// The cost is the copies in progress and then a random number, which scatters the peers of each
+/// disk over the fleet. It gives disks shares in proportion to their capacity, doubled for those
+/// that are emptier than the mean. A stronger preference would make new disks a bottleneck.
+DiskId Placement::select_cheapest(std::span<const DiskId> candidates, const Search& search) const {
+  const auto get_placed_count = [&](DiskId disk) {
+    const auto placed = placed_counts_.find(disk);
+    return placed != placed_counts_.end() ? placed->second : 0;
+  };
+  const auto get_capacity = [&](DiskId disk) {
+    return static_cast<double>(fleet_.get_disk(disk).record.capacity_bytes);
+  };
+  boost::container::small_vector<double, kSampleSize> fill_levels;
+  for (const DiskId disk : candidates) {
+    // Thin extents count with the size that they can reach as well as with the size that they have.
+    const uint64_t extent_count = state_.get_disk_extents(disk).size() + get_placed_count(disk);
+    const uint64_t assigned_bytes = extent_count * state_.get_cluster()->get_extent_size();
+    fill_levels.push_back(static_cast<double>(assigned_bytes) / get_capacity(disk) +
+                          get_fill_level(fleet_, disk));
   }
-  return std::nullopt;
+  const double mean_fill_level = std::accumulate(fill_levels.begin(), fill_levels.end(), 0.0) /
+                                 static_cast<double>(candidates.size());
+  std::optional<std::tuple<bool, uint32_t, double, DiskId>> best;
+  for (size_t index = 0; index < candidates.size(); ++index) {
+    const DiskId disk = candidates[index];
+    const double weight = get_capacity(disk) * (fill_levels[index] < mean_fill_level ? 2 : 1);
+    const std::tuple cost(!contains_disk(search.members, disk),
+                          search.is_new_extent ? 0 : fleet_.get_ledger().get_copy_count(disk),
+                          (get_placed_count(disk) + get_random().draw_fraction()) / weight, disk);
+    best = std::min(cost, best.value_or(cost));
+  }
+  return std::get<DiskId>(*best);
+}
+
+std::optional<Placement::Choice> Placement::find_best_target(const DiskList& chosen,
+                                                             const Search& search) const {
+  Violations least;
+  boost::container::small_vector<DiskId, kSampleSize> candidates;
+  const auto consider_disk = [&](DiskId disk) {
+    const std::optional<Violations> violations = evaluate_target(chosen, disk, search);
+    if (!violations || (!candidates.empty() && *violations > least)) return;
+    if (std::exchange(least, *violations) != *violations) candidates.clear();
+    candidates.push_back(disk);
+  };
+  const auto disk_count = static_cast<uint32_t>(fleet_.get_disks().size());
+  bool needs_all_disks = true;
+  if (disk_count > kExhaustiveFleetSize) {
+    Violations unavoidable = count_violations(to_span(chosen));
+    if (chosen.size() - unavoidable[Constraint::shared_rack] >=
+        domains_.get_expected_rack_count()) {
+      ++unavoidable[Constraint::shared_rack];
+    }
+    std::ranges::for_each(search.members, consider_disk);
+    const size_t sample_size = search.is_new_extent ? kNewExtentSampleSize : kSampleSize;
+    for (size_t draw_count = 0; draw_count < kExhaustiveFleetSize &&
+                                (candidates.size() < sample_size || least > unavoidable);
+         ++draw_count) {
+      consider_disk(DiskId{1 + static_cast<uint32_t>(get_random().draw_below(disk_count))});
+    }
+    // The less important constraints yield if the disks that satisfy them are too few to be drawn.
+    std::ranges::fill(
+        std::span(unavoidable.counts).subspan(std::to_underlying(Constraint::reserved_space)),
+        UINT8_MAX);
+    needs_all_disks = candidates.empty() || least > unavoidable;
+  }
+  for (uint32_t number = 1; needs_all_disks && number <= disk_count; ++number) {
+    consider_disk(DiskId{number});
+  }
+  if (candidates.empty()) return std::nullopt;
+  return Choice{least, select_cheapest({candidates.data(), candidates.size()}, search)};
+}
+
+void Placement::add_best_targets(DiskList& chosen, const Search& search) const {
+  while (chosen.size() < kReplicaCount) {
+    const std::optional<Choice> choice = find_best_target(chosen, search);
+    if (!choice) return;
+    chosen.push_back(choice->disk);
+  }
 }
 
 Result<ReplicaSet> Placement::place_new_extent(const DiskList& holders) {
@@ -196,61 +244,118 @@ Result<ReplicaSet> Placement::place_new_extent(const DiskList& holders) {
   for (const DiskId disk : holders) {
     if (chosen.size() < kReplicaCount && !shares_server(chosen, disk)) chosen.push_back(disk);
   }
-  add_safe_targets(chosen, {}, std::min(fleet_.get_rack_count(), kReplicaCount));
-  add_safe_targets(chosen, {}, 1);
-  add_any_targets(chosen, {});
+  const size_t holder_count = chosen.size();
+  const Search search{.is_new_extent = true};
+  add_best_targets(chosen, search);
   if (chosen.size() < kReplicaCount) {
     return make_error(ErrorCode::retry, "an extent needs working disks on {} servers; found {}",
                       kReplicaCount, chosen.size());
   }
-  for (const DiskId disk : chosen) ++placed_counts_[disk];
+  // An early choice can take the only batch that the last rack has, so it is made again.
+  for (size_t index = holder_count; index + 1 < kReplicaCount; ++index) {
+    const Violations violations = count_violations(to_span(chosen));
+    if (violations[Constraint::model_limit] + violations[Constraint::batch_limit] == 0) break;
+    chosen[index] = find_best_target(remove_disk(to_span(chosen), chosen[index]), search)->disk;
+  }
+  for (const DiskId disk : chosen) count_placed_copy(disk);
   return make_replica_set(chosen);
 }
 
 ReplicaSet Placement::choose_write_set(const ExtentEntry& entry,
                                        const PlacementRequest& request) const {
-  const auto is_flagged = [&](DiskId disk) { return fleet_.get_disk(disk).record.is_flagged(); };
-  const auto can_stay = [&](DiskId disk) {
-    return disk != request.excluded_disk && is_usable(entry, disk);
-  };
   DiskList chosen;
-  const auto keep_members = [&](const auto& disks, const auto& predicate) {
-    for (const bool allows_shared_rack : {false, true}) {
-      for (const DiskId disk : disks) {
-        if (chosen.size() < kReplicaCount && !shares_server(chosen, disk) &&
-            (allows_shared_rack || !shares_rack(chosen, disk)) && predicate(disk)) {
-          chosen.push_back(disk);
-        }
+  const auto keep_members = [&](const ReplicaSet& disks, const auto& predicate) {
+    for (const DiskId disk : disks) {
+      if (chosen.size() < kReplicaCount && !shares_server(chosen, disk) && predicate(disk)) {
+        chosen.push_back(disk);
       }
     }
   };
-  // The members of `current` come first, because they need no copy.
-  const auto is_healthy = [&](DiskId disk) { return can_stay(disk) && !is_flagged(disk); };
-  keep_members(entry.current, is_healthy);
-  keep_members(entry.get_write_set(), is_healthy);
-  keep_members(entry.get_write_set(), [&](DiskId disk) {
-    return can_stay(disk) &&
-           std::cmp_less(std::ranges::count_if(chosen, is_flagged), request.maximum_flagged_count);
+  keep_members(entry.current, [&](DiskId disk) {
+    return disk != request.excluded_disk && is_usable(entry, disk) && !is_unreachable(disk);
   });
-
-  TargetFilter filter{request.size_bytes, request.space_class};
-  filter.excluded_disks.assign(entry.evicted.begin(), entry.evicted.end());
-  filter.excluded_disks.push_back(request.excluded_disk);
-  if (request.space_class == SpaceClass::planned_move) {
-    const size_t present_rack_count = count_racks(entry.current);
-    add_safe_targets(chosen, filter, std::min(fleet_.get_rack_count(), present_rack_count));
-  }
-  keep_members(entry.current, can_stay);
-  if (request.space_class != SpaceClass::planned_move) add_any_targets(chosen, filter);
+  Search search{request.size_bytes, request.space_class, entry.get_active_members(),
+                DiskList(entry.evicted.begin(), entry.evicted.end())};
+  search.excluded_disks.push_back(request.excluded_disk);
+  add_best_targets(chosen, search);
 
   // Without a better disk, a member that is slow or refuses writes is better than an absent one.
   keep_members(entry.current,
                [&](DiskId disk) { return fleet_.is_available(fleet_.get_disk(disk)); });
   // The reason for an eviction may have passed, and only a cutover clears it.
-  filter.excluded_disks = {request.excluded_disk};
-  if (request.space_class != SpaceClass::planned_move) add_any_targets(chosen, filter);
+  search.excluded_disks = {request.excluded_disk};
+  add_best_targets(chosen, search);
   keep_members(entry.get_write_set(), [](DiskId) { return true; });
   return chosen.size() == kReplicaCount ? make_replica_set(chosen) : entry.get_write_set();
+}
+
+ReplicaSet Placement::improve_write_set(const ExtentEntry& entry, Constraint goal,
+                                        uint64_t size_bytes, DiskId excluded_disk) const {
+  Violations limits = count_violations(entry.current);
+  // No transition can end while such a member stays.
+  if (limits[Constraint::unreachable_disk] > 0) goal = Constraint::unreachable_disk;
+  if (limits[goal] == 0) return entry.current;
+  --limits[goal];
+  const size_t strict_count = std::to_underlying(std::max(goal, Constraint::reserved_space)) + 1;
+  std::ranges::fill(std::span(limits.counts).subspan(strict_count), UINT8_MAX);
+
+  Search search{.size_bytes = size_bytes,
+                .space_class = SpaceClass::planned_move,
+                .members = entry.get_active_members(),
+                .excluded_disks = DiskList(entry.evicted.begin(), entry.evicted.end()),
+                .counts_wholly_suspect = goal >= Constraint::wholly_suspect};
+  search.excluded_disks.insert(search.excluded_disks.end(), entry.current.begin(),
+                               entry.current.end());
+  search.excluded_disks.push_back(excluded_disk);
+  std::optional<std::tuple<Violations, bool, double, ReplicaSet>> best;
+  for (const DiskId source : entry.current) {
+    const DiskList rest = remove_disk(entry.current, source);
+    const Violations remaining = count_violations(to_span(rest));
+    if (remaining[goal] > limits[goal] ||
+        (goal >= Constraint::model_limit && domains_.get_model(source).has_firmware_rollout)) {
+      continue;
+    }
+    search.limits = limits;
+    (*search.limits)[Constraint::flagged_disk] = remaining[Constraint::flagged_disk];
+    const std::optional<Choice> choice = find_best_target(rest, search);
+    if (!choice) continue;
+    const ReplicaSet disks = replace_disk(entry.current, source, choice->disk);
+    // A transition in progress continues. Otherwise the riskier or fuller disk gives up its copy.
+    const std::tuple cost(choice->violations, disks != entry.next,
+                          -fleet_.get_disk(source).risk.risk - get_fill_level(fleet_, source),
+                          disks);
+    best = std::min(cost, best.value_or(cost));
+  }
+  return best ? std::get<ReplicaSet>(*best) : entry.current;
+}
+
+ReplicaSet Placement::choose_drain_set(const ExtentEntry& entry, uint64_t size_bytes,
+                                       DiskId excluded_disk) const {
+  const ReplicaSet disks =
+      improve_write_set(entry, Constraint::flagged_disk, size_bytes, excluded_disk);
+  if (disks == entry.current || count_violations(disks)[Constraint::flagged_disk] < 2) return disks;
+  ExtentEntry improved = entry;
+  improved.current = disks;
+  return improve_write_set(improved, Constraint::flagged_disk, size_bytes, excluded_disk);
+}
+
+ReplicaSet Placement::separate_batches(const ExtentEntry& entry, uint64_t size_bytes,
+                                       DiskId excluded_disk) const {
+  const Violations violations = count_violations(entry.current);
+  for (const Constraint goal :
+       {Constraint::wholly_suspect, Constraint::model_limit, Constraint::batch_limit}) {
+    if (violations[goal] == 0) continue;
+    const ReplicaSet disks = improve_write_set(entry, goal, size_bytes, excluded_disk);
+    if (disks != entry.current) return disks;
+  }
+  return entry.current;
+}
+
+bool Placement::can_replace(const ReplicaSet& disks, DiskId source, DiskId target) const {
+  const Search search{.space_class = SpaceClass::planned_move,
+                      .limits = count_violations(disks),
+                      .counts_wholly_suspect = true};
+  return source != target && evaluate_target(remove_disk(disks, source), target, search);
 }
 
 }  // namespace evac

@@ -4,70 +4,118 @@
 
 namespace evac {
 
+/// What placement avoids, most important first; see docs/placement.md. Besides, two copies never
+/// share a server, and a new member is writable and has the space.
+enum class Constraint : uint8_t {
+  unreachable_disk,
+  drained_target,
+  shared_rack,
+  flagged_disk,
+  /// The target has room only above the limit of planned moves, or above that of clients.
+  reserved_space,
+  /// All copies are in one suspect batch.
+  wholly_suspect,
+  suspect_target,
+  model_limit,
+  batch_limit,
+  elevated_risk_target,
+};
+
+/// How often a set of disks violates each Constraint. The lesser value is the better placement.
+struct Violations {
+  uint8_t& operator[](Constraint constraint) { return counts[std::to_underlying(constraint)]; }
+  uint8_t operator[](Constraint constraint) const { return counts[std::to_underlying(constraint)]; }
+  auto operator<=>(const Violations&) const = default;
+
+  std::array<uint8_t, std::to_underlying(Constraint::elevated_risk_target) + 1> counts{};
+};
+
 struct PlacementRequest {
   /// The data that a new member has to copy, and the fill level up to which it may.
   uint64_t size_bytes = 0;
   SpaceClass space_class = SpaceClass::repair;
-  /// Flagged members beyond this number are replaced, as far as safe targets exist.
-  size_t maximum_flagged_count = kReplicaCount;
   /// A member to replace although it looks healthy.
   DiskId excluded_disk = DiskId::none;
 };
 
 /// Returns the share of the disk that is used or reserved.
-double get_fill_level(const FleetDisk& disk);
-bool has_free_space(const FleetDisk& disk, uint64_t size_bytes, SpaceClass space_class);
-/// Such a disk is a target only when no other is eligible.
-bool has_elevated_risk(const FleetDisk& disk);
-/// Returns the disk capacity that planned moves need for `byte_count` of data.
-uint64_t compute_required_capacity(const Fleet& fleet, uint64_t byte_count);
+double get_fill_level(const Fleet& fleet, DiskId disk);
+/// Returns the bytes that are neither used nor reserved, up to the limit of `space_class`.
+uint64_t get_free_bytes(const Fleet& fleet, DiskId disk, SpaceClass space_class);
+bool has_free_space(const Fleet& fleet, DiskId disk, uint64_t size_bytes, SpaceClass space_class);
+/// Lets planned moves use the space that is free now. Returns the number of possible targets.
+size_t renew_planned_budgets(Fleet& fleet);
 /// Returns the number of concurrent moves per target disk that keeps the disks busy.
 uint64_t get_moves_per_disk(const ClusterRecord& cluster);
 ReplicaSet replace_disk(ReplicaSet disks, DiskId source, DiskId target);
 
-/// Chooses disks for extents. Two copies never share a server. Within that limit it prefers, in
-/// this order, distinct racks, unflagged disks, few copies in progress, a low risk, a low fill
-/// level and distinct firmware batches. A planned move takes no flagged disk and gives up no rack.
+/// Chooses the disks for new extents, repair, replacement, drains and rebalancing. Of the targets
+/// with the least Violations, it takes the one with the lowest cost.
 class Placement {
  public:
-  Placement(const Fleet& fleet, const MapState& state) : fleet_(fleet), state_(state) {}
+  Placement(const Fleet& fleet, const MapState& state)
+      : fleet_(fleet), domains_(fleet.get_domains()), state_(state) {}
 
   /// Returns the disks of a new extent, and counts it in the following choices. It takes as
   /// many of `holders` as distinct servers allow.
   Result<ReplicaSet> place_new_extent(const DiskList& holders = {});
+  /// Counts a copy on `disk` in the following choices, before the map shows it.
+  void count_placed_copy(DiskId disk) { ++placed_counts_[disk]; }
 
-  /// Returns the write set that `entry` should have. Members that cannot be replaced remain.
+  /// Returns the write set in which the unusable members of `entry` are replaced, whatever
+  /// constraints that violates. Members that cannot be replaced remain.
   ReplicaSet choose_write_set(const ExtentEntry& entry, const PlacementRequest& request) const;
+  /// A planned move: returns `entry.current` with one member replaced, such that `goal` is violated
+  /// less and no more important constraint is violated more. Without such a move, `entry.current`.
+  ReplicaSet improve_write_set(const ExtentEntry& entry, Constraint goal, uint64_t size_bytes,
+                               DiskId excluded_disk = DiskId::none) const;
+  /// Replaces one flagged member, or two of three: an exposed extent reserves all the space that it
+  /// needs to end its exposure, and keeps its last flagged copy until the others have too.
+  ReplicaSet choose_drain_set(const ExtentEntry& entry, uint64_t size_bytes,
+                              DiskId excluded_disk = DiskId::none) const;
+  /// Like `improve_write_set`, for the first constraint on batches and models that has a move.
+  ReplicaSet separate_batches(const ExtentEntry& entry, uint64_t size_bytes,
+                              DiskId excluded_disk = DiskId::none) const;
+  /// True if `target` can take the place of `source` without violating any constraint more.
+  bool can_replace(const ReplicaSet& disks, DiskId source, DiskId target) const;
 
+  /// Counts the constraints that do not concern targets.
+  Violations count_violations(std::span<const DiskId> disks) const;
   /// True if a copy may stay on the disk: it is writable and `entry` has not evicted it.
   bool is_usable(const ExtentEntry& entry, DiskId disk) const;
   /// True if two of `disks` are in one server, which happens when a disk is moved.
   bool has_shared_server(const ReplicaSet& disks) const;
-  size_t count_racks(std::span<const DiskId> disks) const;
-  /// Returns a member of `disks` that shares a rack with another, and a disk in a further rack that
-  /// has room for a whole extent.
-  std::optional<std::pair<DiskId, DiskId>> find_rack_replacement(const ReplicaSet& disks) const;
 
  private:
-  struct TargetFilter {
+  struct Search {
     uint64_t size_bytes = 0;
     SpaceClass space_class = SpaceClass::repair;
-    bool allows_flagged = false;
-    bool allows_shared_rack = false;
+    /// Disks that have the extent, or are receiving it. They are preferred, and have the space.
+    DiskList members;
     DiskList excluded_disks;
+    /// The most violations of each constraint that a set may have.
+    std::optional<Violations> limits;
+    /// Spreads copies out of a suspect batch even if the other disks are too few to take all moves.
+    bool counts_wholly_suspect = false;
+    bool is_new_extent = false;
+  };
+
+  struct Choice {
+    Violations violations;
+    DiskId disk = DiskId::none;
   };
 
   bool shares_server(const DiskList& chosen, DiskId disk) const;
-  bool shares_rack(const DiskList& chosen, DiskId disk) const;
-  bool is_eligible(const FleetDisk& disk, const DiskList& chosen, const TargetFilter& filter) const;
-  double compute_fill_cost(const FleetDisk& disk, const DiskList& chosen) const;
-  bool add_best_target(DiskList& chosen, const TargetFilter& filter) const;
-  void add_safe_targets(DiskList& chosen, TargetFilter filter, size_t rack_count) const;
-  void add_any_targets(DiskList& chosen, TargetFilter filter) const;
+  bool is_unreachable(DiskId disk) const;
+  std::optional<Violations> evaluate_target(const DiskList& chosen, DiskId target,
+                                            const Search& search) const;
+  DiskId select_cheapest(std::span<const DiskId> candidates, const Search& search) const;
+  std::optional<Choice> find_best_target(const DiskList& chosen, const Search& search) const;
+  void add_best_targets(DiskList& chosen, const Search& search) const;
 
   const Fleet& fleet_;
+  const FailureDomains& domains_;
   const MapState& state_;
-  /// Extents placed by this object, which the map does not show yet.
   boost::unordered_flat_map<DiskId, uint32_t> placed_counts_;
 };
 

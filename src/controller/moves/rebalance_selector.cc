@@ -10,18 +10,23 @@ constexpr double kStartExtentGap = 6;
 constexpr double kStopFillGap = 0.05;
 constexpr double kStopExtentGap = 2;
 
+constexpr size_t kMaximumRunningMoves = 16384;
+
+/// These bound the work of one call.
 constexpr size_t kMaximumProposals = 1024;
 constexpr size_t kMaximumAttempts = 8192;
 constexpr size_t kAttemptsPerMove = 16;
 constexpr size_t kSampledExtentsPerDisk = 64;
-constexpr size_t kScannedExtents = 8192;
-constexpr size_t kMaximumRackAttempts = 64;
+constexpr size_t kScannedExtents = 32768;
 
 }  // namespace
 
-std::vector<RebalanceSelector::Proposal> RebalanceSelector::select_moves() {
-  std::vector<Proposal> proposals = select_rack_moves();
-  return proposals.empty() ? select_fill_moves() : proposals;
+std::vector<RebalanceSelector::Proposal> RebalanceSelector::select_moves(size_t running_count) {
+  const size_t limit = std::min(
+      fleet_.get_disks().size() * get_moves_per_disk(*state_.get_cluster()), kMaximumRunningMoves);
+  const size_t maximum_count = std::min(limit - std::min(running_count, limit), kMaximumProposals);
+  std::vector<Proposal> proposals = select_limit_moves(maximum_count);
+  return proposals.empty() ? select_fill_moves(maximum_count) : proposals;
 }
 
 bool RebalanceSelector::is_healthy(DiskId disk) const {
@@ -38,12 +43,17 @@ const ExtentEntry* RebalanceSelector::find_settled_entry(ExtentId extent) const 
   return is_settled ? entry : nullptr;
 }
 
-std::vector<RebalanceSelector::Proposal> RebalanceSelector::select_rack_moves() {
+std::vector<RebalanceSelector::Proposal> RebalanceSelector::select_limit_moves(
+    size_t maximum_count) {
+  const FailureDomains& domains = fleet_.get_domains();
+  const ExtentCensus& census = fleet_.get_census();
+  if (census.count_over_limit(domains) + census.count_wholly_suspect(domains) == 0) return {};
   const Placement placement(fleet_, state_);
-  const size_t expected_rack_count = std::min(fleet_.get_rack_count(), kReplicaCount);
   std::vector<Proposal> proposals;
   size_t attempt_count = 0;
-  for (size_t count = 0; count < kScannedExtents && attempt_count < kMaximumRackAttempts; ++count) {
+  for (size_t count = 0; count < kScannedExtents && attempt_count < kMaximumProposals &&
+                         proposals.size() < maximum_count;
+       ++count) {
     const ExtentId extent = scan_position_;
     if (state_.find_entry(extent) == nullptr) {
       const auto next = state_.get_volumes().upper_bound(extent.volume);
@@ -53,10 +63,11 @@ std::vector<RebalanceSelector::Proposal> RebalanceSelector::select_rack_moves() 
     }
     ++scan_position_.index;
     const ExtentEntry* entry = find_settled_entry(extent);
-    if (entry == nullptr || placement.count_racks(entry->current) >= expected_rack_count) continue;
+    if (entry == nullptr || placement.count_violations(entry->current) == Violations()) continue;
     ++attempt_count;
-    if (const auto replacement = placement.find_rack_replacement(entry->current)) {
-      proposals.push_back({extent, replacement->first, replacement->second, true});
+    if (placement.separate_batches(*entry, state_.get_cluster()->get_extent_size()) !=
+        entry->current) {
+      proposals.push_back({extent});
     }
   }
   return proposals;
@@ -71,15 +82,6 @@ double RebalanceSelector::get_gap(double fill_gap, double extent_count, const Le
   return std::max(fill_gap, extent_count * extent_size / static_cast<double>(capacity_bytes));
 }
 
-bool RebalanceSelector::can_replace(ExtentId extent, DiskId source, DiskId target) const {
-  const ExtentEntry* entry = find_settled_entry(extent);
-  if (entry == nullptr) return false;
-  const Placement placement(fleet_, state_);
-  const ReplicaSet disks = replace_disk(entry->current, source, target);
-  return !placement.has_shared_server(disks) &&
-         placement.count_racks(disks) >= placement.count_racks(entry->current);
-}
-
 std::vector<ExtentId> RebalanceSelector::sample_extents(DiskId disk) const {
   const auto& extents = state_.get_disk_extents(disk);
   const size_t count = std::min(extents.size(), kSampledExtentsPerDisk);
@@ -88,19 +90,20 @@ std::vector<ExtentId> RebalanceSelector::sample_extents(DiskId disk) const {
   return {first, std::next(first, static_cast<ptrdiff_t>(count))};
 }
 
-/// Moves go from disks above the mean fill level to disks below it, the emptiest first.
-std::vector<RebalanceSelector::Proposal> RebalanceSelector::select_fill_moves() {
+/// Returns the healthy disks, the emptiest first; none if they are level.
+std::vector<RebalanceSelector::Level> RebalanceSelector::list_uneven_levels() {
   std::vector<Level> levels;
-  double fill_sum = 0;
   bool is_disk_absent = false;
   for (const FleetDisk& disk : fleet_.get_disks()) {
     if (is_healthy(disk.record.id)) {
-      fill_sum += levels.emplace_back(get_fill_level(disk), disk.record.id).fill;
+      levels.emplace_back(get_fill_level(fleet_, disk.record.id), disk.record.id);
     } else {
       is_disk_absent |= !disk.record.is_lost() && !disk.record.is_flagged();
     }
   }
   if (levels.size() <= kReplicaCount) return {};
+  // Any difference may be what keeps a blocked extent from its only possible targets.
+  is_leveling_ |= state_.get_leader() && state_.get_leader()->blocked.byte_count > 0;
   const auto [lowest, highest] = std::ranges::minmax(levels);
   const bool has_gap = highest.fill - lowest.fill >
                        (is_leveling_ ? get_gap(kStopFillGap, kStopExtentGap, lowest, highest)
@@ -109,21 +112,37 @@ std::vector<RebalanceSelector::Proposal> RebalanceSelector::select_fill_moves() 
   is_leveling_ = has_gap || (is_leveling_ && is_disk_absent);
   if (!has_gap) return {};
   std::ranges::sort(levels);
-  const auto boundary = std::ranges::lower_bound(
-      levels, fill_sum / static_cast<double>(levels.size()), {}, &Level::fill);
-  const std::span sources(boundary, levels.end());
+  return levels;
+}
 
+/// Any sufficiently fuller disk is a source, because racks can confine a target to few sources.
+std::vector<RebalanceSelector::Proposal> RebalanceSelector::select_fill_moves(
+    size_t maximum_count) {
+  const std::vector<Level> levels = list_uneven_levels();
+  const FailureDomains& domains = fleet_.get_domains();
+  const Placement placement(fleet_, state_);
   const uint64_t moves_per_disk = get_moves_per_disk(*state_.get_cluster());
   std::vector<Proposal> proposals;
   std::map<DiskId, std::vector<ExtentId>> samples;
   ExtentSet selected;
   size_t attempt_count = 0;
-  for (const Level& target : std::span(levels.begin(), boundary)) {
-    if (has_elevated_risk(fleet_.get_disk(target.disk))) continue;
-    const size_t proposal_limit = std::min(proposals.size() + moves_per_disk, kMaximumProposals);
+  // The emptiest disk that can be filled. Its sources are no targets, or data would move twice.
+  const Level* first_target = nullptr;
+  for (const Level& target : levels) {
+    if (first_target != nullptr && target.fill > first_target->fill + kStopFillGap) break;
+    if (domains.is_avoided(domains.get_batch(target.disk)) ||
+        domains.has_avoidable_risk(target.disk)) {
+      continue;
+    }
+    const std::span sources(
+        std::ranges::upper_bound(levels, target.fill + kStopFillGap, {}, &Level::fill),
+        levels.end());
+    size_t copy_count = fleet_.get_ledger().get_copy_count(target.disk);
     const size_t attempt_limit =
         std::min(attempt_count + moves_per_disk * kAttemptsPerMove, kMaximumAttempts);
-    for (; proposals.size() < proposal_limit && attempt_count < attempt_limit; ++attempt_count) {
+    for (; !sources.empty() && copy_count < moves_per_disk && proposals.size() < maximum_count &&
+           attempt_count < attempt_limit;
+         ++attempt_count) {
       // The fuller of two random sources: the fullest one may have no extent that fits the target.
       const Level& source = sources[std::max(get_random().draw_below(sources.size()),
                                              get_random().draw_below(sources.size()))];
@@ -134,10 +153,14 @@ std::vector<RebalanceSelector::Proposal> RebalanceSelector::select_fill_moves() 
       if (is_new) sample->second = sample_extents(source.disk);
       if (sample->second.empty()) continue;
       const ExtentId extent = sample->second[get_random().draw_below(sample->second.size())];
-      if (can_replace(extent, source.disk, target.disk) && selected.insert(extent).second) {
+      const ExtentEntry* entry = find_settled_entry(extent);
+      if (entry != nullptr && placement.can_replace(entry->current, source.disk, target.disk) &&
+          selected.insert(extent).second) {
         proposals.push_back({extent, source.disk, target.disk});
+        ++copy_count;
       }
     }
+    if (first_target == nullptr && copy_count > 0) first_target = &target;
   }
   return proposals;
 }

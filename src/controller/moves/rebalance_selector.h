@@ -10,16 +10,15 @@ class RebalanceSelector {
  public:
   struct Proposal {
     ExtentId extent;
+    /// Both are DiskId::none if the move restores a copy limit; placement then chooses them.
     DiskId source = DiskId::none;
     DiskId target = DiskId::none;
-    /// The move gives the extent another rack, so it is useful whatever the fill levels.
-    bool restores_rack = false;
   };
 
   RebalanceSelector(const Fleet& fleet, const MapState& state) : fleet_(fleet), state_(state) {}
 
-  /// Returns moves of distinct extents.
-  std::vector<Proposal> select_moves();
+  /// Returns moves of distinct extents, to run beside `running_count` earlier ones.
+  std::vector<Proposal> select_moves(size_t running_count = 0);
 
  private:
   struct Level {
@@ -32,9 +31,9 @@ class RebalanceSelector {
   const ExtentEntry* find_settled_entry(ExtentId extent) const;
   double get_gap(double fill_gap, double extent_count, const Level& first,
                  const Level& second) const;
-  std::vector<Proposal> select_rack_moves();
-  std::vector<Proposal> select_fill_moves();
-  bool can_replace(ExtentId extent, DiskId source, DiskId target) const;
+  std::vector<Proposal> select_limit_moves(size_t maximum_count);
+  std::vector<Level> list_uneven_levels();
+  std::vector<Proposal> select_fill_moves(size_t maximum_count);
   std::vector<ExtentId> sample_extents(DiskId disk) const;
 
   const Fleet& fleet_;
@@ -42,7 +41,7 @@ class RebalanceSelector {
   /// The fill levels have exceeded the wide gap, and not yet come within the narrow one. The map
   /// does not record this, so a new leader assumes that its predecessor was leveling.
   bool is_leveling_ = state_.get_extent_count() > 0;
-  /// The position of the cyclic scan for extents with too few racks.
+  /// The position of the cyclic scan for extents that exceed a copy limit.
   ExtentId scan_position_;
 };
 

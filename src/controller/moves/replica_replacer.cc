@@ -10,14 +10,6 @@ namespace {
 constexpr uint64_t kMirrorBytes = 4 * kBlockSize;
 constexpr uint64_t kGrowthBytes = 4 * kMiB;
 constexpr size_t kMaximumRefreshedDisks = 10;
-/// By then the leader has reserved the space for its copy.
-constexpr Duration kReservationLifetime = 400ms;
-
-Task<void> hold_reservation(FleetDisk& disk, uint64_t size_bytes) {
-  disk.reserved_bytes += size_bytes;
-  const ScopeExit release([&] { disk.reserved_bytes -= size_bytes; });
-  co_await sleep_for(kReservationLifetime);
-}
 
 /// Evicts the other disks of the server of `disk`.
 void evict_server(const MapState& state, DiskId disk, ExtentEntry& entry) {
@@ -63,7 +55,7 @@ Task<Result<ReplicaSet>> ReplicaReplacer::choose_set_with_space(
     }
     for (const DiskId id : target) {
       if (contains_disk(observed.entry.get_active_members(), id)) continue;
-      reservations_.spawn(hold_reservation(controller_.fleet.get_disk(id), placement.size_bytes));
+      controller_.fleet.get_ledger().reserve_until_reported(id, placement.size_bytes);
     }
     co_return target;
   }

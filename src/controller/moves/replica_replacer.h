@@ -21,7 +21,6 @@ class ReplicaReplacer {
                                                  const ObservedEntry& observed);
 
   ControllerState& controller_;
-  TaskScope reservations_;
 };
 
 }  // namespace evac

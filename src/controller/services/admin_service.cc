@@ -1,5 +1,6 @@
 #include "controller/services/admin_service.h"
 
+#include "controller/fleet/disk_risk.h"
 #include "controller/moves/evacuation_plan.h"
 #include "controller/services/cluster_status.h"
 
@@ -34,9 +35,7 @@ Result<std::string> apply_action(const Fleet& fleet, const MapState& state, Disk
       if (report.health) update_history(record.health, *report.health, report.statistics.faults);
       acknowledge_history(record.health);
       record.acknowledged_external_risk = record.external_risk.value_or(0);
-      record.is_drain_recorded = false;
-      return std::exchange(record.drain_cause, DrainCause::none) != DrainCause::none ? "undrained"
-                                                                                     : "";
+      return cancel_drain(record) ? "undrained" : "";
     }
     case DiskAction::remove:
       if (state.get_cluster()->is_recovering) {
@@ -72,7 +71,8 @@ Result<void> validate_scores(const MapState& state, std::span<const ExternalRisk
     if (risk && !(*risk >= 0 && *risk <= 1)) {
       return make_error(ErrorCode::invalid_argument, "risk={} of {} is outside 0..1", *risk, disk);
     }
-    EVAC_TRY(find_disk(state, disk));
+    // A model's list of disks lags behind their removal, which must not discard its other scores.
+    if (scores.size() == 1 || state.find_disk(disk) == nullptr) EVAC_TRY(find_disk(state, disk));
     if (!disks.insert(disk).second) {
       return make_error(ErrorCode::invalid_argument, "{} has more than one score", disk);
     }
@@ -80,12 +80,15 @@ Result<void> validate_scores(const MapState& state, std::span<const ExternalRisk
   return {};
 }
 
-/// Skips a disk that was removed after the validation, which discards a score anyway.
+/// Skips a removed disk.
 void add_score_change(const MapState& state, const ExternalRisk& score, Transaction& transaction) {
   Result<DiskRecord> record = find_disk(state, score.disk);
-  if (!record || std::exchange(record->external_risk, score.risk) == score.risk) return;
-  record->acknowledged_external_risk =
-      std::min(record->acknowledged_external_risk, score.risk.value_or(0));
+  if (!record) return;
+  if (set_external_risk(*record, score.risk)) {
+    transaction.changes.push_back(
+        encode_event("undrained", score.disk, "the external score no longer calls for a drain"));
+  }
+  if (encode_value(*record) == encode_value(*state.find_disk(score.disk))) return;
   add_guarded_change(transaction, state, encode_record(make_disk_key(score.disk), *record));
 }
 

@@ -4,6 +4,7 @@
 
 #include "controller/moves/extent_condition.h"
 #include "controller/services/health_checks.h"
+#include "controller/services/placement_status.h"
 
 namespace evac {
 namespace {
@@ -94,11 +95,13 @@ Task<ClusterStatus> compute_status(const ControllerState& controller) {
     status.extents_blocked = leader->blocked.extent_count;
     status.blocked_bytes = leader->blocked.byte_count;
     status.blocked_reason = leader->blocked.reason;
+    status.rack_shortfalls = leader->blocked.rack_shortfalls;
   }
   const ReportLatencyRequest latencies =
       controller.latency.merge_reports(get_now() - kLatencyWindow);
   status.read_p99 = latencies.reads.get_quantile(0.99);
   status.write_p99 = latencies.writes.get_quantile(0.99);
+  status.batches = summarize_batches(controller.fleet, state);
   status.checks = run_health_checks(controller, status);
   if (!status.checks.empty()) {
     status.health = ClusterHealth{std::to_underlying(status.checks.front().severity)};

@@ -1,5 +1,7 @@
 #include "controller/services/health_checks.h"
 
+#include "controller/services/placement_status.h"
+
 namespace evac {
 namespace {
 
@@ -15,14 +17,6 @@ void check_copies(const ClusterStatus& status, Checks& checks) {
        "Start the servers of the offline disks in `evac disk list`, or wait for the repair."});
 }
 
-void check_blocked_extents(const ClusterStatus& status, Checks& checks) {
-  if (status.extents_blocked == 0) return;
-  checks.push_back(
-      {"extents_blocked", CheckSeverity::degraded,
-       fmt::format("{} extents cannot move: {}", status.extents_blocked, status.blocked_reason),
-       "Add the capacity that `evac evacuation plan` names."});
-}
-
 void check_format(const MapState& map, Checks& checks) {
   if (map.is_upgraded()) return;
   checks.push_back(
@@ -36,7 +30,7 @@ void check_format(const MapState& map, Checks& checks) {
 Checks run_health_checks(const ControllerState& controller, const ClusterStatus& status) {
   Checks checks;
   check_copies(status, checks);
-  check_blocked_extents(status, checks);
+  check_placement(controller.fleet, controller.get_map(), status, checks);
   check_format(controller.get_map(), checks);
   std::ranges::sort(checks, [](const HealthCheck& left, const HealthCheck& right) {
     return std::tie(right.severity, left.code) < std::tie(left.severity, right.code);

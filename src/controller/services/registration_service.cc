@@ -1,5 +1,7 @@
 #include "controller/services/registration_service.h"
 
+#include "controller/fleet/disk_risk.h"
+
 namespace evac {
 namespace {
 
@@ -54,7 +56,7 @@ Result<std::vector<DiskId>> add_registrations(const RegisterDisksRequest& reques
     record.rack = request.rack;
     record.path = disk.path;
     if (!disk.model.empty()) record.model = disk.model;
-    if (!disk.firmware.empty()) record.firmware = disk.firmware;
+    if (!disk.firmware.empty()) set_firmware(record, disk.firmware);
     record.shard_index = request.shard_index;
     record.address = request.address;
     record.shard_instance = request.shard_instance;

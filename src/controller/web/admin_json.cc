@@ -52,7 +52,28 @@ Json convert_to_json(const DiskSummary& disk) {
           {"risk_reasons", disk.risk.reasons}};
 }
 
+Json convert_to_json(std::span<const RackShortfall> shortfalls) {
+  Json racks = Json::array();
+  for (const auto& [rack, byte_count] : shortfalls) {
+    racks.push_back({{"rack", rack}, {"bytes", byte_count}});
+  }
+  return racks;
+}
+
 Json convert_to_json(const ClusterStatus& status) {
+  Json batches = Json::array();
+  for (const BatchStatus& batch : status.batches) {
+    batches.push_back({{"model", batch.model},
+                       {"firmware", batch.firmware},
+                       {"disk_count", batch.disk_count},
+                       {"flagged_count", batch.flagged_count},
+                       {"capacity_bytes", batch.capacity_bytes},
+                       {"copy_limit", batch.copy_limit},
+                       {"suspect", batch.is_suspect},
+                       {"extents_with_two_copies", batch.extents_with_two_copies},
+                       {"extents_with_all_copies", batch.extents_with_all_copies},
+                       {"bytes_with_all_copies", batch.bytes_with_all_copies}});
+  }
   Json checks = Json::array();
   for (const HealthCheck& check : status.checks) {
     checks.push_back({{"code", check.code},
@@ -72,6 +93,8 @@ Json convert_to_json(const ClusterStatus& status) {
           {"extents_degraded", status.extents_degraded},
           {"blocked_reason", status.blocked_reason},
           {"blocked_bytes", status.blocked_bytes},
+          {"rack_shortfalls", convert_to_json(status.rack_shortfalls)},
+          {"batches", batches},
           {"evacuation_paused", status.settings.is_evacuation_paused},
           {"read_p99_seconds", to_seconds(status.read_p99)},
           {"write_p99_seconds", to_seconds(status.write_p99)},

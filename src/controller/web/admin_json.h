@@ -18,6 +18,7 @@ std::string_view get_health_name(ClusterHealth health);
 std::string_view get_severity_name(CheckSeverity severity);
 
 Json convert_to_json(const DiskSummary& disk);
+Json convert_to_json(std::span<const RackShortfall> shortfalls);
 Json convert_to_json(const ClusterStatus& status);
 Json convert_to_json(const EventRecord& event);
 

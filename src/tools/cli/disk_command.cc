@@ -1,6 +1,7 @@
 #include <map>
 
 #include "config/text_file.h"
+#include "controller/fleet/disk_risk.h"
 #include "disk/health/risk_scores.h"
 #include "protocol/storage_messages.h"
 #include "tools/cli/cluster_session.h"
@@ -138,6 +139,20 @@ Result<void> drain_disks(Invocation& invocation, ClusterSession& session,
   return {};
 }
 
+Result<void> undrain_disks(Invocation& invocation, ClusterSession& session,
+                           const DiskOptions& options) {
+  EVAC_TRY(change_disks(session, DiskAction::undrain, options.ids));
+  print_change(invocation, "Returned to service", options.ids);
+  for (const DiskSummary& disk : EVAC_TRY(session.find_disks(options.ids))) {
+    if (!is_telemetry_overruled(disk.record)) continue;
+    fmt::print(stderr,
+               "Warning: the telemetry of {0} predicts a failure ({1}); `evac disk drain {0}` "
+               "resumes its drain\n",
+               disk.record.id, assess_risk(disk.record.health, {}).reasons.front());
+  }
+  return {};
+}
+
 Result<void> wait_for_disks(Invocation& invocation, ClusterSession& session,
                             const DiskOptions& options) {
   EVAC_TRY(wait_for_drain(session, EVAC_TRY(session.find_disks(options.ids))));
@@ -162,8 +177,18 @@ Result<void> import_risk_scores(Invocation& invocation, ClusterSession& session,
     return make_error(scores.error().code, "{}: {}", options.path, scores.error().message);
   }
   EVAC_TRY(session.call_controller(SetDiskRiskRequest{*scores}, SetDiskRiskRequest::kTimeout));
-  print_result(invocation, {{"score_count", scores->size()}},
-               fmt::format("External risk scores imported: {}", scores->size()));
+  const std::vector<DiskSummary> disks = EVAC_TRY(session.list_disks());
+  size_t score_count = 0;
+  for (const ExternalRisk& score : *scores) {
+    if (std::ranges::binary_search(disks, score.disk, {},
+                                   [](const DiskSummary& disk) { return disk.record.id; })) {
+      ++score_count;
+    } else {
+      fmt::print(stderr, "Warning: ignored the score of {}, which was removed\n", score.disk);
+    }
+  }
+  print_result(invocation, {{"score_count", score_count}},
+               fmt::format("External risk scores imported: {}", score_count));
   return {};
 }
 
@@ -283,8 +308,7 @@ void register_disk_commands(Command root) {
   add_list_command("wait", "Show the progress of running drains without ordering one",
                    "evac disk wait disk-1", wait_for_disks);
   add_list_command("undrain", "Cancel a drain and return the disks to service",
-                   "evac disk undrain disk-1",
-                   make_change_function(DiskAction::undrain, "Returned to service"));
+                   "evac disk undrain disk-1", undrain_disks);
   register_add_command(group);
   add_list_command("remove", "Unregister drained or failed disks", "evac disk remove disk-1",
                    make_change_function(DiskAction::remove, "Removed"));

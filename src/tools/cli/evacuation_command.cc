@@ -26,8 +26,10 @@ Json convert_to_json(const EvacuationPlan& plan) {
           {"extents_at_risk", plan.exposed_extent_count},
           {"extents_blocked", plan.blocked_extent_count},
           {"shortfall_bytes", plan.shortfall_bytes},
+          {"rack_shortfalls", evac::convert_to_json(plan.rack_shortfalls)},
           {"estimated_seconds", to_seconds(plan.duration)},
           {"bytes_per_second_per_disk", plan.bytes_per_second_per_disk},
+          {"rate_measured", plan.is_rate_measured},
           {"targets", std::move(targets)}};
 }
 
@@ -49,14 +51,15 @@ std::string format_plan(const EvacuationPlan& plan) {
       {{"Disks to drain", fmt::format("{}", fmt::join(plan.disks, " "))},
        {"Data", fmt::format("{} in {} extents, {} of them at risk", format_size(plan.byte_count),
                             plan.extent_count, plan.exposed_extent_count)},
-       {"Estimated time", fmt::format("{} under client load, at {:.0f} MB/s to each of {} disks",
-                                      format_duration(plan.duration),
-                                      plan.bytes_per_second_per_disk / 1e6, plan.targets.size())},
+       {"Estimated time",
+        fmt::format("{}, at {} {:.1f} MB/s to each of {} disks", format_duration(plan.duration),
+                    plan.is_rate_measured ? "the measured" : "an assumed",
+                    plan.bytes_per_second_per_disk / 1e6, plan.targets.size())},
        {"Shortfall",
         plan.blocked_extent_count == 0
             ? "none"
-            : fmt::format("{} extents have no safe target (capacity to add: {})",
-                          plan.blocked_extent_count, format_size(plan.shortfall_bytes))}});
+            : fmt::format("{} extents have no safe target ({})", plan.blocked_extent_count,
+                          describe_shortfall(plan.shortfall_bytes, plan.rack_shortfalls))}});
   return plan.targets.empty() ? summary : summary + "\n\n" + format_targets(plan.targets);
 }
 

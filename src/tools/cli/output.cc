@@ -41,10 +41,19 @@ std::string describe_client_latency(const ClusterStatus& status) {
                      format_latency(status.write_p99));
 }
 
+std::string describe_shortfall(uint64_t byte_count, std::span<const RackShortfall> shortfalls) {
+  std::string text = "capacity to add: " + format_size(byte_count);
+  for (const char* separator = ", of which"; const RackShortfall& shortfall : shortfalls) {
+    text += fmt::format("{} {} in {}", std::exchange(separator, ","),
+                        format_size(shortfall.byte_count), shortfall.rack);
+  }
+  return text;
+}
+
 std::string describe_blocked_extents(const ClusterStatus& status) {
   if (status.blocked_bytes == 0) return status.blocked_reason;
-  return fmt::format("{} (capacity to add: {})", status.blocked_reason,
-                     format_size(status.blocked_bytes));
+  return fmt::format("{} ({})", status.blocked_reason,
+                     describe_shortfall(status.blocked_bytes, status.rack_shortfalls));
 }
 
 }  // namespace evac

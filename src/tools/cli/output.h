@@ -19,5 +19,6 @@ std::string format_table(std::vector<TableRow> rows);
 
 std::string describe_client_latency(const ClusterStatus& status);
 std::string describe_blocked_extents(const ClusterStatus& status);
+std::string describe_shortfall(uint64_t byte_count, std::span<const RackShortfall> shortfalls);
 
 }  // namespace evac

@@ -37,6 +37,17 @@ std::vector<TableRow> describe_disks(const std::vector<DiskSummary>& disks) {
                                 format_size(capacity_bytes))}};
 }
 
+std::string format_batches(const std::vector<BatchStatus>& batches) {
+  std::vector<TableRow> rows = {
+      {"MODEL", "FIRMWARE", "DISKS", "FLAGGED", "COPY LIMIT", "LOSS WOULD DESTROY"}};
+  for (const BatchStatus& batch : batches) {
+    rows.push_back({batch.model, batch.firmware + (batch.is_suspect ? " (suspect)" : ""),
+                    fmt::to_string(batch.disk_count), fmt::to_string(batch.flagged_count),
+                    fmt::to_string(batch.copy_limit), format_size(batch.bytes_with_all_copies)});
+  }
+  return format_table(rows);
+}
+
 std::string format_status(const ClusterStatus& status, const std::vector<DiskSummary>& disks) {
   std::vector<TableRow> rows = {{"Health", std::string(get_health_name(status.health))},
                                 {"Minimum copies", fmt::to_string(status.min_copies)}};
@@ -52,6 +63,7 @@ std::string format_status(const ClusterStatus& status, const std::vector<DiskSum
   rows.push_back({"Client p99", describe_client_latency(status)});
   rows.push_back({"Leader", status.leader.empty() ? "none" : status.leader});
   std::string text = format_table(rows);
+  if (!status.batches.empty()) text += "\n\n" + format_batches(status.batches) + '\n';
   for (const HealthCheck& check : status.checks) {
     text += fmt::format("\n{} ({}): {}\n  {}\n", check.code, get_severity_name(check.severity),
                         check.message, check.action);

@@ -20,7 +20,7 @@ TEST_F(EvacuationPlanTest, CountsExposedExtentOnceAndEachOfItsCopies) {
   for (const EvacuationPlan::Target& target : plan.targets) target_bytes += target.byte_count;
   EXPECT_EQ(target_bytes, plan.byte_count);
   EXPECT_FALSE(fleet.get_disk(DiskId{2}).record.is_flagged());
-  EXPECT_EQ(fleet.get_disk(DiskId{4}).reserved_bytes, 0U);
+  EXPECT_EQ(fleet.get_ledger().get_committed_bytes(DiskId{4}), 0U);
 }
 
 TEST_F(EvacuationPlanTest, ReportsShortfallAsDiskCapacity) {
@@ -30,6 +30,8 @@ TEST_F(EvacuationPlanTest, ReportsShortfallAsDiskCapacity) {
   const EvacuationPlan plan = compute_evacuation_plan(fleet, get_map(), {DiskId{1}});
   EXPECT_EQ(plan.blocked_extent_count, 8U);
   EXPECT_EQ(plan.shortfall_bytes, 10 * kMiB);
+  ASSERT_EQ(plan.rack_shortfalls.size(), 1U);
+  EXPECT_EQ(plan.rack_shortfalls[0].rack, "rack-1");
   ASSERT_EQ(plan.targets.size(), 1U);
   EXPECT_DOUBLE_EQ(plan.targets[0].fill_level, 0.8);
 }

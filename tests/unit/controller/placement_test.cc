@@ -6,13 +6,25 @@
 namespace evac {
 namespace {
 
-constexpr PlacementRequest kPlannedMove{kMiB, SpaceClass::planned_move, 0};
 constexpr PlacementRequest kRepair{kMiB, SpaceClass::repair};
 
 class PlacementTest : public FleetFixture {
  protected:
   ReplicaSet choose_write_set(const PlacementRequest& request) const {
     return Placement(fleet, get_map()).choose_write_set(entry, request);
+  }
+
+  ReplicaSet choose_drain_set() const {
+    return Placement(fleet, get_map()).choose_drain_set(entry, kMiB);
+  }
+
+  std::optional<MoveKind> find_move_kind() const {
+    return classify_entry().transform([](const Urgency& urgency) { return urgency.kind; });
+  }
+
+  size_t count_firmware(const ReplicaSet& disks, const std::string& firmware) const {
+    return std::ranges::count_if(
+        disks, [&](DiskId disk) { return fleet.get_disk(disk).record.firmware == firmware; });
   }
 
   std::optional<Urgency> classify_entry() const {
@@ -29,7 +41,7 @@ TEST_F(PlacementTest, SpreadsNewExtentsEvenlyOverDistinctRacks) {
   for (int index = 0; index < 400; ++index) {
     const Result<ReplicaSet> disks = placement.place_new_extent();
     ASSERT_TRUE(disks);
-    EXPECT_EQ(placement.count_racks(*disks), 3U);
+    EXPECT_EQ(placement.count_violations(*disks), Violations());
     for (const DiskId disk : *disks) ++counts[disk];
   }
   for (const auto& [disk, count] : counts) EXPECT_NEAR(count, 100, 5);
@@ -41,38 +53,43 @@ TEST_F(PlacementTest, PlannedMoveTakesNoFlaggedFullOrSameRackDisk) {
   flag_disk(1);
   flag_disk(4);
   set_used_bytes(5, 80 * kMiB);
-  EXPECT_EQ(choose_write_set(kPlannedMove), entry.current);
+  EXPECT_EQ(choose_drain_set(), entry.current);
 
   set_used_bytes(5, 79 * kMiB);
-  EXPECT_EQ(choose_write_set(kPlannedMove), make_set(2, 3, 5));
-  fleet.get_disk(DiskId{5}).reserved_bytes = kMiB;
-  EXPECT_EQ(choose_write_set(kPlannedMove), entry.current);
+  EXPECT_EQ(choose_drain_set(), make_set(2, 3, 5));
+  fleet.get_ledger().reserve_until_reported(DiskId{5}, kMiB);
+  EXPECT_EQ(choose_drain_set(), entry.current);
 }
 
 TEST_F(PlacementTest, PrefersTargetWithFewerCopiesInProgressThenLowerFill) {
   add_disks(5);
   flag_disk(1);
   set_used_bytes(4, 40 * kMiB);
-  EXPECT_EQ(choose_write_set(kPlannedMove), make_set(2, 3, 5));
-  fleet.get_disk(DiskId{5}).copy_count = 1;
-  EXPECT_EQ(choose_write_set(kPlannedMove), make_set(2, 3, 4));
+  int emptier_count = 0;
+  for (int index = 0; index < 1000; ++index)
+    emptier_count += choose_drain_set() == make_set(2, 3, 5) ? 1 : 0;
+  EXPECT_NEAR(emptier_count, 750, 60);
+  const MoveLedger::Reservation copy(fleet.get_ledger(), DiskId{2}, DiskId{5}, kMiB);
+  EXPECT_EQ(choose_drain_set(), make_set(2, 3, 4));
 }
 
 TEST_F(PlacementTest, ExposedExtentKeepsOneFlaggedCopy) {
   add_disks(6);
   for (const uint32_t number : {1, 2, 3}) flag_disk(number);
-  const ReplicaSet disks = choose_write_set({kMiB, SpaceClass::planned_move, 1});
+  const ReplicaSet disks = choose_drain_set();
   EXPECT_EQ(std::ranges::count_if(disks, [](DiskId disk) { return disk <= DiskId{3}; }), 1);
 }
 
-TEST_F(PlacementTest, RepairAcceptsReserveThenFlaggedDiskThenSharedRackButNoSharedServer) {
+TEST_F(PlacementTest, RepairAcceptsReserveThenFlaggedDiskThenSharedRackThenDrainedDisk) {
   add_disks(5);
   add_disk(6, 2);
   add_disk(3, 3);
   set_presence(1, DiskPresence::failed);
   set_used_bytes(4, 90 * kMiB);
-  flag_disk(5);
-  for (const uint32_t expected : {4, 5, 6}) {
+  add_extents(make_set(2, 3, 5));
+  add_disks(1);
+  for (const uint32_t number : {5, 8}) flag_disk(number);
+  for (const uint32_t expected : {4, 5, 6, 8}) {
     EXPECT_EQ(choose_write_set(kRepair), make_set(2, 3, expected));
     set_presence(expected, DiskPresence::failed);
   }
@@ -82,10 +99,10 @@ TEST_F(PlacementTest, RepairAcceptsReserveThenFlaggedDiskThenSharedRackButNoShar
 TEST_F(PlacementTest, UrgencyRisesWithEachFlaggedCopyAndIsHighestForLostOnes) {
   add_disks(3);
   EXPECT_EQ(classify_entry(), std::nullopt);
-  Urgency previous = Urgency::rebalance;
+  uint8_t previous = Urgency().rank;
   const auto expect_higher_urgency = [&] {
-    const Urgency urgency = classify_entry().value_or(Urgency::rebalance);
-    EXPECT_LT(urgency, std::exchange(previous, urgency));
+    const uint8_t rank = classify_entry().value_or(Urgency()).rank;
+    EXPECT_LT(rank, std::exchange(previous, rank));
   };
   for (const uint32_t number : {1, 2, 3}) {
     flag_disk(number);
@@ -103,7 +120,107 @@ TEST_F(PlacementTest, UnverifiedPeerCancelsGracePeriodUnlessItsServerHasJustStar
   fleet.get_disk(DiskId{2}).report.degraded_extent_count = UINT32_MAX;
   EXPECT_EQ(classify_entry(), std::nullopt);
   advance_time(3s);
-  EXPECT_EQ(classify_entry(), Urgency::repair);
+  EXPECT_EQ(find_move_kind(), MoveKind::early_repair);
+}
+
+TEST_F(PlacementTest, PausedDrainStaysPausedWhileItsServerRestarts) {
+  add_disks(4);
+  flag_disk(1);
+  set_presence(1, DiskPresence::offline);
+  EXPECT_EQ(find_move_kind(), MoveKind::drain);
+  set_settings({.is_evacuation_paused = true});
+  EXPECT_EQ(find_move_kind(), std::nullopt);
+}
+
+TEST_F(PlacementTest, DrainDropsTargetOfInterruptedMoveThatWouldCostARack) {
+  add_disks(3);
+  add_disk(4, 2);
+  add_disk(5, 1);
+  entry = entry.start_transition(make_set(1, 3, 4));
+  flag_disk(1);
+  EXPECT_EQ(choose_drain_set(), make_set(2, 3, 5));
+}
+
+TEST_F(PlacementTest, RestoresSharedRackOnceAnotherRackHasRoom) {
+  add_disks(2);
+  add_disk(3, 2);
+  add_disk(4, 4);
+  EXPECT_EQ(find_move_kind(), MoveKind::rack_restoration);
+  const Placement placement(fleet, get_map());
+  set_used_bytes(4, 80 * kMiB);
+  EXPECT_EQ(placement.improve_write_set(entry, Constraint::shared_rack, kMiB), entry.current);
+  set_used_bytes(4, 79 * kMiB);
+  set_used_bytes(2, kMiB);
+  EXPECT_EQ(placement.improve_write_set(entry, Constraint::shared_rack, kMiB), make_set(1, 3, 4));
+}
+
+TEST_F(PlacementTest, NewPurchaseTakesOneCopyAndAtMostTwiceItsShare) {
+  for (const char* firmware : {"A", "B", "C", "D"}) add_disks(6, firmware);
+  for (uint32_t number = 1; number <= 24; ++number) set_used_bytes(number, 60 * kMiB);
+  add_disks(3, "new");
+  size_t new_copy_count = 0;
+  for (int volume = 0; volume < 30; ++volume) {
+    Placement placement(fleet, get_map());
+    for (int index = 0; index < 30; ++index) {
+      const size_t count = count_firmware(*placement.place_new_extent(), "new");
+      EXPECT_LE(count, 1U);
+      new_copy_count += count;
+    }
+  }
+  EXPECT_GT(new_copy_count, 300U);
+  EXPECT_LE(new_copy_count, 600U);
+}
+
+TEST_F(PlacementTest, ModelLimitPrecedesBatchLimit) {
+  for (const char* firmware : {"A", "B", "C"}) add_disks(1, firmware, "first");
+  add_disks(3, "D", "second");
+  add_disks(3, "E", "third");
+  Placement placement(fleet, get_map());
+  for (int index = 0; index < 100; ++index) {
+    const ReplicaSet disks = *placement.place_new_extent();
+    EXPECT_EQ(count_firmware(disks, "D"), 1U);
+    EXPECT_EQ(count_firmware(disks, "E"), 1U);
+  }
+}
+
+TEST_F(PlacementTest, BatchLimitYieldsToSpace) {
+  for (const char* firmware : {"A", "B", "C", "A", "B", "C"}) add_disks(1, firmware);
+  flag_disk(1);
+  EXPECT_EQ(choose_drain_set(), make_set(2, 3, 4));
+  for (const uint32_t number : {4, 5}) set_used_bytes(number, 80 * kMiB);
+  EXPECT_EQ(choose_drain_set(), make_set(2, 3, 6));
+}
+
+TEST_F(PlacementTest, AvoidsSuspectBatchUnlessTheOtherDisksAreTooFew) {
+  add_disks(24, "suspect");
+  add_disks(1, "other");
+  for (const uint32_t number : {1, 4, 5, 6}) flag_disk(number);
+  const auto count_other_targets = [&] {
+    size_t count = 0;
+    for (int index = 0; index < 100; ++index) count += count_firmware(choose_drain_set(), "other");
+    return count;
+  };
+  EXPECT_LT(count_other_targets(), 20U);
+  add_disks(11, "other");
+  EXPECT_EQ(count_other_targets(), 100U);
+}
+
+TEST_F(PlacementTest, SuspectBatchRaisesUrgency) {
+  add_disks(6, "suspect");
+  add_disks(6, "other");
+  change_disk(1, [](DiskRecord& record) { record.is_slow = true; });
+  EXPECT_EQ(find_move_kind(), std::nullopt);
+  for (const uint32_t number : {4, 5, 6}) flag_disk(number);
+  EXPECT_EQ(find_move_kind(), MoveKind::early_repair);
+  EXPECT_EQ(classify_entry()->priority, IoPriority::critical);
+
+  change_disk(1, [](DiskRecord& record) { record.is_slow = false; });
+  const Urgency precaution = *classify_entry();
+  EXPECT_EQ(precaution.kind, MoveKind::precaution);
+  entry.current = make_set(4, 7, 8);
+  set_presence(4, DiskPresence::failed);
+  EXPECT_EQ(classify_entry()->priority, IoPriority::repair);
+  EXPECT_LT(precaution.rank, classify_entry()->rank);
 }
 
 }  // namespace

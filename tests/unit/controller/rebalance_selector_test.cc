@@ -67,19 +67,38 @@ TEST_F(RebalanceSelectorTest, DoesNotFillDrainedDisk) {
   EXPECT_TRUE(selector.select_moves().empty());
 }
 
-TEST_F(RebalanceSelectorTest, RestoresSharedRackOnceAnotherRackHasRoom) {
-  add_disks(2);
-  add_disk(3, 2);
-  add_disk(4, 4);
-  add_extents(make_set(1, 2, 3));
-  for (const uint32_t number : {1, 2, 3, 4}) set_used_bytes(number, 80 * kMiB);
-  for (int round = 0; round < 3; ++round) EXPECT_TRUE(selector.select_moves().empty());
+TEST_F(RebalanceSelectorTest, LevelsRackWhoseDisksAreAllBelowTheMean) {
+  add_disks(3);
+  add_disk(4, 1);
+  add_extents(make_set(1, 2, 3), 80);
+  set_used_bytes(1, 55 * kMiB);
+  set_used_bytes(4, 25 * kMiB);
+  size_t proposal_count = 0;
+  for (int round = 0; round < 4; ++round) proposal_count += selector.select_moves().size();
+  EXPECT_GT(proposal_count, 0U);
+}
 
-  set_used_bytes(4, 79 * kMiB);
+TEST_F(RebalanceSelectorTest, FillsNewBatchWithOneCopyOfEachExtent) {
+  for (const char* firmware : {"A", "B", "C"}) add_disks(1, firmware);
+  add_disks(1, "A");
+  for (const char* firmware : {"B", "C"}) add_disks(1, firmware);
+  add_extents(make_set(1, 2, 3), 50);
+  for (const uint32_t number : {5, 6}) set_used_bytes(number, 50 * kMiB);
   const auto proposals = selector.select_moves();
-  ASSERT_EQ(proposals.size(), 1U);
-  EXPECT_NE(proposals[0].source, DiskId{1});
-  EXPECT_EQ(proposals[0].target, DiskId{4});
+  ASSERT_FALSE(proposals.empty());
+  for (const auto& proposal : proposals) EXPECT_EQ(proposal.source, DiskId{1});
+}
+
+TEST_F(RebalanceSelectorTest, RestoresCopyLimitSevenDaysAfterTheLastFirmwareChange) {
+  for (const char* firmware : {"A", "B", "C"}) add_disks(2, firmware);
+  add_extents(make_set(1, 2, 3));
+  const auto count_proposals = [&](Duration age) {
+    change_disk(6,
+                [&](DiskRecord& record) { record.firmware_change_time = get_wall_time() - age; });
+    return selector.select_moves().size();
+  };
+  EXPECT_EQ(count_proposals(6 * 24h), 0U);
+  EXPECT_EQ(count_proposals(8 * 24h), 1U);
 }
 
 }  // namespace

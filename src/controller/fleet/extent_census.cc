@@ -1,0 +1,107 @@
+#include "controller/fleet/extent_census.h"
+
+#include <numeric>
+
+namespace evac {
+namespace {
+
+using Location = FailureDomains::Location;
+
+uint64_t sum_range(const ExtentCensus::Histogram& histogram, size_t first, size_t end) {
+  return std::accumulate(histogram.begin() + first, histogram.begin() + end, int64_t{0});
+}
+
+uint64_t count_excess(const std::vector<ExtentCensus::Histogram>& histograms, const auto& groups) {
+  uint64_t count = 0;
+  for (size_t index = 0; index < histograms.size(); ++index) {
+    count += sum_range(histograms[index], groups[index].copy_limit + 1, kReplicaCount + 1);
+  }
+  return count;
+}
+
+const ReplicaSet* find_disks(const SharedPage& page, size_t index) {
+  return page && index < page->size() ? &(*page)[index].current : nullptr;
+}
+
+}  // namespace
+
+void ExtentCensus::apply_changes(const MapState& state, const MapState::Changes& changes,
+                                 const FailureDomains& domains) {
+  if (changes.is_complete) *this = {};
+  model_copy_counts_.resize(domains.get_models().size());
+  batch_copy_counts_.resize(domains.get_batches().size());
+  for (const DiskId disk : changes.disk_records) {
+    if (std::to_underlying(disk) < locations_.size()) continue;
+    locations_.resize(std::to_underlying(disk) + 1, domains.get_location(disk));
+  }
+
+  for (const ExtentId start : changes.pages) {
+    const SharedPage page = state.share_page(start);
+    const SharedPage previous_page = std::exchange(pages_[start], page);
+    if (!page) pages_.erase(start);
+    for (size_t index = 0; index < kEntriesPerPage; ++index) {
+      const ReplicaSet* before = find_disks(previous_page, index);
+      const ReplicaSet* after = find_disks(page, index);
+      if (before != nullptr && after != nullptr && *before == *after) continue;
+      if (before != nullptr) count_extent(*before, -1);
+      if (after != nullptr) count_extent(*after, 1);
+    }
+  }
+
+  for (const DiskId disk : changes.disk_records) {
+    Location& location = locations_[std::to_underlying(disk)];
+    if (location == domains.get_location(disk)) continue;
+    const ExtentSet& extents = state.get_disk_extents(disk);
+    for (const ExtentId extent : extents) count_extent(state.find_entry(extent)->current, -1);
+    location = domains.get_location(disk);
+    for (const ExtentId extent : extents) count_extent(state.find_entry(extent)->current, 1);
+  }
+}
+
+void ExtentCensus::count_extent(const ReplicaSet& disks, int64_t increment) {
+  // Calls `visitor` with each distinct value of `field` and its frequency; returns their number.
+  const auto visit_groups = [&](uint32_t Location::* field, auto visitor) {
+    std::array<uint32_t, kReplicaCount> groups{};
+    std::ranges::transform(disks, groups.begin(), [&](DiskId disk) {
+      return locations_.at(std::to_underlying(disk)).*field;
+    });
+    size_t group_count = 0;
+    for (const uint32_t& group : groups) {
+      if (&*std::ranges::find(groups, group) != &group) continue;
+      visitor(group, std::ranges::count(groups, group));
+      ++group_count;
+    }
+    return group_count;
+  };
+  server_counts_[visit_groups(&Location::server, [](uint32_t, size_t) {})] += increment;
+  rack_counts_[visit_groups(&Location::rack, [](uint32_t, size_t) {})] += increment;
+  visit_groups(&Location::model, [&](uint32_t model, size_t count) {
+    model_copy_counts_[model][count] += increment;
+  });
+  visit_groups(&Location::batch, [&](uint32_t batch, size_t count) {
+    batch_copy_counts_[batch][count] += increment;
+  });
+}
+
+ExtentCensus::Histogram ExtentCensus::get_batch_histogram(size_t batch) const {
+  return batch_copy_counts_.at(batch);
+}
+
+uint64_t ExtentCensus::count_missing_racks(const FailureDomains& domains) const {
+  return sum_range(rack_counts_, 0, domains.get_expected_rack_count());
+}
+
+uint64_t ExtentCensus::count_wholly_suspect(const FailureDomains& domains) const {
+  uint64_t count = 0;
+  for (size_t index = 0; index < batch_copy_counts_.size(); ++index) {
+    if (domains.get_batches()[index].is_suspect) count += batch_copy_counts_[index][kReplicaCount];
+  }
+  return count;
+}
+
+uint64_t ExtentCensus::count_over_limit(const FailureDomains& domains) const {
+  return std::max(count_excess(model_copy_counts_, domains.get_models()),
+                  count_excess(batch_copy_counts_, domains.get_batches()));
+}
+
+}  // namespace evac

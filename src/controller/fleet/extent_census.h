@@ -1,0 +1,41 @@
+#pragma once
+
+#include "controller/fleet/failure_domains.h"
+#include "map/map_state.h"
+
+namespace evac {
+
+/// Counts how the `current` sets of all extents lie in the failure domains. It follows each change
+/// of the map, so that status and scheduling need no scan to learn that everything is in order.
+class ExtentCensus {
+ public:
+  /// Element n is the number of extents with exactly n of something.
+  using Histogram = std::array<int64_t, kReplicaCount + 1>;
+
+  /// `domains` has the changed disk records already.
+  void apply_changes(const MapState& state, const MapState::Changes& changes,
+                     const FailureDomains& domains);
+
+  /// Returns the extents by their number of copies in a batch; element 0 is unused.
+  Histogram get_batch_histogram(size_t batch) const;
+  /// Each returns a number of extents.
+  uint64_t count_shared_servers() const { return server_counts_[1] + server_counts_[2]; }
+  uint64_t count_missing_racks(const FailureDomains& domains) const;
+  uint64_t count_wholly_suspect(const FailureDomains& domains) const;
+  /// A lower bound: an extent can exceed the limit of its model, of its batch, or both.
+  uint64_t count_over_limit(const FailureDomains& domains) const;
+
+ private:
+  void count_extent(const ReplicaSet& disks, int64_t increment);
+
+  /// The state that the counts describe.
+  boost::unordered_flat_map<ExtentId, SharedPage> pages_;
+  std::vector<FailureDomains::Location> locations_;
+
+  Histogram server_counts_{};
+  Histogram rack_counts_{};
+  std::vector<Histogram> model_copy_counts_;
+  std::vector<Histogram> batch_copy_counts_;
+};
+
+}  // namespace evac

@@ -1,0 +1,102 @@
+#pragma once
+
+#include <map>
+
+#include "map/map_state.h"
+
+namespace evac {
+
+/// The groups of disks that can fail together: servers, racks, models and batches. It derives the
+/// copy limits and the suspicion of docs/placement.md from the disk records alone, so all
+/// controllers agree on them.
+class FailureDomains {
+ public:
+  /// The indices of the groups that one disk belongs to.
+  struct Location {
+    bool operator==(const Location&) const = default;
+
+    uint32_t server = 0;
+    uint32_t rack = 0;
+    uint32_t model = 0;
+    uint32_t batch = 0;
+  };
+
+  struct Model {
+    uint32_t copy_limit = kReplicaCount;
+    /// One of its disks has changed its firmware recently, so its batches are still changing.
+    bool has_firmware_rollout = false;
+  };
+
+  /// The disks of one model and firmware.
+  struct Batch {
+    std::string model_name;
+    std::string firmware;
+    uint32_t model = 0;
+    /// Of the disks that are not lost.
+    uint32_t disk_count = 0;
+    uint32_t flagged_count = 0;
+    uint64_t capacity_bytes = 0;
+    /// The most incidents within one window, and the disks that could have had one.
+    uint32_t incident_count = 0;
+    uint32_t observed_disk_count = 0;
+    bool is_suspect = false;
+    uint32_t copy_limit = kReplicaCount;
+  };
+
+  void apply_changes(const MapState& state, const MapState::Changes& changes);
+  /// Sets the location of the disk. Returns true if `update_groups` has to follow.
+  bool update_disk(const DiskRecord& record);
+  /// Derives the properties of the groups, which also depend on the time.
+  void update_groups();
+
+  const Location& get_location(DiskId disk) const { return locations_[get_index(disk)]; }
+  const std::vector<Model>& get_models() const { return models_; }
+  const std::vector<Batch>& get_batches() const { return batches_; }
+  const Model& get_model(DiskId disk) const { return models_[get_location(disk).model]; }
+  const Batch& get_batch(DiskId disk) const { return batches_[get_location(disk).batch]; }
+  /// The racks that an extent should span: those with an unflagged disk that is not lost, up to 3.
+  uint32_t get_expected_rack_count() const { return expected_rack_count_; }
+
+  /// True if the batch is suspect, and the other disks are enough to take the moves.
+  bool is_avoided(const Batch& batch) const { return batch.is_suspect && can_avoid_suspects_; }
+  /// True if the disk's own risk is elevated, and the other disks are enough to take the moves.
+  bool has_avoidable_risk(DiskId disk) const {
+    return can_avoid_elevated_risk_ && disks_[get_index(disk)].has_elevated_risk;
+  }
+  /// Counts the changes of suspicion.
+  uint64_t get_change_count() const { return change_count_; }
+
+ private:
+  struct Disk {
+    bool operator==(const Disk&) const = default;
+
+    uint64_t capacity_bytes = 0;
+    bool is_lost = true;
+    DrainCause drain_cause = DrainCause::none;
+    bool has_elevated_risk = false;
+    std::optional<WallTime> incident_time;
+    std::optional<WallTime> firmware_change_time;
+  };
+
+  static size_t get_index(DiskId disk) { return std::to_underlying(disk) - 1; }
+  void count_disks();
+  void count_incidents();
+  void update_suspicion();
+  void update_avoidance();
+  void update_copy_limits();
+
+  std::vector<Location> locations_;
+  std::vector<Disk> disks_;
+  std::map<std::string, uint32_t> server_indices_;
+  std::map<std::string, uint32_t> rack_indices_;
+  std::map<std::string, uint32_t> model_indices_;
+  std::map<std::string, uint32_t> batch_indices_;
+  std::vector<Model> models_;
+  std::vector<Batch> batches_;
+  uint32_t expected_rack_count_ = 0;
+  bool can_avoid_suspects_ = true;
+  bool can_avoid_elevated_risk_ = true;
+  uint64_t change_count_ = 0;
+};
+
+}  // namespace evac

@@ -1,0 +1,93 @@
+#include "controller/fleet/move_ledger.h"
+
+#include <algorithm>
+
+#include "protocol/shard_messages.h"
+#include "runtime/runtime.h"
+
+namespace evac {
+namespace {
+
+/// A report that arrives this much later than an event was sent after it.
+constexpr Duration kReportDelay = 2 * kHeartbeatInterval;
+/// The measured rate covers about this many copies.
+constexpr double kMeasuredCopyCount = 1024;
+
+}  // namespace
+
+void MoveLedger::Account::clamp_commitment() {
+  committed_bytes = std::clamp(committed_bytes, reported_bytes, reported_bytes + reserved_bytes);
+}
+
+double MoveLedger::Account::advance_clock() {
+  const TimePoint previous_time = std::exchange(clock_time, get_now());
+  if (incoming_count > 0) clock_seconds += to_seconds(clock_time - previous_time) / incoming_count;
+  return clock_seconds;
+}
+
+MoveLedger::Reservation::Reservation(MoveLedger& ledger, DiskId source, DiskId target,
+                                     uint64_t size_bytes)
+    : ledger_(ledger),
+      source_(source),
+      target_(target),
+      size_bytes_(size_bytes),
+      start_seconds_(ledger.get_account(target).advance_clock()) {
+  ledger_.reserve_space(target_, size_bytes_);
+  ++ledger_.get_account(target_).incoming_count;
+  ++ledger_.get_account(source_).outgoing_count;
+}
+
+MoveLedger::Reservation::~Reservation() {
+  --ledger_.get_account(source_).outgoing_count;
+  Account& account = ledger_.get_account(target_);
+  account.advance_clock();
+  --account.incoming_count;
+  if (is_complete_) return;
+  account.reserved_bytes -= size_bytes_;
+  account.committed_bytes -= std::min(account.committed_bytes, size_bytes_);
+  account.clamp_commitment();
+}
+
+void MoveLedger::Reservation::complete_copy() {
+  is_complete_ = true;
+  ledger_.expirations_.push_back({get_now() + kReportDelay, target_, size_bytes_});
+  const double seconds = ledger_.get_account(target_).advance_clock() - start_seconds_;
+  constexpr double kDecay = 1 - 1 / kMeasuredCopyCount;
+  ledger_.copied_bytes_ = kDecay * ledger_.copied_bytes_ + static_cast<double>(size_bytes_);
+  ledger_.copy_seconds_ = kDecay * ledger_.copy_seconds_ + seconds;
+}
+
+void MoveLedger::add_disk(DiskId disk) {
+  accounts_.resize(std::max<size_t>(accounts_.size(), std::to_underlying(disk) + 1));
+}
+
+void MoveLedger::record_report(DiskId disk, uint64_t used_bytes) {
+  Account& account = get_account(disk);
+  // A decrease is space that was freed. An increase may be the progress of a copy.
+  account.committed_bytes -= account.reported_bytes - std::min(account.reported_bytes, used_bytes);
+  account.reported_bytes = used_bytes;
+  account.clamp_commitment();
+}
+
+void MoveLedger::reserve_space(DiskId disk, uint64_t size_bytes) {
+  Account& account = get_account(disk);
+  account.reserved_bytes += size_bytes;
+  account.committed_bytes += size_bytes;
+  account.budget_bytes -= std::min(account.budget_bytes, size_bytes);
+}
+
+void MoveLedger::reserve_until_reported(DiskId disk, uint64_t size_bytes) {
+  reserve_space(disk, size_bytes);
+  expirations_.push_back({get_now() + kReportDelay, disk, size_bytes});
+}
+
+void MoveLedger::expire_reservations() {
+  for (; !expirations_.empty() && expirations_.front().time <= get_now();
+       expirations_.pop_front()) {
+    Account& account = get_account(expirations_.front().disk);
+    account.reserved_bytes -= expirations_.front().size_bytes;
+    account.clamp_commitment();
+  }
+}
+
+}  // namespace evac

@@ -1,0 +1,70 @@
+#include "controller/moves/reachability_monitor.h"
+
+namespace evac {
+namespace {
+
+constexpr Duration kProbeInterval = 500ms;
+/// The first probe after a restart can find the connection still down.
+constexpr uint32_t kProbeFailureLimit = 2;
+/// By this many failures of a move, which take 3 s or more, a failed source has been detected.
+constexpr uint32_t kCopyFailureLimit = 7;
+/// Only a copy shows that an excluded shard works again, so one is tried at this interval.
+constexpr Duration kExclusionPeriod = 60s;
+
+}  // namespace
+
+void ReachabilityMonitor::report_failure(const ExtentEntry& entry, uint32_t failure_count) {
+  const Fleet& fleet = controller_.fleet;
+  const bool has_working_sources = std::ranges::all_of(entry.current, [&](DiskId id) {
+    const FleetDisk& disk = fleet.get_disk(id);
+    const auto probe = probe_failure_counts_.find(disk.record.address);
+    return !contains_disk(entry.get_write_set(), id) ||
+           (fleet.is_writable(disk) && disk.report.degraded_extent_count == 0 &&
+            (probe == probe_failure_counts_.end() || probe->second == 0));
+  });
+  // If several targets have failed in turn, the cause is the extent.
+  const bool is_target_at_fault = failure_count >= kCopyFailureLimit && has_working_sources &&
+                                  entry.get_active_members().size() == kReplicaCount + 1 &&
+                                  entry.retained.size() < 2;
+  for (const DiskId disk : entry.get_write_set()) {
+    const std::string& address = fleet.get_disk(disk).record.address;
+    const auto [probe, is_new] = probe_failure_counts_.try_emplace(address);
+    if (is_new) probes_.spawn(probe_shard(disk, address));
+    if (is_target_at_fault && probe->second == 0 && !contains_disk(entry.current, disk)) {
+      exclusion_ends_[address] = get_now() + kExclusionPeriod;
+    }
+  }
+}
+
+Task<void> ReachabilityMonitor::probe_shard(DiskId disk, std::string address) {
+  const FleetDisk& target = controller_.fleet.get_disk(disk);
+  while (target.record.address == address && controller_.fleet.is_responsive(target)) {
+    const Result<Frame> response = co_await controller_.shard_caller->exchange_frames(
+        address, std::to_underlying(ProbeShardRequest::kMethod),
+        encode_message(ProbeShardRequest{}), TimePoint::min());
+    if (response || response.error().code != ErrorCode::unavailable) break;
+    ++probe_failure_counts_[address];
+    co_await sleep_for(kProbeInterval);
+  }
+  probe_failure_counts_.erase(address);
+}
+
+std::vector<DiskId> ReachabilityMonitor::list_unreachable_disks() const {
+  std::set<std::string_view> addresses;
+  for (const auto& [address, failure_count] : probe_failure_counts_) {
+    if (failure_count >= kProbeFailureLimit) addresses.insert(address);
+  }
+  for (const auto& [address, end_time] : exclusion_ends_) {
+    if (get_now() < end_time) addresses.insert(address);
+  }
+  std::vector<DiskId> disks;
+  if (addresses.empty()) return disks;
+  for (const FleetDisk& disk : controller_.fleet.get_disks()) {
+    if (addresses.contains(disk.record.address) && controller_.fleet.is_available(disk)) {
+      disks.push_back(disk.record.id);
+    }
+  }
+  return disks;
+}
+
+}  // namespace evac
