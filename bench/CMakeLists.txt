@@ -11,8 +11,12 @@ endif()
 add_executable(map_load EXCLUDE_FROM_ALL map/map_load.cc map/client_load.cc map/shard_load.cc)
 target_link_libraries(map_load evac_fake evac_client)
 
-add_executable(simulate_fleet EXCLUDE_FROM_ALL fleet/simulate_fleet.cc fleet/disk_model.cc)
-target_link_libraries(simulate_fleet evac_fake evac_simulation)
+add_library(evac_fleet_model STATIC EXCLUDE_FROM_ALL fleet/disk_model.cc fleet/model_cluster.cc)
+target_link_libraries(evac_fleet_model PUBLIC evac_fake evac_simulation)
+
+add_executable(simulate_fleet EXCLUDE_FROM_ALL fleet/simulate_fleet.cc fleet/fleet_setup.cc
+               fleet/storm.cc)
+target_link_libraries(simulate_fleet evac_fleet_model)
 
 add_executable(estimate_loss EXCLUDE_FROM_ALL fleet/estimate_loss.cc)
 target_link_libraries(estimate_loss evac_health CLI11::CLI11)

@@ -27,7 +27,7 @@ class Shard {
   }
 
   Task<Result<void>> run(std::unique_ptr<Listener> listener) {
-    server_.start(std::move(listener));
+    if (listener) server_.start(std::move(listener));
     EVAC_CO_TRY(co_await register_disks());
     std::vector<Task<Result<void>>> followers;
     for (RpcClient* controller : controllers_.get_connections()) {
@@ -63,8 +63,8 @@ class Shard {
     request.disks.reserve(disks_.size());
     for (size_t index = 0; index < disks_.size(); ++index) {
       DiskReport& report = request.disks.emplace_back(disks_[index]);
-      report.usage = backend_.get_usage(report.disk);
       report.statistics.service_time = 8ms;
+      backend_.complete_report(report);
       if (!includes_health) continue;
       report.health = health_[index];
       report.health->time = get_wall_time();
@@ -134,7 +134,8 @@ class Shard {
     const TimePoint deadline = get_now() + kSynchronizePollInterval;
     EVAC_CO_TRY(co_await wait_for_view(request.header));
     const bool is_new_member = request.preferred_source != DiskId::none;
-    const bool is_complete = !is_new_member || co_await backend_.copy_extent(request, deadline);
+    const bool is_complete =
+        !is_new_member || EVAC_CO_TRY(co_await backend_.copy_extent(request, deadline));
     co_return SynchronizeRequest::Response{
         .is_complete = is_complete,
         .copied_block_count = is_new_member && is_complete ? cluster_.extent_blocks : 0};
@@ -166,7 +167,8 @@ StoreUsage make_usage(uint64_t capacity_bytes, uint64_t used_bytes) {
 
 Task<Result<void>> run_shard(Network& network, DiskBackend& backend, ShardCounters& counters,
                              ShardOptions options) {
-  std::unique_ptr<Listener> listener = EVAC_CO_TRY(network.listen(options.address));
+  std::unique_ptr<Listener> listener;
+  if (!options.is_firewalled) listener = EVAC_CO_TRY(network.listen(options.address));
   co_return co_await Shard(network, backend, counters, std::move(options)).run(std::move(listener));
 }
 

@@ -16,9 +16,10 @@ class DiskBackend {
  public:
   virtual ~DiskBackend() = default;
 
-  virtual StoreUsage get_usage(DiskId disk) const = 0;
+  /// Fills in the usage and the condition of `report.disk`.
+  virtual void complete_report(DiskReport& report) const = 0;
   /// Starts or continues the copy to a new member. Returns false if it is incomplete at `deadline`.
-  virtual Task<bool> copy_extent(const SynchronizeRequest& request, TimePoint deadline) = 0;
+  virtual Task<Result<bool>> copy_extent(const SynchronizeRequest& request, TimePoint deadline) = 0;
 };
 
 struct ShardOptions {
@@ -30,6 +31,8 @@ struct ShardOptions {
   /// One element for each disk.
   std::vector<std::string> firmwares;
   uint64_t capacity_bytes = 0;
+  /// The shard sends heartbeats, but accepts no connection.
+  bool is_firewalled = false;
 };
 
 struct ShardCounters {

@@ -18,11 +18,12 @@ class PacedBackend final : public fake::DiskBackend {
   explicit PacedBackend(double copy_rate)
       : interval_(copy_rate > 0 ? from_seconds(1 / copy_rate) : Duration(0)) {}
 
-  StoreUsage get_usage(DiskId /*disk*/) const override {
-    return fake::make_usage(kCapacityBytes, kCapacityBytes / 4);
+  void complete_report(DiskReport& report) const override {
+    report.usage = fake::make_usage(kCapacityBytes, kCapacityBytes / 4);
   }
 
-  Task<bool> copy_extent(const SynchronizeRequest& /*request*/, TimePoint deadline) override {
+  Task<Result<bool>> copy_extent(const SynchronizeRequest& /*request*/,
+                                 TimePoint deadline) override {
     const TimePoint end_time = std::max(idle_time_, get_now()) + interval_;
     if (end_time <= deadline) idle_time_ = end_time;
     co_await sleep_until(std::min(end_time, deadline));

@@ -9,7 +9,7 @@ from background import require_two_copies
 from local_cluster import BLOCK_SIZE, MIB
 from polling import wait_until
 from recorded_load import record_load
-from volume_data import assert_contents, assert_three_copies, get_used_bytes
+from volume_data import assert_contents, assert_intact_copies, assert_three_copies, get_used_bytes
 
 
 def fill_until_error(cluster, name):
@@ -27,6 +27,16 @@ def fill_until_error(cluster, name):
     return contents
 
 
+def assert_full_with_three_copies(cluster):
+    def is_only_full():
+        status = cluster.get_status()
+        codes = {check["code"] for check in status["checks"] if check["severity"] != "info"}
+        return codes - {"shared_rack"} == {"cluster_full"} and status["moves_active"] == 0
+
+    wait_until(is_only_full, "the check cluster_full and moves_active=0")
+    assert_intact_copies(cluster)
+
+
 @pytest.mark.parametrize("server_count", [3, 5])
 def test_full_cluster_refuses_new_blocks_and_loses_nothing(start_cluster, server_count):
     cluster = start_cluster(servers=server_count, racks=server_count, disks_per_server=1)
@@ -37,7 +47,7 @@ def test_full_cluster_refuses_new_blocks_and_loses_nothing(start_cluster, server
         contents[offset:offset + BLOCK_SIZE] = block = os.urandom(BLOCK_SIZE)
         handle.pwrite(block, offset)
     assert_contents(cluster.connect("volume", gateway=1), contents)
-    assert_three_copies(cluster)
+    assert_full_with_three_copies(cluster)
     for disk in cluster.list_disks():
         assert disk["state"] == "active" and disk["used_bytes"] <= disk["capacity_bytes"]
 
@@ -130,4 +140,4 @@ def test_refused_writes_leave_no_stuck_move_when_racks_fill_unevenly(start_clust
     with pytest.raises(nbd.Error, match="ENOSPC"):
         for offset in range(0, 512 * MIB, MIB):
             handle.pwrite(data, offset)
-    assert_three_copies(cluster)
+    assert_full_with_three_copies(cluster)

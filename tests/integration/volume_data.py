@@ -37,6 +37,10 @@ def assert_contents(handle: Any, expected: bytes | bytearray, offset: int = 0) -
 def assert_three_copies(cluster: LocalCluster) -> None:
     """Waits for health=ok, at which point fsck must find three intact copies of every block."""
     cluster.wait_until_healthy()
+    assert_intact_copies(cluster)
+
+
+def assert_intact_copies(cluster: LocalCluster) -> None:
     assert cluster.get_status()["min_copies"] == 3, cluster.get_status()
     report = cluster.run_json("fsck")
     assert (report["min_copies"], report["errors"]) == (3, []), report

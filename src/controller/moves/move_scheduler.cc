@@ -275,11 +275,7 @@ void MoveScheduler::defer_extent(ExtentId extent, const ExtentMove& move, const 
   deferral.blocking_error = is_blocked ? std::optional(error) : std::nullopt;
   log_message(deferral.failure_count == kBlockingFailureCount ? LogLevel::warning : LogLevel::debug,
               "move failed: extent={} cause={}", extent, error.message);
-  const ExtentEntry* entry = controller_.get_map().find_entry(extent);
-  if (entry != nullptr &&
-      (error.code == ErrorCode::unavailable || error.code == ErrorCode::timeout)) {
-    reachability_.report_failure(*entry, deferral.failure_count);
-  }
+  reachability_.report_failure(extent, error, deferral.failure_count);
 }
 
 void MoveScheduler::summarize_moves(LeaderRecord& record) const {

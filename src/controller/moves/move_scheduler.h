@@ -11,7 +11,9 @@ namespace evac {
 class MoveScheduler {
  public:
   explicit MoveScheduler(ControllerState& controller)
-      : controller_(controller), rebalancer_(controller), reachability_(controller) {}
+      : controller_(controller),
+        reachability_(controller),
+        rebalancer_(controller, reachability_) {}
 
   Task<void> run();
   /// Sets the fields of `record` that describe the moves.
@@ -72,8 +74,8 @@ class MoveScheduler {
   void erase_move(ExtentId extent);
 
   ControllerState& controller_;
-  Rebalancer rebalancer_;
   ReachabilityMonitor reachability_;
+  Rebalancer rebalancer_;
   Queues queues_;
   std::array<size_t, Urgency::kRankCount> running_counts_{};
   std::array<size_t, Urgency::kRankCount> planning_counts_{};

@@ -13,7 +13,13 @@ constexpr Duration kExclusionPeriod = 60s;
 
 }  // namespace
 
-void ReachabilityMonitor::report_failure(const ExtentEntry& entry, uint32_t failure_count) {
+void ReachabilityMonitor::report_failure(ExtentId extent, const Error& error,
+                                         uint32_t failure_count) {
+  const ExtentEntry* stored = controller_.get_map().find_entry(extent);
+  if (stored == nullptr ||
+      (error.code != ErrorCode::unavailable && error.code != ErrorCode::timeout))
+    return;
+  const ExtentEntry& entry = *stored;
   const Fleet& fleet = controller_.fleet;
   const bool has_working_sources = std::ranges::all_of(entry.current, [&](DiskId id) {
     const FleetDisk& disk = fleet.get_disk(id);

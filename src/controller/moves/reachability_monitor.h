@@ -9,9 +9,8 @@ class ReachabilityMonitor {
  public:
   explicit ReachabilityMonitor(ControllerState& controller) : controller_(controller) {}
 
-  /// Examines the write set of `entry`, whose synchronization has failed `failure_count` times in a
-  /// row, most recently for lack of an answer.
-  void report_failure(const ExtentEntry& entry, uint32_t failure_count);
+  /// Examines the write set of `extent`, whose move has failed `failure_count` times in a row.
+  void report_failure(ExtentId extent, const Error& error, uint32_t failure_count);
   /// In ascending order.
   std::vector<DiskId> list_unreachable_disks() const;
 

@@ -45,7 +45,11 @@ void Rebalancer::interrupt_moves() {
 }
 
 Task<void> Rebalancer::run_move(RebalanceSelector::Proposal proposal) {
-  if (co_await move_extent(proposal)) ++completed_count_;
+  if (const Result<void> result = co_await move_extent(proposal)) {
+    ++completed_count_;
+  } else {
+    reachability_.report_failure(proposal.extent, result.error(), 1);
+  }
   moving_extents_.erase(proposal.extent);
 }
 

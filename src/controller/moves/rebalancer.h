@@ -1,6 +1,6 @@
 #pragma once
 
-#include "controller/controller_state.h"
+#include "controller/moves/reachability_monitor.h"
 #include "controller/moves/rebalance_selector.h"
 
 namespace evac {
@@ -12,8 +12,10 @@ namespace evac {
 /// any other that nothing calls for, and MoveScheduler cancels it.
 class Rebalancer {
  public:
-  explicit Rebalancer(ControllerState& controller)
-      : controller_(controller), selector_(controller.fleet, controller.get_map()) {}
+  Rebalancer(ControllerState& controller, ReachabilityMonitor& reachability)
+      : controller_(controller),
+        reachability_(reachability),
+        selector_(controller.fleet, controller.get_map()) {}
 
   Task<void> run();
   /// Moves choose their targets only while the scheduler has no move running or queued. Blocked
@@ -32,6 +34,7 @@ class Rebalancer {
   bool improves_balance(const RebalanceSelector::Proposal& proposal, uint64_t size_bytes);
 
   ControllerState& controller_;
+  ReachabilityMonitor& reachability_;
   RebalanceSelector selector_;
   TimePoint start_time_ = get_now() + kSettlingTime;
   bool is_idle_ = false;

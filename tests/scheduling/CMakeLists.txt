@@ -1,0 +1,2 @@
+add_executable(check_scheduling EXCLUDE_FROM_ALL check_scheduling.cc move_checker.cc)
+target_link_libraries(check_scheduling evac_fleet_model)
