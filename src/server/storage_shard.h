@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "disk/device/open_device.h"
 #include "disk/engine/block_store.h"
 #include "net/network.h"
 
@@ -15,6 +16,7 @@ struct DiskSpecification {
   uint64_t size_bytes = 0;
   /// Overrides the firmware that the disk's telemetry reports.
   std::string firmware;
+  DiskOverrides overrides;
 };
 
 /// Opens the device of a disk and the store on it.

@@ -21,6 +21,7 @@ enum class Role : uint8_t { storage, controller, etcd, gateway };
 constexpr std::array kModelNames = {"none", "ssd", "hdd", "nearline"};
 constexpr uint32_t kMaximumDefaultShardCount = 4;
 constexpr uint64_t kMaximumExtentSize = 4 * kGiB;
+constexpr uint64_t kMaximumQueueDepth = 1024;
 constexpr uint64_t kMinimumDiskSize = 64 * kMiB;
 
 std::string add_to_port(const std::string& address, uint32_t increment) {
@@ -56,6 +57,14 @@ std::string read_listen_address(ConfigTable& table, const RoleConfig& common,
   return address;
 }
 
+DiskOverrides read_disk_overrides(ConfigTable& table, std::string_view kind_key,
+                                  std::string_view depth_key) {
+  DiskOverrides overrides;
+  table.read_optional(kind_key, overrides.kind, make_enumeration_parser<DiskKind>({"hdd", "ssd"}));
+  table.read_optional(depth_key, overrides.queue_depth, make_integer_parser(1, kMaximumQueueDepth));
+  return overrides;
+}
+
 std::vector<DiskSpecification> read_disks(ConfigTable& table,
                                           const std::filesystem::path& data_directory) {
   std::vector<DiskSpecification> disks;
@@ -65,6 +74,7 @@ std::vector<DiskSpecification> read_disks(ConfigTable& table,
     disk_table.read_required("path", disk.path, parse_text);
     disk_table.read_optional("size", disk.size_bytes, parse_disk_size);
     disk_table.read_optional("firmware", disk.firmware, parse_text);
+    disk.overrides = read_disk_overrides(disk_table, "kind", "queue_depth");
     disk.path = (data_directory / disk.path).lexically_normal();
     if (!paths.insert(disk.path).second) {
       disk_table.reject_key("path", fmt::format("{} is listed twice", disk.path));
@@ -104,6 +114,12 @@ StorageConfig read_storage_config(ConfigTable& table, const RoleConfig& common) 
   check_shard_ports(table, "advertise", shard.advertised_address, shard.shard_count);
   table.read_optional("simulated_disk_model", config.simulation_model, parse_disk_model);
   table.read_optional("prewrite", config.prewrite, parse_boolean);
+  table.read_optional("compact_disks", config.has_compact_disks, parse_boolean);
+  if (config.has_compact_disks && !config.simulation_model) {
+    table.reject_key("compact_disks",
+                     "only simulated disks can be compact; set simulated_disk_model");
+  }
+  config.disk_overrides = read_disk_overrides(table, "disk_kind", "disk_queue_depth");
   return config;
 }
 
@@ -183,6 +199,13 @@ GatewayOptions read_gateway_config(ConfigTable& table, const RoleConfig& common)
 }
 
 }  // namespace
+
+DeviceOptions StorageConfig::get_device_options(const DiskSpecification& disk) const {
+  DiskOverrides overrides = disk.overrides;
+  if (!overrides.kind) overrides.kind = disk_overrides.kind;
+  if (!overrides.queue_depth) overrides.queue_depth = disk_overrides.queue_depth;
+  return {disk.path, disk.size_bytes, simulation_model, prewrite, has_compact_disks, overrides};
+}
 
 ShardOptions StorageConfig::get_shard_options(uint32_t shard_index) const {
   ShardOptions options = first_shard;

@@ -22,6 +22,7 @@ inline constexpr uint32_t kMaximumThreadCount = 256;
 struct StorageConfig {
   /// Shard i uses the ports of `listen_address` and `advertised_address` plus i.
   ShardOptions get_shard_options(uint32_t shard_index) const;
+  DeviceOptions get_device_options(const DiskSpecification& disk) const;
 
   /// The options of shard 0.
   ShardOptions first_shard;
@@ -29,6 +30,9 @@ struct StorageConfig {
   /// Absent for real disks.
   std::optional<DiskModel> simulation_model;
   bool prewrite = false;
+  bool has_compact_disks = false;
+  /// For the disks that do not set their own.
+  DiskOverrides disk_overrides;
 };
 
 struct ControllerConfig {

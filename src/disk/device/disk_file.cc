@@ -16,14 +16,15 @@
 
 #include "base/ids.h"
 #include "base/memory_pool.h"
+#include "disk/device/compact_device.h"
 #include "runtime/signal.h"
 
 namespace evac {
 namespace {
 
 constexpr uint32_t kSolidStateQueueDepth = 64;
-/// Lets the drive reorder client requests; background requests are sent one at a time.
-constexpr uint32_t kRotationalQueueDepth = 2;
+/// A request that is queued in the drive can no longer be cancelled or overtaken.
+constexpr uint32_t kRotationalQueueDepth = 1;
 /// The kernel releases the lock of a killed process only after its last request has completed.
 constexpr Duration kLockTimeout = 3s;
 constexpr Duration kLockRetryInterval = 10ms;
@@ -93,9 +94,11 @@ Result<void> create_file(const DeviceOptions& options) {
   const uint64_t size = options.size_bytes / kPageSize * kPageSize;
   if (::ftruncate(file.get(), 0) != 0) return make_file_error("create", path);
   const std::string operation = fmt::format("allocate size_bytes={} for", size);
-  errno = ::posix_fallocate(file.get(), 0, static_cast<off_t>(size));
-  if (errno != 0) return make_file_error(operation, path);
-  if (options.prewrite) {
+  if (options.is_compact) {
+    EVAC_TRY(format_compact_file(file.get(), size));
+  } else if (errno = ::posix_fallocate(file.get(), 0, static_cast<off_t>(size)); errno != 0) {
+    return make_file_error(operation, path);
+  } else if (options.prewrite) {
     enable_direct_io(file.get());
     EVAC_TRY(write_zeros(file.get(), size, path));
   }
@@ -128,7 +131,8 @@ bool needs_cache_flushes(int descriptor) {
          read_queue_attribute(device, "fua") == "0";
 }
 
-Result<DeviceProperties> read_properties(int descriptor, const std::string& path) {
+Result<DeviceProperties> read_properties(int descriptor, const DeviceOptions& options) {
+  const std::string& path = options.path;
   struct stat status{};
   if (::fstat(descriptor, &status) != 0) return make_file_error("inspect", path);
   DeviceProperties properties{.size_bytes = static_cast<uint64_t>(status.st_size)};
@@ -136,12 +140,17 @@ Result<DeviceProperties> read_properties(int descriptor, const std::string& path
     if (::ioctl(descriptor, BLKGETSIZE64, &properties.size_bytes) != 0) {
       return make_file_error("read the size of", path);
     }
-    properties.is_rotational = read_queue_attribute(status.st_rdev, "rotational") == "1";
   } else if (!S_ISREG(status.st_mode)) {
     return make_error(ErrorCode::invalid_argument,
                       "the disk path={} is neither a regular file nor a block device", path);
   }
-  properties.queue_depth = properties.is_rotational ? kRotationalQueueDepth : kSolidStateQueueDepth;
+  if (options.overrides.kind) {
+    properties.is_rotational = options.overrides.kind == DiskKind::hdd;
+  } else if (S_ISBLK(status.st_mode)) {
+    properties.is_rotational = read_queue_attribute(status.st_rdev, "rotational") == "1";
+  }
+  properties.queue_depth = options.overrides.queue_depth.value_or(
+      properties.is_rotational ? kRotationalQueueDepth : kSolidStateQueueDepth);
   return properties;
 }
 
@@ -178,8 +187,13 @@ Result<DiskFile> open_disk_file(const DeviceOptions& options) {
   if (file.is_new) EVAC_TRY(create_file(options));
   file.descriptor = std::make_shared<FileDescriptor>(EVAC_TRY(open_exclusively(path)));
   const int descriptor = file.descriptor->get();
-  file.properties = EVAC_TRY(read_properties(descriptor, path));
+  file.properties = EVAC_TRY(read_properties(descriptor, options));
   EVAC_TRY(lock_file(descriptor, path));
+  if (const auto size = options.simulation_model ? read_compact_size(descriptor) : std::nullopt) {
+    file.properties.size_bytes = *size;
+    file.properties.is_compact = true;
+    return file;
+  }
   file.is_in_memory = is_on_tmpfs(descriptor);
   if (file.is_in_memory) {
     collapse_into_huge_pages(descriptor, file.properties.size_bytes);

@@ -8,6 +8,7 @@
 
 #include "base/codec.h"
 #include "base/log.h"
+#include "disk/device/compact_device.h"
 #include "disk/device/file_device.h"
 #include "disk/device/simulated_device.h"
 #include "disk/device/write_cache.h"
@@ -70,7 +71,18 @@ Task<void> erase_contents(std::shared_ptr<FileDescriptor> descriptor, std::strin
       });
 }
 
-std::unique_ptr<Device> make_simulated_device(DiskFile file, const DeviceOptions& options) {
+/// Returns the device beneath the simulation, whose unflushed writes end with the process.
+Task<Result<std::unique_ptr<Device>>> open_medium(DiskFile file) {
+  if (!file.properties.is_compact) {
+    co_return std::make_unique<WriteCache>(std::make_unique<FileDevice>(std::move(file), nullptr));
+  }
+  Result<std::unique_ptr<Device>> medium;
+  co_await EventLoop::get_current().run_blocking([&] { medium = CompactDevice::open_file(file); });
+  co_return medium;
+}
+
+std::unique_ptr<Device> make_simulated_device(std::unique_ptr<Device> medium, const DiskFile& file,
+                                              const DeviceOptions& options) {
   const SimulatedFaults initial_faults = load_faults(options.path, file);
   auto write_faults = [registration = std::make_shared<DeviceRegistration>(options.path),
                        descriptor = file.descriptor, tasks = std::make_shared<TaskScope>()](
@@ -79,9 +91,8 @@ std::unique_ptr<Device> make_simulated_device(DiskFile file, const DeviceOptions
     if (faults.is_dead) tasks->spawn(erase_contents(descriptor, registration->path));
     return {};
   };
-  auto device = std::make_unique<SimulatedDevice>(
-      std::make_unique<WriteCache>(std::make_unique<FileDevice>(std::move(file), nullptr)),
-      *options.simulation_model, initial_faults, std::move(write_faults));
+  auto device = std::make_unique<SimulatedDevice>(std::move(medium), *options.simulation_model,
+                                                  initial_faults, std::move(write_faults));
   simulated_devices[options.path] = device.get();
   return device;
 }
@@ -94,7 +105,8 @@ Task<Result<std::unique_ptr<Device>>> open_device(DeviceOptions options) {
   struct stat status{};
   if (options.simulation_model && ::fstat(file.descriptor->get(), &status) == 0 &&
       S_ISREG(status.st_mode)) {
-    co_return make_simulated_device(std::move(file), options);
+    std::unique_ptr<Device> medium = EVAC_CO_TRY(co_await open_medium(file));
+    co_return make_simulated_device(std::move(medium), file, options);
   }
   co_return std::make_unique<FileDevice>(std::move(file),
                                          std::make_unique<SmartMonitor>(options.path));

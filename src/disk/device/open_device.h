@@ -11,6 +11,15 @@ namespace evac {
 /// The service time that a simulated disk adds to the real I/O.
 enum class DiskModel : uint8_t { none, ssd, hdd, nearline };
 
+enum class DiskKind : uint8_t { hdd, ssd };
+
+/// Replaces what the kernel reports about a disk, which is often wrong for RAID and virtual
+/// devices.
+struct DiskOverrides {
+  std::optional<DiskKind> kind;
+  std::optional<uint32_t> queue_depth;
+};
+
 struct DeviceOptions {
   /// A regular file or a block device.
   std::string path;
@@ -22,6 +31,9 @@ struct DeviceOptions {
   std::optional<DiskModel> simulation_model;
   /// Write every page of a new file, so that later writes change no file system metadata.
   bool prewrite = false;
+  /// Create the file of a simulated disk as a CompactDevice. An existing file keeps its format.
+  bool is_compact = false;
+  DiskOverrides overrides;
 };
 
 /// Opens and exclusively locks the disk. The device belongs to the calling thread's EventLoop.

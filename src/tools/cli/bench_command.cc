@@ -26,6 +26,7 @@ struct BenchArguments {
   bool is_shared = false;
   Transport transport = Transport::library;
   uint64_t connection_count = 1;
+  std::string ranges_path;
   bool is_quiet = false;
 };
 
@@ -144,6 +145,17 @@ Result<void> select_volumes(Invocation& invocation, BenchArguments& arguments) {
   return {};
 }
 
+/// Keeps only the volumes that `--ranges` lists.
+Result<void> apply_ranges(BenchArguments& arguments) {
+  bench::VolumeRanges ranges = EVAC_TRY(bench::load_ranges(arguments.ranges_path));
+  std::vector<bench::BenchVolume>& volumes = arguments.options.volumes;
+  for (bench::BenchVolume& volume : volumes) volume.ranges = ranges[volume.name];
+  std::erase_if(volumes, [](const bench::BenchVolume& volume) { return volume.ranges.empty(); });
+  if (!volumes.empty()) return {};
+  return make_error(ErrorCode::invalid_argument, "--ranges={} lists none of the selected volumes",
+                    arguments.ranges_path);
+}
+
 /// Returns the running processes of the selected cluster if it is a local one.
 Result<std::vector<bench::MeasuredProcess>> find_local_processes(const Invocation& invocation) {
   std::vector<bench::MeasuredProcess> processes;
@@ -173,6 +185,7 @@ Result<void> run_benchmark(Invocation& invocation, BenchArguments& arguments) {
     return invocation.make_usage_error(validity.error().message);
   }
   EVAC_TRY(select_volumes(invocation, arguments));
+  if (!arguments.ranges_path.empty()) EVAC_TRY(apply_ranges(arguments));
   options.processes = EVAC_TRY(find_local_processes(invocation));
   if (!arguments.is_quiet) {
     options.report_progress = [](const bench::Statistics& statistics, Duration duration) {
@@ -209,6 +222,8 @@ void add_volume_options(Command& command, BenchArguments& arguments) {
                 arguments.volume_names)
       .add_list({"--uri", "URI", "Use these NBD exports instead; OVERWRITES their data"},
                 arguments.uris)
+      .add_option({"--ranges", "FILE", "Access only the ranges that this JSON file lists"},
+                  arguments.ranges_path, parse_text)
       .add_option({"--via", "library|nbd", "How to reach the volumes (default: library)"},
                   arguments.transport, make_enumeration_parser<Transport>({"library", "nbd"}))
       .add_option({"--connections", "N", "NBD connections per volume and gateway (default: 1)"},
@@ -223,6 +238,8 @@ void add_workload_options(Command& command, bench::Workload& workload) {
                    "Mixed traffic (default), or write or read everything once"},
                   workload.mode,
                   make_enumeration_parser<bench::Mode>({"mixed", "prefill", "verify"}))
+      .add_flag("--scatter", "Prefill or verify in a scattered order, which ages the extents",
+                workload.is_scattered)
       .add_option({"--duration", "DURATION", "Length of a mixed run (default: 10s)"},
                   workload.duration, parse_duration)
       .add_option({"--rate", "N", "Open loop: requests a second in total (default: closed loop)"},
@@ -254,6 +271,8 @@ void add_result_options(Command& command, BenchArguments& arguments) {
                 options.verification.has_concurrent_writers)
       .add_option({"--interval", "DURATION", "Resolution of the time series (default: 1s)"},
                   options.interval, parse_duration)
+      .add_option({"--trace", "FILE", "Write the latency of each request as CSV"},
+                  options.trace_path, parse_text)
       .add_flag("--quiet", "Print no progress", arguments.is_quiet);
 }
 

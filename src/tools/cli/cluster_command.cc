@@ -77,7 +77,8 @@ Result<void> check_new_directory(const ClusterLayout& layout) {
   const uint64_t disk_count = uint64_t{options.server_count} * options.disks_per_server;
   const uint64_t available_bytes = fs::space(directory, error).available;
   if (available_bytes < kEtcdSpace ||
-      options.disk_size > (available_bytes - kEtcdSpace) / disk_count) {
+      (!options.has_compact_disks &&
+       options.disk_size > (available_bytes - kEtcdSpace) / disk_count)) {
     return make_error(ErrorCode::no_space,
                       "not enough space in {}: {} disks of {} and {} for etcd do not fit in the {} "
                       "available; reduce --disk-size",

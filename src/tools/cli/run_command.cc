@@ -32,8 +32,7 @@ struct RunOptions {
 
 Task<Result<std::unique_ptr<BlockStore>>> open_store(const StorageConfig& config,
                                                      DiskSpecification disk, StoreOptions options) {
-  auto device = EVAC_CO_TRY(
-      co_await open_device({disk.path, disk.size_bytes, config.simulation_model, config.prewrite}));
+  auto device = EVAC_CO_TRY(co_await open_device(config.get_device_options(disk)));
   if (!EVAC_CO_TRY(co_await store::read_superblock(*device))) {
     EVAC_CO_TRY(co_await format_disk(
         *device, store::make_superblock(options.cluster_id, options.extent_blocks,

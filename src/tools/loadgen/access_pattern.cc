@@ -49,15 +49,18 @@ AccessPattern::AccessPattern(const Workload& workload, uint64_t unit_count)
       zipf_(unit_count, workload.zipf_exponent),
       rank_stride_(find_stride(unit_count)) {}
 
+uint64_t AccessPattern::scatter_unit(uint64_t unit) const {
+  return static_cast<unsigned __int128>(unit) * rank_stride_ % unit_count_;
+}
+
 uint64_t AccessPattern::draw_unit(Random& random) {
   switch (workload_.mode == Mode::mixed ? workload_.pattern : Pattern::sequential) {
     case Pattern::uniform:
       return random.draw_below(unit_count_);
     case Pattern::zipf:
-      return static_cast<unsigned __int128>(zipf_.draw_rank(random) - 1) * rank_stride_ %
-             unit_count_;
+      return scatter_unit(zipf_.draw_rank(random) - 1);
     case Pattern::sequential:
-      return next_unit_++ % unit_count_;
+      return workload_.is_scattered ? scatter_unit(next_unit_++) : next_unit_++ % unit_count_;
     case Pattern::hot:
       return random.draw_below(random.draw_bool(workload_.hot_share)
                                    ? std::min(workload_.hot_count, unit_count_)

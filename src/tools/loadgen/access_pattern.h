@@ -33,6 +33,8 @@ class AccessPattern {
   uint64_t draw_unit(Random& random);
 
  private:
+  uint64_t scatter_unit(uint64_t unit) const;
+
   Workload workload_;
   uint64_t unit_count_;
   uint64_t next_unit_ = 0;

@@ -1,5 +1,7 @@
 #include "tools/loadgen/bench.h"
 
+#include <fstream>
+
 #include "runtime/event_loop_thread.h"
 #include "tools/loadgen/nbd_target.h"
 #include "tools/loadgen/volume_driver.h"
@@ -63,6 +65,18 @@ class BenchThread {
     }
   }
 
+  /// Precondition: the workload has ended.
+  void write_trace(std::ostream& stream) const {
+    for (const auto& driver : drivers_) {
+      for (const RequestRecord& record : driver->get_trace()) {
+        stream << fmt::format("{:.6f},{},{},{},{:.3f}\n",
+                              to_seconds(record.scheduled_time.time_since_epoch()),
+                              driver->get_name(), record.is_read ? "read" : "write", record.offset,
+                              to_seconds(record.latency) * 1e3);
+      }
+    }
+  }
+
  private:
   static Task<void> fulfill_promise(Task<Result<void>> task, std::promise<Result<void>> promise) {
     promise.set_value(co_await task);
@@ -101,6 +115,9 @@ class BenchThread {
         saved == context_.saved_state.end() ? SequenceFloors() : saved->second, get_random()(),
         get_wall_time().time_since_epoch().count());
     Workload workload = options.workload;
+    workload.is_traced = !options.trace_path.empty();
+    workload.ranges = volume.ranges;
+    EVAC_CO_TRY(validate_ranges(volume.ranges, targets.front()->get_size(), workload.request_size));
     workload.rate /= static_cast<double>(options.volumes.size());
     drivers_.push_back(std::make_unique<VolumeDriver>(volume.name, std::move(targets), workload,
                                                       std::move(verifier), context_.collector));
@@ -183,6 +200,15 @@ Report run_workload(const RunContext& context, const BenchThreads& threads,
   return report;
 }
 
+Result<void> save_trace(const std::string& path, const BenchThreads& threads) {
+  std::ofstream stream(path);
+  stream << "time,volume,operation,offset,latency_ms\n";
+  for (const auto& thread : threads) thread->write_trace(stream);
+  stream.close();
+  if (stream) return {};
+  return make_system_error(ErrorCode::io_error, "cannot write --trace=" + path, errno);
+}
+
 }  // namespace
 
 Result<void> validate_options(const BenchOptions& options) {
@@ -201,7 +227,10 @@ Result<Report> run_bench(Network& network, const BenchOptions& options,
   ReportCollector collector(options.interval);
   const RunContext context{network, options, state, collector};
   const BenchThreads threads = EVAC_TRY(open_volumes(context));
+  // An unwritable path fails before the run.
+  if (!options.trace_path.empty()) EVAC_TRY(save_trace(options.trace_path, {}));
   Report report = run_workload(context, threads, is_stop_requested);
+  if (!options.trace_path.empty()) EVAC_TRY(save_trace(options.trace_path, threads));
   if (options.state_path.empty() || options.workload.mode == Mode::verify) return report;
   for (const auto& thread : threads) thread->update_state(state);
   EVAC_TRY(save_state(options.state_path, state));

@@ -15,6 +15,8 @@ struct BenchVolume {
   std::string name;
   /// One NBD connection for each; without any, the volume is opened with the client library.
   std::vector<std::string> uris;
+  /// Empty for the whole volume.
+  std::vector<OffsetRange> ranges;
 };
 
 struct BenchOptions {
@@ -30,6 +32,8 @@ struct BenchOptions {
   Duration interval = 1s;
   /// Optional; carries the acknowledged writes from one invocation to the next.
   std::filesystem::path state_path;
+  /// The CSV file of all successful requests; empty for none.
+  std::string trace_path;
   /// Processes whose CPU time is reported besides that of this one.
   std::vector<MeasuredProcess> processes;
   /// Optional; called on the calling thread with each finished interval and its duration.

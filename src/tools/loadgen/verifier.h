@@ -5,8 +5,8 @@
 #include <deque>
 
 #include "base/buffer.h"
+#include "base/sector_format.h"
 #include "runtime/runtime.h"
-#include "tools/loadgen/sector_format.h"
 #include "tools/loadgen/state_file.h"
 
 namespace evac::bench {

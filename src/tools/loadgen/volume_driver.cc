@@ -28,8 +28,8 @@ VolumeDriver::VolumeDriver(std::string name, std::vector<std::unique_ptr<Target>
       verifier_(std::move(verifier)),
       collector_(collector),
       volume_size_(targets_.front()->get_size()),
-      unit_count_(divide_rounding_up(volume_size_, workload.request_size)),
-      pattern_(workload, unit_count_),
+      units_(workload.ranges, volume_size_, workload.request_size),
+      pattern_(workload, units_.get_unit_count()),
       slots_(workload.get_queue_depth()) {}
 
 Task<void> VolumeDriver::run(const std::atomic<bool>& is_stop_requested) {
@@ -50,14 +50,15 @@ Task<void> VolumeDriver::run(const std::atomic<bool>& is_stop_requested) {
     if (is_timed) {
       report.unsent_count += static_cast<uint64_t>(to_seconds(backlog) * workload_.rate);
     }
-    report.is_incomplete |= !is_timed && generated_count_ < unit_count_;
+    report.is_incomplete |= !is_timed && generated_count_ < units_.get_unit_count();
   });
 }
 
 Task<void> VolumeDriver::generate_requests(TimePoint end_time) {
   const bool is_open_loop = workload_.rate > 0;
   next_arrival_time_ = get_now();
-  for (; workload_.mode == Mode::mixed || generated_count_ < unit_count_; ++generated_count_) {
+  for (; workload_.mode == Mode::mixed || generated_count_ < units_.get_unit_count();
+       ++generated_count_) {
     if (is_open_loop) {
       const double gap = std::exponential_distribution(workload_.rate)(get_random());
       next_arrival_time_ += from_seconds(std::min(gap, 1e8));
@@ -71,7 +72,7 @@ Task<void> VolumeDriver::generate_requests(TimePoint end_time) {
 }
 
 VolumeDriver::Request VolumeDriver::draw_request(TimePoint scheduled_time) {
-  const uint64_t offset = pattern_.draw_unit(get_random()) * workload_.request_size;
+  const uint64_t offset = units_.get_offset(pattern_.draw_unit(get_random()));
   return {.is_read = workload_.mode == Mode::mixed ? get_random().draw_bool(workload_.read_share)
                                                    : workload_.mode == Mode::verify,
           .offset = offset,
@@ -120,6 +121,10 @@ void VolumeDriver::record_result(const Request& request, TimePoint send_time,
   Statistics& statistics = get_current_statistics(now);
   statistics.longest_stall = std::max(statistics.longest_stall, now - send_time);
   if (result) {
+    if (workload_.is_traced) {
+      trace_.push_back({collector_.to_wall_time(request.scheduled_time),
+                        now - request.scheduled_time, request.offset, request.is_read});
+    }
     OperationStatistics& operations = request.is_read ? statistics.reads : statistics.writes;
     return operations.record(now - request.scheduled_time, request.length);
   }

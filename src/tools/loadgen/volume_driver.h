@@ -14,6 +14,13 @@ namespace evac::bench {
 /// The statistics of an interval reach the collector at most this long after its end.
 inline constexpr Duration kPublicationPeriod = 50ms;
 
+struct RequestRecord {
+  WallTime scheduled_time;
+  Duration latency{};
+  uint64_t offset = 0;
+  bool is_read = false;
+};
+
 /// Sends the workload of one volume to its targets in turn, and verifies and times every request.
 class VolumeDriver {
  public:
@@ -27,6 +34,7 @@ class VolumeDriver {
 
   const std::string& get_name() const { return name_; }
   const Verifier& get_verifier() const { return *verifier_; }
+  const std::deque<RequestRecord>& get_trace() const { return trace_; }
 
  private:
   struct Request {
@@ -55,13 +63,14 @@ class VolumeDriver {
   std::unique_ptr<Verifier> verifier_;
   ReportCollector& collector_;
   uint64_t volume_size_;
-  uint64_t unit_count_;
+  UnitSelection units_;
   AccessPattern pattern_;
   uint64_t generated_count_ = 0;
   size_t next_target_index_ = 0;
   TimePoint next_arrival_time_;
   WallTime interval_start_;
   Statistics statistics_;
+  std::deque<RequestRecord> trace_;
   Semaphore slots_;
   TaskScope requests_;
 };

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <bit>
 
-#include "tools/loadgen/sector_format.h"
+#include "base/sector_format.h"
 
 namespace evac::bench {
 namespace {

@@ -4,6 +4,7 @@
 
 #include "base/ids.h"
 #include "base/time.h"
+#include "tools/loadgen/unit_selection.h"
 
 namespace evac::bench {
 
@@ -24,6 +25,12 @@ struct Workload {
 
   Mode mode = Mode::mixed;
   Pattern pattern = Pattern::zipf;
+  /// Prefill and verification visit the units in a scattered order.
+  bool is_scattered = false;
+  /// Empty for the whole volume.
+  std::vector<OffsetRange> ranges;
+  /// Keeps a RequestRecord of each successful request.
+  bool is_traced = false;
   double zipf_exponent = 0.99;
   /// Pattern::hot sends `hot_share` of the requests to the first `hot_count` request-sized units.
   uint64_t hot_count = 1;

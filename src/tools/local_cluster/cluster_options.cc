@@ -72,6 +72,9 @@ std::span<const ClusterOptionField> get_cluster_option_fields() {
                  &Options::grace_period, parse_duration, format_exact_duration),
       make_flag_field("prewrite", "Write the disk files in full, which makes first writes faster",
                       &Options::prewrite),
+      make_flag_field("compact_disks",
+                      "Store `evac bench` data as its headers, so that large disks fit in memory",
+                      &Options::has_compact_disks),
       make_flag_field("tls", "Use mutual TLS on all connections, NBD included",
                       &Options::uses_tls)};
   return fields;

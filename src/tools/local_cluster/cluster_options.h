@@ -25,6 +25,7 @@ struct ClusterOptions {
   /// Shards of each storage server; 0 selects get_default_shard_count.
   uint32_t thread_count = 0;
   bool prewrite = false;
+  bool has_compact_disks = false;
   /// etcd uses TLS in either case.
   bool uses_tls = false;
   Duration grace_period = 15s;

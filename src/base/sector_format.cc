@@ -1,4 +1,4 @@
-#include "tools/loadgen/sector_format.h"
+#include "base/sector_format.h"
 
 #include <array>
 #include <cstring>
