@@ -17,6 +17,7 @@ class EventLoopThread {
   EventLoopThread(const EventLoopThread&) = delete;
   ~EventLoopThread();
 
+  EventLoop& get_loop() { return *loop_; }
   /// Thread-safe. Functions run in the order in which they were posted.
   void post(std::move_only_function<void()> function) { loop_->post(std::move(function)); }
 

@@ -2,6 +2,7 @@
 
 #include "controller/services/lookup_service.h"
 #include "protocol/access.h"
+#include "runtime/remote_runner.h"
 
 namespace evac {
 namespace {
@@ -33,18 +34,8 @@ Result<void> authorize_lookup(const RpcPeer& peer, uint16_t method) {
   return is_lookup ? check_method_access(peer, method) : Result<void>();
 }
 
-struct PassedRequest {
-  Frame frame;
-  RpcServer::Peer peer;
-  std::optional<Result<Encoder>> response;
-  /// Belongs to the thread of the connection.
-  Signal answered;
-};
-
-Task<void> answer_request(RpcServer& server, std::shared_ptr<PassedRequest> request,
-                          EventLoopThread& connection_thread) {
-  request->response = co_await server.dispatch_request(request->frame, request->peer);
-  connection_thread.post([request = std::move(request)] { request->answered.notify_all(); });
+Task<Result<Encoder>> dispatch_owned_request(RpcServer& server, Frame frame, RpcServer::Peer peer) {
+  co_return co_await server.dispatch_request(frame, peer);
 }
 
 }  // namespace
@@ -53,7 +44,7 @@ class ConnectionThreads::Worker {
  public:
   Worker(RpcServer& main_server, std::weak_ptr<TaskScope> main_tasks,
          const std::optional<TlsContext>& tls)
-      : main_server_(main_server), main_tasks_(std::move(main_tasks)) {
+      : main_server_(main_server), main_thread_(EventLoop::get_current(), std::move(main_tasks)) {
     server_->set_authorizer(authorize_lookup);
     server_->set_default_handler(
         [this](Frame& frame, const RpcServer::Peer& peer) { return pass_request(frame, peer); });
@@ -84,19 +75,11 @@ class ConnectionThreads::Worker {
 
  private:
   Task<Result<Encoder>> pass_request(Frame& frame, const RpcServer::Peer& peer) {
-    const auto request = std::make_shared<PassedRequest>(std::move(frame), peer);
-    main_loop_.post([this, request, main_tasks = main_tasks_] {
-      if (const std::shared_ptr<TaskScope> tasks = main_tasks.lock()) {
-        tasks->spawn(answer_request(main_server_, request, thread_));
-      }
-    });
-    co_await request->answered.wait();
-    co_return std::move(*request->response);
+    return main_thread_.run_task(dispatch_owned_request(main_server_, std::move(frame), peer));
   }
 
-  EventLoop& main_loop_ = EventLoop::get_current();
   RpcServer& main_server_;
-  const std::weak_ptr<TaskScope> main_tasks_;
+  RemoteRunner main_thread_;
   MapView view_;
   std::optional<RpcServer> server_{std::in_place};
   LookupService lookups_{view_, *server_};
