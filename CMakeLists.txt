@@ -14,15 +14,17 @@ evac_add_component(net DIRECTORIES net net/http net/rpc net/tls LINKS evac_runti
 evac_add_component(map DIRECTORIES map LINKS evac_runtime)
 evac_add_component(protocol DIRECTORIES protocol LINKS evac_map evac_net)
 evac_add_component(config DIRECTORIES config LINKS evac_protocol tomlplusplus::tomlplusplus)
+evac_add_component(keys DIRECTORIES keys LINKS evac_config)
 evac_add_component(etcd DIRECTORIES etcd/client etcd/launcher LINKS evac_map evac_net)
 evac_add_component(health DIRECTORIES disk/health LINKS evac_config ZLIB::ZLIB ${CSV_LIBRARY})
-evac_add_component(device DIRECTORIES disk/device LINKS evac_health PkgConfig::uring)
+evac_add_component(device DIRECTORIES disk/device LINKS evac_health evac_keys PkgConfig::uring)
 evac_add_component(engine DIRECTORIES disk/engine LINKS evac_device)
-evac_add_component(server DIRECTORIES server server/copy server/replica LINKS evac_engine)
+evac_add_component(server DIRECTORIES server server/copy server/disks server/replica
+                   LINKS evac_engine)
 evac_add_component(client DIRECTORIES client LINKS evac_protocol)
 evac_add_component(nbd DIRECTORIES nbd LINKS evac_client)
 evac_add_component(controller DIRECTORIES controller controller/fleet controller/map
-                   controller/moves controller/services LINKS evac_health)
+                   controller/moves controller/services LINKS evac_health evac_keys)
 evac_add_component(web DIRECTORIES controller/web LINKS evac_health)
 evac_add_component(roles DIRECTORIES config/roles
                    LINKS evac_controller evac_etcd evac_nbd evac_server evac_web)

@@ -146,7 +146,8 @@ class Shard {
   ShardOptions options_;
   RpcClientPool connections_;
   ControllerClient controllers_;
-  Uuid instance_ = get_random().draw_uuid();
+  /// The shards of one server share the high half.
+  Uuid instance_{std::hash<std::string>()(options_.server), get_random()()};
   ClusterRecord cluster_;
   std::vector<DiskId> disks_;
   std::vector<HealthSample> health_;

@@ -4,6 +4,7 @@
 #include "controller/services/admin_service.h"
 #include "controller/services/client_service.h"
 #include "controller/services/connection_threads.h"
+#include "controller/services/key_service.h"
 #include "controller/services/recovery_service.h"
 #include "controller/services/registration_service.h"
 #include "controller/services/shard_service.h"
@@ -39,6 +40,7 @@ class Controller {
         state_(network, store, revision_base,
                thread_options != nullptr ? create_threaded_shard_caller(network)
                                          : create_shard_caller(network)),
+        key_service_(state_, *server_, options.state_directory, options.name),
         registration_service_(state_, *server_),
         shard_service_(state_, *server_),
         client_service_(state_, *server_),
@@ -87,6 +89,7 @@ class Controller {
   ControllerState state_;
   CommitRateLimiter rate_limiter_;
   std::optional<RpcServer> server_{std::in_place};
+  KeyService key_service_;
   RegistrationService registration_service_;
   ShardService shard_service_;
   ClientService client_service_;

@@ -9,6 +9,7 @@
 namespace evac {
 
 struct ConnectionThreadOptions;
+class StateDirectory;
 
 struct ControllerOptions {
   std::string name;
@@ -18,6 +19,8 @@ struct ControllerOptions {
   Settings initial_settings;
   /// The name in the controller's certificate; empty without TLS.
   std::string certificate_name;
+  /// Without it, the controller passes the cluster keys on but does not store them.
+  StateDirectory* state_directory = nullptr;
 };
 
 /// Runs a controller. Listens at once and waits for the map store. Returns only on a fatal error.

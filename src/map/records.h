@@ -21,6 +21,13 @@ struct ClusterRecord {
   uint64_t get_extent_size() const { return uint64_t{extent_blocks} * kBlockSize; }
   /// True if the features of format 2 may be used.
   bool is_upgraded() const { return format_version > kFirstMapFormatVersion; }
+  /// Returns `id`, followed by `interim_ids`.
+  std::vector<Uuid> list_ids() const {
+    std::vector<Uuid> ids = interim_ids;
+    ids.insert(ids.begin(), id);
+    return ids;
+  }
+  bool has_id(Uuid cluster_id) const { return std::ranges::count(list_ids(), cluster_id) > 0; }
 
   Uuid id;
   uint32_t extent_blocks = 0;
@@ -74,6 +81,7 @@ struct DiskRecord {
 
   bool is_flagged() const { return drain_cause != DrainCause::none; }
   bool is_online() const { return presence == DiskPresence::online; }
+  bool is_encrypted() const { return key_id != Uuid(); }
   bool is_lost() const { return presence >= DiskPresence::failed; }
 
   DiskId id = DiskId::none;
@@ -92,7 +100,8 @@ struct DiskRecord {
   /// Alive, but so much slower than the fleet that it is kept off the write path.
   bool is_slow = false;
   DrainCause drain_cause = DrainCause::none;
-  /// The "drained" event of the present drain has been recorded.
+  /// The "drained" event of the present drain has been recorded. On a removed disk: it was
+  /// drained instead of failed, and may therefore be erased.
   bool is_drain_recorded = false;
   HealthHistory health;
   /// A score in 0..1 from the operator's own health model, and the one that `undrain` overruled.
@@ -103,6 +112,8 @@ struct DiskRecord {
   std::optional<WallTime> firmware_change_time;
   /// The disk was drained and has received data since, for lack of another target.
   bool is_refilled = false;
+  /// The cluster key that wraps the disk's key; zero if the disk is not known to be encrypted.
+  Uuid key_id;
   UnknownFields unknown_fields;
 };
 

@@ -31,6 +31,9 @@ bool is_permitted(std::string_view role, Method method) {
       return is_volume_user || is_storage || is_controller;
     case Method::fetch_blocks:
     case Method::get_cluster:
+    case Method::check_identity:
+    case Method::exchange_keys:
+    case Method::record_disk_key:
     case Method::register_disks:
     case Method::heartbeat:
       return is_storage;

@@ -57,10 +57,14 @@ struct DiskSummary {
 
 struct ListDisksRequest {
   static constexpr Method kMethod = Method::list_disks;
+  static constexpr size_t kPositionalFieldCount = 0;
   struct Response {
-    /// Sorted by id; without removed disks.
+    /// Sorted by id.
     std::vector<DiskSummary> disks;
   };
+
+  /// The only removed disks that are listed.
+  std::vector<DiskId> removed_disks;
 };
 
 enum class DiskAction : uint8_t {

@@ -19,11 +19,15 @@ enum class Method : uint16_t {
   probe_shard = 10,
   offer_entry = 11,
   read_inventory = 30,
+  erase_disk = 50,
 
   // Served by controllers, for storage shards.
   get_cluster = 100,
   register_disks = 101,
   heartbeat = 102,
+  check_identity = 150,
+  exchange_keys = 151,
+  record_disk_key = 152,
 
   // Served by controllers, for clients.
   open_volume = 200,
@@ -50,6 +54,8 @@ enum class Method : uint16_t {
   reconcile_map = 312,
   force_reconcile_map = 313,
   rebuild_map = 330,
+  list_keys = 350,
+  rotate_key = 351,
 };
 
 struct EmptyResponse {};

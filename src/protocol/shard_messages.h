@@ -16,9 +16,12 @@ namespace evac {
 struct GetClusterRequest {
   static constexpr Method kMethod = Method::get_cluster;
   struct Response {
+    static constexpr size_t kPositionalFieldCount = 2;
+
     ClusterRecord cluster;
     /// The disks that `server` has registered and that have not been removed.
     std::vector<DiskRecord> disks;
+    std::vector<DiskRecord> removed_disks;
   };
 
   std::string server;
@@ -48,10 +51,16 @@ struct DiskRegistration {
   DiskId recorded_id = DiskId::none;
   /// Set instead of `uuid` if the disk belongs to another cluster.
   std::optional<ForeignDisk> foreign;
+  Uuid key_id;
+  /// Another disk that the map records at `path` may have been renamed, and is not marked as
+  /// failed.
+  bool keeps_recorded_disk = false;
 };
 
 struct RegisterDisksRequest {
   static constexpr Method kMethod = Method::register_disks;
+  /// One map transaction holds their records.
+  static constexpr ptrdiff_t kMaximumDiskCount = 32;
   struct Response {
     /// One id for each disk; DiskId::none for a disk that is unreadable or refused.
     std::vector<DiskId> disks;

@@ -1,5 +1,9 @@
 #include "runtime/runtime.h"
 
+#include <unistd.h>
+
+#include "base/result.h"
+
 namespace evac {
 namespace {
 
@@ -12,6 +16,12 @@ void Waiter::wake() {
   ListHook::unlink();
   SetHook::unlink();
   runtime->add_ready(*this);
+}
+
+std::string Runtime::draw_secret(size_t size) {
+  std::string secret(size, '\0');
+  EVAC_CHECK(::getentropy(secret.data(), size) == 0);
+  return secret;
 }
 
 void Runtime::run_round() {

@@ -4,6 +4,7 @@
 #include <boost/intrusive/set.hpp>
 #include <coroutine>
 #include <optional>
+#include <string>
 
 #include "base/random.h"
 #include "base/time.h"
@@ -58,6 +59,8 @@ class Runtime {
   virtual TimePoint get_now() const = 0;
   virtual WallTime get_wall_time() const = 0;
   Random& get_random() { return random_; }
+  /// Returns `size` cryptographically random bytes. Only a simulation overrides it.
+  virtual std::string draw_secret(size_t size);
   /// Empty if the runtime never polls.
   std::optional<BusyPollPolicy>& get_poll_policy() { return poll_policy_; }
   /// Empty if the runtime does not measure its idle time.

@@ -134,6 +134,9 @@ struct ShardState {
 
   /// A removed disk is closed when its last request has ended.
   std::vector<std::shared_ptr<HostedDisk>> disks;
+  /// The open stores whose registration is pending, which a reconciliation reads.
+  std::map<Uuid, BlockStore*> registering_stores;
+  std::vector<ForeignDisk> foreign_disks;
 };
 
 }  // namespace evac

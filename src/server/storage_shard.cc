@@ -1,7 +1,7 @@
 #include "server/storage_shard.h"
 
 #include "base/log.h"
-#include "server/disk_registrar.h"
+#include "server/disks/disk_registrar.h"
 #include "server/map_follower.h"
 #include "server/replica/replica_service.h"
 
@@ -13,30 +13,36 @@ constexpr Duration kRestartDelay = 500ms;
 /// One registration of a shard's disks, from opening them until the map revokes one.
 class ShardInstance {
  public:
-  ShardInstance(Network& network, const StoreOpener& open_store, const ShardOptions& options,
+  ShardInstance(Network& network, ServerContext& context, const ShardOptions& options,
                 std::set<std::string>& added_paths)
       : network_(network),
         options_(options),
         shard_(network, options.controllers),
         service_(shard_, server_),
-        registrar_(shard_, server_, open_store, options, added_paths) {}
+        registrar_(shard_, server_, context, options, added_paths) {}
 
   /// Succeeds when the shard has to register again.
   Task<Result<void>> run() {
     server_.start(EVAC_CO_TRY(network_.listen(options_.listen_address)));
-    EVAC_CO_TRY(co_await registrar_.register_shard());
+    EVAC_CO_TRY(co_await registrar_.start());
 
     Signal revoked;
     const auto follow_until_revoked = [&](RpcClient* controller) -> Task<void> {
       co_await follow_controller(shard_, *controller);
       revoked.notify_all();
     };
+    Result<void> status;
+    const auto register_until_refused = [&]() -> Task<void> {
+      status = std::unexpected(co_await registrar_.run_registrations());
+      revoked.notify_all();
+    };
     TaskScope followers;
+    followers.spawn(register_until_refused());
     for (RpcClient* controller : shard_.controllers.get_connections()) {
       followers.spawn(follow_until_revoked(controller));
     }
     co_await revoked.wait();
-    co_return {};
+    co_return status;
   }
 
  private:
@@ -50,11 +56,11 @@ class ShardInstance {
 
 }  // namespace
 
-Task<Error> run_storage_shard(Network& network, StoreOpener open_store, ShardOptions options) {
+Task<Error> run_storage_shard(Network& network, ServerContext& context, ShardOptions options) {
   std::set<std::string> added_paths;
   while (true) {
     const Result<void> result =
-        co_await ShardInstance(network, open_store, options, added_paths).run();
+        co_await ShardInstance(network, context, options, added_paths).run();
     if (!result && result.error().code != ErrorCode::conflict) co_return result.error();
     log_message(LogLevel::warning,
                 "the map has revoked a disk or was restored; registering again: shard={}",

@@ -4,9 +4,11 @@
 #include <string>
 #include <vector>
 
+#include "config/state_directory.h"
 #include "disk/device/open_device.h"
 #include "disk/engine/block_store.h"
 #include "net/network.h"
+#include "server/disks/disk_survey.h"
 
 namespace evac {
 
@@ -19,9 +21,18 @@ struct DiskSpecification {
   DiskOverrides overrides;
 };
 
-/// Opens the device of a disk and the store on it.
-using StoreOpener =
-    std::function<Task<Result<std::unique_ptr<BlockStore>>>(DiskSpecification, StoreOptions)>;
+/// What the shards of one server share.
+struct ServerContext {
+  std::function<Task<Result<std::unique_ptr<Device>>>(DiskSpecification)> open_device;
+  /// Calls open_block_store for the device at a path.
+  std::function<Task<Result<std::unique_ptr<BlockStore>>>(std::string, std::unique_ptr<Device>,
+                                                          StoreOptions)>
+      open_store;
+  StateDirectory& state_directory;
+  DiskSurvey survey;
+  /// Random; the high half of each shard's instance id.
+  uint64_t process_id = 0;
+};
 
 struct ShardOptions {
   std::string server;
@@ -34,10 +45,11 @@ struct ShardOptions {
   /// The configured disks of the whole server. Disk i belongs to shard i % shard_count. Disks added
   /// at run time are also found through the map.
   std::vector<DiskSpecification> disks;
+  bool encrypts_new_disks = true;
 };
 
 /// Runs one thread's share of a storage server: its own listener, disks and view of the map.
 /// Listens at once and waits for the controllers. Returns only on a fatal error.
-Task<Error> run_storage_shard(Network& network, StoreOpener open_store, ShardOptions options);
+Task<Error> run_storage_shard(Network& network, ServerContext& context, ShardOptions options);
 
 }  // namespace evac

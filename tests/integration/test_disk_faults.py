@@ -110,7 +110,7 @@ def test_drain_does_not_copy_corrupt_data(cluster):
 
 
 def test_corrupt_rate_damages_stored_data(start_cluster):
-    cluster = start_cluster(servers=3, racks=3, disks_per_server=1)
+    cluster = start_cluster(servers=3, racks=3, disks_per_server=1, plaintext_disks="true")
     create_filled_volume(cluster, "volume", MIB)
     disk_id, contents = cluster.list_disk_ids()[0], os.urandom(MIB)
     (path,) = list_disk_files(cluster, cluster.get_disk(disk_id)["server"])
@@ -123,7 +123,8 @@ def test_corrupt_rate_damages_stored_data(start_cluster):
     assert_contents(handle, contents)
 
 
-def test_two_damaged_copies_are_never_served_and_are_repaired(cluster):
+def test_two_damaged_copies_are_never_served_and_are_repaired(start_cluster):
+    cluster = start_cluster(plaintext_disks="true")
     contents = create_filled_volume(cluster, "volume", MIB)
     damage_copies(cluster, contents, 2)
     for gateway in (0, 1):
@@ -134,7 +135,8 @@ def test_two_damaged_copies_are_never_served_and_are_repaired(cluster):
     assert len(find_stored_copies(cluster, contents)) >= 3
 
 
-def test_scrubber_repairs_a_block_that_nobody_reads(cluster):
+def test_scrubber_repairs_a_block_that_nobody_reads(start_cluster):
+    cluster = start_cluster(plaintext_disks="true")
     contents = create_filled_volume(cluster, "volume", MIB)
     damage_copies(cluster, contents, 1)
     cluster.run("settings", "set", "--scrub-period", "5s")
@@ -142,7 +144,8 @@ def test_scrubber_repairs_a_block_that_nobody_reads(cluster):
     assert_three_copies(cluster)
 
 
-def test_block_without_an_intact_copy_fails_reads_and_fsck_until_rewritten(cluster):
+def test_block_without_an_intact_copy_fails_reads_and_fsck_until_rewritten(start_cluster):
+    cluster = start_cluster(plaintext_disks="true")
     contents = create_filled_volume(cluster, "volume", MIB)
     damage_copies(cluster, contents, 3)
     handle = cluster.connect("volume", gateway=1)
@@ -157,7 +160,8 @@ def test_block_without_an_intact_copy_fails_reads_and_fsck_until_rewritten(clust
     assert_three_copies(cluster)
 
 
-def test_block_without_an_intact_copy_moves_with_its_extent_and_stays_an_error(cluster):
+def test_block_without_an_intact_copy_moves_with_its_extent_and_stays_an_error(start_cluster):
+    cluster = start_cluster(plaintext_disks="true")
     contents = create_filled_volume(cluster, "volume", MIB)
     original_ids = cluster.locate_block("volume", 0)["disks"]
     damage_copies(cluster, contents, 3)

@@ -32,7 +32,8 @@ def test_new_volume_is_thin_and_reads_as_zeros(start_cluster):
 
 
 @pytest.mark.parametrize("shared", [False, True], ids=["ordinary", "shared"])
-def test_write_is_on_three_disks_when_acknowledged_without_flush(cluster, shared):
+def test_write_is_on_three_disks_when_acknowledged_without_flush(start_cluster, shared):
+    cluster = start_cluster(plaintext_disks="true")
     cluster.create_volume("volume", MIB, shared)
     handle, servers = cluster.connect("volume"), cluster.list_process_names("storage")
     handle.pwrite(os.urandom(BLOCK_SIZE), 0)

@@ -120,6 +120,7 @@ StorageConfig read_storage_config(ConfigTable& table, const RoleConfig& common) 
                      "only simulated disks can be compact; set simulated_disk_model");
   }
   config.disk_overrides = read_disk_overrides(table, "disk_kind", "disk_queue_depth");
+  table.read_optional("encrypt_disks", shard.encrypts_new_disks, parse_boolean);
   return config;
 }
 
@@ -141,6 +142,7 @@ ControllerConfig read_controller_config(ConfigTable& table, const RoleConfig& co
   ControllerOptions& options = config.options;
   options.name = common.name;
   options.listen_address = read_listen_address(table, common, "controller");
+  config.data_directory = common.data_directory;
   config.web = read_web_options(table, common, options);
   config.etcd_addresses = read_addresses(table, "etcd");
   if (!common.certificates.empty()) {
@@ -229,6 +231,11 @@ Result<RoleConfig> load_role_config(const std::filesystem::path& path) {
   table.read_optional(
       "log_level", config.log_level,
       make_enumeration_parser<LogLevel>({"debug", "info", "warning", "error", "off"}));
+  // systemd sets the variable, and makes the directory of the file read-only.
+  if (const char* directory = ::secure_getenv("STATE_DIRECTORY");
+      directory != nullptr && role == Role::controller) {
+    config.data_directory = directory;
+  }
   table.read_optional("data_directory", config.data_directory, parse_text);
   config.data_directory = (table.get_directory() / config.data_directory).lexically_normal();
   table.read_path("certificates", config.certificates);

@@ -38,6 +38,7 @@ struct StorageConfig {
 struct ControllerConfig {
   ControllerOptions options;
   WebOptions web;
+  std::filesystem::path data_directory;
   std::vector<std::string> etcd_addresses;
   /// The credential directory for etcd; empty without TLS.
   std::filesystem::path etcd_certificates;

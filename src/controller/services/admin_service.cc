@@ -53,6 +53,7 @@ Result<std::string> apply_action(const Fleet& fleet, const MapState& state, Disk
         return make_error(ErrorCode::conflict, "cannot remove {}: it is neither drained nor failed",
                           record.id);
       }
+      record.is_drain_recorded = !record.is_lost() && !fleet.get_disk(record.id).report.has_failed;
       record.presence = DiskPresence::removed;
       return "removed";
     case DiskAction::mark_failed:
@@ -126,10 +127,9 @@ Task<Result<void>> AdminService::prepare_fleet_read() {
   co_return make_error(ErrorCode::retry, "the controller has not heard from all servers yet");
 }
 
-Task<Result<ListDisksRequest::Response>> AdminService::list_disks(
-    const ListDisksRequest& /*request*/) {
+Task<Result<ListDisksRequest::Response>> AdminService::list_disks(const ListDisksRequest& request) {
   EVAC_CO_TRY(co_await prepare_fleet_read());
-  co_return ListDisksRequest::Response{summarize_disks(controller_)};
+  co_return ListDisksRequest::Response{summarize_disks(controller_, request.removed_disks)};
 }
 
 Task<Result<ClusterStatus>> AdminService::get_status(const GetStatusRequest& /*request*/,

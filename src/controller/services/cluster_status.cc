@@ -109,10 +109,14 @@ Task<ClusterStatus> compute_status(const ControllerState& controller) {
   co_return status;
 }
 
-std::vector<DiskSummary> summarize_disks(const ControllerState& controller) {
+std::vector<DiskSummary> summarize_disks(const ControllerState& controller,
+                                         const std::vector<DiskId>& removed_disks) {
   std::vector<DiskSummary> summaries;
   for (const FleetDisk& disk : controller.fleet.get_disks()) {
-    if (disk.record.presence == DiskPresence::removed) continue;
+    if (disk.record.presence == DiskPresence::removed &&
+        !contains_disk(removed_disks, disk.record.id)) {
+      continue;
+    }
     const size_t extent_count = controller.get_map().get_disk_extents(disk.record.id).size();
     const DiskState state = get_disk_state(controller.fleet, disk, extent_count);
     summaries.push_back(

@@ -8,6 +8,7 @@ namespace evac {
 /// Takes time in proportion to the disks and to the extents of the unhealthy ones.
 Task<ClusterStatus> compute_status(const ControllerState& controller);
 
-std::vector<DiskSummary> summarize_disks(const ControllerState& controller);
+std::vector<DiskSummary> summarize_disks(const ControllerState& controller,
+                                         const std::vector<DiskId>& removed_disks = {});
 
 }  // namespace evac

@@ -25,6 +25,17 @@ void check_format(const MapState& map, Checks& checks) {
        "Upgrade and start every controller, storage server, gateway and library client."});
 }
 
+void check_encryption(const MapState& map, Checks& checks) {
+  const auto count = std::ranges::count_if(map.get_disks(), [](const auto& element) {
+    return element.second.presence != DiskPresence::removed && !element.second.is_encrypted();
+  });
+  if (count == 0) return;
+  checks.push_back({"plaintext_disks", CheckSeverity::info,
+                    fmt::format("{} disks are not encrypted", count),
+                    "Drain each disk of `evac disk list --plaintext`, remove it, which erases it, "
+                    "and add it again."});
+}
+
 }  // namespace
 
 Checks run_health_checks(const ControllerState& controller, const ClusterStatus& status) {
@@ -32,6 +43,7 @@ Checks run_health_checks(const ControllerState& controller, const ClusterStatus&
   check_copies(status, checks);
   check_placement(controller.fleet, controller.get_map(), status, checks);
   check_format(controller.get_map(), checks);
+  check_encryption(controller.get_map(), checks);
   std::ranges::sort(checks, [](const HealthCheck& left, const HealthCheck& right) {
     return std::tie(right.severity, left.code) < std::tie(left.severity, right.code);
   });

@@ -1,20 +1,22 @@
 #include "controller/services/registration_service.h"
 
 #include "controller/fleet/disk_risk.h"
+#include "controller/services/identity_check.h"
 
 namespace evac {
 namespace {
 
 /// A registration changes up to three keys for each disk, and one more.
 constexpr size_t kMaximumDisksPerShard = (Transaction::kMaximumSize - 1) / 3;
+static_assert(RegisterDisksRequest::kMaximumDiskCount <= kMaximumDisksPerShard);
 
 /// Marks the disks as failed whose slots now hold another disk or none that is readable.
 void add_missing_disks(const RegisterDisksRequest& request, const std::vector<DiskId>& present,
                        const MapState& state, Transaction& transaction) {
   for (const DiskRecord* stored : state.list_server_disks(request.server)) {
-    if (stored->is_lost() || contains_disk(present, stored->id) ||
-        std::ranges::find(request.disks, stored->path, &DiskRegistration::path) ==
-            request.disks.end()) {
+    const auto found = std::ranges::find(request.disks, stored->path, &DiskRegistration::path);
+    if (stored->is_lost() || contains_disk(present, stored->id) || found == request.disks.end() ||
+        found->keeps_recorded_disk) {
       continue;
     }
     DiskRecord record = *stored;
@@ -61,6 +63,7 @@ Result<std::vector<DiskId>> add_registrations(const RegisterDisksRequest& reques
     record.address = request.address;
     record.shard_instance = request.shard_instance;
     record.capacity_bytes = disk.capacity_bytes;
+    record.key_id = disk.key_id;
     record.presence = DiskPresence::online;
     add_guarded_change(transaction, state, encode_record(make_disk_key(record.id), record));
     ids.push_back(record.id);
@@ -72,11 +75,21 @@ Result<std::vector<DiskId>> add_registrations(const RegisterDisksRequest& reques
   return ids;
 }
 
+Result<void> check_identities(const ControllerState& controller,
+                              const RegisterDisksRequest& request) {
+  const ShardIdentity shard{request.server, request.shard_index, request.address,
+                            request.shard_instance};
+  for (const DiskRegistration& disk : request.disks)
+    EVAC_TRY(check_identity(controller, shard, disk.uuid));
+  return {};
+}
+
 }  // namespace
 
 RegistrationService::RegistrationService(ControllerState& controller, RpcServer& server)
     : controller_(controller) {
   server.add_method(*this, &RegistrationService::get_cluster);
+  server.add_method(*this, &RegistrationService::verify_identity);
   server.add_method(*this, &RegistrationService::register_disks);
 }
 
@@ -85,9 +98,20 @@ Task<Result<GetClusterRequest::Response>> RegistrationService::get_cluster(
   EVAC_CO_TRY(co_await controller_.cache.catch_up());
   GetClusterRequest::Response response{*controller_.get_map().get_cluster()};
   for (const DiskRecord* record : controller_.get_map().list_server_disks(request.server)) {
-    if (record->presence != DiskPresence::removed) response.disks.push_back(*record);
+    const bool is_removed = record->presence == DiskPresence::removed;
+    (is_removed ? response.removed_disks : response.disks).push_back(*record);
   }
   co_return response;
+}
+
+Task<Result<CheckIdentityRequest::Response>> RegistrationService::verify_identity(
+    const CheckIdentityRequest& request) {
+  EVAC_CO_TRY(co_await controller_.cache.catch_up());
+  EVAC_CO_TRY(check_identity(controller_, request.shard, request.disk));
+  const DiskRecord* record =
+      request.disk ? controller_.get_map().find_disk(*request.disk) : nullptr;
+  co_return CheckIdentityRequest::Response{record != nullptr &&
+                                           record->presence == DiskPresence::removed};
 }
 
 Task<Result<RegisterDisksRequest::Response>> RegistrationService::register_disks(
@@ -120,6 +144,9 @@ Task<Result<RegisterDisksRequest::Response>> RegistrationService::register_disks
           return make_error(ErrorCode::conflict, "the map no longer belongs to cluster={}",
                             request.cluster_id);
         }
+        // The shards of an older server cannot be told from those of another process.
+        if (peer->version > kFirstWireFormatVersion)
+          EVAC_TRY(check_identities(controller_, request));
         response.disks = EVAC_TRY(add_registrations(request, state, transaction));
         add_missing_disks(request, response.disks, state, transaction);
         transaction.changes.push_back(encode_record(kSequenceKey, request.shard_instance));

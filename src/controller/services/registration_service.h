@@ -1,6 +1,7 @@
 #pragma once
 
 #include "controller/controller_state.h"
+#include "protocol/disk_messages.h"
 #include "runtime/semaphore.h"
 
 namespace evac {
@@ -12,6 +13,7 @@ class RegistrationService {
 
  private:
   Task<Result<GetClusterRequest::Response>> get_cluster(const GetClusterRequest& request);
+  Task<Result<CheckIdentityRequest::Response>> verify_identity(const CheckIdentityRequest& request);
   Task<Result<RegisterDisksRequest::Response>> register_disks(const RegisterDisksRequest& request,
                                                               const RpcServer::Peer& peer);
 

@@ -40,6 +40,7 @@ Json convert_to_json(const DiskSummary& disk) {
           {"extent_count", disk.extent_count},
           {"model", record.model},
           {"path", record.path},
+          {"encrypted", record.is_encrypted()},
           {"address", record.address},
           {"slow", record.is_slow},
           {"copied_block_count", disk.copied_block_count},

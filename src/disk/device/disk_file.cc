@@ -35,6 +35,10 @@ std::unexpected<Error> make_file_error(std::string_view operation, const std::st
   if (number == ENOENT) code = ErrorCode::not_found;
   if (number == ENOSPC || number == EDQUOT || number == EFBIG) code = ErrorCode::no_space;
   if (number == EACCES || number == EPERM) code = ErrorCode::permission_denied;
+  if (number == EMFILE || number == ENFILE || number == ENOMEM || number == ENOLCK ||
+      number == ETIMEDOUT) {
+    code = ErrorCode::unavailable;
+  }
   return make_system_error(code, fmt::format("cannot {} the disk path={}", operation, path),
                            number);
 }

@@ -1,5 +1,6 @@
 #include "disk/engine/block_store.h"
 
+#include "disk/device/encrypted_device.h"
 #include "disk/engine/block_reader.h"
 #include "disk/engine/block_writer.h"
 #include "disk/engine/journal_scrubber.h"
@@ -123,10 +124,21 @@ Result<void> check_superblock(const Superblock& superblock, const StoreOptions& 
                       "the disk has extent_blocks={}, but the cluster has extent_blocks={}",
                       superblock.extent_blocks, options.extent_blocks);
   }
+  if (superblock.is_encrypted() && options.disk_key.empty()) {
+    return make_error(ErrorCode::permission_denied, "the disk is encrypted, and disk_key is empty");
+  }
   if (superblock.is_being_erased()) {
-    return make_error(ErrorCode::invalid_argument, "the disk is partly erased");
+    return make_error(ErrorCode::corrupt, "the disk is partly erased");
   }
   return {};
+}
+
+Task<Result<void>> initialize_new_disk(Device& device, Layout& layout) {
+  if ((layout.required_features & kNewDiskFeature) == 0) co_return {};
+  EVAC_CO_TRY(co_await initialize_journal(device, layout));
+  layout.required_features &= ~kNewDiskFeature;
+  ++layout.rewrite_count;
+  co_return co_await write_superblock(device, layout);
 }
 
 /// Moves no region. The disk gains an end copy if its slots leave the last page unused.
@@ -142,7 +154,7 @@ Task<Result<void>> upgrade_superblock(Device& device, Layout& layout) {
 }  // namespace store
 
 Task<Result<void>> format_disk(Device& device, store::Superblock superblock) {
-  EVAC_CO_TRY(co_await store::initialize_journal(device, store::Layout(superblock)));
+  superblock.required_features |= store::kNewDiskFeature;
   co_return co_await store::write_superblock(device, std::move(superblock));
 }
 
@@ -152,6 +164,11 @@ Task<Result<std::unique_ptr<BlockStore>>> open_block_store(std::unique_ptr<Devic
   if (!superblock) co_return make_error(ErrorCode::not_found, "the device is blank");
   EVAC_CO_TRY(store::check_superblock(*superblock, options));
   store::Layout layout(*superblock);
+  if (layout.is_encrypted()) {
+    device = create_encrypted_device(std::move(device), options.disk_key,
+                                     store::kSuperblockAreaSize, layout.get_data_end());
+  }
+  EVAC_CO_TRY(co_await store::initialize_new_disk(*device, layout));
   store::RecoveredState state = EVAC_CO_TRY(co_await store::recover_state(*device, layout));
   if (state.tail.sequence == 0) {
     EVAC_CO_TRY(co_await store::initialize_journal(*device, layout));

@@ -104,6 +104,8 @@ struct StoreOptions {
   Uuid cluster_id;
   /// Blocks per extent: a power of two.
   uint32_t extent_blocks = 0;
+  /// The unwrapped key of an encrypted disk.
+  std::string disk_key;
 };
 
 /// Makes an empty store of a device that store::read_superblock has found blank.

@@ -17,7 +17,9 @@ inline constexpr uint64_t kSuperblockAreaSize = 2 * kPageSize;
 inline constexpr uint64_t kEncryptionFeature = 1U << 0U;
 /// The disk is being overwritten, so its store must not be opened.
 inline constexpr uint64_t kErasureFeature = 1U << 1U;
-inline constexpr uint64_t kKnownFeatures = kEncryptionFeature | kErasureFeature;
+/// The disk is new, and gets its journal when its store is first opened.
+inline constexpr uint64_t kNewDiskFeature = 1U << 2U;
+inline constexpr uint64_t kKnownFeatures = kEncryptionFeature | kErasureFeature | kNewDiskFeature;
 
 /// The disk's key, wrapped by the cluster key `key_id`.
 struct KeySlot {

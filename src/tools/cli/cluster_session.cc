@@ -30,8 +30,9 @@ Result<std::vector<DiskSummary>> ClusterSession::list_disks() {
   return EVAC_TRY(call_controller(ListDisksRequest{})).disks;
 }
 
-Result<std::vector<DiskSummary>> ClusterSession::find_disks(const std::vector<std::string>& ids) {
-  const std::vector<DiskSummary> all_disks = EVAC_TRY(list_disks());
+Result<std::vector<DiskSummary>> ClusterSession::find_disks(const std::vector<std::string>& ids,
+                                                            const ListDisksRequest& request) {
+  const std::vector<DiskSummary> all_disks = EVAC_TRY(call_controller(request)).disks;
   std::vector<DiskSummary> disks;
   std::set<DiskId> seen_ids;
   for (const std::string& text : ids) {

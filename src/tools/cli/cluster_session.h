@@ -39,7 +39,8 @@ class ClusterSession {
   void wait_for(Duration duration);
   Result<std::vector<DiskSummary>> list_disks();
   /// Returns the named disks in the given order, without repetitions.
-  Result<std::vector<DiskSummary>> find_disks(const std::vector<std::string>& ids);
+  Result<std::vector<DiskSummary>> find_disks(const std::vector<std::string>& ids,
+                                              const ListDisksRequest& request = {});
 
   const ClientConfig& get_config() const { return config_; }
   EventLoop& get_loop() { return loop_; }

@@ -19,6 +19,7 @@ void register_map_commands(Command root);
 void register_bench_commands(Command root);
 void register_sim_commands(Command root);
 void register_certificates_commands(Command root);
+void register_key_commands(Command root);
 void register_run_command(Command root);
 
 /// In the order of `evac --help`.
@@ -36,6 +37,7 @@ inline constexpr std::array kCommandRegistrars = {
     register_bench_commands,
     register_sim_commands,
     register_certificates_commands,
+    register_key_commands,
     register_run_command,
 };
 // clang-format on

@@ -6,6 +6,7 @@
 #include "protocol/storage_messages.h"
 #include "tools/cli/cluster_session.h"
 #include "tools/cli/commands.h"
+#include "tools/cli/disk_removal.h"
 #include "tools/cli/drain_progress.h"
 #include "tools/cli/output.h"
 #include "tools/local_cluster/cluster_layout.h"
@@ -27,6 +28,7 @@ struct ListOptions {
   std::optional<std::string> rack;
   std::optional<std::string> firmware;
   std::optional<DiskState> state;
+  bool is_plaintext_only = false;
   bool is_id_only = false;
 };
 
@@ -45,20 +47,25 @@ std::string describe_property(const std::string& value) {
   return value.empty() ? "unknown" : value;
 }
 
+std::string describe_encryption(const DiskRecord& record) {
+  return record.is_encrypted() ? "encrypted" : "plaintext";
+}
+
 bool is_selected(const DiskSummary& disk, const ListOptions& options) {
   const auto is_match = [](const auto& filter, const auto& value) {
     return !filter || *filter == value;
   };
   return is_match(options.server, disk.record.server) && is_match(options.rack, disk.record.rack) &&
          is_match(options.firmware, describe_property(disk.record.firmware)) &&
-         is_match(options.state, disk.state);
+         is_match(options.state, disk.state) &&
+         !(options.is_plaintext_only && disk.record.is_encrypted());
 }
 
 Result<void> list_disks(Invocation& invocation, ClusterSession& session,
                         const ListOptions& options) {
   Json document = Json::array();
-  std::vector<TableRow> rows = {
-      {"ID", "SERVER", "RACK", "FIRMWARE", "STATE", "RISK", "EXTENTS", "USED", "CAPACITY"}};
+  std::vector<TableRow> rows = {{"ID", "SERVER", "RACK", "FIRMWARE", "STATE", "RISK", "EXTENTS",
+                                 "USED", "CAPACITY", "ENCRYPTION"}};
   for (const DiskSummary& disk : EVAC_TRY(session.list_disks())) {
     if (!is_selected(disk, options)) continue;
     const DiskRecord& record = disk.record;
@@ -66,7 +73,8 @@ Result<void> list_disks(Invocation& invocation, ClusterSession& session,
     rows.push_back({fmt::format("{}", record.id), record.server, record.rack,
                     describe_property(record.firmware), describe_state(disk),
                     fmt::format("{:.3f}", disk.risk.risk), fmt::to_string(disk.extent_count),
-                    format_size(disk.used_bytes), format_size(record.capacity_bytes)});
+                    format_size(disk.used_bytes), format_size(record.capacity_bytes),
+                    describe_encryption(record)});
   }
   if (options.is_id_only && !invocation.is_json) {
     for (const TableRow& row : std::span(rows).subspan(1)) fmt::print("{}\n", row.front());
@@ -85,6 +93,7 @@ Result<void> show_disk(Invocation& invocation, ClusterSession& session,
       {"State", describe_state(disk)},
       {"Server", fmt::format("{} in {}, at {}", record.server, record.rack, record.address)},
       {"Path", record.path},
+      {"Encryption", describe_encryption(record)},
       {"Model", fmt::format("{}, firmware {}", describe_property(record.model),
                             describe_property(record.firmware))},
       {"Space", fmt::format("{} of {} used by {} extents", format_size(disk.used_bytes),
@@ -265,6 +274,7 @@ void register_list_command(Command group) {
                   options->state,
                   make_enumeration_parser<DiskState>(
                       {"active", "draining", "drained", "offline", "failed"}))
+      .add_flag("--plaintext", "Only the disks that are not encrypted", options->is_plaintext_only)
       .add_flag("--ids", "Print only the ids, one to a line", options->is_id_only);
 }
 
@@ -310,8 +320,11 @@ void register_disk_commands(Command root) {
   add_list_command("undrain", "Cancel a drain and return the disks to service",
                    "evac disk undrain disk-1", undrain_disks);
   register_add_command(group);
-  add_list_command("remove", "Unregister drained or failed disks", "evac disk remove disk-1",
-                   make_change_function(DiskAction::remove, "Removed"));
+  add_list_command("remove", "Unregister drained or failed disks, and erase drained plaintext ones",
+                   "evac disk remove disk-1",
+                   [](Invocation& invocation, ClusterSession& session, const DiskOptions& values) {
+                     return remove_disks(invocation, session, values.ids);
+                   });
   add_list_command("fail", "Confirm that offline disks are powered off or destroyed",
                    "evac disk fail disk-1",
                    make_change_function(DiskAction::mark_failed, "Marked as failed"));

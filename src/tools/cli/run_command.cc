@@ -30,30 +30,23 @@ struct RunOptions {
   bool is_check_only = false;
 };
 
-Task<Result<std::unique_ptr<BlockStore>>> open_store(const StorageConfig& config,
-                                                     DiskSpecification disk, StoreOptions options) {
-  auto device = EVAC_CO_TRY(co_await open_device(config.get_device_options(disk)));
-  if (!EVAC_CO_TRY(co_await store::read_superblock(*device))) {
-    EVAC_CO_TRY(co_await format_disk(
-        *device, store::make_superblock(options.cluster_id, options.extent_blocks,
-                                        device->get_properties().size_bytes)));
-  }
+Task<Result<std::unique_ptr<BlockStore>>> open_store(const StorageConfig& config, std::string path,
+                                                     std::unique_ptr<Device> device,
+                                                     StoreOptions options) {
   auto store = EVAC_CO_TRY(co_await open_block_store(std::move(device), options));
-  if (!contains_disk_path(config.first_shard.disks, disk.path)) {
+  if (!contains_disk_path(config.first_shard.disks, path)) {
     EVAC_CO_TRY(co_await EventLoop::get_current().run_blocking(
-        std::bind_front(record_added_disk, config.data_directory, store->get_uuid(), disk.path)));
+        std::bind_front(record_added_disk, config.data_directory, store->get_uuid(), path)));
   }
   co_return store;
 }
 
 /// A fatal error of one shard ends the process, without waiting for the other threads.
-[[noreturn]] void run_shard(Network& network, const StorageConfig& config, uint32_t shard_index) {
-  const StoreOpener opener = [&config](DiskSpecification disk, StoreOptions options) {
-    return open_store(config, std::move(disk), options);
-  };
+[[noreturn]] void run_shard(Network& network, ServerContext& context, const StorageConfig& config,
+                            uint32_t shard_index) {
   EventLoop loop;
   const Error error =
-      loop.run(run_storage_shard(network, opener, config.get_shard_options(shard_index)));
+      loop.run(run_storage_shard(network, context, config.get_shard_options(shard_index)));
   exit_with_error(error.message);
 }
 
@@ -61,11 +54,16 @@ Error run_role(const TransportSecurity& security, StorageConfig config) {
   const Result<void> added = append_added_disks(config.data_directory, config.first_shard.disks);
   if (!added) return added.error();
   ClusterNetwork network(security, config.first_shard.controllers);
+  const auto state_directory = open_state_directory(config.data_directory);
+  ServerContext context{
+      [&](const DiskSpecification& disk) { return open_device(config.get_device_options(disk)); },
+      std::bind_front(open_store, std::cref(config)), *state_directory,
+      DiskSurvey(config.first_shard.shard_count), EventLoop().get_random()()};
   std::vector<std::jthread> threads;
   for (uint32_t index = 1; index < config.first_shard.shard_count; ++index) {
-    threads.emplace_back([&, index] { run_shard(network, config, index); });
+    threads.emplace_back([&, index] { run_shard(network, context, config, index); });
   }
-  run_shard(network, config, 0);
+  run_shard(network, context, config, 0);
 }
 
 /// A large map is accessed at random, so with 4 KiB pages most accesses miss the TLB.
@@ -77,6 +75,8 @@ void use_huge_pages() {
 
 Error run_role(const TransportSecurity& security, ControllerConfig config) {
   use_huge_pages();
+  const auto state_directory = open_state_directory(config.data_directory);
+  config.options.state_directory = state_directory.get();
   if (security.tls) {
     config.options.certificate_name = security.tls->get_identity().name;
     config.web.certificate_expiry_time =

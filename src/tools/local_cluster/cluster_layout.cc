@@ -236,6 +236,7 @@ std::string ClusterLayout::format_storage_keys(const LocalProcess& process) cons
                   process.index % options_.rack_count, options_.thread_count,
                   quote_toml(get_model_name(options_.disk_model)), options_.prewrite);
   if (options_.has_compact_disks) text += "compact_disks = true\n";
+  if (options_.has_plaintext_disks) text += "encrypt_disks = false\n";
   uint32_t disk_index = process.index * options_.disks_per_server;
   for (const std::filesystem::path& path : get_disk_paths(process)) {
     text += fmt::format("\n[[disks]]\npath = {}\nsize = {}\nfirmware = \"FW{:02}\"\n",

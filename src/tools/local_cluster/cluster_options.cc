@@ -75,6 +75,7 @@ std::span<const ClusterOptionField> get_cluster_option_fields() {
       make_flag_field("compact_disks",
                       "Store `evac bench` data as its headers, so that large disks fit in memory",
                       &Options::has_compact_disks),
+      make_flag_field("plaintext_disks", "Do not encrypt the disks", &Options::has_plaintext_disks),
       make_flag_field("tls", "Use mutual TLS on all connections, NBD included",
                       &Options::uses_tls)};
   return fields;

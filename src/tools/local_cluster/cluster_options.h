@@ -26,6 +26,7 @@ struct ClusterOptions {
   uint32_t thread_count = 0;
   bool prewrite = false;
   bool has_compact_disks = false;
+  bool has_plaintext_disks = false;
   /// etcd uses TLS in either case.
   bool uses_tls = false;
   Duration grace_period = 15s;

@@ -1,7 +1,6 @@
 #include "simulation/environment/simulated_cluster.h"
 
 #include "controller/controller.h"
-#include "support/format_store.h"
 
 namespace evac::simulation {
 namespace {
@@ -50,32 +49,39 @@ void SimulatedCluster::inject_faults(DiskSlot& slot, const FaultInjection& injec
 void SimulatedCluster::replace_disk(DiskSlot& slot) {
   EVAC_CHECK(slot.device == nullptr);
   slot.image = std::make_shared<MemoryDisk>(layout_.disk_size);
+  slot.is_missing = true;
   slot.faults = {.telemetry_seed = simulator_.get_random()()};
 }
 
 Task<void> SimulatedCluster::run_controller_process(Network& network, size_t index) {
   const std::unique_ptr<MapStore> store = database_.create_store(get_controller_host(index));
-  co_await report_fatal_error(run_controller(network, *store,
-                                             {.name = get_controller_host(index),
-                                              .listen_address = controller_addresses_[index],
-                                              .extent_blocks = layout_.extent_blocks,
-                                              .initial_settings = layout_.settings}));
+  co_await report_fatal_error(
+      run_controller(network, *store,
+                     {.name = get_controller_host(index),
+                      .listen_address = controller_addresses_[index],
+                      .extent_blocks = layout_.extent_blocks,
+                      .initial_settings = layout_.settings,
+                      .state_directory = &get_state_directory(get_controller_host(index))}));
 }
 
 Task<void> SimulatedCluster::run_server_process(Network& network, size_t index) {
   ShardOptions options{.server = get_server_host(index),
                        .rack = fmt::format("rack-{}", index % layout_.rack_count),
                        .shard_count = layout_.shards_per_server,
-                       .controllers = controller_addresses_};
+                       .controllers = controller_addresses_,
+                       .encrypts_new_disks = layout_.encrypts_disks};
   for (size_t disk = 0; disk < layout_.disks_per_server; ++disk) {
-    options.disks.push_back({.path = get_disk_path(disk)});
+    options.disks.push_back({.path = get_disk_path(disk), .size_bytes = layout_.disk_size});
   }
-  const StoreOpener opener = std::bind_front(&SimulatedCluster::open_store, this, index);
+  ServerContext context{std::bind_front(&SimulatedCluster::open_device, this, index),
+                        std::bind_front(&SimulatedCluster::open_store, this, index),
+                        get_state_directory(options.server), DiskSurvey(options.shard_count),
+                        get_random()()};
   TaskScope shards;
   for (; options.shard_index < options.shard_count; ++options.shard_index) {
     options.listen_address = get_shard_address(options.server, options.shard_index);
     options.advertised_address = options.listen_address;
-    shards.spawn(report_fatal_error(run_storage_shard(network, opener, options)));
+    shards.spawn(report_fatal_error(run_storage_shard(network, context, options)));
   }
   co_await shards.join();
 }
@@ -85,21 +91,32 @@ Task<void> SimulatedCluster::report_fatal_error(Task<Error> program) {
   simulator_.report_failure(fmt::format("a process ended with a fatal error: {}", error.message));
 }
 
-Task<Result<std::unique_ptr<BlockStore>>> SimulatedCluster::open_store(
-    size_t server_index, DiskSpecification specification, StoreOptions options) {
+DiskSlot* SimulatedCluster::find_slot(size_t server_index, const std::string& path) {
   const auto found = std::ranges::find_if(slots_, [&](const DiskSlot& slot) {
-    return slot.server_index == server_index && slot.path == specification.path;
+    return slot.server_index == server_index && slot.path == path;
   });
-  if (found == slots_.end() && specification.size_bytes == 0) {
+  return found != slots_.end() ? &*found : nullptr;
+}
+
+Task<Result<std::unique_ptr<Device>>> SimulatedCluster::open_device(
+    size_t server_index, DiskSpecification specification) {
+  DiskSlot* slot = find_slot(server_index, specification.path);
+  if ((slot == nullptr || slot->is_missing) && specification.size_bytes == 0) {
     co_return make_error(ErrorCode::not_found, "path={} does not exist", specification.path);
   }
-  DiskSlot& slot = found == slots_.end() ? add_slot(server_index, specification.path) : *found;
-  if (slot.device != nullptr) {
-    co_return make_error(ErrorCode::conflict, "path={} is locked", slot.path);
+  if (slot == nullptr) slot = &add_slot(server_index, specification.path);
+  if (slot->device != nullptr) {
+    co_return make_error(ErrorCode::conflict, "path={} is locked", slot->path);
   }
-  std::unique_ptr<BlockStore> store =
-      EVAC_CO_TRY(co_await format_and_open_store(create_device(slot), options));
-  co_return wrap_store_ ? wrap_store_(slot, std::move(store)) : std::move(store);
+  slot->is_missing = false;
+  co_return create_device(*slot);
+}
+
+Task<Result<std::unique_ptr<BlockStore>>> SimulatedCluster::open_store(
+    size_t server_index, std::string path, std::unique_ptr<Device> device, StoreOptions options) {
+  auto store = EVAC_CO_TRY(co_await open_block_store(std::move(device), options));
+  co_return wrap_store_ ? wrap_store_(*find_slot(server_index, path), std::move(store))
+                        : std::move(store);
 }
 
 DiskSlot& SimulatedCluster::add_slot(size_t server_index, std::string path) {

@@ -8,6 +8,7 @@
 #include "simulation/environment/machine.h"
 #include "simulation/environment/map_database.h"
 #include "support/memory_device.h"
+#include "support/memory_state_directory.h"
 
 namespace evac::simulation {
 
@@ -22,6 +23,8 @@ struct ClusterLayout {
   Duration maximum_disk_latency{};
   uint32_t extent_blocks = 4;
   Settings settings;
+  /// Off by default, so that a script can find a block on a disk by its contents.
+  bool encrypts_disks = false;
 };
 
 /// A disk path of a server, and the state of its disk that outlives processes.
@@ -33,6 +36,8 @@ struct DiskSlot {
   SimulatedFaults faults;
   /// Set while a process has the disk open.
   Device* device = nullptr;
+  /// The path is a file that the server has yet to create.
+  bool is_missing = false;
 };
 
 /// The production storage servers and three production controllers, on one map database.
@@ -50,18 +55,24 @@ class SimulatedCluster {
   std::deque<Machine>& get_controllers() { return controllers_; }
   std::deque<Machine>& get_servers() { return servers_; }
   std::deque<DiskSlot>& get_slots() { return slots_; }
+  MemoryStateDirectory& get_state_directory(const std::string& host) {
+    return state_directories_[host];
+  }
 
   /// Works whether or not the server is running.
   void inject_faults(DiskSlot& slot, const FaultInjection& injection);
-  /// Puts a new, blank disk into the slot of a stopped server.
+  /// Deletes the disk file of a stopped server.
   void replace_disk(DiskSlot& slot);
 
  private:
   Task<void> run_controller_process(Network& network, size_t index);
   Task<void> run_server_process(Network& network, size_t index);
   Task<void> report_fatal_error(Task<Error> program);
-  Task<Result<std::unique_ptr<BlockStore>>> open_store(size_t server_index,
-                                                       DiskSpecification specification,
+  DiskSlot* find_slot(size_t server_index, const std::string& path);
+  Task<Result<std::unique_ptr<Device>>> open_device(size_t server_index,
+                                                    DiskSpecification specification);
+  Task<Result<std::unique_ptr<BlockStore>>> open_store(size_t server_index, std::string path,
+                                                       std::unique_ptr<Device> device,
                                                        StoreOptions options);
   DiskSlot& add_slot(size_t server_index, std::string path);
   std::unique_ptr<Device> create_device(DiskSlot& slot);
@@ -72,6 +83,7 @@ class SimulatedCluster {
   StoreWrapper wrap_store_;
   std::vector<std::string> controller_addresses_;
   std::deque<DiskSlot> slots_;
+  std::map<std::string, MemoryStateDirectory> state_directories_;
   std::deque<Machine> controllers_;
   std::deque<Machine> servers_;
 };

@@ -72,6 +72,11 @@ class Process : public Runtime, public std::enable_shared_from_this<Process> {
 
   TimePoint get_now() const override { return monotonic_origin_ + simulator_.get_elapsed(); }
   WallTime get_wall_time() const override { return wall_origin_ + simulator_.get_elapsed(); }
+  std::string draw_secret(size_t size) override {
+    std::string secret(size, '\0');
+    std::ranges::generate(secret, [&] { return static_cast<char>(get_random()()); });
+    return secret;
+  }
   void shift_wall_clock(Duration offset) { wall_origin_ += offset; }
   const std::string& get_host() const { return host_; }
 

@@ -76,6 +76,7 @@ ScenarioPlan draw_scenario_plan(Simulator& simulator) {
   plan.fault_interval = plan.fault_phase / draw_option(simulator, {4, 10, 25, 60});
   plan.maximum_fault_duration = draw_option<Duration>(simulator, {200ms, 1500ms, 5s});
   plan.fault_kinds = draw_fault_kinds(simulator);
+  plan.layout.encrypts_disks = simulator.get_random().draw_bool(0.25);
   return plan;
 }
 

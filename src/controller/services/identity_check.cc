@@ -1,0 +1,40 @@
+#include "controller/services/identity_check.h"
+
+namespace evac {
+namespace {
+
+/// Returns the code of the refusal, if the process in `record` can still be serving.
+std::optional<ErrorCode> find_incumbent(const Fleet& fleet, const ShardIdentity& shard,
+                                        const DiskRecord& record) {
+  if (record.is_lost() || shard.is_same_process(record)) return std::nullopt;
+  if (fleet.is_responsive(fleet.get_disk(record.id))) return ErrorCode::already_exists;
+  // This controller can be cut off from the incumbent. A process that has its address has replaced
+  // it.
+  if (record.is_online() && !shard.has_server_address(record)) return ErrorCode::retry;
+  return std::nullopt;
+}
+
+}  // namespace
+
+Result<void> check_identity(const ControllerState& controller, const ShardIdentity& shard,
+                            std::optional<Uuid> disk) {
+  // The records are outdated, and nothing registers.
+  if (controller.get_map().get_cluster()->is_recovering) return {};
+  for (const DiskRecord* record : controller.get_map().list_server_disks(shard.server)) {
+    if (const auto code = find_incumbent(controller.fleet, shard, *record)) {
+      return make_error(
+          *code,
+          "another server with name={} is running at address={}; give each server its own name",
+          shard.server, record->address);
+    }
+  }
+  const DiskRecord* record = disk ? controller.get_map().find_disk(*disk) : nullptr;
+  if (record == nullptr) return {};
+  if (const auto code = find_incumbent(controller.fleet, shard, *record)) {
+    return make_error(*code, "the device is a copy of {}, which is in service at server={} path={}",
+                      record->id, record->server, record->path);
+  }
+  return {};
+}
+
+}  // namespace evac

@@ -1,0 +1,14 @@
+#pragma once
+
+#include "controller/controller_state.h"
+#include "protocol/disk_messages.h"
+
+namespace evac {
+
+/// Refuses `shard` its server's name, and `disk` if given, while another process has it:
+/// ErrorCode::already_exists if that process sends heartbeats, and ErrorCode::retry until the map
+/// records it as offline.
+Result<void> check_identity(const ControllerState& controller, const ShardIdentity& shard,
+                            std::optional<Uuid> disk);
+
+}  // namespace evac

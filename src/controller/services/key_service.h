@@ -1,0 +1,25 @@
+#pragma once
+
+#include "controller/controller_state.h"
+#include "keys/key_ring.h"
+
+namespace evac {
+
+/// Keeps the cluster keys on this machine, and passes them between the storage servers.
+class KeyService {
+ public:
+  KeyService(ControllerState& controller, RpcServer& server, StateDirectory* directory,
+             const std::string& name);
+
+ private:
+  Task<Result<ExchangeKeysRequest::Response>> exchange_keys(const ExchangeKeysRequest& request);
+  Task<Result<EmptyResponse>> record_disk_key(const RecordDiskKeyRequest& request,
+                                              const RpcServer::Peer& peer);
+  Task<Result<ListKeysRequest::Response>> list_keys(const ListKeysRequest& request);
+  Task<Result<EmptyResponse>> rotate_key(const RotateKeyRequest& request);
+
+  ControllerState& controller_;
+  KeyRing keys_;
+};
+
+}  // namespace evac

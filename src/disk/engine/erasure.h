@@ -1,0 +1,15 @@
+#pragma once
+
+#include <functional>
+
+#include "disk/engine/superblock.h"
+
+namespace evac::store {
+
+/// Overwrites the disk with zeros, its superblock last. Until then the superblock marks the disk as
+/// partly erased and records where to resume. If pages cannot be written, it overwrites all others,
+/// keeps the superblock and fails.
+Task<Result<void>> erase_device(Device& device, Superblock superblock,
+                                std::function<void(uint64_t erased_bytes)> report_progress);
+
+}  // namespace evac::store

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <openssl/types.h>
+
+#include <memory>
+#include <span>
+#include <string>
+
+#include "base/ids.h"
+
+/// The cryptography of disk encryption, all of it OpenSSL's; see docs/encryption.md.
+namespace evac {
+
+inline constexpr size_t kClusterKeySize = 32;
+/// XTS takes two AES keys.
+inline constexpr size_t kDiskKeySize = 64;
+
+/// Returns a hash that names `secret` without revealing it.
+Uuid compute_key_id(std::string_view secret);
+
+/// AES-256 key wrap (RFC 3394).
+std::string wrap_key(std::string_view cluster_key, std::string_view disk_key);
+/// Returns ErrorCode::permission_denied unless `cluster_key` has wrapped `wrapped_key`.
+Result<std::string> unwrap_key(std::string_view cluster_key, std::string_view wrapped_key);
+
+using CipherContext = std::unique_ptr<EVP_CIPHER_CTX, void (*)(EVP_CIPHER_CTX*)>;
+
+/// AES-256-XTS, with a page as the data unit and its index as the tweak.
+class PageCipher {
+ public:
+  enum class Direction : uint8_t { decrypt = 0, encrypt = 1 };
+
+  PageCipher(std::string_view disk_key, Direction direction);
+
+  /// `destination` can equal `source`.
+  void transform_page(uint64_t page_index, const std::byte* source, std::byte* destination);
+
+ private:
+  CipherContext context_;
+};
+
+}  // namespace evac

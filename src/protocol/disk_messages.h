@@ -1,0 +1,51 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "base/ids.h"
+#include "map/records.h"
+#include "protocol/method.h"
+
+/// Requests that precede a disk's registration or follow its removal.
+namespace evac {
+
+struct ShardIdentity {
+  /// The shards of one process share the high half of their instance ids.
+  bool is_same_process(const DiskRecord& record) const {
+    return instance.high == record.shard_instance.high;
+  }
+  /// True if shard 0 of both processes has the same address.
+  bool has_server_address(const DiskRecord& record) const;
+
+  std::string server;
+  uint32_t shard_index = 0;
+  std::string address;
+  Uuid instance;
+};
+
+/// Asks a controller whether a shard may use its server's name and `disk`, before anything is
+/// written. ErrorCode::already_exists if a live process has either.
+struct CheckIdentityRequest {
+  static constexpr Method kMethod = Method::check_identity;
+  struct Response {
+    bool is_disk_removed = false;
+  };
+
+  ShardIdentity shard;
+  std::optional<Uuid> disk;
+};
+
+/// Starts or resumes overwriting a disk that was drained and removed, and returns the progress.
+struct EraseDiskRequest {
+  static constexpr Method kMethod = Method::erase_disk;
+  struct Response {
+    uint64_t erased_bytes = 0;
+    uint64_t size_bytes = 0;
+    bool is_complete = false;
+  };
+
+  DiskId disk = DiskId::none;
+};
+
+}  // namespace evac

@@ -1,0 +1,224 @@
+#include "server/disks/disk_opener.h"
+
+#include "keys/cipher.h"
+#include "server/disks/controller_call.h"
+
+namespace evac {
+namespace {
+
+/// Lists the paths at which the server has had a disk. The map forgets a path when its disk moves.
+constexpr const char* kPathFileName = "disk-paths";
+
+bool has_path(const std::vector<DiskRecord>& records, const std::string& path) {
+  return std::ranges::count(records, path, &DiskRecord::path) > 0;
+}
+
+}  // namespace
+
+bool is_disk_absent(const Error& error) {
+  return error.code == ErrorCode::not_found || error.code == ErrorCode::io_error ||
+         error.code == ErrorCode::corrupt || error.code == ErrorCode::already_exists;
+}
+
+ShardIdentity DiskOpener::get_identity() const {
+  return {options_.server, options_.shard_index, options_.advertised_address, shard_.instance};
+}
+
+const DiskRecord* DiskOpener::find_record(Uuid uuid) const {
+  const auto found = std::ranges::find(records_.disks, uuid, &DiskRecord::uuid);
+  return found != records_.disks.end() ? &*found : nullptr;
+}
+
+Task<Result<void>> DiskOpener::load_records() {
+  records_ = EVAC_CO_TRY(
+      co_await call_until_answered(shard_.controllers, GetClusterRequest{options_.server}));
+  co_return {};
+}
+
+Task<Result<void>> DiskOpener::join_cluster() {
+  shard_.instance.high = context_.process_id;
+  EVAC_CO_TRY(co_await load_records());
+  shard_.cluster = records_.cluster;
+  // The connections to the controllers stay unbound, since heartbeats carry the id themselves.
+  shard_.connections.bind_new_clients(shard_.cluster.id);
+  if (shard_.cluster.is_upgraded()) {
+    EVAC_CO_TRY(
+        co_await call_until_answered(shard_.controllers, CheckIdentityRequest{get_identity()}));
+  }
+  keys_.start(records_.disks);
+  co_return {};
+}
+
+Task<Result<void>> DiskOpener::verify_server_name() {
+  std::vector<DiskRecord> records = records_.disks;
+  std::erase_if(records, std::mem_fn(&DiskRecord::is_lost));
+  const auto is_own = [&](const DiskRecord& record) {
+    return get_identity().has_server_address(record) || context_.survey.has_found_disk(record.uuid);
+  };
+  const auto is_other_server = [&] {
+    return !records.empty() && !shard_.cluster.is_recovering &&
+           std::ranges::none_of(records, is_own);
+  };
+  if (is_other_server()) co_await context_.survey.wait_for_all_paths();
+  if (is_other_server()) {
+    co_return make_error(
+        ErrorCode::already_exists,
+        "another server with name={} is registered at address={}, and none of its disks is here; "
+        "give each server its own name, or confirm their loss with `evac disk fail`",
+        options_.server, records.front().address);
+  }
+  is_name_verified_ = true;
+  name_verified_.notify_all();
+  co_return {};
+}
+
+Task<Result<std::unique_ptr<BlockStore>>> DiskOpener::open_disk(DiskSpecification specification,
+                                                                bool is_added) {
+  const std::string& path = specification.path;
+  IdentifiedDevice disk = EVAC_CO_TRY(co_await survey_path(specification));
+  while (!is_name_verified_) co_await name_verified_.wait();
+  if (disk.superblock) {
+    EVAC_CO_TRY(co_await check_disk_identity(path, *disk.superblock));
+  } else {
+    if (!is_added) EVAC_CO_TRY(co_await check_first_use(path, disk.device != nullptr));
+    EVAC_CO_TRY(co_await format_device(specification, disk));
+  }
+  if (const auto paths = co_await update_used_paths(path); !paths) {
+    log_message(LogLevel::warning, "cannot record the path of a disk: cause={}",
+                paths.error().message);
+  }
+  StoreOptions options{disk.superblock->cluster_id, shard_.cluster.extent_blocks};
+  if (disk.superblock->is_encrypted())
+    options.disk_key = EVAC_CO_TRY(co_await keys_.unlock_disk(*disk.superblock));
+  co_return co_await context_.open_store(path, std::move(disk.device), options);
+}
+
+Task<Result<DiskOpener::IdentifiedDevice>> DiskOpener::identify_device(
+    DiskSpecification specification) {
+  const auto detect_hang = [&]() -> Task<void> {
+    co_await sleep_for(kIdentificationTimeout);
+    hung_paths_.insert(specification.path);
+    log_message(
+        LogLevel::error,
+        "disk hangs while opening, and stays offline until it answers: path={} timeout={:.0f}s",
+        specification.path, to_seconds(kIdentificationTimeout));
+  };
+  const ScopeExit end_hang([&] { hung_paths_.erase(specification.path); });
+  TaskScope detection;
+  // A new file takes as long as it takes to write it.
+  if (specification.size_bytes == 0) detection.spawn(detect_hang());
+  IdentifiedDevice disk{EVAC_CO_TRY(co_await context_.open_device(specification))};
+  disk.superblock = EVAC_CO_TRY(co_await store::read_superblock(*disk.device));
+  co_return disk;
+}
+
+Task<Result<DiskOpener::IdentifiedDevice>> DiskOpener::survey_path(
+    DiskSpecification specification) {
+  const std::string& path = specification.path;
+  const bool can_create = std::exchange(specification.size_bytes, 0) > 0;
+  Result<IdentifiedDevice> disk = co_await identify_device(specification);
+  if (!disk && !is_disk_absent(disk.error())) {
+    context_.survey.record_unknown_contents(path);
+    co_return disk;
+  }
+  std::optional<Uuid> uuid;
+  foreign_disks_.erase(path);
+  if (disk && disk->superblock) {
+    const store::Superblock& superblock = *disk->superblock;
+    uuid = superblock.uuid;
+    // Of two copies of a disk, the one at the recorded path is the original.
+    const DiskRecord* record = find_record(*uuid);
+    if (record != nullptr && record->path == path) context_.survey.claim_disk(*uuid, path);
+    if (!shard_.cluster.has_id(superblock.cluster_id)) {
+      foreign_disks_[path] = {superblock.cluster_id, superblock.extent_blocks};
+    }
+  }
+  context_.survey.record_contents(path, uuid);
+  if (!disk && disk.error().code == ErrorCode::not_found && can_create)
+    co_return IdentifiedDevice{};
+  co_return disk;
+}
+
+Task<Result<void>> DiskOpener::check_disk_identity(std::string path, store::Superblock superblock) {
+  if (!shard_.cluster.has_id(superblock.cluster_id)) {
+    co_return make_error(ErrorCode::not_found, "the disk belongs to cluster_id={}, not to {}",
+                         superblock.cluster_id, shard_.cluster.id);
+  }
+  const DiskRecord* record = find_record(superblock.uuid);
+  if (record != nullptr && record->path != path) co_await context_.survey.wait_for_all_paths();
+  if (record == nullptr && shard_.cluster.is_upgraded()) {
+    const CheckIdentityRequest request{get_identity(), superblock.uuid};
+    if (EVAC_CO_TRY(co_await call_until_answered(shard_.controllers, request)).is_disk_removed) {
+      co_return make_error(ErrorCode::already_exists,
+                           "the device holds a removed disk; overwrite its first and last MiB with "
+                           "zeros to add it again");
+    }
+  }
+  if (const std::string other = context_.survey.claim_disk(superblock.uuid, path); other != path) {
+    co_return make_error(ErrorCode::already_exists,
+                         "the device is a copy of the disk at path={} of the same server", other);
+  }
+  co_return {};
+}
+
+/// A missing file is nobody else's, so it is created again unless its disk was removed.
+Task<Result<void>> DiskOpener::check_first_use(std::string path, bool has_device) {
+  const bool is_recorded = has_path(records_.disks, path);
+  bool is_first_use = is_recorded ? !has_device : !has_path(records_.removed_disks, path);
+  if (is_first_use && has_device) {
+    is_first_use = std::ranges::count(EVAC_CO_TRY(co_await update_used_paths({})), path) == 0;
+  }
+  if (is_first_use) co_return {};
+  co_return make_error(ErrorCode::not_found,
+                       "the path held a disk and is now {}; only `evac disk add` formats it again",
+                       has_device ? "blank" : "missing");
+}
+
+Task<Result<void>> DiskOpener::format_device(DiskSpecification specification,
+                                             IdentifiedDevice& disk) {
+  std::optional<ClusterKey> cluster_key;
+  if (options_.encrypts_new_disks) cluster_key = EVAC_CO_TRY(co_await keys_.wait_for_current_key());
+  if (!disk.device) disk = EVAC_CO_TRY(co_await identify_device(specification));
+  if (disk.superblock) co_return make_error(ErrorCode::retry, "the file has just appeared");
+  const DeviceProperties& properties = disk.device->get_properties();
+  store::Superblock& superblock = disk.superblock.emplace(store::make_superblock(
+      shard_.cluster.id, shard_.cluster.extent_blocks, properties.size_bytes));
+  if (cluster_key && !properties.is_compact) {
+    const std::string disk_key = Runtime::get_current().draw_secret(kDiskKeySize);
+    superblock.required_features |= store::kEncryptionFeature;
+    superblock.key_slots = {{cluster_key->description.id, wrap_key(cluster_key->secret, disk_key)}};
+  }
+  context_.survey.record_contents(specification.path, superblock.uuid);
+  context_.survey.claim_disk(superblock.uuid, specification.path);
+  log_message(LogLevel::info, "formatting disk: path={} is_encrypted={}", specification.path,
+              superblock.is_encrypted());
+  co_return co_await format_disk(*disk.device, superblock);
+}
+
+Task<Result<std::vector<std::string>>> DiskOpener::update_used_paths(
+    std::optional<std::string> added_path) {
+  using Paths = std::vector<std::string>;
+  const auto update = [added_path](const std::string& content) -> Result<std::string> {
+    Paths paths = content.empty() ? Paths() : EVAC_TRY(decode_value<Paths>(content));
+    if (added_path && std::ranges::count(paths, *added_path) == 0) paths.push_back(*added_path);
+    return encode_value(paths);
+  };
+  co_return decode_value<Paths>(
+      EVAC_CO_TRY(co_await context_.state_directory.update_file(kPathFileName, update)));
+}
+
+Task<bool> DiskOpener::has_recorded_disk_moved(std::string path, std::optional<Uuid> uuid) {
+  for (const DiskRecord& record : std::vector(records_.disks)) {
+    if (record.path != path || record.is_lost() || record.uuid == uuid) continue;
+    co_await context_.survey.wait_for_all_paths();
+    if (context_.survey.may_hold_disk(record.uuid, path)) co_return true;
+  }
+  co_return false;
+}
+
+std::optional<ForeignDisk> DiskOpener::find_foreign_disk(const std::string& path) const {
+  const auto found = foreign_disks_.find(path);
+  return found != foreign_disks_.end() ? std::optional(found->second) : std::nullopt;
+}
+
+}  // namespace evac

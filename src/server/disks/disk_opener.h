@@ -1,0 +1,71 @@
+#pragma once
+
+#include "protocol/disk_messages.h"
+#include "server/disks/disk_keys.h"
+#include "server/storage_shard.h"
+
+namespace evac {
+
+/// True if `error` shows that a path holds no disk that the server can use. After any other error,
+/// such as a held lock or a missing key, the disk may be intact.
+bool is_disk_absent(const Error& error);
+
+/// Decides what the device at a path is, and opens its store. Nothing is written to a device before
+/// its identity has been checked.
+class DiskOpener {
+ public:
+  DiskOpener(ShardState& shard, ServerContext& context, const ShardOptions& options)
+      : shard_(shard),
+        context_(context),
+        options_(options),
+        keys_(shard, context.state_directory, options.server) {}
+
+  /// Reads the cluster record and the records of this server's disks from the map.
+  Task<Result<void>> load_records();
+  const GetClusterRequest::Response& get_records() const { return records_; }
+  /// Waits for a controller, and fails if a running server has the same name.
+  Task<Result<void>> join_cluster();
+  /// Fails if the name belongs to a stopped server with another address and other disks. Until it
+  /// has succeeded, open_disk only reads.
+  Task<Result<void>> verify_server_name();
+
+  /// Formats a blank device if `is_added` or if the server has never had a disk at that path.
+  Task<Result<std::unique_ptr<BlockStore>>> open_disk(DiskSpecification specification,
+                                                      bool is_added);
+  /// True if the map records another disk than `uuid` at `path`, which may be at another path now.
+  Task<bool> has_recorded_disk_moved(std::string path, std::optional<Uuid> uuid);
+  /// Returns the other cluster whose disk was last found at `path`.
+  std::optional<ForeignDisk> find_foreign_disk(const std::string& path) const;
+  /// True if the device has not returned its superblock within kIdentificationTimeout.
+  bool is_hung(const std::string& path) const { return hung_paths_.contains(path); }
+
+ private:
+  struct IdentifiedDevice {
+    /// Null if the path does not exist.
+    std::unique_ptr<Device> device;
+    /// Absent if the device is blank.
+    std::optional<store::Superblock> superblock;
+  };
+
+  ShardIdentity get_identity() const;
+  const DiskRecord* find_record(Uuid uuid) const;
+  Task<Result<IdentifiedDevice>> identify_device(DiskSpecification specification);
+  /// Identifies the device without creating a file, and enters the result in the survey.
+  Task<Result<IdentifiedDevice>> survey_path(DiskSpecification specification);
+  Task<Result<void>> check_disk_identity(std::string path, store::Superblock superblock);
+  Task<Result<void>> check_first_use(std::string path, bool has_device);
+  Task<Result<void>> format_device(DiskSpecification specification, IdentifiedDevice& disk);
+  Task<Result<std::vector<std::string>>> update_used_paths(std::optional<std::string> added_path);
+
+  ShardState& shard_;
+  ServerContext& context_;
+  const ShardOptions& options_;
+  GetClusterRequest::Response records_;
+  DiskKeys keys_;
+  bool is_name_verified_ = false;
+  Signal name_verified_;
+  std::set<std::string> hung_paths_;
+  std::map<std::string, ForeignDisk> foreign_disks_;
+};
+
+}  // namespace evac

@@ -1,0 +1,219 @@
+#include "server/disks/disk_registrar.h"
+
+#include "server/disks/controller_call.h"
+#include "server/replica/disk_maintenance.h"
+
+namespace evac {
+namespace {
+
+constexpr Duration kRetryInterval = 1s;
+/// Disks that open within this time of each other share one map commit.
+constexpr Duration kBatchDelay = 200ms;
+constexpr Duration kLoadTimeout = 5s;
+/// Twice the time in which a full hard disk of 1 TB opens.
+constexpr Duration kOpeningLogInterval = 1min;
+
+DiskRegistration describe_disk(const DiskSpecification& specification, BlockStore& store) {
+  const HealthSample health = store.get_device().get_health_sample();
+  return {.path = specification.path,
+          .uuid = store.get_uuid(),
+          .model = health.model,
+          .firmware = specification.firmware.empty() ? health.firmware : specification.firmware,
+          .capacity_bytes = store.get_usage().capacity_bytes,
+          .map_revision = store.get_map_revision(),
+          .key_id = get_key_id(store.get_superblock())};
+}
+
+}  // namespace
+
+DiskRegistrar::DiskRegistrar(ShardState& shard, RpcServer& server, ServerContext& context,
+                             const ShardOptions& options, std::set<std::string>& added_paths)
+    : shard_(shard),
+      context_(context),
+      options_(options),
+      added_paths_(added_paths),
+      opener_(shard, context, options),
+      eraser_(context, opener_) {
+  server.add_method(*this, &DiskRegistrar::add_disk);
+  server.add_method(*this, &DiskRegistrar::probe_shard);
+  server.add_method(eraser_, &DiskEraser::erase_disk);
+}
+
+Task<Result<void>> DiskRegistrar::start() {
+  EVAC_CO_TRY(co_await opener_.join_cluster());
+  for (const DiskSpecification& specification : list_own_disks()) {
+    starting_paths_.insert(specification.path);
+    attachments_.spawn(run_attachment(specification));
+  }
+  context_.survey.add_shard_paths(options_.shard_index, starting_paths_);
+  EVAC_CO_TRY(co_await opener_.verify_server_name());
+  is_started_ = true;
+  co_return {};
+}
+
+std::vector<DiskSpecification> DiskRegistrar::list_own_disks() const {
+  std::vector<DiskSpecification> disks;
+  std::set<std::string> paths;
+  for (size_t index = 0; index < options_.disks.size(); ++index) {
+    paths.insert(options_.disks[index].path);
+    if (index % options_.shard_count == options_.shard_index) {
+      disks.push_back(options_.disks[index]);
+    }
+  }
+  for (const DiskRecord& record : opener_.get_records().disks) {
+    if (record.shard_index % options_.shard_count == options_.shard_index &&
+        paths.insert(record.path).second) {
+      disks.push_back({.path = record.path});
+    }
+  }
+  for (const std::string& path : added_paths_) {
+    if (paths.insert(path).second) disks.push_back({.path = path});
+  }
+  return disks;
+}
+
+Task<void> DiskRegistrar::run_attachment(DiskSpecification specification) {
+  const std::string& path = specification.path;
+  for (std::string last_error; !attached_paths_.contains(path);) {
+    const Result<DiskId> id = co_await attach_disk(specification, /*is_added=*/false);
+    if (id || id.error().code != ErrorCode::retry) starting_paths_.erase(path);
+    if (id) co_return;
+    if (std::exchange(last_error, id.error().message) != id.error().message) {
+      log_message(LogLevel::error, "cannot open disk: path={} cause={}", path, last_error);
+    }
+    if (const std::optional<ForeignDisk> foreign = opener_.find_foreign_disk(path)) {
+      shard_.foreign_disks.push_back(*foreign);
+      while (!shard_.cluster.has_id(foreign->cluster_id)) co_await sleep_for(kRetryInterval);
+      std::erase(shard_.foreign_disks, *foreign);
+    } else if (is_disk_absent(id.error())) {
+      co_return;
+    } else {
+      co_await sleep_for(kRetryInterval);
+    }
+  }
+}
+
+Task<void> DiskRegistrar::log_stalled_opening(std::string path) {
+  for (const TimePoint start_time = get_now();;) {
+    co_await sleep_for(kOpeningLogInterval);
+    log_message(LogLevel::warning, "disk is still opening: path={} duration={:.0f}s", path,
+                to_seconds(get_now() - start_time));
+  }
+}
+
+Task<Result<DiskId>> DiskRegistrar::attach_disk(DiskSpecification specification, bool is_added) {
+  const std::string& path = specification.path;
+  const auto disk = std::make_shared<PendingDisk>(DiskRegistration{.path = path});
+  Result<std::unique_ptr<BlockStore>> store;
+  {
+    ++opening_count_;
+    const ScopeExit end_opening([&] {
+      --opening_count_;
+      opening_ended_.notify_all();
+    });
+    TaskScope logging;
+    logging.spawn(log_stalled_opening(path));
+    store = co_await opener_.open_disk(specification, is_added);
+  }
+  if (store) {
+    disk->registration = describe_disk(specification, **store);
+    disk->store = std::move(*store);
+    // If this instance ends before the answer arrives, the next one registers the disk.
+    if (is_added) added_paths_.insert(path);
+  } else {
+    if (!is_added) disk->registration.foreign = opener_.find_foreign_disk(path);
+    const bool is_recorded =
+        std::ranges::count(opener_.get_records().disks, path, &DiskRecord::path) > 0;
+    if (!disk->registration.foreign && !(is_recorded && is_disk_absent(store.error()))) {
+      co_return std::unexpected(store.error());
+    }
+  }
+  disk->registration.keeps_recorded_disk =
+      co_await opener_.has_recorded_disk_moved(path, disk->registration.uuid);
+  pending_disks_.push_back(disk);
+  if (disk->store) shard_.registering_stores[disk->store->get_uuid()] = disk->store.get();
+  opening_ended_.notify_all();
+  while (!disk->result) co_await registration_ended_.wait();
+  if (!store) co_return std::unexpected(store.error());
+  if (!*disk->result) added_paths_.erase(path);
+  co_return *disk->result;
+}
+
+Task<Error> DiskRegistrar::run_registrations() {
+  while (true) {
+    while (pending_disks_.empty()) co_await opening_ended_.wait();
+    co_await opening_ended_.wait_until(get_now() + kBatchDelay,
+                                       [&] { return opening_count_ == 0; });
+    std::ranges::sort(pending_disks_, {}, [](const auto& disk) { return disk->registration.path; });
+    const auto batch_size =
+        std::min(std::ssize(pending_disks_), RegisterDisksRequest::kMaximumDiskCount);
+    const Result<void> result =
+        co_await register_disks({pending_disks_.begin(), pending_disks_.begin() + batch_size});
+    if (!result) co_return result.error();
+    pending_disks_.erase(pending_disks_.begin(), pending_disks_.begin() + batch_size);
+    registration_ended_.notify_all();
+    shard_.report_changed.notify_all();
+  }
+}
+
+Task<Result<void>> DiskRegistrar::register_disks(std::vector<std::shared_ptr<PendingDisk>> disks) {
+  RegisterDisksRequest request{options_.server,      options_.rack,
+                               options_.shard_index, options_.advertised_address,
+                               shard_.instance,      shard_.cluster.id};
+  for (const auto& disk : disks) request.disks.push_back(disk->registration);
+  const auto response = co_await call_until_answered(shard_.controllers, request);
+  if (!response && response.error().code != ErrorCode::already_exists)
+    co_return std::unexpected(response.error());
+  for (size_t index = 0; index < disks.size(); ++index) {
+    PendingDisk& disk = *disks[index];
+    if (disk.store) shard_.registering_stores.erase(disk.store->get_uuid());
+    // After a race with another process, the next identity check finds which disk is a copy.
+    disk.result = response ? host_disk(disk, response->disks.at(index), response->start_revision)
+                           : make_error(ErrorCode::retry, "{}", response.error().message);
+  }
+  co_return {};
+}
+
+Result<DiskId> DiskRegistrar::host_disk(PendingDisk& disk, DiskId id, Revision start_revision) {
+  if (id == DiskId::none) {
+    return make_error(ErrorCode::already_exists,
+                      "the device holds a removed disk, or one that the map does not know; "
+                      "overwrite its first and last MiB with zeros to add it again");
+  }
+  log_message(LogLevel::info, "serving disk: disk={} path={}", id, disk.registration.path);
+  attached_paths_.insert(disk.registration.path);
+  shard_.directory.add_locations({{id, options_.advertised_address}});
+  shard_.disks.push_back(std::make_shared<HostedDisk>(id, std::move(disk.store), start_revision));
+  shard_.disks.back()->maintenance.spawn(maintain_disk(shard_, *shard_.disks.back()));
+  return id;
+}
+
+Task<Result<AddDiskRequest::Response>> DiskRegistrar::add_disk(const AddDiskRequest& request) {
+  if (!is_started_) co_return make_error(ErrorCode::retry, "the server is still starting");
+  // An interrupted addition can have registered the path after this process listed its disks.
+  EVAC_CO_TRY(co_await opener_.load_records());
+  const auto detect_hang = [&]() -> Task<Result<DiskId>> {
+    while (!opener_.is_hung(request.path)) co_await sleep_for(kRetryInterval);
+    co_return make_error(ErrorCode::timeout, "the device does not answer");
+  };
+  std::vector<Task<Result<DiskId>>> tasks;
+  tasks.push_back(attach_disk({request.path, request.size_bytes}, /*is_added=*/true));
+  tasks.push_back(detect_hang());
+  const DiskId id = EVAC_CO_TRY(co_await wait_for_first(std::move(tasks)));
+  const std::shared_ptr<HostedDisk> disk = shard_.find_disk(id);
+  co_await shard_.revision_advanced.wait_until(get_now() + kLoadTimeout,
+                                               [&] { return !disk || disk->is_loaded; });
+  co_return AddDiskRequest::Response{id};
+}
+
+Task<Result<EmptyResponse>> DiskRegistrar::probe_shard(const ProbeShardRequest& /*request*/) {
+  const auto is_loaded = [](const auto& disk) { return disk->is_loaded; };
+  const auto is_hung = [&](const std::string& path) { return opener_.is_hung(path); };
+  if (is_started_ && std::ranges::all_of(starting_paths_, is_hung) &&
+      std::ranges::all_of(shard_.disks, is_loaded)) {
+    co_return EmptyResponse{};
+  }
+  co_return make_error(ErrorCode::retry, "the server is still starting");
+}
+
+}  // namespace evac

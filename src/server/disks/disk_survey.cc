@@ -1,0 +1,62 @@
+#include "server/disks/disk_survey.h"
+
+#include <algorithm>
+
+namespace evac {
+namespace {
+
+/// A Signal cannot wake another thread.
+constexpr Duration kPollInterval = 10ms;
+
+}  // namespace
+
+void DiskSurvey::add_shard_paths(uint32_t shard_index, const std::set<std::string>& paths) {
+  const std::scoped_lock lock(mutex_);
+  started_shards_.insert(shard_index);
+  untried_paths_.insert(paths.begin(), paths.end());
+}
+
+void DiskSurvey::record_contents(const std::string& path, std::optional<Uuid> disk) {
+  const std::scoped_lock lock(mutex_);
+  untried_paths_.erase(path);
+  unknown_paths_.erase(path);
+  contents_[path] = disk;
+  std::erase_if(claims_,
+                [&](const auto& claim) { return claim.second == path && claim.first != disk; });
+}
+
+void DiskSurvey::record_unknown_contents(const std::string& path) {
+  const std::scoped_lock lock(mutex_);
+  if (untried_paths_.erase(path) > 0) unknown_paths_.insert(path);
+}
+
+Task<void> DiskSurvey::wait_for_all_paths() const {
+  const TimePoint deadline = get_now() + kIdentificationTimeout;
+  while (!is_complete() && get_now() < deadline) co_await sleep_for(kPollInterval);
+}
+
+bool DiskSurvey::is_complete() const {
+  const std::scoped_lock lock(mutex_);
+  return started_shards_.size() == shard_count_ && untried_paths_.empty();
+}
+
+bool DiskSurvey::has_found_disk(Uuid disk) const {
+  const std::scoped_lock lock(mutex_);
+  return std::ranges::any_of(contents_,
+                             [&](const auto& element) { return element.second == disk; });
+}
+
+bool DiskSurvey::may_hold_disk(Uuid disk, const std::string& excluded_path) const {
+  if (!is_complete()) return true;
+  const std::scoped_lock lock(mutex_);
+  return !unknown_paths_.empty() || std::ranges::any_of(contents_, [&](const auto& element) {
+    return element.second == disk && element.first != excluded_path;
+  });
+}
+
+std::string DiskSurvey::claim_disk(Uuid disk, const std::string& path) {
+  const std::scoped_lock lock(mutex_);
+  return claims_.try_emplace(disk, path).first->second;
+}
+
+}  // namespace evac
