@@ -29,6 +29,14 @@ DiskList remove_disk(std::span<const DiskId> disks, DiskId removed) {
   return rest;
 }
 
+/// A large fleet does not fit in the processor's cache, and loads that overlap cost little more
+/// than one.
+void prefetch_disk(const FleetDisk& disk) {
+  __builtin_prefetch(&disk.record.presence);
+  __builtin_prefetch(&disk.session);
+  __builtin_prefetch(&disk.report.usage.limit_bytes);
+}
+
 std::span<const DiskId> to_span(const DiskList& disks) { return {disks.data(), disks.size()}; }
 
 }  // namespace
@@ -215,8 +223,15 @@ std::optional<Placement::Choice> Placement::find_best_target(const DiskList& cho
     const size_t sample_size = search.is_new_extent ? kNewExtentSampleSize : kSampleSize;
     for (size_t draw_count = 0; draw_count < kExhaustiveFleetSize &&
                                 (candidates.size() < sample_size || least > unavoidable);
-         ++draw_count) {
-      consider_disk(DiskId{1 + static_cast<uint32_t>(get_random().draw_below(disk_count))});
+         draw_count += sample_size) {
+      std::array<DiskId, kSampleSize> storage{};
+      const std::span sample = std::span(storage).first(
+          least > unavoidable ? sample_size : sample_size - candidates.size());
+      for (DiskId& disk : sample) {
+        disk = DiskId{1 + static_cast<uint32_t>(get_random().draw_below(disk_count))};
+        prefetch_disk(fleet_.get_disk(disk));
+      }
+      std::ranges::for_each(sample, consider_disk);
     }
     // The less important constraints yield if the disks that satisfy them are too few to be drawn.
     std::ranges::fill(

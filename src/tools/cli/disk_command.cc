@@ -1,7 +1,7 @@
 #include <map>
 
 #include "config/text_file.h"
-#include "controller/fleet/disk_risk.h"
+#include "disk/health/risk.h"
 #include "disk/health/risk_scores.h"
 #include "protocol/storage_messages.h"
 #include "tools/cli/cluster_session.h"
@@ -150,10 +150,10 @@ Result<void> drain_disks(Invocation& invocation, ClusterSession& session,
 
 Result<void> undrain_disks(Invocation& invocation, ClusterSession& session,
                            const DiskOptions& options) {
-  EVAC_TRY(change_disks(session, DiskAction::undrain, options.ids));
+  const auto disks = EVAC_TRY(change_disks(session, DiskAction::undrain, options.ids));
   print_change(invocation, "Returned to service", options.ids);
-  for (const DiskSummary& disk : EVAC_TRY(session.find_disks(options.ids))) {
-    if (!is_telemetry_overruled(disk.record)) continue;
+  for (const DiskSummary& disk : disks) {
+    if (!disk.record.health.is_flagged) continue;
     fmt::print(stderr,
                "Warning: the telemetry of {0} predicts a failure ({1}); `evac disk drain {0}` "
                "resumes its drain\n",
