@@ -5,7 +5,7 @@
 
 namespace evac {
 
-/// Sends the latencies of block operations to the controllers, which throttle evacuation by them.
+/// Sends the latencies of block operations to the controllers, for their status and metrics.
 class LatencyReporter {
  public:
   explicit LatencyReporter(ControllerClient& controllers) : controllers_(controllers) {}

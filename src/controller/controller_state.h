@@ -71,8 +71,6 @@ struct ControllerState {
   RateLimiter map_pushes{500us, 256};
   /// The ExtentMove objects of this controller; 0 unless it is the leader.
   size_t running_move_count = 0;
-  /// The rate at which planned moves may write to each disk; set while this is the leader.
-  std::optional<double> copy_bytes_per_second;
 };
 
 }  // namespace evac

@@ -4,7 +4,7 @@
 #include "controller/fleet/disk_supervisor.h"
 #include "controller/fleet/format_upgrade.h"
 #include "controller/fleet/risk_supervisor.h"
-#include "controller/moves/throttle_driver.h"
+#include "controller/moves/move_scheduler.h"
 
 namespace evac {
 namespace {
@@ -52,7 +52,6 @@ Task<void> act_as_leader(ControllerState& controller, VolumeService& volumes, Le
   MoveScheduler scheduler(controller);
   TaskScope duties;
   duties.spawn(scheduler.run());
-  duties.spawn(drive_copy_throttle(controller, scheduler));
   duties.spawn(supervise_disks(controller));
   duties.spawn(supervise_risk(controller));
   duties.spawn(volumes.collect_garbage());

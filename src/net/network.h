@@ -35,8 +35,12 @@ class Stream {
   virtual Task<Result<size_t>> write_some(std::span<const iovec> buffers) = 0;
   /// Absent unless the stream authenticates its peer.
   virtual std::optional<PeerIdentity> get_peer_identity() const { return std::nullopt; }
+  /// The numeric address of the peer, without its port; empty if it is unknown.
+  virtual std::string get_peer_host() const { return {}; }
   /// Allows a short delay of reads and writes; see EventLoop::Watch::coalesce_events.
   virtual void coalesce_events() {}
+  /// Marks what the stream sends, so that a network can serve other traffic first.
+  virtual void mark_as_bulk() {}
 };
 
 Task<Result<void>> write_all(Stream& stream, std::span<const std::byte> bytes);

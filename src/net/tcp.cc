@@ -1,6 +1,7 @@
 #include "net/tcp.h"
 
 #include <netinet/in.h>
+#include <netinet/ip.h>
 #include <netinet/tcp.h>
 #include <sys/socket.h>
 
@@ -16,11 +17,23 @@ void set_option(const FileDescriptor& socket, int level, int name, int value) {
   ::setsockopt(socket.get(), level, name, &value, sizeof value);
 }
 
+/// BBR paces a connection at the rate that it last got, which delays every block of a client that
+/// shares its link with copies. A host can forbid CUBIC to unprivileged processes, but not Reno.
+void select_congestion_control(const FileDescriptor& socket) {
+  for (const std::string_view name : {"cubic", "reno"}) {
+    if (::setsockopt(socket.get(), IPPROTO_TCP, TCP_CONGESTION, name.data(), name.size()) == 0) {
+      return;
+    }
+  }
+}
+
 Result<FileDescriptor> create_socket(const addrinfo& address) {
   FileDescriptor socket(::socket(address.ai_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   if (!socket.is_valid()) return make_system_error(ErrorCode::unavailable, "socket", errno);
   // Also set on outgoing sockets, whose ephemeral port must not block a later listener.
   set_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
+  // The sockets that a listener accepts inherit it.
+  select_congestion_control(socket);
   return socket;
 }
 
@@ -124,6 +137,27 @@ Task<Result<size_t>> TcpStream::write_some(std::span<const iovec> buffers) {
     if (errno != EAGAIN) co_return make_system_error(ErrorCode::unavailable, "send", errno);
     watch_->is_writable = false;
   }
+}
+
+std::string TcpStream::get_peer_host() const {
+  sockaddr_storage storage{};
+  socklen_t size = sizeof storage;
+  auto* const address = reinterpret_cast<sockaddr*>(&storage);
+  std::array<char, NI_MAXHOST> text{};
+  if (::getpeername(socket_.get(), address, &size) != 0 ||
+      ::getnameinfo(address, size, text.data(), text.size(), nullptr, 0, NI_NUMERICHOST) != 0) {
+    return {};
+  }
+  // An IPv6 listener reports IPv4 peers with this prefix.
+  constexpr std::string_view kMappedPrefix = "::ffff:";
+  const std::string host = text.data();
+  return host.starts_with(kMappedPrefix) ? host.substr(kMappedPrefix.size()) : host;
+}
+
+void TcpStream::mark_as_bulk() {
+  // RFC 4594's class for high-throughput data. A scavenger class could starve repairs.
+  set_option(socket_, IPPROTO_IP, IP_TOS, IPTOS_DSCP_AF11);
+  set_option(socket_, IPPROTO_IPV6, IPV6_TCLASS, IPTOS_DSCP_AF11);
 }
 
 Task<Result<void>> TcpStream::finish_connect() {

@@ -16,6 +16,8 @@ bool is_permitted(std::string_view role, Method method) {
   const bool is_controller = role == kControllerRole;
   switch (method) {
     case Method::read_block:
+    case Method::await_read_start:
+    case Method::cancel_read:
     case Method::write_block:
     case Method::offer_entry:
     case Method::open_volume:
@@ -30,6 +32,8 @@ bool is_permitted(std::string_view role, Method method) {
     case Method::get_table:
       return is_volume_user || is_storage || is_controller;
     case Method::fetch_blocks:
+    case Method::pull_chunk:
+    case Method::retain_batches:
     case Method::get_cluster:
     case Method::check_identity:
     case Method::exchange_keys:

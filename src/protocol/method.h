@@ -18,6 +18,10 @@ enum class Method : uint16_t {
   inject_faults = 9,
   probe_shard = 10,
   offer_entry = 11,
+  pull_chunk = 75,
+  retain_batches = 76,
+  await_read_start = 77,
+  cancel_read = 78,
   read_inventory = 30,
   erase_disk = 50,
 

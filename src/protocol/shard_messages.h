@@ -176,8 +176,9 @@ struct HeartbeatRequest {
     std::vector<VolumeGeneration> generations;
     std::vector<DiskInstruction> disks;
     Settings settings;
-    /// The rate at which planned moves may write to each disk. Only the leader sets it.
-    std::optional<double> copy_bytes_per_second;
+    /// Only shards of version 0.1 read this: the rate of planned moves to each disk. They keep the
+    /// last rate that they received, which can be 0, so every answer carries a moderate one.
+    std::optional<double> copy_bytes_per_second = 4e6;
     /// The volumes of `extents`, for authorization.
     std::vector<VolumeName> volume_names;
     /// Absent until the cluster is upgraded.

@@ -102,24 +102,11 @@ struct GetTableRequest {
   Revision peer_start_revision = Revision::none;
 };
 
-struct FetchBlocksRequest {
-  static constexpr Method kMethod = Method::fetch_blocks;
-  static constexpr size_t kMaximumBlocks = 128;
-  struct Response {
-    ReplicaStatus status;
-    /// Omits unreadable blocks.
-    std::vector<Block> blocks;
-  };
-
-  ReplicaHeader header;
-  std::vector<uint32_t> indices;
-  IoPriority priority = IoPriority::evacuation;
-};
-
 /// Starts or continues the synchronization of a replica from its peers. It answers within
 /// kSynchronizePollInterval, and stops unless the request is repeated.
 struct SynchronizeRequest {
   static constexpr Method kMethod = Method::synchronize;
+  static constexpr size_t kPositionalFieldCount = 3;
   struct Response {
     ReplicaStatus status;
     bool is_complete = false;
@@ -130,6 +117,8 @@ struct SynchronizeRequest {
   IoPriority priority = IoPriority::evacuation;
   /// The peer to read from if it holds the needed version.
   DiskId preferred_source = DiskId::none;
+  /// A new member uses only the space of planned moves, whatever the priority.
+  bool keeps_reserve = false;
 };
 
 inline constexpr Duration kSynchronizePollInterval = 2s;

@@ -22,8 +22,14 @@ void TableSet::request_tables(ReplicaRound& round, const DiskList& disks,
 
 std::vector<uint32_t> TableSet::get_written_indices() const {
   std::vector<uint32_t> indices;
+  const Table* first_table = nullptr;
   for (const auto& [disk, table] : tables_) {
-    for (const BlockInfo& block : table.response.blocks) indices.push_back(block.index);
+    // The tables mostly list the same blocks, and a lookup costs less than sorting a duplicate.
+    const bool is_first = indices.empty();
+    if (is_first) first_table = &table;
+    for (const BlockInfo& block : table.response.blocks) {
+      if (is_first || !first_table->positions.contains(block.index)) indices.push_back(block.index);
+    }
   }
   std::ranges::sort(indices);
   indices.erase(std::ranges::unique(indices).begin(), indices.end());

@@ -149,12 +149,6 @@ Task<void> follow_controller(ShardState& shard, RpcClient& controller) {
     }
 
     const HeartbeatRequest::Response& update = **outcome;
-    if (update.copy_bytes_per_second) {
-      const auto target_count = std::ranges::count_if(shard.disks, [](const auto& disk) {
-        return disk->is_serving() && !disk->instruction.is_flagged;
-      });
-      shard.copy_pacer.set_rate(*update.copy_bytes_per_second, target_count);
-    }
     // The update covers only the disks of the request, and the view must never move backward.
     if (update.revision < shard.revision ||
         !std::ranges::equal(update.disks, shard.disks, {}, &DiskInstruction::disk,

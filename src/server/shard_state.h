@@ -7,8 +7,8 @@
 #include "disk/engine/block_store.h"
 #include "protocol/disk_directory.h"
 #include "protocol/shard_messages.h"
-#include "runtime/semaphore.h"
-#include "server/copy/copy_pacer.h"
+#include "server/copy/copy_link.h"
+#include "server/copy/copy_source.h"
 
 namespace evac {
 
@@ -16,6 +16,7 @@ namespace evac {
 struct SynchronizationJob {
   IoPriority priority = IoPriority::repair;
   DiskId preferred_source = DiskId::none;
+  bool keeps_reserve = false;
   uint32_t copied_block_count = 0;
   /// The job stops when it has had no waiter for a while.
   size_t waiter_count = 0;
@@ -85,9 +86,7 @@ struct HostedDisk {
   std::deque<ExtentId> redirect_order;
   Signal degraded;
 
-  /// Bounds the blocks in transfer to this disk, separately for each IoPriority.
-  std::map<IoPriority, Semaphore> copy_windows;
-  /// The last time at which a copy read from, wrote to or waited to write to this disk.
+  /// The last time at which a copy read from or wrote to this disk.
   TimePoint last_copy_time;
   /// Copied extents that the scrubber has not read back yet.
   std::deque<ExtentId> unscrubbed_copies;
@@ -104,7 +103,8 @@ struct ShardState {
   ShardState(Network& network, const std::vector<std::string>& controller_addresses)
       : connections(network),
         controllers(connections, controller_addresses),
-        directory(controllers, connections) {}
+        directory(controllers, connections),
+        copy_target(network) {}
 
   std::shared_ptr<HostedDisk> find_disk(DiskId id) const;
   /// Waits briefly for the view of the map to reach `target`, and returns whether it has.
@@ -127,7 +127,8 @@ struct ShardState {
   /// Restarts the open heartbeats, because their requests are outdated.
   Signal report_changed;
   Settings settings;
-  CopyPacer copy_pacer;
+  CopySource copy_source;
+  CopyTarget copy_target;
   boost::unordered_flat_map<VolumeId, Generation> generations;
   /// Covers the volumes of all replicas.
   boost::unordered_flat_map<VolumeId, std::string> volume_names;

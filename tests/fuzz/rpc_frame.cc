@@ -3,6 +3,7 @@
 #include "net/rpc/frame.h"
 #include "protocol/admin_messages.h"
 #include "protocol/client_messages.h"
+#include "protocol/copy_messages.h"
 #include "protocol/shard_messages.h"
 #include "protocol/storage_messages.h"
 #include "runtime/event_loop.h"

@@ -34,8 +34,11 @@ METHODS = {
 VOLUME_METHODS = {
     "read_block", "write_block", "get_table", "open_volume", "attach_volume", "lookup_extents",
     "lookup_disks", "replace_replica", "report_latency", "list_volumes", "offer_entry",
+    "await_read_start", "cancel_read",
 }
-SHARD_METHODS = {"fetch_blocks", "get_cluster", "register_disks", "heartbeat"}
+SHARD_METHODS = {
+    "fetch_blocks", "pull_chunk", "retain_batches", "get_cluster", "register_disks", "heartbeat",
+}
 MONITOR_METHODS = {"get_status", "list_disks", "list_events"}
 SCORER_METHODS = MONITOR_METHODS | {"set_disk_risk"}
 PERMITTED_METHODS = {

@@ -1,4 +1,4 @@
-// Directed tests of the order of throttled and unthrottled copies.
+// Directed tests of copies on links that are slower than the disks.
 
 #include "simulation/scripted_cluster.h"
 
@@ -9,14 +9,30 @@ class CopyPriorityTest : public ScriptedClusterTest {
  protected:
   static constexpr uint64_t kVolumeSize = 128 * kMiB;
 
-  /// The moves of all extents of one disk run at once, and wait for the throttle on their targets.
+  /// The moves of all extents of one disk run at once, and wait for the links.
   CopyPriorityTest()
       : ScriptedClusterTest(
             {.disk_size = 256 * kMiB, .disk_model = DiskModel::hdd, .extent_blocks = 16}) {}
 
-  static Task<void> read_repeatedly(std::shared_ptr<Volume> volume) {
+  /// On these links, a drain of two disks takes 4 s.
+  Task<Result<std::shared_ptr<Volume>>> fill_volume_and_cap_links(VolumeClient& client) {
+    EVAC_CO_TRY(co_await create_volume(client, "volume", kVolumeSize));
+    const auto volume = EVAC_CO_TRY(co_await client.open_volume("volume"));
+    for (uint64_t offset = 0; offset < kVolumeSize; offset += kBlockSize) {
+      EVAC_CO_TRY(co_await volume->write(offset, make_block(1)));
+    }
+    for (const Machine& server : cluster.get_servers()) {
+      fabric.limit_bandwidth(server.get_host(), 8e6);
+    }
+    co_return volume;
+  }
+
+  Task<void> read_repeatedly(std::shared_ptr<Volume> volume) {
     while (true) {
-      EXPECT_TRUE(co_await volume->read(0, kBlockSize));
+      const TimePoint start_time = get_now();
+      const uint64_t block_number = get_random().draw_below(kVolumeSize / kBlockSize);
+      EXPECT_TRUE(co_await volume->read(block_number * kBlockSize, kBlockSize));
+      longest_read = std::max(longest_read, get_now() - start_time);
       co_await sleep_for(10ms);
     }
   }
@@ -28,18 +44,20 @@ class CopyPriorityTest : public ScriptedClusterTest {
       return contains_disk(current, first) && contains_disk(current, second);
     });
   }
+
+  uint64_t count_cutovers() const {
+    uint64_t count = 0;
+    for (const auto& [key, totals] : map.get_totals()) count += totals.cutover_count;
+    return count;
+  }
+
+  Duration longest_read{};
 };
 
-TEST_F(CopyPriorityTest, RunningMoveOvertakesThrottledOnesWhenItsExtentBecomesExposed) {
+TEST_F(CopyPriorityTest, RunningMoveOvertakesOthersWhenItsExtentBecomesExposed) {
   run_client([&](VolumeClient& client) -> Task<Result<void>> {
     ControllerClient& controllers = client.get_controllers();
-    EVAC_CO_TRY(co_await create_volume(client, "volume", kVolumeSize));
-    const auto volume = EVAC_CO_TRY(co_await client.open_volume("volume"));
-    for (uint64_t offset = 0; offset < kVolumeSize; offset += kBlockSize) {
-      EVAC_CO_TRY(co_await volume->write(offset, make_block(1)));
-    }
-    // Under client load, this ratio starts the drain at the minimum rate, which takes 4 s.
-    EVAC_CO_TRY(co_await controllers.call(UpdateSettingsRequest{.latency_ratio = 1.01}));
+    const auto volume = EVAC_CO_TRY(co_await fill_volume_and_cap_links(client));
     TaskScope load;
     load.spawn(read_repeatedly(volume));
     co_await sleep_for(kStartTime);
@@ -51,9 +69,34 @@ TEST_F(CopyPriorityTest, RunningMoveOvertakesThrottledOnesWhenItsExtentBecomesEx
     EXPECT_GE(count_shared_extents(first, second), 10);
 
     EVAC_CO_TRY(co_await controllers.call(ChangeDisksRequest{DiskAction::drain, {second}}));
-    co_await sleep_for(1s);
-    EXPECT_EQ(count_shared_extents(first, second), 0);
+    const uint64_t earlier_cutover_count = count_cutovers();
+    const size_t exposed_count = count_shared_extents(first, second);
+    while (count_shared_extents(first, second) > 0) co_await sleep_for(10ms);
+    // Other moves use only their minimum share, and the links that have no exposed extent left.
+    EXPECT_LE(count_cutovers() - earlier_cutover_count, 7 * exposed_count / 4);
     EXPECT_GE(map.get_disk_extents(first).size(), 20);
+    co_return {};
+  });
+}
+
+TEST_F(CopyPriorityTest, RepairOnFullLinksStallsNoReadAndLosesNoHeartbeat) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    const auto volume = EVAC_CO_TRY(co_await fill_volume_and_cap_links(client));
+    const DiskId lost = map.get_disks().begin()->first;
+    get_server(lost).stop_process(StopKind::kill);
+    co_await sleep_for(kStartTime);
+    TaskScope load;
+    load.spawn(read_repeatedly(volume));
+    EVAC_CO_TRY(co_await client.get_controllers().call(
+        ChangeDisksRequest{DiskAction::mark_failed, {lost}}));
+    const TimePoint start_time = get_now();
+    while (!map.get_disk_extents(lost).empty()) {
+      co_await sleep_for(10ms);
+      for (const auto& [id, disk] : map.get_disks()) EXPECT_EQ(disk.is_online(), id != lost);
+    }
+    // The five links need 1.7 s for the repair, and the disk and a link 17 ms for a read.
+    EXPECT_LT(get_now() - start_time, 4s);
+    EXPECT_LT(longest_read, 100ms);
     co_return {};
   });
 }

@@ -34,7 +34,6 @@ Duration LatencyMonitor::record_report(const ReportLatencyRequest& report) {
     intervals_.push_back({now});
   }
   merge_latencies(intervals_.back().latencies, report);
-  merge_latencies(new_reports_, report);
   ++intervals_.back().report_count;
   return pause_;
 }

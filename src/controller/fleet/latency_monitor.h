@@ -1,7 +1,6 @@
 #pragma once
 
 #include <deque>
-#include <utility>
 
 #include "protocol/client_messages.h"
 
@@ -14,8 +13,6 @@ class LatencyMonitor {
   Duration record_report(const ReportLatencyRequest& report);
   /// Merges the reports received at or after `start_time`.
   ReportLatencyRequest merge_reports(TimePoint start_time) const;
-  /// Merges the reports received since the previous call.
-  ReportLatencyRequest take_new_reports() { return std::exchange(new_reports_, {}); }
 
  private:
   struct Interval {
@@ -27,7 +24,6 @@ class LatencyMonitor {
   void adjust_pause(const Interval& ended);
 
   std::deque<Interval> intervals_;
-  ReportLatencyRequest new_reports_;
   Duration pause_{};
 };
 

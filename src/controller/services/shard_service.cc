@@ -98,8 +98,7 @@ HeartbeatRequest::Response ShardService::make_update(const HeartbeatRequest& req
   const MapState& state = controller_.get_map();
   HeartbeatRequest::Response update{.revision = state.get_revision(),
                                     .is_snapshot = request.needs_snapshot,
-                                    .settings = state.get_settings(),
-                                    .copy_bytes_per_second = controller_.copy_bytes_per_second};
+                                    .settings = state.get_settings()};
   update.cluster = state.get_cluster();
   ExtentSet extents;
   update.disks.reserve(request.disks.size());

@@ -24,6 +24,7 @@ struct RpcServer::Connection : RpcPeer {
   explicit Connection(std::unique_ptr<Stream> accepted)
       : stream(std::move(accepted)), reader(*stream), writer(*stream) {
     identity = stream->get_peer_identity();
+    host = stream->get_peer_host();
   }
 
   void send_frame(FrameKind kind, uint16_t method, uint64_t call_id, Encoder message) {
@@ -64,6 +65,7 @@ struct RpcServer::Connection : RpcPeer {
   size_t active_requests = 0;
   size_t active_bytes = 0;
   size_t low_priority_count = 0;
+  bool is_bulk = false;
   uint64_t sent_frame_count = 0;
   Signal request_received;
   Signal request_completed;
@@ -131,6 +133,9 @@ Task<void> RpcServer::serve_connection(std::shared_ptr<Connection> connection) {
     if (frame->method == kCoalescingHintMethod) {
       connection->stream->coalesce_events();
       continue;
+    }
+    if (frame->method == bulk_method_ && !std::exchange(connection->is_bulk, true)) {
+      connection->stream->mark_as_bulk();
     }
     ++connection->active_requests;
     connection->active_bytes += frame->body.size() + frame->payload.size();

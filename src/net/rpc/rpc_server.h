@@ -21,6 +21,8 @@ struct RpcPeer {
   std::optional<PeerIdentity> identity;
   /// Higher for a connection that any server of this process accepted later.
   uint64_t connection_number = 0;
+  /// See Stream::get_peer_host.
+  std::string host;
 };
 
 struct ServedCluster {
@@ -87,6 +89,12 @@ class RpcServer {
     low_priority_methods_.insert(std::to_underlying(Request::kMethod));
   }
 
+  /// A connection that sends a request of this type gets Stream::mark_as_bulk.
+  template <typename Request>
+  void set_bulk_request() {
+    bulk_method_ = std::to_underlying(Request::kMethod);
+  }
+
   /// Starts accepting connections. Register the handlers first.
   void start(std::unique_ptr<Listener> listener);
   /// Authorizes and handles one request, which another server may have received.
@@ -105,6 +113,7 @@ class RpcServer {
   Authorizer authorizer_;
   std::function<ServedCluster()> get_cluster_;
   boost::unordered_flat_set<uint16_t> low_priority_methods_;
+  std::optional<uint16_t> bulk_method_;
   Semaphore turns_{8};
   TaskScope tasks_;
 };

@@ -3,108 +3,95 @@
 namespace evac {
 namespace {
 
-constexpr Duration kAbandonTimeout = 2s;
-constexpr Duration kThrottleRecheckInterval = 50ms;
-constexpr size_t kBatchesPerJob = 2;
-constexpr size_t kBatchesPerDisk = 4;
-
-/// Removes up to `maximum_count` elements from the front of `indices`, and returns them.
-std::span<const uint32_t> take_prefix(std::span<const uint32_t>& indices, size_t maximum_count) {
-  const std::span prefix = indices.first(std::min(indices.size(), maximum_count));
-  indices = indices.subspan(prefix.size());
-  return prefix;
-}
+/// A controller that still wants the copy repeats its request at once.
+constexpr Duration kAbandonTimeout = kSynchronizePollInterval;
+/// On a slow link, what has arrived is written after this time. That bounds the progress which an
+/// interruption loses, and the time for which a pause or a more urgent copy waits.
+constexpr Duration kMaximumPullTime = 2s;
+/// A source of wire format 1 sends a batch whole, outside the window.
+constexpr size_t kUnstagedBatchBlocks = 16;
 
 }  // namespace
 
 Task<Result<void>> BlockCopier::copy_blocks(DiskId source, std::vector<uint32_t> indices) {
-  std::span<const uint32_t> remaining(indices);
-  const auto copy_batches = [&](size_t /*worker_index*/) -> Task<Result<void>> {
-    Result<void> result;
-    while (result && !remaining.empty()) {
-      result = co_await copy_batch(source, take_prefix(remaining, get_batch_size()));
-    }
-    remaining = {};
-    co_return result;
-  };
-  const size_t worker_count =
-      std::min<size_t>(kBatchesPerJob, divide_rounding_up(indices.size(), get_batch_size()));
-  co_return co_await run_concurrently(worker_count, worker_count, copy_batches);
+  Result<void> result;
+  for (std::span<const uint32_t> remaining(indices); result && !remaining.empty();) {
+    result = co_await copy_batch(source, remaining);
+  }
+  co_await writes_.join();
+  co_return write_status_ ? result : write_status_;
 }
 
 SpaceClass BlockCopier::get_space_class() const {
   const bool is_new_member = !contains_disk(observed_.entry.current, disk_.id);
-  return is_planned() && is_new_member ? SpaceClass::planned_move : SpaceClass::repair;
+  return (is_planned() || job_.keeps_reserve) && is_new_member ? SpaceClass::planned_move
+                                                               : SpaceClass::repair;
 }
 
-size_t BlockCopier::get_batch_size() const {
-  return is_throttled(job_.priority) ? shard_.copy_pacer.get_batch_size(is_rotational())
-                                     : get_maximum_batch_size(is_rotational());
-}
-
-Task<Result<void>> BlockCopier::copy_batch(DiskId source, std::span<const uint32_t> indices) {
-  // The window holds kBatchesPerDisk batches of the present size.
-  const size_t maximum_size = get_maximum_batch_size(is_rotational());
-  Semaphore& window =
-      disk_.copy_windows.try_emplace(job_.priority, maximum_size * kBatchesPerDisk).first->second;
-  const Semaphore::Permit permit = co_await window.acquire(
-      std::min(maximum_size, indices.size() * maximum_size / get_batch_size()));
-  // The batch size can shrink during the wait.
-  while (!indices.empty()) {
-    EVAC_CO_TRY(co_await wait_for_throttle());
-    const std::span part = take_prefix(indices, get_batch_size());
-    if (is_throttled(job_.priority)) shard_.copy_pacer.record_batch(part.size() * kBlockSize);
-    EVAC_CO_TRY(co_await transfer_blocks(source, {part.begin(), part.end()}));
+Result<void> BlockCopier::check_continuation() const {
+  if (job_.waiter_count == 0 && get_now() > job_.last_wait_end + kAbandonTimeout) {
+    return make_error(ErrorCode::retry, "no caller waits for extent={}", extent_);
   }
-  co_return {};
+  if (is_planned() && shard_.settings.is_evacuation_paused) {
+    return make_error(ErrorCode::retry, "evacuation is paused");
+  }
+  return write_status_;
 }
 
-Task<Result<void>> BlockCopier::transfer_blocks(DiskId source, std::vector<uint32_t> indices) {
-  auto response = co_await shard_.directory.call(
-      FetchBlocksRequest{{source, extent_, observed_.entry.epoch, observed_.revision},
-                         std::move(indices),
-                         job_.priority});
+Task<Result<void>> BlockCopier::copy_batch(DiskId source, std::span<const uint32_t>& indices) {
   // Any failure of the source is reported as such, so that this disk is not blamed for it.
-  if (!response || response->status.is_stale) {
-    co_return make_error(ErrorCode::unavailable, "cannot read extent={} from {}: {}", extent_,
-                         source, response ? "the entry is outdated" : response.error().message);
+  const auto blame_source = [&](const Error& error) {
+    return make_error(ErrorCode::unavailable, "cannot read extent={} from {}: {}", extent_, source,
+                      error.message);
+  };
+  EVAC_CO_TRY(check_continuation());
+  // The source has sent its table, so its location and its wire format are known.
+  const RpcClient* route = shard_.directory.find_connection(source);
+  EVAC_CHECK(route != nullptr);
+  const bool can_stage = route->get_version() > kFirstWireFormatVersion;
+  const std::span requested = indices.first(
+      std::min(indices.size(), can_stage ? BufferBudget::kBatchBlocks : kUnstagedBatchBlocks));
+  RemoteBatch batch(shard_.copy_target.get_link(route->get_address(), shard_.cluster.id));
+  const Result<size_t> staged_count =
+      co_await batch.stage_blocks({{source, extent_, observed_.entry.epoch, observed_.revision},
+                                   {requested.begin(), requested.end()},
+                                   job_.priority});
+  if (!staged_count) co_return blame_source(staged_count.error());
+  indices = indices.subspan(*staged_count);
+
+  // Buffers are leased only now, so that none is held while waiting for the source's disk.
+  const bool is_rotational = disk_.store->get_device().get_properties().is_rotational;
+  while (batch.get_remaining_count() > 0) {
+    BufferBudget::Lease lease = co_await shard_.copy_target.get_buffers(disk_.id).acquire_lease(
+        job_.priority, batch.get_remaining_count());
+    EVAC_CO_TRY(check_continuation());
+    disk_.last_copy_time = get_now();
+    Result<std::vector<Block>> blocks = co_await batch.pull_blocks(
+        {BufferBudget::get_block_count(lease), get_now() + kMaximumPullTime, job_.priority,
+         compute_delay_target(shard_.settings.latency_ratio, is_rotational, job_.priority)});
+    if (!blocks) co_return blame_source(blocks.error());
+    writes_.spawn(write_part(std::move(*blocks), std::move(lease)));
   }
-  if (!std::ranges::all_of(response->blocks, [&](const Block& block) {
-        return block.index < shard_.cluster.extent_blocks && is_intact(block);
-      })) {
-    co_return make_error(ErrorCode::unavailable, "blocks of extent={} from {} arrived damaged",
-                         extent_, source);
-  }
-  const size_t block_count = response->blocks.size();
-  EVAC_CO_TRY(co_await store_blocks(std::move(response->blocks)));
-  job_.copied_block_count += block_count;
-  disk_.copied_block_count += block_count;
-  disk_.last_copy_time = get_now();
   co_return {};
+}
+
+Task<void> BlockCopier::write_part(std::vector<Block> blocks, BufferBudget::Lease lease) {
+  const size_t block_count = blocks.size();
+  Result<void> result = co_await disk_.store->write_blocks(
+      extent_, std::move(blocks), job_.priority, get_space_class(), [&] { lease.reset(); });
+  disk_.last_copy_time = get_now();
+  if (result) {
+    job_.copied_block_count += block_count;
+    disk_.copied_block_count += block_count;
+  } else if (write_status_) {
+    write_status_ = std::move(result);
+  }
 }
 
 Task<Result<void>> BlockCopier::store_blocks(std::vector<Block> blocks) {
   if (blocks.empty()) co_return {};
   co_return co_await disk_.store->write_blocks(extent_, std::move(blocks), job_.priority,
                                                get_space_class());
-}
-
-Task<Result<void>> BlockCopier::wait_for_throttle() {
-  CopyPacer::Ticket ticket(shard_.copy_pacer);
-  while (true) {
-    const TimePoint now = get_now();
-    if (job_.waiter_count == 0 && now > job_.last_wait_end + kAbandonTimeout) {
-      co_return make_error(ErrorCode::retry, "no caller waits for extent={}", extent_);
-    }
-    if (!is_planned()) co_return {};
-    if (shard_.settings.is_evacuation_paused) {
-      co_return make_error(ErrorCode::retry, "evacuation is paused");
-    }
-    if (!is_throttled(job_.priority)) co_return {};
-    // Otherwise the scrubber would use the latency budget that the throttle has freed.
-    disk_.last_copy_time = now;
-    if (co_await ticket.wait_for_turn(now + kThrottleRecheckInterval)) co_return {};
-  }
 }
 
 }  // namespace evac

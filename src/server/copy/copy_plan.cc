@@ -1,6 +1,12 @@
 #include "server/copy/copy_plan.h"
 
 namespace evac {
+namespace {
+
+/// Comparing this many blocks takes about 0.2 ms, for which the thread's clients wait.
+constexpr size_t kBlocksPerRound = 256;
+
+}  // namespace
 
 bool MissingBlock::is_obtained(const BlockInfo& local) const {
   const Version offered = sources[tried_count].block.version;
@@ -24,12 +30,15 @@ bool MissingBlock::is_lost(const BlockInfo& local) const {
              [](const Source& source) { return source.block.state == BlockState::corrupt; });
 }
 
-std::vector<MissingBlock> find_missing_blocks(
+Task<std::vector<MissingBlock>> find_missing_blocks(
     const ExtentEntry& entry, const TableSet& tables,
     const std::function<BlockInfo(uint32_t)>& get_local_block, const DiskList& source_order,
     bool is_exhaustive) {
   std::vector<MissingBlock> missing_blocks;
-  for (const uint32_t index : tables.get_written_indices()) {
+  const std::vector<uint32_t> indices = tables.get_written_indices();
+  missing_blocks.reserve(indices.size());
+  for (size_t compared_count = 0; const uint32_t index : indices) {
+    if (++compared_count % kBlocksPerRound == 0) co_await yield_round();
     const BlockInfo local = get_local_block(index);
     const Quorum quorum = tables.get_quorum(entry, index);
     MissingBlock missing{
@@ -53,7 +62,7 @@ std::vector<MissingBlock> find_missing_blocks(
     });
     missing_blocks.push_back(std::move(missing));
   }
-  return missing_blocks;
+  co_return missing_blocks;
 }
 
 }  // namespace evac

@@ -11,7 +11,15 @@ namespace {
 constexpr Duration kStragglerTimeout = 100ms;
 /// Up to this extent size, a table costs no more than the round trip that a digest could save.
 constexpr uint32_t kSmallExtentBlocks = 64;
+/// The tables of a smaller extent are together no larger than one block.
+constexpr uint32_t kLargeTableBlocks = 2048;
 constexpr size_t kMaximumUnscrubbedCopies = 65536;
+
+/// The timeout keeps a silent member of one extent from delaying the others.
+Task<void> hold_permit(Semaphore::Permit permit, Duration timeout) {
+  co_await sleep_for(timeout);
+  permit.reset();
+}
 
 /// One run of a SynchronizationJob. It is cancelled when the replica's epoch changes.
 class Synchronization {
@@ -29,7 +37,7 @@ class Synchronization {
       EVAC_CO_TRY(co_await collect_tables(0));
       if (has_matching_digests()) co_return {};
     }
-    EVAC_CO_TRY(co_await collect_tables(shard_.cluster.extent_blocks));
+    EVAC_CO_TRY(co_await collect_whole_tables());
     EVAC_CO_TRY(co_await copy_missing_blocks(false));
     if (!check_missing_blocks(false)) {
       const Result<void> result = co_await resolve_unreadable_blocks();
@@ -46,9 +54,9 @@ class Synchronization {
  private:
   Task<Result<void>> copy_missing_blocks(bool is_exhaustive) {
     // This replica's own table can mask its read errors.
-    missing_ = find_missing_blocks(observed_.entry, tables_,
-                                   std::bind_front(&Synchronization::get_local_block, this),
-                                   rank_sources(), is_exhaustive);
+    missing_ = co_await find_missing_blocks(
+        observed_.entry, tables_, std::bind_front(&Synchronization::get_local_block, this),
+        rank_sources(), is_exhaustive);
     if (missing_.empty()) co_return {};
     const auto new_block_count = std::ranges::count_if(missing_, [&](const MissingBlock& block) {
       return block.sources[0].block.state != BlockState::zero &&
@@ -56,10 +64,16 @@ class Synchronization {
     });
     const auto reservation = EVAC_CO_TRY(disk_.store->reserve_space(
         replica_.extent, static_cast<uint32_t>(new_block_count), copier_.get_space_class()));
+    Result<void> source_status;
     while (const std::optional<DiskId> source = find_next_source()) {
-      EVAC_CO_TRY(co_await copy_from_source(*source));
+      Result<void> result = co_await copy_from_source(*source);
+      if (result) continue;
+      if (result.error().code != ErrorCode::unavailable) co_return result;
+      source_status = std::move(result);
     }
-    co_return {};
+    // The blocks of a source that failed are not unreadable, so they must not lower the floor.
+    if (source_status || (!is_exhaustive && check_missing_blocks(false))) co_return {};
+    co_return source_status;
   }
 
   bool has_all_versions() const {
@@ -127,6 +141,16 @@ class Synchronization {
     }
     return make_error(ErrorCode::unavailable, "extent={} waits up to timeout={}s for offline {}",
                       replica_.extent, to_seconds(kOfflineMemberTimeout), skipped);
+  }
+
+  Task<Result<void>> collect_whole_tables() {
+    TaskScope turn;
+    if (std::ranges::any_of(tables_.get_tables(), [](const auto& element) {
+          return element.second.response.summary.data_block_count > kLargeTableBlocks;
+        })) {
+      turn.spawn(hold_permit(co_await shard_.copy_target.acquire_table_turn(), kStragglerTimeout));
+    }
+    co_return co_await collect_tables(shard_.cluster.extent_blocks);
   }
 
   Task<Result<void>> collect_tables(uint32_t block_count) {
@@ -244,11 +268,10 @@ Task<Result<SynchronizationProgress>> synchronize_replica(ShardState& shard, Hos
                                                           std::shared_ptr<Replica> replica,
                                                           IoPriority priority,
                                                           DiskId preferred_source,
-                                                          TimePoint deadline) {
+                                                          TimePoint deadline, bool keeps_reserve) {
   uint32_t copied_block_count = 0;
-  // The batches of a throttled job wait behind other throttled ones, possibly for many seconds.
-  if (replica->job && !replica->job->result && is_throttled(replica->job->priority) &&
-      !is_throttled(priority)) {
+  // The requests of a running job keep their priority, and can wait for many seconds.
+  if (replica->job && !replica->job->result && is_more_urgent(priority, replica->job->priority)) {
     copied_block_count = replica->job->copied_block_count;
     replica->cancel_synchronization();
   }
@@ -258,8 +281,9 @@ Task<Result<SynchronizationProgress>> synchronize_replica(ShardState& shard, Hos
     replica->job->task.spawn(run_job(shard, disk, *replica, *replica->job));
   }
   const std::shared_ptr<SynchronizationJob> job = replica->job;
-  job->priority = job->waiter_count == 0 ? priority : std::min(job->priority, priority);
+  if (job->waiter_count == 0) job->priority = priority;
   job->preferred_source = preferred_source;
+  job->keeps_reserve = keeps_reserve;
   ++job->waiter_count;
   const ScopeExit leave([&] {
     --job->waiter_count;

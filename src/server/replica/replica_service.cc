@@ -15,8 +15,8 @@ constexpr Duration kMapSilence = 600ms;
 constexpr Duration kMinimumReadErrorTimeout = 1min;
 
 Result<void> validate_priority(IoPriority priority) {
-  if (priority > IoPriority::client && priority <= IoPriority::scrub) return {};
-  return make_error(ErrorCode::invalid_argument, "priority={} is no background priority",
+  if (get_copy_rank(priority) < kCopyPriorities.size()) return {};
+  return make_error(ErrorCode::invalid_argument, "priority={} is no priority of a copy",
                     std::to_underlying(priority));
 }
 
@@ -56,6 +56,9 @@ ReplicaService::ReplicaService(ShardState& shard, RpcServer& server) : shard_(sh
   server.add_method(*this, &ReplicaService::offer_entry);
   server.add_method(*this, &ReplicaService::get_table);
   server.add_method(*this, &ReplicaService::fetch_blocks);
+  server.add_method(shard.copy_source, &CopySource::pull_chunk);
+  server.add_method(shard.copy_source, &CopySource::retain_batches);
+  server.set_bulk_request<PullChunkRequest>();
   server.add_method(*this, &ReplicaService::synchronize);
   server.add_method(*this, &ReplicaService::check_extent);
   server.add_method(*this, &ReplicaService::list_extents);
@@ -289,24 +292,35 @@ Task<Result<GetTableRequest::Response>> ReplicaService::get_table(const GetTable
 }
 
 Task<Result<FetchBlocksRequest::Response>> ReplicaService::fetch_blocks(
-    const FetchBlocksRequest& request) {
+    const FetchBlocksRequest& request, const RpcServer::Peer& peer) {
   const Target target = EVAC_CO_TRY(co_await admit_request(request.header));
   EVAC_CO_TRY(validate_priority(request.priority));
-  if (request.indices.size() > FetchBlocksRequest::kMaximumBlocks) {
+  const bool is_staged = request.batch_id != 0;
+  const size_t maximum_count =
+      is_staged ? BufferBudget::kBatchBlocks : FetchBlocksRequest::kMaximumUnstagedBlocks;
+  if (request.indices.size() > maximum_count) {
     co_return make_error(ErrorCode::invalid_argument, "block count={} exceeds {}",
-                         request.indices.size(), FetchBlocksRequest::kMaximumBlocks);
+                         request.indices.size(), maximum_count);
   }
   for (const uint32_t index : request.indices) EVAC_CO_TRY(validate_index(index));
-  std::vector<Block> blocks;
-  if (!target.is_stale()) {
-    blocks = co_await target.disk->store->read_blocks(request.header.extent, request.indices,
-                                                      request.priority);
-    EVAC_CO_TRY(find_serving_disk(request.header.disk));
-    target.disk->last_copy_time = get_now();
-    if (blocks.size() < request.indices.size()) target.disk->degraded.notify_all();
+  if (target.is_stale()) co_return FetchBlocksRequest::Response{make_status(target)};
+
+  BlockStore& store = *target.disk->store;
+  FetchBlocksRequest::Response response;
+  if (is_staged) {
+    response = EVAC_CO_TRY(co_await shard_.copy_source.stage_batch(request, peer, store));
+  } else {
+    response.blocks =
+        co_await store.read_blocks(request.header.extent, request.indices, request.priority);
   }
-  if (target.is_stale()) blocks.clear();
-  co_return FetchBlocksRequest::Response{make_status(target), std::move(blocks)};
+  EVAC_CO_TRY(find_serving_disk(request.header.disk));
+  target.disk->last_copy_time = get_now();
+  if (response.blocks.size() + response.deferred_count < request.indices.size()) {
+    target.disk->degraded.notify_all();
+  }
+  if (target.is_stale()) response = {};
+  response.status = make_status(target);
+  co_return response;
 }
 
 Task<Result<SynchronizeRequest::Response>> ReplicaService::synchronize(
@@ -319,9 +333,9 @@ Task<Result<SynchronizeRequest::Response>> ReplicaService::synchronize(
                          shard_.revision);
   }
   if (target.is_stale()) co_return SynchronizeRequest::Response{make_status(target)};
-  const Result<SynchronizationProgress> progress =
-      co_await synchronize_replica(shard_, *target.disk, target.replica, request.priority,
-                                   request.preferred_source, get_now() + kSynchronizePollInterval);
+  const Result<SynchronizationProgress> progress = co_await synchronize_replica(
+      shard_, *target.disk, target.replica, request.priority, request.preferred_source,
+      get_now() + kSynchronizePollInterval, request.keeps_reserve);
   if (target.is_stale()) co_return SynchronizeRequest::Response{make_status(target)};
   EVAC_CO_TRY(find_serving_disk(request.header.disk));
   EVAC_CO_TRY(progress);

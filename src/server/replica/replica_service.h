@@ -37,7 +37,8 @@ class ReplicaService {
                                                         const RpcServer::Peer& peer);
   Task<Result<GetTableRequest::Response>> get_table(const GetTableRequest& request,
                                                     const RpcServer::Peer& peer);
-  Task<Result<FetchBlocksRequest::Response>> fetch_blocks(const FetchBlocksRequest& request);
+  Task<Result<FetchBlocksRequest::Response>> fetch_blocks(const FetchBlocksRequest& request,
+                                                          const RpcServer::Peer& peer);
   Task<Result<SynchronizeRequest::Response>> synchronize(const SynchronizeRequest& request);
   Task<Result<CheckExtentRequest::Response>> check_extent(const CheckExtentRequest& request);
   Task<Result<ListExtentsRequest::Response>> list_extents(const ListExtentsRequest& request);

@@ -1,0 +1,56 @@
+#pragma once
+
+#include "protocol/storage_messages.h"
+
+/// Requests from the target of a copy to its source; see "Copy path" in docs/evacuation.md.
+namespace evac {
+
+struct FetchBlocksRequest {
+  static constexpr Method kMethod = Method::fetch_blocks;
+  static constexpr size_t kPositionalFieldCount = 3;
+  /// The limit of a response that carries the data itself.
+  static constexpr size_t kMaximumUnstagedBlocks = 128;
+  struct Response {
+    static constexpr size_t kPositionalFieldCount = 2;
+
+    ReplicaStatus status;
+    /// Omits unreadable blocks.
+    std::vector<Block> blocks;
+    /// The positions in `blocks`, ascending, whose data the source keeps for PullChunkRequest.
+    std::vector<uint32_t> staged_positions;
+    /// The source had no buffers for this many of the last `indices`, and has not read them.
+    uint32_t deferred_count = 0;
+  };
+
+  ReplicaHeader header;
+  std::vector<uint32_t> indices;
+  IoPriority priority = IoPriority::evacuation;
+  /// Unless 0, the source stages the data under this id, which is unique within the connection.
+  uint64_t batch_id = 0;
+};
+
+/// Returns a range of a staged batch from memory, so that its round trip contains no disk time.
+/// The source frees the batch once all of it has been pulled.
+struct PullChunkRequest {
+  static constexpr Method kMethod = Method::pull_chunk;
+  struct Response {
+    std::vector<Buffer> pieces;
+  };
+
+  uint64_t batch_id = 0;
+  uint32_t offset = 0;
+  uint32_t size = 0;
+};
+
+/// A target that has batches staged sends a RetainBatchesRequest at least this often.
+inline constexpr Duration kRetainInterval = 1s;
+
+/// Frees the batches of the connection that are not listed.
+struct RetainBatchesRequest {
+  static constexpr Method kMethod = Method::retain_batches;
+  using Response = EmptyResponse;
+
+  std::vector<uint64_t> batch_ids;
+};
+
+}  // namespace evac

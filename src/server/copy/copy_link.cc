@@ -1,0 +1,58 @@
+#include "server/copy/copy_link.h"
+
+namespace evac {
+namespace {
+
+/// Bridges the gaps between the moves of a drain. After a longer one the window is outdated, and a
+/// shard of a large cluster would keep thousands of connections.
+constexpr Duration kLinkIdleTimeout = 5s;
+
+}  // namespace
+
+CopyLink::CopyLink(Network& network, std::string address, Uuid cluster_id)
+    : connection_(network, std::move(address)) {
+  connection_.bind_cluster(cluster_id);
+}
+
+uint64_t CopyLink::open_batch() {
+  open_batch_ids_.insert(++last_batch_id_);
+  if (reporter_.is_empty()) reporter_.spawn(report_open_batches());
+  return last_batch_id_;
+}
+
+void CopyLink::close_batch(uint64_t batch_id, bool is_staged) {
+  open_batch_ids_.erase(batch_id);
+  last_close_time_ = get_now();
+  if (!is_staged) return;
+  has_abandoned_batch_ = true;
+  batch_abandoned_.notify_all();
+}
+
+Duration CopyLink::get_idle_time() const {
+  return open_batch_ids_.empty() ? get_now() - last_close_time_ : Duration(0);
+}
+
+Task<void> CopyLink::report_open_batches() {
+  while (true) {
+    if (!has_abandoned_batch_) co_await batch_abandoned_.wait_for(kRetainInterval);
+    if (!std::exchange(has_abandoned_batch_, false) && open_batch_ids_.empty()) co_return;
+    // A failure closes the connection, whose batches the source then frees.
+    std::ignore = co_await connection_.call(
+        RetainBatchesRequest{{open_batch_ids_.begin(), open_batch_ids_.end()}});
+  }
+}
+
+CopyLink& CopyTarget::get_link(const std::string& address, Uuid cluster_id) {
+  if (expiry_.is_empty()) expiry_.spawn(close_idle_links());
+  return links_.try_emplace(address, network_, address, cluster_id).first->second;
+}
+
+Task<void> CopyTarget::close_idle_links() {
+  while (!links_.empty()) {
+    co_await sleep_for(kLinkIdleTimeout);
+    std::erase_if(links_,
+                  [](const auto& link) { return link.second.get_idle_time() >= kLinkIdleTimeout; });
+  }
+}
+
+}  // namespace evac

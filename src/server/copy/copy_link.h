@@ -1,0 +1,62 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "net/rpc/rpc_client.h"
+#include "protocol/copy_messages.h"
+#include "runtime/semaphore.h"
+#include "server/copy/copy_window.h"
+
+namespace evac {
+
+/// A target's connection to one source shard. It carries only copies, so that no other request
+/// waits behind their data.
+class CopyLink {
+ public:
+  CopyLink(Network& network, std::string address, Uuid cluster_id);
+
+  RpcClient& get_connection() { return connection_; }
+  CopyWindow& get_window() { return window_; }
+  /// Returns a new batch id, which the source is told to retain until `close_batch`.
+  uint64_t open_batch();
+  /// `is_staged` says that the source may still hold data of the batch.
+  void close_batch(uint64_t batch_id, bool is_staged);
+  /// Returns 0 while a batch is open.
+  Duration get_idle_time() const;
+
+ private:
+  Task<void> report_open_batches();
+
+  RpcClient connection_;
+  CopyWindow window_;
+  uint64_t last_batch_id_ = 0;
+  std::set<uint64_t> open_batch_ids_;
+  TimePoint last_close_time_ = get_now();
+  bool has_abandoned_batch_ = false;
+  Signal batch_abandoned_;
+  TaskScope reporter_;
+};
+
+/// What the copies to the disks of one shard share.
+class CopyTarget {
+ public:
+  explicit CopyTarget(Network& network) : network_(network) {}
+
+  /// The link stays valid until the caller suspends, and then for as long as it has an open batch.
+  CopyLink& get_link(const std::string& address, Uuid cluster_id);
+  BufferBudget& get_buffers(DiskId disk) { return budgets_[disk]; }
+  /// Large version tables pass no window, so the synchronizations take turns to request them.
+  Task<Semaphore::Permit> acquire_table_turn() { return table_turns_.acquire(); }
+
+ private:
+  Task<void> close_idle_links();
+
+  Network& network_;
+  std::map<DiskId, BufferBudget> budgets_;
+  std::map<std::string, CopyLink> links_;
+  Semaphore table_turns_{1};
+  TaskScope expiry_;
+};
+
+}  // namespace evac

@@ -1,0 +1,59 @@
+#pragma once
+
+#include "server/copy/buffer_budget.h"
+
+namespace evac {
+
+/// Limits the bytes in flight on one copy connection, so that the queues on its path, in switches
+/// and in the two threads, delay clients by no more than a target. journal/copy-window.md has the
+/// measurements behind the constants.
+class CopyWindow {
+ public:
+  /// Smaller chunks cost more in headers and system calls than they save in delay.
+  static constexpr size_t kMinimumChunkSize = 8 * kKiB;
+  /// Encrypting and sending this much occupies a thread for about 0.2 ms.
+  static constexpr size_t kMaximumChunkSize = 256 * kKiB;
+
+  struct Releaser {
+    void operator()(CopyWindow* window) const;
+
+    size_t size;
+  };
+  /// The bytes of one chunk in flight. The window must outlive it.
+  using Grant = std::unique_ptr<CopyWindow, Releaser>;
+
+  static size_t get_size(const Grant& grant) { return grant.get_deleter().size; }
+  /// Waits until a chunk of at most `maximum_size` bytes may be requested.
+  Task<Grant> acquire_chunk(IoPriority priority, size_t maximum_size);
+  /// Adjusts the window to the round trip of one chunk. Call it before releasing the grant.
+  void record_round_trip(size_t chunk_size, Duration round_trip, Duration delay_target);
+
+ private:
+  struct Request : ListHook {
+    Signal advanced;
+  };
+
+  /// About TCP's initial window, because a storm opens dozens of connections per server at once.
+  static constexpr double kInitialSize = 16 * kKiB;
+
+  Request* find_next_request();
+  void wake_next_request();
+  size_t get_chunk_size() const;
+  void update_base_round_trip(Duration round_trip);
+
+  double size_ = kInitialSize;
+  size_t bytes_in_flight_ = 0;
+  uint64_t grant_count_ = 0;
+  TimePoint next_grant_time_;
+  /// The recent minimum; 0 before the first sample.
+  Duration base_round_trip_{};
+  /// Of the present and of the previous interval.
+  std::array<Duration, 2> minimum_round_trips_{Duration::max(), Duration::max()};
+  TimePoint base_interval_end_;
+  std::array<IntrusiveList<Request>, kCopyPriorities.size()> queues_;
+};
+
+/// Returns the queueing delay that copies of `priority` may add to the clients of a disk.
+Duration compute_delay_target(double latency_ratio, bool is_rotational, IoPriority priority);
+
+}  // namespace evac

@@ -1,0 +1,114 @@
+#include "server/copy/copy_window.h"
+
+#include <gtest/gtest.h>
+
+#include <deque>
+#include <map>
+
+#include "support/virtual_runtime.h"
+
+namespace evac {
+namespace {
+
+/// Connections that share one FIFO link, in virtual time.
+class CopyWindowTest : public testing::Test {
+ protected:
+  void start_connections(size_t count, IoPriority priority) {
+    for (; count > 0; --count) tasks.spawn(pull_forever(windows.emplace_back(), priority));
+  }
+
+  Task<void> pull_forever(CopyWindow& window, IoPriority priority) {
+    for (TaskScope pulls;;) {
+      pulls.spawn(pull_chunk(window, priority, co_await window.acquire_chunk(priority, kMiB)));
+    }
+  }
+
+  Task<void> pull_chunk(CopyWindow& window, IoPriority priority, CopyWindow::Grant grant) {
+    const TimePoint start_time = get_now();
+    const auto size = static_cast<double>(CopyWindow::get_size(grant));
+    idle_time = std::max(idle_time, start_time) + from_seconds(size / link_rate);
+    longest_queue = std::max(longest_queue, idle_time - start_time);
+    co_await sleep_until(idle_time + propagation_time);
+    window.record_round_trip(CopyWindow::get_size(grant), get_now() - start_time,
+                             compute_delay_target(latency_ratio, true, priority));
+    rates[priority] += size;
+    grant.reset();
+  }
+
+  /// Sets `rates` and `longest_queue` for the second that follows `settling_time`.
+  void measure_second(Duration settling_time = 3s) {
+    runtime.run_for(settling_time);
+    rates.clear();
+    longest_queue = {};
+    runtime.run_for(1s);
+  }
+
+  VirtualRuntime runtime;
+  double link_rate = 25e6;
+  double latency_ratio = 1.25;
+  Duration propagation_time = 200us;
+  TimePoint idle_time;
+  Duration longest_queue{};
+  std::map<IoPriority, double> rates;
+  std::deque<CopyWindow> windows;
+  TaskScope tasks;
+};
+
+TEST_F(CopyWindowTest, FillsLinkWithShortQueueWhileItsCapacityChanges) {
+  start_connections(10, IoPriority::evacuation);
+  for (const double rate : {25e6, 500e6, 25e6}) {
+    link_rate = rate;
+    measure_second();
+    EXPECT_GT(rates[IoPriority::evacuation], 0.9 * rate);
+    EXPECT_LT(longest_queue, 8ms);
+  }
+}
+
+TEST_F(CopyWindowTest, LaterConnectionsDoNotAddToQueue) {
+  for (int count = 0; count < 20; ++count) {
+    start_connections(1, IoPriority::evacuation);
+    runtime.run_for(1100ms);
+  }
+  measure_second();
+  EXPECT_LT(longest_queue, 10ms);
+}
+
+TEST_F(CopyWindowTest, QueueFollowsLatencyRatioUpToLimit) {
+  start_connections(10, IoPriority::evacuation);
+  latency_ratio = 2;
+  measure_second();
+  EXPECT_GT(longest_queue, 16ms);
+  latency_ratio = 1e6;
+  measure_second(20s);
+  EXPECT_LT(longest_queue, 100ms);
+}
+
+TEST_F(CopyWindowTest, RepairTakesLinkFromOtherConnections) {
+  start_connections(5, IoPriority::evacuation);
+  measure_second();
+  start_connections(5, IoPriority::repair);
+  measure_second();
+  EXPECT_GT(rates[IoPriority::repair], 2 * rates[IoPriority::evacuation]);
+  EXPECT_GT(rates[IoPriority::evacuation], 0.01 * link_rate);
+}
+
+TEST_F(CopyWindowTest, LessUrgentCopyKeepsMinimumShareOfConnection) {
+  start_connections(1, IoPriority::evacuation);
+  tasks.spawn(pull_forever(windows[0], IoPriority::critical));
+  measure_second();
+  EXPECT_GT(rates[IoPriority::critical], 0.85 * link_rate);
+  EXPECT_GT(rates[IoPriority::evacuation], 0.05 * link_rate);
+}
+
+TEST_F(CopyWindowTest, RecoversFromLongerRoute) {
+  start_connections(1, IoPriority::evacuation);
+  measure_second();
+  propagation_time = 20ms;
+  measure_second();
+  EXPECT_GT(rates[IoPriority::evacuation], 0);
+  measure_second(3min);
+  EXPECT_GT(rates[IoPriority::evacuation], 0.9 * link_rate);
+}
+
+}  // namespace
+}  // namespace evac
