@@ -13,7 +13,12 @@ Task<Result<Block>> ReadAttempt::run(std::span<std::byte> destination) {
   const ExtentEntry& entry = round_.get_entry();
   ranking_ = selector_.rank_disks({entry.current.begin(), entry.current.end()});
   // Only this request gets `destination`, so that no other response can overwrite checked data.
-  request_block(ranking_[0], false, destination);
+  if (selector_.can_tie(ranking_[0])) {
+    tie_.emplace(selector_.get_directory());
+    request_tied_content(ranking_[0], destination);
+  } else {
+    request_block(ranking_[0], false, destination);
+  }
   request_block(ranking_[1], true);
   if (entry.is_moving()) {
     for (const DiskId disk : *entry.next) {
@@ -26,7 +31,8 @@ Task<Result<Block>> ReadAttempt::run(std::span<std::byte> destination) {
   TimePoint hedge_time = start_time + selector_.get_hedge_delay();
   bool had_answer = false;
   while (!round_.get_pending_disks().empty()) {
-    const bool is_overdue = !co_await round_.wait_for_progress(hedge_time);
+    const TimePoint deadline = std::min(hedge_time, get_tie_time());
+    const bool is_overdue = !co_await round_.wait_for_progress(deadline) && deadline == hedge_time;
     if (has_usable_content() && quorum_.is_visible(content_->version)) {
       selector_.record_read_latency(get_now() - start_time, round_.get_pending_disks());
       co_return std::move(*content_);
@@ -35,7 +41,9 @@ Task<Result<Block>> ReadAttempt::run(std::span<std::byte> destination) {
     if (has_answer_ && !std::exchange(had_answer, true)) {
       // The delay of the first answer is probably that of the client's link, which all share.
       hedge_time = std::max(hedge_time, get_now() + (get_now() - start_time));
+      if (tie_) tie_->set_round_trip(get_now() - start_time);
     }
+    if (tie_ && get_now() >= get_tie_time()) extend_tie();
     if (is_overdue) {
       // A replica that hangs must not keep the read from a newer entry.
       if (get_now() - start_time > std::max<Duration>(5s, 8 * selector_.get_hedge_delay())) break;
@@ -84,18 +92,40 @@ bool ReadAttempt::is_content_pending() const {
   });
 }
 
-void ReadAttempt::request_block(DiskId disk, bool is_version_only,
-                                std::span<std::byte> destination) {
+void ReadAttempt::request_tied_content(DiskId disk, std::span<std::byte> destination) {
+  request_block(disk, false, destination, tie_->get_id());
+  tie_->add_member(disk);
+}
+
+void ReadAttempt::extend_tie() {
+  const auto next = std::ranges::find_if(ranking_, [&](DiskId disk) {
+    return contains_disk(round_.get_entry().current, disk) && can_supply_content(disk) &&
+           selector_.can_tie(disk);
+  });
+  if (next == ranking_.end() || !content_answered_.empty()) return tie_->close();
+  request_tied_content(*next);
+}
+
+void ReadAttempt::request_block(DiskId disk, bool is_version_only, std::span<std::byte> destination,
+                                uint64_t tie_id) {
   version_requested_.push_back(disk);
   if (!is_version_only) {
     content_requested_.push_back(disk);
     selector_.begin_read(disk);
   }
   round_.send(
-      disk, ReadBlockRequest{.index = index_, .is_version_only = is_version_only, .range = range_},
+      disk,
+      ReadBlockRequest{
+          .index = index_, .is_version_only = is_version_only, .range = range_, .tie_id = tie_id},
       [this, disk, is_version_only, length = range_.length](ReadBlockRequest::Response& response) {
         const bool is_content_awaited = !is_version_only && length == range_.length;
-        if (is_content_awaited) content_answered_.push_back(disk);
+        if (is_content_awaited && response.is_cancelled) {
+          // The replica that started can be outdated or hang, so this one may be asked again.
+          content_requested_.erase(std::ranges::find(content_requested_, disk));
+          selector_.end_read(disk);
+        } else if (is_content_awaited) {
+          content_answered_.push_back(disk);
+        }
         response.has_content &= is_content_awaited;
         accept_response(disk, response);
       },
@@ -106,6 +136,7 @@ void ReadAttempt::accept_response(DiskId disk, ReadBlockRequest::Response& respo
   Block& block = response.block;
   has_answer_ = true;
   selector_.record_status(disk, response.status);
+  selector_.record_disk_kind(disk, response.is_rotational);
   quorum_.record_answer(make_answer(disk, response.status, block.version));
   if (const std::optional<Version> floor = quorum_.get_read_floor()) {
     floor_ = std::min(*floor, floor_.value_or(*floor));
@@ -136,14 +167,16 @@ void ReadAttempt::request_reconnected_versions() {
   }
 }
 
+bool ReadAttempt::can_supply_content(DiskId disk) const {
+  const ReplicaResponse* answer = quorum_.find_answer(disk);
+  const bool is_outdated = answer != nullptr && floor_ && answer->version < *floor_;
+  return !is_outdated && !contains_disk(content_requested_, disk) &&
+         round_.find_failure(disk) == nullptr;
+}
+
 void ReadAttempt::request_other_content() {
   for (const DiskId disk : ranking_) {
-    const ReplicaResponse* answer = quorum_.find_answer(disk);
-    const bool is_outdated = answer != nullptr && floor_ && answer->version < *floor_;
-    if (!is_outdated && !contains_disk(content_requested_, disk) &&
-        round_.find_failure(disk) == nullptr) {
-      return request_block(disk, false);
-    }
+    if (can_supply_content(disk)) return request_block(disk, false);
   }
 }
 

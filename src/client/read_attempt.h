@@ -1,5 +1,6 @@
 #pragma once
 
+#include "client/read_tie.h"
 #include "client/replica_selector.h"
 #include "protocol/replica_round.h"
 
@@ -27,7 +28,12 @@ class ReadAttempt {
   bool has_usable_content() const { return floor_ && content_ && content_->version >= *floor_; }
   bool is_waiting_only_for_silent_disks() const;
   bool is_content_pending() const;
-  void request_block(DiskId disk, bool is_version_only, std::span<std::byte> destination = {});
+  bool can_supply_content(DiskId disk) const;
+  void request_block(DiskId disk, bool is_version_only, std::span<std::byte> destination = {},
+                     uint64_t tie_id = 0);
+  void request_tied_content(DiskId disk, std::span<std::byte> destination = {});
+  TimePoint get_tie_time() const { return tie_ ? tie_->get_next_member_time() : TimePoint::max(); }
+  void extend_tie();
   void accept_response(DiskId disk, ReadBlockRequest::Response& response);
   void request_remaining_versions();
   void request_reconnected_versions();
@@ -55,6 +61,7 @@ class ReadAttempt {
   /// The lowest floor seen so far, since every one of them is valid.
   std::optional<Version> floor_;
   std::optional<Block> content_;
+  std::optional<ReadTie> tie_;
 };
 
 /// Asks every member for its version of `block`, and replaces `block` with each higher, readable

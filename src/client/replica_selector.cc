@@ -13,6 +13,9 @@ constexpr Duration kPenaltyDuration = 250ms;
 constexpr Duration kQueueLengthLifetime = 20ms;
 constexpr Duration kHealthLifetime = 2s;
 constexpr Duration kMinimumHedgeDelay = 15ms;
+/// A client with this many reads on one disk balances the replicas by its own counts. Its reads are
+/// probably sequential, and would end before a cancellation arrives.
+constexpr uint32_t kMaximumTiedDepth = 4;
 
 }  // namespace
 
@@ -24,7 +27,8 @@ double ReplicaSelector::estimate_cost(DiskId disk, TimePoint now) {
     cost += kUnhealthyCost;
   }
   if (now < load.penalty_end) cost += kPenaltyCost;
-  if (directory_.find_connection(disk) == nullptr) cost += kPenaltyCost;
+  const RpcClient* connection = directory_.find_connection(disk);
+  if (connection == nullptr || connection->is_late()) cost += kPenaltyCost;
   if (check_down(disk)) cost += kDownCost;
   return cost;
 }
@@ -43,6 +47,18 @@ DiskList ReplicaSelector::rank_disks(DiskList disks) {
   std::ranges::sort(ranking);
   for (size_t index = 0; index < disks.size(); ++index) disks[index] = ranking[index].second;
   return disks;
+}
+
+bool ReplicaSelector::can_tie(DiskId disk) {
+  const Load& load = loads_[disk];
+  // A slow disk is idle, so it would start first and finish last.
+  const bool is_slow = load.is_slow && get_now() < load.status_time + kHealthLifetime;
+  return load.is_rotational.value_or(was_last_disk_rotational_) && !is_slow &&
+         load.pending_reads < kMaximumTiedDepth && estimate_cost(disk, get_now()) < kPenaltyCost;
+}
+
+void ReplicaSelector::record_disk_kind(DiskId disk, bool is_rotational) {
+  loads_[disk].is_rotational = was_last_disk_rotational_ = is_rotational;
 }
 
 void ReplicaSelector::record_status(DiskId disk, const ReplicaStatus& status) {

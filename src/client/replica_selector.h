@@ -15,6 +15,11 @@ class ReplicaSelector {
   /// Returns true, and starts a reconnection, if the connection to `disk` is down.
   bool check_down(DiskId disk);
 
+  DiskDirectory& get_directory() { return directory_; }
+  /// True if a read that is queued on `disk` should be tied to requests to other replicas.
+  bool can_tie(DiskId disk);
+  void record_disk_kind(DiskId disk, bool is_rotational);
+
   /// Counts a data read until `end_read`.
   void begin_read(DiskId disk) { ++loads_[disk].pending_reads; }
   void end_read(DiskId disk) { --loads_[disk].pending_reads; }
@@ -35,6 +40,7 @@ class ReplicaSelector {
     uint32_t queue_length = 0;
     bool is_flagged = false;
     bool is_slow = false;
+    std::optional<bool> is_rotational;
     TimePoint status_time;
     /// When a read that had waited for this disk in vain last counted toward the mean.
     TimePoint outlier_time;
@@ -45,6 +51,8 @@ class ReplicaSelector {
 
   DiskDirectory& directory_;
   boost::unordered_flat_map<DiskId, Load> loads_;
+  /// Assumed for the disks that have never answered.
+  bool was_last_disk_rotational_ = false;
   Duration mean_read_latency_ = 10ms;
 };
 

@@ -46,11 +46,18 @@ struct ReplicaStatus {
 
 struct ReadBlockRequest {
   static constexpr Method kMethod = Method::read_block;
+  static constexpr size_t kPositionalFieldCount = 4;
   struct Response {
+    static constexpr size_t kPositionalFieldCount = 3;
+
     ReplicaStatus status;
-    /// False if only the version was requested or the data is corrupt.
+    /// False if only the version was requested, the read was cancelled or the data is corrupt.
     bool has_content = false;
+    /// Always has the replica's version.
     Block block;
+    bool is_cancelled = false;
+    /// Requests wait so long for such a disk that tied reads are worth their messages.
+    bool is_rotational = false;
   };
 
   ReplicaHeader header;
@@ -58,6 +65,8 @@ struct ReadBlockRequest {
   bool is_version_only = false;
   /// The response's data and checksum cover only this range.
   BlockRange range;
+  /// Unless 0, the requests of protocol/tie_messages.h can refer to this read.
+  uint64_t tie_id = 0;
 };
 
 struct WriteBlockRequest {

@@ -9,6 +9,8 @@ namespace evac::simulation {
 /// address, restart and damage one by one.
 class ScriptedExtentTest : public ScriptedClusterTest {
  protected:
+  using ScriptedClusterTest::ScriptedClusterTest;
+
   Task<Result<void>> create_extent(VolumeClient& client) {
     extent = {EVAC_CO_TRY(co_await create_volume(client, "volume")).id, 0};
     entry = *map.find_entry(extent);

@@ -54,6 +54,8 @@ ReplicaService::ReplicaService(ShardState& shard, RpcServer& server) : shard_(sh
   server.add_method(*this, &ReplicaService::read_block);
   server.add_method(*this, &ReplicaService::write_block);
   server.add_method(*this, &ReplicaService::offer_entry);
+  server.add_method(tied_reads_, &TiedReads::await_start);
+  server.add_method(tied_reads_, &TiedReads::cancel_read);
   server.add_method(*this, &ReplicaService::get_table);
   server.add_method(*this, &ReplicaService::fetch_blocks);
   server.add_method(shard.copy_source, &CopySource::pull_chunk);
@@ -131,6 +133,7 @@ ReplicaStatus ReplicaService::make_status(const Target& target) const {
 
 Task<Result<ReadBlockRequest::Response>> ReplicaService::read_block(const ReadBlockRequest& request,
                                                                     const RpcServer::Peer& peer) {
+  TiedReads::Read read(tied_reads_, {peer->connection_number, request.tie_id});
   const Target target = EVAC_CO_TRY(co_await admit_request(request.header, peer.get()));
   EVAC_CO_TRY(validate_index(request.index));
   EVAC_CO_TRY(validate_range(request.range));
@@ -144,9 +147,11 @@ Task<Result<ReadBlockRequest::Response>> ReplicaService::read_block(const ReadBl
 
   BlockStore& store = *target.disk->store;
   const ExtentId extent = request.header.extent;
+  response.is_rotational = store.get_device().get_properties().is_rotational;
   if (!request.is_version_only) {
-    ++target.disk->client_request_count;
-    Result<Block> block = co_await store.read_block(extent, request.index, IoPriority::client);
+    Result<Block> block = co_await read.read_block(store, extent, request.index);
+    response.is_cancelled = read.is_cancelled();
+    if (!response.is_cancelled) ++target.disk->client_request_count;
     EVAC_CO_TRY(find_serving_disk(request.header.disk));
     // The version may date from before a synchronization that completed during the read.
     const bool was_verified = response.status.is_verified;
@@ -155,7 +160,7 @@ Task<Result<ReadBlockRequest::Response>> ReplicaService::read_block(const ReadBl
     if (target.is_stale()) co_return response;
     response.has_content = block.has_value();
     if (block) response.block = slice_block(std::move(*block), request.range);
-    if (!block) target.disk->degraded.notify_all();
+    if (!block && !response.is_cancelled) target.disk->degraded.notify_all();
   }
   if (!response.has_content) {
     response.block = {request.index, store.get_block_info(extent, request.index).version};

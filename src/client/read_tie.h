@@ -1,0 +1,35 @@
+#pragma once
+
+#include "protocol/disk_directory.h"
+
+namespace evac {
+
+/// Cancels the queued requests of one read as soon as a replica starts it, and says when to queue
+/// it on one more. It affects only latency; see "Tied reads" in docs/protocol.md.
+class ReadTie {
+ public:
+  explicit ReadTie(DiskDirectory& directory) : directory_(directory) {}
+
+  uint64_t get_id() const { return id_; }
+  /// Call it right after sending a request with this tie's id to `disk`.
+  void add_member(DiskId disk);
+  /// Until the network's round trip is known, no further member is due.
+  void set_round_trip(Duration round_trip);
+  /// Returns TimePoint::max() once a member has started, or after `close`.
+  TimePoint get_next_member_time() const;
+  void close() { is_closed_ = true; }
+
+ private:
+  Task<void> await_start(DiskId disk);
+  Task<void> cancel_member(DiskId disk);
+
+  DiskDirectory& directory_;
+  uint64_t id_ = get_random()() | 1U;
+  TimePoint start_time_ = get_now();
+  std::optional<Duration> stagger_;
+  DiskList members_;
+  bool is_closed_ = false;
+  TaskScope calls_;
+};
+
+}  // namespace evac

@@ -1,0 +1,58 @@
+#pragma once
+
+#include "disk/engine/block_store.h"
+#include "net/rpc/rpc_server.h"
+#include "protocol/tie_messages.h"
+
+namespace evac {
+
+/// The reads of a shard that their clients may also have queued on other replicas.
+class TiedReads {
+ public:
+  /// The connection number and the tie id, so that a client reaches only its own reads.
+  using Key = std::pair<uint64_t, uint64_t>;
+
+  /// One read, from the arrival of its request until its answer. With tie id 0 it is not tied.
+  class Read : public SetHook {
+   public:
+    Read(TiedReads& reads, Key key);
+    Read(const Read&) = delete;
+    ~Read() { dequeued_.notify_all(); }
+
+    /// Like BlockStore::read_block, but fails if the read is cancelled.
+    Task<Result<Block>> read_block(BlockStore& store, ExtentId extent, uint32_t index);
+    bool is_cancelled() const { return state_ == State::cancelled; }
+
+   private:
+    friend TiedReads;
+    enum class State : uint8_t { queued, running, cancelled };
+
+    Task<Result<Block>> read_unless_cancelled(BlockStore& store, ExtentId extent, uint32_t index);
+    void leave_queue(State state);
+
+    Key key_;
+    State state_ = State::queued;
+    Signal dequeued_;
+    TaskScope task_;
+  };
+
+  Task<Result<AwaitReadStartRequest::Response>> await_start(const AwaitReadStartRequest& request,
+                                                            const RpcServer::Peer& peer);
+  Task<Result<EmptyResponse>> cancel_read(const CancelReadRequest& request,
+                                          const RpcServer::Peer& peer);
+
+ private:
+  struct KeyOfRead {
+    using type = Key;  // NOLINT(readability-identifier-naming): Boost requires this name.
+    const Key& operator()(const Read& read) const { return read.key_; }
+  };
+
+  /// Returns null unless the read exists and is in `state`.
+  Read* find_read(Key key, Read::State state);
+
+  boost::intrusive::multiset<Read, boost::intrusive::key_of_value<KeyOfRead>,
+                             boost::intrusive::constant_time_size<false>>
+      reads_;
+};
+
+}  // namespace evac
