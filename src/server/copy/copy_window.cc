@@ -32,10 +32,9 @@ constexpr size_t kProbeSize = 512;
 /// What a client request takes on a loaded disk of each kind; `latency_ratio` applies to it.
 constexpr Duration kRotationalLatency = 16ms;
 constexpr Duration kSolidStateLatency = 4ms;
-/// Repair tolerates more delay, so the connections of planned moves yield the link to it.
-constexpr double kRepairDelayFactor = 1.5;
-/// Saving the last copy may double the latency of clients at the default `latency_ratio`.
-constexpr double kCriticalDelayFactor = 4;
+/// For each of kCopyPriorities. A more urgent copy tolerates more delay, so other connections yield
+/// the link to it. By default a repair adds up to half of the latency, and saving a last copy all.
+constexpr std::array<double, kCopyPriorities.size()> kDelayFactors = {4, 2, 1.5, 1, 0.5};
 /// Far below the timeouts of keepalives and heartbeats, whatever the `latency_ratio`.
 constexpr Duration kMaximumDelayTarget = 50ms;
 
@@ -44,10 +43,8 @@ bool is_probe_phase() { return get_wall_time().time_since_epoch() % kProbePeriod
 }  // namespace
 
 Duration compute_delay_target(double latency_ratio, bool is_rotational, IoPriority priority) {
-  double seconds =
-      (latency_ratio - 1) * to_seconds(is_rotational ? kRotationalLatency : kSolidStateLatency);
-  if (priority == IoPriority::repair) seconds *= kRepairDelayFactor;
-  if (priority == IoPriority::critical) seconds *= kCriticalDelayFactor;
+  const double seconds = (latency_ratio - 1) * kDelayFactors[get_copy_rank(priority)] *
+                         to_seconds(is_rotational ? kRotationalLatency : kSolidStateLatency);
   return from_seconds(std::min(seconds, to_seconds(kMaximumDelayTarget)));
 }
 
