@@ -24,6 +24,22 @@ groups:
         annotations:
           summary: "{{ $value }} extents cannot move. `evac status` gives the reason."
 
+      - alert: EvacstoreCheckCritical
+        expr: max by (job, code) (evac_health_check{severity="critical", code!="missing_copies"})
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "Check {{ $labels.code }} fails. `evac status` gives the cause and the action."
+
+      - alert: EvacstoreCheckDegraded
+        expr: >
+          max by (job, code)
+          (evac_health_check{severity="degraded", code!~"missing_copies|extents_blocked"})
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Check {{ $labels.code }} fails. `evac status` gives the cause and the action."
+
       - alert: EvacstoreExtentsAtRisk
         expr: max by (job) (evac_extents_at_risk) > 0
         for: 30m

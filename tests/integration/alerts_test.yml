@@ -210,3 +210,35 @@ tests:
           - exp_labels: {job: evacstore, severity: warning}
             exp_annotations:
               summary: "A controller's certificate expires within 60 days. Renew all of that age."
+
+  - name: CheckCritical
+    interval: 1m
+    input_series:
+      - series: 'evac_health_check{job="evacstore",code="missing_copies",severity="critical"}'
+        values: 1x15
+      - series: 'evac_health_check{job="evacstore",code="example",severity="critical"}'
+        values: _x5 1x10
+    alert_rule_test:
+      - {eval_time: 4m, alertname: EvacstoreCheckCritical}
+      - eval_time: 6m
+        alertname: EvacstoreCheckCritical
+        exp_alerts:
+          - exp_labels: {job: evacstore, code: example, severity: critical}
+            exp_annotations:
+              summary: "Check example fails. `evac status` gives the cause and the action."
+
+  - name: CheckDegraded
+    interval: 1m
+    input_series:
+      - series: 'evac_health_check{job="evacstore",code="missing_copies",severity="degraded"}'
+        values: 1x15
+      - series: 'evac_health_check{job="evacstore",code="example",severity="degraded"}'
+        values: _x5 1x10
+    alert_rule_test:
+      - {eval_time: 4m, alertname: EvacstoreCheckDegraded}
+      - eval_time: 11m
+        alertname: EvacstoreCheckDegraded
+        exp_alerts:
+          - exp_labels: {job: evacstore, code: example, severity: warning}
+            exp_annotations:
+              summary: "Check example fails. `evac status` gives the cause and the action."

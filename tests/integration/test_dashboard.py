@@ -90,6 +90,9 @@ def test_page_follows_a_drain(browser, start_cluster):
     wait_for_text(browser, "#blocked-moves strong", "4")
     wait_for_text(browser, "#blocked", cluster.get_status()["blocked_reason"])
     wait_for_text(browser, "#remaining", "0% done, 4 extents left")
+    wait_for_text(browser, "#remaining strong", "blocked")
+    wait_for_text(browser, "#batches", f"firmware {cluster.get_disk(disk_id)['firmware']}")
+    wait_for_text(browser, "#racks", f"{MARKUP} · 0 B free")
     click_disk(browser, disk_id)
     wait_for_text(browser, "#reasons", "external score 0.90")
     wait_for_text(browser, "#properties", f"storage-0 in {MARKUP}")
@@ -101,6 +104,12 @@ def test_page_follows_a_drain(browser, start_cluster):
     wait_for_text(browser, "#events", "drained")
     wait_for_count(browser, "#blocked[hidden]", 1)
 
+    cluster.pause_processes("controller-0")
+    wait_for_text(browser, "#error", "the controller does not answer")
+    cluster.resume_processes("controller-0")
+    wait_for_count(browser, "#error[hidden]", 1)
+    cluster.kill_processes("storage-1")
+    wait_for_text(browser, "#checks", "fewer than 3 copies")
     cluster.kill_processes("controller-0")
     wait_for_text(browser, "#error", "Cannot update")
     wait_for_text(browser, "#health", "unknown")
@@ -162,6 +171,11 @@ def test_page_shows_12000_disks(browser, large_cluster_mock):
     wait_for_text(browser, "#blocked", MARKUP)
     wait_for_text(browser, "#events", MARKUP)
     assert count_elements(browser, "img, b") == 0
+
+    browser.execute_script("document.querySelector('#drains button').focus()")
+    overview["drain"]["remaining_seconds"] = 60
+    wait_for_text(browser, "#drains tr", "1 min 0 s")
+    assert browser.switch_to.active_element.text == "disk-1"
 
     # An update keeps the cell; a replaced element would raise StaleElementReferenceException.
     cell = browser.find_element(By.CSS_SELECTOR, f'#racks [data-disk="disk-{DISK_COUNT}"]')

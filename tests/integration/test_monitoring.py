@@ -54,8 +54,12 @@ def test_alert_rules_pass_promtool():
     assert tested_alerts == set(re.findall(r"alert: (\w+)", rules.read_text()))
 
 
-def test_rules_and_manual_name_the_exported_metrics(interface):
-    interface.wait_for_overview(disk_count=12)
+def test_rules_and_manual_name_the_exported_metrics(cluster):
+    cluster.create_volume("volume", "1MiB")
+    cluster.kill_processes(*cluster.list_process_names("storage"))
+    interface = HttpInterface(cluster)
+    check = 'evac_health_check{code="missing_copies",severity="critical"}'
+    wait_until(lambda: check in interface.get_metrics(), "a failing check")
     exported = {series.split("{")[0] for series in interface.get_metrics()}
     rules = (PROMETHEUS_DIRECTORY / "alerts.yml").read_text()
     assert set(re.findall(r"evac_\w+", rules)) <= exported

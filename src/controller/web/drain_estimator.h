@@ -16,6 +16,8 @@ struct DrainEstimate {
   uint64_t total_extents = 0;
   uint64_t remaining_extents = 0;
   double extents_per_second = 0;
+  /// The drain had ended before any of the present ones began.
+  bool is_earlier = false;
 };
 
 /// Estimates the progress of flagged and failed disks from successive disk listings. The map does
@@ -25,7 +27,7 @@ class DrainEstimator {
   static constexpr Duration kRateWindow = 30s;
 
   void add_listing(TimePoint time, std::span<const DiskSummary> disks);
-  /// Has every disk that was flagged or failed in the last listing.
+  /// Has every disk that was flagged or failed in the last listing, or offline and in repair.
   std::map<DiskId, DrainEstimate> compute_estimates() const;
 
  private:
@@ -36,6 +38,7 @@ class DrainEstimator {
 
   struct Drain {
     uint64_t total_extents = 0;
+    bool is_earlier = false;
     /// Never empty.
     std::deque<Sample> samples;
   };
@@ -45,7 +48,8 @@ class DrainEstimator {
   std::map<DiskId, uint64_t> serving_extent_counts_;
 };
 
-/// Sums the estimates of the disks that still hold extents, and the totals of all.
+/// Sums the estimates of the disks that still hold extents, and the totals of all but the earlier
+/// drains.
 DrainEstimate sum_estimates(const std::map<DiskId, DrainEstimate>& estimates);
 
 }  // namespace evac

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <cmath>
+#include <set>
 #include <utility>
 
 #include "controller/web/admin_json.h"
@@ -75,6 +76,12 @@ void write_status(MetricWriter& writer, const ClusterStatus& status) {
               status.blocks_moved_total * kBlockSize);
   write_value("map_revision", "Revision of this controller's map.",
               std::to_underlying(status.revision));
+  writer.start_metric("health_check", "1 for each check that `evac status` lists.");
+  std::set<std::string_view> codes;
+  for (const HealthCheck& check : status.checks) {
+    if (!codes.insert(check.code).second) continue;
+    writer.add_sample(1, {{"code", check.code}, {"severity", get_severity_name(check.severity)}});
+  }
   writer.start_metric("client_p99_seconds", "Client p99 over 5 s; 0 without traffic.")
       .add_sample(to_seconds(status.read_p99), {{"operation", "read"}})
       .add_sample(to_seconds(status.write_p99), {{"operation", "write"}});

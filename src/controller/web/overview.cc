@@ -34,6 +34,7 @@ Json list_disks(const ClusterSnapshot& snapshot) {
     row["id"] = fmt::format("{}", record.id);
     row["server"] = record.server;
     row["rack"] = record.rack;
+    row["model"] = record.model;
     row["firmware"] = record.firmware;
     row["state"] = get_state_name(disk.state);
     row["risk"] = std::floor(disk.risk.risk * 1000) / 1000;
@@ -41,6 +42,16 @@ Json list_disks(const ClusterSnapshot& snapshot) {
     if (drain != snapshot.drains.end()) row["drain"] = convert_to_json(drain->second);
   }
   return disks;
+}
+
+/// Counts only the disks that can receive data.
+std::map<std::string, uint64_t> sum_free_space_by_rack(const ClusterSnapshot& snapshot) {
+  std::map<std::string, uint64_t> free_bytes;
+  for (const DiskSummary& disk : snapshot.disks) {
+    if (disk.state != DiskState::active) continue;
+    free_bytes[disk.record.rack] += disk.record.capacity_bytes - disk.used_bytes;
+  }
+  return free_bytes;
 }
 
 }  // namespace
@@ -58,6 +69,7 @@ Json build_overview(std::string_view controller_name, const ClusterSnapshot& sna
           {"drain", convert_to_json(sum_estimates(snapshot.drains))},
           {"latencies", std::move(latencies)},
           {"events", list_recent_events(snapshot, std::nullopt)},
+          {"free_bytes_by_rack", sum_free_space_by_rack(snapshot)},
           {"disks", list_disks(snapshot)}};
 }
 

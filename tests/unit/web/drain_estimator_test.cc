@@ -50,6 +50,23 @@ TEST_F(DrainEstimatorTest, RestartsAfterUndrain) {
   EXPECT_EQ(estimates.at(kFirst).extents_per_second, 0);
 }
 
+TEST_F(DrainEstimatorTest, SumOmitsDrainsThatEndedBeforeThePresentOnes) {
+  add_listing(0s, {make_disk(kFirst, DiskState::draining, 300)});
+  add_listing(5s, {make_disk(kFirst, DiskState::draining, 0)});
+  const auto estimates = add_listing(10s, {make_disk(kFirst, DiskState::draining, 0),
+                                           make_disk(kSecond, DiskState::draining, 50)});
+  EXPECT_EQ(sum_estimates(estimates).total_extents, 50);
+}
+
+TEST_F(DrainEstimatorTest, FollowsAnOfflineDiskOnceItsExtentsLeave) {
+  EXPECT_TRUE(add_listing(0s, {make_disk(kFirst, DiskState::offline, 100)}).empty());
+  add_listing(5s, {make_disk(kFirst, DiskState::offline, 90)});
+  const DrainEstimate estimate =
+      add_listing(15s, {make_disk(kFirst, DiskState::offline, 80)}).at(kFirst);
+  EXPECT_EQ(estimate.total_extents, 100);
+  EXPECT_EQ(estimate.get_remaining_seconds(), 80);
+}
+
 TEST_F(DrainEstimatorTest, SumOmitsTheRateOfCompletedDrains) {
   add_listing(0s, {make_disk(kFirst, DiskState::draining, 50),
                    make_disk(kSecond, DiskState::draining, 50)});

@@ -3,6 +3,8 @@
 
 const POLL_INTERVAL_MS = 2000;
 const FETCH_TIMEOUT_MS = 15000;
+// The page is marked as outdated while an answer takes longer than this.
+const STALE_TIMEOUT_MS = POLL_INTERVAL_MS;
 const BLOCK_SIZE = 65536;
 const ELEVATED_RISK = 0.2;
 const HIGH_RISK = 0.5;
@@ -20,7 +22,7 @@ const CATEGORY_LABELS = {
 
 const collator = new Intl.Collator('en', {numeric: true});
 // The grid is rebuilt only when `layoutKey` changes; otherwise only changed cells are touched.
-const grid = {layoutKey: null, cells: new Map()};
+const grid = {layoutKey: null, cells: new Map(), freeSpaceLabels: new Map()};
 const renderedContent = new WeakMap();
 let overview = null;
 let selectedDiskId = null;
@@ -59,7 +61,12 @@ function renderIfChanged(selector, data, createChildren) {
   const content = JSON.stringify(data);
   if (renderedContent.get(element) === content) return;
   renderedContent.set(element, content);
+  const listButtons = (id) => [...element.querySelectorAll('button')].filter((button) => button.dataset.disk === id);
+  const focused = document.activeElement;
+  const focusedIndex = listButtons(focused.dataset.disk).indexOf(focused);
   element.replaceChildren(...createChildren(data));
+  const successor = listButtons(focused.dataset.disk)[focusedIndex];
+  if (successor) successor.focus({preventScroll: true});
 }
 
 const formatCount = (count) => count.toLocaleString('en');
@@ -130,17 +137,23 @@ function renderStatus({status, drain, controller, time}) {
   const isBlocked = status.extents_blocked > 0;
   const capacity = status.blocked_bytes ? ` Capacity to add: ${formatSize(status.blocked_bytes)}.` : '';
   renderBanner('#blocked', isBlocked ? `Moves are blocked: ${status.blocked_reason}.${capacity}` : '');
+  // The banner above has more detail about blocked extents.
+  const checks = status.checks.filter((check) => check.code !== 'extents_blocked');
+  renderIfChanged('#checks', checks, () => checks.map(({severity, message, action}) =>
+    createElement('p', `banner ${severity}`, `${message}. `, createMutedText(action))));
   findElement('#paused').hidden = !status.evacuation_paused;
 
   renderTile('#copies', status.min_copies,
     `${formatCount(status.extents_degraded)} of ${formatCount(status.extent_count)} extents degraded`,
     ['critical', 'critical', 'degraded', 'ok'][status.min_copies]);
-  renderTile('#exposure', formatCount(status.extents_at_risk), 'extents with 2+ copies at risk',
-    status.extents_at_risk > 0 ? 'high' : 'ok');
+  renderTile('#exposure', formatCount(status.extents_at_risk),
+    `extents with 2+ copies at risk${status.min_copies < 2 ? '; some have 2+ unavailable' : ''}`,
+    status.extents_at_risk > 0 || status.min_copies < 2 ? 'high' : 'ok');
   if (drain.remaining_extents === 0) {
     renderTile('#remaining', '–', 'no drain is running');
   } else {
-    renderTile('#remaining', describeRemainingTime(drain, status.evacuation_paused),
+    const isStopped = isBlocked && status.moves_active === 0;
+    renderTile('#remaining', isStopped ? 'blocked' : describeRemainingTime(drain, status.evacuation_paused),
       `${getCompletedPercent(drain)}% done, ${formatCount(drain.remaining_extents)} extents left`);
   }
   renderTile('#moves', formatCount(status.moves_active),
@@ -163,10 +176,11 @@ function groupByField(items, field) {
 
 function buildGrid(disks) {
   grid.cells = new Map(disks.map((disk) => [disk.id, createDiskButton(disk.id, '')]));
+  grid.freeSpaceLabels = new Map(disks.map(({rack}) => [rack, createMutedText('')]));
   const createServer = ([, members]) =>
     createElement('div', 'server', ...members.map((disk) => grid.cells.get(disk.id)));
   const racks = groupByField(disks, 'rack').map(([rack, members]) =>
-    createElement('div', 'rack', createElement('h3', '', rack),
+    createElement('div', 'rack', createElement('h3', '', rack, grid.freeSpaceLabels.get(rack)),
       createElement('div', 'servers', ...groupByField(members, 'server').map(createServer))));
   findElement('#racks').classList.toggle('dense', disks.length > DENSE_DISK_COUNT);
   findElement('#racks').replaceChildren(...(racks.length ? racks : [createMutedText('No disks')]));
@@ -175,8 +189,8 @@ function buildGrid(disks) {
 // Every word of the filter must occur in one of the disk's fields.
 function filterDisks(disks) {
   const words = findElement('#filter').value.toLowerCase().split(/\s+/);
-  return disks.filter(({id, server, rack, firmware, state}) => {
-    const text = `${id} ${server} ${rack} ${firmware} ${state}`.toLowerCase();
+  return disks.filter(({id, server, rack, model, firmware, state}) => {
+    const text = `${id} ${server} ${rack} ${model} ${firmware} ${state}`.toLowerCase();
     return words.every((word) => text.includes(word));
   });
 }
@@ -187,6 +201,9 @@ function renderDisks() {
   const layoutKey = JSON.stringify(disks.map((disk) => [disk.id, disk.server, disk.rack]));
   if (grid.layoutKey !== layoutKey) buildGrid(disks);
   grid.layoutKey = layoutKey;
+  for (const [rack, label] of grid.freeSpaceLabels) {
+    label.textContent = ` · ${formatSize(overview.free_bytes_by_rack[rack] || 0)} free`;
+  }
   const counts = new Map(Object.keys(CATEGORY_LABELS).map((category) => [category, 0]));
   for (const disk of disks) {
     const category = getCategory(disk);
@@ -203,6 +220,22 @@ function renderDisks() {
       `${CATEGORY_LABELS[category]}: ${formatCount(count)}`)));
 }
 
+const isInRepair = (disk) => disk.state === 'failed' || disk.state === 'offline';
+
+// Lists the batches that have flagged or failed disks, the worst first.
+function renderBatches(disks) {
+  const isFailing = (disk) => ['draining', 'drained', 'failed'].includes(disk.state);
+  const batches = groupByField(disks, 'model')
+    .flatMap(([model, members]) => groupByField(members, 'firmware').map(([firmware, batch]) =>
+      ({model, firmware, size: batch.length, failingCount: batch.filter(isFailing).length})))
+    .filter((batch) => batch.failingCount > 0)
+    .sort((left, right) => right.failingCount - left.failingCount);
+  findElement('#batches').hidden = batches.length === 0;
+  renderIfChanged('#batches table', batches, () => batches.map((batch) => createRow(
+    `${formatCount(batch.failingCount)} of ${formatCount(batch.size)}`,
+    `${batch.model || 'Unknown model'}, firmware ${batch.firmware || 'unknown'}`)));
+}
+
 // A queued disk speeds up when the others complete, so `totalSeconds` bounds its estimate.
 function createDrainRow(disk, isPaused, totalSeconds) {
   const seconds = disk.drain.remaining_seconds;
@@ -211,14 +244,14 @@ function createDrainRow(disk, isPaused, totalSeconds) {
   const bar = createElement('span', `bar ${disk.state}`);
   bar.style.setProperty('--completed', `${percent}%`);
   return createRow(createDiskButton(disk.id, '', disk.id),
-    createMutedText(disk.state === 'failed' ? 'repair' : `risk ${disk.risk.toFixed(2)}`), bar,
-    `${percent}%`, createMutedText(describeRemainingTime(drain, isPaused && disk.state !== 'failed')));
+    createMutedText(isInRepair(disk) ? 'repair' : `risk ${disk.risk.toFixed(2)}`), bar,
+    `${percent}%`, createMutedText(describeRemainingTime(drain, isPaused && !isInRepair(disk))));
 }
 
 function renderDrains({disks, status, drain}) {
   const drains = disks.filter((disk) => disk.drain);
   const running = drains.filter((disk) => disk.drain.remaining_extents > 0)
-    .sort((left, right) => (right.state === 'failed') - (left.state === 'failed'));
+    .sort((left, right) => isInRepair(right) - isInRepair(left));
   const completed = drains.filter((disk) => disk.drain.remaining_extents === 0);
   const omission = drains.length > MAXIMUM_DRAIN_ROWS ? `; the first ${MAXIMUM_DRAIN_ROWS} are shown` : '';
   findElement('#drain-count').textContent =
@@ -319,22 +352,30 @@ function renderOverview(latestOverview) {
   overview = latestOverview;
   renderStatus(overview);
   renderDisks();
+  renderBatches(overview.disks);
   renderDrains(overview);
   renderChart(overview.latencies);
   renderIfChanged('#events', overview.events, (events) => createEventRows(events, true));
 }
 
+// `cause` is empty after a successful update.
+function renderFailure(cause) {
+  if (cause) renderHealth('unknown');
+  renderBanner('#error', cause && `Cannot update this page: ${cause}`);
+  findElement('main').classList.toggle('stale', cause !== '');
+}
+
 async function refreshPage() {
   let failure = '';
+  const timer = setTimeout(renderFailure, STALE_TIMEOUT_MS, 'the controller does not answer');
   try {
     renderOverview(await fetchJson('api/v1/overview'));
   } catch (error) {
-    failure = `Cannot update this page: ${error.message}`;
-    renderHealth('unknown');
+    failure = error.message;
   }
-  renderBanner('#error', failure);
-  findElement('main').classList.toggle('stale', failure !== '');
-  await refreshDetails();
+  clearTimeout(timer);
+  renderFailure(failure);
+  refreshDetails();
   setTimeout(refreshPage, POLL_INTERVAL_MS);
 }
 
