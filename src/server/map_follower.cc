@@ -103,6 +103,8 @@ void apply_map_update(ShardState& shard, const HeartbeatRequest::Response& updat
   }
   if (update.revision > shard.revision) shard.advance_time = get_now();
   shard.settings = update.settings;
+  for (const auto& disk : shard.disks)
+    disk->store->set_latency_ratio(update.settings.latency_ratio);
   shard.revision = update.revision;
   shard.revision_advanced.notify_all();
 }

@@ -61,6 +61,7 @@ struct StoreFixture {
     store.reset();
     device_options.seed = get_random()();
     auto memory = std::make_unique<MemoryDevice>(disk, device_options);
+    memory_device = memory.get();
     memory->intercept_request = [this](bool is_write, uint64_t offset, uint64_t size) {
       ++(is_write ? write_request_count : read_request_count);
       if (!is_write) read_byte_count += size;
@@ -95,6 +96,8 @@ struct StoreFixture {
   uint64_t read_request_count = 0;
   uint64_t write_request_count = 0;
   uint64_t read_byte_count = 0;
+  /// Belongs to `store`.
+  MemoryDevice* memory_device = nullptr;
   std::unique_ptr<BlockStore> store;
 };
 

@@ -12,6 +12,8 @@ constexpr uint32_t kBudgetDivisor = 16;
 constexpr uint64_t kWritesPerRefill = 128;
 /// A zone with fewer extra slots is refilled only by the write that finds none.
 constexpr uint32_t kBusyExtraCount = 4;
+/// The longest time that a copy usually waits for its next batch.
+constexpr Duration kCopyIdleTimeout = 1min;
 
 }  // namespace
 
@@ -35,20 +37,27 @@ void ArmedSlots::begin_write(uint32_t slot, bool is_batch) {
   const uint32_t id = allocator_.get_zone(slot);
   Zone& zone = zones_[id];
   zone.id = id;
-  if (!is_batch) {
+  if (is_batch) {
+    // The next commit arms slots for the clients of the extent, even before the batch is flushed.
+    mark_zone_dirty(id).copy_end_time = get_now() + kCopyIdleTimeout;
+  } else {
     ++zone.write_count;
     ++write_count_;
   }
   if (is_armed_[slot]) std::ranges::find(zone.slots, slot, &Slot::slot)->is_being_written = true;
 }
 
-bool ArmedSlots::end_write(uint32_t slot) {
-  const uint32_t id = allocator_.get_zone(slot);
+ArmedSlots::Zone& ArmedSlots::mark_zone_dirty(uint32_t id) {
   Zone& zone = zones_[id];
   zone.id = id;
   zone.is_dirty = true;
   zone.unlink();
   zones_by_use_.push_back(zone);
+  return zone;
+}
+
+bool ArmedSlots::end_write(uint32_t slot) {
+  Zone& zone = mark_zone_dirty(allocator_.get_zone(slot));
   if (!is_armed_[slot]) return false;
   Slot& armed = *std::ranges::find(zone.slots, slot, &Slot::slot);
   armed.is_being_written = false;
@@ -111,10 +120,14 @@ uint32_t ArmedSlots::trim_zone(Zone& zone, uint32_t free_limit, std::vector<uint
 void ArmedSlots::arm_slots(Zone& zone, uint32_t count) {
   if (count == 0) return;
   std::vector<uint32_t> slots;
-  for (uint32_t slot = allocator_.find_first_free(zone.id);;
+  if (get_now() < zone.copy_end_time && allocator_.get_zone_count() > 1) {
+    for (uint32_t slot = allocator_.get_last_slot(zone.id); slots.size() < count; --slot) {
+      if (allocator_.is_free(slot) && !is_armed_[slot]) slots.push_back(slot);
+    }
+  }
+  for (uint32_t slot = allocator_.find_first_free(zone.id); slots.size() < count;
        slot = allocator_.find_next_free(slot)) {
     if (!is_armed_[slot]) slots.push_back(slot);
-    if (slots.size() == count) break;
   }
   const JournalPosition position = journal_.append_slots(RecordType::arm, slots);
   for (const uint32_t slot : slots) {

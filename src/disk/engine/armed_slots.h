@@ -37,12 +37,15 @@ class ArmedSlots {
     /// Free slots to keep armed above the minimum.
     uint32_t extra_count = 0;
     bool is_dirty = false;
+    /// Until then a copy counts as filling the zone from its first free slot.
+    TimePoint copy_end_time;
     /// Single writes since the last refill.
     uint64_t write_count = 0;
     /// `write_count_` at the last refill.
     uint64_t refill_write_count = 0;
   };
 
+  Zone& mark_zone_dirty(uint32_t id);
   uint32_t count_free_slots(const Zone& zone) const;
   void update_share(Zone& zone) const;
   /// Disarms all but the slots being written and `free_limit` free ones, and returns the number of

@@ -24,6 +24,9 @@ class DiskStore final : public BlockStore {
   Device& get_device() override { return *device_; }
   StoreUsage get_usage() const override { return metadata_.get_space().get_usage(); }
   StoreStatistics get_statistics() const override { return scheduler_.get_statistics(); }
+  void set_latency_ratio(double latency_ratio) override {
+    scheduler_.set_latency_ratio(latency_ratio);
+  }
   bool has_failed() const override { return metadata_.get_journal().has_failed(); }
 
   const Superblock& get_superblock() const override { return superblock_writer_.get_superblock(); }

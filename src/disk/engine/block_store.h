@@ -31,6 +31,8 @@ class BlockStore {
   virtual Device& get_device() = 0;
   virtual StoreUsage get_usage() const = 0;
   virtual StoreStatistics get_statistics() const = 0;
+  /// Sets Settings::latency_ratio, within which copies may delay the clients of this disk.
+  virtual void set_latency_ratio(double latency_ratio) = 0;
   /// True once the device is dead or the store can no longer commit. Every request then fails.
   virtual bool has_failed() const = 0;
 
@@ -71,9 +73,9 @@ class BlockStore {
   virtual Task<Result<void>> write_block(ExtentId extent, Block block, IoPriority priority,
                                          SpaceClass space_class) = 0;
   /// Like write_block for each block, with few large device requests. Not atomic as a whole.
-  /// Below IoPriority::client, batches share a flush that can be a second away, and a batch that
-  /// the drive may have lost before it fails with ErrorCode::retry. `on_written` runs when the
-  /// store has released the data of `blocks`, unless the task was cancelled or has failed by then.
+  /// On a hard disk, the large batches of copies share a flush that can be a second away. The store
+  /// then releases their data early and calls `on_written`, unless the task was cancelled. If the
+  /// drive can have lost such a batch before the flush, the result is ErrorCode::retry.
   virtual Task<Result<void>> write_blocks(ExtentId extent, std::vector<Block> blocks,
                                           IoPriority priority, SpaceClass space_class,
                                           std::function<void()> on_written = {}) = 0;

@@ -11,6 +11,8 @@ namespace {
 /// Consecutive write errors after which other slots are tried.
 constexpr uint32_t kRelocationErrorCount = 3;
 constexpr Duration kSlotWaitInterval = 1ms;
+/// A smaller batch ends its copy, whose cutover should not wait for a shared flush.
+constexpr size_t kMinimumSharedFlushBlocks = 128;
 
 }  // namespace
 
@@ -99,21 +101,7 @@ void BlockWriter::stop_merging(const Request& request) {
 
 Task<void> BlockWriter::run_request(std::shared_ptr<Request> request) {
   JournalWriter& journal = metadata_.get_journal();
-  IoStream stream(scheduler_, request->priority);
-  Result<void> result = co_await write_all_blocks(*request, stream);
-  stop_merging(*request);
-  stream.release();
-  if (result && request->priority != IoPriority::client) {
-    request->blocks.clear();
-    request->is_written = true;
-    request->completed.notify_all();
-  }
-  if (!journal.is_durable(request->position) && request->priority != IoPriority::client &&
-      scheduler_.is_rotational()) {
-    // Queues behind the other streams of this priority, so that one commit covers them all.
-    co_await stream.acquire();
-    stream.release();
-  }
+  Result<void> result = co_await write_and_flush(*request);
   if (!journal.is_durable(request->position)) {
     Result<void> committed = co_await journal.commit(request->position);
     if (result) result = std::move(committed);
@@ -121,6 +109,30 @@ Task<void> BlockWriter::run_request(std::shared_ptr<Request> request) {
   if (!request->result) request->result = std::move(result);
   request->completed.notify_all();
   request->unlink();
+}
+
+Task<Result<void>> BlockWriter::write_and_flush(Request& request) {
+  IoStream stream(scheduler_, request.priority, IoKind::write);
+  for (uint32_t attempt = 1;; ++attempt) {
+    const Result<void> written = co_await write_all_blocks(request, stream);
+    stop_merging(request);
+    stream.release();
+    if (!request.is_volatile()) co_return written;
+    const bool shares_flush = written && scheduler_.is_rotational() &&
+                              request.unflushed_claims.size() >= kMinimumSharedFlushBlocks;
+    if (shares_flush) {
+      request.blocks.clear();
+      request.is_written = true;
+      request.completed.notify_all();
+    }
+    const Result<void> flushed = co_await flush_claims(request, !shares_flush);
+    const Result<void>& result = written ? flushed : written;
+    if (result || result.error().code != ErrorCode::retry || shares_flush ||
+        attempt == kMaximumAttempts) {
+      co_return result;
+    }
+    request.next_block = 0;
+  }
 }
 
 Task<Result<void>> BlockWriter::write_all_blocks(Request& request, IoStream& stream) {
@@ -137,6 +149,11 @@ Task<Result<void>> BlockWriter::write_all_blocks(Request& request, IoStream& str
       if (result.error().code != ErrorCode::retry) co_return result;
     }
     stream.release();
+    if (!is_backlogged) {
+      // Unflushed claims can hold the slots or the index space that this request waits for.
+      flusher_.expedite_flush();
+      EVAC_CO_TRY(co_await flush_claims(request, true));
+    }
     EVAC_CO_TRY(co_await journal.commit(journal.get_appended_position()));
     if (!is_backlogged) co_await sleep_for(kSlotWaitInterval);
   }
@@ -153,19 +170,41 @@ Task<Result<void>> BlockWriter::write_next_piece(Request& request, IoStream& str
   std::vector<Buffer> buffers;
   const std::vector<SlotClaim> claims = EVAC_CO_TRY(claim_piece(request, buffers));
   if (claims.empty()) co_return {};
+  const uint64_t offset = layout_.get_slot_offset(claims[0].entry.slot);
+  if (request.unflushed_claims.empty()) request.cache_epoch = scheduler_.get_cache_epoch();
   Result<void> result =
-      co_await stream.write(layout_.get_slot_offset(claims[0].entry.slot), std::move(buffers));
-  for (const SlotClaim& claim : claims) {
-    if (result && !request.result) {
-      request.position = std::max(request.position, metadata_.complete_claim(claim));
-    } else {
-      metadata_.abandon_claim(claim);
-    }
+      co_await (request.is_volatile() ? stream.write_volatile(offset, std::move(buffers))
+                                      : stream.write(offset, std::move(buffers)));
+  if (result && request.is_volatile()) {
+    request.unflushed_claims.insert(request.unflushed_claims.end(), claims.begin(), claims.end());
+  } else {
+    end_claims(request, claims, result.has_value());
   }
   request.consecutive_error_count = result ? 0 : request.consecutive_error_count + 1;
   if (request.consecutive_error_count >= kMaximumAttempts) co_return result;
   if (!result) request.next_block = first_block;
   co_return {};
+}
+
+void BlockWriter::end_claims(Request& request, std::span<const SlotClaim> claims, bool is_durable) {
+  for (const SlotClaim& claim : claims) {
+    if (is_durable && !request.result) {
+      request.position = std::max(request.position, metadata_.complete_claim(claim));
+    } else {
+      metadata_.abandon_claim(claim);
+    }
+  }
+}
+
+Task<Result<void>> BlockWriter::flush_claims(Request& request, bool is_urgent) {
+  if (request.unflushed_claims.empty()) co_return {};
+  co_await flusher_.wait_for_flush(is_urgent);
+  const bool is_durable = scheduler_.get_cache_epoch() == request.cache_epoch;
+  end_claims(request, std::exchange(request.unflushed_claims, {}), is_durable);
+  if (is_durable) co_return {};
+  co_return make_error(ErrorCode::retry,
+                       "a flush failed or the drive timed out during the write of extent={}",
+                       request.extent);
 }
 
 Result<void> BlockWriter::write_zero_block(Request& request) {

@@ -1,15 +1,23 @@
 #pragma once
 
+#include "disk/engine/cache_flusher.h"
 #include "disk/engine/metadata.h"
 
 namespace evac::store {
 
 /// The write path. Each request runs in a task of the writer, so cancelling its caller never frees
 /// a slot that the device is still writing.
+///
+/// The batch of a copy is written to the drive's cache. Its claims stay open until a flush has made
+/// them durable, so until then its blocks are in neither the index nor the journal, supersede no
+/// other write and free no slot.
 class BlockWriter {
  public:
   BlockWriter(const Layout& layout, IoScheduler& scheduler, Metadata& metadata)
-      : layout_(layout), scheduler_(scheduler), metadata_(metadata) {}
+      : layout_(layout),
+        scheduler_(scheduler),
+        metadata_(metadata),
+        flusher_(scheduler, metadata.get_journal()) {}
 
   /// Implements BlockStore::write_blocks.
   Task<Result<void>> write_blocks(ExtentId extent, std::vector<Block> blocks, IoPriority priority,
@@ -20,6 +28,8 @@ class BlockWriter {
 
  private:
   struct Request : ListHook {
+    bool is_volatile() const { return priority != IoPriority::client && blocks.size() > 1; }
+
     ExtentId extent;
     std::vector<Block> blocks;
     IoPriority priority = IoPriority::client;
@@ -31,6 +41,9 @@ class BlockWriter {
     size_t next_block = 0;
     JournalPosition position = 0;
     uint32_t consecutive_error_count = 0;
+    std::vector<SlotClaim> unflushed_claims;
+    /// IoScheduler::get_cache_epoch before the first of `unflushed_claims` was written.
+    uint64_t cache_epoch = 0;
     /// The device has all blocks, and their data is released.
     bool is_written = false;
     /// Set early if the extent is dropped.
@@ -47,10 +60,16 @@ class BlockWriter {
   void stop_merging(const Request& request);
 
   Task<void> run_request(std::shared_ptr<Request> request);
+  Task<Result<void>> write_and_flush(Request& request);
   Task<Result<void>> write_all_blocks(Request& request, IoStream& stream);
   /// Advances by a zero block or by one device request. Fails with ErrorCode::retry if other writes
   /// must complete first.
   Task<Result<void>> write_next_piece(Request& request, IoStream& stream);
+  /// Completes `claims` if `is_durable` and the request has not failed, and abandons them
+  /// otherwise.
+  void end_claims(Request& request, std::span<const SlotClaim> claims, bool is_durable);
+  /// Ends the unflushed claims after a flush. Fails with ErrorCode::retry if they can be lost.
+  Task<Result<void>> flush_claims(Request& request, bool is_urgent);
   Result<void> write_zero_block(Request& request);
   bool skip_if_superseded(Request& request) const;
   /// Claims adjacent slots for the next data blocks, and appends their pages to `buffers`.
@@ -59,6 +78,7 @@ class BlockWriter {
   const Layout& layout_;
   IoScheduler& scheduler_;
   Metadata& metadata_;
+  CacheFlusher flusher_;
   IntrusiveList<Request> requests_;
   /// The single-block requests that have not reached the device.
   boost::unordered_flat_map<BlockKey, std::shared_ptr<Request>> mergeable_requests_;

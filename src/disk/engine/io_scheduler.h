@@ -3,24 +3,27 @@
 #include <array>
 
 #include "disk/engine/block_store.h"
+#include "disk/engine/wait_budget.h"
+#include "map/records.h"
 #include "runtime/signal.h"
 
 namespace evac::store {
 
 class IoScheduler;
 struct JournalCommitTag {};
+enum class IoKind : uint8_t { read, write, journal_commit, flush };
 
 /// A sequence of device requests at one priority. It holds one of the device's queue entries from
 /// acquire() until release() or destruction. A stream that is preempted between two requests
-/// resumes before the other streams of its priority, so sequential transfers do not interleave.
+/// resumes before the others of its priority and kind, so sequential transfers do not interleave.
 class IoStream : public ListHook {
  public:
-  IoStream(IoScheduler& scheduler, IoPriority priority)
-      : scheduler_(scheduler), priority_(priority) {}
+  IoStream(IoScheduler& scheduler, IoPriority priority, IoKind kind = IoKind::read)
+      : scheduler_(scheduler), priority_(priority), kind_(kind) {}
   /// A journal commit has the priority of a client. It does not count as client activity, because
   /// copies cause commits too.
   IoStream(IoScheduler& scheduler, JournalCommitTag /*tag*/)
-      : scheduler_(scheduler), priority_(IoPriority::client), is_journal_commit_(true) {}
+      : IoStream(scheduler, IoPriority::client, IoKind::journal_commit) {}
   IoStream(const IoStream&) = delete;
   ~IoStream() { release(); }
 
@@ -31,26 +34,31 @@ class IoStream : public ListHook {
 
   Task<Result<void>> read(uint64_t offset, Buffer destination);
   Task<Result<void>> write(uint64_t offset, std::vector<Buffer> buffers);
+  Task<Result<void>> write_volatile(uint64_t offset, std::vector<Buffer> buffers);
+  /// A failure raises IoScheduler::get_cache_epoch.
+  Task<void> flush();
 
  private:
   friend IoScheduler;
   enum class State : uint8_t { idle, queued, granted };
 
   bool is_background() const { return priority_ != IoPriority::client; }
+  size_t get_queue_index() const;
+  Task<Result<void>> run_request(uint64_t offset, uint64_t size, Task<Result<void>> transfer);
 
   IoScheduler& scheduler_;
   IoPriority priority_;
-  bool is_journal_commit_ = false;
+  IoKind kind_;
   State state_ = State::idle;
-  /// Further requests for which a starved stream keeps its grant.
-  uint32_t quantum_ = 0;
-  /// The quantum also holds against clients.
-  bool is_quantum_forced_ = false;
+  TimePoint enqueue_time_;
+  /// The end of the last request.
+  std::optional<uint64_t> end_offset_;
   Signal granted_;
 };
 
-/// Orders the requests to one device: strictly by IoPriority, with a floor share for starved
-/// classes. See journal/io-scheduling.md for the measurements behind the constants.
+/// Orders the requests to one device by IoPriority, with a floor share for starved classes. On a
+/// hard disk, a running copy keeps clients waiting within a WaitBudget, because each interruption
+/// costs it a seek. See journal/io-scheduling.md for the measurements behind the constants.
 class IoScheduler {
  public:
   explicit IoScheduler(Device& device);
@@ -61,12 +69,17 @@ class IoScheduler {
   uint32_t get_piece_slots(IoPriority priority) const;
   /// The end of the last request.
   uint64_t get_head_offset() const { return head_offset_; }
+  /// Changes whenever the drive can have lost its cache. A volatile write is durable if the epoch
+  /// is the same before it starts and after a following flush.
+  uint64_t get_cache_epoch() const { return cache_epoch_; }
+  void set_latency_ratio(double latency_ratio) { latency_ratio_ = latency_ratio; }
   StoreStatistics get_statistics() const;
   void count_checksum_error() { ++faults_.checksum_errors; }
 
  private:
   friend IoStream;
-  static constexpr size_t kPriorityCount = std::to_underlying(IoPriority::scrub) + 1;
+  /// One for each IoPriority, and one for flushes.
+  static constexpr size_t kQueueCount = 8;
 
   struct Queue {
     IntrusiveList<IoStream> streams;
@@ -77,7 +90,8 @@ class IoScheduler {
   /// A request that the device is executing.
   class Request : public ListHook {
    public:
-    Request(IoScheduler& scheduler, IoPriority priority, uint64_t offset, uint64_t size);
+    Request(IoScheduler& scheduler, uint64_t offset, uint64_t size);
+    ~Request() { scheduler_.check_for_reset(); }
     void record_completion() const;
 
     const TimePoint start_time = get_now();
@@ -91,22 +105,45 @@ class IoScheduler {
   bool has_waiting_client() const { return !queues_[0].streams.empty(); }
   /// True if background requests are small and sent one at a time, to bound the wait of clients.
   bool is_background_limited() const;
+  void check_for_reset();
+  void record_latency(const IoStream& stream);
+  /// The time for which a running stream of `priority` may keep a client stream of `kind` waiting.
+  Duration get_client_wait(IoPriority priority, IoKind kind) const;
+  /// The time for which a running stream of `priority` may use the disk without reconsidering.
+  Duration get_remaining_time(IoPriority priority) const;
+  Duration get_remaining_pause(IoPriority priority);
+  /// True if the granted `stream` may send another request without queueing.
+  bool can_continue(const IoStream& stream) const;
   void enqueue_stream(IoStream& stream);
   void remove_stream(IoStream& stream);
   void dispatch_streams();
   IoStream* select_stream();
+  /// Returns the client with the earliest deadline. Precondition: has_waiting_client().
+  IoStream& select_client_stream();
+  IoStream& select_background_stream(Queue& queue) const;
 
   Device& device_;
   TimePoint client_activity_end_;
-  std::array<Queue, kPriorityCount> queues_;
+  std::array<Queue, kQueueCount> queues_;
   uint32_t granted_count_ = 0;
   uint32_t granted_background_count_ = 0;
   uint32_t client_stream_count_ = 0;
-  TimePoint last_background_grant_time_;
+  TimePoint last_background_time_;
+  /// Until then, a stream that was starved keeps its grant against other background streams, and
+  /// against clients.
+  TimePoint turn_end_time_;
+  TimePoint forced_turn_end_time_;
+  int64_t forced_turn_count_ = 0;
+  double latency_ratio_ = Settings().latency_ratio;
+  std::optional<Duration> pause_phase_;
+  WaitBudget read_budget_{WaitBudget::kReadTailFactor};
+  WaitBudget write_budget_{WaitBudget::kWriteTailFactor};
 
   IntrusiveList<Request> requests_;
   uint64_t head_offset_ = 0;
-  bool was_last_request_from_client_ = false;
+  /// The granted background stream does not continue at `head_offset_`.
+  bool is_seek_pending_ = false;
+  uint64_t cache_epoch_ = 0;
   Duration service_time_{};
   TimePoint last_completion_time_;
   ObservedFaults faults_;

@@ -26,6 +26,9 @@ class ObservedStore final : public BlockStore {
   Device& get_device() override { return inner_->get_device(); }
   StoreUsage get_usage() const override { return inner_->get_usage(); }
   StoreStatistics get_statistics() const override { return inner_->get_statistics(); }
+  void set_latency_ratio(double latency_ratio) override {
+    inner_->set_latency_ratio(latency_ratio);
+  }
   bool has_failed() const override { return inner_->has_failed(); }
   const store::Superblock& get_superblock() const override { return inner_->get_superblock(); }
   Task<Result<void>> write_key_slots(std::vector<store::KeySlot> key_slots) override {

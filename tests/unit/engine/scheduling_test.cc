@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "support/store_fixture.h"
+#include "support/storm_model.h"
 
 namespace evac {
 namespace {
@@ -97,7 +98,7 @@ TEST_F(StoreSchedulingTest, NoClassStarvesUnderClientSaturation) {
   scope.spawn(read_repeatedly(IoPriority::repair, 16, repair_count));
   scope.spawn(read_repeatedly(IoPriority::evacuation, 16, evacuation_count));
   runtime.run_for(10s);
-  EXPECT_GT(client_count, 1000);  // Of 1181 on an otherwise idle disk.
+  EXPECT_GT(client_count, 1181 / 1.25);  // An otherwise idle disk serves 1181.
   EXPECT_GT(evacuation_count, 64);
   EXPECT_GT(repair_count, 2 * evacuation_count);
   EXPECT_EQ(store->get_statistics().client_queue_length, 8);
@@ -112,6 +113,31 @@ TEST_F(StoreSchedulingTest, ServiceTimeGrowsWhileDeviceHangs) {
   scope.spawn(read_repeatedly(IoPriority::client, 1, block_count));
   runtime.run_for(2s);
   EXPECT_GE(store->get_statistics().service_time, 2s);
+}
+
+TEST(StormSchedulingTest, CopiesKeepClientP99WithinLatencyRatio) {
+  struct Case {
+    StormModelOptions options;
+    double minimum_bytes_per_second;
+  };
+  for (auto [options, minimum_bytes_per_second] :
+       {Case{{}, 15e6}, Case{{.load_factor = 0.4}, 28e6}, Case{{.load_factor = 1.3}, 7e6},
+        Case{{.model = DiskModel::hdd}, 24e6}, Case{{.latency_ratio = 1.1}, 3e6}}) {
+    SCOPED_TRACE(minimum_bytes_per_second);
+    options.duration = 60s;
+    const StormFigures before = StormModel(options).measure_phase(false);
+    const StormFigures during = StormModel(options).measure_phase(true);
+    EXPECT_GE(during.copy_bytes_per_second, minimum_bytes_per_second);
+    EXPECT_LE(during.read_p99_ms, options.latency_ratio * before.read_p99_ms);
+    EXPECT_LE(during.write_p99_ms, options.latency_ratio * before.write_p99_ms);
+  }
+}
+
+TEST(StormSchedulingTest, CriticalCopyPreemptsClientsForBoundedTime) {
+  const StormFigures figures =
+      StormModel({.priority = IoPriority::critical, .duration = 30s}).measure_phase(true);
+  EXPECT_GE(figures.copy_bytes_per_second, 25e6);
+  EXPECT_LT(figures.maximum_ms, 500);
 }
 
 TEST(SolidStateSchedulingTest, OnlyClientRequestsReduceBackgroundRequestSize) {
