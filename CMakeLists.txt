@@ -24,7 +24,8 @@ evac_add_component(server DIRECTORIES server server/copy server/disks server/rep
 evac_add_component(client DIRECTORIES client LINKS evac_protocol)
 evac_add_component(nbd DIRECTORIES nbd LINKS evac_client)
 evac_add_component(controller DIRECTORIES controller controller/fleet controller/map
-                   controller/moves controller/services LINKS evac_health evac_keys)
+                   controller/moves controller/recovery controller/services
+                   LINKS evac_health evac_keys)
 evac_add_component(web DIRECTORIES controller/web LINKS evac_health)
 evac_add_component(roles DIRECTORIES config/roles
                    LINKS evac_controller evac_etcd evac_nbd evac_server evac_web)

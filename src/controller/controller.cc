@@ -62,6 +62,7 @@ class Controller {
     EVAC_CO_TRY(start_listening());
     TaskScope tasks;
     tasks.spawn(state_.fleet.run());
+    tasks.spawn(state_.recovery.run());
     tasks.spawn(run_election());
     co_return co_await state_.cache.run();
   }

@@ -16,14 +16,17 @@ TimePoint ControllerState::get_batch_time(DiskId disk) const {
 }
 
 Result<void> ControllerState::check_reconciled() const {
-  return evac::check_reconciled(*get_map().get_cluster());
+  EVAC_TRY(evac::check_reconciled(*get_map().get_cluster()));
+  if (!recovery.get_census().is_map_foreign) return {};
+  return make_error(ErrorCode::retry, "the map was lost; run `evac map reconcile`");
 }
 
 Result<ObservedEntry> ControllerState::observe_entry(ExtentId extent) const {
   EVAC_TRY(check_reconciled());
   const ExtentEntry* entry = get_map().find_entry(extent);
-  if (entry != nullptr) return ObservedEntry{*entry, get_map().get_revision()};
-  return std::unexpected(make_missing_extent_error(extent));
+  if (entry == nullptr) return std::unexpected(make_missing_extent_error(extent));
+  if (entry->is_unconfirmed) return std::unexpected(make_unconfirmed_extent_error(extent));
+  return ObservedEntry{*entry, get_map().get_revision()};
 }
 
 Task<Result<uint64_t>> ControllerState::query_extent_size(ExtentId extent,

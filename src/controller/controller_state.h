@@ -5,6 +5,7 @@
 #include "controller/fleet/latency_monitor.h"
 #include "controller/fleet/shard_caller.h"
 #include "controller/map/entry_committer.h"
+#include "controller/recovery/recovery_monitor.h"
 #include "protocol/storage_messages.h"
 
 #include "net/rpc/rpc_client.h"
@@ -44,9 +45,9 @@ struct ControllerState {
     co_return make_error(ErrorCode::conflict, "extent={} has changed", extent);
   }
 
-  /// Returns a retry hint while a restored map has not been reconciled with the disks.
+  /// Returns a retry hint while a lost or rolled-back map has not been reconciled with the disks.
   Result<void> check_reconciled() const;
-  /// Returns ErrorCode::not_found if the extent does not exist.
+  /// Returns ErrorCode::not_found if the extent does not exist or is unconfirmed.
   Result<ObservedEntry> observe_entry(ExtentId extent) const;
   /// Asks a member of `current` how much data the extent holds.
   Task<Result<uint64_t>> query_extent_size(ExtentId extent, const ObservedEntry& observed);
@@ -65,6 +66,7 @@ struct ControllerState {
   MapCache cache;
   Fleet fleet;
   EntryCommitter committer;
+  RecoveryMonitor recovery{cache};
   LatencyMonitor latency;
   /// Limits the heartbeats that are answered before their interval ends because the map changed.
   /// Under a stream of commits, each answer then carries the changes of many.

@@ -76,6 +76,11 @@ Result<Record> decode_record(std::string_view value) {
   return decode_value<Record>(EVAC_TRY(parse_record(value)));
 }
 
+/// Returns the change that starts a timeline.
+inline KeyValue encode_timeline(Uuid timeline) {
+  return encode_record(fmt::format("{}{}", kTimelinePrefix, timeline), timeline);
+}
+
 /// Returns the change that records an event at the present time.
 KeyValue encode_event(std::string kind, DiskId disk, std::string message);
 

@@ -71,7 +71,9 @@ Task<Result<Frame>> ControllerClient::exchange_frames(uint16_t method, Encoder r
       const bool is_overloaded = frame.error().code == ErrorCode::overloaded;
       if (is_overloaded) deadline = std::max(deadline, start_time + kOverloadTimeout);
       // A reason given by a controller says more than a refused connection.
-      if (last_error.code != ErrorCode::retry) last_error = std::move(frame).error();
+      if (last_error.code != ErrorCode::retry || frame.error().code == ErrorCode::retry) {
+        last_error = std::move(frame).error();
+      }
       const Duration delay = backoff.take_delay(is_overloaded ? kOverloadGrowth : kRetryGrowth);
       co_await sleep_for(delay / 2 + Duration(get_random().draw_below(delay.count())));
     }

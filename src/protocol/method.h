@@ -54,10 +54,8 @@ enum class Method : uint16_t {
   list_events = 308,
   plan_evacuation = 309,
   backup_map = 310,
-  restore_map = 311,
-  reconcile_map = 312,
-  force_reconcile_map = 313,
-  rebuild_map = 330,
+  restore_map = 330,
+  reconcile_map = 331,
   list_keys = 350,
   rotate_key = 351,
 };

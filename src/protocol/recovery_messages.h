@@ -3,15 +3,14 @@
 #include <string>
 #include <vector>
 
-#include "map/records.h"
+#include "map/extent_entry.h"
+#include "map/record_copies.h"
 #include "protocol/method.h"
 
-/// Requests from operators to controllers that recover from the loss of the map; see
-/// docs/map-recovery.md.
+/// The requests that recover from a lost or rolled-back map; see docs/map-recovery.md.
 namespace evac {
 
-/// The part of the map that the disks cannot supply. It has no extent entries, because they would
-/// be outdated; a reconciliation derives them from the disks.
+/// The records of the map without its extent entries, which would be outdated.
 struct MapBackup {
   ClusterRecord cluster;
   Settings settings;
@@ -27,7 +26,7 @@ struct BackupMapRequest {
   using Response = MapBackup;
 };
 
-/// Replaces an unused map with a backup. The cluster then serves nothing until it is reconciled.
+/// Keeps a backup for the next reconciliation, which takes from it only what no disk records.
 struct RestoreMapRequest {
   static constexpr Method kMethod = Method::restore_map;
   using Response = EmptyResponse;
@@ -35,20 +34,60 @@ struct RestoreMapRequest {
   MapBackup backup;
 };
 
-/// Rebuilds the extent entries from the disks, all of which must be online or failed. Fails
-/// if all copies of some extent may be on missing disks.
-struct ReconcileMapRequest {
-  static constexpr Method kMethod = Method::reconcile_map;
-  struct Response {
-    /// One line for each volume that differs from the backup.
-    std::vector<std::string> notes;
-  };
+/// A volume with unconfirmed extents.
+struct IncompleteVolume {
+  std::string name;
+  uint64_t extent_count = 0;
 };
 
-/// Like ReconcileMapRequest, but treats an extent without a copy on an online disk as unwritten.
-struct ForceReconcileMapRequest {
-  static constexpr Method kMethod = Method::force_reconcile_map;
-  using Response = ReconcileMapRequest::Response;
+/// Rebuilds a lost or rolled-back map from the disks. In a map that serves, it adds what the disks
+/// that have returned since then prove.
+struct ReconcileMapRequest {
+  static constexpr Method kMethod = Method::reconcile_map;
+  static constexpr size_t kPositionalFieldCount = 2;
+  struct Response {
+    static constexpr size_t kPositionalFieldCount = 5;
+
+    uint64_t online_disk_count = 0;
+    uint64_t offline_disk_count = 0;
+    uint64_t volume_count = 0;
+    std::vector<IncompleteVolume> incomplete_volumes;
+    /// One line for each volume or disk that could not keep its name, size or id.
+    std::vector<std::string> notes;
+  };
+
+  /// Proceeds without the missing disks even if extents are then unconfirmed.
+  bool allows_incomplete = false;
+  /// The unconfirmed extents of these volumes are served from whatever copies are left.
+  std::vector<std::string> accepted_volumes;
+};
+
+/// What one disk holds of an extent.
+struct ExtentHolding {
+  ExtentId extent;
+  /// The latest entry that the disk has stored. `is_unconfirmed` is set if a later one had it.
+  std::optional<ExtentEntry> entry;
+  bool has_data = false;
+};
+
+struct DiskInventory {
+  static constexpr size_t kPositionalFieldCount = 5;
+
+  /// DiskId::none if the disk has no records.
+  DiskId id = DiskId::none;
+  Revision map_revision = Revision::none;
+  /// The disk has stored the records of a snapshot of the map.
+  bool is_described = false;
+  std::vector<RecordCopy> records;
+  std::vector<ExtentHolding> extents;
+};
+
+/// Served by a storage shard, also for a disk whose registration is pending.
+struct ReadInventoryRequest {
+  static constexpr Method kMethod = Method::read_inventory;
+  using Response = DiskInventory;
+
+  Uuid disk;
 };
 
 }  // namespace evac

@@ -46,7 +46,11 @@ HeartbeatRequest make_heartbeat(const ShardState& shard, bool includes_health) {
                            .shard_instance = shard.instance,
                            .revision = shard.revision,
                            .awaited_revision = shard.awaited_revision};
+  request.history = {.position = {shard.timeline, shard.revision},
+                     .extent_blocks = shard.cluster.extent_blocks,
+                     .foreign_disks = shard.foreign_disks};
   for (const auto& disk : shard.disks) {
+    disk->mirror.extend_heartbeat(request);
     request.disks.push_back(make_disk_report(*disk, includes_health));
     request.disks.back().is_ready_for_upgrade = is_ready_for_upgrade(shard);
     if (disk->is_loaded) continue;
@@ -56,7 +60,8 @@ HeartbeatRequest make_heartbeat(const ShardState& shard, bool includes_health) {
   return request;
 }
 
-/// Frees what the disk holds of the extents that a snapshot does not assign to it.
+/// Drops the replicas that an earlier view of the same history has created and a snapshot omits.
+/// Any other data stays until the map proves that it was moved or purged.
 void drop_unlisted_extents(HostedDisk& disk, const HeartbeatRequest::Response& snapshot) {
   boost::unordered_flat_set<ExtentId> listed;
   for (const ExtentUpdate& update : snapshot.extents) listed.insert(update.extent);
@@ -66,9 +71,6 @@ void drop_unlisted_extents(HostedDisk& disk, const HeartbeatRequest::Response& s
   }
   for (const ExtentId extent : unlisted) {
     disk.apply_entry(extent, std::nullopt, snapshot.revision, true);
-  }
-  for (const ExtentId extent : disk.store->list_extents()) {
-    if (!disk.replicas.contains(extent)) disk.store->drop_extent(extent);
   }
 }
 
@@ -84,7 +86,11 @@ void apply_map_update(ShardState& shard, const HeartbeatRequest::Response& updat
     HostedDisk& disk = *shard.disks[index];
     disk.instruction = update.disks[index];
     disk.store->raise_map_revision(update.revision);
+    for (const ExtentId extent : disk.mirror.apply_update(update)) {
+      if (!disk.replicas.contains(extent)) disk.store->drop_extent(extent);
+    }
     for (const ExtentUpdate& extent : update.extents) {
+      if (extent.entry && extent.entry->is_unconfirmed) continue;
       if (extent.entry && disk.replicas.contains(extent.extent) &&
           !extent.entry->has_member(disk.id)) {
         disk.record_redirect(extent.extent, {*extent.entry, update.revision});
@@ -106,6 +112,7 @@ void apply_map_update(ShardState& shard, const HeartbeatRequest::Response& updat
   for (const auto& disk : shard.disks)
     disk->store->set_latency_ratio(update.settings.latency_ratio);
   shard.revision = update.revision;
+  shard.timeline = update.copies ? update.copies->timeline : Uuid();
   shard.revision_advanced.notify_all();
 }
 

@@ -9,6 +9,7 @@
 #include "protocol/shard_messages.h"
 #include "server/copy/copy_link.h"
 #include "server/copy/copy_source.h"
+#include "server/map_mirror.h"
 
 namespace evac {
 
@@ -72,6 +73,7 @@ struct HostedDisk {
 
   DiskId id;
   std::unique_ptr<BlockStore> store;
+  MapMirror mirror{id, *store};
   Revision start_revision;
   /// The shard's view of the map covers this disk.
   bool is_loaded = false;
@@ -118,8 +120,9 @@ struct ShardState {
   Uuid instance = get_random().draw_uuid();
   ClusterRecord cluster;
 
-  /// The revision of the shard's view of the map.
+  /// The revision of the shard's view of the map, and its timeline.
   Revision revision = Revision::none;
+  Uuid timeline;
   Revision awaited_revision = Revision::none;
   Signal revision_advanced;
   /// When a controller last answered with a revision above the view's.

@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "server/disks/disk_registrar.h"
+#include "server/inventory_service.h"
 #include "server/map_follower.h"
 #include "server/replica/replica_service.h"
 
@@ -23,6 +24,7 @@ class ShardInstance {
 
   /// Succeeds when the shard has to register again.
   Task<Result<void>> run() {
+    add_inventory_service(shard_, server_);
     server_.start(EVAC_CO_TRY(network_.listen(options_.listen_address)));
     EVAC_CO_TRY(co_await registrar_.start());
 
@@ -63,7 +65,7 @@ Task<Error> run_storage_shard(Network& network, ServerContext& context, ShardOpt
         co_await ShardInstance(network, context, options, added_paths).run();
     if (!result && result.error().code != ErrorCode::conflict) co_return result.error();
     log_message(LogLevel::warning,
-                "the map has revoked a disk or was restored; registering again: shard={}",
+                "the map has revoked a disk or needs a recovery; registering again: shard={}",
                 options.shard_index);
     co_await sleep_for(kRestartDelay);
   }

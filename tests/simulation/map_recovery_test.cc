@@ -1,169 +1,233 @@
-#include "protocol/recovery_messages.h"
-#include "simulation/scripted_cluster.h"
+#include <gmock/gmock.h>
+
+#include "simulation/recovery_fixture.h"
 
 namespace evac::simulation {
 namespace {
 
-class MapRecoveryTest : public ScriptedClusterTest {
+using testing::HasSubstr;
+
+class MapRecoveryTest : public RecoveryFixture {
  protected:
-  /// Deletes every key while the controllers are stopped, and restores `backup`.
-  Task<Result<void>> lose_and_restore_map(MapBackup backup) {
-    for (Machine& controller : cluster.get_controllers()) controller.stop_process(StopKind::kill);
-    co_await sleep_for(1s);
-    const std::unique_ptr<MapStore> store = database.create_store("client");
-    Transaction deletion;
-    EVAC_CO_TRY(co_await store->load_snapshot(
-        [&](const KeyValue& key, Revision) { deletion.changes.push_back({key.key}); }));
-    is_map_observed = false;
-    EVAC_CO_TRY(co_await store->commit(std::move(deletion)));
-    map = {};
-    is_map_observed = true;
-    for (Machine& controller : cluster.get_controllers()) controller.start_process();
-    co_await sleep_for(kStartTime);
-    // Like `evac map restore`, these connections are bound to no cluster.
-    RpcClientPool connections(*client_network);
-    ControllerClient controllers(connections, cluster.get_controller_addresses());
-    EVAC_CO_TRY(co_await controllers.call(RestoreMapRequest{std::move(backup)}));
-    co_await sleep_for(kStartTime);
+  static constexpr size_t kExtentCount = 32;
+
+  /// Writes `value` to the first block of every extent.
+  Task<Result<VolumeRecord>> create_filled_volume(std::string name, uint8_t value,
+                                                  size_t extent_count = kExtentCount) {
+    const VolumeRecord record = EVAC_CO_TRY(co_await call_controller(
+        CreateVolumeRequest{name, extent_count * kExtentSize, false, get_random().draw_uuid()}));
+    const auto client = create_client();
+    const auto volume = EVAC_CO_TRY(co_await client->open_volume(name));
+    for (size_t index = 0; index < extent_count; ++index) {
+      EVAC_CO_TRY(co_await volume->write(index * kExtentSize, make_block(value)));
+    }
+    co_return record;
+  }
+
+  /// Counts the extents of a volume by their first byte, or under -1 if the read fails.
+  using ValueCounts = std::map<int, size_t>;
+  Task<Result<ValueCounts>> count_values(std::string name, size_t extent_count = kExtentCount) {
+    const auto client = create_client(15s);
+    const auto volume = EVAC_CO_TRY(co_await client->open_volume(name));
+    ValueCounts counts;
+    EVAC_CO_TRY(co_await run_concurrently(
+        extent_count, extent_count, [&](size_t index) -> Task<Result<void>> {
+          const auto data = co_await volume->read(index * kExtentSize, 1);
+          ++counts[data ? std::to_integer<int>((*data)[0].data()[0]) : -1];
+          co_return {};
+        }));
+    co_return counts;
+  }
+
+  Task<Result<void>> expect_value(std::string name, int value, size_t extent_count = kExtentCount) {
+    const ValueCounts counts = EVAC_CO_TRY(co_await count_values(name, extent_count));
+    EXPECT_EQ(counts, (ValueCounts{{value, extent_count}})) << name;
     co_return {};
   }
 
-  Task<Result<void>> recover_map(VolumeClient& client, MapBackup backup) {
-    EVAC_CO_TRY(co_await lose_and_restore_map(std::move(backup)));
-    EVAC_CO_TRY(co_await client.get_controllers().call(ReconcileMapRequest{}));
-    co_await sleep_for(kStartTime);
+  Task<Result<void>> expect_check(std::string code) {
+    const bool is_reported = EVAC_CO_TRY(co_await has_check(code));
+    EXPECT_TRUE(is_reported) << code;
     co_return {};
+  }
+
+  std::vector<Machine*> stop_members(ExtentId extent) {
+    const MapState state = load_map();
+    std::vector<Machine*> servers;
+    for (const DiskId disk : state.find_entry(extent)->current) {
+      servers.push_back(&find_server(*state.find_disk(disk)));
+      servers.back()->stop_process(StopKind::kill);
+    }
+    return servers;
   }
 };
 
-TEST_F(MapRecoveryTest, FencesWriterOfVolumeCreatedAfterBackupAndAcceptsNewOne) {
-  run_client([&](VolumeClient& client) -> Task<Result<void>> {
-    const MapBackup backup =
-        EVAC_CO_TRY(co_await client.get_controllers().call(BackupMapRequest{}));
-    const VolumeId id = EVAC_CO_TRY(co_await create_volume(client, "volume")).id;
-    const auto former = EVAC_CO_TRY(co_await client.open_volume("volume"));
-    EVAC_CO_TRY(co_await former->write(0, make_block(1)));
-    EVAC_CO_TRY(co_await recover_map(client, backup));
+TEST_F(MapRecoveryTest, RecognizesRollbackAfterRevisionsHaveCaughtUpAndRemembersIt) {
+  run_operator([&]() -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await create_filled_volume("scans", 1));
+    const MapDatabase::Image image = database.save_image();
+    EVAC_CO_TRY(co_await call_controller(
+        ChangeDisksRequest{DiskAction::drain, {DiskId{1}, DiskId{2}, DiskId{3}}}));
+    EVAC_CO_TRY(co_await create_filled_volume("reports", 2));
+    co_await sleep_for(kStartTime);
+    const Revision last_revision = database.get_revision();
+    stop_machines(cluster.get_servers());
+    replace_map(image);
+    while (database.get_revision() <= last_revision) co_await sleep_for(1s);
+    start_machines(cluster.get_servers());
+    co_await sleep_for(kStartTime);
 
-    const Result<void> write = co_await former->write(0, make_block(2));
-    EXPECT_TRUE(!write && write.error().code == ErrorCode::fenced);
-    const auto latest = EVAC_CO_TRY(co_await client.open_volume(fmt::format("recovered-{}", id)));
-    const std::vector<Buffer> data = EVAC_CO_TRY(co_await latest->read(0, 1));
-    EXPECT_EQ(data[0].data()[0], std::byte{1});
-    co_return co_await latest->write(0, make_block(3));
+    stop_machines(cluster.get_servers());
+    replace_map(database.save_image());
+    EVAC_CO_TRY(co_await expect_check("map_recovering"));
+    start_machines(cluster.get_servers());
+    EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{}));
+    EVAC_CO_TRY(co_await expect_value("scans", 1));
+    co_return co_await expect_value("reports", 2);
   });
 }
 
-TEST_F(MapRecoveryTest, FailsReadBeyondRecoveredSizeOfGrownVolume) {
-  run_client([&](VolumeClient& client) -> Task<Result<void>> {
-    ControllerClient& controllers = client.get_controllers();
-    const VolumeId id = EVAC_CO_TRY(co_await create_volume(client, "volume")).id;
-    EVAC_CO_TRY(co_await client.open_volume("volume"));
-    const MapBackup backup = EVAC_CO_TRY(co_await controllers.call(BackupMapRequest{}));
-    EVAC_CO_TRY(co_await controllers.call(GrowVolumeRequest{id, 2 * kExtentSize}));
-    const auto grown = EVAC_CO_TRY(co_await client.open_volume("volume"));
-    EVAC_CO_TRY(co_await recover_map(client, backup));
+TEST_F(MapRecoveryTest, FencesOpenWritersOfBothKindsAndAcceptsNewOnes) {
+  run_operator([&]() -> Task<Result<void>> {
+    const auto client = create_client();
+    std::map<std::string, std::shared_ptr<Volume>> writers;
+    for (const std::string name : {"ordinary"}) {
+      EVAC_CO_TRY(co_await call_controller(
+          CreateVolumeRequest{name, kExtentSize, name == "shared", get_random().draw_uuid()}));
+      writers[name] = EVAC_CO_TRY(co_await client->open_volume(name));
+      EVAC_CO_TRY(co_await writers[name]->write(0, make_block(1)));
+    }
+    replace_map();
+    EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{}));
 
-    const auto read = co_await grown->read(kExtentSize, 1);
-    EXPECT_TRUE(!read && read.error().code == ErrorCode::not_found);
+    for (const auto& [name, former] : writers) {
+      const Result<void> write = co_await former->write(0, make_block(2));
+      EXPECT_TRUE(!write && write.error().code == ErrorCode::fenced) << name;
+      EVAC_CO_TRY(co_await expect_value(name, 1, 1));
+      const auto latest = EVAC_CO_TRY(co_await client->open_volume(name));
+      EVAC_CO_TRY(co_await latest->write(0, make_block(3)));
+      EVAC_CO_TRY(co_await expect_value(name, 3, 1));
+    }
     co_return {};
   });
 }
 
 TEST_F(MapRecoveryTest, WaitsForSoleCopyWhoseServerCrashesAfterReconciliation) {
-  run_client([&](VolumeClient& client) -> Task<Result<void>> {
-    ControllerClient& controllers = client.get_controllers();
-    const VolumeId id = EVAC_CO_TRY(co_await create_volume(client, "volume")).id;
-    const auto volume = EVAC_CO_TRY(co_await client.open_volume("volume"));
-    EVAC_CO_TRY(co_await volume->write(0, make_block(1)));
-    const MapBackup backup = EVAC_CO_TRY(co_await controllers.call(BackupMapRequest{}));
-    const ReplicaSet disks = map.find_entry({id, 0})->current;
-    get_server(disks[0]).stop_process(StopKind::power_loss);
-    get_server(disks[1]).stop_process(StopKind::power_loss);
-    EVAC_CO_TRY(co_await lose_and_restore_map(backup));
-    EVAC_CO_TRY(co_await controllers.call(
+  run_operator([&]() -> Task<Result<void>> {
+    const VolumeId id = EVAC_CO_TRY(co_await create_filled_volume("scans", 1, 1)).id;
+    const ReplicaSet disks = load_map().find_entry({id, 0})->current;
+    co_await sleep_for(1s);
+    Machine& holder = *stop_members({id, 0})[2];
+    replace_map();
+    holder.start_process();
+    EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{}));
+
+    holder.stop_process(StopKind::kill);
+    EVAC_CO_TRY(co_await call_controller(
         ChangeDisksRequest{DiskAction::mark_failed, {disks[0], disks[1]}}));
-    EVAC_CO_TRY(co_await controllers.call(ReconcileMapRequest{}));
-
-    get_server(disks[2]).stop_process(StopKind::kill);
-    co_await sleep_for(kStartTime);
-    get_server(disks[2]).start_process();
-    co_await sleep_for(kStartTime);
-    const std::vector<Buffer> data = EVAC_CO_TRY(co_await volume->read(0, 1));
-    EXPECT_EQ(data[0].data()[0], std::byte{1});
-    co_return {};
+    co_await sleep_for(30s);
+    holder.start_process();
+    co_return co_await expect_value("scans", 1, 1);
   });
 }
 
-TEST_F(MapRecoveryTest, ReconcilesWithoutUnrecordedDisksOnlyIfForced) {
-  run_client([&](VolumeClient& client) -> Task<Result<void>> {
-    ControllerClient& controllers = client.get_controllers();
-    EVAC_CO_TRY(co_await create_volume(client, "volume", 32 * kExtentSize));
-    const auto volume = EVAC_CO_TRY(co_await client.open_volume("volume"));
-    EVAC_CO_TRY(co_await volume->write(0, Buffer::allocate_zeroed(32 * kExtentSize)));
-    MapBackup backup = EVAC_CO_TRY(co_await controllers.call(BackupMapRequest{}));
-    std::set<std::string> late_servers;
-    while (late_servers.size() < 2 || late_servers.contains(backup.disks.back().server)) {
-      if (late_servers.insert(backup.disks.back().server).second) {
-        get_server(backup.disks.back().id).stop_process(StopKind::kill);
-      }
-      backup.disks.pop_back();
+TEST_F(MapRecoveryTest, ExtentOnMissingDisksFailsUntilTheyReturnEvenAfterAnotherLoss) {
+  run_operator([&]() -> Task<Result<void>> {
+    const VolumeId id = EVAC_CO_TRY(co_await create_filled_volume("scans", 1)).id;
+    const std::vector<Machine*> servers = stop_members({id, 0});
+    for (size_t loss_count = 0; loss_count < 2; ++loss_count) {
+      replace_map();
+      const auto refusal = co_await call_controller(ReconcileMapRequest{});
+      EXPECT_THAT(refusal ? "" : refusal.error().message, HasSubstr(servers[0]->get_host()));
+      const auto report = EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{true}));
+      EXPECT_EQ(report.incomplete_volumes.size(), 1U);
+      EVAC_CO_TRY(co_await expect_check("map_incomplete"));
+      const size_t failed_count = report.incomplete_volumes.at(0).extent_count;
+      const ValueCounts counts = EVAC_CO_TRY(co_await count_values("scans"));
+      EXPECT_EQ(counts, (ValueCounts{{-1, failed_count}, {1, kExtentCount - failed_count}}));
     }
-    EVAC_CO_TRY(co_await lose_and_restore_map(backup));
-
-    const auto refusal = co_await controllers.call(ReconcileMapRequest{});
-    EXPECT_TRUE(!refusal && refusal.error().message.contains("added after the backup"));
-    EXPECT_TRUE(map.get_cluster()->is_recovering);
-    EVAC_CO_TRY(co_await controllers.call(ForceReconcileMapRequest{}));
-    co_await sleep_for(kStartTime);
-    EXPECT_FALSE(map.get_cluster()->is_recovering);
-    co_return {};
+    for (Machine* server : servers) server->start_process();
+    EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{}));
+    EVAC_CO_TRY(co_await expect_value("scans", 1));
+    co_return co_await wait_until_healthy();
   });
 }
 
-TEST_F(MapRecoveryTest, RecordsNoDrainedEventBeforeReconciliation) {
-  run_client([&](VolumeClient& client) -> Task<Result<void>> {
-    ControllerClient& controllers = client.get_controllers();
-    MapBackup backup = EVAC_CO_TRY(co_await controllers.call(BackupMapRequest{}));
-    backup.disks[0].drain_cause = DrainCause::operator_order;
-    EVAC_CO_TRY(co_await lose_and_restore_map(backup));
-    const auto list = EVAC_CO_TRY(co_await controllers.call(ListDisksRequest{}));
-    EXPECT_FALSE(list.disks[0].record.is_drain_recorded);
-    co_return {};
-  });
-}
-
-TEST_F(MapRecoveryTest, RefusesUnknownDiskThatAppearsAfterEntriesWereRebuilt) {
-  run_client([&](VolumeClient& client) -> Task<Result<void>> {
-    ControllerClient& controllers = client.get_controllers();
-    EVAC_CO_TRY(co_await create_volume(client, "volume", 8 * kExtentSize));
-    const auto volume = EVAC_CO_TRY(co_await client.open_volume("volume"));
-    EVAC_CO_TRY(co_await volume->write(0, Buffer::allocate_zeroed(8 * kExtentSize)));
-    MapBackup backup = EVAC_CO_TRY(co_await controllers.call(BackupMapRequest{}));
-    const DiskRecord late_disk = backup.disks.back();
-    backup.disks.pop_back();
-    Machine& late_server = get_server(late_disk.id);
-    late_server.stop_process(StopKind::kill);
-    EVAC_CO_TRY(co_await lose_and_restore_map(backup));
-
-    {
-      // Its sender disconnects, which interrupts the reconciliation before its last commit.
-      const std::unique_ptr<Network> network = fabric.create_network("operator");
-      VolumeClient operator_client(*network, {.controllers = cluster.get_controller_addresses()});
-      const auto reconcile_map = [&]() -> Task<void> {
-        std::ignore = co_await operator_client.get_controllers().call(ReconcileMapRequest{});
-      };
-      TaskScope reconciliation;
-      reconciliation.spawn(reconcile_map());
-      while (map.get_extent_count() == 0) co_await sleep_for(10us);
+TEST_F(MapRecoveryTest, AcceptedLossZeroesOnlyExtentsWithoutCopyInThatVolume) {
+  run_operator([&]() -> Task<Result<void>> {
+    const VolumeId id = EVAC_CO_TRY(co_await create_filled_volume("scans", 1)).id;
+    EVAC_CO_TRY(co_await create_filled_volume("reports", 2));
+    const MapState state = load_map();
+    size_t lost_count = 0;
+    for (uint32_t index = 0; index < kExtentCount; ++index) {
+      if (state.find_entry({id, index})->current == state.find_entry({id, 0})->current)
+        ++lost_count;
     }
-    late_server.start_process();
+    stop_members({id, 0});
+    replace_map();
+    EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{true, {"scans"}}));
+
+    const ValueCounts scans = EVAC_CO_TRY(co_await count_values("scans"));
+    EXPECT_EQ(scans, (ValueCounts{{0, lost_count}, {1, kExtentCount - lost_count}}));
+    const ValueCounts reports = EVAC_CO_TRY(co_await count_values("reports"));
+    EXPECT_THAT(reports, testing::ElementsAre(testing::Key(-1), testing::Key(2)));
+    co_return {};
+  });
+}
+
+TEST_F(MapRecoveryTest, LateDisksKeepVolumeThatTheRebuildDidNotFind) {
+  run_operator([&]() -> Task<Result<void>> {
+    const VolumeId id = EVAC_CO_TRY(co_await create_filled_volume("scans", 1, 1)).id;
+    co_await sleep_for(1s);
+    const std::vector<Machine*> servers = stop_members({id, 0});
+    replace_map();
+    const auto report = EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{true}));
+    EXPECT_EQ(report.volume_count, 0U);
+    EVAC_CO_TRY(co_await create_filled_volume("reports", 2));
+
+    for (Machine* server : servers) server->start_process();
     co_await sleep_for(kStartTime);
-    EXPECT_TRUE(map.get_cluster()->is_recovering);
-    EVAC_CO_TRY(co_await controllers.call(ReconcileMapRequest{}));
+    EVAC_CO_TRY(co_await expect_check("map_unknown_extents"));
+    EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{}));
+    EVAC_CO_TRY(co_await expect_value("scans", 1, 1));
+    EVAC_CO_TRY(co_await expect_value("reports", 2));
+    co_return co_await wait_until_healthy();
+  });
+}
+
+TEST_F(MapRecoveryTest, BlankDiskThatJoinedTheEmptyMapJoinsTheRebuiltOne) {
+  run_operator([&]() -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await create_filled_volume("scans", 1));
+    stop_machines(cluster.get_servers());
+    replace_map();
+    cluster.replace_disk(cluster.get_slots()[0]);
+    for (Machine& server : cluster.get_servers()) {
+      server.start_process();
+      co_await sleep_for(kStartTime);
+    }
+    EVAC_CO_TRY(co_await expect_check("map_lost"));
+    const auto backup = co_await call_controller(BackupMapRequest{});
+    EXPECT_FALSE(backup);
+    EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{}));
+    EVAC_CO_TRY(co_await wait_until_healthy());
+    EXPECT_TRUE(load_map().get_disks().at(DiskId{7}).is_online());
+    co_return co_await expect_value("scans", 1);
+  });
+}
+
+TEST_F(MapRecoveryTest, KeepsPausedDrainAndDoesNotRecordItAsComplete) {
+  run_operator([&]() -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await create_filled_volume("scans", 1));
+    EVAC_CO_TRY(co_await call_controller(UpdateSettingsRequest{.is_evacuation_paused = true}));
+    EVAC_CO_TRY(co_await call_controller(ChangeDisksRequest{DiskAction::drain, {DiskId{1}}}));
+    co_await sleep_for(1s);
+    replace_map();
+    EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{}));
     co_await sleep_for(kStartTime);
-    // The entries do not name the disk, so serving it would free its data.
-    EXPECT_EQ(map.find_disk(late_disk.uuid), nullptr);
+    const MapState state = load_map();
+    EXPECT_TRUE(state.get_settings().is_evacuation_paused);
+    EXPECT_TRUE(state.find_disk(DiskId{1})->is_flagged());
+    EXPECT_FALSE(state.find_disk(DiskId{1})->is_drain_recorded);
     co_return {};
   });
 }

@@ -20,11 +20,13 @@ class ScriptedTest : public testing::Test {
  protected:
   using Script = std::function<Task<Result<void>>(Network&)>;
 
+  explicit ScriptedTest(uint64_t seed = 1) : simulator(seed) {}
+
   /// Fails the test if `script` returns an error or exceeds a virtual timeout.
   void run_script(const Script& script) {
     std::optional<Result<void>> result;
     const auto run_program = [&](Network& network) -> Task<void> {
-      result = co_await run_with_timeout(2min, script(network));
+      result = co_await run_with_timeout(script_timeout, script(network));
     };
     const Machine client(simulator, fabric, "client", run_program);
     while (!result) simulator.run_event();
@@ -32,7 +34,8 @@ class ScriptedTest : public testing::Test {
     EXPECT_EQ(simulator.get_failure(), std::nullopt);
   }
 
-  Simulator simulator{1};
+  Duration script_timeout = 2min;
+  Simulator simulator;
   NetworkFabric fabric{simulator};
 };
 
@@ -45,8 +48,9 @@ class ScriptedClusterTest : public ScriptedTest {
   static constexpr uint64_t kExtentSize = kExtentBlocks * kBlockSize;
 
   explicit ScriptedClusterTest(const ClusterLayout& layout = {.maximum_disk_latency = 5ms,
-                                                              .extent_blocks = kExtentBlocks})
-      : cluster(simulator, fabric, database, layout) {
+                                                              .extent_blocks = kExtentBlocks},
+                               uint64_t seed = 1)
+      : ScriptedTest(seed), cluster(simulator, fabric, database, layout) {
     database.add_observer([this](const std::vector<KeyValue>& changes, Revision revision) {
       if (!is_map_observed) return;
       for (const KeyValue& change : changes) EVAC_CHECK(map.apply(change, revision).has_value());

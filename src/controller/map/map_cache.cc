@@ -1,6 +1,7 @@
 #include "controller/map/map_cache.h"
 
 #include "base/log.h"
+#include "map/record_copies.h"
 
 namespace evac {
 namespace {
@@ -8,11 +9,24 @@ namespace {
 constexpr Duration kReloadDelay = 100ms;
 constexpr Duration kConflictDeliveryTimeout = 20ms;
 constexpr size_t kMaximumConflicts = 32;
+/// Accompanies each leader record, and holds the HistoryPosition of its writer.
+constexpr std::string_view kLeaderPositionKey = "leader_position";
 
 bool is_upgrade(const KeyValue& change) {
   if (change.key != kClusterKey) return false;
   const Result<ClusterRecord> cluster = decode_record<ClusterRecord>(*change.value);
   return cluster && cluster->is_upgraded();
+}
+
+/// True if the watch has continued across a rollback, at a revision of another history.
+bool shows_divergence(const MapState& state, const KeyValue& change) {
+  if (change.key != kLeaderPositionKey || !change.value || state.get_revision() == Revision::none) {
+    return false;
+  }
+  const Result<HistoryPosition> position = decode_record<HistoryPosition>(*change.value);
+  return position && state.get_cluster() &&
+         position->revision >= state.get_cluster()->revision_base &&
+         state.find_timeline(position->revision) != position->timeline;
 }
 
 }  // namespace
@@ -25,8 +39,52 @@ void add_guarded_change(Transaction& transaction, const MapState& state, KeyValu
 Task<Result<Revision>> MapCache::run() {
   TaskScope follower;
   follower.spawn(follow_store());
-  while (!outcome_) co_await ended_.wait();
-  co_return *outcome_;
+  while (!outcome_ && !is_rolled_back()) co_await ended_.wait();
+  if (outcome_) co_return *outcome_;
+  follower.cancel_all();
+  while (!co_await record_rollback()) co_await sleep_for(kReloadDelay);
+  co_return revision_base_;
+}
+
+Error MapCache::report_rollback(std::string_view evidence) {
+  if (!is_rolled_back()) {
+    rollback_cause_ = fmt::format("the map was rolled back: {}", evidence);
+    log_message(LogLevel::error,
+                "{}. Nothing is served or freed; start every storage server and run `evac map "
+                "reconcile`",
+                rollback_cause_);
+    ended_.notify_all();
+  }
+  return {ErrorCode::retry, rollback_cause_};
+}
+
+Task<Result<void>> MapCache::record_rollback() {
+  if (!state_.get_cluster()) co_return {};
+  ClusterRecord cluster = *state_.get_cluster();
+  cluster.is_recovering = true;
+  cluster.recovery_cause = rollback_cause_;
+  Transaction transaction;
+  add_guarded_change(transaction, state_, encode_record(kClusterKey, cluster));
+  if (!cluster.is_upgraded()) remove_tagged_fields(*transaction.changes[0].value);
+  if (co_await store_.commit(transaction)) co_return {};
+
+  std::optional<std::string> stored_value;
+  transaction.conditions[0].revision = Revision::none;
+  EVAC_CO_TRY(co_await store_.load_snapshot([&](const KeyValue& key, Revision modified) {
+    if (key.key != kClusterKey) return;
+    stored_value = key.value;
+    transaction.conditions[0].revision = modified;
+  }));
+  if (stored_value) {
+    const Result<ClusterRecord> stored = decode_record<ClusterRecord>(*stored_value);
+    // The evidence says nothing about another cluster's map, or about one reconciled since.
+    if (!stored || stored->is_recovering || stored->id != cluster.id ||
+        stored->revision_base > revision_base_) {
+      co_return {};
+    }
+  }
+  EVAC_CO_TRY(co_await store_.commit(std::move(transaction)));
+  co_return {};
 }
 
 Task<void> MapCache::follow_store() {
@@ -40,11 +98,14 @@ Task<void> MapCache::follow_store() {
       }
       continue;
     }
-    if (*revision < state_.get_revision()) {
-      std::ignore = co_await verify_no_rollback(state_.get_revision(), "this controller");
-      continue;
-    }
     if (outcome_) co_return;
+    const Revision known = state_.get_revision();
+    if (state_.get_cluster() &&
+        (*revision < known || loaded.find_timeline(known) != state_.find_timeline(known))) {
+      report_rollback(fmt::format("etcd lacks revision={}, which a controller has seen", known));
+      co_return;
+    }
+    start_timeline();
     state_ = std::move(loaded);
     load_time_ = get_now();
     // An empty store may be at revision 0, which stands for a state that is not loaded.
@@ -66,6 +127,8 @@ void MapCache::apply_change(MapState& state, const KeyValue& change, Revision re
         make_error(result.error().code, "map key '{}': {}", change.key, result.error().message);
   } else if (state.get_cluster() && state.get_cluster()->revision_base != revision_base_) {
     outcome_ = state.get_cluster()->revision_base;
+  } else if (shows_divergence(state, change)) {
+    outcome_ = revision_base_;
   }
   if (outcome_) ended_.notify_all();
 }
@@ -80,21 +143,36 @@ void MapCache::publish_revision(Revision revision) {
 }
 
 Task<Result<void>> MapCache::catch_up() {
-  co_return co_await wait_for_revision(EVAC_CO_TRY(co_await store_.get_revision()));
-}
-
-Task<Result<void>> MapCache::verify_no_rollback(Revision seen_revision, std::string witness) {
+  const Revision known = state_.get_cluster() ? state_.get_revision() : Revision::none;
   const Revision revision = EVAC_CO_TRY(co_await store_.get_revision());
-  if (revision >= seen_revision) co_return {};
-  outcome_ = make_error(ErrorCode::corrupt,
-                        "the map was rolled back: etcd is at revision={} but {} has seen "
-                        "revision={}; refusing to serve it",
-                        revision, witness, seen_revision);
-  ended_.notify_all();
-  co_return make_error(ErrorCode::unavailable, "{}", outcome_->error().message);
+  if (revision >= known) co_return co_await wait_for_revision(revision);
+  co_return std::unexpected(report_rollback(fmt::format(
+      "etcd is at revision={}, but a controller has seen revision={}", revision, known)));
 }
 
 Task<Result<Revision>> MapCache::commit(Transaction transaction) {
+  const bool is_leader_record = transaction.changes.front().key == kLeaderKey;
+  if (state_.get_cluster() && !is_leader_record) {
+    EVAC_CO_TRY(check_reconciled(*state_.get_cluster()));
+  }
+  KeyValue timeline = encode_timeline(timeline_);
+  if (state_.is_upgraded() && state_.make_condition(timeline.key).revision == Revision::none) {
+    Transaction start;
+    add_guarded_change(start, state_, std::move(timeline));
+    // A conflict means that a concurrent commit of this cache has started the timeline.
+    const Result<Revision> revision = co_await commit_unchecked(std::move(start));
+    if (!revision && revision.error().code != ErrorCode::conflict) co_return revision;
+  }
+  if (is_leader_record) {
+    const HistoryPosition position{state_.find_timeline(state_.get_revision()),
+                                   state_.get_revision()};
+    transaction.changes.push_back(encode_record(kLeaderPositionKey, position));
+  }
+  co_return co_await commit_unchecked(std::move(transaction));
+}
+
+Task<Result<Revision>> MapCache::commit_unchecked(Transaction transaction) {
+  if (is_rolled_back()) co_return make_error(ErrorCode::retry, "{}", rollback_cause_);
   if (state_.get_cluster() && !state_.is_upgraded()) {
     for (KeyValue& change : transaction.changes) {
       if (change.value && !is_upgrade(change)) remove_tagged_fields(*change.value);
@@ -114,6 +192,11 @@ Task<Result<Revision>> MapCache::commit(Transaction transaction) {
     if (!co_await get_change_signal().wait_until(get_now() + kConflictDeliveryTimeout,
                                                  is_conflict_visible)) {
       EVAC_CO_TRY(co_await catch_up());
+      // Unless a key was created and deleted meanwhile, the state is of another history.
+      if (!is_conflict_visible() && !outcome_) {
+        outcome_ = revision_base_;
+        ended_.notify_all();
+      }
     }
   }
   co_return revision;

@@ -19,8 +19,8 @@ class MapCache {
   MapCache(MapStore& store, Revision revision_base)
       : store_(store, revision_base), revision_base_(revision_base) {}
 
-  /// Loads and follows the map. Fails if the map is unreadable or was rolled back. Returns the
-  /// map's revision base if it is not the one that this cache was constructed with.
+  /// Loads and follows the map. Fails if the map is unreadable. After a rollback or a
+  /// reconciliation, returns the revision base with which the controller has to start again.
   Task<Result<Revision>> run();
   /// `listener` is called after each change of the state.
   void add_listener(Listener listener) { listeners_.push_back(std::move(listener)); }
@@ -41,11 +41,18 @@ class MapCache {
   }
   /// Waits until the state includes every commit completed before the call.
   Task<Result<void>> catch_up();
-  /// Fails, and ends `run`, if the store is behind a revision that `witness` has seen.
-  Task<Result<void>> verify_no_rollback(Revision seen_revision, std::string witness);
+  /// Refuses all further commits, records the rollback in the map, and ends `run`. Returns a retry
+  /// hint for the request that brought `evidence`.
+  Error report_rollback(std::string_view evidence);
+  bool is_rolled_back() const { return !rollback_cause_.empty(); }
+  /// Makes a new timeline precede the next commit, as one does after every load.
+  void start_timeline() { timeline_ = get_random().draw_uuid(); }
 
   /// Commits, and waits until the state shows the result, whether a success or a conflict.
+  /// While the map is recovering, only the leader record can change.
   Task<Result<Revision>> commit(Transaction transaction);
+  /// Like `commit`, for the transactions of a recovery.
+  Task<Result<Revision>> commit_unchecked(Transaction transaction);
   /// Commits what `builder` builds, again after each conflict. The builder is also called again
   /// after its own transaction if the store misreports that as a conflict. An error or an empty
   /// transaction is returned only if it stems from a state that is current.
@@ -53,6 +60,7 @@ class MapCache {
 
  private:
   Task<void> follow_store();
+  Task<Result<void>> record_rollback();
   void publish_revision(Revision revision);
   void apply_change(MapState& state, const KeyValue& change, Revision revision);
 
@@ -63,6 +71,8 @@ class MapCache {
   TimePoint load_time_;
   std::vector<Listener> listeners_;
   ViewListener view_listener_;
+  Uuid timeline_;
+  std::string rollback_cause_;
   /// The result of `run`. The state is not published once it is set.
   std::optional<Result<Revision>> outcome_;
   Signal ended_;

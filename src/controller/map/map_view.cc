@@ -8,14 +8,27 @@ constexpr Duration kRevisionTimeout = 1s;
 
 }  // namespace
 
+std::string describe_recovery_cause(const ClusterRecord& cluster) {
+  return cluster.recovery_cause.empty() ? "the map was restored or rolled back"
+                                        : cluster.recovery_cause;
+}
+
 Result<void> check_reconciled(const ClusterRecord& cluster) {
   if (!cluster.is_recovering) return {};
-  return make_error(ErrorCode::retry, "the map was restored; run `evac map reconcile`");
+  return make_error(ErrorCode::retry, "{}; start every storage server and run `evac map reconcile`",
+                    describe_recovery_cause(cluster));
 }
 
 Error make_missing_extent_error(ExtentId extent) {
   return {ErrorCode::not_found,
           fmt::format("extent={} does not exist; its volume was deleted", extent)};
+}
+
+Error make_unconfirmed_extent_error(ExtentId extent) {
+  return {ErrorCode::not_found,
+          fmt::format("extent={} may have data on disks that were missing when the map was "
+                      "rebuilt; see `evac status`",
+                      extent)};
 }
 
 MapViewUpdate::MapViewUpdate(const MapState& state, const MapState::Changes& changes)
@@ -102,6 +115,9 @@ Result<LookupExtentsRequest::Response> MapView::collect_entries(ExtentId first,
   };
   std::span<const ExtentEntry> rest = get_rest_of_page(first);
   if (rest.empty()) return std::unexpected(make_missing_extent_error(first));
+  if (count == 1 && rest.front().is_unconfirmed) {
+    return std::unexpected(make_unconfirmed_extent_error(first));
+  }
 
   LookupExtentsRequest::Response response{revision_};
   count = std::min(count, LookupExtentsRequest::kMaximumCount);
@@ -110,7 +126,7 @@ Result<LookupExtentsRequest::Response> MapView::collect_entries(ExtentId first,
   DiskList disks;
   for (uint32_t offset = 0; offset < count; ++offset, rest = rest.subspan(1)) {
     if (rest.empty()) rest = get_rest_of_page({first.volume, first.index + offset});
-    if (rest.empty()) break;
+    if (rest.empty() || rest.front().is_unconfirmed) break;
     for (const DiskId disk : response.entries.emplace_back(rest.front()).get_members()) {
       if (seen_disks.insert(disk).second) disks.push_back(disk);
     }

@@ -43,7 +43,8 @@ class MapView {
   const std::string* find_volume_name(VolumeId id) const;
   /// Omits unknown disks.
   std::vector<DiskLocation> locate_disks(std::span<const DiskId> disks) const;
-  /// Returns up to `count` entries from `first`, and the locations of their members.
+  /// Returns up to `count` entries from `first`, and the locations of their members. It stops
+  /// before an unconfirmed entry, which is an error only if `count` is 1.
   /// Precondition: `has_reached(Revision::none)`.
   Result<LookupExtentsRequest::Response> collect_entries(ExtentId first, uint32_t count) const;
 
@@ -57,8 +58,10 @@ class MapView {
   Signal changed_;
 };
 
-/// Returns a retry hint while a restored map has not been reconciled with the disks.
+std::string describe_recovery_cause(const ClusterRecord& cluster);
+/// Returns a retry hint while a lost or rolled-back map has not been reconciled with the disks.
 Result<void> check_reconciled(const ClusterRecord& cluster);
 Error make_missing_extent_error(ExtentId extent);
+Error make_unconfirmed_extent_error(ExtentId extent);
 
 }  // namespace evac

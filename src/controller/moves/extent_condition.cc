@@ -145,6 +145,7 @@ std::optional<MoveKind> find_misplacement(const Fleet& fleet, const MapState& st
 
 std::optional<Urgency> classify_extent(const Fleet& fleet, const MapState& state, ExtentId extent,
                                        const ExtentEntry& entry) {
+  if (entry.is_unconfirmed) return std::nullopt;
   // A disk that has just failed or just registered is decided on once its record and its heartbeats
   // agree. Acting earlier would copy whole extents for an outage of a second.
   if (count_disks(fleet, entry.current, [&](const FleetDisk& disk) {

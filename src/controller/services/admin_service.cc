@@ -38,10 +38,6 @@ Result<std::string> apply_action(const Fleet& fleet, const MapState& state, Disk
       return cancel_drain(record) ? "undrained" : "";
     }
     case DiskAction::remove:
-      if (state.get_cluster()->is_recovering) {
-        return make_error(ErrorCode::conflict, "cannot remove {} before `evac map reconcile`",
-                          record.id);
-      }
       if (const size_t count = state.get_disk_extents(record.id).size(); count > 0) {
         return make_error(ErrorCode::conflict,
                           "cannot remove {}: the map still records a copy of {} extents on it; "
@@ -135,7 +131,6 @@ Task<Result<ListDisksRequest::Response>> AdminService::list_disks(const ListDisk
 Task<Result<ClusterStatus>> AdminService::get_status(const GetStatusRequest& /*request*/,
                                                      const RpcServer::Peer& peer) {
   EVAC_CO_TRY(co_await prepare_fleet_read());
-  EVAC_CO_TRY(controller_.check_reconciled());
   const Semaphore::Permit permit = co_await status_computation_.acquire();
   if (!peer->is_connected) co_return make_error(ErrorCode::unavailable, "the sender disconnected");
   co_return co_await compute_status(controller_);

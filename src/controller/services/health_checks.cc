@@ -1,5 +1,6 @@
 #include "controller/services/health_checks.h"
 
+#include "controller/recovery/recovery_checks.h"
 #include "controller/services/placement_status.h"
 
 namespace evac {
@@ -44,6 +45,7 @@ Checks run_health_checks(const ControllerState& controller, const ClusterStatus&
   check_placement(controller.fleet, controller.get_map(), status, checks);
   check_format(controller.get_map(), checks);
   check_encryption(controller.get_map(), checks);
+  add_recovery_checks(controller.get_map(), controller.recovery.get_census(), checks);
   std::ranges::sort(checks, [](const HealthCheck& left, const HealthCheck& right) {
     return std::tie(right.severity, left.code) < std::tie(left.severity, right.code);
   });

@@ -2,119 +2,56 @@
 
 #include <fmt/ranges.h>
 
-#include "controller/map/volume_entries.h"
-#include "controller/moves/placement.h"
+#include "base/log.h"
+#include "controller/recovery/map_writer.h"
+#include "controller/recovery/recovery_checks.h"
 
 namespace evac {
 namespace {
 
-constexpr size_t kDisksInParallel = 256;
-constexpr const char* kNoteKind = "recovered";
-/// Clients may remember volumes that were created after the backup and left no data, so the ids
-/// that follow the known ones are skipped.
-constexpr uint32_t kSkippedVolumeIds = 65536;
+/// In this time every running shard reports to every controller, and a running rebuild commits.
+constexpr Duration kObservationTime = 1s;
+/// A rebuild proceeds without disks that no extent needs once none has arrived for this long.
+constexpr Duration kArrivalTimeout = 10s;
+constexpr Duration kRefusalLifetime = 1min;
+constexpr size_t kMaximumListedServers = 20;
 
-bool is_recovering(const MapState& state) { return state.get_cluster()->is_recovering; }
+bool is_unused(const MapState& state) { return state.get_last_volume_id() == VolumeId::none; }
 
-Result<void> validate_restore(const MapState& state, const MapBackup& backup) {
-  for (uint32_t number = 1; const DiskRecord& disk : backup.disks) {
-    if (disk.id != DiskId{number++}) {
-      return make_error(ErrorCode::invalid_argument, "the backup has no record before {}", disk.id);
+std::string describe_disks(const std::vector<const DiskRecord*>& disks) {
+  std::map<std::string_view, std::vector<DiskId>> servers;
+  for (const DiskRecord* disk : disks) servers[disk->server].push_back(disk->id);
+  std::vector<std::string> parts;
+  for (const auto& [server, ids] : servers) {
+    if (parts.size() == kMaximumListedServers) {
+      parts.push_back(fmt::format("and {} more servers", servers.size() - parts.size()));
+      break;
     }
+    parts.push_back(fmt::format("{} ({})", server, fmt::join(ids, ", ")));
   }
-  const bool has_registered_disk = std::ranges::any_of(state.get_disks(), [](const auto& element) {
-    return element.second.shard_instance != Uuid();
-  });
-  if (state.get_extent_count() == 0 && !has_registered_disk) return {};
-  return make_error(ErrorCode::conflict,
-                    "the map is in use; a backup is restored only into etcd members that were all "
-                    "started empty, before any disk has registered");
+  return fmt::format("{} disks of {}", disks.size(), fmt::join(parts, ", "));
 }
 
-/// Returns the records of a backup, in the state in which a recovery starts.
-std::vector<KeyValue> encode_backup(const MapBackup& backup, Revision base) {
-  std::vector<KeyValue> records = {encode_record(kSettingsKey, backup.settings),
-                                   encode_record(kVolumeCounterKey, backup.last_volume_id)};
-  for (DiskRecord disk : backup.disks) {
-    disk.shard_instance = {};
-    if (disk.is_online()) disk.presence = DiskPresence::offline;
-    records.push_back(encode_record(make_disk_key(disk.id), disk));
-  }
-  for (VolumeRecord volume : backup.volumes) {
-    // The latest writer is unknown, so all of them are fenced.
-    if (!volume.is_shared) volume.generation = Generation{std::to_underlying(base)};
-    records.push_back(encode_record(make_volume_key(volume.id), volume));
-  }
-  return records;
+/// One or two servers can have been offline while the cluster changed its volumes.
+Result<void> check_server_count(const std::vector<DiskRecord>& disks) {
+  std::set<std::string_view> servers;
+  for (const DiskRecord& disk : disks) servers.insert(disk.server);
+  if (servers.size() >= kReplicaCount) return {};
+  return make_error(ErrorCode::retry, "waiting for at least {} storage servers; {} are running",
+                    kReplicaCount, servers.size());
 }
 
-std::vector<std::string> list_notes(const MapState& state) {
-  std::vector<std::string> notes;
-  for (const auto& [key, event] : state.get_events()) {
-    if (event.kind == kNoteKind) notes.push_back(event.message);
-  }
-  return notes;
-}
-
-/// Returns the record of a volume whose data ends in extent `extent_count - 1`, and a note if it
-/// differs from the backup.
-std::pair<VolumeRecord, std::string> reconcile_volume(const MapState& state, VolumeId id,
-                                                      uint64_t extent_count) {
-  const uint64_t extent_size = state.get_cluster()->get_extent_size();
-  const VolumeRecord* stored = state.find_volume(id);
-  // A shared volume orders its writes after any stored version, whichever kind the volume was.
-  // The generation fences the writers that still use it as an ordinary volume.
-  const VolumeRecord recovered{
-      .id = id,
-      .name = fmt::format("recovered-{}", id),
-      .is_shared = true,
-      .state = VolumeState::ready,
-      .generation = Generation{std::to_underlying(state.get_cluster()->revision_base)}};
-  VolumeRecord volume = stored != nullptr ? *stored : recovered;
-  if (extent_count == 0) {
-    return {volume,
-            fmt::format(
-                "volume '{}' has no data: it was never written, or was deleted after the backup",
-                volume.name)};
-  }
-  if (divide_rounding_up(volume.size_bytes, extent_size) >= extent_count) return {volume, ""};
-  volume.size_bytes = extent_count * extent_size;
-  return {volume,
-          fmt::format("volume '{}' was {} after the backup; its size is now {} bytes", volume.name,
-                      stored != nullptr ? "grown" : "created", volume.size_bytes)};
-}
-
-/// Returns an entry with every holder as a member. All replicas start unverified, so they
-/// synchronize to the highest version that any holder has before they count toward a read.
-/// Failed disks stand for the missing copies, because two empty members could synchronize with each
-/// other while the only holder is offline.
-Result<ExtentEntry> make_recovered_entry(Placement& placement, Epoch epoch, const DiskList& holders,
-                                         const DiskList& failed_disks) {
-  DiskList candidates = holders;
-  if (!holders.empty()) {
-    candidates.insert(candidates.end(), failed_disks.begin(), failed_disks.end());
-  }
-  ExtentEntry entry{epoch, EVAC_TRY(placement.place_new_extent(candidates))};
-  for (const DiskId disk : holders) {
-    if (entry.has_member(disk)) continue;
-    ReplicaSet disks = {entry.current[0], entry.current[1], disk};
-    std::ranges::sort(disks);
-    entry.retained.push_back(disks);
-    entry.next = entry.current;
-  }
-  return entry;
-}
-
-/// Makes `transaction` exclude the registration of a disk outside `listed_disks`, whose data the
-/// entries would not record.
-Result<void> guard_inventory(const MapState& state, const std::set<DiskId>& listed_disks,
-                             Transaction& transaction) {
+ReconcileMapRequest::Response summarize_map(const MapState& state) {
+  ReconcileMapRequest::Response response{.volume_count = state.get_volumes().size(),
+                                         .incomplete_volumes = list_incomplete_volumes(state)};
   for (const auto& [id, disk] : state.get_disks()) {
-    if (disk.is_lost() || listed_disks.contains(id)) continue;
-    return make_error(ErrorCode::retry, "{} has registered during the reconciliation", id);
+    if (disk.is_lost()) continue;
+    ++(disk.is_online() ? response.online_disk_count : response.offline_disk_count);
   }
-  add_guarded_change(transaction, state, encode_record(kSequenceKey, get_random().draw_uuid()));
-  return {};
+  for (const auto& [key, event] : state.get_events()) {
+    if (event.kind == kRecoveryNoteKind) response.notes.push_back(event.message);
+  }
+  return response;
 }
 
 }  // namespace
@@ -124,12 +61,12 @@ RecoveryService::RecoveryService(ControllerState& controller, RpcServer& server)
   server.add_method(*this, &RecoveryService::back_up_map);
   server.add_method(*this, &RecoveryService::restore_map);
   server.add_method(*this, &RecoveryService::reconcile_map);
-  server.add_method(*this, &RecoveryService::force_reconcile_map);
 }
 
 Task<Result<MapBackup>> RecoveryService::back_up_map(const BackupMapRequest& /*request*/) {
   EVAC_CO_TRY(co_await controller_.prepare_read());
-  EVAC_CO_TRY(controller_.check_reconciled());
+  const Result<void> reconciled = controller_.check_reconciled();
+  if (!reconciled) co_return make_error(ErrorCode::conflict, "{}", reconciled.error().message);
   const MapState& state = controller_.get_map();
   if (state.get_disks().empty()) {
     co_return make_error(ErrorCode::conflict,
@@ -141,185 +78,190 @@ Task<Result<MapBackup>> RecoveryService::back_up_map(const BackupMapRequest& /*r
                    .revision = state.get_revision()};
   for (const auto& [id, disk] : state.get_disks()) backup.disks.push_back(disk);
   for (const auto& [id, volume] : state.get_volumes()) {
-    if (volume.state == VolumeState::ready) backup.volumes.push_back(volume);
+    if (volume.state != VolumeState::creating && volume.state != VolumeState::deleting) {
+      backup.volumes.push_back(volume);
+    }
   }
   co_return backup;
+}
+
+Task<Result<void>> RecoveryService::adopt_cluster(ForeignDisk identity) {
+  const MapState& state = controller_.get_map();
+  ClusterRecord cluster = *state.get_cluster();
+  if (!cluster.is_recovering) cluster.interim_ids.push_back(cluster.id);
+  cluster.id = identity.cluster_id;
+  cluster.extent_blocks = identity.extent_blocks;
+  cluster.is_recovering = true;
+  cluster.recovery_cause = "the map was lost";
+  Transaction transaction{{state.make_condition(kVolumeCounterKey)}};
+  add_guarded_change(transaction, state, encode_record(kClusterKey, cluster));
+  const auto revision = co_await controller_.cache.commit_unchecked(std::move(transaction));
+  if (revision) co_return {};
+  co_return make_error(ErrorCode::retry, "{}", revision.error().message);
 }
 
 Task<Result<EmptyResponse>> RecoveryService::restore_map(const RestoreMapRequest& request,
                                                          const RpcServer::Peer& peer) {
   const MapBackup& backup = request.backup;
-  // No map takes a million commits a second, so the time in microseconds exceeds every revision of
-  // the lost map. If the clock is wrong, the first disk that registers shows a rollback.
-  const auto microseconds = static_cast<uint64_t>(get_wall_time().time_since_epoch() / 1us);
-  ClusterRecord cluster = backup.cluster;
-  cluster.revision_base = std::max(Revision{microseconds}, backup.revision);
-  cluster.is_recovering = true;
-  std::vector<KeyValue> records = encode_backup(backup, cluster.revision_base);
-  records.push_back(encode_record(kClusterKey, cluster));
-
-  for (size_t first = 0; first < records.size(); first += Transaction::kMaximumSize) {
-    EVAC_CO_TRY(co_await controller_.update_map(
-        peer, [&](const MapState& state, Transaction& transaction) -> Result<void> {
-          // The last transaction restarts the controllers, so its answer goes to a repeated
-          // request.
-          if (state.get_cluster()->id == cluster.id && is_recovering(state)) return {};
-          EVAC_TRY(validate_restore(state, backup));
-          transaction.conditions.push_back(state.make_condition(kClusterKey));
-          const std::span rest = std::span(records).subspan(first);
-          const std::span part = rest.first(std::min(rest.size(), Transaction::kMaximumSize));
-          transaction.changes.assign(part.begin(), part.end());
-          return {};
-        }));
+  for (uint32_t number = 1; const DiskRecord& disk : backup.disks) {
+    if (disk.id == DiskId{number++}) continue;
+    co_return make_error(ErrorCode::invalid_argument, "the backup has no record before {}",
+                         disk.id);
   }
+  co_await sleep_for(kObservationTime);
+  EVAC_CO_TRY(co_await controller_.cache.catch_up());
+  if (!peer->is_connected) co_return make_error(ErrorCode::unavailable, "the sender disconnected");
+  const MapState& state = controller_.get_map();
+  const ClusterRecord cluster = *state.get_cluster();
+  if (!cluster.is_recovering && (!is_unused(state) || cluster.id == backup.cluster.id)) {
+    co_return make_error(ErrorCode::conflict,
+                         "the map is in use; a backup is restored only after the map was lost or "
+                         "rolled back, and before `evac map reconcile`");
+  }
+  const RecoveryMonitor::Census& census = controller_.recovery.get_census();
+  Uuid expected_id = backup.cluster.id;
+  if (!controller_.recovery.list_waiting_disks().empty()) expected_id = cluster.id;
+  if (census.is_map_foreign) expected_id = census.foreign_cluster.cluster_id;
+  if (backup.cluster.id != expected_id) {
+    co_return make_error(ErrorCode::conflict,
+                         "the backup is of cluster_id={}, but the disks belong to cluster_id={}",
+                         backup.cluster.id, expected_id);
+  }
+  if (cluster.id != backup.cluster.id) {
+    EVAC_CO_TRY(co_await adopt_cluster({backup.cluster.id, backup.cluster.extent_blocks}));
+  }
+  EVAC_CO_TRY(co_await store_backup(controller_.cache, backup));
   co_return EmptyResponse{};
 }
 
-Task<Result<RecoveryService::Inventory>> RecoveryService::collect_inventory() {
-  Inventory inventory;
-  std::vector<DiskRecord> disks;
-  std::vector<DiskId> missing;
-  for (const FleetDisk& disk : controller_.fleet.get_disks()) {
-    if (disk.record.presence == DiskPresence::failed) {
-      inventory.failed_disks.push_back(disk.record.id);
+Result<void> RecoveryService::check_missing_disks(const MapEvidence& evidence, const MapPlan& plan,
+                                                  TimePoint arrival_time) {
+  // A disk whose path holds another one, or none that is readable, is not about to arrive.
+  std::set<std::pair<std::string, std::string>> locations;
+  for (const DiskRecord& disk : controller_.recovery.list_waiting_disks()) {
+    locations.emplace(disk.server, disk.path);
+  }
+  const std::vector<const DiskRecord*> awaited = plan.table.list_awaited_disks();
+  const bool may_arrive = std::ranges::any_of(awaited, [&](const DiskRecord* disk) {
+    return !locations.contains({disk->server, disk->path});
+  });
+  const bool are_needed =
+      plan.unconfirmed_extent_count > 0 || awaited.size() >= evidence.sources.size();
+  const TimePoint deadline = arrival_time + kArrivalTimeout;
+  if (awaited.empty() || (!are_needed && (!may_arrive || get_now() >= deadline))) return {};
+  const Error error{
+      ErrorCode::retry,
+      fmt::format("waiting for {}. Start them, or repeat the command with --allow-incomplete, "
+                  "after which {} extents return errors until their disks are back",
+                  describe_disks(awaited), plan.unconfirmed_extent_count)};
+  refusal_ = {error, arrival_time, are_needed ? get_now() + kRefusalLifetime : deadline};
+  return std::unexpected(error);
+}
+
+Task<Result<void>> RecoveryService::rebuild_map(bool allows_incomplete,
+                                                const RpcServer::Peer& peer) {
+  const MapState& state = controller_.get_map();
+  const TimePoint arrival_time = controller_.recovery.get_arrival_time();
+  if (refusal_ && !allows_incomplete && refusal_->arrival_time == arrival_time &&
+      get_now() < refusal_->expiry_time) {
+    co_return std::unexpected(refusal_->error);
+  }
+  const Revision cluster_revision = state.make_condition(kClusterKey).revision;
+  std::vector<DiskRecord> disks = controller_.recovery.list_waiting_disks();
+  std::erase_if(disks, [](const DiskRecord& disk) { return disk.uuid == Uuid(); });
+  const auto wait_for_servers = [&] {
+    return make_error(ErrorCode::retry, "waiting for the storage servers of cluster_id={} to start",
+                      state.get_cluster()->id);
+  };
+  if (get_now() < arrival_time + kObservationTime) co_return wait_for_servers();
+
+  const TimePoint start_time = get_now();
+  MapEvidence evidence = EVAC_CO_TRY(
+      co_await MapEvidence::collect_inventories(controller_.connections, std::move(disks)));
+  if (evidence.sources.empty()) co_return wait_for_servers();
+  if (const std::optional<MapBackup> backup = load_backup(state)) {
+    evidence.add_backup(*backup);
+  } else if (!evidence.undescribed_disks.empty() &&
+             (!allows_incomplete || !evidence.common_records.contains(kClusterKey))) {
+    co_return make_error(ErrorCode::conflict,
+                         "{} disks, such as server={} path={}, have data but no records of the "
+                         "map; run `evac map restore FILE` with the latest backup first",
+                         evidence.undescribed_disks.size(), evidence.undescribed_disks[0].server,
+                         evidence.undescribed_disks[0].path);
+  }
+  MapPlan plan = co_await plan_rebuild(evidence, *state.get_cluster());
+  EVAC_CO_TRY(allows_incomplete ? check_server_count(controller_.recovery.list_waiting_disks())
+                                : check_missing_disks(evidence, plan, arrival_time));
+  if (!peer->is_connected) co_return make_error(ErrorCode::unavailable, "the sender disconnected");
+  log_message(LogLevel::info,
+              "rebuilding the map: disk_count={} volume_count={} unconfirmed_extent_count={} "
+              "planning_time={:.1f}s",
+              evidence.sources.size(), plan.volumes.size(), plan.unconfirmed_extent_count,
+              to_seconds(get_now() - start_time));
+  co_return co_await commit_rebuild(controller_.cache, std::move(plan), cluster_revision);
+}
+
+Task<Result<void>> RecoveryService::complete_map(const std::vector<std::string>& accepted_names) {
+  const MapState& state = controller_.get_map();
+  std::set<VolumeId> accepted_volumes;
+  for (const std::string& name : accepted_names) {
+    // The name of a volume in the trash counts only if no other volume has it.
+    const VolumeRecord* volume = state.find_volume(name);
+    for (const auto& [id, record] : state.get_volumes()) {
+      if (volume == nullptr && record.name == name) volume = &record;
     }
-    if (disk.record.is_lost()) continue;
-    inventory.listed_disks.insert(disk.record.id);
-    disks.push_back(disk.record);
-    if (!controller_.fleet.is_available(disk)) missing.push_back(disk.record.id);
+    if (volume == nullptr) {
+      co_return make_error(ErrorCode::not_found, "volume '{}' does not exist", name);
+    }
+    accepted_volumes.insert(volume->id);
   }
-  if (!missing.empty()) {
-    co_return make_error(ErrorCode::retry,
-                         "waiting for {}: start the servers, or give up the data of a disk with "
-                         "`evac disk fail`",
-                         fmt::join(missing, ", "));
+  if (state.get_unconfirmed_extents().empty() &&
+      controller_.recovery.get_census().unknown_extent_count == 0) {
+    co_return {};
   }
-  EVAC_CO_TRY(co_await run_concurrently(
-      disks.size(), kDisksInParallel, [&](size_t index) -> Task<Result<void>> {
-        const DiskRecord& disk = disks[index];
-        const auto response = EVAC_CO_TRY(co_await controller_.connections.get_client(disk.address)
-                                              .call(ListExtentsRequest{disk.id}));
-        for (const ExtentId extent : response.extents) inventory.holders[extent].push_back(disk.id);
-        co_return {};
-      }));
-  co_return inventory;
-}
-
-/// An extent whose copies are all missing looks unwritten, and would read as zeros. Copies never
-/// share a server, so that takes missing disks on kReplicaCount servers. Disks that were added
-/// after the backup have no record; their absence shows only as extents with too few holders.
-Result<void> RecoveryService::check_inventory_complete(const Inventory& inventory) const {
-  constexpr std::string_view kRemedy =
-      "Start the missing servers, or repeat with --accept-data-loss, after which an extent without "
-      "a copy reads as zeros";
-  std::set<std::string> servers;
-  for (const DiskId disk : inventory.failed_disks) {
-    servers.insert(controller_.fleet.get_disk(disk).record.server);
+  std::vector<DiskRecord> disks;
+  for (const auto& [id, disk] : state.get_disks()) {
+    if (disk.is_online()) disks.push_back(disk);
   }
-  if (servers.size() >= kReplicaCount) {
-    return make_error(ErrorCode::conflict,
-                      "all copies of an extent may be on the failed disks of the servers {}. {}",
-                      fmt::join(servers, ", "), kRemedy);
-  }
-  for (const auto& [extent, holders] : inventory.holders) {
-    if (holders.size() > 1 || holders.size() + servers.size() >= kReplicaCount) continue;
-    return make_error(ErrorCode::conflict,
-                      "only {} has a copy of extent {}, so disks that were added after the backup "
-                      "are missing. {}",
-                      holders.front(), extent, kRemedy);
-  }
-  return {};
-}
-
-/// Adds and grows the volumes that have data beyond what the backup records. The notes are events,
-/// so that a repeated request finds them.
-Task<Result<void>> RecoveryService::reconcile_volumes(const Inventory& inventory,
-                                                      const RpcServer::Peer& peer) {
-  std::map<VolumeId, uint32_t> extent_counts;
-  for (const auto& [id, volume] : controller_.get_map().get_volumes()) extent_counts[id] = 0;
-  for (const auto& [extent, holders] : inventory.holders) {
-    extent_counts[extent.volume] = extent.index + 1;
-  }
-
-  for (const auto& [id, extent_count] : extent_counts) {
-    EVAC_CO_TRY(co_await controller_.update_map(
-        peer, [&](const MapState& state, Transaction& transaction) -> Result<void> {
-          if (!is_recovering(state)) return {};
-          const auto [volume, note] = reconcile_volume(state, id, extent_count);
-          if (note.empty() || std::ranges::count(list_notes(state), note) > 0) return {};
-          transaction.conditions.push_back(state.make_condition(kClusterKey));
-          add_guarded_change(transaction, state, encode_record(make_volume_key(id), volume));
-          transaction.changes.push_back(encode_event(kNoteKind, DiskId::none, note));
-          return {};
-        }));
-  }
-  co_return {};
-}
-
-Task<Result<void>> RecoveryService::rebuild_entries(VolumeId volume, const Inventory& inventory,
-                                                    const RpcServer::Peer& peer) {
-  for (bool has_added = true; has_added;) {
-    EVAC_CO_TRY(co_await controller_.update_map(
-        peer, [&](const MapState& state, Transaction& transaction) -> Result<void> {
-          Placement placement(controller_.fleet, state);
-          // Clients may remember epochs of the lost map, all of which are below the base.
-          const Epoch epoch{std::to_underlying(state.get_cluster()->revision_base)};
-          const VolumeRecord* record = state.find_volume(volume);
-          if (record != nullptr && record->state == VolumeState::ready) {
-            EVAC_TRY(add_missing_entries(state, *record, transaction, [&](ExtentId extent) {
-              const auto holders = inventory.holders.find(extent);
-              return make_recovered_entry(
-                  placement, epoch,
-                  holders != inventory.holders.end() ? holders->second : DiskList(),
-                  inventory.failed_disks);
-            }));
-          }
-          has_added = !transaction.changes.empty();
-          return has_added ? guard_inventory(state, inventory.listed_disks, transaction)
-                           : Result<void>();
-        }));
-  }
-  co_return {};
+  const MapEvidence evidence = EVAC_CO_TRY(
+      co_await MapEvidence::collect_inventories(controller_.connections, std::move(disks)));
+  MapPlan plan = EVAC_CO_TRY(plan_completion(evidence, controller_.fleet, state, accepted_volumes));
+  co_return co_await commit_completion(controller_.cache, std::move(plan));
 }
 
 Task<Result<ReconcileMapRequest::Response>> RecoveryService::reconcile_map(
-    const ReconcileMapRequest& /*request*/, const RpcServer::Peer& peer) {
-  return run_reconciliation(/*accepts_data_loss=*/false, peer);
-}
-
-Task<Result<ReconcileMapRequest::Response>> RecoveryService::force_reconcile_map(
-    const ForceReconcileMapRequest& /*request*/, const RpcServer::Peer& peer) {
-  return run_reconciliation(/*accepts_data_loss=*/true, peer);
-}
-
-Task<Result<ReconcileMapRequest::Response>> RecoveryService::run_reconciliation(
-    bool accepts_data_loss, const RpcServer::Peer& peer) {
+    const ReconcileMapRequest& request, const RpcServer::Peer& peer) {
+  const Semaphore::Permit permit = co_await reconciliation_.acquire();
   EVAC_CO_TRY(co_await controller_.cache.catch_up());
-  if (!is_recovering(controller_.get_map())) {
-    co_return ReconcileMapRequest::Response{list_notes(controller_.get_map())};
-  }
-  const Inventory inventory = EVAC_CO_TRY(co_await collect_inventory());
-  if (!accepts_data_loss) EVAC_CO_TRY(check_inventory_complete(inventory));
-  EVAC_CO_TRY(co_await reconcile_volumes(inventory, peer));
+  const MapState& state = controller_.get_map();
+  const auto get_progress = [&] {
+    return std::max(state.make_condition(kSequenceKey).revision,
+                    state.make_condition(kClusterKey).revision);
+  };
+  const Revision progress = get_progress();
+  if (peer->is_connected) co_await sleep_for(kObservationTime);
+  if (!peer->is_connected) co_return make_error(ErrorCode::unavailable, "the sender disconnected");
+  EVAC_CO_TRY(co_await controller_.cache.catch_up());
 
-  std::vector<VolumeId> volumes;
-  for (const auto& [id, volume] : controller_.get_map().get_volumes()) volumes.push_back(id);
-  for (const VolumeId volume : volumes) {
-    EVAC_CO_TRY(co_await rebuild_entries(volume, inventory, peer));
+  const RecoveryMonitor::Census census = controller_.recovery.get_census();
+  const auto in_progress = make_error(ErrorCode::retry, "the map is being rebuilt");
+  if (state.get_cluster()->is_recovering && get_progress() != progress) co_return in_progress;
+  if (census.is_map_foreign || state.get_cluster()->is_recovering) {
+    EVAC_CO_TRY(co_await (census.is_map_foreign ? adopt_cluster(census.foreign_cluster)
+                                                : rebuild_map(request.allows_incomplete, peer)));
+    co_return in_progress;
   }
-  EVAC_CO_TRY(co_await controller_.update_map(
-      peer, [&](const MapState& state, Transaction& transaction) -> Result<void> {
-        ClusterRecord cluster = *state.get_cluster();
-        if (!std::exchange(cluster.is_recovering, false)) return {};
-        const VolumeId last_id =
-            std::max(state.get_last_volume_id(), volumes.empty() ? VolumeId::none : volumes.back());
-        add_guarded_change(transaction, state, encode_record(kClusterKey, cluster));
-        add_guarded_change(transaction, state,
-                           encode_record(kVolumeCounterKey, VolumeId{std::to_underlying(last_id) +
-                                                                     kSkippedVolumeIds}));
-        return guard_inventory(state, inventory.listed_disks, transaction);
-      }));
-  co_return ReconcileMapRequest::Response{list_notes(controller_.get_map())};
+  if (is_unused(state) && state.get_disks().size() < kReplicaCount) {
+    co_return make_error(ErrorCode::retry, "waiting for the storage servers to start");
+  }
+  const auto is_starting = [&](const FleetDisk& disk) {
+    return disk.record.is_online() && !controller_.fleet.is_responsive(disk);
+  };
+  if (std::ranges::any_of(controller_.fleet.get_disks(), is_starting)) {
+    co_return make_error(ErrorCode::retry, "waiting for the disks to register");
+  }
+  EVAC_CO_TRY(co_await complete_map(request.accepted_volumes));
+  co_return summarize_map(state);
 }
 
 }  // namespace evac

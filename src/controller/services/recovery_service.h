@@ -5,18 +5,21 @@
 
 namespace evac {
 
+struct MapEvidence;
+struct MapPlan;
+
 /// Backs up, restores and reconciles the map; see docs/map-recovery.md.
 class RecoveryService {
  public:
   RecoveryService(ControllerState& controller, RpcServer& server);
 
  private:
-  struct Inventory {
-    /// For each extent that has blocks, the disks that hold some.
-    std::map<ExtentId, DiskList> holders;
-    /// The disks whose extents `holders` covers.
-    std::set<DiskId> listed_disks;
-    DiskList failed_disks;
+  /// Why a rebuild waits. It is repeated until a disk arrives or `expiry_time` has passed, because
+  /// reading all inventories takes seconds.
+  struct Refusal {
+    Error error;
+    TimePoint arrival_time;
+    TimePoint expiry_time;
   };
 
   Task<Result<MapBackup>> back_up_map(const BackupMapRequest& request);
@@ -24,18 +27,18 @@ class RecoveryService {
                                           const RpcServer::Peer& peer);
   Task<Result<ReconcileMapRequest::Response>> reconcile_map(const ReconcileMapRequest& request,
                                                             const RpcServer::Peer& peer);
-  Task<Result<ReconcileMapRequest::Response>> force_reconcile_map(
-      const ForceReconcileMapRequest& request, const RpcServer::Peer& peer);
 
-  Task<Result<ReconcileMapRequest::Response>> run_reconciliation(bool accepts_data_loss,
-                                                                 const RpcServer::Peer& peer);
-  Task<Result<Inventory>> collect_inventory();
-  Result<void> check_inventory_complete(const Inventory& inventory) const;
-  Task<Result<void>> reconcile_volumes(const Inventory& inventory, const RpcServer::Peer& peer);
-  Task<Result<void>> rebuild_entries(VolumeId volume, const Inventory& inventory,
-                                     const RpcServer::Peer& peer);
+  /// Turns an unused or recovering map into a recovering one of another cluster.
+  Task<Result<void>> adopt_cluster(ForeignDisk identity);
+  /// Succeeds only by restarting the controller, so the answer goes to a repeated request.
+  Task<Result<void>> rebuild_map(bool allows_incomplete, const RpcServer::Peer& peer);
+  Result<void> check_missing_disks(const MapEvidence& evidence, const MapPlan& plan,
+                                   TimePoint arrival_time);
+  Task<Result<void>> complete_map(const std::vector<std::string>& accepted_names);
 
   ControllerState& controller_;
+  Semaphore reconciliation_{1};
+  std::optional<Refusal> refusal_;
 };
 
 }  // namespace evac

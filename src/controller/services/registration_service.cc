@@ -30,14 +30,18 @@ Result<std::vector<DiskId>> add_registrations(const RegisterDisksRequest& reques
                                               const MapState& state, Transaction& transaction) {
   std::vector<DiskId> ids;
   auto last_number = static_cast<uint32_t>(state.get_disks().size());
-  const bool accepts_used_disks =
-      state.get_cluster()->is_recovering && state.get_extent_count() == 0;
   for (const DiskRegistration& disk : request.disks) {
     const DiskRecord* stored = disk.uuid ? state.find_disk(*disk.uuid) : nullptr;
-    // A disk that has seen a map, but that this one does not know, missed a reconciliation. It may
-    // hold the only copy of some data, which serving it would free.
+    const bool predates_recovery = disk.map_revision < state.get_cluster()->revision_base;
+    // A reconciliation reserves the ids of the missing disks that it finds no record of.
+    if (const DiskRecord* reserved = state.find_disk(disk.recorded_id);
+        stored == nullptr && predates_recovery && reserved != nullptr && reserved->uuid == Uuid() &&
+        reserved->presence != DiskPresence::removed && !contains_disk(ids, reserved->id)) {
+      stored = reserved;
+    }
+    // Only a rolled-back map of format 1 can lack a disk that has seen it since then.
     const bool is_foreign =
-        stored == nullptr && disk.map_revision != Revision::none && !accepts_used_disks;
+        stored == nullptr && disk.map_revision != Revision::none && !predates_recovery;
     if (!disk.uuid || is_foreign ||
         (stored != nullptr && stored->presence == DiskPresence::removed)) {
       ids.push_back(DiskId::none);
@@ -54,6 +58,7 @@ Result<std::vector<DiskId>> add_registrations(const RegisterDisksRequest& reques
           encode_event(stored == nullptr ? "added" : "online", record.id,
                        fmt::format("registered by server={} path={}", request.server, disk.path)));
     }
+    record.uuid = *disk.uuid;
     record.server = request.server;
     record.rack = request.rack;
     record.path = disk.path;
@@ -67,10 +72,6 @@ Result<std::vector<DiskId>> add_registrations(const RegisterDisksRequest& reques
     record.presence = DiskPresence::online;
     add_guarded_change(transaction, state, encode_record(make_disk_key(record.id), record));
     ids.push_back(record.id);
-  }
-  // Conflicts with a reconciliation that has committed entries since `state`.
-  if (accepts_used_disks && last_number > state.get_disks().size()) {
-    transaction.conditions.push_back(state.make_condition(kSequenceKey));
   }
   return ids;
 }
@@ -126,13 +127,10 @@ Task<Result<RegisterDisksRequest::Response>> RegistrationService::register_disks
                          "a thread serves at most {} disks, not {}; configure more threads",
                          kMaximumDisksPerShard, request.disks.size());
   }
+  EVAC_CO_TRY(co_await controller_.recovery.check_registration(request));
   const Semaphore::Permit admission = EVAC_CO_TRY(co_await registrations_.admit_request());
   Semaphore::Permit permit;
   for (const DiskRegistration& disk : request.disks) {
-    if (disk.map_revision > controller_.get_map().get_revision()) {
-      EVAC_CO_TRY(co_await controller_.cache.verify_no_rollback(
-          disk.map_revision, fmt::format("server={} path={}", request.server, disk.path)));
-    }
     if (!permit && disk.uuid && controller_.get_map().find_disk(*disk.uuid) == nullptr) {
       permit = co_await id_allocation_.acquire();
     }

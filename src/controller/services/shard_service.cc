@@ -33,28 +33,14 @@ Task<Result<HeartbeatRequest::Response>> ShardService::answer_heartbeat(
   MapCache& cache = controller_.cache;
   const TimePoint deadline = get_now() + kHeartbeatInterval;
   const std::shared_ptr<ShardSession> session = controller_.fleet.record_heartbeat(request, peer);
-  const auto has_reached = [&](Revision revision) {
-    return cache.get_state().get_revision() >= revision && cache.get_state().get_cluster();
-  };
-  const bool is_behind = !has_reached(request.revision);
-  if (!co_await cache.get_change_signal().wait_until(
-          deadline, [&] { return has_reached(request.revision); })) {
-    co_return make_error(ErrorCode::retry, "the controller's map is behind revision={}",
-                         request.revision);
-  }
-  if (request.cluster_id != controller_.get_map().get_cluster()->id) {
-    co_return make_error(ErrorCode::conflict, "the server belongs to cluster={}, not to cluster={}",
-                         request.cluster_id, controller_.get_map().get_cluster()->id);
-  }
-  if (is_behind) controller_.fleet.record_heartbeat(request, peer);
-  if (const Result<void> reconciled = controller_.check_reconciled(); !reconciled) {
-    const auto is_served = [&](const DiskReport& report) {
-      return !is_revoked(controller_.get_map(), request, report.disk);
-    };
-    if (std::ranges::all_of(request.disks, is_served)) {
-      co_return std::unexpected(reconciled.error());
+  RecoveryMonitor& recovery = controller_.recovery;
+  recovery.record_heartbeat(request);
+  if (!recovery.includes_view(request)) {
+    if (!co_await cache.get_change_signal().wait_until(
+            deadline, [&] { return recovery.includes_view(request); })) {
+      co_return std::unexpected(co_await recovery.diagnose_view(request));
     }
-    co_return make_error(ErrorCode::conflict, "the map was restored");
+    controller_.fleet.record_heartbeat(request, peer);
   }
 
   const bool is_before_log = request.revision < controller_.get_map().get_load_revision();
@@ -94,7 +80,12 @@ Task<bool> ShardService::wait_for_update(const HeartbeatRequest& request, ShardS
   co_return session.heartbeat_count == heartbeat_count;
 }
 
-HeartbeatRequest::Response ShardService::make_update(const HeartbeatRequest& request) const {
+Result<HeartbeatRequest::Response> ShardService::make_update(
+    const HeartbeatRequest& request) const {
+  // A recovery can have started during the long poll, and its deletions must reach no shard.
+  if (!controller_.recovery.includes_view(request)) {
+    return make_error(ErrorCode::retry, "the map was lost or rolled back");
+  }
   const MapState& state = controller_.get_map();
   HeartbeatRequest::Response update{.revision = state.get_revision(),
                                     .is_snapshot = request.needs_snapshot,
@@ -119,12 +110,16 @@ HeartbeatRequest::Response ShardService::make_update(const HeartbeatRequest& req
       extents.insert(all.begin(), all.end());
     }
   }
+  for (const UnassignedExtent& unassigned : request.history.unassigned_extents) {
+    if (is_accounted_for(state, unassigned)) extents.insert(unassigned.extent);
+  }
   boost::unordered_flat_set<VolumeId> volumes(std::min(extents.size(), state.get_volumes().size()));
   update.extents.reserve(extents.size());
   state.visit_entries(extents, [&](ExtentId extent, const ExtentEntry* entry) {
     volumes.insert(extent.volume);
     update.extents.push_back({extent, entry != nullptr ? std::optional(*entry) : std::nullopt});
   });
+  update.copies = records_.make_update(request, update.is_snapshot, volumes);
   update.volume_names.reserve(volumes.size());
   for (const VolumeId id : volumes) {
     const std::string* name = controller_.cache.get_view().find_volume_name(id);

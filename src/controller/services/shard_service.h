@@ -1,6 +1,7 @@
 #pragma once
 
 #include "controller/controller_state.h"
+#include "controller/recovery/record_feed.h"
 
 namespace evac {
 
@@ -15,9 +16,10 @@ class ShardService {
   /// Returns false if the shard has sent another heartbeat meanwhile.
   Task<bool> wait_for_update(const HeartbeatRequest& request, ShardSession& session,
                              TimePoint deadline);
-  HeartbeatRequest::Response make_update(const HeartbeatRequest& request) const;
+  Result<HeartbeatRequest::Response> make_update(const HeartbeatRequest& request) const;
 
   ControllerState& controller_;
+  RecordFeed records_{controller_.cache};
   /// A shard whose heartbeat waited longer would count as silent.
   AdmissionQueue snapshots_{1, kHeartbeatInterval};
 };

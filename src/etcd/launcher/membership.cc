@@ -11,15 +11,14 @@ constexpr Duration kRequestTimeout = 2s;
 
 }  // namespace
 
-Task<Result<Membership::Status>> Membership::read_own_entry() {
+Task<Result<Membership::Status>> Membership::read_members() {
   // Listing the alarms passes through the log, changes nothing and works on a full database.
   EVAC_CO_TRY(co_await client_.call(EtcdClient::RequestKind::commit,
                                     {"/v3/maintenance/alarm", R"({"action":"GET"})"}));
   const Json list = EVAC_CO_TRY(co_await call_member_api("list", "{}"));
   Status status{get_integer(get_field(list, "header"), "cluster_id")};
   for (const Json& member : get_array(list, "members")) {
-    MemberEntry entry = decode_member_entry(member, "ID");
-    if (entry.peer_url == peer_url_) status.own_entry = std::move(entry);
+    status.members.push_back(decode_member_entry(member, "ID"));
   }
   co_return status;
 }

@@ -6,12 +6,12 @@
 namespace evac {
 
 /// Changes one member's entry in the cluster through the other members. After an error the outcome
-/// of a change is unknown, so callers start again with `read_own_entry`.
+/// of a change is unknown, so callers start again with `read_members`.
 class Membership {
  public:
   struct Status {
     uint64_t cluster_id = 0;
-    std::optional<MemberEntry> own_entry;
+    std::vector<MemberEntry> members;
   };
 
   Membership(Network& network, std::vector<std::string> other_client_addresses,
@@ -20,7 +20,7 @@ class Membership {
 
   /// Commits a log entry first. If this member is stopped, success therefore proves that both of
   /// the others hold every committed entry.
-  Task<Result<Status>> read_own_entry();
+  Task<Result<Status>> read_members();
   Task<Result<void>> remove_member(uint64_t member_id);
   /// Adds this member as a voter and returns its new id. The quorum stays at two, and the id has
   /// acknowledged nothing. A learner would be unsafe; see journal/etcd-launcher.md.

@@ -1,5 +1,7 @@
 #include "etcd/launcher/start_guard.h"
 
+#include <fmt/ranges.h>
+
 #include "base/log.h"
 #include "etcd/launcher/etcd_command.h"
 #include "etcd/launcher/membership.h"
@@ -89,17 +91,52 @@ class StartGuard {
   /// Every step follows from the cluster's state, so a killed launcher's successor completes it.
   Task<Result<StartDecision>> rejoin_cluster() {
     for (uint64_t added_id = 0;; co_await sleep_for(kPollInterval)) {
-      const Result<Membership::Status> status = co_await membership_.read_own_entry();
+      const Result<Membership::Status> status = co_await membership_.read_members();
       if (!status) continue;
+      const std::optional<MemberEntry> own_entry = EVAC_CO_TRY(find_own_entry(status->members));
+      if (own_entry) EVAC_CO_TRY(co_await check_predecessor_stopped(*own_entry));
       EVAC_CO_TRY(discard_data(status->cluster_id));
-      if (status->own_entry && status->own_entry->id == added_id) {
+      if (own_entry && own_entry->id == added_id) {
         if (!is_known_to_peers(added_id)) continue;
         log_message(LogLevel::info, "starting etcd as a new member: member_id={:x}", added_id);
         co_return StartDecision::resume;
       }
-      if (status->own_entry && !co_await membership_.remove_member(status->own_entry->id)) continue;
+      if (own_entry && !co_await membership_.remove_member(own_entry->id)) continue;
       added_id = (co_await membership_.add_member()).value_or(0);
     }
+  }
+
+  /// Returns the entry that is not one of the two peers. It has another address if this member
+  /// replaces a machine.
+  Result<std::optional<MemberEntry>> find_own_entry(std::vector<MemberEntry> members) const {
+    std::vector<std::string> urls(members.size());
+    std::ranges::transform(members, urls.begin(), &MemberEntry::peer_url);
+    const size_t peer_count = std::erase_if(members, [&](const MemberEntry& member) {
+      return std::ranges::count(evidence_.peers, member.peer_url, &PeerState::peer_url) > 0;
+    });
+    if (peer_count != evidence_.peers.size() || members.size() > 1) {
+      return make_error(
+          ErrorCode::invalid_argument,
+          "the running etcd cluster has the members {}, but `members` names {} and {} "
+          "as the other two; correct the configuration",
+          fmt::join(urls, ", "), evidence_.peers[0].peer_url, evidence_.peers[1].peer_url);
+    }
+    return members.empty() ? std::nullopt : std::optional(members.front());
+  }
+
+  /// A replaced machine that returns must not take the membership back from its replacement.
+  Task<Result<void>> check_predecessor_stopped(MemberEntry entry) {
+    if (entry.peer_url == format_url(options_, options_.members[0].peer_address)) co_return {};
+    HttpClient client(network_, entry.peer_url.substr(entry.peer_url.rfind('/') + 1));
+    PeerState predecessor{options_.name, entry.peer_url};
+    co_await probe_peer(client, evidence_, predecessor);
+    if (!predecessor.running_view ||
+        std::ranges::count(*predecessor.running_view, entry.id, &MemberEntry::id) == 0) {
+      co_return {};
+    }
+    co_return make_error(ErrorCode::conflict,
+                         "the third etcd member is running at {}; stop it before replacing it",
+                         entry.peer_url);
   }
 
   /// Precondition: both of the other members hold every committed entry.

@@ -15,13 +15,15 @@ constexpr Duration kOpeningLogInterval = 1min;
 
 DiskRegistration describe_disk(const DiskSpecification& specification, BlockStore& store) {
   const HealthSample health = store.get_device().get_health_sample();
-  return {.path = specification.path,
-          .uuid = store.get_uuid(),
-          .model = health.model,
-          .firmware = specification.firmware.empty() ? health.firmware : specification.firmware,
-          .capacity_bytes = store.get_usage().capacity_bytes,
-          .map_revision = store.get_map_revision(),
-          .key_id = get_key_id(store.get_superblock())};
+  DiskRegistration registration{
+      .path = specification.path,
+      .uuid = store.get_uuid(),
+      .model = health.model,
+      .firmware = specification.firmware.empty() ? health.firmware : specification.firmware,
+      .capacity_bytes = store.get_usage().capacity_bytes,
+      .key_id = get_key_id(store.get_superblock())};
+  describe_history(store, registration);
+  return registration;
 }
 
 }  // namespace

@@ -25,7 +25,8 @@ struct BackupFile {
 struct MapOptions {
   std::string path;
   Duration timeout = kReconcileTimeout;
-  bool accepts_data_loss = false;
+  bool allows_incomplete = false;
+  std::vector<std::string> accepted_volumes;
 };
 
 Result<MapBackup> read_backup(const std::string& path) {
@@ -51,9 +52,25 @@ void print_backup(const Invocation& invocation, const MapBackup& backup, std::st
       fmt::format("{} {} disks and {} volumes{}", verb, disk_count, backup.volumes.size(), advice));
 }
 
+/// After a loss or rollback of the map, a scheduled backup would replace the last good one.
+Result<void> check_replaceable(const std::string& path, const MapBackup& backup) {
+  const Result<MapBackup> existing = read_backup(path);
+  if (!existing || (existing->cluster.id == backup.cluster.id &&
+                    existing->last_volume_id <= backup.last_volume_id &&
+                    existing->revision <= backup.revision)) {
+    return {};
+  }
+  return make_error(ErrorCode::conflict,
+                    "{} is a backup of cluster_id={} at revision={}, but the map has cluster_id={} "
+                    "and revision={}; check `evac status`, or choose another file",
+                    path, existing->cluster.id, existing->revision, backup.cluster.id,
+                    backup.revision);
+}
+
 Result<void> back_up_map(Invocation& invocation, ClusterSession& session,
                          const MapOptions& options) {
   const MapBackup backup = EVAC_TRY(session.call_controller(BackupMapRequest{}));
+  EVAC_TRY(check_replaceable(options.path, backup));
   const std::string record = *encode_record("", backup).value;
   EVAC_TRY(write_text_file(options.path,
                            std::string(kBackupMagic) +
@@ -66,43 +83,64 @@ Result<void> restore_map(Invocation& invocation, ClusterSession& session,
                          const MapOptions& options) {
   const MapBackup backup = EVAC_TRY(read_backup(options.path));
   EVAC_TRY(session.call_controller(RestoreMapRequest{backup}, 1min));
-  print_backup(invocation, backup, "Restored",
-               ". Start every storage server, then run `evac map reconcile`.");
+  print_backup(invocation, backup, "Loaded a backup of",
+               ". Start every storage server, then run `evac map reconcile`, which takes from the "
+               "backup what the disks do not record.");
   return {};
 }
 
 Result<void> reconcile_map(Invocation& invocation, ClusterSession& session,
                            const MapOptions& options) {
-  std::vector<std::string> lines =
-      EVAC_TRY(options.accepts_data_loss
-                   ? session.call_controller(ForceReconcileMapRequest{}, options.timeout)
-                   : session.call_controller(ReconcileMapRequest{}, options.timeout))
-          .notes;
-  const Json document = {{"notes", lines}};
-  lines.emplace_back("The map agrees with the disks; writers have to reconnect");
-  print_result(invocation, document, fmt::to_string(fmt::join(lines, "\n")));
-  return {};
+  const auto report = EVAC_TRY(session.call_controller(
+      ReconcileMapRequest{options.allows_incomplete, options.accepted_volumes}, options.timeout));
+  std::vector<std::string> lines = report.notes;
+  lines.push_back(fmt::format("The map has {} volumes, {} online disks and {} offline disks",
+                              report.volume_count, report.online_disk_count,
+                              report.offline_disk_count));
+  Json incomplete_volumes = Json::array();
+  for (const auto& [name, extent_count] : report.incomplete_volumes) {
+    incomplete_volumes.push_back({{"name", name}, {"extents", extent_count}});
+    lines.push_back(fmt::format("volume '{}': {} extents return errors", name, extent_count));
+  }
+  print_result(invocation,
+               {{"volumes", report.volume_count},
+                {"online_disks", report.online_disk_count},
+                {"offline_disks", report.offline_disk_count},
+                {"incomplete_volumes", incomplete_volumes},
+                {"notes", report.notes}},
+               fmt::to_string(fmt::join(lines, "\n")));
+  if (report.incomplete_volumes.empty()) return {};
+  return make_error(ErrorCode::corrupt,
+                    "{} volumes may have data on missing disks. Start their servers and repeat the "
+                    "command. If the disks are destroyed, add `--accept-data-loss VOLUME`",
+                    report.incomplete_volumes.size());
 }
 
 }  // namespace
 
 void register_map_commands(Command root) {
-  Command map = root.add_group("map", "Back up the map, and recover from the loss of etcd");
+  Command map = root.add_group("map", "Back up the map, and rebuild it after a loss or rollback");
   const auto options = std::make_shared<MapOptions>();
   const OptionSpecification file_option{"FILE", "", "The backup file", Presence::required};
   map.add_command("backup", "Save the records of the cluster, its disks and its volumes",
                   {"evac map backup map.backup"}, make_cluster_action(back_up_map, options))
       .add_option(file_option, options->path, parse_text);
-  map.add_command("restore", "Load a backup into etcd members that were all started empty",
+  map.add_command("restore",
+                  "Load a backup for `evac map reconcile`; only disks of version 0.1 need one",
                   {"evac map restore map.backup"}, make_cluster_action(restore_map, options))
       .add_option(file_option, options->path, parse_text);
-  map.add_command("reconcile", "Rebuild a restored map from the disks, and resume service",
-                  {"evac map reconcile"}, make_cluster_action(reconcile_map, options))
+  map.add_command("reconcile",
+                  "Rebuild a lost or rolled-back map from the disks, and resume service",
+                  {"evac map reconcile", "evac map reconcile --accept-data-loss scans"},
+                  make_cluster_action(reconcile_map, options))
       .add_option({"--timeout", "DURATION", "How long to wait for every disk (default: 10m)"},
                   options->timeout, parse_duration)
-      .add_flag("--accept-data-loss",
-                "Proceed even if extents may have lost all copies; they then read as zeros",
-                options->accepts_data_loss);
+      .add_flag("--allow-incomplete",
+                "Do not wait for missing disks; extents that may need them return errors",
+                options->allows_incomplete)
+      .add_list({"--accept-data-loss", "VOLUME",
+                 "Serve such extents of these volumes from the remaining copies, or as zeros"},
+                options->accepted_volumes);
 }
 
 }  // namespace evac

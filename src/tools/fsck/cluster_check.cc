@@ -34,6 +34,14 @@ class ClusterChecker {
     concurrency_ = std::clamp(std::min(kConcurrentExtentsPerDisk * disks.size(),
                                        kMaximumConcurrentBlocks / extent_blocks_),
                               kMinimumConcurrency, kMaximumConcurrency);
+    const ClusterStatus status = EVAC_CO_TRY(co_await controllers_.call(GetStatusRequest{}));
+    for (const HealthCheck& check : status.checks) {
+      if (check.code.starts_with("map_") && check.severity == CheckSeverity::critical) {
+        add_error(fmt::format("{}. {}", check.message, check.action));
+        report_.min_copies = 0;
+      }
+    }
+    if (listing.cluster.is_recovering) co_return report_;
     EVAC_CO_TRY(co_await check_volumes(listing));
     EVAC_CO_TRY(co_await run_concurrently(disks.size(), concurrency_, [&](size_t index) {
       return find_leaked_extents(disks[index].record);
@@ -83,14 +91,16 @@ class ClusterChecker {
       const uint64_t extent_count =
           divide_rounding_up(volume.size_bytes, extent_blocks_ * kBlockSize);
       constexpr uint32_t kCount = LookupExtentsRequest::kMaximumCount;
-      for (uint32_t first = 0; status && first < extent_count; first += kCount) {
+      for (uint32_t first = 0; status && first < extent_count;) {
         const auto entries =
             co_await lookup_entries({{volume.id, first}, kCount, listing.revision});
         record_result(entries);
         if (!entries) break;
-        for (uint32_t index = first; const ObservedEntry& observed : *entries) {
+        // The extent at `first` is unconfirmed, which a health check has reported.
+        if (entries->empty()) ++first;
+        for (const ObservedEntry& observed : *entries) {
           Semaphore::Permit permit = co_await permits.acquire();
-          checks.spawn(run_check(check_extent(volume, index++, observed), std::move(permit)));
+          checks.spawn(run_check(check_extent(volume, first++, observed), std::move(permit)));
         }
       }
     }

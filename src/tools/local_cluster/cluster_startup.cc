@@ -72,6 +72,16 @@ Result<void> probe_shard(ClusterSession& session, const std::string& address) {
   return {};
 }
 
+/// Fails if the cluster cannot serve until an operator has reconciled its map.
+Result<void> check_map(ClusterSession& session) {
+  const Result<ClusterStatus> status = session.call_controller(GetStatusRequest{}, kRequestTimeout);
+  for (const HealthCheck& check : status ? status->checks : std::vector<HealthCheck>()) {
+    if (check.code != "map_recovering" && check.code != "map_lost") continue;
+    return make_error(ErrorCode::conflict, "{}. {}", check.message, check.action);
+  }
+  return {};
+}
+
 /// Restarted replicas count as degraded until they have compared versions with their peers.
 Result<void> wait_for_recovery(ClusterSession& session) {
   const TimePoint deadline = get_now() + kRecoveryTimeout;
@@ -121,10 +131,15 @@ Result<void> wait_until_serving(ClusterSession& session, const ClusterLayout& la
     if (process.role != "storage") continue;
     for (const std::string& address : process.addresses) {
       EVAC_TRY(wait_for_process(process, layout.get_processes(), kRegistrationTimeout,
-                                [&] { return probe_shard(session, address); }));
+                                [&]() -> Result<void> {
+                                  Result<void> probe = probe_shard(session, address);
+                                  if (!probe) EVAC_TRY(check_map(session));
+                                  return probe;
+                                }));
     }
   }
   EVAC_TRY(wait_for_recovery(session));
+  EVAC_TRY(check_map(session));
   return check_running(layout.get_processes());
 }
 

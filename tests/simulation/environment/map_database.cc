@@ -131,6 +131,13 @@ std::unique_ptr<MapStore> MapDatabase::create_store(std::string host) {
   return std::make_unique<Client>(*this, std::move(host));
 }
 
+void MapDatabase::restore_image(Image image) {
+  revision_ = image.revision;
+  values_ = std::move(image.values);
+  compact_history();
+  for (ListHook& client : clients_) static_cast<Client&>(client).notify_watches();
+}
+
 Result<Revision> MapDatabase::apply_transaction(const Transaction& transaction) {
   for (const Transaction::Condition& condition : transaction.conditions) {
     const auto found = values_.find(condition.key);

@@ -17,10 +17,20 @@ struct MapConditions {
 };
 
 /// An in-memory linearizable replacement of etcd. It is the host kHost of the network, so
-/// partitions and power loss make it unavailable. It never loses a commit.
+/// partitions and power loss make it unavailable. Only restore_image loses a commit.
 class MapDatabase {
  public:
   static constexpr const char* kHost = "map";
+
+  struct StoredValue {
+    std::string value;
+    Revision revision;
+  };
+  /// A copy of the data directories of all members. The default is an empty database.
+  struct Image {
+    Revision revision{1};
+    std::map<std::string, StoredValue> values;
+  };
 
   MapDatabase(Simulator& simulator, NetworkFabric& fabric)
       : simulator_(simulator), fabric_(fabric) {}
@@ -34,13 +44,11 @@ class MapDatabase {
   /// Discards the history, so that every watch that lags needs a new snapshot.
   void compact_history() { history_.clear(); }
   Revision get_revision() const { return revision_; }
+  Image save_image() const { return {revision_, values_}; }
+  void restore_image(Image image);
 
  private:
   class Client;
-  struct StoredValue {
-    std::string value;
-    Revision revision;
-  };
 
   Result<Revision> apply_transaction(const Transaction& transaction);
 

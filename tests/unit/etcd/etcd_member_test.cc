@@ -3,6 +3,8 @@
 #include <csignal>
 #include <fstream>
 
+#include "etcd/launcher/etcd_command.h"
+#include "etcd/launcher/start_guard.h"
 #include "etcd/launcher/write_ahead_log.h"
 #include "etcd_cluster.h"
 #include "net/tls/certificates.h"
@@ -87,6 +89,38 @@ TEST_F(EtcdMemberTest, OperatorCanStartWithoutTheLostMember) {
   std::ofstream(get_data_directory(is_blocked(kLagging) ? kLagging : kRolledBack) / "force-start")
       .close();
   EXPECT_EQ(load_values()["key"], "old");
+}
+
+TEST_F(EtcdMemberTest, ReplacementAtNewAddressTakesOverTheVote) {
+  start_cluster();
+  ASSERT_TRUE(put_value("key", "old"));
+  kill_member(2);
+  std::filesystem::remove_all(get_data_directory(2));
+  const EtcdMemberAddresses former = common_options.members[2];
+  const EtcdMemberAddresses replacement{former.name, find_free_address(), find_free_address()};
+  EtcdMemberOptions former_options = get_options(2);
+  common_options.members[2] = replacement;
+  start_member(2);
+  expect_value_on_all_members("old");
+
+  former_options.data_directory += ".former";
+  const auto former_directory = DataDirectory::lock_directory(former_options.data_directory);
+  const Result<StartDecision> former_start = loop.run(
+      wait_until_safe_to_start(tcp, *normalize_options(former_options), *former_directory));
+  ASSERT_FALSE(former_start);
+  EXPECT_THAT(former_start.error().message, HasSubstr(replacement.peer_address));
+
+  kill_member(0);
+  wait_until([&] { return put_value("key", "new").has_value(); });
+  common_options.members[2] = former;
+  start_member(0);
+  wait_until([&] { return has_exited(0); });
+  EXPECT_THAT(read_log(0), HasSubstr("correct the configuration"));
+  EXPECT_TRUE(std::filesystem::exists(get_data_directory(0) / "member"));
+
+  common_options.members[2] = replacement;
+  start_member(0);
+  expect_value_on_all_members("new");
 }
 
 TEST_F(EtcdMemberTest, RejoinsWithOldAndEmptyDirectoryAndSurvivesColdStart) {

@@ -1,0 +1,116 @@
+#include "controller/recovery/extent_evidence.h"
+
+namespace evac {
+namespace {
+
+/// Makes each of `holders` a member. The replicas start unverified, so they synchronize with all
+/// members before they count toward a read.
+void add_members(ExtentEntry& entry, const DiskList& holders) {
+  for (const DiskId disk : holders) {
+    if (entry.has_member(disk)) continue;
+    ReplicaSet disks = entry.current;
+    std::ranges::sort(disks, {},
+                      [&](DiskId id) { return std::pair(!contains_disk(holders, id), id); });
+    disks.back() = disk;
+    std::ranges::sort(disks);
+    entry.retained.push_back(disks);
+    if (!entry.next) entry.next = entry.current;
+  }
+}
+
+ReplicaSet fill_replica_set(DiskTable& table, const DiskList& holders) {
+  ReplicaSet disks;
+  for (size_t index = 0; index < kReplicaCount; ++index) {
+    disks[index] =
+        index < holders.size() ? holders[index] : table.get_filler(index - holders.size());
+  }
+  std::ranges::sort(disks);
+  return disks;
+}
+
+}  // namespace
+
+void ExtentEvidence::add_holding(uint32_t source_index, ExtentHolding holding) {
+  Claim& claim = claims_.emplace_back(source_index, kNoEntry, holding.has_data);
+  if (!holding.entry) return;
+  claim.entry_index =
+      static_cast<uint16_t>(std::ranges::find(entries_, *holding.entry) - entries_.begin());
+  if (claim.entry_index == entries_.size()) entries_.push_back(*std::move(holding.entry));
+}
+
+bool ExtentEvidence::has_data() const { return std::ranges::any_of(claims_, &Claim::has_data); }
+
+bool ExtentEvidence::is_intact() const { return claims_.size() >= kReplicaCount; }
+
+const ExtentEntry* ExtentEvidence::find_entry(const Claim& claim) const {
+  return claim.entry_index != kNoEntry ? &entries_[claim.entry_index] : nullptr;
+}
+
+/// A higher epoch alone proves nothing, because a rolled-back map can have issued it. It has to be
+/// stored by a disk that also took part in the claim's entry, and so has the same history.
+bool ExtentEvidence::is_superseded(const Context& context, const Claim& claim) const {
+  const ExtentEntry* entry = find_entry(claim);
+  return entry != nullptr && std::ranges::any_of(claims_, [&](const Claim& other) {
+           const ExtentEntry* later = find_entry(other);
+           return later != nullptr && later->epoch > entry->epoch &&
+                  contains_disk(entry->current, context.source_ids[other.source_index]) &&
+                  !later->has_member(context.source_ids[claim.source_index]);
+         });
+}
+
+ExtentEntry ExtentEvidence::resolve_entry(const Context& context,
+                                          const ExtentEntry* previous) const {
+  DiskTable& table = context.table;
+  DiskList holders;
+  DiskList witnesses;
+  const ExtentEntry* latest = nullptr;
+  bool was_unconfirmed = previous != nullptr;
+  bool has_new_holder = previous == nullptr;
+  for (const Claim& claim : claims_) {
+    const DiskId disk = context.source_ids[claim.source_index];
+    if (!table.get_disk(disk).is_present || is_superseded(context, claim)) continue;
+    holders.push_back(disk);
+    has_new_holder = has_new_holder || !previous->has_member(disk);
+    const ExtentEntry* entry = find_entry(claim);
+    if (entry == nullptr) continue;
+    if (table.get_disk(disk).is_witness) witnesses.push_back(disk);
+    was_unconfirmed |= entry->is_unconfirmed;
+    if (latest == nullptr || entry->epoch > latest->epoch) latest = entry;
+  }
+
+  const auto has_present_member = [&](const ReplicaSet& disks) {
+    return std::ranges::any_of(disks, [&](DiskId id) { return table.get_disk(id).is_present; });
+  };
+  const auto is_witnessed = [&](const ReplicaSet& disks) {
+    const auto is_witness = [&](DiskId id) { return contains_disk(witnesses, id); };
+    return std::cmp_greater_equal(std::ranges::count_if(disks, is_witness), kMajority);
+  };
+  // An extent cannot leave its disks without a majority of them erasing their records of it.
+  const auto is_current = [&](const ExtentEntry& entry) {
+    return (context.has_copy_of_every_write && !was_unconfirmed) ||
+           (is_witnessed(entry.current) && is_witnessed(entry.get_write_set()));
+  };
+  const bool is_confirmed =
+      has_new_holder &&
+      (latest == nullptr ? holders.size() >= kMajority
+                         : is_current(*latest) &&
+                               std::ranges::all_of(latest->get_copy_sets(), has_present_member));
+
+  for (const DiskId disk : previous != nullptr ? previous->get_members() : DiskList()) {
+    if (!table.get_disk(disk).is_present && !table.get_disk(disk).record.is_lost()) {
+      holders.push_back(disk);
+    }
+  }
+  ExtentEntry entry = latest != nullptr ? *latest : ExtentEntry();
+  if (latest == nullptr || !is_confirmed) {
+    entry.current = fill_replica_set(table, holders);
+    entry.next.reset();
+    entry.retained.clear();
+  }
+  entry.evicted.clear();
+  entry.is_unconfirmed = !is_confirmed;
+  add_members(entry, holders);
+  return entry;
+}
+
+}  // namespace evac

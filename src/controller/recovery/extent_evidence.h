@@ -1,0 +1,46 @@
+#pragma once
+
+#include "controller/recovery/disk_table.h"
+#include "protocol/recovery_messages.h"
+
+namespace evac {
+
+/// What the present disks hold of one extent. docs/map-format.md states the rules.
+class ExtentEvidence {
+ public:
+  /// `source_index` numbers the inventories.
+  void add_holding(uint32_t source_index, ExtentHolding holding);
+  bool has_data() const;
+  /// True if three disks record the extent, which a purge would have made them erase.
+  bool is_intact() const;
+
+  struct Context {
+    DiskTable& table;
+    /// By source index.
+    std::span<const DiskId> source_ids;
+    /// The missing disks are on too few servers to have all copies of a write.
+    bool has_copy_of_every_write = false;
+  };
+
+  /// Returns the extent's entry, without an epoch. `previous` is its unconfirmed entry if the map
+  /// serves and has one.
+  ExtentEntry resolve_entry(const Context& context, const ExtentEntry* previous = nullptr) const;
+
+ private:
+  static constexpr uint16_t kNoEntry = UINT16_MAX;
+
+  struct Claim {
+    uint32_t source_index = 0;
+    uint16_t entry_index = kNoEntry;
+    bool has_data = false;
+  };
+
+  const ExtentEntry* find_entry(const Claim& claim) const;
+  bool is_superseded(const Context& context, const Claim& claim) const;
+
+  /// The distinct entries of the claims. Usually all disks have the same.
+  boost::container::small_vector<ExtentEntry, 1> entries_;
+  boost::container::small_vector<Claim, kReplicaCount> claims_;
+};
+
+}  // namespace evac

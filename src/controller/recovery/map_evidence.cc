@@ -1,0 +1,117 @@
+#include "controller/recovery/map_evidence.h"
+
+namespace evac {
+namespace {
+
+constexpr size_t kDisksInParallel = 32;
+constexpr Duration kInventoryTimeout = 30s;
+
+std::string describe_disk(const DiskRecord& disk) {
+  return fmt::format("server={} path={}", disk.server, disk.path);
+}
+
+Result<void> add_volume_copy(VolumeEvidence& volume, RecordCopy copy) {
+  RecordCopy& latest = volume.latest_copy;
+  if (copy.value == latest.value) {
+    latest.revision = std::max(latest.revision, copy.revision);
+    return {};
+  }
+  VolumeRecord record = EVAC_TRY(decode_record<VolumeRecord>(copy.value));
+  VolumeRecord other = volume.record.value_or(record);
+  // Another request can take over a creation, so `creation_id` is final only afterward.
+  if (record.creation_id != other.creation_id && record.state != VolumeState::creating &&
+      other.state != VolumeState::creating) {
+    return make_error(ErrorCode::conflict,
+                      "it records volume '{}', and another disk records '{}' with the same id={}. "
+                      "One of them was created in a rolled-back map; stop the servers that "
+                      "served that map, and repeat the command",
+                      record.name, other.name, record.id);
+  }
+  if (!volume.record || copy.revision > latest.revision) {
+    latest = std::move(copy);
+  } else {
+    std::swap(record, other);
+  }
+  record.size_bytes = std::max(record.size_bytes, other.size_bytes);
+  volume.record = std::move(record);
+  return {};
+}
+
+Result<void> add_copy(MapEvidence& evidence, RecordCopy copy) {
+  if (copy.key.starts_with(kDiskPrefix)) {
+    evidence.disks.add_copy(EVAC_TRY(decode_record<DiskCopy>(copy.value)), copy.revision);
+  } else if (copy.key.starts_with(kVolumePrefix)) {
+    const VolumeId id = EVAC_TRY(parse_volume_key(copy.key));
+    return add_volume_copy(evidence.volumes[id], std::move(copy));
+  } else if (is_copied_to_all_disks(copy.key)) {
+    if (copy.key.starts_with(kPurgePrefix)) {
+      evidence.purges.insert(EVAC_TRY(decode_record<Uuid>(copy.value)));
+    }
+    RecordCopy& latest = evidence.common_records[copy.key];
+    if (copy.revision >= latest.revision) latest = std::move(copy);
+  }
+  return {};
+}
+
+}  // namespace
+
+Task<Result<MapEvidence>> MapEvidence::collect_inventories(RpcClientPool& connections,
+                                                           std::vector<DiskRecord> present_disks) {
+  std::map<Uuid, const DiskRecord*> disks_by_uuid;
+  for (const DiskRecord& disk : present_disks) {
+    const auto [first, is_new] = disks_by_uuid.emplace(disk.uuid, &disk);
+    if (is_new) continue;
+    co_return make_error(ErrorCode::retry, "the disk at {} is a copy of that at {}; remove one",
+                         describe_disk(disk), describe_disk(*first->second));
+  }
+  MapEvidence evidence;
+  EVAC_CO_TRY(co_await run_concurrently(
+      present_disks.size(), kDisksInParallel, [&](size_t index) -> Task<Result<void>> {
+        const DiskRecord& disk = present_disks[index];
+        Result<DiskInventory> inventory = co_await run_with_timeout(
+            kInventoryTimeout,
+            connections.get_client(disk.address).call(ReadInventoryRequest{disk.uuid}));
+        const Result<void> result = inventory ? evidence.add_inventory(disk, *std::move(inventory))
+                                              : std::unexpected(inventory.error());
+        if (result) co_return {};
+        co_return make_error(result.error().code, "cannot use the disk at {}: {}",
+                             describe_disk(disk), result.error().message);
+      }));
+  co_return evidence;
+}
+
+Result<void> MapEvidence::add_inventory(const DiskRecord& disk, DiskInventory inventory) {
+  // A blank disk registers after the reconciliation like any new one.
+  if (inventory.map_revision == Revision::none && inventory.extents.empty()) return {};
+  const auto source_index = static_cast<uint32_t>(sources.size());
+  sources.push_back(disk);
+  if (!inventory.is_described && !inventory.extents.empty()) undescribed_disks.push_back(disk);
+  disks.add_present_disk(disk, inventory.id);
+  highest_revision = std::max(highest_revision, inventory.map_revision);
+  for (RecordCopy& copy : inventory.records) EVAC_TRY(add_copy(*this, std::move(copy)));
+  for (ExtentHolding& holding : inventory.extents) {
+    if (holding.entry) {
+      last_member = std::max(last_member, std::ranges::max(holding.entry->get_members()));
+    }
+    auto& extent = volumes[holding.extent.volume].extents[holding.extent.index];
+    if (!extent) extent = std::make_unique<ExtentEvidence>();
+    extent->add_holding(source_index, std::move(holding));
+  }
+  return {};
+}
+
+void MapEvidence::add_backup(const MapBackup& backup) {
+  highest_revision = std::max(highest_revision, backup.revision);
+  for (const KeyValue& record : {encode_record(kSettingsKey, backup.settings),
+                                 encode_record(kVolumeCounterKey, backup.last_volume_id)}) {
+    common_records.try_emplace(record.key, record.key, *record.value);
+  }
+  // Otherwise whatever the disks do not record was purged, or belongs to a rolled-back map.
+  if (undescribed_disks.empty() && common_records.contains(kClusterKey)) return;
+  for (const DiskRecord& record : backup.disks) disks.add_copy({record}, Revision::none);
+  for (const VolumeRecord& record : backup.volumes) {
+    if (!volumes[record.id].record) volumes[record.id].record = record;
+  }
+}
+
+}  // namespace evac

@@ -1,0 +1,41 @@
+#pragma once
+
+#include "controller/recovery/extent_evidence.h"
+#include "net/rpc/rpc_client.h"
+
+namespace evac {
+
+struct VolumeEvidence {
+  /// The latest copy, with the largest size of any copy.
+  std::optional<VolumeRecord> record;
+  RecordCopy latest_copy;
+  /// By extent index.
+  boost::unordered_flat_map<uint32_t, std::unique_ptr<ExtentEvidence>> extents;
+};
+
+/// The merged inventories of the present disks.
+struct MapEvidence {
+  /// Reads the inventories of `present_disks`, whose `uuid` and `address` are set.
+  static Task<Result<MapEvidence>> collect_inventories(RpcClientPool& connections,
+                                                       std::vector<DiskRecord> present_disks);
+
+  Result<void> add_inventory(const DiskRecord& disk, DiskInventory inventory);
+  /// Adds the records of `backup` that no disk has a copy of.
+  void add_backup(const MapBackup& backup);
+
+  /// The disks with records or data, by source index.
+  std::vector<DiskRecord> sources;
+  /// Those of `sources` that have data, but have never stored their records.
+  std::vector<DiskRecord> undescribed_disks;
+  DiskEvidence disks;
+  std::map<VolumeId, VolumeEvidence> volumes;
+  /// The latest copy of each key that all disks store.
+  std::map<std::string, RecordCopy, std::less<>> common_records;
+  /// The creation ids of purged volumes.
+  std::set<Uuid> purges;
+  Revision highest_revision = Revision::none;
+  /// The highest disk id in any entry.
+  DiskId last_member = DiskId::none;
+};
+
+}  // namespace evac

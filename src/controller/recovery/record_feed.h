@@ -1,0 +1,41 @@
+#pragma once
+
+#include "controller/map/map_cache.h"
+#include "protocol/shard_messages.h"
+
+namespace evac {
+
+/// True if the map has a later entry of the extent than the disk has, or proves that none is
+/// needed. Only then may the disk learn the extent's state, which can free its data.
+bool is_accounted_for(const MapState& state, const UnassignedExtent& extent);
+
+/// Indexes the records that disks store copies of by the revision of their last change.
+class RecordFeed {
+ public:
+  explicit RecordFeed(MapCache& cache);
+
+  /// Returns the records that the shard lacks, given that its update has extents of `volumes`.
+  std::optional<RecordUpdate> make_update(const HeartbeatRequest& request, bool is_snapshot,
+                                          const boost::unordered_flat_set<VolumeId>& volumes) const;
+
+ private:
+  void apply_changes(const MapState::Changes& changes);
+  void update_disk(DiskId id);
+  void update_volume(VolumeId id);
+  void store_copy(RecordCopy& stored, RecordCopy copy);
+  void add_group_records(const std::set<uint32_t>& groups, RecordUpdate& update) const;
+
+  const MapCache& cache_;
+  std::map<std::string, RecordCopy> common_records_;
+  std::map<VolumeId, RecordCopy> volumes_;
+  /// Element i has id i + 1.
+  std::deque<RecordCopy> disks_;
+  /// The elements of the three containers above, by revision and key.
+  std::map<std::pair<Revision, std::string>, const RecordCopy*> changes_;
+  /// The disks that are not lost.
+  std::set<DiskId> live_disks_;
+  uint32_t group_count_ = 1;
+  Revision regrouping_revision_ = Revision::none;
+};
+
+}  // namespace evac

@@ -1,0 +1,64 @@
+#include "controller/recovery/recovery_checks.h"
+
+namespace evac {
+
+std::vector<IncompleteVolume> list_incomplete_volumes(const MapState& state) {
+  std::map<VolumeId, uint64_t> extent_counts;
+  for (const ExtentId extent : state.get_unconfirmed_extents()) ++extent_counts[extent.volume];
+  std::vector<IncompleteVolume> volumes;
+  for (const auto& [id, extent_count] : extent_counts) {
+    const VolumeRecord* volume = state.find_volume(id);
+    if (volume != nullptr) volumes.push_back({volume->name, extent_count});
+  }
+  return volumes;
+}
+
+void add_recovery_checks(const MapState& state, const RecoveryMonitor::Census& census,
+                         std::vector<HealthCheck>& checks) {
+  constexpr const char* kRecoveryAction =
+      "Start every storage server, then run `evac map reconcile`.";
+  const std::string foreign_disks = fmt::format(
+      "{} disks belong to cluster_id={}, but the map has cluster_id={}", census.foreign_disk_count,
+      census.foreign_cluster.cluster_id, state.get_cluster()->id);
+  if (state.get_cluster()->is_recovering) {
+    checks.push_back(
+        {"map_recovering", CheckSeverity::critical,
+         "Nothing is served or freed, because " + describe_recovery_cause(*state.get_cluster()),
+         kRecoveryAction});
+    return;
+  }
+  if (census.is_map_foreign) {
+    checks.push_back({"map_lost", CheckSeverity::critical, "The map was lost: " + foreign_disks,
+                      kRecoveryAction});
+  } else if (census.foreign_disk_count > 0) {
+    checks.push_back({"map_foreign_disks", CheckSeverity::info, foreign_disks,
+                      "Return them to their cluster; the storage servers log their paths."});
+  }
+  if (const auto volumes = list_incomplete_volumes(state); !volumes.empty()) {
+    checks.push_back(
+        {"map_incomplete", CheckSeverity::critical,
+         fmt::format("{} extents of {} volumes, such as '{}', return errors, because disks that "
+                     "may hold their data were missing when the map was rebuilt",
+                     state.get_unconfirmed_extents().size(), volumes.size(), volumes.front().name),
+         "Start the missing servers and run `evac map reconcile`. If the disks are destroyed, add "
+         "`--accept-data-loss VOLUME`."});
+  }
+  if (census.unknown_extent_count > 0) {
+    checks.push_back({"map_unknown_extents", CheckSeverity::degraded,
+                      fmt::format("Disks keep at least {} copies of extents that the map does not "
+                                  "know",
+                                  census.unknown_extent_count),
+                      "Run `evac map reconcile`, which adds them to the map."});
+  }
+  if (census.undescribed_disk_count > 0 || !state.is_upgraded()) {
+    checks.push_back(
+        {"map_not_on_disks", CheckSeverity::info,
+         fmt::format("{} disks do not store all their records of the map, so it cannot be rebuilt "
+                     "from the disks alone",
+                     state.is_upgraded() ? std::to_string(census.undescribed_disk_count) : "The"),
+         "Keep a current `evac map backup`. Finish the upgrade; if the check remains, add disks, "
+         "because the present ones have too many extents for their size."});
+  }
+}
+
+}  // namespace evac

@@ -1,0 +1,199 @@
+#include "controller/recovery/recovery_monitor.h"
+
+#include "controller/recovery/record_feed.h"
+
+namespace evac {
+namespace {
+
+constexpr Duration kCensusInterval = 250ms;
+/// Above the longest delay between the retries of a registration.
+constexpr Duration kReportLifetime = 4s;
+constexpr int kSilentIntervalLimit = 4;
+
+bool is_in_history(const MapState& state, HistoryPosition position, Revision revision) {
+  if (std::max(position.revision, revision) > state.get_revision()) return false;
+  // A reconciliation has replaced the history before its base.
+  return position.timeline == Uuid() || position.revision < state.get_cluster()->revision_base ||
+         state.find_timeline(position.revision) == position.timeline;
+}
+
+}  // namespace
+
+Task<void> RecoveryMonitor::run() {
+  for (int silent_count = 0;;) {
+    co_await sleep_for(kCensusInterval);
+    update_census();
+    // Controllers that resume from a memory image continue its timeline. Running shards show that
+    // at once, and stopped ones must find another timeline before the revisions have caught up.
+    silent_count = std::exchange(heartbeat_count_, 0) == 0 ? silent_count + 1 : 0;
+    if (silent_count == kSilentIntervalLimit) cache_.start_timeline();
+  }
+}
+
+void RecoveryMonitor::update_census() {
+  const TimePoint expiry_time = get_now() - kReportLifetime;
+  std::erase_if(reports_, [&](const auto& report) { return report.second.time < expiry_time; });
+  std::erase_if(waiting_disks_,
+                [&](const auto& disk) { return disk.second.report_time < expiry_time; });
+  const MapState& state = cache_.get_state();
+  census_ = {};
+  if (!state.get_cluster()) return;
+  const ClusterRecord& cluster = *state.get_cluster();
+  std::map<ForeignDisk, size_t> disk_counts;
+  for (const auto& [instance, report] : reports_) {
+    census_.undescribed_disk_count += report.undescribed_disk_count;
+    census_.unknown_extent_count += report.unknown_extent_count;
+    for (const auto& [path, disk] : report.foreign_disks) {
+      if (disk.cluster_id != cluster.id &&
+          std::ranges::count(cluster.interim_ids, disk.cluster_id) == 0 &&
+          ++disk_counts[disk] > census_.foreign_disk_count) {
+        census_.foreign_cluster = disk;
+        ++census_.foreign_disk_count;
+      }
+    }
+  }
+  census_.is_map_foreign =
+      (cluster.is_recovering || state.get_last_volume_id() == VolumeId::none) &&
+      census_.foreign_disk_count >
+          (cluster.is_recovering ? waiting_disks_.size() : state.get_disks().size());
+}
+
+Result<void> RecoveryMonitor::verify_history(HistoryPosition position, Revision revision,
+                                             std::string_view witness) {
+  const MapState& state = cache_.get_state();
+  if (is_in_history(state, position, revision)) return {};
+  return std::unexpected(cache_.report_rollback(
+      fmt::format("{} has seen revision={} of another history than etcd has at revision={}",
+                  witness, std::max(position.revision, revision), state.get_revision())));
+}
+
+Task<Result<void>> RecoveryMonitor::check_registration(const RegisterDisksRequest& request) {
+  const MapState& state = cache_.get_state();
+  const auto is_own_cluster = [&] {
+    return state.get_cluster() && state.get_cluster()->id == request.cluster_id;
+  };
+  // Waiting disks repeat their request several times a second, which must not load etcd.
+  if (!is_own_cluster() || !state.get_cluster()->is_recovering) {
+    const auto is_verified = [&](const DiskRegistration& disk) {
+      return is_in_history(state, disk.position, disk.map_revision);
+    };
+    if (is_own_cluster() && std::ranges::all_of(request.disks, is_verified)) co_return {};
+    EVAC_CO_TRY(co_await cache_.catch_up());
+  }
+  if (!is_own_cluster()) {
+    co_return make_error(ErrorCode::conflict, "the map no longer belongs to cluster={}",
+                         request.cluster_id);
+  }
+  if (state.get_cluster()->is_recovering) {
+    record_waiting_disks(request);
+    co_return check_reconciled(*state.get_cluster());
+  }
+  for (const DiskRegistration& disk : request.disks) {
+    EVAC_CO_TRY(verify_history(disk.position, disk.map_revision,
+                               fmt::format("server={} path={}", request.server, disk.path)));
+  }
+  co_return {};
+}
+
+void RecoveryMonitor::record_waiting_disks(const RegisterDisksRequest& request) {
+  for (const DiskRegistration& disk : request.disks) {
+    if (disk.foreign) {
+      ShardReport& report = reports_[request.shard_instance];
+      report.foreign_disks[disk.path] = *disk.foreign;
+      report.time = get_now();
+      waiting_disks_.erase({request.server, disk.path});
+      continue;
+    }
+    WaitingDisk& waiting = waiting_disks_[{request.server, disk.path}];
+    waiting.report_time = get_now();
+    const Uuid uuid = disk.uuid.value_or(Uuid());
+    if (waiting.record.shard_instance == request.shard_instance && waiting.record.uuid == uuid) {
+      continue;
+    }
+    arrival_time_ = get_now();
+    waiting.record = {.uuid = uuid,
+                      .server = request.server,
+                      .rack = request.rack,
+                      .path = disk.path,
+                      .model = disk.model,
+                      .firmware = disk.firmware,
+                      .shard_index = request.shard_index,
+                      .address = request.address,
+                      .shard_instance = request.shard_instance,
+                      .capacity_bytes = disk.capacity_bytes};
+  }
+}
+
+std::vector<DiskRecord> RecoveryMonitor::list_waiting_disks() const {
+  std::vector<DiskRecord> records;
+  records.reserve(waiting_disks_.size());
+  for (const auto& [location, disk] : waiting_disks_) records.push_back(disk.record);
+  return records;
+}
+
+bool RecoveryMonitor::includes_view(const HeartbeatRequest& request) const {
+  const MapState& state = cache_.get_state();
+  const std::optional<ClusterRecord>& cluster = state.get_cluster();
+  return !cache_.is_rolled_back() && cluster && cluster->id == request.cluster_id &&
+         !cluster->is_recovering &&
+         (request.revision == Revision::none || request.revision >= cluster->revision_base) &&
+         is_in_history(state, request.history.position, request.revision);
+}
+
+Task<Error> RecoveryMonitor::diagnose_view(const HeartbeatRequest& request) {
+  const Error retry_hint{
+      ErrorCode::retry,
+      fmt::format("the controller's map does not include revision={}", request.revision)};
+  // The shard has no view yet, and its disks are opening or wait for the reconciliation.
+  if (request.revision == Revision::none &&
+      request.cluster_id == cache_.get_view().get_cluster_id()) {
+    co_return retry_hint;
+  }
+  // A lagging controller would otherwise ask etcd once for every heartbeat.
+  if (std::exchange(is_diagnosing_, true)) co_return retry_hint;
+  const ScopeExit end_diagnosis([&] { is_diagnosing_ = false; });
+  if (!co_await cache_.catch_up() || includes_view(request)) co_return retry_hint;
+
+  const MapState& state = cache_.get_state();
+  const ClusterRecord& cluster = *state.get_cluster();
+  if (request.cluster_id != cluster.id) {
+    // After a loss of the map, shards serve their clients until the recovery starts.
+    const bool is_unused = !cluster.is_recovering && state.get_last_volume_id() == VolumeId::none;
+    if (is_unused && !request.disks.empty()) co_return retry_hint;
+    co_return Error{ErrorCode::conflict,
+                    fmt::format("the server belongs to cluster={}, not to cluster={}",
+                                request.cluster_id, cluster.id)};
+  }
+  if (!cluster.is_recovering &&
+      !verify_history(request.history.position, request.revision, "a running server")) {
+    co_return retry_hint;
+  }
+  co_return Error{ErrorCode::conflict, "the map was lost or rolled back"};
+}
+
+void RecoveryMonitor::record_heartbeat(const HeartbeatRequest& request) {
+  ++heartbeat_count_;
+  const MapState& state = cache_.get_state();
+  if (!state.get_cluster()) return;
+  const HistoryReport& history = request.history;
+  ShardReport report{.time = get_now()};
+  std::vector<ForeignDisk> foreign_disks = history.foreign_disks;
+  if (request.cluster_id == state.get_cluster()->id) {
+    report.undescribed_disk_count = history.undescribed_disk_count;
+    report.unknown_extent_count = std::ranges::count_if(
+        history.unassigned_extents,
+        [&](const UnassignedExtent& extent) { return !is_accounted_for(state, extent); });
+  } else if (history.extent_blocks != 0) {
+    foreign_disks.assign(request.disks.size(), {request.cluster_id, history.extent_blocks});
+  }
+  for (const ForeignDisk& disk : foreign_disks) {
+    report.foreign_disks.emplace(std::to_string(report.foreign_disks.size()), disk);
+  }
+  if (foreign_disks.size() + report.undescribed_disk_count + report.unknown_extent_count == 0) {
+    reports_.erase(request.shard_instance);
+  } else {
+    reports_[request.shard_instance] = std::move(report);
+  }
+}
+
+}  // namespace evac

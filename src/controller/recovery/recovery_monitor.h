@@ -1,0 +1,77 @@
+#pragma once
+
+#include "controller/map/map_cache.h"
+#include "protocol/shard_messages.h"
+
+namespace evac {
+
+/// Compares the map with what the shards report about their disks, which shows whether it was lost
+/// or rolled back; see docs/map-recovery.md.
+class RecoveryMonitor {
+ public:
+  /// A disk whose registration waits for a reconciliation.
+  struct WaitingDisk {
+    /// The fields that the registration determines.
+    DiskRecord record;
+    TimePoint report_time;
+  };
+
+  /// Sums over the recent reports of all shards.
+  struct Census {
+    /// The other cluster that most disks belong to.
+    ForeignDisk foreign_cluster;
+    size_t foreign_disk_count = 0;
+    size_t undescribed_disk_count = 0;
+    /// Copies of extents that the map has no entry for and does not record as purged.
+    size_t unknown_extent_count = 0;
+    /// The map has no volume or is recovering, and most disks belong to `foreign_cluster`.
+    bool is_map_foreign = false;
+  };
+
+  explicit RecoveryMonitor(MapCache& cache) : cache_(cache) {}
+
+  /// Keeps the census current.
+  Task<void> run();
+
+  /// Fails while the disks may not register. Reports a rollback if one has seen another history.
+  Task<Result<void>> check_registration(const RegisterDisksRequest& request);
+  /// True if the map serves, and its state includes the shard's view.
+  bool includes_view(const HeartbeatRequest& request) const;
+  /// For a request that fails `includes_view`, returns ErrorCode::conflict if the shard has to
+  /// register again. Reports a rollback if the shard has seen another history.
+  Task<Error> diagnose_view(const HeartbeatRequest& request);
+  void record_heartbeat(const HeartbeatRequest& request);
+
+  const Census& get_census() const { return census_; }
+  /// Includes paths without a readable disk, whose `uuid` is zero.
+  std::vector<DiskRecord> list_waiting_disks() const;
+  /// When the latest of the waiting disks appeared.
+  TimePoint get_arrival_time() const { return arrival_time_; }
+
+ private:
+  struct ShardReport {
+    /// By path, or by index if the report is from a heartbeat.
+    std::map<std::string, ForeignDisk> foreign_disks;
+    size_t undescribed_disk_count = 0;
+    size_t unknown_extent_count = 0;
+    TimePoint time;
+  };
+
+  void record_waiting_disks(const RegisterDisksRequest& request);
+  /// Precondition: the cache has caught up since `witness` reported `position` and `revision`.
+  Result<void> verify_history(HistoryPosition position, Revision revision,
+                              std::string_view witness);
+  void update_census();
+
+  MapCache& cache_;
+  /// By server and path.
+  std::map<std::pair<std::string, std::string>, WaitingDisk> waiting_disks_;
+  TimePoint arrival_time_;
+  /// By shard instance. Omits the shards that have nothing to report.
+  std::map<Uuid, ShardReport> reports_;
+  uint64_t heartbeat_count_ = 0;
+  bool is_diagnosing_ = false;
+  Census census_;
+};
+
+}  // namespace evac

@@ -1,0 +1,246 @@
+#include "server/map_mirror.h"
+
+#include "map/map_keys.h"
+#include "protocol/recovery_messages.h"
+
+namespace evac {
+namespace {
+
+/// Followed by an encoded ExtentId; holds an ExtentEntry.
+constexpr std::string_view kEntryPrefix = "e";
+/// Followed by a map key; holds a StoredCopy.
+constexpr std::string_view kCopyPrefix = "m";
+constexpr const char* kPositionKey = "position";
+/// Stored after the records of the disk's first snapshot.
+constexpr const char* kDescribedKey = "described";
+
+constexpr size_t kMaximumReportedExtents = 1024;
+constexpr Duration kSnapshotRetryInterval = 2s;
+/// With less free space, another snapshot would store nothing more.
+constexpr uint64_t kMinimumFreeBytes = 2 * kKiB;
+
+struct StoredCopy {
+  Revision revision = Revision::none;
+  std::string value;
+};
+
+struct StoredPosition {
+  static constexpr size_t kPositionalFieldCount = 2;
+
+  DiskId disk = DiskId::none;
+  HistoryPosition position;
+};
+
+std::string make_entry_key(ExtentId extent) {
+  return std::string(kEntryPrefix) + encode_value(extent);
+}
+
+std::string make_copy_key(std::string_view map_key) {
+  return std::string(kCopyPrefix).append(map_key);
+}
+
+template <typename Value>
+std::optional<Value> find_record(const BlockStore& store, std::string_view key) {
+  const RecordStore::Records& records = store.get_records().list_records();
+  const auto found = records.find(key);
+  if (found == records.end()) return std::nullopt;
+  Result<Value> value = decode_value<Value>(found->second);
+  return value ? std::optional(*std::move(value)) : std::nullopt;
+}
+
+auto list_records(const BlockStore& store, std::string_view prefix) {
+  const RecordStore::Records& records = store.get_records().list_records();
+  std::string end(prefix);
+  ++end.back();
+  return std::ranges::subrange(records.lower_bound(prefix), records.lower_bound(end));
+}
+
+Uuid find_creation_id(const BlockStore& store, VolumeId volume) {
+  const auto copy = find_record<StoredCopy>(store, make_copy_key(make_volume_key(volume)));
+  if (!copy) return {};
+  const Result<VolumeRecord> record = decode_record<VolumeRecord>(copy->value);
+  return record && record->state != VolumeState::creating ? record->creation_id : Uuid();
+}
+
+}  // namespace
+
+MapMirror::MapMirror(DiskId id, BlockStore& store) : id_(id), store_(store) {
+  for (const ExtentId extent : store.list_extents()) extents_.insert(extent);
+  for (const auto& [key, value] : list_records(store, kEntryPrefix)) {
+    if (const auto extent = decode_value<ExtentId>(key.substr(kEntryPrefix.size()))) {
+      extents_.insert(*extent);
+    }
+  }
+}
+
+std::vector<ExtentId> MapMirror::apply_update(const HeartbeatRequest::Response& update) {
+  is_enabled_ = update.copies.has_value();
+  if (is_enabled_) unstored_position_ = {update.copies->timeline, update.revision};
+  if (update.is_snapshot) {
+    unassigned_extents_ = extents_;
+    is_complete_ = is_enabled_;
+    is_commit_urgent_ = is_enabled_;
+    if (is_enabled_) next_snapshot_time_ = get_now() + kSnapshotRetryInterval;
+    store_position();
+  }
+  std::vector<ExtentId> lost_extents;
+  for (const ExtentUpdate& extent : update.extents) {
+    if (extent.entry && extent.entry->has_member(id_)) extents_.insert(extent.extent);
+  }
+  // A volume's record, and its purge, are durable before the changes of its extents.
+  if (is_enabled_) apply_records(*update.copies);
+  for (const ExtentUpdate& extent : update.extents) apply_extent(extent, lost_extents);
+  if (update.is_snapshot && find_record<StoredCopy>(store_, make_copy_key(kClusterKey))) {
+    put_record(kDescribedKey, "");
+  }
+  unstored_position_.reset();
+  if (is_commit_urgent_ && committer_.is_empty()) committer_.spawn(commit_urgent_records());
+  return lost_extents;
+}
+
+void MapMirror::apply_extent(const ExtentUpdate& update, std::vector<ExtentId>& lost_extents) {
+  const auto& [extent, entry] = update;
+  if (!extents_.contains(extent)) return;
+  const std::string key = make_entry_key(extent);
+  const bool is_member = entry && entry->has_member(id_);
+  if (is_member) unassigned_extents_.erase(extent);
+  if (entry && entry->is_unconfirmed) {
+    // The former entry is the evidence with which a further reconciliation confirms the extent.
+    if (std::optional<ExtentEntry> former = find_record<ExtentEntry>(store_, key)) {
+      former->is_unconfirmed = true;
+      put_record(key, encode_value(*former));
+    }
+  } else if (is_member) {
+    put_record(key, encode_value(*entry));
+    is_commit_urgent_ |= entry->epoch == Epoch::first;
+  } else {
+    store_position();
+    store_.get_records().erase_record(key);
+    extents_.erase(extent);
+    unassigned_extents_.erase(extent);
+    lost_extents.push_back(extent);
+    if (!has_volume(extent.volume)) emptied_volumes_.push_back(extent.volume);
+  }
+}
+
+void MapMirror::apply_records(const RecordUpdate& update) {
+  for (const VolumeId volume : std::exchange(emptied_volumes_, {})) {
+    if (has_volume(volume)) continue;
+    store_.get_records().erase_record(make_copy_key(make_volume_key(volume)));
+  }
+  const auto is_needed = [&](std::string_view key) {
+    if (key.starts_with(kVolumePrefix)) {
+      return has_volume(parse_volume_key(key).value_or(VolumeId::none));
+    }
+    return !key.starts_with(kDiskPrefix) ||
+           get_disk_group(parse_disk_key(key).value_or(id_), group_count_) ==
+               get_disk_group(id_, group_count_);
+  };
+  const uint32_t group_count = std::max(update.disk_group_count, 1U);
+  const bool is_regrouped = std::exchange(group_count_, group_count) != group_count;
+  for (const RecordCopy& copy : update.records) {
+    if (!is_needed(copy.key)) continue;
+    const std::string key = make_copy_key(copy.key);
+    const std::optional<StoredCopy> stored = find_record<StoredCopy>(store_, key);
+    if (stored && stored->value == copy.value) continue;
+    put_record(key, encode_value(StoredCopy{copy.revision, copy.value}));
+    is_commit_urgent_ |= stored || !copy.key.starts_with(kVolumePrefix);
+  }
+  if (!is_regrouped) return;
+  std::vector<std::string> unneeded_keys;
+  for (const auto& [key, value] : list_records(store_, kCopyPrefix)) {
+    if (!is_needed(key.substr(kCopyPrefix.size()))) unneeded_keys.push_back(key);
+  }
+  for (const std::string& key : unneeded_keys) store_.get_records().erase_record(key);
+}
+
+bool MapMirror::has_volume(VolumeId volume) const {
+  const auto first = extents_.lower_bound({volume, 0});
+  return first != extents_.end() && first->volume == volume;
+}
+
+void MapMirror::put_record(const std::string& key, const std::string& value) {
+  const RecordStore::Records& records = store_.get_records().list_records();
+  const auto stored = records.find(key);
+  if (!is_enabled_ || (stored != records.end() && stored->second == value)) return;
+  store_position();
+  put_with_eviction(key, value);
+}
+
+/// A missing entry makes at worst its own extent unconfirmed, so entries yield to other records.
+void MapMirror::put_with_eviction(const std::string& key, const std::string& value) {
+  RecordStore& records = store_.get_records();
+  while (true) {
+    const Result<void> result = records.put_record(key, value);
+    if (result) return;
+    is_complete_ = false;
+    const auto entries = list_records(store_, kEntryPrefix);
+    if (key.starts_with(kEntryPrefix)) return records.erase_record(key);
+    if (result.error().code != ErrorCode::no_space || entries.empty()) return;
+    records.erase_record(std::string(entries.back().first));
+  }
+}
+
+void MapMirror::store_position() {
+  if (const auto position = std::exchange(unstored_position_, std::nullopt)) {
+    put_with_eviction(kPositionKey, encode_value(StoredPosition{id_, *position}));
+  }
+}
+
+Task<void> MapMirror::commit_urgent_records() {
+  // A failed commit fails the disk, which the heartbeats report.
+  while (std::exchange(is_commit_urgent_, false)) {
+    std::ignore = co_await store_.get_records().commit_records();
+  }
+}
+
+void MapMirror::extend_heartbeat(HeartbeatRequest& request) {
+  HistoryReport& report = request.history;
+  if (is_enabled_ && !is_complete_ && !store_.has_failed()) {
+    ++report.undescribed_disk_count;
+    request.needs_snapshot |= get_now() >= next_snapshot_time_ &&
+                              store_.get_records().get_free_bytes() >= kMinimumFreeBytes;
+  }
+  const size_t count = std::min(unassigned_extents_.size(), kMaximumReportedExtents);
+  auto next = unassigned_extents_.upper_bound(report_cursor_);
+  for (size_t index = 0; index < count; ++index, ++next) {
+    if (next == unassigned_extents_.end()) next = unassigned_extents_.begin();
+    const ExtentId extent = report_cursor_ = *next;
+    const auto entry = find_record<ExtentEntry>(store_, make_entry_key(extent));
+    report.unassigned_extents.push_back({extent, entry ? entry->epoch : Epoch::none,
+                                         find_creation_id(store_, extent.volume),
+                                         store_.get_summary(extent).digest != 0});
+  }
+}
+
+void describe_history(const BlockStore& store, DiskRegistration& registration) {
+  const auto stored = find_record<StoredPosition>(store, kPositionKey).value_or(StoredPosition());
+  registration.map_revision = std::max(store.get_map_revision(), stored.position.revision);
+  registration.position = stored.position;
+  registration.recorded_id = stored.disk;
+}
+
+Result<DiskInventory> read_inventory(const BlockStore& store) {
+  DiskRegistration registration;
+  describe_history(store, registration);
+  DiskInventory inventory{registration.recorded_id, registration.map_revision,
+                          store.get_records().list_records().contains(kDescribedKey)};
+  for (const auto& [key, value] : list_records(store, kCopyPrefix)) {
+    StoredCopy copy = EVAC_TRY(decode_value<StoredCopy>(value));
+    inventory.records.push_back(
+        {key.substr(kCopyPrefix.size()), std::move(copy.value), copy.revision});
+  }
+  const std::vector<ExtentId> written = store.list_extents();
+  std::set<ExtentId> unrecorded_extents(written.begin(), written.end());
+  for (const auto& [key, value] : list_records(store, kEntryPrefix)) {
+    const ExtentId extent = EVAC_TRY(decode_value<ExtentId>(key.substr(kEntryPrefix.size())));
+    ExtentEntry entry = EVAC_TRY(decode_value<ExtentEntry>(value));
+    inventory.extents.push_back({extent, std::move(entry), unrecorded_extents.erase(extent) > 0});
+  }
+  for (const ExtentId extent : unrecorded_extents) {
+    inventory.extents.push_back({extent, std::nullopt, true});
+  }
+  return inventory;
+}
+
+}  // namespace evac

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <set>
+
+#include "disk/engine/block_store.h"
+#include "protocol/shard_messages.h"
+#include "runtime/task_scope.h"
+
+namespace evac {
+
+struct DiskInventory;
+
+/// Keeps on one disk the records from which the map can be rebuilt, and the position in the map's
+/// history that they stem from; see docs/map-format.md.
+class MapMirror {
+ public:
+  MapMirror(DiskId id, BlockStore& store);
+
+  /// Stores the records of `update`. Call it before the replicas act on the update, so that the
+  /// position is durable before anything is freed. Returns the extents that the update takes from
+  /// the disk.
+  std::vector<ExtentId> apply_update(const HeartbeatRequest::Response& update);
+  /// Adds the disk's state to a heartbeat.
+  void extend_heartbeat(HeartbeatRequest& request);
+
+ private:
+  void apply_extent(const ExtentUpdate& update, std::vector<ExtentId>& lost_extents);
+  void apply_records(const RecordUpdate& update);
+  bool has_volume(VolumeId volume) const;
+  void put_record(const std::string& key, const std::string& value);
+  void put_with_eviction(const std::string& key, const std::string& value);
+  void store_position();
+  Task<void> commit_urgent_records();
+
+  DiskId id_;
+  BlockStore& store_;
+  /// Those that the disk has a record or data of, or is a member of.
+  std::set<ExtentId> extents_;
+  /// The part of `extents_` that no update has assigned to the disk.
+  std::set<ExtentId> unassigned_extents_;
+  /// The next update erases their records, so that data is never durable without its volume's.
+  std::vector<VolumeId> emptied_volumes_;
+  /// Where the next heartbeat continues in `unassigned_extents_`.
+  ExtentId report_cursor_;
+  /// The position of the update in progress, until it is stored.
+  std::optional<HistoryPosition> unstored_position_;
+  bool is_enabled_ = false;
+  /// Every record of the view has been stored.
+  bool is_complete_ = false;
+  TimePoint next_snapshot_time_;
+  uint32_t group_count_ = 0;
+  /// A record has changed that an operator or owner may rely on at once.
+  bool is_commit_urgent_ = false;
+  TaskScope committer_;
+};
+
+/// Sets the fields of `registration` that come from the records of `store`.
+void describe_history(const BlockStore& store, DiskRegistration& registration);
+Result<DiskInventory> read_inventory(const BlockStore& store);
+
+}  // namespace evac
