@@ -136,7 +136,8 @@ inline start_write_back(r, E, w) {
 /* Only the search is modelled with the wait, so the other checks do not rely on it. */
 #define AWAITS_FENCED_WRITE(r, d) \
   (rounds[r].phase == searching && HAS_RULE(base_waits_for_fenced_writes) && \
-   CONTAINS(rounds[0].admitted, d))
+   (CONTAINS(rounds[0].admitted, d) || \
+    CONTAINS(stalled_disks, d) && HAS_RULE(base_waits_for_expired_writes)))
 #define CAN_ADMIT(r, d) \
   (CONTAINS(ACTIVE_MEMBERS(rounds[r].epoch), d) && ACCEPTS_EPOCH(d, rounds[r].epoch) && \
    !CONTAINS(rounds[r].admitted | rounds[r].answered, d))

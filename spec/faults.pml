@@ -2,9 +2,11 @@
 
 byte restart_count;
 byte cold_start_count;
+byte stall_count;
 hidden byte disk_index;
 
 inline stop_shard(d) {
+  end_stall(d);
   end_synchronizations_of(d);
   rounds[0].admitted = rounds[0].admitted & ~BIT(d);
   rounds[CLIENT_COUNT - 1].admitted = rounds[CLIENT_COUNT - 1].admitted & ~BIT(d)
@@ -51,10 +53,29 @@ inline corrupt_block(d) {
   WHEN(!HAS_RULE(corrupt_keeps_version), stored_version[d] = 0)
 }
 
+/* A stalled disk answers tables without its admitted write, which it may store at any later time.
+ * The requests that it refuses are lost messages. Needs SPLIT_WRITES=1. */
+inline stall_disk(d) {
+  stall_count++;
+  stalled_disks = stalled_disks | BIT(d);
+  expired_version = rounds[0].version;
+  WHEN(HAS_RULE(expired_write_unacknowledged), rounds[0].admitted = rounds[0].admitted & ~BIT(d))
+}
+
+inline complete_expired_write(d) {
+  REPORT_REACHED(expired_version > stored_version[d] && map_epoch == EPOCH_COUNT - 1,
+                 late_completion);
+  store_version(d, expired_version, true);
+  end_stall(d)
+}
+
 active [DISK_COUNT] proctype inject_faults() {
 end:
   do
   :: d_step { restart_count < RESTARTS -> restart_count++; restart_server(DISK) }
+  :: d_step { stall_count < STALLS && IS_UPDATE(0) && CONTAINS(rounds[0].admitted, DISK) &&
+              (stalled_disks == 0 || expired_version == rounds[0].version) -> stall_disk(DISK) }
+  :: d_step { CONTAINS(stalled_disks, DISK) -> complete_expired_write(DISK) }
   :: d_step { cold_start_count < COLD_STARTS && DISK == 0 -> restart_cluster() }
   :: d_step { rollback_count < ROLLBACKS && stored_version[DISK] > 0 -> roll_back_disk(DISK, 0) }
   :: d_step { rollback_count < ROLLBACKS && stored_version[DISK] > issued_version[0] ->

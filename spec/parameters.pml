@@ -92,6 +92,9 @@
 #ifndef CORRUPTIONS
 #define CORRUPTIONS 0
 #endif
+#ifndef STALLS
+#define STALLS 0
+#endif
 #ifndef OUTAGES
 #define OUTAGES 0
 #endif
@@ -139,6 +142,7 @@ mtype:rule = {
   read_two_answers, read_verified_only, read_floor, read_two_current, read_two_next,
   unwritten_two_next, read_one_epoch, write_back_whole_block, refetch_recounts_holders,
   base_all_write_set, base_waits_for_fenced_writes,
+  expired_write_unacknowledged, base_waits_for_expired_writes,
   offer_above_view, offer_no_cutover, offer_keeps_majority,
   synchronize_all_next, cutover_same_epoch, retain_former_next,
   quorum_two_answers, quorum_verified_only, union_all_copy_sets, union_one_missing,

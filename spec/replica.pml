@@ -8,6 +8,10 @@ byte corrupt_disks;
 byte offered_disks;      /* whose `view_epoch` comes from an offer, not from the map */
 byte rolled_back_disks;  /* until synchronized; for the properties only */
 
+/* The disks whose admitted write has expired in a stall, and the version of that write. */
+byte stalled_disks;
+byte expired_version;
+
 byte issued_version[2];  /* of each write; 0 before it is sent */
 
 #define WRITE_GENERATION(w) (VOLUME == WRITER_CHANGE && (w) == 1)
@@ -85,7 +89,13 @@ inline end_synchronizations_of(d) {
 
 #define KEPT_DISKS(E) (HAS_RULE(free_after_cutover) -> MEMBERS(E) : WRITE_SET(E))
 
+inline end_stall(d) {
+  stalled_disks = stalled_disks & ~BIT(d);
+  WHEN(stalled_disks == 0, expired_version = 0)
+}
+
 inline free_extent(d, E) {
+  end_stall(d);
   advance_view(d, E);
   end_synchronizations_of(d);
   stored_version[d] = 0;

@@ -54,8 +54,11 @@
   (AT_OR_BELOW(r, V) == rounds[r].answered || \
    (IS_HIGHEST_READABLE(r, V) && (REACHES_COPY_FLOOR(r, V) || !HAS_RULE(copy_floor))))
 
+/* With the rule, an expired write has left `admitted`. */
+#define UNAWAITED_DISKS (HAS_RULE(expired_write_unacknowledged) -> 0 : stalled_disks)
 #define HAS_EARLIER_WRITE(client, d, E) \
-  (IS_UPDATE(client) && CONTAINS(rounds[client].admitted, d) && rounds[client].epoch < (E))
+  (IS_UPDATE(client) && CONTAINS(rounds[client].admitted & ~UNAWAITED_DISKS, d) && \
+   rounds[client].epoch < (E))
 /* Reduction: a table beyond a quorum can only raise the copied version, as a delayed write does.
  * With one fault, and two verified members in `current`, a union contains a quorum. */
 #define CAN_LOSE_QUORUM (COLD_STARTS > 0 || RESTARTS + ROLLBACKS + FAILURES + OUTAGES > 1)

@@ -14,7 +14,7 @@ void AttemptLimiter::record_latency(Duration latency) {
   if (latency < kFastLatency) {
     // Late answers beside fast attempts stem from packet loss, not from a standing queue.
     if (is_used) limit_ += 1;
-  } else if (link_.get_condition().is_congested) {
+  } else if (peers_.is_locally_delayed()) {
     // An attempt that started before the last decrease says nothing about the present limit.
     if (latency > kSlowLatency && now - latency > decrease_time_) {
       limit_ /= 2;

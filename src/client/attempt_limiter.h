@@ -1,6 +1,6 @@
 #pragma once
 
-#include "net/rpc/link_monitor.h"
+#include "net/rpc/peer_monitor.h"
 #include "runtime/semaphore.h"
 
 namespace evac {
@@ -17,7 +17,7 @@ class AttemptLimiter {
   /// A higher limit gained no throughput.
   static constexpr size_t kMaximumLimit = 256;
 
-  explicit AttemptLimiter(LinkMonitor& link) : link_(link) {}
+  explicit AttemptLimiter(PeerMonitor& peers) : peers_(peers) {}
 
   Task<Semaphore::Permit> acquire_permit() { return permits_.acquire(); }
   /// Call it for a successful attempt, before its permit is released.
@@ -25,7 +25,7 @@ class AttemptLimiter {
   size_t get_limit() const { return static_cast<size_t>(limit_); }
 
  private:
-  LinkMonitor& link_;
+  PeerMonitor& peers_;
   Semaphore permits_{kBaseLimit};
   double limit_ = kBaseLimit;
   TimePoint decrease_time_ = TimePoint::min();

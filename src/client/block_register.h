@@ -39,8 +39,6 @@ class BlockRegister {
   BlockOperation start_operation(uint64_t block_number, Generation generation, bool is_write) const;
   Task<Result<void>> attempt_write(BlockOperation& operation, ReplicaRound& round,
                                    const Block& block);
-  Task<Result<void>> wait_for_write_set(BlockOperation& operation, ReplicaRound& round,
-                                        const Quorum& quorum, Version version);
 
   ClientContext& context_;
   VolumeId volume_;

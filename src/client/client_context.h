@@ -16,7 +16,9 @@ struct ClientContext {
         controllers(connections, options.controllers),
         directory(controllers, connections),
         selector(directory),
-        latency(controllers) {}
+        latency(controllers) {
+    connections.get_peers().enable_pings();
+  }
 
   Duration io_timeout;
   RpcClientPool connections;
@@ -26,10 +28,8 @@ struct ClientContext {
   LatencyReporter latency;
   /// Separate, because the writes to a silent server hold their permits until it is detected, and
   /// because reads and writes load opposite directions of the link.
-  AttemptLimiter read_attempts{connections.get_link()};
-  AttemptLimiter write_attempts{connections.get_link()};
-  /// When a write last waited in a way that the failure of one server does not explain.
-  TimePoint delayed_write_time = TimePoint::min();
+  AttemptLimiter read_attempts{connections.get_peers()};
+  AttemptLimiter write_attempts{connections.get_peers()};
 };
 
 }  // namespace evac

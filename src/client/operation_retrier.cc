@@ -1,19 +1,17 @@
 #include "client/operation_retrier.h"
 
+#include "client/reachability.h"
+
 namespace evac {
 namespace {
 
 constexpr Duration kMaximumRetryDelay = 50ms;
-/// A disk that the controllers find healthy is replaced once its connection has been down for
-/// kUnreachableTimeout and this write has left time to reconnect, which is a partial network
-/// partition, or once it has refused this write for kRefusalTimeout.
-constexpr Duration kUnreachableTimeout = 100ms;
-constexpr Duration kReconnectTime = 100ms;
+/// A write asks this often whether the disk that it waits for is slow.
+constexpr Duration kInquiryInterval = 250ms;
+/// A disk that the controllers find healthy is replaced once it has refused a write for this long.
 constexpr Duration kRefusalTimeout = 1500ms;
-/// Replaces both timeouts while the client's own link is suspect.
-constexpr Duration kSuspectLinkTimeout = 10s;
-/// How long a delayed write makes the link suspect.
-constexpr Duration kDelayedWriteLifetime = 2s;
+/// A connection that is down gets this long to show that its server has returned.
+constexpr Duration kReconnectTime = 100ms;
 /// A pause of this process counts for at most this much of the I/O timeout.
 constexpr Duration kMaximumChargePerAttempt = 6s;
 /// How long an error that is probably permanent is retried. Space that was just freed is reported
@@ -42,7 +40,7 @@ Task<bool> offer_entry(DiskDirectory& directory, ExtentId extent, const Observed
 Task<std::optional<ReplicaStatus>> request_redirect(DiskDirectory& directory, ExtentId extent,
                                                     const ObservedEntry& observed,
                                                     DiskId skipped_disk) {
-  const TimePoint deadline = get_now() + kSlowWriteInterval;
+  const TimePoint deadline = get_now() + kInquiryInterval;
   ReplicaRound round(directory, extent, observed);
   for (const DiskId disk : observed.entry.get_active_members()) {
     if (disk == skipped_disk) continue;
@@ -52,6 +50,13 @@ Task<std::optional<ReplicaStatus>> request_redirect(DiskDirectory& directory, Ex
          co_await round.wait_for_progress(deadline)) {
   }
   co_return round.get_redirect();
+}
+
+void record_blocking_disk(BlockOperation& operation, DiskId disk, Error error) {
+  if (!operation.blocking_failure || operation.blocking_failure->disk != disk) {
+    operation.blocking_start = operation.elapsed;
+  }
+  operation.blocking_failure = {disk, std::move(error)};
 }
 
 }  // namespace
@@ -148,36 +153,106 @@ Task<Result<void>> OperationRetrier::recover(BlockOperation& operation,
   co_return {};
 }
 
-bool OperationRetrier::is_failure_persistent(const BlockOperation& operation,
-                                             const ExtentEntry& entry) const {
-  // A client that reaches no majority is probably cut off itself, so its evidence does not count.
-  const size_t reachable_count = std::ranges::count_if(entry.current, [&](DiskId disk) {
-    const RpcClient* connection = context_.directory.find_connection(disk);
-    return connection != nullptr && !connection->is_down();
-  });
-  if (reachable_count < kMajority) return false;
-  const Duration failure_duration = operation.elapsed - operation.blocking_start;
-  const RpcClient* connection =
-      context_.directory.find_connection(operation.blocking_failure->disk);
-  const Duration downtime = connection != nullptr ? connection->get_downtime() : Duration(0);
-  // A congested link can delay whole blocks for seconds while keepalives still pass.
-  if (context_.connections.get_link().get_condition().is_suspect ||
-      get_now() < context_.delayed_write_time + kDelayedWriteLifetime) {
-    return failure_duration >= kSuspectLinkTimeout;
+DiskList OperationRetrier::choose_recipients(const ExtentEntry& entry) {
+  const ReplicaSet& write_set = entry.get_write_set();
+  DiskList recipients;
+  for (const DiskId disk : write_set) {
+    if (context_.selector.check_down(disk)) recipients.push_back(disk);
   }
-  return failure_duration >= kRefusalTimeout ||
-         (failure_duration >= kReconnectTime && downtime >= kUnreachableTimeout);
+  // The attempt fails at once, so the other members are spared the data.
+  if (!recipients.empty()) {
+    // A replacement needs a reachable majority of `current`.
+    for (const DiskId disk : entry.current) context_.selector.check_down(disk);
+    return recipients;
+  }
+  recipients = entry.get_active_members();
+  if (!entry.is_moving() || !share_majority(entry.current, write_set)) return recipients;
+  // No write waits for the member that is leaving, so nothing else would bound its queue.
+  const auto skipped = std::ranges::remove_if(recipients, [&](DiskId disk) {
+    const RpcClient* connection = context_.directory.find_connection(disk);
+    return !contains_disk(write_set, disk) && connection != nullptr &&
+           (connection->is_late() || context_.selector.is_slow(disk));
+  });
+  recipients.erase(skipped.begin(), skipped.end());
+  return recipients;
+}
+
+Task<Result<void>> OperationRetrier::wait_for_write_set(BlockOperation& operation,
+                                                        ReplicaRound& round, const Quorum& quorum,
+                                                        Version version) {
+  const ExtentEntry& entry = round.get_entry();
+  const ReplicaSet& write_set = entry.get_write_set();
+  const auto has_failed = [&](DiskId disk) { return round.find_failure(disk) != nullptr; };
+  const auto is_missing = [&](DiskId disk) { return !quorum.is_holder(disk, version); };
+  const auto is_suspect = [&](DiskId disk) {
+    return context_.selector.is_slow(disk) ||
+           assess_reachability(context_, entry, disk) >= Reachability::unreachable;
+  };
+  const auto send_inquiry = [&](ExtentCache::Entry observed) -> Task<void> {
+    std::ignore = co_await request_replacement(operation, *observed);
+    round.notify_progress();
+  };
+
+  TaskScope inquiries;
+  TimePoint inquiry_time = operation.update_time;
+  TimePoint check_time = inquiry_time + kPingInterval;
+  Backoff suspect_backoff(kPingInterval);
+  Duration suspect_interval{};
+  while (!round.get_pending_disks().empty() && !round.get_redirect() &&
+         std::ranges::none_of(write_set, has_failed)) {
+    const bool is_overdue = !co_await round.wait_for_progress(check_time);
+    if (quorum.is_saved(version)) co_return {};
+    if (!is_overdue && !operation.blocking_failure) continue;
+    operation.update_elapsed();
+    ExtentCache::Entry latest = cache_.find_entry(operation.extent.index);
+    if (latest->entry.epoch > entry.epoch || operation.elapsed > context_.io_timeout) break;
+    if (!is_overdue) continue;
+    check_time = get_now() + kPingInterval;
+    const DiskId disk = std::ranges::max(write_set, {}, [&](DiskId member) {
+      return std::pair(is_missing(member), is_suspect(member));
+    });
+    if (is_missing(disk) && inquiries.is_empty() &&
+        get_now() >= inquiry_time + (is_suspect(disk) ? suspect_interval : kInquiryInterval)) {
+      inquiry_time = get_now();
+      suspect_interval = suspect_backoff.take_delay({kInquiryInterval});
+      record_blocking_disk(operation, disk, {ErrorCode::timeout});
+      inquiries.spawn(send_inquiry(std::move(latest)));
+    }
+  }
+
+  Error error = round.describe_failure();
+  if (const auto* disk = std::ranges::find_if(write_set, has_failed); disk != write_set.end()) {
+    record_blocking_disk(operation, *disk, round.find_failure(*disk)->error);
+    if (operation.blocking_failure->error.code == ErrorCode::no_space) {
+      error.code = ErrorCode::no_space;
+    }
+  } else if (disk = std::ranges::find_if(write_set, is_missing); disk != write_set.end()) {
+    record_blocking_disk(operation, *disk, {ErrorCode::retry});
+  } else {
+    operation.blocking_failure.reset();
+  }
+  co_return std::unexpected(std::move(error));
 }
 
 Task<Result<void>> OperationRetrier::request_replacement(const BlockOperation& operation,
                                                          const ObservedEntry& observed) {
+  const auto& [disk, error] = *operation.blocking_failure;
+  const Duration failure_duration = operation.elapsed - operation.blocking_start;
+  const Reachability reachability =
+      context_.selector.check_down(disk) && failure_duration < kReconnectTime
+          ? Reachability::unknown
+          : assess_reachability(context_, observed.entry, disk);
+  const bool is_unreachable = reachability >= Reachability::unreachable;
+  const bool is_refusing =
+      reachability == Reachability::reachable && failure_duration >= kRefusalTimeout;
   return cache_.replace_replica(
       {.extent = operation.extent,
        .epoch = observed.entry.epoch,
        .minimum_revision = observed.revision,
-       .disk = operation.blocking_failure->disk,
-       .cause = operation.blocking_failure->error.code,
-       .is_persistent = is_failure_persistent(operation, observed.entry)});
+       .disk = disk,
+       .cause = is_unreachable ? ErrorCode::unavailable : error.code,
+       .is_persistent = is_refusing || reachability == Reachability::persistently_unreachable,
+       .is_unreachable = is_unreachable});
 }
 
 }  // namespace evac

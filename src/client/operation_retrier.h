@@ -7,9 +7,6 @@
 
 namespace evac {
 
-/// A write that has waited this long asks whether the replica that it waits for is slow.
-inline constexpr Duration kSlowWriteInterval = 300ms;
-
 /// The state of one read or write across its attempts.
 struct BlockOperation {
   static constexpr Duration kFirstRetryDelay = 2ms;
@@ -45,9 +42,12 @@ class OperationRetrier {
   /// it.
   template <typename T, typename Attempt>
   Task<Result<T>> retry_attempts(BlockOperation& operation, Attempt attempt);
-  /// Precondition: `operation` has a blocking failure.
-  Task<Result<void>> request_replacement(const BlockOperation& operation,
-                                         const ObservedEntry& observed);
+  /// Returns the members to which an attempt sends a write.
+  DiskList choose_recipients(const ExtentEntry& entry);
+  /// Succeeds once `quorum` shows `version` as saved. Meanwhile it asks to replace a member that is
+  /// slow or unreachable, and after a failure `operation` names the member that caused it.
+  Task<Result<void>> wait_for_write_set(BlockOperation& operation, ReplicaRound& round,
+                                        const Quorum& quorum, Version version);
 
  private:
   /// What the round of a failed attempt has shown.
@@ -67,8 +67,9 @@ class OperationRetrier {
   void follow_redirect(uint32_t extent_index, const std::optional<ReplicaStatus>& redirect);
   Task<Result<void>> recover(BlockOperation& operation, const ObservedEntry& observed,
                              const std::optional<ReplicaStatus>& redirect, Error error);
-  /// True if the blocking failure justifies replacing a disk that the controllers find healthy.
-  bool is_failure_persistent(const BlockOperation& operation, const ExtentEntry& entry) const;
+  /// Precondition: `operation` has a blocking failure.
+  Task<Result<void>> request_replacement(const BlockOperation& operation,
+                                         const ObservedEntry& observed);
 
   ClientContext& context_;
   ExtentCache& cache_;

@@ -37,13 +37,18 @@ Revision get_last_activity(const MapState& state) {
 }
 
 Task<void> wait_for_vacancy(const ControllerState& controller, const LeaderRecord& own) {
+  const FailureDetector& detector = controller.fleet.get_detector();
   Revision renewal = Revision::none;
-  for (int missed_count = 0; missed_count < kMissedRenewalLimit; ++missed_count) {
+  // An isolated controller lets the others go first.
+  for (int missed_count = 0; missed_count < (detector.is_isolated() ? 2 : 1) * kMissedRenewalLimit;
+       ++missed_count) {
     // A record with this controller's name is left from its previous process.
     const std::optional<LeaderRecord>& leader = controller.get_map().get_leader();
     if (!leader || leader->name == own.name) co_return;
     const Revision latest = get_last_activity(controller.get_map());
-    if (std::exchange(renewal, latest) != latest) missed_count = 0;
+    const bool has_better_view =
+        detector.hears_more_than_leader() || (leader->is_isolated && !detector.is_isolated());
+    if (std::exchange(renewal, latest) != latest && !has_better_view) missed_count = 0;
     co_await sleep_for(kRenewalInterval);
   }
 }
@@ -60,6 +65,7 @@ Task<void> act_as_leader(ControllerState& controller, VolumeService& volumes, Le
        is_leader(controller, record) && get_now() < renewal_time + kRenewalTimeout;) {
     co_await sleep_for(kRenewalInterval);
     scheduler.summarize_moves(record);
+    record.is_isolated = controller.fleet.get_detector().is_isolated();
     if (is_leader(controller, record) && co_await write_leader_record(controller, record)) {
       renewal_time = get_now();
     }

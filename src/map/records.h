@@ -97,7 +97,7 @@ struct DiskRecord {
   Uuid shard_instance;
   uint64_t capacity_bytes = 0;
   DiskPresence presence = DiskPresence::online;
-  /// Alive, but so much slower than the fleet that it is kept off the write path.
+  /// Kept off the write path, because it is stalled, much slower than its model, or flapping.
   bool is_slow = false;
   DrainCause drain_cause = DrainCause::none;
   /// The "drained" event of the present drain has been recorded. On a removed disk: it was
@@ -167,6 +167,8 @@ struct LeaderRecord {
   std::string name;
   Uuid instance;
   BlockedWork blocked;
+  /// The leader misses the heartbeats of most disks, and asks another controller to take over.
+  bool is_isolated = false;
   /// The rate at which the target disks of recent moves received data; 0 before the first move.
   double measured_bytes_per_second = 0;
 };

@@ -69,6 +69,7 @@ struct LookupDisksRequest {
 /// controller finds the disk healthy. ErrorCode::no_space if no other disk can take the extent.
 struct ReplaceReplicaRequest {
   static constexpr Method kMethod = Method::replace_replica;
+  static constexpr size_t kPositionalFieldCount = 6;
   using Response = LookupExtentsRequest::Response;
 
   ExtentId extent;
@@ -79,6 +80,8 @@ struct ReplaceReplicaRequest {
   ErrorCode cause = ErrorCode::unavailable;
   /// The failure has lasted, and the client reaches the other members.
   bool is_persistent = false;
+  /// The connection to the disk is an outlier among the client's connections.
+  bool is_unreachable = false;
 };
 
 /// Latencies of the block operations that one client completed since its last report.

@@ -15,10 +15,18 @@ struct StoreUsage {
   std::array<uint64_t, 3> limit_bytes{};
 };
 
+/// A disk is stalled once a device request has taken this long.
+inline constexpr Duration kDeviceDeadline = 2500ms;
+/// A disk with a lower service time is never slow.
+inline constexpr Duration kMinimumSlowServiceTime = 40ms;
+
 struct StoreStatistics {
+  bool is_stalled() const { return service_time >= kDeviceDeadline; }
+
   ObservedFaults faults;
-  /// Recent time that the device took for one request, without queueing in the store. Includes the
-  /// age of the oldest incomplete request, so it also grows while the device hangs.
+  /// The time that every recent device request has taken, or the oldest has been waiting, without
+  /// queueing in the store. It reaches kDeviceDeadline only while the disk is stalled. Set in
+  /// heartbeats.
   Duration service_time{};
   /// Client requests that are queued or executing.
   uint32_t client_queue_length = 0;

@@ -18,7 +18,7 @@ DiskReport make_disk_report(HostedDisk& disk, bool includes_health) {
                     .statistics = disk.store->get_statistics(),
                     .copied_block_count = disk.copied_block_count,
                     .client_request_count = disk.client_request_count};
-  if (disk.probe_time) report.statistics.service_time = *disk.probe_time;
+  report.statistics.service_time = disk.monitor.get_service_time();
   if (includes_health) report.health = disk.store->get_device().get_health_sample();
   if (!disk.is_loaded) {
     report.degraded_extent_count = UINT32_MAX;
@@ -85,6 +85,8 @@ void apply_map_update(ShardState& shard, const HeartbeatRequest::Response& updat
   for (size_t index = 0; index < shard.disks.size(); ++index) {
     HostedDisk& disk = *shard.disks[index];
     disk.instruction = update.disks[index];
+    // An operator has declared a stalled disk as failed. The other disks need not reopen for that.
+    disk.instruction.is_removed |= disk.instruction.is_revoked && disk.monitor.is_stalled();
     disk.store->raise_map_revision(update.revision);
     for (const ExtentId extent : disk.mirror.apply_update(update)) {
       if (!disk.replicas.contains(extent)) disk.store->drop_extent(extent);
@@ -167,7 +169,7 @@ Task<void> follow_controller(ShardState& shard, RpcClient& controller) {
     for (size_t index = 0; index < shard.disks.size(); ++index) {
       const DiskInstruction& instruction = update.disks[index];
       if (instruction.is_revoked && !instruction.is_removed &&
-          !shard.disks[index]->store->has_failed()) {
+          !shard.disks[index]->store->has_failed() && !shard.disks[index]->monitor.is_stalled()) {
         co_return;
       }
     }

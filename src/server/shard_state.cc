@@ -14,6 +14,11 @@ bool Replica::has_fenced_write(Generation generation) const {
   });
 }
 
+bool Replica::has_pending_write(uint64_t sequence, uint64_t stall_count) const {
+  const auto oldest = std::ranges::find(admitted_writes, stall_count, &AdmittedWrite::stall_count);
+  return oldest != admitted_writes.end() && oldest->sequence <= sequence;
+}
+
 void Replica::cancel_synchronization() {
   const std::shared_ptr<SynchronizationJob> cancelled = std::move(job);
   if (!cancelled) return;

@@ -10,6 +10,7 @@
 #include "server/copy/copy_link.h"
 #include "server/copy/copy_source.h"
 #include "server/map_mirror.h"
+#include "server/replica/disk_monitor.h"
 
 namespace evac {
 
@@ -33,8 +34,16 @@ struct Replica {
   struct AdmittedWrite : ListHook {
     uint64_t sequence = 0;
     Generation generation = Generation::none;
+    /// The disk's stall count at admission. After a further stall the write is **expired**: it is
+    /// never acknowledged, but can still take effect.
+    uint64_t stall_count = 0;
   };
 
+  /// True while a write up to `sequence` is in progress and has not expired at `stall_count`.
+  bool has_pending_write(uint64_t sequence, uint64_t stall_count) const;
+  bool has_expired_write(uint64_t stall_count) const {
+    return !admitted_writes.empty() && admitted_writes.front().stall_count != stall_count;
+  }
   /// True while a write is in progress whose writer `generation` has fenced.
   bool has_fenced_write(Generation generation) const;
   /// Ends the running synchronization, if any, with a retry hint.
@@ -74,6 +83,7 @@ struct HostedDisk {
   DiskId id;
   std::unique_ptr<BlockStore> store;
   MapMirror mirror{id, *store};
+  DiskMonitor monitor{store->get_device()};
   Revision start_revision;
   /// The shard's view of the map covers this disk.
   bool is_loaded = false;
@@ -92,8 +102,6 @@ struct HostedDisk {
   TimePoint last_copy_time;
   /// Copied extents that the scrubber has not read back yet.
   std::deque<ExtentId> unscrubbed_copies;
-  /// Duration of the latest probe read, while the disk is marked slow and so gets no requests.
-  std::optional<Duration> probe_time;
 
   uint64_t copied_block_count = 0;
   uint64_t client_request_count = 0;

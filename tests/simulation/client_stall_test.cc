@@ -3,83 +3,10 @@
 #include <ranges>
 
 #include "protocol/client_messages.h"
-#include "simulation/scripted_cluster.h"
+#include "simulation/client_stall_fixture.h"
 
 namespace evac::simulation {
 namespace {
-
-constexpr const char* kClientHost = "client";
-
-/// An open-loop load of whole blocks on a cluster whose servers have several disks and shards.
-class ClientStallTest : public ScriptedClusterTest {
- protected:
-  static constexpr size_t kServerCount = 12;
-  static constexpr uint64_t kBlockCount = 512;
-
-  struct Outcome {
-    uint64_t completed_count = 0;
-    uint64_t failed_count = 0;
-    Duration longest_latency{};
-  };
-
-  ClientStallTest()
-      : ScriptedClusterTest({.server_count = kServerCount,
-                             .rack_count = kServerCount,
-                             .disks_per_server = 3,
-                             .shards_per_server = 3,
-                             .maximum_disk_latency = 1ms,
-                             .extent_blocks = kExtentBlocks,
-                             .settings = {.is_rebalancing_enabled = false}}) {
-    fabric.set_conditions({.minimum_latency = 1ms, .maximum_latency = 2ms});
-  }
-
-  static Task<Result<std::shared_ptr<Volume>>> open_filled_volume(VolumeClient& client,
-                                                                  std::string name) {
-    EVAC_CO_TRY(co_await create_volume(client, name, kBlockCount * kBlockSize));
-    const std::shared_ptr<Volume> volume = EVAC_CO_TRY(co_await client.open_volume(name));
-    EVAC_CO_TRY(co_await volume->write(0, Buffer::allocate_zeroed(volume->get_size())));
-    co_return volume;
-  }
-
-  Task<void> run_request(Volume& volume, bool is_write) {
-    // Consecutive blocks, because queued writes to one block would merge.
-    const uint64_t offset = request_count_++ * 5 % kBlockCount * kBlockSize;
-    return run_request(volume, is_write, offset, kBlockSize);
-  }
-
-  Task<void> run_request(Volume& volume, bool is_write, uint64_t offset, size_t size) {
-    const TimePoint start_time = get_now();
-    const bool is_success = is_write
-                                ? (co_await volume.write(offset, block_.slice(0, size))).has_value()
-                                : (co_await volume.read(offset, size)).has_value();
-    Outcome& outcome = is_write ? writes : reads;
-    ++(is_success ? outcome.completed_count : outcome.failed_count);
-    outcome.longest_latency = std::max(outcome.longest_latency, get_now() - start_time);
-  }
-
-  Task<void> generate_load(Volume& volume, bool is_write, Duration interval) {
-    for (TaskScope requests;; co_await sleep_for(interval)) {
-      requests.spawn(run_request(volume, is_write));
-    }
-  }
-
-  uint64_t count_changed_extents() const {
-    uint64_t changed_count = 0;
-    for (const auto& [id, volume] : map.get_volumes()) {
-      for (uint32_t index = 0; index < map.get_extent_count(id); ++index) {
-        changed_count += map.find_entry({id, index})->epoch != Epoch::first ? 1 : 0;
-      }
-    }
-    return changed_count;
-  }
-
-  Outcome reads;
-  Outcome writes;
-
- private:
-  Buffer block_ = Buffer::allocate_zeroed(kBlockSize);
-  uint64_t request_count_ = 0;
-};
 
 struct Overload {
   bool is_write;
@@ -164,7 +91,7 @@ TEST_P(ClientPartitionTest, BoundsStallsWhenOneServerAfterAnotherIsUnreachable) 
   }
   run_partitions(partitions);
   EXPECT_GT(count_changed_extents(), 0);
-  EXPECT_LT(writes.longest_latency, 750ms);
+  EXPECT_LT(writes.longest_latency, 250ms);
   EXPECT_LT(reads.longest_latency, 100ms);
 }
 
@@ -219,7 +146,7 @@ TEST_F(ClientStallTest, FormerPartitionsNeitherFailCallsNorMakeTheLinkSuspect) {
       EVAC_CO_TRY(co_await pool.get_client(address).call(ListVolumesRequest{}));
     }
     co_await sleep_for(100ms);
-    EXPECT_FALSE(pool.get_link().get_condition().is_suspect);
+    EXPECT_FALSE(pool.get_peers().is_locally_delayed());
     co_return {};
   });
 }
@@ -276,7 +203,6 @@ TEST_F(ClientStallTest, BoundsStallsWhenOfflineServersReturn) {
   EXPECT_LT(writes.longest_latency, 150ms);
 }
 
-// A heartbeat, the confirmation of the slowness and the client's next inquiry follow each other.
 TEST_F(ClientStallTest, ReplacesSlowDiskBeforeItsFirstWriteCompletes) {
   run_client([&](VolumeClient& client) -> Task<Result<void>> {
     const std::shared_ptr<Volume> volume = EVAC_CO_TRY(co_await open_filled_volume(client, "a"));
@@ -288,7 +214,7 @@ TEST_F(ClientStallTest, ReplacesSlowDiskBeforeItsFirstWriteCompletes) {
   });
   EXPECT_GT(count_changed_extents(), 0);
   EXPECT_EQ(writes.failed_count, 0);
-  EXPECT_LT(writes.longest_latency, 1300ms);
+  EXPECT_LT(writes.longest_latency, 600ms);
 }
 
 }  // namespace

@@ -8,12 +8,8 @@ namespace {
 constexpr Duration kHeartbeatTimeout = 1500ms;
 /// A shard whose connection closed reconnects within milliseconds if it is alive.
 constexpr Duration kDisconnectedSilence = 500ms;
-
-/// A disk is slow if its service time exceeds both the minimum and a multiple of the reference.
-constexpr Duration kMinimumSlowServiceTime = 40ms;
-constexpr int kSlowFactor = 8;
-constexpr Duration kSlowConfirmationTime = 600ms;
-constexpr Duration kRecoveryConfirmationTime = 2s;
+/// By then, a controller that does hear the shards has replaced an isolated leader.
+constexpr Duration kIsolatedSilence = 3s;
 
 constexpr size_t kDisksPerRound = 1024;
 
@@ -47,7 +43,6 @@ class DiskSupervisor {
  private:
   Task<Transaction> build_transaction() {
     const MapState& state = controller_.get_map();
-    const Duration slow_threshold = compute_slow_threshold();
     Transaction transaction;
     pending_log_events_.clear();
     LoopSlicer slicer(kDisksPerRound);
@@ -56,12 +51,12 @@ class DiskSupervisor {
       const FleetDisk& disk = fleet_.get_disks()[index];
       if (transaction.changes.size() + kChangesPerDisk > Transaction::kMaximumSize) break;
       if (disk.record.is_lost()) continue;
-      if (is_steady(disk, slow_threshold)) continue;
+      if (fleet_.is_writable(disk)) continue;
       DiskRecord record = disk.record;
       events_.clear();
       update_presence(disk, record);
       if (record.is_online() && fleet_.is_responsive(disk)) {
-        update_slowness(disk, slow_threshold, record);
+        update_slowness(disk, record);
       }
       if (events_.empty()) continue;
       add_guarded_change(transaction, state, encode_record(make_disk_key(record.id), record));
@@ -76,12 +71,6 @@ class DiskSupervisor {
     co_return transaction;
   }
 
-  /// True if the disk's record needs no change.
-  bool is_steady(const FleetDisk& disk, Duration slow_threshold) const {
-    return fleet_.is_writable(disk) && disk.report.statistics.service_time <= slow_threshold &&
-           !suspicions_.contains(disk.record.id);
-  }
-
   void add_event(const std::string& kind, const DiskRecord& record, const std::string& message) {
     pending_log_events_.push_back({.kind = kind, .disk = record.id, .message = message});
     events_.push_back(encode_event(kind, record.id, message));
@@ -90,7 +79,8 @@ class DiskSupervisor {
   void update_presence(const FleetDisk& disk, DiskRecord& record) {
     const RpcServer::Peer& peer = disk.session->peer;
     const Duration silence = fleet_.get_silence(disk);
-    const Duration timeout = peer && !peer->is_connected ? kDisconnectedSilence : kHeartbeatTimeout;
+    Duration timeout = peer && !peer->is_connected ? kDisconnectedSilence : kHeartbeatTimeout;
+    if (fleet_.get_detector().is_isolated()) timeout = kIsolatedSilence;
     if (disk.report.has_failed) {
       record.presence = DiskPresence::failed;
       add_event("failed", record, "its server reports the device as dead");
@@ -103,53 +93,16 @@ class DiskSupervisor {
     }
   }
 
-  /// Load slows down at least the three servers that a write goes to, so the reference is the
-  /// third slowest server, or in a large fleet the one at the 90th percentile.
-  Duration compute_slow_threshold() const {
-    boost::unordered_flat_map<uint32_t, Duration> server_times;
-    for (const FleetDisk& disk : fleet_.get_disks()) {
-      if (!fleet_.is_available(disk)) continue;
-      Duration& time = server_times[disk.server_number];
-      time = std::max(time, disk.report.statistics.service_time);
-    }
-    std::vector<Duration> times;
-    for (const auto& [server, time] : server_times) times.push_back(time);
-    const size_t rank = std::max(kReplicaCount - 1, times.size() / 10);
-    if (rank >= times.size()) return Duration::max();
-    std::ranges::sort(times, std::greater());
-    return std::max(kMinimumSlowServiceTime, kSlowFactor * times[rank]);
+  void update_slowness(const FleetDisk& disk, DiskRecord& record) {
+    if (std::exchange(record.is_slow, fleet_.is_slow(disk)) == fleet_.is_slow(disk)) return;
+    add_event(record.is_slow ? "slow" : "online", record,
+              fmt::format("service_time={:.1f}ms absence_balance={:.0f}s",
+                          to_seconds(disk.report.statistics.service_time) * 1000,
+                          to_seconds(disk.history.get_absence_balance())));
   }
-
-  void update_slowness(const FleetDisk& disk, Duration threshold, DiskRecord& record) {
-    const Duration service_time = disk.report.statistics.service_time;
-    const bool is_slow = service_time > (record.is_slow ? threshold / 2 : threshold);
-    if (is_slow == record.is_slow) {
-      suspicions_.erase(record.id);
-      return;
-    }
-    // An idle disk repeats its last service time, which confirms nothing.
-    Suspicion& suspicion =
-        suspicions_.try_emplace(record.id, get_now(), service_time).first->second;
-    const Duration confirmation_time = is_slow ? kSlowConfirmationTime : kRecoveryConfirmationTime;
-    if (get_now() < suspicion.start_time + confirmation_time) {
-      suspicion.service_time = service_time;
-      return;
-    }
-    if (is_slow && service_time == suspicion.service_time) return;
-    record.is_slow = is_slow;
-    add_event(is_slow ? "slow" : "online", record,
-              fmt::format("service_time={:.1f}ms", to_seconds(service_time) * 1000));
-  }
-
-  /// An observation that disagrees with the recorded value of `is_slow`.
-  struct Suspicion {
-    TimePoint start_time;
-    Duration service_time;
-  };
 
   ControllerState& controller_;
   const Fleet& fleet_;
-  std::map<DiskId, Suspicion> suspicions_;
   std::vector<KeyValue> events_;
   std::vector<EventRecord> pending_log_events_;
 };

@@ -32,6 +32,7 @@ Task<void> Fleet::run() {
     ++tick_;
     ledger_.expire_reservations();
     if (get_now() > tick_time + kPauseThreshold || !cache_.is_loaded()) warm_up_start_tick_ = tick_;
+    detector_.record_tick(*this, disks_, cache_.get_state().get_settings().grace_period);
   }
 }
 
@@ -116,6 +117,7 @@ std::shared_ptr<ShardSession> Fleet::record_heartbeat(const HeartbeatRequest& re
     FleetDisk& disk = get_disk(report.disk);
     if (disk.record.shard_instance != request.shard_instance) continue;
     disk.session = session;
+    if (report.statistics.is_stalled() != disk.report.statistics.is_stalled()) ++condition_changes_;
     std::optional<HealthSample> health;
     if (!report.health) health = std::move(disk.report.health);
     disk.report = report;
@@ -157,9 +159,10 @@ bool Fleet::is_warmed_up() const {
 }
 
 bool Fleet::has_all_heartbeats() const {
-  return is_warmed_up() || std::ranges::all_of(disks_, [&](const FleetDisk& disk) {
-           return !disk.record.is_online() || is_responsive(disk);
-         });
+  if (is_warmed_up()) return !detector_.is_isolated() || !cache_.is_fresh();
+  return std::ranges::all_of(disks_, [&](const FleetDisk& disk) {
+    return !disk.record.is_online() || is_responsive(disk);
+  });
 }
 
 }  // namespace evac

@@ -1,6 +1,8 @@
 #pragma once
 
+#include "controller/fleet/disk_history.h"
 #include "controller/fleet/extent_census.h"
+#include "controller/fleet/failure_detector.h"
 #include "controller/fleet/move_ledger.h"
 #include "controller/map/map_cache.h"
 #include "disk/health/risk.h"
@@ -26,8 +28,10 @@ struct ShardSession {
 /// Everything that a controller knows about one disk.
 struct FleetDisk {
   DiskRecord record;
-  /// When this controller saw the disk become offline or slow.
+  /// When the disk became offline or slow, less the balance of its earlier absences.
   TimePoint absence_start;
+  Duration slow_threshold = kDeviceDeadline;
+  DiskHistory history;
   /// When this controller saw the disk's present process register it.
   TimePoint registration_time;
 
@@ -79,14 +83,27 @@ class Fleet {
   bool is_responsive(const FleetDisk& disk) const;
   /// The disk holds its copies and answers, as far as this controller can tell.
   bool is_available(const FleetDisk& disk) const;
+  /// Available, but its device hangs: the disk answers epochs and versions, and fails all else.
+  bool is_stalled(const FleetDisk& disk) const {
+    return disk.report.statistics.is_stalled() && is_available(disk);
+  }
+  bool is_readable(const FleetDisk& disk) const { return is_available(disk) && !is_stalled(disk); }
+  /// Stalled, or at present much slower than the other disks of its model.
+  bool is_outlier(const FleetDisk& disk) const {
+    return disk.report.statistics.service_time >= disk.slow_threshold && is_available(disk);
+  }
+  /// What the leader records as DiskRecord::is_slow.
+  bool is_slow(const FleetDisk& disk) const { return disk.history.is_slow() || is_outlier(disk); }
   /// Available and not slow, so it may be in a write set.
   bool is_writable(const FleetDisk& disk) const {
-    return is_available(disk) && !disk.record.is_slow;
+    return is_available(disk) && !disk.record.is_slow && !is_slow(disk);
   }
+  const FailureDetector& get_detector() const { return detector_; }
   /// False shortly after this controller started, was paused or was cut off, when
   /// silence says nothing about a shard.
   bool is_warmed_up() const;
   /// True if the warm-up is over, or every disk that the map records as online is responsive.
+  /// False while this controller is isolated and another one may know better.
   bool has_all_heartbeats() const;
 
   /// Counts the changes of disk records that call for new scheduling decisions.
@@ -98,6 +115,7 @@ class Fleet {
   Task<void> assess_disks();
 
   MapCache& cache_;
+  FailureDetector detector_;
   std::deque<FleetDisk> disks_;
   std::map<Uuid, std::weak_ptr<ShardSession>> sessions_;
   FailureDomains domains_;

@@ -98,6 +98,12 @@ std::optional<MoveKind> find_repair_kind(const Fleet& fleet, const Settings& set
     return is_degraded(disk, extent) && now >= disk.registration_time + kVerificationTime;
   };
   if (has_disk(is_overdue)) return MoveKind::repair;
+  // Nothing can be copied yet. After a power loss, the first servers to return would otherwise
+  // become the targets of every extent.
+  const auto is_online = [](const FleetDisk& disk) { return disk.record.is_online(); };
+  if (count_disks(fleet, entry.current, is_online) < kMajority) return std::nullopt;
+  // Writes need two of `current`, so they wait for this cutover.
+  if (count_disks(fleet, entry.current, is_absent) >= kMajority) return MoveKind::repair;
   const bool has_only_suspects = !has_safe_copy(fleet, entry) && has_disk(std::not_fn(is_absent));
   if (has_disk(is_endangered) || has_only_suspects) return MoveKind::early_repair;
   if (has_disk(is_flagged) && count_disks(fleet, entry.current, is_absent) == 1) {
@@ -116,7 +122,7 @@ bool is_client_transition(const ExtentEntry& entry) {
 
 uint32_t count_copies(const Fleet& fleet, ExtentId extent, const ExtentEntry& entry) {
   return count_in_worst_set(fleet, entry, [&](const FleetDisk& disk) {
-    return fleet.is_available(disk) && !is_degraded(disk, extent);
+    return fleet.is_readable(disk) && !is_degraded(disk, extent);
   });
 }
 
@@ -154,8 +160,9 @@ std::optional<Urgency> classify_extent(const Fleet& fleet, const MapState& state
     return std::nullopt;
   }
   const Settings& settings = state.get_settings();
-  const uint32_t online_count = count_in_worst_set(
-      fleet, entry, [](const FleetDisk& disk) { return disk.record.is_online(); });
+  const uint32_t online_count = count_in_worst_set(fleet, entry, [&](const FleetDisk& disk) {
+    return disk.record.is_online() && !fleet.is_stalled(disk);
+  });
   std::optional<MoveKind> kind;
   if (count_disks(fleet, entry.current, is_absent) > 0) {
     kind = find_repair_kind(fleet, settings, extent, entry);

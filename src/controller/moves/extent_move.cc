@@ -12,6 +12,12 @@ Task<Result<void>> ExtentMove::observe_extent() {
 
 Task<Result<void>> ExtentMove::plan() {
   EVAC_CO_TRY(co_await observe_extent());
+  // A member that fell silent during the wait gets its grace period, not a complete copy.
+  if (urgency_.kind == MoveKind::completion &&
+      classify_extent(controller_.fleet, controller_.get_map(), extent_, observed_.entry) !=
+          urgency_) {
+    co_return make_error(ErrorCode::conflict, "the condition of extent={} has changed", extent_);
+  }
   co_return choose_target(DiskId::none);
 }
 

@@ -11,10 +11,9 @@ constexpr uint64_t kMirrorBytes = 4 * kBlockSize;
 constexpr uint64_t kGrowthBytes = 4 * kMiB;
 constexpr size_t kMaximumRefreshedDisks = 10;
 
-/// Evicts the other disks of the server of `disk`.
 void evict_server(const MapState& state, DiskId disk, ExtentEntry& entry) {
   for (const DiskRecord* record : state.list_server_disks(state.find_disk(disk)->server)) {
-    if (record->id != disk && !record->is_lost() && !contains_disk(entry.evicted, record->id)) {
+    if (!record->is_lost() && !contains_disk(entry.evicted, record->id)) {
       entry.evicted.push_back(record->id);
     }
   }
@@ -61,30 +60,76 @@ Task<Result<ReplicaSet>> ReplicaReplacer::choose_set_with_space(
   }
 }
 
+/// A client that cannot reach a disk probably cannot reach its server, nor its rack if the write
+/// set has already left another server there.
+Result<ReplicaSet> ReplicaReplacer::choose_reachable_set(const ExtentEntry& entry,
+                                                         const PlacementRequest& request) const {
+  const MapState& state = controller_.get_map();
+  const DiskRecord& unreachable = *state.find_disk(request.excluded_disk);
+  ExtentEntry avoided = entry;
+  evict_server(state, unreachable.id, avoided);
+  bool is_rack_suspect = false;
+  for (const DiskId disk : entry.get_members()) {
+    if (contains_disk(entry.get_write_set(), disk)) continue;
+    const DiskRecord& former = *state.find_disk(disk);
+    is_rack_suspect |= former.rack == unreachable.rack && former.server != unreachable.server;
+    evict_server(state, disk, avoided);
+  }
+  const auto choose_outside = [&](ExtentEntry candidate) {
+    std::erase_if(candidate.evicted,
+                  [&](DiskId disk) { return contains_disk(entry.get_write_set(), disk); });
+    return choose_set(candidate, request);
+  };
+  if (is_rack_suspect) {
+    ExtentEntry without_rack = avoided;
+    for (const FleetDisk& disk : controller_.fleet.get_disks()) {
+      if (disk.record.rack == unreachable.rack) without_rack.evicted.push_back(disk.record.id);
+    }
+    if (auto target = choose_outside(std::move(without_rack))) return target;
+  }
+  return choose_outside(std::move(avoided));
+}
+
 Task<Result<void>> ReplicaReplacer::start_replacement(const ReplaceReplicaRequest& request,
                                                       const ObservedEntry& observed) {
   const Fleet& fleet = controller_.fleet;
+  if (fleet.get_detector().is_isolated()) {
+    co_return make_error(ErrorCode::unavailable, "the controller misses most storage servers");
+  }
   const bool is_writable = fleet.is_writable(fleet.get_disk(request.disk));
+  const bool is_busy =
+      request.cause == ErrorCode::timeout || request.cause == ErrorCode::overloaded;
   const bool is_refusing = request.cause == ErrorCode::no_space ||
                            request.cause == ErrorCode::io_error ||
-                           (request.cause != ErrorCode::timeout && request.is_persistent);
-  if (is_writable && !is_refusing) co_return {};
+                           (!is_busy && request.is_persistent);
+  if (is_writable && !is_refusing && !request.is_unreachable) co_return {};
+  // No write set helps without a majority of `current`. After a power loss, the first servers to
+  // return would otherwise be given every extent.
+  const size_t available_count = std::ranges::count_if(
+      observed.entry.current, [&](DiskId id) { return fleet.is_available(fleet.get_disk(id)); });
+  if (available_count < kMajority) co_return {};
 
+  // Without an eviction, the leader returns the extent to a writable disk, and copies only the
+  // blocks that it has missed. That makes it cheap to act on a client's first suspicion.
+  const bool is_evicted = is_writable && is_refusing;
+  const bool is_partition = is_writable && request.cause == ErrorCode::unavailable;
   const PlacementRequest placement{.size_bytes = kMirrorBytes, .excluded_disk = request.disk};
   ExtentEntry entry = observed.entry;
-  if (is_writable && request.cause == ErrorCode::unavailable) {
-    // A client that cannot reach a disk probably cannot reach the other disks of its server.
-    evict_server(controller_.get_map(), request.disk, entry);
-    if (!choose_set(entry, placement)) entry = observed.entry;
+  Result<ReplicaSet> target;
+  if (request.cause == ErrorCode::no_space) {
+    target = EVAC_CO_TRY(co_await choose_set_with_space(request, observed));
+  } else {
+    target = is_partition ? choose_reachable_set(entry, placement) : choose_set(entry, placement);
   }
-  const ReplicaSet target = request.cause == ErrorCode::no_space
-                                ? EVAC_CO_TRY(co_await choose_set_with_space(request, observed))
-                                : EVAC_CO_TRY(choose_set(entry, placement));
+  if (!target && fleet.get_detector().has_unheard_disks())
+    target.error().code = ErrorCode::unavailable;
+  EVAC_CO_TRY(target);
   log_message(LogLevel::debug, "replacing a replica for a client: extent={} disk={} cause={}",
               request.extent, request.disk, std::to_underlying(request.cause));
-  co_return co_await controller_.committer.commit(
-      {request.extent, entry.start_transition(target, is_writable ? request.disk : DiskId::none)},
-      true);
+  if (is_evicted) entry.evicted.push_back(request.disk);
+  if (is_evicted && is_partition) evict_server(controller_.get_map(), request.disk, entry);
+  co_return co_await controller_.committer.commit({request.extent, entry.start_transition(*target)},
+                                                  true);
 }
 
 }  // namespace evac

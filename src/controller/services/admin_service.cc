@@ -53,7 +53,7 @@ Result<std::string> apply_action(const Fleet& fleet, const MapState& state, Disk
       record.presence = DiskPresence::removed;
       return "removed";
     case DiskAction::mark_failed:
-      if (fleet.is_available(fleet.get_disk(record.id))) {
+      if (fleet.is_readable(fleet.get_disk(record.id))) {
         return make_error(ErrorCode::conflict, "{} is in service; drain it instead", record.id);
       }
       return std::exchange(record.presence, DiskPresence::failed) != DiskPresence::failed ? "failed"

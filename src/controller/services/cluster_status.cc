@@ -62,7 +62,7 @@ Task<void> count_endangered_extents(const ControllerState& controller, ClusterSt
     const FleetDisk& disk = fleet.get_disks()[index];
     const DiskReport& report = disk.report;
     const bool is_wholly_degraded =
-        !fleet.is_available(disk) || report.degraded_extent_count > report.degraded_extents.size();
+        !fleet.is_readable(disk) || report.degraded_extent_count > report.degraded_extents.size();
     const bool is_failing = disk.record.is_flagged() || disk.record.is_lost();
     size_t step_count = 1 + report.degraded_extents.size();
     std::ranges::for_each(report.degraded_extents, count_degraded);

@@ -1,5 +1,7 @@
 #include "controller/services/health_checks.h"
 
+#include <fmt/ranges.h>
+
 #include "controller/recovery/recovery_checks.h"
 #include "controller/services/placement_status.h"
 
@@ -16,6 +18,22 @@ void check_copies(const ClusterStatus& status, Checks& checks) {
        fmt::format("{} extents have fewer than {} copies; min_copies={}", status.extents_degraded,
                    kReplicaCount, status.min_copies),
        "Start the servers of the offline disks in `evac disk list`, or wait for the repair."});
+}
+
+void check_stalled_disks(const ControllerState& controller, Checks& checks) {
+  const Fleet& fleet = controller.fleet;
+  std::vector<DiskId> disks;
+  for (const FleetDisk& disk : fleet.get_disks()) {
+    if (fleet.is_stalled(disk)) disks.push_back(disk.record.id);
+  }
+  if (disks.empty()) return;
+  const bool are_empty = std::ranges::all_of(
+      disks, [&](DiskId disk) { return controller.get_map().get_disk_extents(disk).empty(); });
+  checks.push_back(
+      {"stalled_disks", are_empty ? CheckSeverity::info : CheckSeverity::degraded,
+       fmt::format("{} disks complete no I/O: {}", disks.size(), fmt::join(disks, " ")),
+       "Run `evac disk drain ID`, then `evac disk remove ID`. If the drain stays "
+       "blocked, reset the drive; `evac disk fail ID` gives its data up."});
 }
 
 void check_format(const MapState& map, Checks& checks) {
@@ -43,6 +61,7 @@ Checks run_health_checks(const ControllerState& controller, const ClusterStatus&
   Checks checks;
   check_copies(status, checks);
   check_placement(controller.fleet, controller.get_map(), status, checks);
+  check_stalled_disks(controller, checks);
   check_format(controller.get_map(), checks);
   check_encryption(controller.get_map(), checks);
   add_recovery_checks(controller.get_map(), controller.recovery.get_census(), checks);

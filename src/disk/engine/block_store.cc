@@ -12,7 +12,7 @@ namespace {
 class DiskStore final : public BlockStore {
  public:
   DiskStore(std::unique_ptr<Device> device, const Layout& layout, RecoveredState state)
-      : device_(std::move(device)),
+      : device_(std::make_unique<MonitoredDevice>(std::move(device))),
         layout_(layout),
         superblock_writer_(*device_, layout),
         scheduler_(*device_),
@@ -21,7 +21,7 @@ class DiskStore final : public BlockStore {
         writer_(layout_, scheduler_, metadata_) {}
 
   Uuid get_uuid() const override { return layout_.uuid; }
-  Device& get_device() override { return *device_; }
+  MonitoredDevice& get_device() override { return *device_; }
   StoreUsage get_usage() const override { return metadata_.get_space().get_usage(); }
   StoreStatistics get_statistics() const override { return scheduler_.get_statistics(); }
   void set_latency_ratio(double latency_ratio) override {
@@ -108,7 +108,7 @@ class DiskStore final : public BlockStore {
  private:
   const BlockIndex& get_index() const { return metadata_.get_index(); }
 
-  std::unique_ptr<Device> device_;
+  std::unique_ptr<MonitoredDevice> device_;
   Layout layout_;
   SuperblockWriter superblock_writer_;
   IoScheduler scheduler_;

@@ -6,6 +6,7 @@
 #include <span>
 #include <vector>
 
+#include "disk/device/monitored_device.h"
 #include "disk/engine/record_store.h"
 #include "disk/engine/superblock_writer.h"
 #include "protocol/block.h"
@@ -28,7 +29,7 @@ class BlockStore {
   virtual ~BlockStore() = default;
 
   virtual Uuid get_uuid() const = 0;
-  virtual Device& get_device() = 0;
+  virtual MonitoredDevice& get_device() = 0;
   virtual StoreUsage get_usage() const = 0;
   virtual StoreStatistics get_statistics() const = 0;
   /// Sets Settings::latency_ratio, within which copies may delay the clients of this disk.

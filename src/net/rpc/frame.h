@@ -22,6 +22,8 @@ inline constexpr uint16_t kCoalescingHintMethod = UINT16_MAX;
 /// A request with this method carries the Uuid of the cluster for which all later requests of the
 /// connection are meant, and gets no response.
 inline constexpr uint16_t kBindClusterMethod = UINT16_MAX - 1;
+/// A request with this method gets an empty response as soon as it has been read.
+inline constexpr uint16_t kPingMethod = UINT16_MAX - 8;
 
 enum class FrameKind : uint8_t {
   request = 1,

@@ -1,15 +1,18 @@
 #include "net/rpc/rpc_client.h"
 
+#include "base/outlier.h"
+
 namespace evac {
 namespace {
 
-/// Silence is counted in intervals, not in elapsed time, so that a pause of this process counts as
-/// one interval.
-constexpr int kSilentIntervalLimit = 5;
-constexpr int kSuspectSilentIntervalLimit = 50;
-/// A server sends a keepalive at most two intervals after its last frame.
-constexpr int kLateIntervalCount = 3;
-constexpr Duration kConnectTimeout = kSilentIntervalLimit * kKeepaliveInterval;
+/// Silence and the age of a ping are counted in intervals, not in elapsed time, so that a pause of
+/// this process counts as one interval.
+constexpr Duration kMinimumSilenceLimit = 500ms;
+constexpr Duration kMaximumSilenceLimit = 5s;
+/// A server sends a keepalive at most this long after its last frame.
+constexpr Duration kRegularSilence = 2 * kKeepaliveInterval;
+constexpr uint64_t kPingCallId = UINT64_MAX - 1;
+constexpr Duration kConnectTimeout = kMinimumSilenceLimit;
 constexpr Duration kDelayedConnectTimeout = 3s;
 constexpr Duration kReconnectDelay = 25ms;
 /// The time of this many calls decides whether a connection is busy enough to gain from a hint.
@@ -19,11 +22,11 @@ constexpr Duration kFailureLifetime = 1s;
 
 }  // namespace
 
-RpcClient::RpcClient(Network& network, std::string address, std::shared_ptr<LinkMonitor> link)
+RpcClient::RpcClient(Network& network, std::string address, std::shared_ptr<PeerMonitor> peers)
     : network_(network),
       address_(std::move(address)),
-      link_(std::move(link)),
-      peer_(link_->get_peer(address_)) {}
+      peers_(std::move(peers)),
+      peer_(peers_->get_peer(address_)) {}
 
 Task<Result<Frame>> RpcClient::exchange_frames(uint16_t method, Encoder request,
                                                std::span<std::byte> destination) {
@@ -51,7 +54,7 @@ void RpcClient::request_reconnect() {
   if (!connection_.is_empty() || get_now() < next_connect_time_) return;
   if (get_now() > next_connect_time_ + kFailureLifetime) {
     down_since_.reset();
-    is_late_ = false;
+    delay_ = {};
   }
   connection_.spawn(run_connection());
 }
@@ -91,14 +94,14 @@ void RpcClient::send_hint_if_due() {
 Task<void> RpcClient::run_connection() {
   // An overloaded host may never complete a TLS handshake within kConnectTimeout. No call waits for
   // the connection while the server is down.
-  const bool is_delayed =
-      link_->get_condition().has_delays || (is_down() && has_connect_timed_out_);
+  const bool is_delayed = peers_->is_locally_delayed() || (is_down() && has_connect_timed_out_);
+  ping_age_ = Duration(0);
+  TaskScope measurement;
+  if (peers_->are_pings_enabled()) measurement.spawn(measure_delay());
   auto stream = co_await run_with_timeout(is_delayed ? kDelayedConnectTimeout : kConnectTimeout,
                                           network_.connect(address_));
   has_connect_timed_out_ = !stream && stream.error().code == ErrorCode::timeout;
   const Error error = stream ? co_await exchange_until_failure(**stream) : stream.error();
-  is_late_ = false;
-  if (error.code == ErrorCode::timeout) record_lateness();
   const ErrorCode code =
       error.code == ErrorCode::permission_denied ? error.code : ErrorCode::unavailable;
   last_error_ = {code, fmt::format("address={}: {}", address_, error.message)};
@@ -135,6 +138,8 @@ Result<void> RpcClient::start_sending(const Frame& first_frame, StreamWriter& wr
   }
   version_ = std::min(greeting.version, kWireFormatVersion);
   writer_ = &writer;
+  ping_age_.reset();
+  delay_ = {};
   if (cluster_id_) bind_cluster(*cluster_id_);
   for (PendingCall& call : pending_calls_) send_request(call);
   return {};
@@ -152,7 +157,8 @@ Task<Error> RpcClient::receive_frames(StreamReader& reader, StreamWriter& writer
       frame = std::unexpected(error ? std::move(*error) : std::move(error).error());
       if (call_id == 0) co_return std::move(frame).error();
     }
-    record_answer();
+    // A server of format 1 answers a ping with an error.
+    if (call_id == kPingCallId) delay_ = std::exchange(ping_age_, {}).value_or(delay_);
     down_since_.reset();
     is_answer_due_ = false;
     if (writer_ == nullptr && frame) {
@@ -180,27 +186,38 @@ Buffer RpcClient::allocate_payload(uint64_t call_id, size_t size) {
 }
 
 Task<Error> RpcClient::detect_silence(const StreamReader& reader) {
-  int silent_intervals = 0;
-  while (silent_intervals < kSilentIntervalLimit ||
-         (silent_intervals < kSuspectSilentIntervalLimit && link_->get_condition().is_suspect)) {
-    if (!is_answer_due_ && pending_calls_.empty()) co_await request_sent_.wait();
-    peer_.active_time = get_now();
+  Duration silence{};
+  while (silence < kMinimumSilenceLimit ||
+         silence < std::min(get_outlier_threshold(peers_->get_median_delay(), kMinimumSilenceLimit),
+                            kMaximumSilenceLimit)) {
+    if (!ping_age_ && !is_answer_due_ && pending_calls_.empty()) co_await request_sent_.wait();
     const uint64_t received_bytes = reader.get_received_bytes();
     co_await sleep_for(kKeepaliveInterval);
-    silent_intervals = reader.get_received_bytes() == received_bytes ? silent_intervals + 1 : 0;
-    if (silent_intervals >= kLateIntervalCount) record_lateness();
+    silence = reader.get_received_bytes() == received_bytes ? silence + kKeepaliveInterval : 0s;
+    peer_.record_delay(std::max(silence, kRegularSilence) - kRegularSilence);
   }
-  co_return Error{ErrorCode::timeout,
-                  fmt::format("no answer for {} ms", silent_intervals * kKeepaliveInterval / 1ms)};
+  co_return Error{ErrorCode::timeout, fmt::format("no answer for {} ms", silence / 1ms)};
 }
 
-void RpcClient::record_lateness() {
-  is_late_ = true;
-  peer_.active_time = peer_.late_time = get_now();
-}
-
-void RpcClient::record_answer() {
-  if (std::exchange(is_late_, false)) peer_.late_answer_time = get_now();
+/// A ping queues behind the requests and its answer behind the responses, so unlike a keepalive it
+/// shows a link that carries too little.
+Task<void> RpcClient::measure_delay() {
+  const auto is_active = [&] {
+    return ping_age_ || is_answer_due_ || !pending_calls_.empty() || is_late();
+  };
+  while (true) {
+    if (!is_active()) co_await request_sent_.wait();
+    co_await sleep_for(kPingInterval);
+    if (ping_age_) {
+      *ping_age_ += kPingInterval;
+      delay_ = std::max(delay_, *ping_age_);
+    } else if (is_active()) {
+      ping_age_ = Duration(0);
+      write_frame(*writer_, FrameKind::request, kPingMethod, kPingCallId, {}, version_);
+      request_sent_.notify_all();
+    }
+    peer_.record_delay(ping_age_.value_or(Duration(0)));
+  }
 }
 
 void RpcClient::fail_calls(const Error& error) {
@@ -213,7 +230,7 @@ void RpcClient::fail_calls(const Error& error) {
 RpcClient& RpcClientPool::get_client(const std::string& address) {
   std::unique_ptr<RpcClient>& client = clients_[address];
   if (client) return *client;
-  client = std::make_unique<RpcClient>(network_, address, link_);
+  client = std::make_unique<RpcClient>(network_, address, peers_);
   if (cluster_id_) client->bind_cluster(*cluster_id_);
   return *client;
 }

@@ -3,7 +3,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "net/rpc/frame.h"
-#include "net/rpc/link_monitor.h"
+#include "net/rpc/peer_monitor.h"
 #include "runtime/task_scope.h"
 
 namespace evac {
@@ -16,12 +16,12 @@ inline constexpr Duration kKeepaliveInterval = 100ms;
 /// A call has no timeout while the server is alive, because a busy server sends keepalives. When
 /// the connection breaks or is silent, all calls fail with ErrorCode::unavailable, and later calls
 /// fail at once until a background reconnection succeeds or the client has been idle for a second.
-/// The silence may last longer while `link` is suspect, because resent requests would add to the
-/// congestion. Calls can be cancelled, and must not outlive the client.
+/// The silence may last longer while most of `peers` are delayed, because resent requests would add
+/// to the congestion. Calls can be cancelled, and must not outlive the client.
 class RpcClient {
  public:
   RpcClient(Network& network, std::string address,
-            std::shared_ptr<LinkMonitor> link = std::make_shared<LinkMonitor>());
+            std::shared_ptr<PeerMonitor> peers = std::make_shared<PeerMonitor>());
 
   /// `Request` is an aggregate with a `kMethod` enumerator and a `Response` type. A response
   /// payload of the size of `destination` is received into it and viewed by the response.
@@ -46,9 +46,13 @@ class RpcClient {
   uint8_t get_version() const { return version_; }
   /// True from a failure of the connection until the server answers again.
   bool is_down() const { return down_since_.has_value(); }
-  /// True while an answer is overdue.
-  bool is_late() const { return is_late_; }
-  Duration get_downtime() const { return is_down() ? get_now() - *down_since_ : Duration(0); }
+  /// The time that a message spends in the network and in the queues of both ends, but not in a
+  /// handler: the round trip of a ping, or the time since the connection failed.
+  Duration get_delay() const {
+    return is_down() ? std::max(delay_, get_now() - *down_since_) : delay_;
+  }
+  bool is_late() const { return get_delay() >= kMinimumLateDelay; }
+  const PeerMonitor::Peer& get_peer() const { return peer_; }
   /// Starts a background reconnection, unless one is running or failed a moment ago.
   void request_reconnect();
 
@@ -75,8 +79,7 @@ class RpcClient {
   Task<Error> receive_frames(StreamReader& reader, StreamWriter& writer);
   Result<void> start_sending(const Frame& first_frame, StreamWriter& writer);
   Task<Error> detect_silence(const StreamReader& reader);
-  void record_lateness();
-  void record_answer();
+  Task<void> measure_delay();
   Buffer allocate_payload(uint64_t call_id, size_t size);
   void send_request(PendingCall& call);
   void send_hint_if_due();
@@ -85,8 +88,8 @@ class RpcClient {
 
   Network& network_;
   std::string address_;
-  std::shared_ptr<LinkMonitor> link_;
-  LinkMonitor::Peer& peer_;
+  std::shared_ptr<PeerMonitor> peers_;
+  PeerMonitor::Peer& peer_;
   std::optional<Uuid> cluster_id_;
   /// Set while a connection is established.
   StreamReader* reader_ = nullptr;
@@ -104,8 +107,9 @@ class RpcClient {
   uint64_t last_call_id_ = 0;
   /// A request was sent after the last received frame, even if its call was cancelled since.
   bool is_answer_due_ = false;
-  /// An answer is overdue, on this connection or on the one that it replaces.
-  bool is_late_ = false;
+  /// The age of the unanswered ping. On a new connection, the greeting is the answer.
+  std::optional<Duration> ping_age_;
+  Duration delay_{};
   Signal request_sent_;
   IntrusiveList<PendingCall> pending_calls_;
   boost::unordered_flat_map<uint64_t, PendingCall*> calls_by_id_;
@@ -118,14 +122,14 @@ class RpcClientPool {
   explicit RpcClientPool(Network& network) : network_(network) {}
 
   RpcClient& get_client(const std::string& address);
-  LinkMonitor& get_link() { return *link_; }
+  PeerMonitor& get_peers() { return *peers_; }
   /// Applies RpcClient::bind_cluster to the clients that the pool creates from now on.
   void bind_new_clients(Uuid cluster_id) { cluster_id_ = cluster_id; }
   const std::optional<Uuid>& get_cluster_id() const { return cluster_id_; }
 
  private:
   Network& network_;
-  std::shared_ptr<LinkMonitor> link_ = std::make_shared<LinkMonitor>();
+  std::shared_ptr<PeerMonitor> peers_ = std::make_shared<PeerMonitor>();
   std::optional<Uuid> cluster_id_;
   boost::unordered_flat_map<std::string, std::unique_ptr<RpcClient>> clients_;
 };

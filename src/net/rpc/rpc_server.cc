@@ -96,8 +96,8 @@ Task<void> RpcServer::serve_connection(std::shared_ptr<Connection> connection) {
   senders.spawn(connection->send_output());
   senders.spawn(connection->send_keepalives());
   while (true) {
-    while (connection->active_requests >= kMaximumActiveRequests ||
-           connection->active_bytes >= kMaximumBufferedBytes) {
+    while (connection->active_requests >= get_limit_factor_() * kMaximumActiveRequests ||
+           connection->active_bytes >= get_limit_factor_() * kMaximumBufferedBytes) {
       co_await connection->request_completed.wait();
     }
     if (connection->writer.get_queued_bytes() > kMaximumBufferedBytes) {
@@ -128,6 +128,10 @@ Task<void> RpcServer::serve_connection(std::shared_ptr<Connection> connection) {
     }
     if (frame->method == kPollHintMethod) {
       record_poll_hint();
+      continue;
+    }
+    if (frame->method == kPingMethod) {
+      connection->send_frame(FrameKind::response, kPingMethod, frame->call_id, {});
       continue;
     }
     if (frame->method == kCoalescingHintMethod) {

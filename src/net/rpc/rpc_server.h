@@ -94,6 +94,9 @@ class RpcServer {
   void set_bulk_request() {
     bulk_method_ = std::to_underlying(Request::kMethod);
   }
+  /// The result of `source` multiplies the requests and bytes that a connection may have in
+  /// progress.
+  void set_limit_factor(std::function<size_t()> source) { get_limit_factor_ = std::move(source); }
 
   /// Starts accepting connections. Register the handlers first.
   void start(std::unique_ptr<Listener> listener);
@@ -115,6 +118,7 @@ class RpcServer {
   boost::unordered_flat_set<uint16_t> low_priority_methods_;
   std::optional<uint16_t> bulk_method_;
   Semaphore turns_{8};
+  std::function<size_t()> get_limit_factor_ = [] { return 1; };
   TaskScope tasks_;
 };
 

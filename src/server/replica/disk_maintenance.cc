@@ -11,7 +11,6 @@ namespace {
 constexpr size_t kExtentsInParallel = 16;
 constexpr Duration kFirstRetryDelay = 20ms;
 constexpr Duration kMaximumRetryDelay = 500ms;
-constexpr Duration kProbeInterval = 500ms;
 
 Task<void> synchronize_degraded_replicas(ShardState& shard, HostedDisk& disk) {
   Backoff backoff(kFirstRetryDelay);
@@ -40,27 +39,13 @@ Task<void> synchronize_degraded_replicas(ShardState& shard, HostedDisk& disk) {
   }
 }
 
-/// A slow disk gets no requests, so only a probe can show that it has recovered.
-Task<void> probe_while_slow(HostedDisk& disk) {
-  while (!disk.store->has_failed()) {
-    co_await sleep_for(kProbeInterval);
-    if (!disk.instruction.is_slow) {
-      disk.probe_time.reset();
-      continue;
-    }
-    const TimePoint start_time = get_now();
-    std::ignore = co_await disk.store->get_device().read(0, Buffer::allocate(kPageSize));
-    disk.probe_time = get_now() - start_time;
-  }
-}
-
 }  // namespace
 
 Task<void> maintain_disk(ShardState& shard, HostedDisk& disk) {
   TaskScope tasks;
   tasks.spawn(synchronize_degraded_replicas(shard, disk));
   tasks.spawn(run_scrubber(shard, disk));
-  tasks.spawn(probe_while_slow(disk));
+  tasks.spawn(disk.monitor.run(shard.report_changed));
   co_await tasks.join();
 }
 

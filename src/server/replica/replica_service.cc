@@ -47,22 +47,23 @@ void mask_recent_read_errors(std::span<BlockInfo> table, const BlockStore& store
 
 }  // namespace
 
-ReplicaService::ReplicaService(ShardState& shard, RpcServer& server) : shard_(shard) {
+ReplicaService::ReplicaService(ShardState& shard, RpcServer& server)
+    : shard_(shard), disk_requests_(shard, server) {
   server.set_authorizer(check_method_access);
   server.set_cluster_source(
       [this] { return ServedCluster{shard_.cluster.id, shard_.cluster.is_upgraded()}; });
-  server.add_method(*this, &ReplicaService::read_block);
-  server.add_method(*this, &ReplicaService::write_block);
+  disk_requests_.add_method(*this, &ReplicaService::read_block);
+  disk_requests_.add_method(*this, &ReplicaService::write_block);
   server.add_method(*this, &ReplicaService::offer_entry);
   server.add_method(tied_reads_, &TiedReads::await_start);
   server.add_method(tied_reads_, &TiedReads::cancel_read);
-  server.add_method(*this, &ReplicaService::get_table);
-  server.add_method(*this, &ReplicaService::fetch_blocks);
+  disk_requests_.add_method(*this, &ReplicaService::get_table);
+  disk_requests_.add_method(*this, &ReplicaService::fetch_blocks);
   server.add_method(shard.copy_source, &CopySource::pull_chunk);
   server.add_method(shard.copy_source, &CopySource::retain_batches);
   server.set_bulk_request<PullChunkRequest>();
   server.add_method(*this, &ReplicaService::synchronize);
-  server.add_method(*this, &ReplicaService::check_extent);
+  disk_requests_.add_method(*this, &ReplicaService::check_extent);
   server.add_method(*this, &ReplicaService::list_extents);
   server.add_method(*this, &ReplicaService::inject_faults);
 }
@@ -110,7 +111,8 @@ ReplicaStatus ReplicaService::make_current_status(const Target& target) const {
           .peer_start_revision = target.replica->peer_start_revision,
           .queue_length = disk.store->get_statistics().client_queue_length,
           .is_flagged = disk.instruction.is_flagged,
-          .is_slow = disk.instruction.is_slow};
+          .is_slow = disk.instruction.is_slow || disk.monitor.is_stalled() ||
+                     target.replica->has_expired_write(disk.monitor.get_stall_count())};
 }
 
 ReplicaStatus ReplicaService::make_status(const Target& target) const {
@@ -139,6 +141,7 @@ Task<Result<ReadBlockRequest::Response>> ReplicaService::read_block(const ReadBl
   EVAC_CO_TRY(validate_range(request.range));
   // Others can read the former writer's last writes, so the base of a partial write includes them.
   while (!target.is_stale() && target.replica->has_fenced_write(request.header.generation)) {
+    EVAC_CO_TRY(target.disk->monitor.check_admission());
     co_await target.replica->write_completed.wait();
     EVAC_CO_TRY(find_serving_disk(request.header.disk));
   }
@@ -149,6 +152,7 @@ Task<Result<ReadBlockRequest::Response>> ReplicaService::read_block(const ReadBl
   const ExtentId extent = request.header.extent;
   response.is_rotational = store.get_device().get_properties().is_rotational;
   if (!request.is_version_only) {
+    EVAC_CO_TRY(target.disk->monitor.check_admission());
     Result<Block> block = co_await read.read_block(store, extent, request.index);
     response.is_cancelled = read.is_cancelled();
     if (!response.is_cancelled) ++target.disk->client_request_count;
@@ -196,8 +200,10 @@ Task<Result<WriteBlockRequest::Response>> ReplicaService::write_block(
                          request.block.data.size(), request.block.checksum);
   }
 
+  EVAC_CO_TRY(target.disk->monitor.check_admission());
   Replica& replica = *target.replica;
   Replica::AdmittedWrite admitted;
+  admitted.stall_count = target.disk->monitor.get_stall_count();
   admitted.sequence = ++write_sequence_;
   if (!request.is_write_back) admitted.generation = request.header.generation;
   replica.admitted_writes.push_back(admitted);
@@ -274,9 +280,13 @@ Task<Result<GetTableRequest::Response>> ReplicaService::get_table(const GetTable
     replica.peer_start_revision =
         std::max(replica.peer_start_revision, request.peer_start_revision);
     const uint64_t last_sequence = write_sequence_;
-    while (!replica.admitted_writes.empty() &&
-           replica.admitted_writes.front().sequence <= last_sequence) {
+    const DiskMonitor& monitor = target.disk->monitor;
+    while (replica.has_pending_write(last_sequence, monitor.get_stall_count())) {
       co_await replica.write_completed.wait();
+    }
+    // A new writer must see every write of a former one that can still take effect.
+    if (replica.has_fenced_write(request.header.generation)) {
+      co_return std::unexpected(DiskMonitor::make_stall_error());
     }
     EVAC_CO_TRY(find_serving_disk(request.header.disk));
   }
@@ -310,6 +320,7 @@ Task<Result<FetchBlocksRequest::Response>> ReplicaService::fetch_blocks(
   for (const uint32_t index : request.indices) EVAC_CO_TRY(validate_index(index));
   if (target.is_stale()) co_return FetchBlocksRequest::Response{make_status(target)};
 
+  EVAC_CO_TRY(target.disk->monitor.check_admission());
   BlockStore& store = *target.disk->store;
   FetchBlocksRequest::Response response;
   if (is_staged) {
@@ -353,6 +364,7 @@ Task<Result<CheckExtentRequest::Response>> ReplicaService::check_extent(
   const Target target = EVAC_CO_TRY(co_await admit_request(request.header));
   std::vector<uint32_t> corrupt_indices;
   if (!target.is_stale()) {
+    EVAC_CO_TRY(target.disk->monitor.check_admission());
     corrupt_indices = co_await scrub_extent(shard_, *target.disk, request.header.extent);
     EVAC_CO_TRY(find_serving_disk(request.header.disk));
   }

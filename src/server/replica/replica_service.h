@@ -1,8 +1,7 @@
 #pragma once
 
-#include "net/rpc/rpc_server.h"
+#include "server/replica/disk_request_runner.h"
 #include "server/replica/tied_reads.h"
-#include "server/shard_state.h"
 
 namespace evac {
 
@@ -48,6 +47,7 @@ class ReplicaService {
   ShardState& shard_;
   uint64_t write_sequence_ = 0;
   TiedReads tied_reads_;
+  DiskRequestRunner disk_requests_;
 };
 
 }  // namespace evac

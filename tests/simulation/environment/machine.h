@@ -27,6 +27,10 @@ class Machine {
   void start_process();
   void pause_process();
   void resume_process();
+  /// Runs the tasks that another process has woken directly.
+  void schedule_round() {
+    if (process_) process_->schedule_round();
+  }
   /// Moves the wall clock, which keeps its offset across restarts.
   void shift_wall_clock(Duration offset);
 

@@ -240,9 +240,21 @@ void NetworkFabric::reset_connections(const std::string& host, double probabilit
   }
 }
 
+Duration NetworkFabric::draw_loss_delay(const Pipe& pipe) {
+  constexpr Duration kFirstRetransmissionTimeout = 200ms;
+  Duration delay{};
+  for (const auto& [host, rate] : loss_rates_) {
+    while ((host == pipe.source || host == pipe.destination) &&
+           simulator_.get_random().draw_bool(rate)) {
+      delay = 2 * delay + kFirstRetransmissionTimeout;
+    }
+  }
+  return delay;
+}
+
 void NetworkFabric::send_segment(const std::shared_ptr<Pipe>& pipe, Buffer segment) {
-  const Duration latency =
-      draw_latency() + reserve_links(pipe->source, pipe->destination, segment.size());
+  const Duration latency = draw_latency() + draw_loss_delay(*pipe) +
+                           reserve_links(pipe->source, pipe->destination, segment.size());
   if (pipe->in_flight.empty()) schedule_delivery(pipe, latency);
   pipe->unread_bytes += segment.size();
   pipe->in_flight.push_back({simulator_.get_elapsed() + latency, std::move(segment)});

@@ -35,6 +35,9 @@ class NetworkFabric {
 
   /// Caps each direction of the link of `host`. Its connections share one unbounded FIFO queue.
   void limit_bandwidth(const std::string& host, double bytes_per_second);
+  /// Loses this share of the segments to and from `host`. Each loss doubles the time until the
+  /// segment's next retransmission.
+  void set_loss_rate(const std::string& host, double rate) { loss_rates_[host] = rate; }
 
   /// Blocks one direction. Calls nest: the link is open after as many calls of unblock_link.
   void block_link(const std::string& source, const std::string& destination);
@@ -59,6 +62,7 @@ class NetworkFabric {
 
   /// Queues `size` bytes on the capped links of a path, and returns the delay that they add.
   Duration reserve_links(const std::string& source, const std::string& destination, size_t size);
+  Duration draw_loss_delay(const Pipe& pipe);
   void send_segment(const std::shared_ptr<Pipe>& pipe, Buffer segment);
   void schedule_delivery(std::shared_ptr<Pipe> pipe, Duration delay);
   void deliver_segments(const std::shared_ptr<Pipe>& pipe);
@@ -67,6 +71,7 @@ class NetworkFabric {
   NetworkConditions conditions_;
   std::multiset<std::pair<std::string, std::string>> blocked_links_;
   std::map<std::string, Link> capped_links_;
+  std::map<std::string, double> loss_rates_;
   std::set<std::string> unpowered_hosts_;
   std::map<std::string, QueueListener*> listeners_;
   IntrusiveList<ListHook> streams_;

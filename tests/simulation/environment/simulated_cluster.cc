@@ -44,6 +44,7 @@ SimulatedCluster::SimulatedCluster(Simulator& simulator, NetworkFabric& fabric,
 void SimulatedCluster::inject_faults(DiskSlot& slot, const FaultInjection& injection) {
   const std::unique_ptr<Device> temporary = slot.device == nullptr ? create_device(slot) : nullptr;
   EVAC_CHECK(slot.device->inject_faults(injection).has_value());
+  if (!temporary) servers_[slot.server_index].schedule_round();
 }
 
 void SimulatedCluster::replace_disk(DiskSlot& slot) {

@@ -35,6 +35,8 @@ Task<void> create_fault(FaultKind kind, ProcessFaults& processes, DiskFaults& di
       return processes.lose_all_power();
     case FaultKind::slow_disk:
       return processes.slow_disk();
+    case FaultKind::hang_disk:
+      return processes.hang_disk();
     case FaultKind::kill_disk:
       return disks.kill_disk();
     case FaultKind::kill_two_disks:

@@ -23,7 +23,7 @@ class ObservedStore final : public BlockStore {
   ~ObservedStore() override { observer_.observe_close(*inner_); }
 
   Uuid get_uuid() const override { return inner_->get_uuid(); }
-  Device& get_device() override { return inner_->get_device(); }
+  MonitoredDevice& get_device() override { return inner_->get_device(); }
   StoreUsage get_usage() const override { return inner_->get_usage(); }
   StoreStatistics get_statistics() const override { return inner_->get_statistics(); }
   void set_latency_ratio(double latency_ratio) override {

@@ -105,6 +105,16 @@ Task<void> ProcessFaults::slow_disk() {
   co_await sleep_for_fault();
 }
 
+Task<void> ProcessFaults::hang_disk() {
+  DiskSlot& slot = simulator_.draw_element(testbed_.cluster.get_slots());
+  const Duration duration = kDeviceDeadline + draw_fault_duration() / 2;
+  log_message(LogLevel::debug, "fault: hanging server={} path={} duration={}s", slot.server_index,
+              slot.path, to_seconds(duration));
+  testbed_.cluster.inject_faults(slot, {.hang = Hang{}});
+  const ScopeExit heal([&] { testbed_.cluster.inject_faults(slot, {.heal = true}); });
+  co_await sleep_for(duration);
+}
+
 Task<void> ProcessFaults::delay_other_requests(const Machine& server) {
   HostList clients;
   HostList servers;

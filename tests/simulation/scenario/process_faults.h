@@ -23,6 +23,8 @@ class ProcessFaults {
   Task<void> compact_map();
   Task<void> lose_all_power();
   Task<void> slow_disk();
+  /// Lasts beyond the device deadline, so the held writes complete after they have expired.
+  Task<void> hang_disk();
 
   /// Holds back what the clients send to every server except `server`, but not for so long that
   /// they give up their connections.

@@ -17,6 +17,7 @@ enum class FaultKind : uint8_t {
   compact_map,
   lose_all_power,
   slow_disk,
+  hang_disk,
   // These destroy, damage or move data, so only one of them is active until the cluster is healthy
   // again.
   kill_disk,

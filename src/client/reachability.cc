@@ -1,0 +1,41 @@
+#include "client/reachability.h"
+
+#include "base/outlier.h"
+
+namespace evac {
+namespace {
+
+/// At the lowest threshold, the controllers have noticed a silent server by then.
+constexpr int kPersistenceFactor = 4;
+
+/// A burst of writes to one extent delays only the connections to its members.
+Duration get_member_delay(const DiskDirectory& directory, const ReplicaSet& members) {
+  std::array<Duration, kReplicaCount> delays{};
+  std::ranges::transform(members, delays.begin(), [&](DiskId disk) {
+    const RpcClient* connection = directory.find_connection(disk);
+    if (connection == nullptr) return Duration(0);
+    return std::max(connection->get_delay(), connection->get_peer().get_peak_delay().value_or(0s));
+  });
+  return find_median_delay(delays);
+}
+
+}  // namespace
+
+Reachability assess_reachability(ClientContext& context, const ExtentEntry& entry, DiskId disk) {
+  const RpcClient* connection = context.directory.find_connection(disk);
+  if (connection == nullptr) return Reachability::unknown;
+  if (!connection->is_late()) {
+    return connection->is_down() ? Reachability::unknown : Reachability::reachable;
+  }
+  const Duration threshold =
+      get_outlier_threshold(std::max(context.connections.get_peers().get_median_delay(),
+                                     get_member_delay(context.directory, entry.current)),
+                            kMinimumLateDelay);
+  const Duration delay = connection->get_delay();
+  if (delay < threshold) return Reachability::unknown;
+  const Duration duration = std::max(delay, connection->get_peer().get_late_duration());
+  return duration >= kPersistenceFactor * threshold ? Reachability::persistently_unreachable
+                                                    : Reachability::unreachable;
+}
+
+}  // namespace evac

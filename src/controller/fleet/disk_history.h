@@ -1,0 +1,31 @@
+#pragma once
+
+#include "runtime/runtime.h"
+
+namespace evac {
+
+/// What a controller concludes from the recent absences and service times of one disk.
+///
+/// A disk is absent while it is offline or an outlier. Its absence balance grows during that time
+/// and shrinks at the same rate otherwise, so a brief return does not restart the grace period.
+class DiskHistory {
+ public:
+  /// Call it at every tick of the controller.
+  void record_tick(bool is_online, bool is_outlier, Duration grace_period);
+
+  /// True if the disk has recently been an outlier, or keeps returning and has a balance above the
+  /// grace period.
+  bool is_slow() const { return is_slow_; }
+  Duration get_absence_balance() const { return absence_balance_; }
+
+ private:
+  TimePoint update_time_ = get_now();
+  TimePoint outlier_time_ = TimePoint::min();
+  Duration absence_balance_{};
+  /// Since the balance was last 0.
+  uint32_t absence_count_ = 0;
+  bool is_absent_ = false;
+  bool is_slow_ = false;
+};
+
+}  // namespace evac

@@ -1,0 +1,51 @@
+#include "controller/fleet/failure_detector.h"
+
+#include "base/outlier.h"
+#include "controller/fleet/fleet.h"
+
+namespace evac {
+namespace {
+
+struct ModelTimes {
+  std::vector<Duration> service_times;
+  Duration slow_threshold{};
+};
+
+std::map<std::string_view, ModelTimes> compute_slow_thresholds(const Fleet& fleet) {
+  std::map<std::string_view, ModelTimes> models;
+  std::vector<Duration> fleet_times;
+  for (const FleetDisk& disk : fleet.get_disks()) {
+    ModelTimes& model = models[disk.record.model];
+    if (!fleet.is_readable(disk)) continue;
+    model.service_times.push_back(disk.report.statistics.service_time);
+    fleet_times.push_back(disk.report.statistics.service_time);
+  }
+  for (auto& [name, model] : models) {
+    const Duration median = find_median_delay(
+        model.service_times.size() >= kReplicaCount ? model.service_times : fleet_times);
+    model.slow_threshold =
+        std::min(get_outlier_threshold(median, kMinimumSlowServiceTime), kDeviceDeadline);
+  }
+  return models;
+}
+
+}  // namespace
+
+void FailureDetector::record_tick(const Fleet& fleet, std::deque<FleetDisk>& disks,
+                                  Duration grace_period) {
+  const auto models = compute_slow_thresholds(fleet);
+  online_count_ = unheard_count_ = heard_offline_count_ = 0;
+  for (FleetDisk& disk : disks) {
+    if (disk.record.is_lost()) continue;
+    const bool is_online = disk.record.is_online();
+    const bool is_heard = fleet.is_responsive(disk);
+    online_count_ += is_online ? 1 : 0;
+    unheard_count_ += is_online && !is_heard ? 1 : 0;
+    heard_offline_count_ += !is_online && is_heard ? 1 : 0;
+    disk.slow_threshold = models.at(disk.record.model).slow_threshold;
+    disk.history.record_tick(is_online, fleet.is_outlier(disk), grace_period);
+    disk.absence_start = get_now() - disk.history.get_absence_balance();
+  }
+}
+
+}  // namespace evac

@@ -1,0 +1,77 @@
+#include "server/replica/disk_monitor.h"
+
+#include "runtime/task_scope.h"
+
+namespace evac {
+namespace {
+
+constexpr Duration kTickInterval = 50ms;
+constexpr Duration kProbeInterval = 1s;
+
+}  // namespace
+
+DiskMonitor::Request::Request(DiskMonitor& monitor) : monitor_(monitor) {
+  monitor_.requests_.push_back(*this);
+  ++monitor_.request_count_;
+}
+
+Task<void> DiskMonitor::run(Signal& report_changed) {
+  TaskScope probes;
+  for (Duration reported_time{};;) {
+    // A single slow request and the end of a stall need a second opinion now.
+    const bool is_settled =
+        !is_stalled() && latest_latency_ <= kMinimumSlowServiceTime + service_time_;
+    if (device_.get_oldest_request() == 0 &&
+        (!is_settled || !co_await device_.get_request_signal().wait_for(kProbeInterval))) {
+      probes.spawn(probe_device());
+    }
+    co_await sleep_for(kTickInterval);
+
+    const bool was_stalled = is_stalled();
+    record_tick();
+    if (is_stalled() && !was_stalled) {
+      ++stall_count_;
+      for (Request& request : requests_) request.changed.notify_all();
+    }
+    reported_time = std::min(reported_time, service_time_);
+    if (is_stalled() != was_stalled ||
+        service_time_ > std::max(kMinimumSlowServiceTime, reported_time * 4 / 3)) {
+      reported_time = service_time_;
+      report_changed.notify_all();
+    }
+  }
+}
+
+void DiskMonitor::record_tick() {
+  const uint64_t previous_request = std::exchange(oldest_request_, device_.get_oldest_request());
+  const bool is_waiting = oldest_request_ != 0 && oldest_request_ == previous_request;
+  oldest_age_ = is_waiting ? oldest_age_ + kTickInterval : Duration(0);
+  latest_latency_ = device_.take_lowest_latency().value_or(latest_latency_);
+  if (oldest_age_ >= kDeviceDeadline) service_time_ = latest_latency_ = kDeviceDeadline;
+  std::ranges::rotate(window_, window_.begin() + 1);
+  window_.back() = std::max(oldest_age_, latest_latency_);
+  if (is_stalled() && latest_latency_ >= kDeviceDeadline) return;
+  service_time_ = std::min(std::ranges::min(window_), kDeviceDeadline - kTickInterval);
+}
+
+/// A drive would answer a repeated offset from its cache.
+Task<void> DiskMonitor::probe_device() {
+  const uint64_t page_count = device_.get_properties().size_bytes / kPageSize;
+  std::ignore = co_await device_.read(get_random().draw_below(page_count) * kPageSize,
+                                      Buffer::allocate(kPageSize));
+}
+
+Result<void> DiskMonitor::check_admission() const {
+  if (is_stalled()) return std::unexpected(make_stall_error());
+  if (request_count_ <= kMaximumRequests) return {};
+  return make_error(ErrorCode::overloaded, "the disk has request_count={}, above the limit of {}",
+                    request_count_, kMaximumRequests);
+}
+
+Error DiskMonitor::make_stall_error() {
+  return {ErrorCode::timeout,
+          fmt::format("the disk is stalled: a device request exceeded deadline={}s",
+                      to_seconds(kDeviceDeadline))};
+}
+
+}  // namespace evac

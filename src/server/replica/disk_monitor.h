@@ -1,0 +1,63 @@
+#pragma once
+
+#include "disk/device/monitored_device.h"
+#include "protocol/store_statistics.h"
+
+namespace evac {
+
+/// Measures the service time of one disk, decides whether it is stalled, and bounds its requests.
+///
+/// The age of a device request is counted in ticks, so a pause of this process stalls no disk.
+class DiskMonitor {
+ public:
+  static constexpr size_t kMaximumRequests = 1024;
+
+  /// An RPC request to the disk, for as long as its handler runs.
+  class Request : public ListHook {
+   public:
+    explicit Request(DiskMonitor& monitor);
+    Request(const Request&) = delete;
+    ~Request() { --monitor_.request_count_; }
+
+    /// Notified when the disk stalls.
+    Signal changed;
+
+   private:
+    DiskMonitor& monitor_;
+  };
+
+  explicit DiskMonitor(MonitoredDevice& device) : device_(device) {}
+
+  /// Notifies `report_changed` when the controllers should learn the service time at once.
+  Task<void> run(Signal& report_changed);
+
+  /// See StoreStatistics::service_time.
+  Duration get_service_time() const { return service_time_; }
+  /// True from when a device request passes kDeviceDeadline, until that request has ended and
+  /// another one has completed in time.
+  bool is_stalled() const { return service_time_ >= kDeviceDeadline; }
+  uint64_t get_stall_count() const { return stall_count_; }
+  /// Fails with ErrorCode::timeout while the disk is stalled, and with ErrorCode::overloaded while
+  /// it has more than kMaximumRequests.
+  Result<void> check_admission() const;
+  static Error make_stall_error();
+
+ private:
+  static constexpr size_t kWindowTicks = 5;
+
+  void record_tick();
+  Task<void> probe_device();
+
+  MonitoredDevice& device_;
+  uint64_t oldest_request_ = 0;
+  Duration oldest_age_{};
+  Duration latest_latency_{};
+  /// For each of the latest ticks, the larger of `oldest_age_` and `latest_latency_`.
+  std::array<Duration, kWindowTicks> window_{};
+  Duration service_time_{};
+  uint64_t stall_count_ = 0;
+  IntrusiveList<Request> requests_;
+  size_t request_count_ = 0;
+};
+
+}  // namespace evac

@@ -1,0 +1,63 @@
+#pragma once
+
+#include "net/rpc/rpc_server.h"
+#include "server/shard_state.h"
+
+namespace evac {
+
+/// Runs the handlers of the requests that can wait for a disk. When the disk stalls, their callers
+/// get ErrorCode::timeout, which frees the connection, while the handlers run to completion and so
+/// keep what the device still uses. Declare it after the members that the handlers use.
+class DiskRequestRunner {
+ public:
+  DiskRequestRunner(ShardState& shard, RpcServer& server) : shard_(shard), server_(server) {
+    // Each disk bounds its own requests, so full disks never stop a connection that others share.
+    server.set_limit_factor([&shard] { return shard.disks.size() + 1; });
+  }
+
+  /// Like RpcServer::add_method, for a request with a ReplicaHeader.
+  template <typename Object, typename Response, typename Request, typename... PeerParameter>
+  void add_method(Object& object,
+                  Task<Result<Response>> (Object::*method)(const Request&, PeerParameter...)) {
+    server_.add_handler<Request>(
+        [this, &object, method](const Request& request, PeerParameter... peer) {
+          return await_handler<Response>(shard_.find_disk(request.header.disk),
+                                         std::bind_front(method, &object, request, peer...));
+        });
+  }
+
+ private:
+  template <typename Response>
+  struct Call {
+    explicit Call(std::shared_ptr<HostedDisk> target)
+        : disk(std::move(target)), request(disk->monitor) {}
+
+    std::shared_ptr<HostedDisk> disk;
+    DiskMonitor::Request request;
+    std::optional<Result<Response>> response;
+  };
+
+  template <typename Response, typename Handler>
+  static Task<void> run_handler(std::shared_ptr<Call<Response>> call, Handler handler) {
+    call->response = co_await handler();
+    call->request.changed.notify_all();
+  }
+
+  template <typename Response, typename Handler>
+  Task<Result<Response>> await_handler(std::shared_ptr<HostedDisk> disk, Handler handler) {
+    if (disk == nullptr) co_return co_await handler();
+    const uint64_t stall_count = disk->monitor.get_stall_count();
+    const auto call = std::make_shared<Call<Response>>(disk);
+    handlers_.spawn(run_handler(call, std::move(handler)));
+    co_await call->request.changed.wait();
+    // Tables do not wait for the writes from before a stall, so these must never be acknowledged.
+    if (disk->monitor.get_stall_count() == stall_count) co_return *std::move(call->response);
+    co_return std::unexpected(DiskMonitor::make_stall_error());
+  }
+
+  ShardState& shard_;
+  RpcServer& server_;
+  TaskScope handlers_;
+};
+
+}  // namespace evac
