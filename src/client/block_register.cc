@@ -15,7 +15,8 @@ Task<Result<Version>> attempt_version_query(ReplicaRound& round, uint32_t index)
   }
   while (!round.get_pending_disks().empty() && !round.get_redirect()) {
     co_await round.wait_for_progress();
-    if (quorum.has_read_quorum()) co_return quorum.get_highest_version();
+    if (quorum.has_read_quorum())
+      co_return std::max(quorum.get_highest_version(), round.get_entry().fence.version);
   }
   co_return std::unexpected(round.describe_failure());
 }

@@ -69,7 +69,9 @@ void BlockOperation::update_elapsed() {
 OperationRetrier::FailedRound OperationRetrier::summarize_round(const ReplicaRound& round) {
   FailedRound failed{.redirect = round.get_redirect()};
   for (const ReplicaRound::Failure& failure : round.get_failures()) {
-    if (is_final(failure.error.code)) return {.final_error = failure.error};
+    // A conflict is a write at or below the extent's fence, which needs another version.
+    if (is_final(failure.error.code) || failure.error.code == ErrorCode::conflict)
+      return {.final_error = failure.error};
     if (failure.error.code == ErrorCode::retry && !failed.redirect) {
       failed.lagging_disks.push_back(failure.disk);
     }

@@ -11,6 +11,9 @@ constexpr size_t kMaximumSavedBlocks = 4;
 /// Bounds the memory for the contents of failed writes to 16 MiB.
 constexpr size_t kMaximumFailedBlocks = 256;
 
+/// Each further attempt needs a write fence that has overtaken the previous one.
+constexpr size_t kMaximumVersionAttempts = 8;
+
 bool covers_block(const VolumeWriter::Patch& patch) { return patch.length == kBlockSize; }
 
 }  // namespace
@@ -100,8 +103,7 @@ Task<void> VolumeWriter::drain_block(uint64_t block_number) {
 
 Task<Result<void>> VolumeWriter::save_batch(uint64_t block_number, const Batch& batch) {
   Buffer data = EVAC_CO_TRY(co_await merge_patches(block_number, batch));
-  const Version version = EVAC_CO_TRY(co_await choose_version(block_number));
-  const Result<void> result = co_await blocks_->write(block_number, version, data, generation_);
+  const Result<void> result = co_await write_above_fence(block_number, data);
   if (!failed_blocks_.empty()) failed_blocks_.erase(block_number);
   if (!result && !is_shared_) record_failed_block(block_number, data);
   if (result && !covers_block(batch.patches.front())) {
@@ -109,6 +111,18 @@ Task<Result<void>> VolumeWriter::save_batch(uint64_t block_number, const Batch& 
     saved_blocks_.push_back({block_number, std::move(data)});
   }
   co_return result;
+}
+
+Task<Result<void>> VolumeWriter::write_above_fence(uint64_t block_number, Buffer data) {
+  for (size_t attempt = 1;; ++attempt) {
+    const Version version = EVAC_CO_TRY(co_await choose_version(block_number));
+    const Result<void> result = co_await blocks_->write(block_number, version, data, generation_);
+    if (result || result.error().code != ErrorCode::conflict) co_return result;
+    // On a shared volume the refused version can have been read and overwritten already.
+    if (is_shared_ || attempt == kMaximumVersionAttempts) {
+      co_return make_error(ErrorCode::io_error, "{}", result.error().message);
+    }
+  }
 }
 
 void VolumeWriter::record_failed_block(uint64_t block_number, const Buffer& data) {

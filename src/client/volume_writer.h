@@ -50,6 +50,8 @@ class VolumeWriter {
   Task<void> store_generation();
   Task<void> drain_block(uint64_t block_number);
   Task<Result<void>> save_batch(uint64_t block_number, const Batch& batch);
+  /// Takes a new version if the extent's write fence overtakes the write.
+  Task<Result<void>> write_above_fence(uint64_t block_number, Buffer data);
   void record_failed_block(uint64_t block_number, const Buffer& data);
   /// ErrorCode::fenced if the block has a version of a later writer.
   Task<Result<Block>> read_as_writer(uint64_t block_number);

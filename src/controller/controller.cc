@@ -4,6 +4,7 @@
 #include "controller/services/admin_service.h"
 #include "controller/services/client_service.h"
 #include "controller/services/connection_threads.h"
+#include "controller/services/floor_service.h"
 #include "controller/services/key_service.h"
 #include "controller/services/recovery_service.h"
 #include "controller/services/registration_service.h"
@@ -42,6 +43,7 @@ class Controller {
                                          : create_shard_caller(network)),
         key_service_(state_, *server_, options.state_directory, options.name),
         registration_service_(state_, *server_),
+        floor_service_(state_, *server_),
         shard_service_(state_, *server_),
         client_service_(state_, *server_),
         volume_service_(state_, *server_),
@@ -92,6 +94,7 @@ class Controller {
   std::optional<RpcServer> server_{std::in_place};
   KeyService key_service_;
   RegistrationService registration_service_;
+  FloorService floor_service_;
   ShardService shard_service_;
   ClientService client_service_;
   VolumeService volume_service_;

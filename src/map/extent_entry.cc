@@ -36,6 +36,7 @@ ExtentEntry ExtentEntry::start_transition(ReplicaSet target, DiskId evicted_disk
   std::ranges::sort(target);
   EVAC_CHECK(target[0] != DiskId::none && std::ranges::adjacent_find(target) == target.end());
   ExtentEntry entry{increment_epoch(epoch), current, target, retained, evicted};
+  entry.fence = fence;
   if (next && *next != current) entry.retained.push_back(*next);
   std::erase(entry.retained, target);
   if (evicted_disk != DiskId::none) entry.evicted.push_back(evicted_disk);
@@ -45,7 +46,14 @@ ExtentEntry ExtentEntry::start_transition(ReplicaSet target, DiskId evicted_disk
 
 ExtentEntry ExtentEntry::cut_over() const {
   EVAC_CHECK(is_moving());
-  return {.epoch = increment_epoch(epoch), .current = *next};
+  return {.epoch = increment_epoch(epoch), .current = *next, .fence = fence};
+}
+
+ExtentEntry ExtentEntry::raise_fence(WriteFence new_fence) const {
+  ExtentEntry entry = *this;
+  entry.epoch = increment_epoch(epoch);
+  entry.fence = {std::max(fence.version, new_fence.version), new_fence.revision};
+  return entry;
 }
 
 }  // namespace evac

@@ -21,6 +21,15 @@ inline bool contains_disk(const auto& disks, DiskId disk) {
   return std::ranges::find(disks, disk) != disks.end();
 }
 
+/// The replicas of an extent refuse client writes up to `version`, which can then become its floor.
+struct WriteFence {
+  bool operator==(const WriteFence&) const = default;
+
+  Version version;
+  /// A map revision before the commit of this fence.
+  Revision revision = Revision::none;
+};
+
 /// The map entry of one extent; see docs/protocol.md.
 struct ExtentEntry {
   static constexpr size_t kPositionalFieldCount = 5;
@@ -42,6 +51,8 @@ struct ExtentEntry {
   /// Returns the entry that ends the transition. Precondition: all of `next` are synchronized at
   /// this epoch.
   ExtentEntry cut_over() const;
+  /// Returns the entry of the next epoch with `new_fence`, whose version it never lowers.
+  ExtentEntry raise_fence(WriteFence new_fence) const;
 
   bool operator==(const ExtentEntry&) const = default;
 
@@ -56,6 +67,7 @@ struct ExtentEntry {
   /// A reconciliation could not prove that the members hold every acknowledged write. The extent is
   /// not served, moved or freed, and only a further reconciliation changes the entry.
   bool is_unconfirmed = false;
+  WriteFence fence;
 };
 
 /// An entry and a map revision at which it was the latest one.

@@ -71,14 +71,18 @@ bool Quorum::can_synchronize(const PresenceLookup& get_presence) const {
   return std::ranges::all_of(entry_.get_copy_sets(), [&](const ReplicaSet& disks) {
     size_t missing_count = 0;
     size_t failed_count = 0;
+    bool has_complete_answer = false;
     for (const DiskId disk : disks) {
-      if (find_answer(disk) != nullptr) continue;
+      if (const ReplicaResponse* answer = find_answer(disk)) {
+        has_complete_answer |= !answer->is_salvaged;
+        continue;
+      }
       const DiskPresence presence = get_presence(disk);
       if (presence == DiskPresence::online) return false;
       ++missing_count;
       failed_count += presence >= DiskPresence::failed ? 1 : 0;
     }
-    return missing_count <= 1 || (missing_count == 2 && failed_count == 2);
+    return has_complete_answer && (missing_count <= 1 || (missing_count == 2 && failed_count == 2));
   });
 }
 
@@ -101,7 +105,8 @@ Version Quorum::get_synchronization_floor() const {
 }
 
 Version Quorum::get_highest_saved_version(const ReplicaSet& disks) const {
-  const AnswerList sorted = sort_answers(disks, false);
+  AnswerList sorted = sort_answers(disks, false);
+  sorted.erase(std::ranges::remove_if(sorted, &ReplicaResponse::is_salvaged).begin(), sorted.end());
   if (sorted.empty()) return get_highest_version();
   return sorted[sorted.size() == 1 || sorted[0].is_verified ? 0 : 1].version;
 }
@@ -112,6 +117,19 @@ Version Quorum::get_exhaustive_floor() const {
     floor = std::max(floor, get_highest_saved_version(disks));
   }
   return std::min(floor, get_synchronization_floor());
+}
+
+bool Quorum::permits_floor() const {
+  const AnswerList sorted = sort_answers(entry_.current, true);
+  return !entry_.is_moving() && sorted.size() == kReplicaCount &&
+         (sorted.front().version == sorted.back().version ||
+          sorted.front().version > entry_.fence.version);
+}
+
+bool Quorum::has_restart_since(Revision revision) const {
+  return std::ranges::any_of(answers_, [&](const ReplicaResponse& answer) {
+    return answer.peer_start_revision > revision;
+  });
 }
 
 }  // namespace evac

@@ -17,6 +17,8 @@ struct ReplicaResponse {
   bool is_verified = false;
   Revision map_revision = Revision::none;
   Revision peer_start_revision = Revision::none;
+  /// The version comes from a slot header, and later writes can be missing.
+  bool is_salvaged = false;
 };
 
 /// True if every majority of one set includes a member of the other.
@@ -63,6 +65,12 @@ class Quorum {
   /// Like get_synchronization_floor, but lower where exhaustive answers prove that a version was
   /// never saved. It applies only if no higher version is readable.
   Version get_exhaustive_floor() const;
+
+  /// True if the three members of `current` hold one version, or only versions above the entry's
+  /// fence. No read can then return a version that a floor at the fence would outrank.
+  bool permits_floor() const;
+  /// True if an answer knows of a member that has started after `revision`.
+  bool has_restart_since(Revision revision) const;
 
  private:
   using AnswerList = boost::container::small_vector<ReplicaResponse, 6>;

@@ -40,8 +40,10 @@ bool is_permitted(std::string_view role, Method method) {
     case Method::record_disk_key:
     case Method::register_disks:
     case Method::heartbeat:
+    case Method::raise_fence:
       return is_storage;
     case Method::synchronize:
+      return is_controller || is_operator || is_storage;
     case Method::list_extents:
     case Method::read_inventory:
       return is_controller || is_operator;

@@ -42,6 +42,8 @@ struct DeleteVolumeRequest {
 enum class DiskState : uint8_t { active = 0, draining = 1, drained = 2, offline = 3, failed = 4 };
 
 struct DiskSummary {
+  static constexpr size_t kPositionalFieldCount = 9;
+
   DiskRecord record;
   DiskState state = DiskState::active;
   RiskAssessment risk;
@@ -53,6 +55,7 @@ struct DiskSummary {
   uint64_t client_request_count = 0;
   ObservedFaults faults;
   Duration service_time{};
+  std::optional<WallTime> last_scrub_time;
 };
 
 struct ListDisksRequest {

@@ -45,11 +45,23 @@ struct BlockInfo {
 };
 
 struct ExtentSummary {
-  /// An order-independent hash of the (index, version) pairs of all written blocks; 0 if none.
+  static constexpr size_t kPositionalFieldCount = 3;
+
+  /// An order-independent hash of the floor and the (index, version) pairs; 0 if there are none.
   uint64_t digest = 0;
   /// Blocks that occupy space, including the corrupt ones.
   uint32_t data_block_count = 0;
   uint32_t corrupt_block_count = 0;
+  /// A block without a record reads as zeros at this version.
+  Version version_floor;
+};
+
+/// An extent that has records of zero blocks, which a version floor can replace.
+struct TrimmedExtent {
+  ExtentId extent;
+  uint32_t record_count = 0;
+  /// At least the version of each of them.
+  Version highest_version;
 };
 
 /// In the order in which a disk serves them.

@@ -24,6 +24,8 @@ enum class Method : uint16_t {
   cancel_read = 78,
   read_inventory = 30,
   erase_disk = 50,
+  check_metadata = 40,
+  accept_salvage = 41,
 
   // Served by controllers, for storage shards.
   get_cluster = 100,
@@ -32,6 +34,7 @@ enum class Method : uint16_t {
   check_identity = 150,
   exchange_keys = 151,
   record_disk_key = 152,
+  raise_fence = 140,
 
   // Served by controllers, for clients.
   open_volume = 200,

@@ -77,6 +77,20 @@ struct RegisterDisksRequest {
   std::vector<DiskRegistration> disks;
 };
 
+/// Commits a write fence at `version`, if the extent still has `epoch` and is not moving.
+struct RaiseFenceRequest {
+  static constexpr Method kMethod = Method::raise_fence;
+  struct Response {
+    Revision revision = Revision::none;
+  };
+
+  ExtentId extent;
+  Epoch epoch = Epoch::none;
+  /// A revision at which `epoch` was the latest epoch of the extent.
+  Revision map_revision = Revision::none;
+  Version version;
+};
+
 struct DiskReport {
   static constexpr size_t kPositionalFieldCount = 9;
   /// Limit of `degraded_extents`.
@@ -94,6 +108,10 @@ struct DiskReport {
   /// Totals since the shard started.
   uint64_t copied_block_count = 0;
   uint64_t client_request_count = 0;
+  /// When the scrubber last completed a pass.
+  std::optional<WallTime> last_scrub_time;
+  /// The disk has salvaged blocks that no peer has confirmed yet.
+  bool is_salvaged = false;
   /// The cluster uses format 1, but all controllers and all peers of this server know format 2.
   bool is_ready_for_upgrade = false;
 };

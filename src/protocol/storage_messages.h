@@ -97,10 +97,16 @@ struct OfferEntryRequest {
 struct GetTableRequest {
   static constexpr Method kMethod = Method::get_table;
   struct Response {
+    static constexpr size_t kPositionalFieldCount = 3;
+
     ReplicaStatus status;
     ExtentSummary summary;
     /// In the order of their position on the disk.
     std::vector<BlockInfo> blocks;
+    /// The replica is unverified, and its disk's index was rebuilt from slot headers.
+    bool is_salvaged = false;
+    /// A write at or below the entry's fence can still change the table.
+    bool has_write_below_fence = false;
   };
 
   ReplicaHeader header;
@@ -141,6 +147,24 @@ struct CheckExtentRequest {
   };
 
   ReplicaHeader header;
+};
+
+/// Reads the superblock and the journal of a disk, and rewrites what is damaged.
+struct CheckMetadataRequest {
+  static constexpr Method kMethod = Method::check_metadata;
+  struct Response {
+    uint32_t damaged_page_count = 0;
+  };
+
+  DiskId disk = DiskId::none;
+};
+
+/// Lets the salvaged blocks of a disk count as current, although no peer has confirmed them.
+struct AcceptSalvageRequest {
+  static constexpr Method kMethod = Method::accept_salvage;
+  using Response = EmptyResponse;
+
+  DiskId disk = DiskId::none;
 };
 
 /// Lists the extents that have blocks on a disk, whatever the map says.

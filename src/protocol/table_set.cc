@@ -4,7 +4,8 @@ namespace evac {
 
 BlockInfo TableSet::Table::get_block(uint32_t index) const {
   const auto found = positions.find(index);
-  return found != positions.end() ? response.blocks[found->second] : BlockInfo{.index = index};
+  return found != positions.end() ? response.blocks[found->second]
+                                  : BlockInfo{index, response.summary.version_floor};
 }
 
 void TableSet::request_tables(ReplicaRound& round, const DiskList& disks,
@@ -36,10 +37,20 @@ std::vector<uint32_t> TableSet::get_written_indices() const {
   return indices;
 }
 
+Version TableSet::get_highest_floor() const {
+  Version floor;
+  for (const auto& [disk, table] : tables_)
+    floor = std::max(floor, table.response.summary.version_floor);
+  return floor;
+}
+
 Quorum TableSet::get_quorum(const ExtentEntry& entry, uint32_t index) const {
   Quorum quorum(entry);
   for (const auto& [disk, table] : tables_) {
-    quorum.record_answer(make_answer(disk, table.response.status, table.get_block(index).version));
+    ReplicaResponse answer =
+        make_answer(disk, table.response.status, table.get_block(index).version);
+    answer.is_salvaged = table.response.is_salvaged;
+    quorum.record_answer(answer);
   }
   return quorum;
 }

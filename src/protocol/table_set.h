@@ -10,7 +10,7 @@ namespace evac {
 class TableSet {
  public:
   struct Table {
-    /// Returns the state of a block, which is version 0 if the table does not list it.
+    /// Returns the state of a block, which is zeros at the floor if the table does not list it.
     BlockInfo get_block(uint32_t index) const;
 
     GetTableRequest::Response response;
@@ -24,6 +24,7 @@ class TableSet {
   const std::map<DiskId, Table>& get_tables() const { return tables_; }
   /// Returns, in ascending order, the indices that any table lists.
   std::vector<uint32_t> get_written_indices() const;
+  Version get_highest_floor() const;
   /// Returns the answers about one block.
   Quorum get_quorum(const ExtentEntry& entry, uint32_t index = 0) const;
 

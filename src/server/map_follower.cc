@@ -19,6 +19,8 @@ DiskReport make_disk_report(HostedDisk& disk, bool includes_health) {
                     .copied_block_count = disk.copied_block_count,
                     .client_request_count = disk.client_request_count};
   report.statistics.service_time = disk.monitor.get_service_time();
+  report.last_scrub_time = disk.last_scrub_time;
+  report.is_salvaged = disk.store->is_salvaged();
   if (includes_health) report.health = disk.store->get_device().get_health_sample();
   if (!disk.is_loaded) {
     report.degraded_extent_count = UINT32_MAX;

@@ -102,6 +102,8 @@ struct HostedDisk {
   TimePoint last_copy_time;
   /// Copied extents that the scrubber has not read back yet.
   std::deque<ExtentId> unscrubbed_copies;
+  /// When the scrubber last completed a pass.
+  std::optional<WallTime> last_scrub_time;
 
   uint64_t copied_block_count = 0;
   uint64_t client_request_count = 0;

@@ -4,6 +4,7 @@
 #include "server/disks/disk_registrar.h"
 #include "server/inventory_service.h"
 #include "server/map_follower.h"
+#include "server/replica/metadata_service.h"
 #include "server/replica/replica_service.h"
 
 namespace evac {
@@ -20,6 +21,7 @@ class ShardInstance {
         options_(options),
         shard_(network, options.controllers),
         service_(shard_, server_),
+        metadata_service_(shard_, server_),
         registrar_(shard_, server_, context, options, added_paths) {}
 
   /// Succeeds when the shard has to register again.
@@ -53,6 +55,7 @@ class ShardInstance {
   ShardState shard_;
   RpcServer server_;
   ReplicaService service_;
+  MetadataService metadata_service_;
   DiskRegistrar registrar_;
 };
 

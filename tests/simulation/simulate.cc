@@ -38,6 +38,7 @@ struct Progress {
   std::atomic<uint64_t> undone_write_count;
   std::atomic<uint64_t> request_count;
   std::atomic<uint64_t> cutover_count;
+  std::atomic<uint64_t> floor_count;
   std::atomic<uint64_t> virtual_milliseconds;
   std::array<std::atomic<uint64_t>, kMaximumJobCount> running_seeds;
 };
@@ -57,6 +58,7 @@ void run_seed(const Options& options, Progress& progress, uint64_t seed) {
   progress.undone_write_count += result.has_undone_write ? 1 : 0;
   progress.request_count += result.request_count;
   progress.cutover_count += result.cutover_count;
+  progress.floor_count += result.floor_count;
   progress.virtual_milliseconds += result.virtual_milliseconds;
   if (result.failure) return report_failed_seed(progress, seed, *result.failure);
   ++progress.passed_count;
@@ -80,12 +82,12 @@ void print_summary(const Progress& progress) {
   rusage usage{};
   ::getrusage(RUSAGE_CHILDREN, &usage);
   fmt::print(
-      "passed={} failed={} undone_write={} requests={} cutovers={} virtual_seconds={} "
+      "passed={} failed={} undone_write={} requests={} cutovers={} floors={} virtual_seconds={} "
       "cpu_seconds={}\n",
       progress.passed_count.load(), progress.failed_count.load(),
       progress.undone_write_count.load(), progress.request_count.load(),
-      progress.cutover_count.load(), progress.virtual_milliseconds / 1000,
-      usage.ru_utime.tv_sec + usage.ru_stime.tv_sec);
+      progress.cutover_count.load(), progress.floor_count.load(),
+      progress.virtual_milliseconds / 1000, usage.ru_utime.tv_sec + usage.ru_stime.tv_sec);
 }
 
 int run_seeds(const Options& options) {

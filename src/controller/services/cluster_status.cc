@@ -128,7 +128,8 @@ std::vector<DiskSummary> summarize_disks(const ControllerState& controller,
          .copied_block_count = disk.report.copied_block_count,
          .client_request_count = disk.report.client_request_count,
          .faults = disk.report.statistics.faults,
-         .service_time = disk.report.statistics.service_time});
+         .service_time = disk.report.statistics.service_time,
+         .last_scrub_time = disk.report.last_scrub_time});
   }
   return summaries;
 }

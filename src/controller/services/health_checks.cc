@@ -36,6 +36,18 @@ void check_stalled_disks(const ControllerState& controller, Checks& checks) {
        "blocked, reset the drive; `evac disk fail ID` gives its data up."});
 }
 
+void check_salvaged_disks(const ControllerState& controller, Checks& checks) {
+  for (const auto& [id, record] : controller.get_map().get_disks()) {
+    if (record.is_lost() || !controller.fleet.get_disk(id).report.is_salvaged) continue;
+    checks.push_back(
+        {"salvaged_disk", CheckSeverity::degraded,
+         fmt::format("{} lost its journal, and has salvaged blocks that no other copy confirms",
+                     id),
+         "Start the other disks of its extents. If they are gone, `evac disk accept-salvage` "
+         "serves the blocks, some of which can be outdated."});
+  }
+}
+
 void check_format(const MapState& map, Checks& checks) {
   if (map.is_upgraded()) return;
   checks.push_back(
@@ -62,6 +74,7 @@ Checks run_health_checks(const ControllerState& controller, const ClusterStatus&
   check_copies(status, checks);
   check_placement(controller.fleet, controller.get_map(), status, checks);
   check_stalled_disks(controller, checks);
+  check_salvaged_disks(controller, checks);
   check_format(controller.get_map(), checks);
   check_encryption(controller.get_map(), checks);
   add_recovery_checks(controller.get_map(), controller.recovery.get_census(), checks);

@@ -10,6 +10,11 @@ std::string format_json(const Json& document, int indentation) {
   return document.dump(indentation, ' ', false, Json::error_handler_t::replace);
 }
 
+std::string format_utc_time(WallTime time) {
+  return fmt::format("{:%Y-%m-%dT%H:%M:%SZ}",
+                     fmt::gmtime(std::chrono::system_clock::to_time_t(time)));
+}
+
 std::string_view get_state_name(DiskState state) {
   constexpr std::array kNames = {"active", "draining", "drained", "offline", "failed"};
   const size_t index = std::to_underlying(state);
@@ -49,6 +54,8 @@ Json convert_to_json(const DiskSummary& disk) {
           {"write_errors", disk.faults.write_errors},
           {"checksum_errors", disk.faults.checksum_errors},
           {"service_time_seconds", to_seconds(disk.service_time)},
+          {"last_scrub_time",
+           disk.last_scrub_time ? Json(format_utc_time(*disk.last_scrub_time)) : Json()},
           {"external_risk", record.external_risk ? Json(*record.external_risk) : Json()},
           {"risk_reasons", disk.risk.reasons}};
 }
@@ -104,8 +111,7 @@ Json convert_to_json(const ClusterStatus& status) {
 }
 
 Json convert_to_json(const EventRecord& event) {
-  const std::tm time = fmt::gmtime(std::chrono::system_clock::to_time_t(event.time));
-  return {{"time", fmt::format("{:%Y-%m-%dT%H:%M:%SZ}", time)},
+  return {{"time", format_utc_time(event.time)},
           {"kind", event.kind},
           {"disk", event.disk == DiskId::none ? "" : fmt::format("{}", event.disk)},
           {"message", event.message}};

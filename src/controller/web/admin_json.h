@@ -13,6 +13,7 @@ using Json = nlohmann::ordered_json;
 /// Replaces invalid UTF-8. A negative `indentation` gives a single line.
 std::string format_json(const Json& document, int indentation = -1);
 
+std::string format_utc_time(WallTime time);
 std::string_view get_state_name(DiskState state);
 std::string_view get_health_name(ClusterHealth health);
 std::string_view get_severity_name(CheckSeverity severity);

@@ -9,8 +9,8 @@ namespace {
 
 /// The fields of a journal record other than its entries.
 constexpr uint64_t kSnapshotSizePerExtent = 16;
-/// The array of a group grows by this many entries.
-constexpr size_t kCapacityStep = 4;
+/// The index under which the floor enters the digest.
+constexpr uint32_t kFloorIndex = UINT32_MAX;
 
 uint64_t hash_block(uint32_t index, Version version) {
   if (version == Version{}) return 0;
@@ -28,42 +28,34 @@ uint64_t get_entry_snapshot_size(uint32_t index, IndexEntry entry) {
 
 }  // namespace
 
-void ExtentIndex::Group::insert_entry(size_t position) {
-  const size_t count = std::popcount(written_bits);
-  PackedEntry* const old_entries = entries.get();
-  if (count > 1 && count % kCapacityStep != 0) {
-    std::copy_backward(old_entries + position, old_entries + count, old_entries + count + 1);
-    return;
-  }
-  const size_t capacity = count == 0 ? 1 : (count / kCapacityStep + 1) * kCapacityStep;
-  auto grown = std::make_unique_for_overwrite<PackedEntry[]>(capacity);
-  std::copy_n(old_entries, position, grown.get());
-  std::copy_n(old_entries + position, count - position, grown.get() + position + 1);
-  entries = std::move(grown);
-}
-
 IndexEntry ExtentIndex::get_entry(uint32_t index) const {
-  const auto it = groups_.find(index / kGroupSize);
-  const uint64_t bit = uint64_t{1} << (index % kGroupSize);
-  if (it == groups_.end() || (it->second.written_bits & bit) == 0) return {};
-  return it->second.entries[std::popcount(it->second.written_bits & (bit - 1))].unpack();
+  const auto it = groups_.find(index / EntryGroup::kSize);
+  return it == groups_.end() ? IndexEntry{} : it->second.get_entry(index % EntryGroup::kSize);
 }
 
 IndexEntry ExtentIndex::set_entry(uint32_t index, IndexEntry entry) {
-  Group& group = groups_[index / kGroupSize];
-  const uint64_t bit = uint64_t{1} << (index % kGroupSize);
-  const size_t position = std::popcount(group.written_bits & (bit - 1));
-  IndexEntry previous;
-  if ((group.written_bits & bit) != 0) {
-    previous = group.entries[position].unpack();
-  } else {
-    group.insert_entry(position);
-    group.written_bits |= bit;
-  }
-  group.entries[position] = {entry.version.major, entry.version.minor, entry.slot};
+  const uint32_t number = index / EntryGroup::kSize;
+  // Most extents have no gaps, which spares the search.
+  const bool is_dense = number < groups_.size() && groups_.nth(number)->first == number;
+  const auto group = is_dense ? groups_.nth(number) : groups_.try_emplace(number).first;
+  const IndexEntry previous = group->second.set_entry(index % EntryGroup::kSize, entry);
+  if (group->second.is_empty()) groups_.erase(group);
   digest_ += hash_block(index, entry.version) - hash_block(index, previous.version);
   data_block_count_ += uint32_t{entry.has_data()} - uint32_t{previous.has_data()};
+  trim_record_count_ += uint32_t{entry.is_trim_record()} - uint32_t{previous.is_trim_record()};
+  if (!entry.has_data()) highest_trim_version_ = std::max(highest_trim_version_, entry.version);
   return previous;
+}
+
+std::vector<ExtentId> BlockIndex::list_extents() const {
+  std::vector<ExtentId> extents;
+  extents.reserve(extents_.size());
+  for (const auto& [extent, entries] : extents_) extents.push_back(extent);
+  for (const auto& [extent, floor] : floors_) {
+    if (!extents_by_hash_.contains(extent)) extents.push_back(extent);
+  }
+  if (extents.size() > extents_.size()) std::ranges::sort(extents);
+  return extents;
 }
 
 const ExtentIndex* BlockIndex::find_extent(ExtentId extent) const {
@@ -73,25 +65,86 @@ const ExtentIndex* BlockIndex::find_extent(ExtentId extent) const {
 
 IndexEntry BlockIndex::get_entry(BlockKey key) const {
   const ExtentIndex* extent = find_extent(key.extent);
-  return extent == nullptr ? IndexEntry{} : extent->get_entry(key.index);
+  const IndexEntry entry = extent == nullptr ? IndexEntry{} : extent->get_entry(key.index);
+  return entry.version != Version{} ? entry : IndexEntry{get_floor(key.extent)};
 }
 
 IndexEntry BlockIndex::set_entry(BlockKey key, IndexEntry entry) {
-  const auto [it, is_new] = extents_.try_emplace(key.extent);
-  if (is_new) extents_by_hash_.emplace(key.extent, &it->second);
-  const IndexEntry previous = it->second.set_entry(key.index, entry);
+  if (!entry.has_data() && entry.version <= get_floor(key.extent)) entry = {};
+  ExtentIndex*& entries = extents_by_hash_[key.extent];
+  if (entries == nullptr) {
+    entries = &extents_[key.extent];
+    snapshot_size_ += kSnapshotSizePerExtent;
+  }
+  const IndexEntry previous = entries->set_entry(key.index, entry);
+  if (entries->is_empty()) {
+    extents_.erase(key.extent);
+    extents_by_hash_.erase(key.extent);
+    snapshot_size_ -= kSnapshotSizePerExtent;
+  }
   data_block_count_ += uint64_t{entry.has_data()} - uint64_t{previous.has_data()};
-  snapshot_size_ += (is_new ? kSnapshotSizePerExtent : 0) +
-                    get_entry_snapshot_size(key.index, entry) -
-                    get_entry_snapshot_size(key.index, previous);
+  trim_record_count_ += uint64_t{entry.is_trim_record()} - uint64_t{previous.is_trim_record()};
+  snapshot_size_ +=
+      get_entry_snapshot_size(key.index, entry) - get_entry_snapshot_size(key.index, previous);
   set_corrupt(key, entry.slot == kLostSlot);
   return previous;
 }
 
+Version BlockIndex::get_floor(ExtentId extent) const {
+  const auto it = floors_.find(extent);
+  return it == floors_.end() ? Version{} : it->second;
+}
+
+void BlockIndex::raise_floor(ExtentId extent, Version floor) {
+  if (floor <= get_floor(extent)) return;
+  erase_floor(extent);
+  snapshot_size_ += get_floor_snapshot_size(floors_.emplace(extent, floor).first);
+  const ExtentIndex* entries = find_extent(extent);
+  if (entries == nullptr) return;
+  std::vector<uint32_t> indices;
+  entries->visit_entries(0, [&](uint32_t index, IndexEntry entry) {
+    if (!entry.has_data() && entry.version <= floor) indices.push_back(index);
+    return true;
+  });
+  for (const uint32_t index : indices) set_entry({extent, index}, {});
+}
+
+uint64_t BlockIndex::get_floor_snapshot_size(
+    std::map<ExtentId, Version>::const_iterator position) const {
+  // The floors of one volume share their records.
+  const VolumeId volume = position->first.volume;
+  const auto next = std::next(position);
+  const bool is_shared =
+      (position != floors_.begin() && std::prev(position)->first.volume == volume) ||
+      (next != floors_.end() && next->first.volume == volume);
+  return (is_shared ? 0 : kSnapshotSizePerExtent) +
+         get_entry_snapshot_size(position->first.index, {position->second});
+}
+
+void BlockIndex::erase_floor(ExtentId extent) {
+  const auto it = floors_.find(extent);
+  if (it == floors_.end()) return;
+  snapshot_size_ -= get_floor_snapshot_size(it);
+  floors_.erase(it);
+}
+
+std::vector<TrimmedExtent> BlockIndex::list_trimmed_extents() const {
+  std::vector<TrimmedExtent> extents;
+  if (trim_record_count_ == 0) return extents;
+  for (const auto& [extent, entries] : extents_) {
+    if (entries.get_trim_record_count() == 0) continue;
+    extents.push_back(
+        {extent, entries.get_trim_record_count(), entries.get_highest_trim_version()});
+  }
+  return extents;
+}
+
 void BlockIndex::erase_extent(ExtentId extent) {
+  erase_floor(extent);
   const auto it = extents_.find(extent);
   if (it == extents_.end()) return;
   data_block_count_ -= it->second.get_data_block_count();
+  trim_record_count_ -= it->second.get_trim_record_count();
   snapshot_size_ -= kSnapshotSizePerExtent;
   it->second.visit_entries(0, [&](uint32_t index, IndexEntry entry) {
     snapshot_size_ -= get_entry_snapshot_size(index, entry);
@@ -125,10 +178,13 @@ std::vector<ExtentId> BlockIndex::list_corrupt_extents() const {
 
 ExtentSummary BlockIndex::get_summary(ExtentId extent) const {
   const ExtentIndex* entries = find_extent(extent);
-  if (entries == nullptr) return {};
+  const Version floor = get_floor(extent);
+  const uint64_t floor_digest = hash_block(kFloorIndex, floor);
+  if (entries == nullptr) return {.digest = floor_digest, .version_floor = floor};
   const auto corrupt = corrupt_blocks_.find(extent);
-  return {entries->get_digest(), entries->get_data_block_count(),
-          corrupt == corrupt_blocks_.end() ? 0 : static_cast<uint32_t>(corrupt->second.size())};
+  return {entries->get_digest() + floor_digest, entries->get_data_block_count(),
+          corrupt == corrupt_blocks_.end() ? 0 : static_cast<uint32_t>(corrupt->second.size()),
+          floor};
 }
 
 BlockInfo BlockIndex::make_block_info(BlockKey key, IndexEntry entry) const {

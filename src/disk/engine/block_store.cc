@@ -1,9 +1,11 @@
 #include "disk/engine/block_store.h"
 
+#include "base/log.h"
 #include "disk/device/encrypted_device.h"
 #include "disk/engine/block_reader.h"
 #include "disk/engine/block_writer.h"
 #include "disk/engine/journal_scrubber.h"
+#include "disk/engine/salvage.h"
 
 namespace evac {
 namespace store {
@@ -36,12 +38,7 @@ class DiskStore final : public BlockStore {
   }
   Task<SuperblockRepair> scrub_superblock() override { return superblock_writer_.repair_copies(); }
 
-  std::vector<ExtentId> list_extents() const override {
-    std::vector<ExtentId> extents;
-    extents.reserve(get_index().get_extents().size());
-    for (const auto& [extent, entries] : get_index().get_extents()) extents.push_back(extent);
-    return extents;
-  }
+  std::vector<ExtentId> list_extents() const override { return get_index().list_extents(); }
   std::vector<ExtentId> list_corrupt_extents() const override {
     return get_index().list_corrupt_extents();
   }
@@ -89,6 +86,25 @@ class DiskStore final : public BlockStore {
     return metadata_.get_space().reserve_blocks(extent, block_count, space_class);
   }
 
+  Task<Result<void>> raise_floor(ExtentId extent, Version floor) override {
+    JournalWriter& journal = metadata_.get_journal();
+    if (floor <= get_index().get_floor(extent)) co_return {};
+    if (journal.is_backlogged()) {
+      co_return make_error(ErrorCode::retry, "queued_bytes={} are waiting for a journal commit",
+                           journal.get_queued_size());
+    }
+    const JournalPosition position = EVAC_CO_TRY(metadata_.raise_floor(extent, floor));
+    co_return co_await journal.commit(position);
+  }
+  bool has_incomplete_write(ExtentId extent, Version highest_version) const override {
+    return writer_.has_request(extent, highest_version) ||
+           metadata_.has_pending_put(extent, highest_version);
+  }
+  std::vector<TrimmedExtent> list_trimmed_extents() const override {
+    return get_index().list_trimmed_extents();
+  }
+  bool has_excess_trim_records() const override { return metadata_.has_excess_trim_records(); }
+
   void drop_extent(ExtentId extent) override {
     writer_.fail_requests(extent);
     metadata_.drop_extent(extent);
@@ -104,6 +120,8 @@ class DiskStore final : public BlockStore {
   void raise_map_revision(Revision revision) override {
     metadata_.get_journal().raise_map_revision(revision);
   }
+
+  Task<Result<void>> wait_for_snapshot() { return metadata_.get_journal().wait_for_repairs(); }
 
  private:
   const BlockIndex& get_index() const { return metadata_.get_index(); }
@@ -172,13 +190,23 @@ Task<Result<std::unique_ptr<BlockStore>>> open_block_store(std::unique_ptr<Devic
                                      store::kSuperblockAreaSize, layout.get_data_end());
   }
   EVAC_CO_TRY(co_await store::initialize_new_disk(*device, layout));
-  store::RecoveredState state = EVAC_CO_TRY(co_await store::recover_state(*device, layout));
-  if (state.tail.sequence == 0) {
+  Result<store::RecoveredState> state = co_await store::recover_state(*device, layout);
+  if (state && state->tail.sequence == 0) {
     EVAC_CO_TRY(co_await store::initialize_journal(*device, layout));
-    state = EVAC_CO_TRY(co_await store::recover_state(*device, layout));
+    state = co_await store::recover_state(*device, layout);
   }
+  const bool is_damaged = !state && state.error().code == ErrorCode::corrupt;
+  if (is_damaged) {
+    log_message(LogLevel::error, "reading the whole disk to salvage its blocks: cause={}",
+                state.error().message);
+    state = co_await store::salvage_state(*device, layout);
+  }
+  if (!state) co_return std::unexpected(state.error());
   EVAC_CO_TRY(co_await store::upgrade_superblock(*device, layout));
-  co_return std::make_unique<store::DiskStore>(std::move(device), layout, std::move(state));
+  auto opened = std::make_unique<store::DiskStore>(std::move(device), layout, *std::move(state));
+  // The new journal keeps no write until its snapshot is complete.
+  if (is_damaged) EVAC_CO_TRY(co_await opened->wait_for_snapshot());
+  co_return opened;
 }
 
 }  // namespace evac

@@ -14,6 +14,10 @@
 
 namespace evac {
 
+/// The key of a record that marks a disk whose index was rebuilt from its slot headers. Its blocks
+/// can be outdated, so they prove nothing until a peer has confirmed them.
+inline constexpr std::string_view kSalvagedKey = "scrub-salvaged";
+
 /// The versioned, checksummed block store of one disk; see docs/disk-format.md.
 ///
 /// Every method reports only durable state, and an extent that was never written reads as zeros at
@@ -47,7 +51,7 @@ class BlockStore {
   /// Constant time.
   virtual ExtentSummary get_summary(ExtentId extent) const = 0;
   virtual BlockInfo get_block_info(ExtentId extent, uint32_t index) const = 0;
-  /// Returns the blocks in [first_index, first_index + count) whose version is not 0, in the order
+  /// Returns the blocks in [first_index, first_index + count) that have a record, in the order
   /// of their position on the disk.
   virtual std::vector<BlockInfo> get_table(ExtentId extent, uint32_t first_index,
                                            uint32_t count) const = 0;
@@ -87,6 +91,16 @@ class BlockStore {
   virtual Result<std::unique_ptr<Reservation>> reserve_space(ExtentId extent, uint32_t block_count,
                                                              SpaceClass space_class) = 0;
 
+  /// Atomically erases the trim records up to `floor`, after which every block without a record
+  /// reads as zeros at `floor`. Data blocks keep their versions. Never lowers the floor.
+  virtual Task<Result<void>> raise_floor(ExtentId extent, Version floor) = 0;
+  /// True if a write of a version up to `highest_version` can still take effect, even if it has
+  /// failed or was cancelled.
+  virtual bool has_incomplete_write(ExtentId extent, Version highest_version) const = 0;
+  virtual std::vector<TrimmedExtent> list_trimmed_extents() const = 0;
+  /// True if the trim records take enough of the index to need floors without delay.
+  virtual bool has_excess_trim_records() const = 0;
+
   /// Removes the extent at once and fails its incomplete writes. It may be written again
   /// immediately, and starts empty. The deletion becomes durable in the background, before the
   /// space is reused and before any later write to the extent completes.
@@ -94,6 +108,7 @@ class BlockStore {
 
   virtual RecordStore& get_records() = 0;
   virtual const RecordStore& get_records() const = 0;
+  bool is_salvaged() const { return get_records().list_records().contains(kSalvagedKey); }
   /// Verifies both copies of the journal and repairs them. Returns the number of damaged pages.
   virtual Task<Result<uint32_t>> scrub_journal() = 0;
 

@@ -53,6 +53,14 @@ Task<Result<void>> BlockWriter::submit_request(std::shared_ptr<Request> request,
   co_return *request->result;
 }
 
+bool BlockWriter::has_request(ExtentId extent, Version highest_version) const {
+  return std::ranges::any_of(requests_, [&](const Request& request) {
+    return request.extent == extent && std::ranges::any_of(request.blocks, [&](const Block& block) {
+             return block.version <= highest_version;
+           });
+  });
+}
+
 void BlockWriter::fail_requests(ExtentId extent) {
   for (Request& request : requests_) {
     if (request.extent != extent || request.result) continue;

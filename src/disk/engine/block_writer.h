@@ -23,6 +23,8 @@ class BlockWriter {
   Task<Result<void>> write_blocks(ExtentId extent, std::vector<Block> blocks, IoPriority priority,
                                   SpaceClass space_class, std::function<void()> on_written = {});
   Task<Result<void>> write_lost_block(BlockKey key, Version version, SpaceClass space_class);
+  /// True if a block of `extent` with a version up to `highest_version` is still being written.
+  bool has_request(ExtentId extent, Version highest_version) const;
   /// Fails the incomplete requests of `extent`.
   void fail_requests(ExtentId extent);
 

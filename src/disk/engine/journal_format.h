@@ -28,6 +28,11 @@ enum class RecordType : uint8_t {
   snapshot_value = 8,
   /// Erases the key-value record `chunk.key`.
   erase_value = 9,
+  /// Raises the version floors of extents of `extent.volume`. The index of each of the `entries` is
+  /// that of an extent.
+  floor = 10,
+  /// The same within a snapshot.
+  snapshot_floor = 11,
 };
 
 /// A reader skips the records of this type and above. It refuses a disk that has a lower type that
@@ -93,10 +98,13 @@ struct JournalHalf {
   bool is_paired = false;
 };
 
-/// The position at which a snapshot continues. The key-value records precede the blocks.
+/// The position at which a snapshot continues. It has the key-value records, then the floors, then
+/// the blocks.
 struct SnapshotCursor {
   /// Empty once all key-value records are written.
   std::optional<std::string> record_key = "";
+  /// Empty once all floors are written.
+  std::optional<ExtentId> floor_extent = ExtentId{};
   BlockKey block;
 };
 

@@ -18,6 +18,15 @@ std::string encode_item(uint32_t format_version, const T& item) {
   return std::move(encoder.body);
 }
 
+/// Removes an item of format 2 from the start of `bytes`, and returns it without its length.
+std::string_view take_item(std::string_view& bytes) {
+  const auto size = Decoder(bytes).read<uint16_t>();
+  bytes.remove_prefix(std::min<size_t>(size < 0x80 ? 1 : 2, bytes.size()));
+  const std::string_view item = bytes.substr(0, size);
+  bytes.remove_prefix(item.size());
+  return item;
+}
+
 }  // namespace
 
 uint64_t get_copy_offset(const Layout& layout, JournalHalf half, uint32_t page_index,
@@ -38,10 +47,11 @@ bool PageContents::add_record(const JournalRecord& record) {
 
 Buffer build_journal_page(Uuid uuid, const JournalPageHeader& header,
                           const PageContents& contents) {
-  return build_page(contents.format_version == 1 ? PageType::journal_format_1 : PageType::journal,
-                    uuid,
-                    encode_item(contents.format_version, header) +
-                        encode_value(contents.record_count) + contents.records);
+  const std::string start = encode_item(contents.format_version, header);
+  if (contents.format_version > 1)
+    return build_page(PageType::journal, uuid, start + contents.records);
+  return build_page(PageType::journal_format_1, uuid,
+                    start + encode_value(contents.record_count) + contents.records);
 }
 
 Result<void> StoredPage::visit_records(
@@ -54,12 +64,18 @@ Result<void> StoredPage::visit_records(
     for (const JournalRecord& record : records) EVAC_TRY(visit(record));
     return {};
   }
-  decoder.read<std::string>();
-  const auto records = decoder.read<std::vector<std::string>>();
-  if (!decoder.is_complete()) return make_error(ErrorCode::corrupt, "malformed journal page");
-  for (const std::string& record : records) {
-    if (Decoder(record).read<uint8_t>() >= kFirstOptionalRecordType) continue;
-    EVAC_TRY(visit(EVAC_TRY(decode_value<JournalRecord>(record))));
+  std::string_view rest = payload;
+  take_item(rest);
+  // One object for all records, so that its vectors are allocated once.
+  JournalRecord record;
+  while (!rest.empty()) {
+    decoder = Decoder(take_item(rest));
+    if (Decoder(decoder).read<uint8_t>() >= kFirstOptionalRecordType) continue;
+    record.chunk.reset();
+    decoder.decode(record);
+    decoder.decode_tagged_fields(record);
+    if (!decoder.is_complete()) return make_error(ErrorCode::corrupt, "malformed journal page");
+    EVAC_TRY(visit(record));
   }
   return {};
 }

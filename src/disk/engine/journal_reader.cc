@@ -54,12 +54,6 @@ class JournalReader {
   std::vector<StoredPage> last_commit_pages_;
 };
 
-/// Turns an unreadable sector into empty bytes. Any other error says nothing about the sector.
-Result<Buffer> accept_media_error(const Device& device, Result<Buffer> bytes) {
-  if (!bytes && bytes.error().code == ErrorCode::io_error && !device.is_dead()) return Buffer();
-  return bytes;
-}
-
 Task<Result<JournalState>> JournalReader::replay() {
   std::optional<FirstPage> newer = EVAC_CO_TRY(co_await read_first_page(0));
   std::optional<FirstPage> older = EVAC_CO_TRY(co_await read_first_page(1));
@@ -236,6 +230,11 @@ std::unexpected<Error> JournalReader::make_damage_error() const {
 }
 
 }  // namespace
+
+Result<Buffer> accept_media_error(const Device& device, Result<Buffer> bytes) {
+  if (!bytes && bytes.error().code == ErrorCode::io_error && !device.is_dead()) return Buffer();
+  return bytes;
+}
 
 Task<Result<JournalState>> replay_journal(Device& device, const Layout& layout) {
   JournalReader reader(device, layout);

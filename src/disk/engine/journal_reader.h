@@ -4,6 +4,9 @@
 
 namespace evac::store {
 
+/// Turns an unreadable sector into empty bytes. Any other error says nothing about the sector.
+Result<Buffer> accept_media_error(const Device& device, Result<Buffer> bytes);
+
 /// Replays the journal up to its last complete page. Fails with ErrorCode::corrupt if a page that
 /// was once durable is missing, instead of taking the damage for the end.
 Task<Result<JournalState>> replay_journal(Device& device, const Layout& layout);

@@ -1,13 +1,14 @@
 #include "disk/engine/journal_scrubber.h"
 
 #include "base/log.h"
+#include "disk/engine/startup_io.h"
 
 namespace evac::store {
 namespace {
 
 constexpr uint32_t kChunkPages = 64;
-/// A transient error that outlasts these attempts only causes a needless repair.
-constexpr uint32_t kReadAttempts = 3;
+/// A real disk takes seconds to report an unreadable sector, so retries are also bounded in time.
+constexpr Duration kRetryTimeout = 2s;
 
 using Copies = std::vector<std::optional<StoredPage>>;
 
@@ -28,7 +29,9 @@ Task<Copies> read_copies(const Layout& layout, IoScheduler& scheduler, WrittenPa
       page = parse_journal_page(layout.uuid,
                                 chunk.slice(get_offset(position) - get_offset(0), kPageSize));
     }
-    for (uint32_t attempt = 0; !page && attempt < kReadAttempts; ++attempt) {
+    const TimePoint deadline = get_now() + kRetryTimeout;
+    for (uint32_t attempt = 0; !page && attempt < kMaximumAttempts && get_now() < deadline;
+         ++attempt) {
       const Buffer bytes = Buffer::allocate(kPageSize);
       co_await stream.acquire();
       if (co_await stream.read(get_offset(position), bytes)) {

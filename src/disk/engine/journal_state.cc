@@ -17,12 +17,23 @@ Result<void> apply_entries(JournalState& state, const Layout& layout, const Jour
       return make_record_error(layout, record);
     }
     const IndexEntry previous = state.index.set_entry(key, entry);
-    if (record.type == RecordType::snapshot) {
-      if (previous.version != Version{}) state.index.set_entry(key, previous);
-      state.tail.snapshot_cursor = {std::nullopt, {key.extent, key.index + 1}};
+    if (record.type == RecordType::snapshot && previous.version != Version{}) {
+      state.index.set_entry(key, previous);
     }
   }
+  if (record.type == RecordType::snapshot && !record.entries.empty()) {
+    state.tail.snapshot_cursor = {{}, {}, {record.extent, record.entries.back().index + 1}};
+  }
   return {};
+}
+
+void apply_floors(JournalState& state, const JournalRecord& record) {
+  for (const JournalEntry& entry : record.entries) {
+    state.index.raise_floor({record.extent.volume, entry.index}, entry.version);
+    if (record.type == RecordType::snapshot_floor) {
+      state.tail.snapshot_cursor = {{}, ExtentId{record.extent.volume, entry.index + 1}};
+    }
+  }
 }
 
 void apply_chunk(JournalState& state, RecordType type, const ValueChunk& chunk) {
@@ -71,6 +82,10 @@ Result<void> JournalState::apply_record(const Layout& layout, const JournalRecor
     case RecordType::snapshot_value:
       if (!record.chunk) return make_record_error(layout, record);
       apply_chunk(*this, record.type, *record.chunk);
+      return {};
+    case RecordType::floor:
+    case RecordType::snapshot_floor:
+      apply_floors(*this, record);
       return {};
     case RecordType::erase_value:
       if (!record.chunk) return make_record_error(layout, record);

@@ -99,13 +99,13 @@ void JournalWriter::repair_page(PageRepair repair) {
 
 void JournalWriter::request_rewrite() {
   is_rewrite_requested_ = true;
-  commit_deadline_ = get_now();
   commit_requested_.notify_all();
 }
 
 Task<Result<void>> JournalWriter::wait_for_repairs() {
   while (!tail_.repairs.empty() || is_rewriting()) {
     EVAC_CO_TRY(check_progress());
+    is_rewrite_awaited_ = true;
     commit_requested_.notify_all();
     co_await progressed_.wait();
   }
@@ -135,7 +135,8 @@ Task<void> JournalWriter::run_commits() {
 Task<void> JournalWriter::wait_for_work() {
   while (tail_.repairs.empty() && is_durable(requested_position_)) {
     if (is_rewriting()) schedule_commit();
-    if (commit_deadline_ <= get_now()) co_return;
+    is_rewrite_awaited_ &= is_rewriting();
+    if (is_rewrite_awaited_ || commit_deadline_ <= get_now()) co_return;
     co_await commit_requested_.wait_until(commit_deadline_);
   }
 }

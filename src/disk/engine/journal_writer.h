@@ -119,6 +119,8 @@ class JournalWriter {
   JournalPosition snapshot_end_position_ = 0;
   TimePoint commit_deadline_ = TimePoint::max();
   bool is_rewrite_requested_ = false;
+  /// The snapshot then advances without a pause between its commits.
+  bool is_rewrite_awaited_ = false;
   /// Bytes appended since the snapshot last advanced.
   uint64_t unmatched_size_ = 0;
   /// The current commit has failed kMaximumAttempts times and is still being retried.

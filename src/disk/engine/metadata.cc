@@ -1,6 +1,16 @@
 #include "disk/engine/metadata.h"
 
 namespace evac::store {
+namespace {
+
+// Shares of the index, in quarters. One quarter holds a data block for every slot.
+constexpr uint64_t kReclamationQuarters = 1;
+/// For trim records of blocks that have no entry.
+constexpr uint64_t kTrimQuarters = 2;
+constexpr uint64_t kDataQuarters = 3;
+constexpr uint64_t kAllQuarters = 4;
+
+}  // namespace
 
 Metadata::Metadata(const Layout& layout, IoScheduler& scheduler, RecoveredState state)
     : layout_(layout),
@@ -23,14 +33,26 @@ Metadata::Metadata(const Layout& layout, IoScheduler& scheduler, RecoveredState 
 
 std::optional<JournalPosition> Metadata::find_superseding_write(BlockKey key,
                                                                 Version version) const {
-  const Version durable_version = index_.get_entry(key).version;
-  if (version < durable_version || (version == durable_version && !index_.is_corrupt(key))) {
+  const IndexEntry durable = index_.get_entry(key);
+  if (version < durable.version || (version == durable.version && !index_.is_corrupt(key))) {
     return 0;
   }
   const auto pending = pending_versions_.find(key);
-  if (pending == pending_versions_.end() || pending->second.version < version) return std::nullopt;
-  if (pending->second.is_lost && pending->second.version == version) return std::nullopt;
-  return pending->second.position;
+  const bool is_pending = pending != pending_versions_.end();
+  const auto [latest, position] = is_pending ? pending->second : PendingVersion{durable};
+  // An equal version with data replaces a lost block.
+  if (is_pending &&
+      (version < latest.version || (version == latest.version && latest.slot != kLostSlot))) {
+    return position;
+  }
+  if (latest.has_data()) return std::nullopt;
+  // Zeros have at least the version of the floor.
+  if (version <= index_.get_floor(key.extent)) return position;
+  for (const PendingFloor& floor : pending_floors_) {
+    if (floor.extent == key.extent && version <= floor.floor)
+      return std::max(position, floor.position);
+  }
+  return std::nullopt;
 }
 
 Result<uint32_t> Metadata::find_slot(BlockKey key, Placement placement) {
@@ -89,12 +111,10 @@ JournalPosition Metadata::complete_claim(const SlotClaim& claim) {
 Result<JournalPosition> Metadata::write_zero(BlockKey key, Version version,
                                              SpaceClass space_class) {
   const IndexEntry previous = index_.get_entry(key);
-  if (previous.version == Version{}) {
-    // Zero blocks leave room in the index for a data block in every slot; a repair can take half.
-    const uint64_t data_size = layout_.slot_count * BlockIndex::kMaximumSnapshotSizePerBlock;
-    EVAC_TRY(check_index_space(space_class == SpaceClass::repair ? data_size / 2 : data_size));
-  } else if (!previous.has_data()) {
-    EVAC_TRY(check_index_space(0));
+  if (!previous.has_data()) {
+    const bool is_new = previous.version == index_.get_floor(key.extent);
+    EVAC_TRY(check_index_space(is_new && space_class != SpaceClass::repair ? kTrimQuarters
+                                                                           : kAllQuarters));
   }
   return queue_put({key, {version, kZeroSlot}});
 }
@@ -109,23 +129,52 @@ Result<JournalPosition> Metadata::write_lost(BlockKey key, Version version,
 
 Result<bool> Metadata::charge_if_new(BlockKey key, SpaceClass space_class) {
   if (index_.get_entry(key).has_data()) return false;
-  EVAC_TRY(check_index_space(0));
+  EVAC_TRY(check_index_space(space_class == SpaceClass::repair ? kAllQuarters : kDataQuarters));
   EVAC_TRY(space_.charge_block(key.extent, space_class));
   return true;
+}
+
+Result<JournalPosition> Metadata::raise_floor(ExtentId extent, Version floor) {
+  const Version previous = index_.get_floor(extent);
+  if (floor <= previous) return 0;
+  // The floor of an extent with trim records has to succeed on a full index, which it relieves.
+  const ExtentIndex* entries = index_.find_extent(extent);
+  if (previous == Version{} && (entries == nullptr || entries->get_trim_record_count() == 0)) {
+    EVAC_TRY(check_index_space(kAllQuarters));
+  }
+  const JournalPosition position = journal_.append_record(
+      {.type = RecordType::floor, .extent = {extent.volume}, .entries = {{extent.index, floor}}});
+  pending_floors_.push_back({extent, floor, position});
+  return position;
+}
+
+bool Metadata::has_pending_put(ExtentId extent, Version highest_version) const {
+  return std::ranges::any_of(pending_puts_, [&](const PendingPut& put) {
+    return put.claim.key.extent == extent && put.claim.entry.version <= highest_version;
+  });
+}
+
+bool Metadata::has_excess_trim_records() const {
+  // The first limit bounds memory. The second one is reached earlier with very small extents.
+  return index_.get_trim_record_count() > layout_.slot_count / 4 ||
+         (index_.get_trim_record_count() > 0 && !check_index_space(kReclamationQuarters));
 }
 
 void Metadata::drop_extent(ExtentId extent) {
   allocator_.erase_home_zone(extent);
   PendingDrop drop;
   const ExtentIndex* entries = index_.find_extent(extent);
-  bool has_records = entries != nullptr;
+  bool has_records = entries != nullptr || index_.get_floor(extent) != Version{};
+  has_records |= std::erase_if(pending_floors_, [&](const PendingFloor& floor) {
+                   return floor.extent == extent;
+                 }) > 0;
   if (entries != nullptr) {
     entries->visit_entries(0, [&](uint32_t /*index*/, IndexEntry entry) {
       if (entry.has_slot()) drop.slots.push_back(entry.slot);
       return true;
     });
-    index_.erase_extent(extent);
   }
+  index_.erase_extent(extent);
   for (PendingPut& put : pending_puts_) {
     if (put.claim.key.extent != extent || put.is_dropped) continue;
     has_records = put.is_dropped = true;
@@ -151,6 +200,10 @@ void Metadata::complete_commit() {
     const auto pending = pending_versions_.find(put.claim.key);
     if (pending->second.position == put.position) pending_versions_.erase(pending);
   }
+  for (; !pending_floors_.empty() && journal_.is_durable(pending_floors_.front().position);
+       pending_floors_.pop_front()) {
+    index_.raise_floor(pending_floors_.front().extent, pending_floors_.front().floor);
+  }
   for (; !pending_drops_.empty() && journal_.is_durable(pending_drops_.front().position);
        pending_drops_.pop_front()) {
     durable_arm_generation_ = pending_drops_.front().arm_generation;
@@ -160,30 +213,47 @@ void Metadata::complete_commit() {
 
 std::optional<SnapshotCursor> Metadata::append_snapshot_record(const SnapshotCursor& cursor) {
   if (cursor.record_key) return SnapshotCursor{records_.append_snapshot_record(*cursor.record_key)};
+  if (cursor.floor_extent) return SnapshotCursor{{}, append_snapshot_floors(*cursor.floor_extent)};
   const auto& extents = index_.get_extents();
   for (auto it = extents.lower_bound(cursor.block.extent); it != extents.end(); ++it) {
     JournalRecord record{.type = RecordType::snapshot, .extent = it->first};
     it->second.visit_entries(it->first == cursor.block.extent ? cursor.block.index : 0,
                              [&](uint32_t index, IndexEntry entry) {
+                               // The queued record can leave no entry, if a floor covers it.
+                               if (pending_versions_.contains({record.extent, index})) return true;
                                record.entries.push_back(JournalEntry::encode(index, entry));
                                return record.entries.size() < kMaximumRecordEntries;
                              });
     if (record.entries.empty()) continue;
     journal_.append_record(record);
-    return SnapshotCursor{std::nullopt, {record.extent, record.entries.back().index + 1}};
+    return SnapshotCursor{{}, {}, {record.extent, record.entries.back().index + 1}};
   }
   armed_slots_.append_snapshot();
   journal_.append_record({.type = RecordType::generation, .arm_generation = arm_generation_});
   return std::nullopt;
 }
 
-Result<void> Metadata::check_index_space(uint64_t reserved_size) const {
+std::optional<ExtentId> Metadata::append_snapshot_floors(ExtentId first_extent) {
+  const std::map<ExtentId, Version>& floors = index_.get_floors();
+  auto it = floors.lower_bound(first_extent);
+  if (it == floors.end()) return std::nullopt;
+  JournalRecord record{.type = RecordType::snapshot_floor, .extent = {it->first.volume}};
+  for (; it != floors.end() && it->first.volume == record.extent.volume &&
+         record.entries.size() < kMaximumRecordEntries;
+       ++it) {
+    record.entries.push_back({it->first.index, it->second});
+  }
+  journal_.append_record(record);
+  return it == floors.end() ? std::nullopt : std::optional(it->first);
+}
+
+Result<void> Metadata::check_index_space(uint64_t quarter_count) const {
   const uint64_t pending_size =
       (pending_puts_.size() + claim_count_) * BlockIndex::kMaximumSnapshotSizePerBlock;
-  const uint64_t limit = journal_.get_index_size_limit() - reserved_size;
+  const uint64_t limit = journal_.get_index_size_limit() * quarter_count / kAllQuarters;
   if (index_.get_snapshot_size() >= limit) {
     return make_error(ErrorCode::no_space,
-                      "the disk's index is full of zero blocks: index_bytes={} limit_bytes={}",
+                      "the disk's index is full of trim records: index_bytes={} limit_bytes={}",
                       index_.get_snapshot_size(), limit);
   }
   if (index_.get_snapshot_size() + pending_size >= limit) {
@@ -201,7 +271,7 @@ JournalPosition Metadata::append_put(BlockKey key, IndexEntry entry) {
 JournalPosition Metadata::queue_put(const SlotClaim& claim) {
   const JournalPosition position = append_put(claim.key, claim.entry);
   pending_puts_.push_back({claim, position});
-  pending_versions_[claim.key] = {claim.entry.version, position, claim.entry.slot == kLostSlot};
+  pending_versions_[claim.key] = {claim.entry, position};
   return position;
 }
 

@@ -65,6 +65,12 @@ class Metadata final : private JournalWriter::Source {
   /// Like write_zero for a block that has data but no slot.
   Result<JournalPosition> write_lost(BlockKey key, Version version, SpaceClass space_class);
 
+  /// Returns the position at which the floor of `extent` is at least `floor`.
+  Result<JournalPosition> raise_floor(ExtentId extent, Version floor);
+  /// True if a record of `extent` with a version up to `highest_version` is not durable yet.
+  bool has_pending_put(ExtentId extent, Version highest_version) const;
+  bool has_excess_trim_records() const;
+
   void drop_extent(ExtentId extent);
 
  private:
@@ -75,10 +81,13 @@ class Metadata final : private JournalWriter::Source {
     bool is_dropped = false;
   };
   struct PendingVersion {
-    Version version;
+    IndexEntry entry;
     JournalPosition position = 0;
-    /// An equal version with data replaces it.
-    bool is_lost = false;
+  };
+  struct PendingFloor {
+    ExtentId extent;
+    Version floor;
+    JournalPosition position = 0;
   };
   struct PendingDrop {
     JournalPosition position = 0;
@@ -93,7 +102,9 @@ class Metadata final : private JournalWriter::Source {
   }
   std::optional<SnapshotCursor> append_snapshot_record(const SnapshotCursor& cursor) override;
 
-  Result<void> check_index_space(uint64_t reserved_size) const;
+  std::optional<ExtentId> append_snapshot_floors(ExtentId first_extent);
+  /// Succeeds while the index is below `quarter_count` quarters of its limit.
+  Result<void> check_index_space(uint64_t quarter_count) const;
   /// Returns true if the block is new, and therefore now holds a charge in the SpaceAccount.
   Result<bool> charge_if_new(BlockKey key, SpaceClass space_class);
   JournalPosition append_put(BlockKey key, IndexEntry entry);
@@ -114,6 +125,7 @@ class Metadata final : private JournalWriter::Source {
   std::deque<PendingPut> pending_puts_;
   /// The last element of `pending_puts_` for each block.
   boost::unordered_flat_map<BlockKey, PendingVersion> pending_versions_;
+  std::deque<PendingFloor> pending_floors_;
   std::deque<PendingDrop> pending_drops_;
 };
 

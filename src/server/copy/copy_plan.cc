@@ -60,6 +60,11 @@ Task<std::vector<MissingBlock>> find_missing_blocks(
       return std::tuple(source.block.version, source.block.state != BlockState::corrupt,
                         source_order.end() - std::ranges::find(source_order, source.disk));
     });
+    // The floor that follows the copy replaces this trim record.
+    const BlockInfo& best = missing.sources[0].block;
+    if (local.state == BlockState::zero && best.state == BlockState::zero &&
+        best.version <= tables.get_highest_floor())
+      continue;
     missing_blocks.push_back(std::move(missing));
   }
   co_return missing_blocks;

@@ -42,9 +42,10 @@ class Synchronization {
     if (!check_missing_blocks(false)) {
       const Result<void> result = co_await resolve_unreadable_blocks();
       // The floor of a read needs only versions, so the other blocks do not wait for this data.
-      if (has_all_versions()) disk_.mark_verified(replica_);
+      if (has_all_versions() && co_await adopt_floor()) disk_.mark_verified(replica_);
       EVAC_CO_TRY(result);
     }
+    EVAC_CO_TRY(co_await adopt_floor());
     if (job_.copied_block_count > 0 && disk_.unscrubbed_copies.size() < kMaximumUnscrubbedCopies) {
       disk_.unscrubbed_copies.push_back(replica_.extent);
     }
@@ -74,6 +75,11 @@ class Synchronization {
     // The blocks of a source that failed are not unreadable, so they must not lower the floor.
     if (source_status || (!is_exhaustive && check_missing_blocks(false))) co_return {};
     co_return source_status;
+  }
+
+  /// Precondition: the copy is complete, because the floor outranks every block that is missing.
+  Task<Result<void>> adopt_floor() {
+    return disk_.store->raise_floor(replica_.extent, tables_.get_highest_floor());
   }
 
   bool has_all_versions() const {
@@ -184,7 +190,8 @@ class Synchronization {
   /// True if the members whose versions equal the local ones are sufficient by themselves.
   bool has_matching_digests() const {
     const ExtentSummary& local = tables_.get_tables().at(disk_.id).response.summary;
-    if (local.corrupt_block_count > 0) return false;
+    if (local.corrupt_block_count > 0 || local.version_floor < tables_.get_highest_floor())
+      return false;
     Quorum matching(observed_.entry);
     bool do_all_match = true;
     for (const auto& [disk, table] : tables_.get_tables()) {

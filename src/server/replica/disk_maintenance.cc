@@ -4,6 +4,7 @@
 #include "base/log.h"
 #include "server/copy/synchronizer.h"
 #include "server/replica/scrubber.h"
+#include "server/replica/trim_reclaimer.h"
 
 namespace evac {
 namespace {
@@ -11,6 +12,14 @@ namespace {
 constexpr size_t kExtentsInParallel = 16;
 constexpr Duration kFirstRetryDelay = 20ms;
 constexpr Duration kMaximumRetryDelay = 500ms;
+
+Task<void> clear_salvage_mark(HostedDisk& disk) {
+  while (disk.store->is_salvaged()) {
+    co_await sleep_for(kMaximumRetryDelay);
+    if (disk.is_loaded && disk.unverified_extents.empty())
+      disk.store->get_records().erase_record(kSalvagedKey);
+  }
+}
 
 Task<void> synchronize_degraded_replicas(ShardState& shard, HostedDisk& disk) {
   Backoff backoff(kFirstRetryDelay);
@@ -44,6 +53,8 @@ Task<void> synchronize_degraded_replicas(ShardState& shard, HostedDisk& disk) {
 Task<void> maintain_disk(ShardState& shard, HostedDisk& disk) {
   TaskScope tasks;
   tasks.spawn(synchronize_degraded_replicas(shard, disk));
+  tasks.spawn(reclaim_trim_records(shard, disk));
+  tasks.spawn(clear_salvage_mark(disk));
   tasks.spawn(run_scrubber(shard, disk));
   tasks.spawn(disk.monitor.run(shard.report_changed));
   co_await tasks.join();

@@ -45,6 +45,19 @@ void mask_recent_read_errors(std::span<BlockInfo> table, const BlockStore& store
   }
 }
 
+/// A floor would discard the write, so it must not be acknowledged. A write-back only spreads a
+/// version that a member holds.
+Result<void> check_write_fence(const BlockStore& store, const Replica& replica,
+                               const WriteBlockRequest& request) {
+  // A recovered map can lack the fence.
+  const Version fence =
+      std::max(replica.entry.fence.version, store.get_summary(replica.extent).version_floor);
+  if (request.is_write_back || fence == Version{} || request.block.version > fence) return {};
+  return make_error(ErrorCode::conflict,
+                    "write refused: version={} is not above fence={} of extent={}",
+                    request.block.version, fence, replica.extent);
+}
+
 }  // namespace
 
 ReplicaService::ReplicaService(ShardState& shard, RpcServer& server)
@@ -195,6 +208,7 @@ Task<Result<WriteBlockRequest::Response>> ReplicaService::write_block(
   EVAC_CO_TRY(validate_index(request.block.index));
   if (target.is_stale()) co_return WriteBlockRequest::Response{make_status(target)};
   EVAC_CO_TRY(check_generation(target, request));
+  EVAC_CO_TRY(check_write_fence(*target.disk->store, *target.replica, request));
   if (!is_intact(request.block)) {
     co_return make_error(ErrorCode::retry, "block of size={} does not match checksum={:#x}",
                          request.block.data.size(), request.block.checksum);
@@ -294,6 +308,10 @@ Task<Result<GetTableRequest::Response>> ReplicaService::get_table(const GetTable
   if (target.is_stale()) co_return response;
   const BlockStore& store = *target.disk->store;
   response.summary = store.get_summary(request.header.extent);
+  response.is_salvaged = !target.replica->is_verified && store.is_salvaged();
+  const Version fence = target.replica->entry.fence.version;
+  response.has_write_below_fence = fence > response.summary.version_floor &&
+                                   store.has_incomplete_write(request.header.extent, fence);
   if (request.block_count > 0) {
     response.blocks = store.get_table(
         request.header.extent, request.first_index,

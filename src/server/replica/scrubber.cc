@@ -1,8 +1,11 @@
 #include "server/replica/scrubber.h"
 
+#include "base/log.h"
+
 namespace evac {
 namespace {
 
+/// A paced batch is the work of about one second, and at least this.
 constexpr size_t kPacedBatchBlocks = 16;
 /// The checks of a disk take turns by batch, and each turn costs a seek.
 constexpr size_t kUnpacedBatchBlocks = 128;
@@ -15,19 +18,141 @@ constexpr Duration kIdleInterval = 1s;
 /// A disk that takes less than this to scrub is scrubbed this often, whatever the scrub period.
 constexpr Duration kMaximumPassInterval = 1h;
 constexpr Duration kFirstPassDelay = 1min;
+/// A pass is paced to end after this share of the period, which leaves time for interruptions.
+constexpr double kPassShare = 0.9;
+/// A late pass runs up to this much faster.
+constexpr double kMaximumSpeedup = 2;
+/// A restart repeats this fraction of a period: 10 minutes of 14 days.
+constexpr int kSavesPerPeriod = 2048;
+constexpr std::string_view kProgressKey = "scrub";
+
+/// Stored on the disk. A jump of the clock changes only the pace.
+struct ScrubProgress {
+  static constexpr size_t kPositionalFieldCount = 3;
+
+  /// Absent between passes.
+  std::optional<ExtentId> next_extent;
+  WallTime pass_start;
+  std::optional<WallTime> last_completion;
+};
 
 uint64_t count_damage(const HostedDisk& disk) {
   const ObservedFaults faults = disk.store->get_statistics().faults;
   return faults.checksum_errors + faults.read_errors;
 }
 
-/// Returns the disk's extents from a random one, so that frequent restarts still cover them all.
-std::deque<ExtentId> list_pass_extents(const HostedDisk& disk) {
-  std::vector<ExtentId> extents = disk.store->list_extents();
-  const auto start = static_cast<ptrdiff_t>(get_random().draw_below(extents.size()));
-  std::ranges::rotate(extents, extents.begin() + start);
-  return {extents.begin(), extents.end()};
-}
+class Scrubber {
+ public:
+  Scrubber(const ShardState& shard, HostedDisk& disk) : shard_(shard), disk_(disk) {}
+
+  Task<void> run() {
+    load_progress();
+    while (!disk_.store->has_failed()) {
+      if (!disk_.unscrubbed_copies.empty()) {
+        const ExtentId extent = disk_.unscrubbed_copies.front();
+        disk_.unscrubbed_copies.pop_front();
+        co_await scrub_extent(shard_, disk_, extent, [] { return kUrgentBytesPerSecond; });
+      } else if (disk_.is_loaded && progress_.next_extent) {
+        co_await continue_pass();
+      } else {
+        co_await sleep_for(kIdleInterval);
+        is_urgent_ = count_damage(disk_) > damage_before_pass_;
+        if (disk_.is_loaded && (is_urgent_ || is_pass_due())) co_await start_pass();
+      }
+      save_progress();
+    }
+  }
+
+ private:
+  struct PendingExtent {
+    ExtentId extent;
+    uint64_t size_bytes = 0;
+  };
+
+  void load_progress() {
+    const RecordStore::Records& records = disk_.store->get_records().list_records();
+    if (const auto record = records.find(kProgressKey); record != records.end()) {
+      progress_ = decode_value<ScrubProgress>(record->second).value_or(ScrubProgress{});
+    }
+    disk_.last_scrub_time = progress_.last_completion;
+    if (progress_.next_extent) list_pending_extents();
+  }
+
+  void save_progress() {
+    if (get_now() < save_time_ + shard_.settings.scrub_period / kSavesPerPeriod ||
+        progress_.pass_start == WallTime{})
+      return;
+    // After a failure, a restart only repeats more of the pass.
+    std::ignore =
+        disk_.store->get_records().put_record(std::string(kProgressKey), encode_value(progress_));
+    save_time_ = get_now();
+  }
+
+  void list_pending_extents() {
+    for (const ExtentId extent : disk_.store->list_extents()) {
+      if (extent < progress_.next_extent) continue;
+      pending_.push_back({extent, disk_.store->get_summary(extent).data_block_count * kBlockSize});
+      pending_bytes_ += pending_.back().size_bytes;
+    }
+  }
+
+  bool is_pass_due() const {
+    return get_now() >= start_time_ + std::min(shard_.settings.scrub_period, kMaximumPassInterval);
+  }
+
+  Task<void> start_pass() {
+    start_time_ = get_now();
+    progress_.pass_start = get_wall_time();
+    if (const Result<uint32_t> result = co_await scrub_metadata(*disk_.store); !result) {
+      log_message(LogLevel::warning, "cannot repair metadata: disk={} cause={}", disk_.id,
+                  result.error().message);
+    }
+    damage_before_pass_ = count_damage(disk_);
+    progress_.next_extent = ExtentId{};
+    list_pending_extents();
+  }
+
+  Task<void> continue_pass() {
+    if (pending_.empty()) {
+      progress_.next_extent.reset();
+      disk_.last_scrub_time = progress_.last_completion = get_wall_time();
+      co_return;
+    }
+    const PendingExtent pending = pending_.front();
+    const double rate = compute_pass_rate();
+    co_await scrub_extent(shard_, disk_, pending.extent, [&] {
+      is_urgent_ |= count_damage(disk_) > damage_before_pass_;
+      return std::max(
+          {is_urgent_ ? kUrgentBytesPerSecond : kMinimumBytesPerSecond, get_nominal_rate(), rate});
+    });
+    pending_.pop_front();
+    pending_bytes_ -= pending.size_bytes;
+    progress_.next_extent = {pending.extent.volume, pending.extent.index + 1};
+  }
+
+  double get_pass_seconds() const { return kPassShare * to_seconds(shard_.settings.scrub_period); }
+  double get_nominal_rate() const {
+    return static_cast<double>(disk_.store->get_usage().used_bytes) / get_pass_seconds();
+  }
+  /// Returns the rate at which the pass ends in time, as far as kMaximumSpeedup allows.
+  double compute_pass_rate() const {
+    const double remaining_seconds =
+        get_pass_seconds() - to_seconds(get_wall_time() - progress_.pass_start);
+    return std::min(static_cast<double>(pending_bytes_) / std::max(remaining_seconds, 1e-3),
+                    kMaximumSpeedup * get_nominal_rate());
+  }
+
+  const ShardState& shard_;
+  HostedDisk& disk_;
+  ScrubProgress progress_;
+  TimePoint save_time_ = get_now();
+  /// Of the latest pass.
+  TimePoint start_time_ = get_now() - kMaximumPassInterval + kFirstPassDelay;
+  std::deque<PendingExtent> pending_;
+  uint64_t pending_bytes_ = 0;
+  uint64_t damage_before_pass_ = 0;
+  bool is_urgent_ = false;
+};
 
 }  // namespace
 
@@ -36,16 +161,20 @@ Task<std::vector<uint32_t>> scrub_extent(const ShardState& shard, HostedDisk& di
   std::vector<BlockInfo> table = disk.store->get_table(extent, 0, shard.cluster.extent_blocks);
   std::erase_if(table, [](const BlockInfo& block) { return block.state == BlockState::zero; });
   std::vector<uint32_t> corrupt_indices;
-  const size_t batch_blocks = get_bytes_per_second ? kPacedBatchBlocks : kUnpacedBatchBlocks;
+  const size_t batch_blocks =
+      get_bytes_per_second ? std::clamp(static_cast<size_t>(get_bytes_per_second() / kBlockSize),
+                                        kPacedBatchBlocks, kUnpacedBatchBlocks)
+                           : kUnpacedBatchBlocks;
   for (size_t first = 0; first < table.size(); first += batch_blocks) {
     std::vector<uint32_t> indices;
     for (size_t index = first; index < std::min(first + batch_blocks, table.size()); ++index) {
       indices.push_back(table[index].index);
     }
+    TimePoint end_time;
     if (get_bytes_per_second) {
-      const auto byte_count = static_cast<double>(indices.size() * kBlockSize);
-      co_await sleep_for(from_seconds(byte_count / get_bytes_per_second()));
       while (get_now() < disk.last_copy_time + kDelayAfterCopy) co_await sleep_for(kIdleInterval);
+      const auto byte_count = static_cast<double>(indices.size() * kBlockSize);
+      end_time = get_now() + from_seconds(byte_count / get_bytes_per_second());
     }
     for (const Block& block :
          co_await disk.store->read_blocks(extent, indices, IoPriority::scrub)) {
@@ -53,39 +182,21 @@ Task<std::vector<uint32_t>> scrub_extent(const ShardState& shard, HostedDisk& di
     }
     if (!indices.empty()) disk.degraded.notify_all();
     corrupt_indices.insert(corrupt_indices.end(), indices.begin(), indices.end());
+    if (get_bytes_per_second) co_await sleep_until(end_time);
   }
   co_return corrupt_indices;
 }
 
+Task<Result<uint32_t>> scrub_metadata(BlockStore& store) {
+  const store::SuperblockRepair superblock = co_await store.scrub_superblock();
+  const uint32_t damaged_count = EVAC_CO_TRY(co_await store.scrub_journal());
+  if (superblock.unrepaired_count == 0) co_return superblock.damaged_count + damaged_count;
+  co_return make_error(ErrorCode::io_error, "{} copies of the superblock cannot be rewritten",
+                       superblock.unrepaired_count);
+}
+
 Task<void> run_scrubber(const ShardState& shard, HostedDisk& disk) {
-  std::deque<ExtentId> pass;
-  TimePoint pass_start = get_now() - kMaximumPassInterval + kFirstPassDelay;
-  uint64_t damage_before_pass = 0;
-  bool is_pass_urgent = false;
-  const auto get_pass_rate = [&] {
-    is_pass_urgent |= count_damage(disk) > damage_before_pass;
-    return std::max(is_pass_urgent ? kUrgentBytesPerSecond : kMinimumBytesPerSecond,
-                    static_cast<double>(disk.store->get_usage().used_bytes) /
-                        to_seconds(shard.settings.scrub_period));
-  };
-  while (!disk.store->has_failed()) {
-    if (!disk.unscrubbed_copies.empty()) {
-      const ExtentId extent = disk.unscrubbed_copies.front();
-      disk.unscrubbed_copies.pop_front();
-      co_await scrub_extent(shard, disk, extent, [] { return kUrgentBytesPerSecond; });
-    } else if (!pass.empty()) {
-      co_await scrub_extent(shard, disk, pass.front(), get_pass_rate);
-      pass.pop_front();
-    } else {
-      co_await sleep_for(kIdleInterval);
-      is_pass_urgent = count_damage(disk) > damage_before_pass;
-      const Duration interval = std::min(shard.settings.scrub_period, kMaximumPassInterval);
-      if (!disk.is_loaded || (!is_pass_urgent && get_now() < pass_start + interval)) continue;
-      pass = list_pass_extents(disk);
-      pass_start = get_now();
-      damage_before_pass = count_damage(disk);
-    }
-  }
+  co_await Scrubber(shard, disk).run();
 }
 
 }  // namespace evac

@@ -11,7 +11,12 @@ namespace evac {
 Task<std::vector<uint32_t>> scrub_extent(const ShardState& shard, HostedDisk& disk, ExtentId extent,
                                          std::function<double()> get_bytes_per_second = {});
 
-/// Reads back fresh copies soon, and all blocks of the disk once per scrub period.
+/// Reads every copy of the superblock and the journal, rewrites the damaged pages, and returns
+/// their number.
+Task<Result<uint32_t>> scrub_metadata(BlockStore& store);
+
+/// Reads back fresh copies soon, and the metadata and all blocks of the disk once per scrub period.
+/// A pass continues after a restart.
 Task<void> run_scrubber(const ShardState& shard, HostedDisk& disk);
 
 }  // namespace evac

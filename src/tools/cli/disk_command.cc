@@ -99,6 +99,7 @@ Result<void> show_disk(Invocation& invocation, ClusterSession& session,
       {"Space", fmt::format("{} of {} used by {} extents", format_size(disk.used_bytes),
                             format_size(record.capacity_bytes), disk.extent_count)},
       {"Service time", format_duration(disk.service_time)},
+      {"Last scrub", disk.last_scrub_time ? format_utc_time(*disk.last_scrub_time) : "none yet"},
       {"Errors", fmt::format("{} read, {} write, {} checksum since the server started",
                              disk.faults.read_errors, disk.faults.write_errors,
                              disk.faults.checksum_errors)}};
@@ -166,6 +167,16 @@ Result<void> wait_for_disks(Invocation& invocation, ClusterSession& session,
                             const DiskOptions& options) {
   EVAC_TRY(wait_for_drain(session, EVAC_TRY(session.find_disks(options.ids))));
   print_change(invocation, "Drained", options.ids);
+  return {};
+}
+
+Result<void> accept_salvage(Invocation& invocation, ClusterSession& session,
+                            const DiskOptions& options) {
+  for (const DiskSummary& disk : EVAC_TRY(session.find_disks(options.ids))) {
+    EVAC_TRY(session.get_loop().run(
+        session.call_shard(disk.record.address, AcceptSalvageRequest{disk.record.id})));
+  }
+  print_change(invocation, "Salvaged blocks accepted", options.ids);
   return {};
 }
 
@@ -328,6 +339,8 @@ void register_disk_commands(Command root) {
   add_list_command("fail", "Confirm that offline disks are powered off or destroyed",
                    "evac disk fail disk-1",
                    make_change_function(DiskAction::mark_failed, "Marked as failed"));
+  add_list_command("accept-salvage", "Serve salvaged blocks that no other copy can confirm",
+                   "evac disk accept-salvage disk-1", accept_salvage);
   group
       .add_command("set-risk", "Set a risk score from an external health model",
                    {"evac disk set-risk disk-1 0.9", "evac disk set-risk disk-1 none"},

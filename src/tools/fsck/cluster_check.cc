@@ -46,6 +46,11 @@ class ClusterChecker {
     EVAC_CO_TRY(co_await run_concurrently(disks.size(), concurrency_, [&](size_t index) {
       return find_leaked_extents(disks[index].record);
     }));
+    if (listing.cluster.is_upgraded()) {
+      EVAC_CO_TRY(co_await run_concurrently(disks.size(), concurrency_, [&](size_t index) {
+        return check_metadata(disks[index].record);
+      }));
+    }
     if (error_count_ > kMaximumErrors) {
       report_.errors.push_back(fmt::format("and {} more errors", error_count_ - kMaximumErrors));
     }
@@ -223,6 +228,21 @@ class ClusterChecker {
     }
     report_.min_copies = std::min<uint32_t>(report_.min_copies, min_copies);
     for (const DiskId disk : round.get_entry().get_members()) recorded_.emplace(disk, extent);
+  }
+
+  Task<Result<void>> check_metadata(const DiskRecord& disk) {
+    if (!disk.is_online()) co_return {};
+    const auto response =
+        co_await connections_.get_client(disk.address).call(CheckMetadataRequest{disk.id});
+    if (!response) {
+      add_error(fmt::format("the metadata of {} cannot be checked or repaired: {}", disk.id,
+                            response.error().message));
+    } else if (response->damaged_page_count > 0) {
+      add_error(
+          fmt::format("{} had {} damaged pages in its superblock or journal, which were rewritten",
+                      disk.id, response->damaged_page_count));
+    }
+    co_return {};
   }
 
   /// Reports data that stays on a disk although the map does not name the disk for it.

@@ -136,7 +136,7 @@ void CopyMonitor::observe_close(BlockStore& store) {
 
 void CopyMonitor::observe_write(ExtentId extent, const Block& block) {
   const BlockAddress address{extent, block.index};
-  if (deleted_volumes_.contains(extent.volume)) return;
+  if (deleted_volumes_.contains(extent.volume) || is_floor(extent, block)) return;
   const std::optional<BlockValue> value = parse_block(block);
   log_message(LogLevel::debug, "writing block: {} version={} value={}", format_block(address),
               block.version, value.value_or(BlockValue{}));
@@ -150,13 +150,19 @@ void CopyMonitor::observe_write(ExtentId extent, const Block& block) {
 
 void CopyMonitor::observe_read(ExtentId extent, const Block& block) {
   const BlockAddress address{extent, block.index};
-  if (deleted_volumes_.contains(extent.volume)) return;
+  if (deleted_volumes_.contains(extent.volume) || is_floor(extent, block)) return;
   const std::map<Version, WrittenVersion>& versions = blocks_[address].versions;
   const auto written = versions.find(block.version);
   if (written == versions.end() || written->second.value != parse_block(block)) {
     simulator_.report_failure(fmt::format("a store returned wrong bytes: {} version={}",
                                           format_block(address), block.version));
   }
+}
+
+void CopyMonitor::observe_floor(ExtentId extent, Version floor) {
+  if (floor == Version{}) return;
+  log_message(LogLevel::debug, "raising floor: extent={} floor={}", extent, floor);
+  floors_.emplace(extent, floor);
 }
 
 void CopyMonitor::observe_change(BlockStore& store, ExtentId extent) {
@@ -167,9 +173,16 @@ void CopyMonitor::observe_change(BlockStore& store, ExtentId extent) {
   }
 }
 
-Version CopyMonitor::get_durable_version(const DiskContents& disk, BlockAddress address) {
+Version CopyMonitor::get_durable_version(const DiskContents& disk, BlockAddress address) const {
   if (disk.store == nullptr) return find_version(disk.closed_versions, address);
   const BlockInfo info = disk.store->get_block_info(address.extent, address.index);
+  if (info.state == BlockState::zero && floors_.contains({address.extent, info.version})) {
+    // A floor is a copy only of the latest trim below it.
+    auto written = blocks_.at(address).versions.upper_bound(info.version);
+    while ((--written)->second.value != BlockValue{}) {
+    }
+    return written->first;
+  }
   return info.state == BlockState::corrupt && !disk.exempt_versions ? Version{} : info.version;
 }
 

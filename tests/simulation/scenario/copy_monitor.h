@@ -41,6 +41,8 @@ class CopyMonitor : public StoreObserver {
   /// True if every block has three copies without the exemptions.
   bool is_fully_replicated();
   void clear_exemptions();
+  void force_reclamation(bool is_forced) { is_reclamation_forced_ = is_forced; }
+  size_t get_floor_count() const { return floors_.size(); }
   /// Returns an error if an open store holds space that the map does not account for.
   Result<void> check_space() const;
 
@@ -48,6 +50,8 @@ class CopyMonitor : public StoreObserver {
   void observe_close(BlockStore& store) override;
   void observe_write(ExtentId extent, const Block& block) override;
   void observe_read(ExtentId extent, const Block& block) override;
+  void observe_floor(ExtentId extent, Version floor) override;
+  bool is_reclamation_forced() const override { return is_reclamation_forced_; }
   void observe_change(BlockStore& store, ExtentId extent) override;
   void observe_reservations(int count_change) override { reservation_count_ += count_change; }
 
@@ -76,7 +80,10 @@ class CopyMonitor : public StoreObserver {
 
   static std::optional<Version> find_write_version(const BlockRecord& block, WriteId id,
                                                    Duration start);
-  static Version get_durable_version(const DiskContents& disk, BlockAddress address);
+  Version get_durable_version(const DiskContents& disk, BlockAddress address) const;
+  bool is_floor(ExtentId extent, const Block& block) const {
+    return block.data.empty() && floors_.contains({extent, block.version});
+  }
   void update_exempt_versions(DiskContents& disk);
   size_t count_copies(BlockAddress address, Version version, bool counts_exempt);
   void mark_missable_versions(BlockAddress address, BlockRecord& block);
@@ -87,6 +94,8 @@ class CopyMonitor : public StoreObserver {
   std::map<BlockAddress, BlockRecord> blocks_;
   std::map<Uuid, DiskContents> disks_;
   std::set<VolumeId> deleted_volumes_;
+  std::set<std::pair<ExtentId, Version>> floors_;
+  bool is_reclamation_forced_ = false;
   int reservation_count_ = 0;
 };
 

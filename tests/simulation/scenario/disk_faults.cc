@@ -1,6 +1,7 @@
 #include "simulation/scenario/disk_faults.h"
 
 #include "protocol/admin_messages.h"
+#include "support/journal_damage.h"
 
 namespace evac::simulation {
 namespace {
@@ -41,7 +42,13 @@ Task<void> DiskFaults::roll_back_disk() {
     log_message(LogLevel::debug, "fault: rolling back {}", target.record.id);
     target.record = testbed_.map.get_disks().at(target.record.id);
     testbed_.monitor.record_data_loss(target.record.uuid);
-    co_await restart_server(target, [&] { *target.slot->image = std::move(old_image); });
+    // A disk without its journal returns with old blocks too: those that it salvages.
+    if (simulator_.get_random().draw_bool(0.25)) {
+      log_message(LogLevel::debug, "fault: erasing the journal of {}", target.record.id);
+      co_await restart_server(target, [&] { erase_journal(*target.slot->image); });
+    } else {
+      co_await restart_server(target, [&] { *target.slot->image = std::move(old_image); });
+    }
     co_await wait_until_recorded(target, false);
     co_await wait_until_healthy();
   }

@@ -98,6 +98,20 @@ class ObservedStore final : public BlockStore {
         EVAC_TRY(inner_->reserve_space(extent, block_count, space_class)), observer_);
   }
 
+  Task<Result<void>> raise_floor(ExtentId extent, Version floor) override {
+    observer_.observe_floor(extent, floor);
+    return observe_request(extent, inner_->raise_floor(extent, floor));
+  }
+  bool has_incomplete_write(ExtentId extent, Version highest_version) const override {
+    return inner_->has_incomplete_write(extent, highest_version);
+  }
+  std::vector<TrimmedExtent> list_trimmed_extents() const override {
+    return inner_->list_trimmed_extents();
+  }
+  bool has_excess_trim_records() const override {
+    return observer_.is_reclamation_forced() || inner_->has_excess_trim_records();
+  }
+
   void drop_extent(ExtentId extent) override {
     observer_.observe_change(*inner_, extent);
     inner_->drop_extent(extent);

@@ -14,6 +14,10 @@ class StoreObserver {
   /// `block` is about to be written.
   virtual void observe_write(ExtentId extent, const Block& block) = 0;
   virtual void observe_read(ExtentId extent, const Block& block) = 0;
+  /// `floor` is about to be installed.
+  virtual void observe_floor(ExtentId extent, Version floor) = 0;
+  /// True if the store is to ask for floors as if its index were filling.
+  virtual bool is_reclamation_forced() const = 0;
   /// A request to `extent` has ended, or the extent was dropped.
   virtual void observe_change(BlockStore& store, ExtentId extent) = 0;
   virtual void observe_reservations(int count_change) = 0;

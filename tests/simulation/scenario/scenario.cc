@@ -67,7 +67,9 @@ class Supervisor {
     TaskScope tasks;
     tasks.spawn(inject_random_faults(testbed_, controllers_));
     tasks.spawn(actions_.run_random_actions());
+    testbed_.monitor.force_reclamation(testbed_.plan.is_reclamation_forced);
     co_await sleep_for(testbed_.plan.fault_phase);
+    testbed_.monitor.force_reclamation(false);
   }
 
   Task<Result<void>> check_registration() {
@@ -158,6 +160,7 @@ ScenarioResult run_scenario(uint64_t seed) {
           .trace_hash = simulator.get_trace_hash(),
           .request_count = testbed.workload.get_successful_count(),
           .cutover_count = cutover_count,
+          .floor_count = testbed.monitor.get_floor_count(),
           .virtual_milliseconds = static_cast<uint64_t>(simulator.get_elapsed() / 1ms)};
 }
 

@@ -77,6 +77,7 @@ ScenarioPlan draw_scenario_plan(Simulator& simulator) {
   plan.maximum_fault_duration = draw_option<Duration>(simulator, {200ms, 1500ms, 5s});
   plan.fault_kinds = draw_fault_kinds(simulator);
   plan.layout.encrypts_disks = simulator.get_random().draw_bool(0.25);
+  plan.is_reclamation_forced = simulator.get_random().draw_bool(0.5);
   return plan;
 }
 

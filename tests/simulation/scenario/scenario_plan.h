@@ -57,6 +57,8 @@ struct ScenarioPlan {
   Duration maximum_fault_duration{};
   /// A kind can be listed several times, which makes it more frequent.
   std::vector<FaultKind> fault_kinds;
+  /// During the faults, version floors replace the trim records as fast as they can.
+  bool is_reclamation_forced = false;
 };
 
 ScenarioPlan draw_scenario_plan(Simulator& simulator);

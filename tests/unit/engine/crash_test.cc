@@ -99,6 +99,8 @@ class CrashScenario {
         drop_extent(extent);
       } else if (choice < 25) {
         co_await read_blocks(extent, choice < 5 ? 8 : 1);
+      } else if (choice >= 97) {
+        co_await raise_floor(extent);
       } else if (choice < 30) {
         (void)co_await run_with_timeout(Duration(random_.draw_below(1'000'000)),
                                         write_blocks(extent, 1));
@@ -117,6 +119,22 @@ class CrashScenario {
     expected.drop_counter = counter_;
     expected.is_drop_durable = false;
     for (ExpectedBlock& block : expected.blocks) block.minimum_counter = 0;
+  }
+
+  Task<void> raise_floor(uint32_t extent) {
+    ExpectedExtent& expected = extents_[extent];
+    const uint64_t drop_count = expected.drop_count;
+    const Version floor{1, ++counter_};
+    for (ExpectedBlock& block : expected.blocks) block.sent_versions[floor.minor] = false;
+    if (!co_await fixture_.store->raise_floor(make_extent(extent), floor) ||
+        drop_count != expected.drop_count)
+      co_return;
+    expected.is_drop_durable = true;
+    for (uint32_t index = 0; index < expected.blocks.size(); ++index) {
+      const BlockInfo info = fixture_.store->get_block_info(make_extent(extent), index);
+      EXPECT_TRUE(info.state == BlockState::data || info.version >= floor);
+      raise_minimum(expected.blocks[index], info.version);
+    }
   }
 
   Block draw_block(ExpectedExtent& expected) {
@@ -186,6 +204,7 @@ class CrashScenario {
 
   void verify_recovery(bool reads_data) {
     EXPECT_TRUE(fixture_.store->list_corrupt_extents().empty());
+    ASSERT_FALSE(fixture_.store->is_salvaged());
     for (const auto& [extent, digest] : static_digests_) {
       ASSERT_EQ(fixture_.store->get_summary(extent).digest, digest);
     }

@@ -242,16 +242,18 @@ TEST_F(StoreFaultTest, IgnoresLeftoverPageOfTornCommit) {
   EXPECT_EQ(store->list_extents(), std::vector{extent_});
 }
 
-TEST_F(StoreFaultTest, RefusesDamageInMiddleOfJournal) {
+TEST_F(StoreFaultTest, RecognizesDamageInMiddleOfJournal) {
   commit_pages(20);
   for (const uint32_t copy : {0, 1}) corrupt_journal_copy(0, 10, copy);
-  expect_refusal("journal is damaged");
+  ASSERT_TRUE(reopen());
+  EXPECT_TRUE(store->is_salvaged());
 }
 
-TEST_F(StoreFaultTest, RefusesDamageToFirstPageOfNewerHalf) {
+TEST_F(StoreFaultTest, RecognizesDamageToFirstPageOfNewerHalf) {
   commit_pages(layout_.half_page_count + 20);
   for (const uint32_t copy : {0, 1}) corrupt_journal_copy(1, 0, copy);
-  expect_refusal("journal is damaged");
+  ASSERT_TRUE(reopen());
+  EXPECT_TRUE(store->is_salvaged());
 }
 
 TEST_F(StoreFaultTest, RefusesDamagedSuperblock) {

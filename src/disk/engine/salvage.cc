@@ -1,0 +1,137 @@
+#include "disk/engine/salvage.h"
+
+#include "base/log.h"
+#include "disk/engine/block_store.h"
+#include "disk/engine/journal_page.h"
+#include "disk/engine/slot.h"
+#include "disk/engine/startup_io.h"
+
+namespace evac::store {
+namespace {
+
+constexpr uint64_t kChunkSize = 2 * kMiB;
+/// A device with a larger unreadable share is failing as a whole, which can end.
+constexpr uint64_t kUnreadableDivisor = 8;
+/// The damage that is always tolerated, in slots.
+constexpr uint64_t kMinimumUnreadableLimit = 16;
+/// More than the pages of a journal, so that it also passes the unreadable ones.
+constexpr uint64_t kSequenceGap = uint64_t{1} << 32U;
+
+class Salvage {
+ public:
+  Salvage(Device& device, const Layout& layout) : device_(device), layout_(layout) {}
+
+  Task<Result<RecoveredState>> run() {
+    EVAC_CO_TRY(co_await scan_slots());
+    EVAC_CO_TRY(co_await scan_journal());
+    // A wrong key makes a disk look like this, and a new journal would destroy it.
+    if (state_.tail.sequence == 0 && state_.index.get_data_block_count() == 0) {
+      co_return make_error(ErrorCode::corrupt, "disk_uuid={} has neither a journal nor a block",
+                           layout_.uuid);
+    }
+    state_.tail.sequence += kSequenceGap;
+    state_.tail.snapshot_cursor = SnapshotCursor{};
+    state_.tail.older_half = JournalHalf{1};
+    state_.records.emplace(kSalvagedKey, "");
+    log_message(LogLevel::warning,
+                "salvaged a disk: disk_uuid={} block_count={} unreadable_slot_count={}",
+                layout_.uuid, state_.index.get_data_block_count(), unreadable_count_);
+    co_return std::move(state_);
+  }
+
+ private:
+  /// Returns no bytes if a sector is unreadable.
+  Task<Result<Buffer>> read_chunk(uint64_t offset, uint64_t size) {
+    const Buffer bytes = Buffer::allocate(size);
+    const Result<void> result = co_await device_.read(offset, bytes);
+    if (result) co_return bytes;
+    co_return accept_media_error(device_, std::unexpected(result.error()));
+  }
+
+  /// The new journal must outrank every page that is left of the old one.
+  Task<Result<void>> scan_journal() {
+    const uint64_t end = layout_.get_slot_offset(0);
+    for (uint64_t offset = layout_.get_journal_offset(0, 0); offset < end; offset += kChunkSize) {
+      const uint64_t size = std::min(kChunkSize, end - offset);
+      const Buffer chunk = EVAC_CO_TRY(co_await read_chunk(offset, size));
+      for (uint64_t position = 0; position < size; position += kPageSize) {
+        Buffer bytes = chunk.empty() ? Buffer() : chunk.slice(position, kPageSize);
+        if (chunk.empty()) bytes = EVAC_CO_TRY(co_await read_chunk(offset + position, kPageSize));
+        if (const auto page =
+                bytes.empty() ? std::nullopt : parse_journal_page(layout_.uuid, bytes)) {
+          state_.tail.sequence = std::max(state_.tail.sequence, page->header.sequence);
+          state_.tail.map_revision = std::max(state_.tail.map_revision, page->header.map_revision);
+        }
+      }
+    }
+    co_return {};
+  }
+
+  Task<Result<void>> scan_slots() {
+    constexpr uint32_t kChunkSlots = kChunkSize / kSlotSize;
+    for (uint32_t first = 0; first < layout_.slot_count; first += kChunkSlots) {
+      const uint32_t count = std::min(kChunkSlots, layout_.slot_count - first);
+      const Buffer chunk =
+          EVAC_CO_TRY(co_await read_chunk(layout_.get_slot_offset(first), count * kSlotSize));
+      for (uint32_t position = 0; position < count; ++position) {
+        Buffer bytes = chunk.empty() ? Buffer() : chunk.slice(position * kSlotSize, kSlotSize);
+        if (bytes.empty() || !is_conclusive(bytes)) {
+          bytes = EVAC_CO_TRY(co_await read_slot_again(first + position));
+        }
+        if (!bytes.empty()) add_slot(first + position, bytes);
+      }
+    }
+    co_return {};
+  }
+
+  /// True for an intact block, and for a slot that was never written.
+  bool is_conclusive(const Buffer& bytes) const {
+    if (get_page_prefix(bytes).type != PageType::slot_header) return true;
+    const std::optional<SlotHeader> header = parse_slot_header(layout_.uuid, bytes);
+    return header && (bytes.size() == kPageSize || has_valid_data(*header, bytes));
+  }
+
+  /// Returns the slot, only its header, or no bytes.
+  Task<Result<Buffer>> read_slot_again(uint32_t slot) {
+    for (const size_t size : {kSlotSize, kPageSize}) {
+      const Buffer bytes = EVAC_CO_TRY(accept_media_error(
+          device_, co_await read_until_stable(device_, layout_.get_slot_offset(slot), size,
+                                              std::bind_front(&Salvage::is_conclusive, this))));
+      if (!bytes.empty()) co_return bytes;
+    }
+    if (++unreadable_count_ <= kMinimumUnreadableLimit + slot / kUnreadableDivisor) {
+      co_return Buffer();
+    }
+    co_return make_error(ErrorCode::io_error,
+                         "cannot salvage disk_uuid={}: {} of the first {} slots are unreadable",
+                         layout_.uuid, unreadable_count_, slot + 1);
+  }
+
+  /// A damaged block still outranks its older versions, so that reading it fails.
+  void add_slot(uint32_t slot, const Buffer& bytes) {
+    const std::optional<SlotHeader> header = parse_slot_header(layout_.uuid, bytes);
+    if (!header || header->key.index >= layout_.extent_blocks || header->version == Version{}) {
+      return;
+    }
+    state_.arm_generation = std::max(state_.arm_generation, header->arm_generation);
+    const Version known = state_.index.get_entry(header->key).version;
+    if (header->version > known ||
+        (header->version == known && bytes.size() == kSlotSize && has_valid_data(*header, bytes))) {
+      state_.index.set_entry(header->key, {header->version, slot});
+    }
+  }
+
+  Device& device_;
+  const Layout& layout_;
+  RecoveredState state_;
+  uint64_t unreadable_count_ = 0;
+};
+
+}  // namespace
+
+Task<Result<RecoveredState>> salvage_state(Device& device, const Layout& layout) {
+  Salvage salvage(device, layout);
+  co_return co_await salvage.run();
+}
+
+}  // namespace evac::store

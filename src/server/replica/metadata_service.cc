@@ -1,0 +1,39 @@
+#include "server/replica/metadata_service.h"
+
+#include "base/log.h"
+#include "server/replica/scrubber.h"
+
+namespace evac {
+
+MetadataService::MetadataService(ShardState& shard, RpcServer& server) : shard_(shard) {
+  server.add_method(*this, &MetadataService::check_metadata);
+  server.add_method(*this, &MetadataService::accept_salvage);
+}
+
+Result<std::shared_ptr<HostedDisk>> MetadataService::find_disk(DiskId id) const {
+  std::shared_ptr<HostedDisk> disk = shard_.find_disk(id);
+  if (disk != nullptr && disk->is_serving()) return disk;
+  return make_error(ErrorCode::unavailable, "{} is not served at this address", id);
+}
+
+Task<Result<CheckMetadataRequest::Response>> MetadataService::check_metadata(
+    const CheckMetadataRequest& request) {
+  const std::shared_ptr<HostedDisk> disk = EVAC_CO_TRY(find_disk(request.disk));
+  const uint32_t damaged_count = EVAC_CO_TRY(co_await scrub_metadata(*disk->store));
+  co_return CheckMetadataRequest::Response{damaged_count};
+}
+
+Task<Result<EmptyResponse>> MetadataService::accept_salvage(const AcceptSalvageRequest& request) {
+  const std::shared_ptr<HostedDisk> disk = EVAC_CO_TRY(find_disk(request.disk));
+  if (!disk->store->is_salvaged()) {
+    co_return make_error(ErrorCode::conflict, "{} has no unconfirmed salvaged blocks",
+                         request.disk);
+  }
+  log_message(LogLevel::warning, "accepting salvaged blocks as current: disk={}", request.disk);
+  RecordStore& records = disk->store->get_records();
+  records.erase_record(kSalvagedKey);
+  EVAC_CO_TRY(co_await records.commit_records());
+  co_return EmptyResponse{};
+}
+
+}  // namespace evac

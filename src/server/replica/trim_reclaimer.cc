@@ -1,0 +1,105 @@
+#include "server/replica/trim_reclaimer.h"
+
+#include "base/log.h"
+#include "server/replica/floor_raiser.h"
+
+namespace evac {
+namespace {
+
+/// A disk raises one floor in this time, so a fleet of 12,000 changes at most 1,200 entries a
+/// second.
+constexpr Duration kPassInterval = 10s;
+/// It takes only extents of which this share is trimmed.
+constexpr uint32_t kTrimmedShareDivisor = 16;
+/// The limits of a disk with an excess of trim records, which takes any extent.
+constexpr Duration kUrgentPassInterval = 250ms;
+constexpr size_t kUrgentBlocksPerPass = 65536;
+constexpr size_t kExtentsInParallel = 8;
+constexpr Duration kMaximumRetryDelay = 10min;
+constexpr Duration kRaiseTimeout = 15s;
+
+class TrimReclaimer {
+ public:
+  TrimReclaimer(ShardState& shard, HostedDisk& disk) : shard_(shard), disk_(disk) {}
+
+  Task<void> run() {
+    TimePoint pass_time = get_now();
+    while (!disk_.store->has_failed()) {
+      co_await sleep_for(kUrgentPassInterval);
+      const bool is_urgent = disk_.store->has_excess_trim_records();
+      if (!disk_.is_loaded || !shard_.cluster.is_upgraded() ||
+          (!is_urgent && get_now() < pass_time + kPassInterval)) {
+        continue;
+      }
+      const std::vector<Candidate*> selected = select_candidates(is_urgent);
+      std::ignore =
+          co_await run_concurrently(selected.size(), kExtentsInParallel,
+                                    [&](size_t index) { return reclaim_extent(*selected[index]); });
+      update_candidates();
+      pass_time = get_now();
+    }
+  }
+
+ private:
+  struct Candidate {
+    /// From the previous pass, so that the fence lies below the writes that are in flight.
+    TrimmedExtent trimmed;
+    TimePoint retry_time;
+    Duration retry_delay = kUrgentPassInterval;
+  };
+
+  void update_candidates() {
+    std::map<ExtentId, Candidate> previous = std::exchange(candidates_, {});
+    for (const TrimmedExtent& trimmed : disk_.store->list_trimmed_extents()) {
+      candidates_.insert(previous.extract(trimmed.extent));
+      candidates_[trimmed.extent].trimmed = trimmed;
+    }
+  }
+
+  std::vector<Candidate*> select_candidates(bool is_urgent) {
+    const uint32_t extent_blocks = shard_.cluster.extent_blocks;
+    const uint32_t minimum_count = is_urgent ? 0 : extent_blocks / kTrimmedShareDivisor;
+    std::vector<Candidate*> selected;
+    for (auto& [extent, candidate] : candidates_) {
+      if (candidate.trimmed.record_count >= minimum_count && candidate.retry_time <= get_now()) {
+        selected.push_back(&candidate);
+      }
+    }
+    // The members of an extent break ties differently, so that they rarely collide.
+    std::ranges::sort(selected, std::greater(), [&](const Candidate* candidate) {
+      return std::pair(
+          candidate->trimmed.record_count,
+          mix_bits(hash_value(candidate->trimmed.extent) ^ mix_bits(std::to_underlying(disk_.id))));
+    });
+    const size_t limit = is_urgent ? divide_rounding_up(kUrgentBlocksPerPass, extent_blocks) : 1;
+    selected.resize(std::min(selected.size(), limit));
+    return selected;
+  }
+
+  Task<Result<void>> reclaim_extent(Candidate& candidate) {
+    const Result<void> result = co_await run_with_timeout(
+        kRaiseTimeout, raise_extent_floor(shard_, disk_, candidate.trimmed.extent,
+                                          candidate.trimmed.highest_version));
+    if (result) {
+      candidate.retry_delay = kUrgentPassInterval;
+      co_return {};
+    }
+    log_message(LogLevel::debug, "cannot reclaim trim records: disk={} cause={}", disk_.id,
+                result.error().message);
+    candidate.retry_time = get_now() + candidate.retry_delay;
+    candidate.retry_delay = std::min(2 * candidate.retry_delay, kMaximumRetryDelay);
+    co_return {};
+  }
+
+  ShardState& shard_;
+  HostedDisk& disk_;
+  std::map<ExtentId, Candidate> candidates_;
+};
+
+}  // namespace
+
+Task<void> reclaim_trim_records(ShardState& shard, HostedDisk& disk) {
+  co_await TrimReclaimer(shard, disk).run();
+}
+
+}  // namespace evac

@@ -1,0 +1,99 @@
+#include <gtest/gtest.h>
+
+#include "disk/engine/block_index.h"
+#include "support/store_fixture.h"
+
+namespace evac {
+namespace {
+
+std::vector<Block> make_zero_blocks(uint32_t count, uint64_t counter) {
+  std::vector<Block> blocks(count);
+  for (uint32_t index = 0; index < count; ++index) blocks[index] = make_zero_block(index, counter);
+  return blocks;
+}
+
+TEST(EntryGroupTest, MatchesArrayForFieldsOfEveryWidth) {
+  Random random(1);
+  for (int group_count = 0; group_count < 1000; ++group_count) {
+    const auto make_distribution = [&] {
+      return [&random, base = random(), shift = random.draw_below(64)] {
+        return base + (random() >> shift);
+      };
+    };
+    const std::array draw_field{make_distribution(), make_distribution(), make_distribution()};
+    store::EntryGroup group;
+    std::array<store::IndexEntry, store::EntryGroup::kSize> expected;
+    for (int step = 0; step < 200; ++step) {
+      store::IndexEntry entry{{draw_field[0](), draw_field[1]()},
+                              static_cast<uint32_t>(draw_field[2]())};
+      if (random.draw_bool(0.2)) entry.slot = store::kLostSlot + random.draw_below(3);
+      if (random.draw_bool(0.2)) entry = {};
+      const auto offset = static_cast<uint32_t>(random.draw_below(expected.size()));
+      ASSERT_EQ(group.set_entry(offset, entry), std::exchange(expected[offset], entry));
+    }
+    std::array<store::IndexEntry, store::EntryGroup::kSize> visited;
+    group.visit_entries(0, [&](uint32_t offset, store::IndexEntry entry) {
+      visited[offset] = entry;
+      return true;
+    });
+    ASSERT_EQ(visited, expected);
+  }
+}
+
+class FloorTest : public testing::Test, protected StoreFixture {
+ protected:
+  FloorTest() : StoreFixture(8 * kMiB, 64) { EVAC_CHECK(reopen()); }
+
+  Result<void> raise_floor(ExtentId extent, uint64_t counter) {
+    return runtime.run(store->raise_floor(extent, {1, counter}));
+  }
+
+  const ExtentId extent_ = make_extent(0);
+};
+
+TEST_F(FloorTest, ReplacesTrimRecordsAndKeepsData) {
+  for (const Block& block : make_data_blocks(0, 3, 1)) ASSERT_TRUE(write(extent_, block));
+  ASSERT_TRUE(write_batch(extent_, {make_zero_block(1, 2), make_zero_block(2, 9)}));
+  ASSERT_TRUE(raise_floor(extent_, 5));
+  ASSERT_TRUE(write(extent_, make_data_block(1, 1)));
+  ASSERT_TRUE(reopen());
+  EXPECT_EQ(store->get_table(extent_, 0, 64).size(), 2);
+  EXPECT_TRUE(has_expected_data(read(extent_, 0).value()));
+  EXPECT_TRUE(read(extent_, 1)->data.empty());
+  EXPECT_EQ(read(extent_, 1)->version.minor, 5);
+  EXPECT_EQ(read(extent_, 2)->version.minor, 9);
+}
+
+TEST_F(FloorTest, ListsExtentThatHasOnlyFloorUntilItIsDropped) {
+  ASSERT_TRUE(raise_floor(extent_, 5));
+  EXPECT_EQ(store->list_extents(), std::vector{extent_});
+  EXPECT_NE(store->get_summary(extent_).digest, 0);
+  store->drop_extent(extent_);
+  runtime.run_for(1s);
+  ASSERT_TRUE(reopen());
+  EXPECT_TRUE(store->list_extents().empty());
+}
+
+TEST_F(FloorTest, LeavesIndexSpaceForTrimAndRepairWhenClientsHaveFilledTheirs) {
+  ASSERT_TRUE(write(extent_, make_data_block(0, 1)));
+  uint32_t extent_count = 1;
+  for (; write_batch(make_extent(extent_count), make_data_blocks(0, 64, 1)); ++extent_count) {
+    ASSERT_TRUE(write_batch(make_extent(extent_count), make_zero_blocks(64, 2)));
+  }
+  EXPECT_TRUE(store->has_excess_trim_records());
+  EXPECT_TRUE(write(extent_, make_zero_block(0, 2)));
+  EXPECT_TRUE(write_batch(make_extent(extent_count), make_zero_blocks(64, 2), SpaceClass::repair));
+  EXPECT_TRUE(write_batch(make_extent(9000), make_data_blocks(0, 64, 1), SpaceClass::repair));
+  EXPECT_EQ(write(make_extent(9001), make_data_block(0, 3)).error().code, ErrorCode::no_space);
+
+  for (const TrimmedExtent& trimmed : store->list_trimmed_extents()) {
+    ASSERT_TRUE(raise_floor(trimmed.extent, trimmed.highest_version.minor));
+  }
+  ASSERT_TRUE(reopen());
+  EXPECT_TRUE(store->list_trimmed_extents().empty());
+  EXPECT_FALSE(store->has_excess_trim_records());
+  EXPECT_TRUE(write(make_extent(9001), make_data_block(0, 3)));
+}
+
+}  // namespace
+}  // namespace evac

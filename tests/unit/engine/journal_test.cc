@@ -1,0 +1,231 @@
+#include <gtest/gtest.h>
+
+#include "disk/engine/block_writer.h"
+#include "disk/engine/slot.h"
+#include "support/journal_damage.h"
+#include "support/store_fixture.h"
+
+namespace evac {
+namespace {
+
+class JournalTest : public testing::Test, protected StoreFixture {
+ protected:
+  JournalTest() : StoreFixture(64 * kMiB, 64) { EVAC_CHECK(reopen()); }
+
+  /// Each zero block takes one journal page.
+  void commit_pages(uint64_t count) {
+    for (; count > 0; --count) ASSERT_TRUE(write(extent_, make_zero_block(63, ++counter_)));
+  }
+
+  uint64_t get_page_index(uint32_t half, uint32_t page_index, uint32_t copy) const {
+    return store::get_copy_offset(layout_, {half}, page_index, copy) / kPageSize;
+  }
+
+  void corrupt_block(uint32_t index, uint64_t counter) {
+    const auto header = std::ranges::find_if(disk->pages, [&](const auto& page) {
+      const auto parsed = store::parse_slot_header(store->get_uuid(), page.second);
+      return parsed && parsed->key.index == index && parsed->version.minor == counter;
+    });
+    disk->corrupt_byte(header->first * kPageSize + 10000);
+  }
+
+  uint32_t scrub_journal() { return runtime.run(store->scrub_journal()).value(); }
+
+  void expect_complete_journal() {
+    ASSERT_TRUE(reopen());
+    EXPECT_FALSE(store->is_salvaged());
+    EXPECT_EQ(read(extent_, 63)->version.minor, counter_);
+  }
+
+  /// Replaces the disk with one of format 1 that has a large index and `commit_count` commits.
+  void write_first_format(uint64_t commit_count) {
+    store::Superblock superblock{store::kFirstFormatVersion, kTestClusterId, store->get_uuid(),
+                                 disk->size_bytes, options.extent_blocks};
+    store.reset();
+    disk->pages.clear();
+    for (const uint64_t copy : {0, 1}) disk->pages[copy] = store::build_superblock_page(superblock);
+    MemoryDevice device(disk);
+    const store::Layout layout(superblock);
+    store::IoScheduler scheduler(device);
+    store::Metadata metadata(layout, scheduler, {});
+    store::BlockWriter writer(layout, scheduler, metadata);
+    const auto write_blocks = [&](ExtentId extent, std::vector<Block> blocks) {
+      ASSERT_TRUE(runtime.run(
+          writer.write_blocks(extent, std::move(blocks), IoPriority::client, SpaceClass::client)));
+    };
+    std::vector<Block> blocks(64);
+    for (uint32_t index = 0; index < 64; ++index) blocks[index] = {index, {UINT64_MAX, 1}};
+    for (uint32_t extent = 1; extent <= 60; ++extent) write_blocks(make_extent(extent), blocks);
+    for (counter_ = 0; counter_ < commit_count;) {
+      write_blocks(extent_, {make_zero_block(63, ++counter_)});
+    }
+  }
+
+  const store::Layout layout_{{.size_bytes = 64 * kMiB}};
+  const ExtentId extent_ = make_extent(0);
+  uint64_t counter_ = 0;
+};
+
+TEST_F(JournalTest, FailsReadOfWriteThatIsDamagedAfterOneSecond) {
+  model = DiskModel::hdd;
+  ASSERT_TRUE(reopen());
+  ASSERT_TRUE(write(extent_, make_data_block(5, 1)));
+  write_request_count = 0;
+  ASSERT_TRUE(write(extent_, make_data_block(5, 2)));
+  EXPECT_EQ(write_request_count, 1);
+  runtime.run_for(1s);
+  corrupt_block(5, 2);
+  ASSERT_TRUE(reopen());
+  EXPECT_EQ(read(extent_, 5).error().code, ErrorCode::corrupt);
+  EXPECT_EQ(store->get_block_info(extent_, 5).version.minor, 2);
+}
+
+TEST_F(JournalTest, WritesNothingWhileIdle) {
+  for (const Block& block : make_data_blocks(0, 3, 1)) ASSERT_TRUE(write(extent_, block));
+  runtime.run_for(1s);
+  write_request_count = 0;
+  EXPECT_EQ(scrub_journal(), 0);
+  runtime.run_for(1h);
+  EXPECT_EQ(write_request_count, 0);
+}
+
+TEST_F(JournalTest, OpensWithBadSectorsAnywhereInJournal) {
+  commit_pages(layout_.half_page_count + 20);
+  const MemoryDisk image = *disk;
+  for (uint64_t page = 0; page < get_page_index(2, 0, 0); ++page) {
+    SCOPED_TRACE(fmt::format("page={}", page));
+    store.reset();
+    *disk = image;
+    for (uint64_t count = 0; count < 16; ++count) disk->unreadable_pages.insert(page + count);
+    expect_complete_journal();
+  }
+}
+
+TEST_F(JournalTest, CommitsWhileOneCopyCannotBeWritten) {
+  intercept_request = [&](bool is_write, uint64_t offset, uint64_t /*size*/) -> Result<void> {
+    if (!is_write || offset / kPageSize != get_page_index(0, 3, 0)) return {};
+    return make_error(ErrorCode::io_error, "offset={} cannot be written", offset);
+  };
+  commit_pages(5);
+  disk->unreadable_pages.insert(get_page_index(0, 3, 0));
+  expect_complete_journal();
+}
+
+TEST_F(JournalTest, ScrubReplacesDamagedCopyWithTheOther) {
+  commit_pages(100);
+  for (const uint32_t copy : {0, 1, 0}) {
+    for (const uint32_t page : {0, 70, 100}) disk->pages.erase(get_page_index(0, page, copy));
+    EXPECT_EQ(scrub_journal(), 3);
+    EXPECT_EQ(scrub_journal(), 0);
+  }
+  expect_complete_journal();
+}
+
+TEST_F(JournalTest, ScrubRewritesJournalWhenBothCopiesAreDamaged) {
+  ASSERT_TRUE(write(extent_, make_data_block(0, 1)));
+  commit_pages(20);
+  erase_journal(*disk);
+  EXPECT_GT(scrub_journal(), 40);
+  expect_complete_journal();
+  EXPECT_TRUE(has_expected_data(read(extent_, 0).value()));
+}
+
+TEST_F(JournalTest, OpeningCompletesSecondCopyOfLastCommit) {
+  commit_pages(3);
+  disk->pages.erase(get_page_index(0, 3, 1));
+  expect_complete_journal();
+  runtime.run_for(1ms);
+  disk->pages.erase(get_page_index(0, 3, 0));
+  expect_complete_journal();
+}
+
+TEST_F(JournalTest, RecognizesDamageToBothCopiesOfLastCommit) {
+  commit_pages(3);
+  for (const uint32_t copy : {0, 1})
+    disk->corrupt_byte(get_page_index(0, 3, copy) * kPageSize + 30);
+  ASSERT_TRUE(reopen());
+  EXPECT_TRUE(store->is_salvaged());
+}
+
+TEST_F(JournalTest, DoesNotTakeOlderHalfForJournal) {
+  commit_pages(layout_.half_page_count + 20);
+  erase_journal(*disk, 1, 2);
+  ASSERT_TRUE(reopen());
+  EXPECT_TRUE(store->is_salvaged());
+}
+
+TEST_F(JournalTest, SalvagesHighestVersionOfEachBlock) {
+  for (uint64_t counter = 1; counter <= 2; ++counter) {
+    ASSERT_TRUE(write_batch(extent_, make_data_blocks(0, 8, counter)));
+  }
+  commit_pages(200);
+  corrupt_block(7, 2);
+  for (const uint32_t copy : {0, 1}) disk->pages.erase(get_page_index(1, 30, copy));
+  faults.read_error_rate = 0.3;
+  for (int restart = 0; restart < 2; ++restart) {
+    read_byte_count = 0;
+    ASSERT_TRUE(reopen());
+    EXPECT_EQ(read_byte_count > disk->size_bytes / 2, restart == 0);
+    EXPECT_TRUE(store->is_salvaged());
+    for (uint32_t index = 0; index < 7; ++index) {
+      EXPECT_EQ(read(extent_, index).value().version.minor, 2);
+    }
+    EXPECT_EQ(read(extent_, 7).error().code, ErrorCode::corrupt);
+  }
+}
+
+TEST_F(JournalTest, WritesNothingWhileMostOfDiskIsUnreadable) {
+  commit_pages(3);
+  for (uint64_t page = 2; page < 8192; ++page) disk->unreadable_pages.insert(page);
+  write_request_count = 0;
+  EXPECT_EQ(reopen().error().code, ErrorCode::io_error);
+  EXPECT_EQ(write_request_count, 0);
+  disk->unreadable_pages.clear();
+  expect_complete_journal();
+}
+
+TEST_F(JournalTest, ConvertsFirstFormatAcrossPowerLosses) {
+  device_options.maximum_latency = 1ms;
+  // Covers a first half, every step of an incomplete snapshot, and a complete one.
+  for (uint64_t commit_count = 60; commit_count < 80; ++commit_count) {
+    SCOPED_TRACE(fmt::format("commit_count={}", commit_count));
+    write_first_format(commit_count);
+    for (int restart = 0; restart < 8; ++restart) {
+      expect_complete_journal();
+      commit_pages(restart % 2);
+      runtime.run_for(950ms + Duration(get_random().draw_below(2'000'000)));
+    }
+    runtime.run_for(5s);
+    for (const uint32_t half : {0, 1}) {
+      for (uint32_t page = 0; page < layout_.half_page_count; ++page) {
+        disk->pages.erase(get_page_index(half, page, 0));
+      }
+    }
+    expect_complete_journal();
+    for (uint32_t extent = 1; extent <= 60; ++extent) {
+      ASSERT_EQ(store->get_table(make_extent(extent), 0, 64).size(), 64);
+    }
+  }
+}
+
+TEST_F(JournalTest, SkipsOptionalRecordsAndFieldsAndRefusesUnknownRequiredRecord) {
+  const auto write_record = [&](uint8_t type) {
+    Encoder encoder;
+    encoder.encode(store::JournalRecord{.type = store::RecordType{type}});
+    encoder.add_tagged_field(0, 99, "future");
+    const Uuid uuid = store->get_uuid();
+    store.reset();
+    erase_journal(*disk);
+    disk->pages[get_page_index(0, 0, 0)] = store::build_journal_page(
+        uuid, {}, {store::kFormatVersion, encode_value(encoder.body + encoder.tagged_fields)});
+  };
+  for (const uint8_t type : {uint8_t{0}, store::kFirstOptionalRecordType}) {
+    write_record(type);
+    expect_complete_journal();
+  }
+  write_record(99);
+  EXPECT_EQ(reopen().error().code, ErrorCode::invalid_argument);
+}
+
+}  // namespace
+}  // namespace evac
