@@ -1,6 +1,7 @@
 """Runs `evac`, which is found through PATH and selects its cluster through EVAC_CLUSTER."""
 
 import json
+import random
 import statistics
 import subprocess
 from pathlib import Path
@@ -10,6 +11,9 @@ JsonObject = dict[str, Any]
 
 BLOCK_SIZE = 64 << 10
 READ_SHARE = 250_000 / 330_000
+# One of this many disks is flagged: 400 of 12,000.
+STORM_DIVISOR = 30
+LOST_SERVER = "storage-1"
 
 
 def run_evac(*arguments: object) -> str:
@@ -19,6 +23,13 @@ def run_evac(*arguments: object) -> str:
 
 def query_evac(*arguments: object) -> Any:
     return json.loads(run_evac(*arguments, "--json"))
+
+
+def select_flagged_disks() -> list[str]:
+    """Returns the same disks on every machine and at every call."""
+    disks = query_evac("disk", "list")
+    ids = sorted(disk["id"] for disk in disks if disk["server"] != LOST_SERVER)
+    return random.Random(0).sample(ids, max(len(disks) // STORM_DIVISOR, 1))
 
 
 def summarize_latencies(values_ms: list[int]) -> JsonObject:

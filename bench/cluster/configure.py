@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Writes client.toml and one ROLE.toml for each role of one machine.
 
-TLS is off, so the machines must be on a network of their own.
+Without --certificates, TLS is off, so the machines must be on a network of their own.
 """
 
 import argparse
@@ -25,9 +25,12 @@ def parse_arguments() -> argparse.Namespace:
     add("--data-directory", type=Path, required=True)
     add("--base-port", type=int, default=7000, help="first of 4 ports plus one for each thread")
     add("--rack-count", type=int, default=10)
-    add("--disk-count", type=int, default=20, help="simulated `hdd` disks of a server")
-    add("--disk-size", default="360MiB")
-    add("--extent-size", default="4MiB")
+    add("--certificates", type=Path,
+        help="has the credential directory ROLE-INDEX of each process, and `operator`")
+    add("--disk-count", type=int, default=20, help="simulated, compact disks of a server")
+    add("--disk-model", default="hdd")
+    add("--disk-size", default="64GiB")
+    add("--extent-size", default="1GiB")
     add("--thread-count", type=int, default=1, help="of a storage server or gateway")
     return parser.parse_args()
 
@@ -46,6 +49,10 @@ def make_configs(arguments: argparse.Namespace) -> dict[str, dict[str, object]]:
 
     def format_address(offset: int, host: str = arguments.address) -> str:
         return f"{host}:{arguments.base_port + offset}"
+
+    def get_certificate_keys(name: str) -> dict[str, object]:
+        directory = arguments.certificates
+        return {"certificates": str(directory.resolve() / name)} if directory else {}
 
     controllers = [format_address(CONTROLLER_OFFSET, host) for host in arguments.controllers]
     members = [
@@ -69,7 +76,8 @@ def make_configs(arguments: argparse.Namespace) -> dict[str, dict[str, object]]:
             "listen": format_address(STORAGE_OFFSET),
             "controllers": controllers,
             "threads": arguments.thread_count,
-            "simulated_disk_model": "hdd",
+            "simulated_disk_model": arguments.disk_model,
+            "compact_disks": True,
             "disks": [
                 {"path": f"disk-{index}.img", "size": arguments.disk_size}
                 for index in range(arguments.disk_count)
@@ -81,16 +89,17 @@ def make_configs(arguments: argparse.Namespace) -> dict[str, dict[str, object]]:
             "threads": arguments.thread_count,
         },
     }
-    configs: dict[str, dict[str, object]] = {"client": {"controllers": controllers}}
+    configs: dict[str, dict[str, object]] = {
+        "client": get_certificate_keys("operator") | {"controllers": controllers}
+    }
     if "gateway" in arguments.roles:
         configs["client"]["gateways"] = [format_address(GATEWAY_OFFSET)]
     for role in arguments.roles:
         name = f"{role}-{arguments.index}"
         data_directory = str(arguments.data_directory.resolve() / name)
-        common_keys = {
-            "role": role, "name": name, "data_directory": data_directory, "trusted_network": True,
-        }
-        configs[role] = common_keys | role_keys[role]
+        common_keys = {"role": role, "name": name, "data_directory": data_directory}
+        security_keys = get_certificate_keys(name) or {"trusted_network": True}
+        configs[role] = common_keys | security_keys | role_keys[role]
     return configs
 
 

@@ -4,6 +4,9 @@
 `evac bench` drives the machine's volumes through the library. Beside it, tests/history records the
 operations on one more volume through the gateway. The exit status is 1 if any check fails.
 SIGTERM ends a phase with its reports.
+
+The volumes are thin. Only the clients' working set, which is spread over all extents, and the
+extents that storm.py will move hold data.
 """
 
 import argparse
@@ -14,11 +17,19 @@ import subprocess
 import sys
 from pathlib import Path
 
-from commands import READ_SHARE, run_evac
+from commands import (
+    BLOCK_SIZE,
+    LOST_SERVER,
+    READ_SHARE,
+    query_evac,
+    run_evac,
+    select_flagged_disks,
+)
 
 HISTORY_BLOCK_COUNT = 512
 HISTORY_CLIENT_COUNT = 4
 PHASES = ("prefill", "mixed", "verify", "overload")
+WORKING_SET_STRIDE = 256 * BLOCK_SIZE
 TESTS_DIRECTORY = Path(__file__).resolve().parents[2] / "tests"
 
 
@@ -33,25 +44,54 @@ def parse_arguments() -> argparse.Namespace:
     add("--state-directory", type=Path, required=True, help="for the histories and bench's state")
     add("--rate", type=int, default=1100, help="operations a second; the reference is 550 a server")
     add("--volume-count", type=int, default=4)
-    add("--volume-size", default="600MiB")
+    add("--volume-gib", type=int, default=64)
+    add("--drained-mib", type=int, default=1024, help="data of an extent on a flagged disk")
+    add("--lost-mib", type=int, default=64, help="data of an extent on the lost server")
+    add("--no-history", action="store_true", help="needs no gateway; the recorder lacks TLS")
     add("--thread-count", type=int, default=1)
     add("--duration", type=int, default=120, help="seconds of the phases mixed and overload")
     return parser.parse_args()
 
 
+def create_volumes(arguments: argparse.Namespace) -> None:
+    """Also writes the ranges of the working set and of all data to the state directory."""
+    flagged_ids = set(select_flagged_disks())
+    lost_ids = set(run_evac("disk", "list", f"--server={LOST_SERVER}", "--ids").split())
+    volume_size = arguments.volume_gib << 30
+    ranges: dict[str, dict[str, list[dict[str, int]]]] = {"working-set": {}, "data": {}}
+    for volume in (f"load{arguments.index}-{index}" for index in range(arguments.volume_count)):
+        run_evac("volume", "create", volume, f"--size={arguments.volume_gib}GiB")
+        extents = query_evac("volume", "extents", volume)
+        extent_size = volume_size // len(extents)
+        stride = {"stride": WORKING_SET_STRIDE}
+        ranges["working-set"][volume] = [{"offset": 0, "length": volume_size} | stride]
+        parts = []
+        for index, extent in enumerate(extents):
+            size = max(arguments.drained_mib * bool(flagged_ids & set(extent["disks"])),
+                       arguments.lost_mib * bool(lost_ids & set(extent["disks"]))) << 20
+            size = min(size - size % WORKING_SET_STRIDE, extent_size)
+            parts += [{"offset": index * extent_size, "length": size},
+                      {"offset": index * extent_size + size, "length": extent_size - size} | stride]
+        ranges["data"][volume] = [part for part in parts if part["length"]]
+    for name, volumes in ranges.items():
+        text = json.dumps({"format": "evac-bench-ranges-1", "volumes": volumes})
+        (arguments.state_directory / f"{name}.json").write_text(text)
+
+
 def start_bench(arguments: argparse.Namespace) -> subprocess.Popen[bytes]:
     phase_flags = {
-        "prefill": ["--mode=prefill", "--request-size=1MiB", "--queue-depth=4"],
+        "prefill": ["--mode=prefill", "--queue-depth=32"],
         "mixed": [f"--rate={arguments.rate}"],
         "overload": ["--pattern=uniform", "--queue-depth=256"],
-        "verify": ["--mode=verify", "--request-size=1MiB", "--queue-depth=4"],
+        "verify": ["--mode=verify", "--queue-depth=32"],
     }[arguments.phase]
-    if arguments.phase in ("mixed", "overload"):
+    is_timed = arguments.phase in ("mixed", "overload")
+    if is_timed:
         phase_flags += [f"--duration={arguments.duration}s", f"--read-share={READ_SHARE}"]
     return subprocess.Popen([
         "evac", "bench", "--quiet", "--json", *phase_flags,
-        f"--volume-prefix=load{arguments.index}", f"--volume-size={arguments.volume_size}",
-        f"--volume-count={arguments.volume_count}",
+        f"--volume-prefix=load{arguments.index}", f"--volume-count={arguments.volume_count}",
+        f"--ranges={arguments.state_directory}/{'working-set' if is_timed else 'data'}.json",
         f"--threads={arguments.thread_count}", f"--state={arguments.state_directory}/bench.state",
     ], stdout=subprocess.PIPE)
 
@@ -96,15 +136,18 @@ def check_history(arguments: argparse.Namespace) -> bool:
 
 def run_phase() -> bool:
     arguments = parse_arguments()
-    recorder, bench = start_recorder(arguments), start_bench(arguments)
+    if arguments.phase == "prefill":
+        create_volumes(arguments)
+    recorders = [] if arguments.no_history else [start_recorder(arguments)]
+    bench = start_bench(arguments)
 
     def stop_processes(*_: object) -> None:
-        recorder.terminate()
-        bench.terminate()
+        for process in (*recorders, bench):
+            process.terminate()
 
     signal.signal(signal.SIGTERM, stop_processes)
-    outcomes = [collect_report(arguments, bench), recorder.wait() == 0]
-    if arguments.phase in ("overload", "verify"):
+    outcomes = [collect_report(arguments, bench), *(process.wait() == 0 for process in recorders)]
+    if recorders and arguments.phase in ("overload", "verify"):
         outcomes.append(check_history(arguments))
     return all(outcomes)
 

@@ -3,14 +3,16 @@
 
 import argparse
 import gzip
+import itertools
 import json
+import re
 import statistics
 import subprocess
 import tempfile
 from collections import Counter, defaultdict
 from pathlib import Path
 
-from commands import BLOCK_SIZE, JsonObject, read_records, summarize_latencies
+from commands import BLOCK_SIZE, LOST_SERVER, JsonObject, read_records, summarize_latencies
 from load import PHASES
 
 WARM_UP_SECONDS = 5
@@ -69,20 +71,20 @@ def summarize_machines(machines: list[list[JsonObject]], start: float, end: floa
     return summary
 
 
-def summarize_moves(statuses: list[JsonObject], start: float, end: float) -> JsonObject:
-    samples = [sample for sample in statuses if start <= sample["time"] <= end]
-    if len(samples) < 2:
-        return {}
+def summarize_moves(samples: list[JsonObject]) -> JsonObject:
     first, last = samples[0], samples[-1]
-    moved_bytes = BLOCK_SIZE * (last["blocks_moved_total"] - first["blocks_moved_total"])
+    server_rates = {
+        server: max(count - first["copied_blocks"][server], 0) * BLOCK_SIZE / 1e6
+        / (last["time"] - first["time"])
+        for server, count in last["copied_blocks"].items()
+    }
     return {
         "cutover_count": last["cutovers_total"] - first["cutovers_total"],
-        "copy_mb_per_second": moved_bytes / 1e6 / (last["time"] - first["time"]),
+        "copy_mb_per_second": sum(server_rates.values()),
+        "copy_mb_per_second_by_target": server_rates,
+        "max_moves_active": max(sample["moves_active"] for sample in samples),
         "min_copies": min(sample["min_copies"] for sample in samples),
-        "max_extents_at_risk": max(sample["extents_at_risk"] for sample in samples),
-        "max_status_seconds": max(sample["status_seconds"] for sample in samples),
         "leaders": sorted({sample["leader"] for sample in samples}),
-        "final_health": last["health"],
     }
 
 
@@ -131,33 +133,32 @@ def find_common_window(paths: list[Path]) -> tuple[float, float]:
 def build_report(directories: list[Path], temporary_directory: Path) -> JsonObject:
     machines = [read_records(path) for path in list_files(directories, "machine.jsonl")]
     statuses = read_records(list_files(directories, "status.jsonl")[0])
-    events = read_records(list_files(directories, "events.jsonl")[0])
+    events = json.loads(list_files(directories, "events.json")[0].read_text())
     paths = {phase: extract_reports(directories, phase, temporary_directory) for phase in PHASES}
 
     def summarize_window(phase: str, start: float, end: float) -> JsonObject:
         load = merge_reports(paths[phase], f"--from={start:.3f}", f"--to={end:.3f}")
-        return summarize_load(load) | summarize_moves(statuses, start, end) | {
-            "machines": summarize_machines(machines, start, end),
-        }
+        return summarize_load(load) | {"machines": summarize_machines(machines, start, end)}
 
-    load_start, load_end = find_common_window(paths["mixed"])
-    times = {event["kind"]: event["time"] for event in events}
-    drain_end = times.get("drained", load_end)
-    windows = {
-        "baseline": summarize_window("mixed", load_start, times["flag"] - 1),
-        "drain": summarize_window("mixed", times["flag"], times["disk_failure"] - 1),
-        "losses": summarize_window("mixed", times["disk_failure"] - 1, drain_end),
-        "storm": summarize_window("mixed", times["flag"], drain_end),
-    }
+    windows = {}
+    for step, group in itertools.groupby(statuses, key=lambda sample: str(sample["step"])):
+        samples = list(group)
+        if len(samples) > 1:
+            # The last interval of the load would reach into the next step.
+            load = summarize_window("mixed", samples[0]["time"], samples[-1]["time"] - 1)
+            windows[step] = load | summarize_moves(samples)
     if paths["overload"]:
         windows["overload"] = summarize_window("overload", *find_common_window(paths["overload"]))
     return {
-        "format": "evac-cluster-report-2",
+        "format": "evac-cluster-report-3",
         "phases": {
             phase: {"machine_count": len(files)} | summarize_load(merge_reports(files))
             for phase, files in paths.items() if files
         },
-        "events": events,
+        "false_offline_events": [
+            event for event in events
+            if event["kind"] == "offline" and not re.search(rf"{LOST_SERVER}\b", event["message"])
+        ],
         "windows": windows,
         "network": summarize_network(directories),
         "history": summarize_histories(directories),
