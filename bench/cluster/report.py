@@ -141,12 +141,12 @@ def build_report(directories: list[Path], temporary_directory: Path) -> JsonObje
         return summarize_load(load) | {"machines": summarize_machines(machines, start, end)}
 
     windows = {}
-    for step, group in itertools.groupby(statuses, key=lambda sample: str(sample["step"])):
+    for name, group in itertools.groupby(statuses, key=lambda sample: str(sample["window"])):
         samples = list(group)
         if len(samples) > 1:
             # The last interval of the load would reach into the next step.
             load = summarize_window("mixed", samples[0]["time"], samples[-1]["time"] - 1)
-            windows[step] = load | summarize_moves(samples)
+            windows[name] = load | summarize_moves(samples)
     if paths["overload"]:
         windows["overload"] = summarize_window("overload", *find_common_window(paths["overload"]))
     return {

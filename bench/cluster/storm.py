@@ -21,14 +21,14 @@ STEPS = ("baseline", "drain", "fail-disk", "loss", "repair", "cancel")
 SAMPLE_INTERVAL = 2
 
 
-def record_sample(output_directory: Path, step: str) -> int:
+def record_sample(output_directory: Path, window: str) -> int:
     """Returns the number of extents on the lost server."""
     status, disks = query_evac("status"), query_evac("disk", "list")
     copied_blocks: Counter[str] = Counter()
     for disk in disks:
         copied_blocks[disk["server"]] += disk["copied_block_count"]
     append_record(output_directory / "status.jsonl", {
-        "step": step, "time": time.time(), "copied_blocks": copied_blocks,
+        "window": window, "time": time.time(), "copied_blocks": copied_blocks,
         **{key: status[key] for key in ("min_copies", "moves_active", "cutovers_total", "leader")},
     })
     return sum(disk["extent_count"] for disk in disks if disk["server"] == LOST_SERVER)
@@ -59,13 +59,14 @@ def run_steps() -> None:
     parser.add_argument("steps", nargs="+", type=parse_step, metavar="STEP[:SECONDS]")
     parser.add_argument("--output-directory", type=Path, required=True)
     arguments = parser.parse_args()
-    for step, seconds in arguments.steps:
+    for index, (step, seconds) in enumerate(arguments.steps):
+        window = f"{index}-{step}"
         end_time = time.time() + seconds
-        record_sample(arguments.output_directory, step)
+        record_sample(arguments.output_directory, window)
         start_step(step)
         while (remaining_seconds := end_time - time.time()) > 0:
             time.sleep(min(SAMPLE_INTERVAL, remaining_seconds))
-            if record_sample(arguments.output_directory, step) == 0 and step == "repair":
+            if record_sample(arguments.output_directory, window) == 0 and step == "repair":
                 break
     events = run_evac("events", "--json")
     (arguments.output_directory / "events.json").write_text(events)

@@ -27,8 +27,6 @@ def drain_server(cluster: Cluster) -> tuple[float, float, float]:
 
 
 def measure_idle_drain(cluster: Cluster) -> dict[str, float]:
-    # The throttle treats the cluster as loaded until the last latency reports have expired.
-    time.sleep(2)
     return {"mb_s": drain_server(cluster)[2]}
 
 
