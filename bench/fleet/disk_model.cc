@@ -87,7 +87,8 @@ Result<void> DiskModel::admit_copy(const std::shared_ptr<Copy>& copy,
            disk.usage.limit_bytes[std::to_underlying(space_class)];
   };
   if (!has_room(SpaceClass::planned_move)) {
-    const bool may_use_reserve = is_more_urgent(request.priority, IoPriority::exposed);
+    const bool may_use_reserve =
+        !request.keeps_reserve && is_more_urgent(request.priority, IoPriority::exposed);
     if (!may_use_reserve || !has_room(SpaceClass::repair)) {
       return make_error(ErrorCode::no_space, "{} is full", copy->target);
     }

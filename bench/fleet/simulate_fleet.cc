@@ -32,6 +32,8 @@ int main(int argument_count, char** arguments) {
       ->check(CLI::ExistingFile);
   add_non_negative("--flagged-count", storm.flagged_count, "Disks that are flagged at their onset");
   add_non_negative("--unflagged-count", storm.unflagged_count, "Disks that die without a flag");
+  add_non_negative("--independent-count", storm.independent_count,
+                   "Other disks that die during the onsets");
   parser.add_option("--disk-order", storm.disk_order, "Any disks, one batch, or three racks")
       ->check(CLI::IsMember({"random", "firmware", "racks"}));
   add_non_negative("--onset-minutes", storm.onset_minutes, "Time over which the onsets are spread");

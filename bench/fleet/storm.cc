@@ -67,6 +67,8 @@ class Storm {
     const auto [minutes, byte_count] = progress_.back();
     const auto [bulk_minutes, bulk_bytes] = *std::ranges::lower_bound(
         progress_, 0.9 * byte_count, {}, &std::pair<double, double>::second);
+    const auto [early_minutes, early_bytes] = *std::ranges::lower_bound(
+        progress_, std::min(10.0 / 60, minutes), {}, &std::pair<double, double>::first);
     const auto healthy_count = static_cast<double>(map_.get_disks().size() - marked_disks_.size());
     result.update(
         {{"lost_extents", lost_extents_.size()},
@@ -75,6 +77,8 @@ class Storm {
          {"minutes_for_90_percent", bulk_minutes},
          {"copied_terabytes", byte_count / 1e12},
          {"megabytes_per_second_per_disk", bulk_bytes / 1e6 / (60 * bulk_minutes) / healthy_count},
+         {"megabytes_per_second_in_first_10_seconds",
+          early_bytes / 1e6 / (60 * early_minutes) / healthy_count},
          {"peak_exposed_extents", peak_exposed_count_},
          {"longest_exposure_minutes", longest_exposure_minutes_},
          {"remaining_exposed_extents", exposure_starts_.size()},
@@ -101,8 +105,13 @@ class Storm {
       return options_.disk_order == "racks" &&
              (record.rack == "rack-0" || record.rack == "rack-1" || record.rack == "rack-2");
     });
-    disks.resize(std::min(disks.size(), options_.flagged_count + options_.unflagged_count));
     std::vector<Event> events;
+    for (const DiskId disk :
+         std::span(disks).last(std::min(disks.size(), options_.independent_count))) {
+      events.push_back(
+          {options_.onset_minutes * random.draw_fraction(), disk, DiskCondition::dead});
+    }
+    disks.resize(std::min(disks.size(), options_.flagged_count + options_.unflagged_count));
     for (size_t index = 0; index < disks.size(); ++index) {
       double minute = options_.onset_minutes * random.draw_fraction();
       if (index < options_.flagged_count) events.push_back({minute, disks[index]});

@@ -10,6 +10,7 @@ namespace evac::fleet {
 struct StormOptions {
   size_t flagged_count = 400;
   size_t unflagged_count = 0;
+  size_t independent_count = 0;
   std::string disk_order = "random";
   double onset_minutes = 0;
   std::optional<double> death_minutes;

@@ -35,26 +35,32 @@ Task<void> MoveScheduler::run() {
   TaskScope tasks;
   tasks.spawn(rebalancer_.run());
   tasks.spawn(find_misplaced_extents());
-  std::optional<std::tuple<uint64_t, uint64_t, bool, bool>> seen_conditions;
+  // What can change the urgency of any extent, as of the last rebuild.
+  std::optional<std::tuple<uint64_t, bool, bool>> seen_policy;
+  uint64_t seen_condition_changes = 0;
+  bool have_disks_changed = false;
   TimePoint rebuild_time;
-  TimePoint earliest_rebuild_time;
   while (true) {
     co_await progressed_.wait_for(kPollInterval);
     erase_ended_moves();
     if (!fleet.has_all_heartbeats() || !controller_.check_reconciled()) continue;
 
+    if (seen_condition_changes != fleet.get_condition_changes()) {
+      seen_condition_changes = fleet.get_condition_changes();
+      have_disks_changed = true;
+      rebalancer_.interrupt_moves();
+      if (!queue_changed_disks()) seen_policy.reset();
+    }
     const Settings settings = controller_.get_map().get_settings();
-    const std::tuple conditions(fleet.get_condition_changes(),
-                                fleet.get_domains().get_change_count(),
-                                settings.is_evacuation_paused, settings.is_rebalancing_enabled);
-    const bool have_conditions_changed = conditions != seen_conditions;
-    if (have_conditions_changed) rebalancer_.interrupt_moves();
-    if (get_now() >= (have_conditions_changed ? earliest_rebuild_time : rebuild_time)) {
-      seen_conditions = conditions;
-      co_await rebuild_queues(have_conditions_changed);
-      const Duration pause = kRebuildIntervalPerCandidate * candidate_count_;
-      earliest_rebuild_time = get_now() + pause / 4;
-      rebuild_time = get_now() + kRebuildInterval + pause;
+    const std::tuple policy(fleet.get_domains().get_change_count(), settings.is_evacuation_paused,
+                            settings.is_rebalancing_enabled);
+    const bool are_queues_outdated = policy != seen_policy;
+    if (are_queues_outdated) rebalancer_.interrupt_moves();
+    const Duration pause = kRebuildIntervalPerCandidate * candidate_count_;
+    if (get_now() >= rebuild_time + (are_queues_outdated ? pause / 4 : kRebuildInterval + pause)) {
+      seen_policy = policy;
+      co_await rebuild_queues(std::exchange(have_disks_changed, false) || are_queues_outdated);
+      rebuild_time = get_now();
     }
     if (!co_await is_thread_saturated()) start_moves();
     rebalancer_.set_idle(moves_.empty() && std::ranges::all_of(queues_, std::ranges::empty));
@@ -184,12 +190,43 @@ void MoveScheduler::renew_budgets() {
   rebalancer_.set_idle(false);
 }
 
+/// In a large storm, rebuilds are seconds apart, which is too long for a copy that has just become
+/// the last one. Returns false if the change is left to a rebuild.
+bool MoveScheduler::queue_changed_disks() {
+  const std::deque<FleetDisk>& disks = controller_.fleet.get_disks();
+  disk_states_.resize(disks.size());
+  bool is_incremental = kRebuildIntervalPerCandidate * candidate_count_ > kRebuildInterval;
+  std::vector<ExtentId> extents;
+  for (size_t index = 0; index < disks.size(); ++index) {
+    const DiskRecord& record = disks[index].record;
+    const std::tuple state(record.presence, record.is_slow, record.drain_cause);
+    if (std::exchange(disk_states_[index], state) == state || !is_incremental) continue;
+    std::ranges::copy(controller_.get_map().get_disk_extents(record.id),
+                      std::back_inserter(extents));
+    is_incremental = extents.size() <= 8 * kExtentsPerRound;
+  }
+  if (!is_incremental) return false;
+  for (const ExtentId extent : extents) {
+    const auto running = moves_.find(extent);
+    const bool was_running = running != moves_.end();
+    if (was_running && !is_outdated(extent, running->second->move)) continue;
+    if (was_running) erase_move(extent);
+    const std::optional<Urgency> urgency = classify(extent);
+    if (!urgency) continue;
+    std::deque<ExtentId>& queue = queues_[urgency->rank];
+    queue.insert(was_running ? queue.begin() : queue.end(), extent);
+  }
+  return true;
+}
+
+bool MoveScheduler::is_outdated(ExtentId extent, const ExtentMove& move) const {
+  return classify(extent) != move.get_urgency() || !move.is_plan_valid();
+}
+
 void MoveScheduler::cancel_outdated_moves() {
   std::vector<ExtentId> outdated;
   for (const auto& [extent, running] : moves_) {
-    if (classify(extent) != running->move.get_urgency() || !running->move.is_plan_valid()) {
-      outdated.push_back(extent);
-    }
+    if (is_outdated(extent, running->move)) outdated.push_back(extent);
   }
   for (const ExtentId extent : outdated) erase_move(extent);
 }

@@ -18,17 +18,6 @@ class MoveScheduler {
   Task<void> run();
   /// Sets the fields of `record` that describe the moves.
   void summarize_moves(LeaderRecord& record) const;
-  /// True if a move has a target and is, or is not, subject to the throttle.
-  bool has_executing_moves(bool is_throttled) const {
-    return std::ranges::any_of(moves_,
-                               [&](const auto& element) {
-                                 const IoPriority priority =
-                                     element.second->move.get_urgency().priority;
-                                 return !element.second->is_planning &&
-                                        (priority == IoPriority::evacuation) == is_throttled;
-                               }) ||
-           (is_throttled && controller_.running_move_count > moves_.size());
-  }
 
  private:
   struct RunningMove {
@@ -65,6 +54,8 @@ class MoveScheduler {
   void erase_ended_moves();
   Task<void> rebuild_queues(bool have_conditions_changed);
   void renew_budgets();
+  bool queue_changed_disks();
+  bool is_outdated(ExtentId extent, const ExtentMove& move) const;
   void cancel_outdated_moves();
   Task<bool> is_thread_saturated() const;
   void start_moves();
@@ -81,6 +72,8 @@ class MoveScheduler {
   std::array<size_t, Urgency::kRankCount> planning_counts_{};
   std::map<ExtentId, Deferral> deferrals_;
   TimePoint budget_renewal_time_;
+  /// By disk index: the state that `queue_changed_disks` last saw.
+  std::vector<std::tuple<DiskPresence, bool, DrainCause>> disk_states_;
   /// The result of the last scan for extents that need a move although their disks are in order.
   std::vector<ExtentId> misplaced_extents_;
   size_t candidate_count_ = 0;
