@@ -16,8 +16,8 @@ struct StormOptions {
   std::optional<double> death_minutes;
   double hang_share = 0;
   double end_minutes = 1e6;
-  double copy_megabytes = 15;
-  double critical_megabytes = 100;
+  double copy_megabytes = 16.5;
+  double critical_megabytes = 58;
   double link_megabytes = 1000;
   double speedup = 20;
 };

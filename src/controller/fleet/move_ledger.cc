@@ -57,6 +57,11 @@ void MoveLedger::Reservation::complete_copy() {
   ledger_.copy_seconds_ = kDecay * ledger_.copy_seconds_ + seconds;
 }
 
+void MoveLedger::Reservation::change_source(DiskId source) {
+  --ledger_.get_account(std::exchange(source_, source)).outgoing_count;
+  ++ledger_.get_account(source).outgoing_count;
+}
+
 void MoveLedger::add_disk(DiskId disk) {
   accounts_.resize(std::max<size_t>(accounts_.size(), std::to_underlying(disk) + 1));
 }

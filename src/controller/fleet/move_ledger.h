@@ -24,6 +24,7 @@ class MoveLedger {
 
     /// Records that the target holds the data.
     void complete_copy();
+    void change_source(DiskId source);
     DiskId get_source() const { return source_; }
     DiskId get_target() const { return target_; }
 
