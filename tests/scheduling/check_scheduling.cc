@@ -79,8 +79,11 @@ class Scenario {
              fill_level * static_cast<double>(element.second.capacity_bytes);
     };
     while (std::ranges::none_of(map.get_disks(), is_filled)) {
-      call_controller(CreateVolumeRequest{fmt::format("volume-{}", map.get_volumes().size()),
-                                          2 * DiskModel::kExtentSize, false, random_.draw_uuid()});
+      // It fails while fewer than three servers work.
+      if (!cluster_.call_controller(
+              CreateVolumeRequest{fmt::format("volume-{}", map.get_volumes().size()),
+                                  2 * DiskModel::kExtentSize, false, random_.draw_uuid()}))
+        break;
     }
     cluster_.run_for(1s);
   }
@@ -136,6 +139,7 @@ class Scenario {
         [&] { damage_disk(disk.id, DiskCondition::hung); },
         [&] { restart_server(disk.server, 3s); },
         [&] { restart_server(disk.server, 2 * MoveChecker::kGracePeriod); },
+        [&] { fill_disks(0.8); },
         [&] { add_server(random_.draw_bool(0.5)); },
         [&] {
           fake::ShardOptions options = servers_[random_.draw_below(servers_.size())];

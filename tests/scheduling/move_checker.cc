@@ -46,7 +46,7 @@ void MoveChecker::record_action() {
 }
 
 bool MoveChecker::is_healthy(DiskId disk) const {
-  return !was_absent(disk) && !firewalled_servers_.contains(get_record(disk).server);
+  return !was_absent(disk) && !is_firewalled(disk);
 }
 
 bool MoveChecker::was_absent(DiskId disk, Duration minimum_duration) const {
@@ -180,6 +180,11 @@ void MoveChecker::check_final_state() {
     cluster_.run_for(1s);
   }
   cluster_.visit_extents([&](ExtentId extent, const ExtentEntry& entry) {
+    // Without a reachable majority, no transition can end.
+    if (std::cmp_greater_equal(
+            std::ranges::count_if(entry.current, [&](DiskId disk) { return is_firewalled(disk); }),
+            kMajority))
+      return;
     if (model_.count_intact_copies(extent) < kReplicaCount) {
       check_remaining_repair(extent, entry.current);
     } else {
@@ -210,12 +215,17 @@ void MoveChecker::check_remaining_drain(ExtentId extent, const ReplicaSet& disks
   const size_t rack_count = count_distinct(disks, &DiskRecord::rack);
   const size_t flagged_count = count_flagged(disks);
   if (flagged_count == 0 && rack_count == kReplicaCount) return;
+  const auto* unreachable =
+      std::ranges::find_if(disks, [&](DiskId disk) { return is_firewalled(disk); });
+  const auto is_progress = [&](DiskId source, DiskId target) {
+    if (unreachable != disks.end()) return source == *unreachable;
+    if (flagged_count > 0) return get_record(source).is_flagged();
+    return count_distinct(swap_disk(disks, source, target), &DiskRecord::rack) > rack_count;
+  };
+  if (flagged_count == 0 && unreachable != disks.end()) return;
   for (const DiskId source : disks) {
     for (const auto& [target, record] : map_.get_disks()) {
-      const bool is_progress = flagged_count > 0 ? get_record(source).is_flagged()
-                                                 : count_distinct(swap_disk(disks, source, target),
-                                                                  &DiskRecord::rack) > rack_count;
-      if (!is_progress || !is_legal_swap(disks, source, target)) continue;
+      if (!is_progress(source, target) || !is_legal_swap(disks, source, target)) continue;
       const int64_t free_count = model_.count_free_extents(target, SpaceClass::planned_move);
       if (free_count > 0) {
         report_violation(flagged_count > 0 ? "drain_finishes" : "racks_are_restored", extent,

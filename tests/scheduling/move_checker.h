@@ -30,6 +30,9 @@ class MoveChecker {
   };
 
   const DiskRecord& get_record(DiskId disk) const { return *map_.find_disk(disk); }
+  bool is_firewalled(DiskId disk) const {
+    return firewalled_servers_.contains(get_record(disk).server);
+  }
   bool is_healthy(DiskId disk) const;
   /// True if the disk has been absent for `minimum_duration`, or was so a moment ago.
   bool was_absent(DiskId disk, Duration minimum_duration = {}) const;

@@ -1,6 +1,22 @@
 #include "controller/moves/extent_move.h"
 
 namespace evac {
+namespace {
+
+/// Returns the least busy healthy member. `present_source` has the copy already, and wins a tie.
+DiskId select_source(const Fleet& fleet, ExtentId extent, const ExtentEntry& entry, Urgency urgency,
+                     DiskId present_source) {
+  return std::ranges::min(entry.current, {}, [&](DiskId id) {
+    const FleetDisk& disk = fleet.get_disk(id);
+    // A critical repair has only unsafe sources, and needs the one that is soonest done.
+    const bool is_spared = disk.record.is_flagged() && urgency.priority != IoPriority::critical;
+    const uint32_t load = fleet.get_ledger().get_copy_count(id) + (id == present_source ? 0 : 1);
+    return std::tuple(!fleet.is_writable(disk), is_spared, load, id != present_source,
+                      mix_bits(hash_value(extent) + std::to_underlying(id)));
+  });
+}
+
+}  // namespace
 
 Task<Result<void>> ExtentMove::observe_extent() {
   observed_ = EVAC_CO_TRY(controller_.observe_entry(extent_));
@@ -83,13 +99,7 @@ void ExtentMove::reserve_disks() {
   Fleet& fleet = controller_.fleet;
   for (const DiskId disk : *target_) {
     if (contains_disk(observed_.entry.current, disk)) continue;
-    const DiskId source = std::ranges::min(observed_.entry.current, {}, [&](DiskId id) {
-      const FleetDisk& peer = fleet.get_disk(id);
-      // A critical repair has only unsafe sources, and needs the one that is soonest done.
-      const bool is_spared = peer.record.is_flagged() && urgency_.priority != IoPriority::critical;
-      return std::tuple(!fleet.is_writable(peer), is_spared, fleet.get_ledger().get_copy_count(id),
-                        mix_bits(hash_value(extent_) + std::to_underlying(id)));
-    });
+    const DiskId source = select_source(fleet, extent_, observed_.entry, urgency_, DiskId::none);
     copies_.emplace_back(fleet.get_ledger(), source, disk, *size_bytes_);
   }
 }
@@ -158,11 +168,18 @@ Task<std::optional<ExtentMove::Failure>> ExtentMove::synchronize_members() {
 
 Task<Result<void>> ExtentMove::synchronize_member(DiskId disk) {
   SynchronizeRequest request{.priority = urgency_.priority};
-  if (request.priority == IoPriority::critical) request.priority = IoPriority::repair;
-  for (const MoveLedger::Reservation& copy : copies_) {
-    if (copy.get_target() == disk) request.preferred_source = copy.get_source();
+  request.keeps_reserve = is_planned(urgency_.kind) || urgency_.kind == MoveKind::early_repair;
+  if (request.priority == IoPriority::critical && !controller_.get_map().is_upgraded()) {
+    request.priority = IoPriority::repair;
   }
+  const auto copy = std::ranges::find(copies_, disk, &MoveLedger::Reservation::get_target);
   while (true) {
+    // The last copies of a drain would otherwise share a few sources while the others are idle.
+    if (copy != copies_.end()) {
+      copy->change_source(
+          select_source(controller_.fleet, extent_, observed_.entry, urgency_, copy->get_source()));
+      request.preferred_source = copy->get_source();
+    }
     const auto response =
         EVAC_CO_TRY(co_await controller_.call_replica(disk, extent_, observed_, request));
     if (!response.is_complete) continue;

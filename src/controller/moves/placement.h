@@ -83,6 +83,8 @@ class Placement {
   Violations count_violations(std::span<const DiskId> disks) const;
   /// True if a copy may stay on the disk: it is writable and `entry` has not evicted it.
   bool is_usable(const ExtentEntry& entry, DiskId disk) const;
+  /// True if the leader has found that the disk cannot take part in a copy.
+  bool is_unreachable(DiskId disk) const;
   /// True if two of `disks` are in one server, which happens when a disk is moved.
   bool has_shared_server(const ReplicaSet& disks) const;
 
@@ -106,7 +108,6 @@ class Placement {
   };
 
   bool shares_server(const DiskList& chosen, DiskId disk) const;
-  bool is_unreachable(DiskId disk) const;
   std::optional<Violations> evaluate_target(const DiskList& chosen, DiskId target,
                                             const Search& search) const;
   DiskId select_cheapest(std::span<const DiskId> candidates, const Search& search) const;

@@ -32,7 +32,8 @@ std::vector<RebalanceSelector::Proposal> RebalanceSelector::select_moves(size_t 
 bool RebalanceSelector::is_healthy(DiskId disk) const {
   const FleetDisk& candidate = fleet_.get_disk(disk);
   return fleet_.is_writable(candidate) && !candidate.record.is_flagged() &&
-         candidate.report.degraded_extent_count == 0;
+         candidate.report.degraded_extent_count == 0 &&
+         !Placement(fleet_, state_).is_unreachable(disk);
 }
 
 const ExtentEntry* RebalanceSelector::find_settled_entry(ExtentId extent) const {
