@@ -16,7 +16,8 @@ REPOSITORY = SIMULATION_DIRECTORY.parents[1]
 
 
 def build_simulation(directory: Path, job_count: int) -> None:
-    command = ["ninja", "-C", "build", f"-j{job_count}", "simulate", "simulation_test"]
+    targets = ["simulate", "simulation_test", "check_scheduling"]
+    command = ["ninja", "-C", "build", f"-j{job_count}", *targets]
     result = subprocess.run(command, cwd=directory, capture_output=True, text=True)
     if result.returncode != 0:
         sys.exit(f"the build failed:\n{result.stdout}")
@@ -43,6 +44,13 @@ def check_directed_test(directory: Path, test_name: str) -> str:
     return f"caught by test={test_name}"
 
 
+def check_property(directory: Path, property_name: str) -> str:
+    command = [str(directory / "build/bin/check_scheduling"), "--count=300"]
+    output = subprocess.run(command, capture_output=True, text=True).stdout
+    failure = re.search(rf"FAILED (seed=\d+ property={property_name}) ", output)
+    return f"caught by {failure[1]}" if failure else f"MISSED by property={property_name}"
+
+
 def check_bug(directory: Path, bug: dict[str, str], seed_count: int, job_count: int) -> str:
     path = directory / bug["file"]
     source = path.read_text()
@@ -51,6 +59,8 @@ def check_bug(directory: Path, bug: dict[str, str], seed_count: int, job_count: 
     path.write_text(source.replace(bug["old"], bug["new"]))
     build_simulation(directory, job_count)
     path.write_text(source)
+    if "property" in bug:
+        return check_property(directory, bug["property"])
     if "test" in bug:
         return check_directed_test(directory, bug["test"])
     failures = run_seeds(directory / "build/bin/simulate", 1, seed_count, job_count)

@@ -175,6 +175,11 @@ std::optional<Urgency> classify_extent(const Fleet& fleet, const MapState& state
     }
     if (entry.is_moving() &&
         (!kind || online_count < kReplicaCount || is_client_transition(entry))) {
+      // A member that has just become slow gets its grace period once the map records that.
+      const auto is_undecided = [&](const FleetDisk& disk) {
+        return !fleet.is_writable(disk) && !contains_disk(entry.evicted, disk.record.id);
+      };
+      if (count_disks(fleet, entry.current, is_undecided) > 0) return std::nullopt;
       return Urgency{MoveKind::completion, kCompletionRank, IoPriority::repair};
     }
   }
