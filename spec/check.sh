@@ -16,23 +16,24 @@ list_checks() {
   grep -E "^($1) \|" "$SPEC_DIRECTORY/checks.txt" | grep -E -e "$2" || true
 }
 
-# Fails unless checks.txt has a search without each rule of parameters.pml.
+# Fails unless checks.txt has a search without each rule of the models.
 verify_rule_coverage() {
   local rule
   while read -r rule; do
     [[ -n $(list_checks quick "REMOVED_RULE=$rule( |$)") ]] ||
       fail "checks.txt has no search with REMOVED_RULE=$rule"
-  done < <(sed -n '/^  no_rule,$/,/}/p' "$SPEC_DIRECTORY/parameters.pml" |
+  done < <(sed -n '/^  no_rule,$/,/}/p' "$SPEC_DIRECTORY"/{parameters,ownership}.pml |
     grep -Eo '\w+' | grep -vx no_rule)
 }
 
 # Builds and runs the verifier in the current directory. $1 is the compiler's optimization option,
-# and the other arguments are NAME=VALUE parameters.
+# and the other arguments are NAME=VALUE parameters, of which MODEL selects the file.
 run_search() {
-  local optimization=$1
+  local optimization=$1 model=protocol
   shift
+  if [[ $* =~ MODEL=([a-z_]+) ]]; then model=${BASH_REMATCH[1]}; fi
   cp "$SPEC_DIRECTORY"/*.pml . &&
-    spin "${@/#/-D}" -a protocol.pml &&
+    spin "${@/#/-D}" -a "$model.pml" &&
     gcc -w "$optimization" -DSAFETY -DNOREDUCE -DNOFAIR -DMEMLIM="$MEMORY_LIMIT_MIB" -o pan pan.c &&
     ./pan -n -m100000 -w22
 }
@@ -73,7 +74,7 @@ run_check() {
   printf '%-4s %-15s %9s states %4d s %s\n' "$([[ -z $problem ]] && echo ok || echo FAIL)" \
     "$expected" "$state_count" "$SECONDS" "$parameters"
   [[ -z $problem ]] || { echo "$problem"; head -n 20 log | cut -c 1-200; } | sed 's/^/     /'
-  if [[ $PRINT_TRACE == true && -f protocol.pml.trail ]]; then ./pan -r; fi
+  if [[ $PRINT_TRACE == true ]] && compgen -G '*.trail' >/dev/null; then ./pan -r; fi
   [[ -z $problem ]]
 }
 

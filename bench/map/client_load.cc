@@ -4,6 +4,7 @@
 #include "map/map_load.h"
 #include "net/tcp.h"
 #include "protocol/admin_messages.h"
+#include "protocol/ownership_messages.h"
 
 namespace evac::map_load {
 namespace {

@@ -61,7 +61,8 @@ class Volume {
   EVAC_API bool is_shared() const;
 
   EVAC_API Result<void> read(uint64_t offset, std::span<std::byte> destination) const;
-  /// The first write to an ordinary volume fences the clients that opened it earlier.
+  /// The first write to an ordinary volume takes its ownership, which ends when the last handle
+  /// to the volume is destroyed.
   EVAC_API Result<void> write(uint64_t offset, std::span<const std::byte> source) const;
   /// Whole blocks release their space.
   EVAC_API Result<void> write_zeroes(uint64_t offset, uint64_t length) const;

@@ -18,7 +18,7 @@ typedef enum evac_status {
   EVAC_INVALID_ARGUMENT = 1,
   EVAC_NOT_FOUND = 2,
   EVAC_ALREADY_EXISTS = 3,
-  /* A newer writer has attached to the volume. Opening it again allows writing again. */
+  /* The volume has or had another owner, or this one is fenced. The message says which. */
   EVAC_FENCED = 4,
   EVAC_NO_SPACE = 5,
   /* No intact copy of the data could be read, or the disks failed to store it. */

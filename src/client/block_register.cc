@@ -1,6 +1,7 @@
 #include "client/block_register.h"
 
 #include "client/read_attempt.h"
+#include "client/replica_comparison.h"
 
 namespace evac {
 namespace {
@@ -40,11 +41,19 @@ Task<Result<Block>> BlockRegister::read(uint64_t block_number, Generation genera
                                         BlockRange range, std::span<std::byte> destination) {
   BlockOperation operation = start_operation(block_number, generation, false);
   const TimePoint start_time = operation.update_time;
-  Block block = EVAC_CO_TRY(co_await retrier_.retry_attempts<Block>(
+  Result<Block> result = co_await retrier_.retry_attempts<Block>(
       operation, [&](ReplicaRound& round) -> Task<Result<Block>> {
         co_return co_await ReadAttempt(round, context_.selector, operation.index, range)
             .run(destination);
-      }));
+      });
+  // The write-back was refused.
+  if (!result && (result.error().code == ErrorCode::fenced ||
+                  result.error().code == ErrorCode::permission_denied)) {
+    result = co_await retrier_.retry_attempts<Block>(operation, [&](ReplicaRound& round) {
+      return attempt_repairing_read(round, context_.directory, operation.index);
+    });
+  }
+  Block block = EVAC_CO_TRY(std::move(result));
   context_.latency.record_read(get_now() - start_time);
   if (block.data.size() > range.length) block.data = block.data.slice(range.offset, range.length);
   co_return block;
@@ -73,6 +82,33 @@ Task<Result<Version>> BlockRegister::query_version(uint64_t block_number) {
   });
 }
 
+Task<Result<std::optional<Version>>> BlockRegister::query_final_version(uint64_t block_number,
+                                                                        Generation generation) {
+  BlockOperation operation = start_operation(block_number, generation, false);
+  co_return co_await retrier_.retry_attempts<std::optional<Version>>(
+      operation, [&](ReplicaRound& round) {
+        return attempt_final_version_query(round, operation.index,
+                                           context_.selector.get_hedge_delay());
+      });
+}
+
+Task<Result<std::vector<uint64_t>>> BlockRegister::find_divergent_blocks(uint32_t extent_index,
+                                                                         Generation generation) {
+  const uint64_t first_block_number = uint64_t{extent_index} * extent_blocks_;
+  BlockOperation operation = start_operation(first_block_number, generation, false);
+  const auto indices =
+      EVAC_CO_TRY(co_await retrier_.retry_attempts<std::optional<std::vector<uint32_t>>>(
+          operation, [&](ReplicaRound& round) {
+            return attempt_table_comparison(round, extent_blocks_, generation);
+          }));
+  if (!indices) {
+    co_return make_error(ErrorCode::retry, "extent={} is moving or degraded", operation.extent);
+  }
+  std::vector<uint64_t> block_numbers;
+  for (const uint32_t index : *indices) block_numbers.push_back(first_block_number + index);
+  co_return block_numbers;
+}
+
 Task<Result<HoleMap>> BlockRegister::find_holes(uint64_t first_block_number, uint64_t count,
                                                 Generation generation) {
   BlockOperation operation = start_operation(first_block_number, generation, false);
@@ -85,26 +121,30 @@ Task<Result<HoleMap>> BlockRegister::find_holes(uint64_t first_block_number, uin
 
 Task<Result<void>> BlockRegister::write(uint64_t block_number, Version version, Buffer data,
                                         Generation generation) {
-  BlockOperation operation = start_operation(block_number, generation, true);
+  const bool is_shared = Generation{version.major} != generation;
+  BlockOperation operation =
+      start_operation(block_number, is_shared ? Generation::none : generation, true);
   const TimePoint start_time = operation.update_time;
   const uint32_t checksum = data.empty() ? 0 : compute_crc32c(data.get_span());
-  const Block block{operation.index, version, checksum, std::move(data)};
+  const WriteBlockRequest request{
+      .block = {operation.index, version, checksum, std::move(data)},
+      .shared_generation = is_shared ? std::optional(generation) : std::nullopt};
   EVAC_CO_TRY(co_await retrier_.retry_attempts<void>(
-      operation, [&](ReplicaRound& round) { return attempt_write(operation, round, block); }));
+      operation, [&](ReplicaRound& round) { return attempt_write(operation, round, request); }));
   context_.latency.record_write(get_now() - start_time);
   co_return {};
 }
 
 Task<Result<void>> BlockRegister::attempt_write(BlockOperation& operation, ReplicaRound& round,
-                                                const Block& block) {
+                                                const WriteBlockRequest& request) {
+  const Block& block = request.block;
   const ExtentEntry& entry = round.get_entry();
   Quorum quorum(entry);
   for (const DiskId disk : retrier_.choose_recipients(entry)) {
-    round.send(disk, WriteBlockRequest{.block = block},
-               [&, disk](const WriteBlockRequest::Response& response) {
-                 context_.selector.record_status(disk, response.status);
-                 quorum.record_answer(make_answer(disk, response.status, block.version));
-               });
+    round.send(disk, request, [&, disk](const WriteBlockRequest::Response& response) {
+      context_.selector.record_status(disk, response.status);
+      quorum.record_answer(make_answer(disk, response.status, block.version));
+    });
   }
   co_return co_await retrier_.wait_for_write_set(operation, round, quorum, block.version);
 }

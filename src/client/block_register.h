@@ -17,6 +17,7 @@ class BlockRegister {
         retrier_(context, cache_, extent_blocks) {}
 
   Task<Result<void>> preload_map(uint64_t size_bytes, Revision revision);
+  VolumeId get_volume() const { return volume_; }
   uint32_t get_extent_blocks() const { return extent_blocks_; }
 
   /// The data is the bytes of `range`, or empty for zeros. The bytes can be a view of
@@ -28,7 +29,15 @@ class BlockRegister {
   Task<Result<Block>> find_highest_block(uint64_t block_number, Generation generation, Block block);
   /// Returns a version that is at least that of every completed operation on the block.
   Task<Result<Version>> query_version(uint64_t block_number);
-  /// `data` is kBlockSize bytes, or empty for zeros.
+  /// Returns the block's version if no write below `generation` can replace it any more.
+  Task<Result<std::optional<Version>>> query_final_version(uint64_t block_number,
+                                                           Generation generation);
+  /// Returns the blocks of an extent on whose version below `generation` its replicas disagree.
+  /// ErrorCode::retry while the extent moves, or a replica is unreachable or unverified.
+  Task<Result<std::vector<uint64_t>>> find_divergent_blocks(uint32_t extent_index,
+                                                            Generation generation);
+  /// `data` is kBlockSize bytes, or empty for zeros. The volume is shared unless `version` is of
+  /// `generation`.
   Task<Result<void>> write(uint64_t block_number, Version version, Buffer data,
                            Generation generation);
   /// Examines up to `count` blocks, but none beyond the extent of `first_block_number`.
@@ -38,7 +47,7 @@ class BlockRegister {
  private:
   BlockOperation start_operation(uint64_t block_number, Generation generation, bool is_write) const;
   Task<Result<void>> attempt_write(BlockOperation& operation, ReplicaRound& round,
-                                   const Block& block);
+                                   const WriteBlockRequest& request);
 
   ClientContext& context_;
   VolumeId volume_;

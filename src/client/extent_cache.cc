@@ -63,9 +63,10 @@ Task<Result<void>> ExtentCache::refresh_entry(uint32_t index, Revision minimum_r
   const Revision revision = std::max(minimum_revision, volume_revision_);
   if (!find_entry(index)) {
     const uint32_t first = index / kEntriesPerMiss * kEntriesPerMiss;
-    EVAC_CO_TRY(co_await share_lookup(
-        {first, DiskId::none}, LookupExtentsRequest{{volume_, first}, kEntriesPerMiss, revision}));
-    // A recovered volume can end before `index`, which only a lookup of that entry reports.
+    const Result<void> result = co_await share_lookup(
+        {first, DiskId::none}, LookupExtentsRequest{{volume_, first}, kEntriesPerMiss, revision});
+    // A recovered volume can lack any entry, which only a lookup of that entry reports.
+    if (!result && result.error().code != ErrorCode::not_found) co_return result;
     if (find_entry(index)) co_return {};
   }
   co_return co_await share_lookup({index, DiskId::none},

@@ -19,7 +19,9 @@ Task<Result<HoleMap>> attempt_hole_query(ReplicaRound& round, uint32_t first_ind
   if (!tables.get_quorum(entry).has_read_quorum()) {
     co_return std::unexpected(round.describe_failure());
   }
-  HoleMap holes{std::vector(count, true), tables.get_tables().size() == entry.get_members().size()};
+  HoleMap holes{std::vector(count, true), std::vector(count, true),
+                tables.get_tables().size() == entry.get_members().size()};
+  for (const auto& [disk, table] : tables.get_tables()) holes.is_fenced |= table.response.is_fenced;
   for (const uint32_t index : tables.get_written_indices()) {
     const Quorum quorum = tables.get_quorum(entry, index);
     const Version version = quorum.get_highest_version();
@@ -29,6 +31,7 @@ Task<Result<HoleMap>> attempt_hole_query(ReplicaRound& round, uint32_t first_ind
     });
     if (index - first_index < count) {
       holes.is_hole[index - first_index] = is_zero && quorum.is_visible(version);
+      holes.is_unwritten[index - first_index] = false;
     }
   }
   co_return holes;

@@ -9,8 +9,12 @@ namespace evac {
 /// Which blocks of a range within one extent are known to read as zeros.
 struct HoleMap {
   std::vector<bool> is_hole;
+  /// No replica that answered has a version of the block.
+  std::vector<bool> is_unwritten;
   /// Every replica answered, so the holes are as durable as an acknowledged write.
-  bool is_saved = false;
+  bool has_all_answers = false;
+  /// A replica knows a higher generation than that of the request.
+  bool is_fenced = false;
 };
 
 /// One attempt, at one epoch, to find the holes among `count` blocks from `first_index`.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -15,6 +16,9 @@ struct AllocationRange {
   bool is_hole = false;
 };
 
+/// Awaited right before each block is written. It never completes if the request was abandoned.
+using WriteGate = std::function<Task<void>()>;
+
 /// An open volume, used on the thread of its VolumeClient. Any number of requests may be in
 /// progress. Redirects and retry hints are handled internally. A request outside the volume is
 /// ErrorCode::invalid_argument. A cancelled or failed write may or may not take effect.
@@ -25,6 +29,13 @@ class Volume {
   virtual uint64_t get_size() const = 0;
   /// A shared volume takes writes only in whole, aligned blocks.
   virtual bool is_shared() const = 0;
+  /// If true, writes are ErrorCode::permission_denied.
+  virtual bool is_read_only() const = 0;
+  /// Precondition: no write is in progress.
+  virtual void set_write_gate(WriteGate gate) = 0;
+  /// Waits for the writes in progress, and refuses later ones. Once all of a client's handles are
+  /// closed, it no longer owns the volume. A handle that is only destroyed releases nothing.
+  virtual Task<void> close() = 0;
 
   /// Returns the bytes as consecutive pieces of at most kBlockSize.
   virtual Task<Result<std::vector<Buffer>>> read(uint64_t offset, size_t length) = 0;
@@ -36,8 +47,8 @@ class Volume {
     return read(offset, destination.size());
   }
   /// Completes when three replicas hold the data durably. Each block is written atomically. The
-  /// first write to an ordinary volume fences the writers that opened it earlier; once this handle
-  /// is fenced itself, writes are ErrorCode::fenced. `data` stays referenced, and must not be
+  /// first write to an ordinary volume takes its ownership. If that is refused or has ended, writes
+  /// are ErrorCode::fenced. `data` stays referenced, and must not be
   /// modified, until the last copy of the Buffer is destroyed, which can be after completion.
   virtual Task<Result<void>> write(uint64_t offset, Buffer data) = 0;
   /// Like a write of zeros, but whole blocks release their space. Also implements trim.

@@ -8,14 +8,16 @@ namespace {
 /// How long reopening a volume waits for the controllers before it uses what it knows.
 constexpr Duration kReopenTimeout = 1s;
 constexpr Duration kOpenTimeout = 10s;
+/// Connections that come and go within this time share a report.
+constexpr Duration kMinimumReportInterval = 10ms;
 
-/// What the handles of one volume share. It outlives them, so that I/O needs no controller.
+/// What the handles of one volume share. It outlives them, so that reopening needs no controller.
 struct OpenedVolume {
   VolumeRecord record;
-  /// The generation allocated by the latest open.
-  Generation generation = Generation::none;
+  /// The revision of `record`.
+  Revision revision = Revision::none;
   std::shared_ptr<BlockRegister> blocks;
-  std::shared_ptr<VolumeWriter> writer;
+  std::map<OpenOptions, std::shared_ptr<VolumeSession>> sessions;
 };
 
 }  // namespace
@@ -31,31 +33,96 @@ struct VolumeClient::State {
                         *bound_id, cluster_id);
     }
     context.connections.bind_new_clients(cluster_id);
+    const Uuid instance = get_random().draw_uuid();
     for (RpcClient* controller : context.controllers.get_connections()) {
       controller->bind_cluster(cluster_id);
+      reporters.spawn(report_sessions(*controller, instance));
     }
     return {};
   }
 
   void update_volume(const OpenVolumeRequest::Response& response) {
     const VolumeRecord& record = response.volume;
-    OpenedVolume& volume = volumes[record.name];
-    if (volume.record.id > record.id) return;
-    if (volume.record.id < record.id) {
-      volume = {.blocks = std::make_shared<BlockRegister>(context, record.id,
-                                                          response.cluster.extent_blocks)};
+    OpenedVolume& volume = volumes[record.id];
+    if (!volume.blocks) {
+      volume.blocks =
+          std::make_shared<BlockRegister>(context, record.id, response.cluster.extent_blocks);
     }
-    // The earlier handles stay fenced if a later opener has attached.
-    if (!volume.writer || record.generation > volume.generation) {
-      volume.writer =
-          std::make_shared<VolumeWriter>(context, volume.blocks, record.id, record.is_shared);
+    if (volume.record.name != record.name) forget_names(record.id);
+    volume_ids[record.name] = record.id;
+    if (response.revision < volume.revision) return;
+    volume.record = record;
+    volume.revision = response.revision;
+  }
+
+  /// Tells one controller that the owners are reachable, and learns of fences and deletions.
+  Task<void> report_sessions(RpcClient& controller, Uuid instance) {
+    while (true) {
+      const ReportSessionsRequest request{instance, list_sessions()};
+      const TimePoint next_time = get_now() + kSessionReportInterval;
+      const auto response = co_await controller.call(request);
+      if (response && response->statuses.size() == request.sessions.size()) {
+        for (size_t index = 0; index < request.sessions.size(); ++index) {
+          apply_status(request.sessions[index].volume, response->statuses[index], *response);
+        }
+      }
+      co_await sleep_for(kMinimumReportInterval);
+      if (encode_value(list_sessions()) == encode_value(request.sessions)) {
+        co_await connections_changed.wait_until(next_time);
+      }
     }
-    if (record.size_bytes >= volume.record.size_bytes) volume.record = record;
-    volume.generation = std::max(volume.generation, response.generation);
+  }
+
+  /// Also erases the sessions that have ended.
+  std::vector<SessionReport> list_sessions() {
+    std::vector<SessionReport> reports;
+    for (auto& [id, volume] : volumes) {
+      std::erase_if(volume.sessions, [](const auto& session) {
+        return !session.second->is_active() && !session.second->is_releasing();
+      });
+      if (volume.sessions.empty()) reports.push_back({id});
+      for (const auto& [options, session] : volume.sessions) {
+        reports.push_back(session->make_report());
+      }
+    }
+    return reports;
+  }
+
+  void apply_status(VolumeId id, const SessionStatus& status,
+                    const ReportSessionsRequest::Response& response) {
+    const auto found = volumes.find(id);
+    if (found == volumes.end() || response.revision < found->second.revision) return;
+    OpenedVolume& volume = found->second;
+    if (status.is_deleted) {
+      // A volume can return from the trash, and must not get a second session for one client then.
+      std::erase_if(volume.sessions,
+                    [](const auto& session) { return !session.second->has_connections(); });
+      forget_names(id);
+      if (volume.sessions.empty()) volumes.erase(found);
+      return;
+    }
+    if (std::exchange(volume.record.name, status.name) != status.name) forget_names(id);
+    volume.revision = response.revision;
+    volume.record.generation = status.generation;
+    volume.record.settled_generation = status.settled_generation;
+    volume.record.owner = status.owner;
+    for (const auto& [options, session] : volume.sessions) {
+      session->observe_generation(status.generation);
+      session->get_settler()->observe_settled(status.settled_generation);
+      if (response.is_upgraded) session->observe_upgrade();
+    }
+  }
+
+  void forget_names(VolumeId id) {
+    std::erase_if(volume_ids, [&](const auto& name) { return name.second == id; });
   }
 
   ClientContext context;
-  std::map<std::string, OpenedVolume> volumes;
+  Signal connections_changed;
+  std::map<VolumeId, OpenedVolume> volumes;
+  /// The ids in `volumes` to which names last referred.
+  std::map<std::string, VolumeId> volume_ids;
+  TaskScope reporters;
 };
 
 VolumeClient::VolumeClient(Network& network, const VolumeClientOptions& options)
@@ -67,23 +134,44 @@ ControllerClient& VolumeClient::get_controllers() { return state_->context.contr
 
 RpcClientPool& VolumeClient::get_connections() { return state_->context.connections; }
 
-Task<Result<std::shared_ptr<Volume>>> VolumeClient::open_volume(std::string name) {
-  const auto response = co_await get_controllers().call(
-      OpenVolumeRequest{name}, state_->volumes.contains(name) ? kReopenTimeout : kOpenTimeout);
+Task<Result<std::shared_ptr<Volume>>> VolumeClient::open_volume(std::string name,
+                                                                OpenOptions options) {
+  const bool is_known = state_->volume_ids.contains(name);
+  const auto request_volume = [&]() -> Task<Result<OpenVolumeRequest::Response>> {
+    // A connection that saw the former owner would have to be opened again.
+    if (const auto id = state_->volume_ids.find(name); id != state_->volume_ids.end()) {
+      for (const auto& [key, session] : auto(state_->volumes.at(id->second).sessions)) {
+        if (key.client != options.client) co_await session->wait_for_release();
+      }
+    }
+    co_return co_await get_controllers().call(OpenVolumeRequest{name, options.is_read_only},
+                                              is_known ? kReopenTimeout : kOpenTimeout);
+  };
+  const auto response = co_await request_volume();
   if (response) {
     EVAC_CO_TRY(state_->bind_cluster(response->cluster.id));
     state_->update_volume(*response);
-  } else if (!is_transient(response.error().code) || !state_->volumes.contains(name)) {
-    if (response.error().code == ErrorCode::not_found) state_->volumes.erase(name);
+    options.is_read_only |= response->is_read_only;
+  } else if (!is_transient(response.error().code) || !state_->volume_ids.contains(name)) {
+    if (response.error().code == ErrorCode::not_found) state_->volume_ids.erase(name);
     co_return std::unexpected(response.error());
   }
-  const OpenedVolume volume = state_->volumes.at(name);
+
+  OpenedVolume& volume = state_->volumes.at(state_->volume_ids.at(name));
+  const std::shared_ptr<BlockRegister> blocks = volume.blocks;
+  std::shared_ptr<VolumeSession>& session = volume.sessions[options];
+  if (!session) {
+    session = std::make_shared<VolumeSession>(state_->context, blocks, options,
+                                              state_->connections_changed);
+  }
+  auto handle =
+      response ? std::make_shared<VolumeHandle>(session, response->volume, response->generation)
+               : std::make_shared<VolumeHandle>(session, volume.record, Generation::none);
   if (response) {
     // Entries that fail to load here are looked up by the requests that need them.
-    std::ignore = co_await volume.blocks->preload_map(volume.record.size_bytes, response->revision);
+    std::ignore = co_await blocks->preload_map(handle->get_size(), response->revision);
   }
-  co_return std::make_shared<VolumeHandle>(volume.record, volume.generation, volume.blocks,
-                                           volume.writer);
+  co_return handle;
 }
 
 }  // namespace evac

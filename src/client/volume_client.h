@@ -6,6 +6,7 @@
 
 #include "client/volume.h"
 #include "protocol/controller_client.h"
+#include "protocol/ownership_messages.h"
 
 namespace evac {
 
@@ -15,16 +16,22 @@ struct VolumeClientOptions {
   Duration io_timeout = 30s;
 };
 
+struct OpenOptions {
+  auto operator<=>(const OpenOptions&) const = default;
+
+  ClientIdentity client;
+  bool is_read_only = false;
+};
+
 /// One thread's connection to a cluster. It must outlive its volumes and their requests.
 class VolumeClient {
  public:
   VolumeClient(Network& network, const VolumeClientOptions& options);
   ~VolumeClient();
 
-  /// Handles of one volume that are opened through one VolumeClient are one writer, unless another
-  /// writer that opened it in between has attached. Works without controllers for a volume opened
-  /// before.
-  Task<Result<std::shared_ptr<Volume>>> open_volume(std::string name);
+  /// The handles with equal `options.client` share the ownership of a volume. Works without
+  /// controllers for a volume opened before.
+  Task<Result<std::shared_ptr<Volume>>> open_volume(std::string name, OpenOptions options = {});
 
   /// For the requests of protocol/admin_messages.h and protocol/client_messages.h.
   ControllerClient& get_controllers();

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "client/volume.h"
-#include "client/volume_writer.h"
+#include "client/volume_session.h"
 
 namespace evac {
 
@@ -9,15 +9,19 @@ namespace evac {
 class VolumeHandle final : public Volume {
  public:
   /// `generation` is the one that opening the volume allocated.
-  VolumeHandle(VolumeRecord record, Generation generation, std::shared_ptr<BlockRegister> blocks,
-               std::shared_ptr<VolumeWriter> writer)
+  VolumeHandle(std::shared_ptr<VolumeSession> session, VolumeRecord record, Generation generation)
       : record_(std::move(record)),
-        generation_(generation),
-        blocks_(std::move(blocks)),
-        writer_(std::move(writer)) {}
+        session_(std::move(session)),
+        blocks_(session_->get_blocks()),
+        connection_(session_->add_connection(record_, generation)) {}
+  VolumeHandle(const VolumeHandle&) = delete;
+  ~VolumeHandle() override;
 
   uint64_t get_size() const override { return record_.size_bytes; }
   bool is_shared() const override { return record_.is_shared; }
+  bool is_read_only() const override { return session_->is_read_only(); }
+  void set_write_gate(WriteGate gate) override { gate_ = std::move(gate); }
+  Task<void> close() override;
 
   Task<Result<std::vector<Buffer>>> read(uint64_t offset, size_t length) override {
     return read_pieces(offset, length, {});
@@ -37,12 +41,20 @@ class VolumeHandle final : public Volume {
                                                 std::span<std::byte> destination);
   Result<void> validate_range(uint64_t offset, uint64_t length) const;
   Result<void> validate_write(uint64_t offset, uint64_t length) const;
+  /// Runs `execute_writes()` once the connection has a writer.
+  template <typename Function>
+  Task<Result<void>> run_write(uint64_t offset, uint64_t length, Function execute_writes);
   Task<Result<void>> zero_within_extent(uint64_t offset, uint64_t length);
 
   VolumeRecord record_;
-  Generation generation_;
-  std::shared_ptr<BlockRegister> blocks_;
-  std::shared_ptr<VolumeWriter> writer_;
+  std::shared_ptr<VolumeSession> session_;
+  BlockRegister& blocks_;
+  /// Absent once the handle has been closed.
+  std::optional<VolumeSession::Connection> connection_;
+  WriteGate gate_;
+  bool is_closing_ = false;
+  size_t active_write_count_ = 0;
+  Signal write_ended_;
 };
 
 }  // namespace evac

@@ -3,13 +3,11 @@
 namespace evac {
 namespace {
 
-/// After this time without a controller, whole-block writes proceed.
-constexpr Duration kAttachTimeout = 1s;
 /// Enough for a few sequential streams of small writes.
 constexpr size_t kMaximumSavedBlocks = 4;
 
 /// Bounds the memory for the contents of failed writes to 16 MiB.
-constexpr size_t kMaximumFailedBlocks = 256;
+constexpr size_t kMaximumFailedContents = 256;
 
 /// Each further attempt needs a write fence that has overtaken the previous one.
 constexpr size_t kMaximumVersionAttempts = 8;
@@ -18,65 +16,65 @@ bool covers_block(const VolumeWriter::Patch& patch) { return patch.length == kBl
 
 }  // namespace
 
-VolumeWriter::VolumeWriter(ClientContext& context, std::shared_ptr<BlockRegister> blocks,
-                           VolumeId volume, bool is_shared)
-    : context_(context),
-      blocks_(std::move(blocks)),
-      volume_(volume),
+VolumeWriter::VolumeWriter(std::shared_ptr<VolumeSettler> settler, bool is_shared)
+    : settler_(std::move(settler)),
+      blocks_(settler_->get_blocks()),
+      generation_(settler_->get_generation()),
       is_shared_(is_shared),
       client_id_(get_random()()) {}
 
-Task<Result<void>> VolumeWriter::attach(Generation generation) {
-  if (is_shared_) co_return {};
-  if (generation > requested_generation_) {
-    requested_generation_ = generation;
-    attach_task_.cancel_all();
-    attach_task_.spawn(store_generation());
-  }
-  while (generation_ != requested_generation_) co_await attach_progressed_.wait();
-  co_return attach_result_.value_or(Result<void>());
+Task<Result<void>> VolumeWriter::write(uint64_t block_number, Patch patch, const WriteGate& gate) {
+  return is_shared_ ? write_shared_block(block_number, std::move(patch.data), gate)
+                    : queue_patch(block_number, std::move(patch), gate);
 }
 
-Task<void> VolumeWriter::store_generation() {
-  // The new generation would fence this writer's own writes.
+Task<Result<std::vector<bool>>> VolumeWriter::find_zeroed_blocks(uint64_t first_block_number,
+                                                                 uint64_t count) {
+  std::vector<bool> is_zeroed(count);
+  std::vector<bool> is_settled(count);
+  for (uint64_t index = 0, number = first_block_number; index < count; ++index, ++number) {
+    is_zeroed[index] = !failed_blocks_.contains(number) && !queues_.contains(number);
+    is_settled[index] = settler_->is_settled(number);
+  }
+  const HoleMap holes =
+      EVAC_CO_TRY(co_await blocks_.find_holes(first_block_number, count, generation_));
+  // The holes can hide an unacknowledged write of a later writer.
+  if (holes.is_fenced) co_return std::vector<bool>(count);
+  for (uint64_t index = 0; index < count; ++index) {
+    const bool is_saved =
+        holes.has_all_answers || (is_shared_ ? holes.is_unwritten[index] : is_settled[index]);
+    is_zeroed[index] = is_zeroed[index] && holes.is_hole[index] && is_saved;
+  }
+  co_return is_zeroed;
+}
+
+Task<void> VolumeWriter::wait_until_idle() {
   while (!queues_.empty()) co_await queues_emptied_.wait();
-  // Another writer may have replaced these blocks under a generation in between.
-  failed_blocks_.clear();
-  has_unrecorded_failure_ = false;
-  saved_blocks_.clear();
-  attach_result_.reset();
-  const auto admit_writes = [&] {
-    generation_ = requested_generation_;
-    attach_progressed_.notify_all();
-  };
-  // A call that the controllers refuse for overload outlasts its timeout.
-  const auto admit_writes_after_timeout = [&]() -> Task<void> {
-    co_await sleep_for(kAttachTimeout);
-    admit_writes();
-  };
-  TaskScope timer;
-  timer.spawn(admit_writes_after_timeout());
-  while (!attach_result_) {
-    const auto response = co_await context_.controllers.call(
-        AttachVolumeRequest{volume_, requested_generation_}, kAttachTimeout);
-    if (response) {
-      attach_result_.emplace();
-    } else if (!is_transient(response.error().code)) {
-      attach_result_ = std::unexpected(response.error());
-    }
-    admit_writes();
+}
+
+Task<Result<void>> VolumeWriter::write_shared_block(uint64_t block_number, Buffer data,
+                                                    const WriteGate& gate) {
+  const Version highest = EVAC_CO_TRY(co_await blocks_.query_version(block_number));
+  const auto wall_time =
+      static_cast<uint64_t>(std::max<int64_t>(get_wall_time().time_since_epoch().count(), 0));
+  hybrid_clock_ = std::max({hybrid_clock_ + 1, highest.major + 1, wall_time});
+  const Version version{hybrid_clock_, client_id_};
+  // A version chosen after the connection has closed could exceed that of its client's later write.
+  if (gate) co_await gate();
+  EVAC_CO_TRY(status_);
+  const Result<void> result = co_await blocks_.write(block_number, version, data, generation_);
+  if (!result && result.error().code == ErrorCode::fenced) status_ = result;
+  // The version that a write fence has overtaken can have been read and overwritten already.
+  if (!result && result.error().code == ErrorCode::conflict) {
+    co_return make_error(ErrorCode::io_error, "{}", result.error().message);
   }
+  co_return result;
 }
 
-bool VolumeWriter::has_unsettled_write(uint64_t first_block_number, uint64_t count) const {
-  return has_failed_write_ || std::ranges::any_of(queues_, [&](const auto& queue) {
-           return queue.first - first_block_number < count;
-         });
-}
-
-Task<Result<void>> VolumeWriter::write(uint64_t block_number, Patch patch) {
-  if (!is_attached(generation_)) EVAC_CO_TRY(co_await attach(generation_));
-  if (attach_result_ && !*attach_result_) co_return *attach_result_;
+Task<Result<void>> VolumeWriter::queue_patch(uint64_t block_number, Patch patch,
+                                             const WriteGate& gate) {
+  if (gate) co_await gate();
+  EVAC_CO_TRY(status_);
   const auto [queue, is_idle] = queues_.try_emplace(block_number);
   if (!queue->second) queue->second = std::make_shared<Batch>();
   const std::shared_ptr<Batch> batch = queue->second;
@@ -89,12 +87,10 @@ Task<Result<void>> VolumeWriter::write(uint64_t block_number, Patch patch) {
 
 Task<void> VolumeWriter::drain_block(uint64_t block_number) {
   while (const std::shared_ptr<Batch> batch = std::move(queues_[block_number])) {
-    batch->result = co_await save_batch(block_number, *batch);
+    batch->result = status_;
+    if (status_) batch->result = co_await save_batch(block_number, *batch);
     batch->patches.clear();
-    has_failed_write_ |= !batch->result;
-    if (!batch->result && batch->result.error().code == ErrorCode::fenced) {
-      attach_result_ = batch->result;
-    }
+    if (!batch->result && batch->result.error().code == ErrorCode::fenced) status_ = batch->result;
     batch->completed.notify_all();
   }
   queues_.erase(block_number);
@@ -104,9 +100,17 @@ Task<void> VolumeWriter::drain_block(uint64_t block_number) {
 Task<Result<void>> VolumeWriter::save_batch(uint64_t block_number, const Batch& batch) {
   Buffer data = EVAC_CO_TRY(co_await merge_patches(block_number, batch));
   const Result<void> result = co_await write_above_fence(block_number, data);
-  if (!failed_blocks_.empty()) failed_blocks_.erase(block_number);
-  if (!result && !is_shared_) record_failed_block(block_number, data);
-  if (result && !covers_block(batch.patches.front())) {
+  if (!failed_blocks_.empty()) {
+    failed_blocks_.erase(block_number);
+    failed_contents_.erase(block_number);
+  }
+  if (!result) {
+    failed_blocks_.insert(block_number);
+    if (failed_contents_.size() < kMaximumFailedContents) {
+      // The caller's buffer is copied, so that the caller can reuse it.
+      failed_contents_[block_number] = data.empty() ? Buffer() : Buffer::copy_from(data.get_span());
+    }
+  } else if (!covers_block(batch.patches.front())) {
     if (saved_blocks_.size() == kMaximumSavedBlocks) saved_blocks_.erase(saved_blocks_.begin());
     saved_blocks_.push_back({block_number, std::move(data)});
   }
@@ -115,62 +119,30 @@ Task<Result<void>> VolumeWriter::save_batch(uint64_t block_number, const Batch& 
 
 Task<Result<void>> VolumeWriter::write_above_fence(uint64_t block_number, Buffer data) {
   for (size_t attempt = 1;; ++attempt) {
-    const Version version = EVAC_CO_TRY(co_await choose_version(block_number));
-    const Result<void> result = co_await blocks_->write(block_number, version, data, generation_);
+    const Version version{std::to_underlying(generation_), ++write_count_};
+    const Result<void> result = co_await blocks_.write(block_number, version, data, generation_);
     if (result || result.error().code != ErrorCode::conflict) co_return result;
-    // On a shared volume the refused version can have been read and overwritten already.
-    if (is_shared_ || attempt == kMaximumVersionAttempts) {
+    if (attempt == kMaximumVersionAttempts) {
       co_return make_error(ErrorCode::io_error, "{}", result.error().message);
     }
   }
 }
 
-void VolumeWriter::record_failed_block(uint64_t block_number, const Buffer& data) {
-  if (failed_blocks_.size() == kMaximumFailedBlocks) {
-    has_unrecorded_failure_ = true;
-    return;
+Task<Result<Buffer>> VolumeWriter::read_base(uint64_t block_number) {
+  // A failed write can still reach a replica and be read, so the partial write has to include it.
+  if (const auto failed = failed_contents_.find(block_number); failed != failed_contents_.end()) {
+    co_return failed->second;
   }
-  // The caller's buffer is copied, so that the caller can reuse it.
-  failed_blocks_[block_number] = data.empty() ? Buffer() : Buffer::copy_from(data.get_span());
-}
-
-Task<Result<Block>> VolumeWriter::read_as_writer(uint64_t block_number) {
-  const Block block = EVAC_CO_TRY(co_await blocks_->read(block_number, generation_));
+  Block block = EVAC_CO_TRY(co_await settler_->read(block_number));
   // A lagging replica would accept these contents at a version that precedes their write.
   if (Generation{block.version.major} > generation_) {
     co_return make_error(ErrorCode::fenced,
                          "write refused: another writer has written block={} of volume={} "
                          "(generation={} is below {}); reconnect to write",
-                         block_number, volume_, generation_, block.version.major);
+                         block_number, blocks_.get_volume(), generation_, block.version.major);
   }
-  co_return block;
-}
-
-Task<Result<Buffer>> VolumeWriter::read_base(uint64_t block_number) {
-  // A failed write can still reach a replica and be read, so the partial write has to include it.
-  if (const auto failed = failed_blocks_.find(block_number); failed != failed_blocks_.end()) {
-    co_return failed->second;
-  }
-  // A stored version of this generation fences the former writers, and is above all of theirs.
-  const auto is_conclusive = [&](const Block& block) {
-    return Generation{block.version.major} == generation_ && !has_unrecorded_failure_;
-  };
-  if (!attach_result_) {
-    const Block block = EVAC_CO_TRY(co_await read_as_writer(block_number));
-    if (is_conclusive(block)) co_return block.data;
-  }
-  // Otherwise a restarted replica learns the generation only from the map, so a read fences the
-  // previous writer for good only once the generation is stored there.
-  if (!co_await attach_progressed_.wait_until(get_now() + context_.io_timeout,
-                                              [&] { return attach_result_.has_value(); })) {
-    co_return make_error(ErrorCode::io_error,
-                         "partial write of block={} needs a controller to attach to volume={}",
-                         block_number, volume_);
-  }
-  EVAC_CO_TRY(*attach_result_);
-  Block block = EVAC_CO_TRY(co_await read_as_writer(block_number));
-  if (!is_conclusive(block)) {
-    block = EVAC_CO_TRY(co_await blocks_->find_highest_block(block_number, generation_, block));
+  if (failed_blocks_.contains(block_number)) {
+    block = EVAC_CO_TRY(co_await blocks_.find_highest_block(block_number, generation_, block));
   }
   co_return block.data;
 }
@@ -205,15 +177,6 @@ Task<Result<Buffer>> VolumeWriter::merge_patches(uint64_t block_number, const Ba
   const bool is_zero = patches.back().data.empty() &&
                        std::ranges::equal(merged.get_span(), get_zero_block().get_span());
   co_return is_zero ? Buffer() : merged;
-}
-
-Task<Result<Version>> VolumeWriter::choose_version(uint64_t block_number) {
-  if (!is_shared_) co_return Version{std::to_underlying(generation_), ++write_count_};
-  const Version highest = EVAC_CO_TRY(co_await blocks_->query_version(block_number));
-  const auto wall_time =
-      static_cast<uint64_t>(std::max<int64_t>(get_wall_time().time_since_epoch().count(), 0));
-  hybrid_clock_ = std::max({hybrid_clock_ + 1, highest.major + 1, wall_time});
-  co_return Version{hybrid_clock_, client_id_};
 }
 
 }  // namespace evac

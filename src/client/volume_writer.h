@@ -1,10 +1,13 @@
 #pragma once
 
-#include "client/block_register.h"
+#include <boost/unordered/unordered_flat_set.hpp>
+
+#include "client/volume.h"
+#include "client/volume_settler.h"
 
 namespace evac {
 
-/// One writer of a volume. It holds the attach generation, assigns versions, and executes the
+/// Writes a volume at one generation. It assigns versions and, on an ordinary volume, executes the
 /// writes to each block in order, merging those that queue behind one in progress.
 class VolumeWriter {
  public:
@@ -16,22 +19,22 @@ class VolumeWriter {
     Buffer data;
   };
 
-  VolumeWriter(ClientContext& context, std::shared_ptr<BlockRegister> blocks, VolumeId volume,
-               bool is_shared);
+  /// No other writer of an ordinary volume may ever have the generation of `settler`.
+  VolumeWriter(std::shared_ptr<VolumeSettler> settler, bool is_shared);
 
-  /// Makes this the volume's writer, with at least `generation`. Precedes every write.
-  Task<Result<void>> attach(Generation generation);
-  /// True if `attach` would return at once.
-  bool is_attached(Generation generation) const {
-    return is_shared_ || (generation <= generation_ && generation_ == requested_generation_);
-  }
-  /// The generation of this writer's requests; Generation::none before the first write.
   Generation get_generation() const { return generation_; }
-  /// True if a write that has failed, or whose caller may have been cancelled, can still change one
-  /// of the `count` blocks from `first_block_number`.
-  bool has_unsettled_write(uint64_t first_block_number, uint64_t count) const;
+  /// Makes all later writes fail with `error`.
+  void fence(Error error) { status_ = std::unexpected(std::move(error)); }
+  const Result<void>& get_status() const { return status_; }
 
-  Task<Result<void>> write(uint64_t block_number, Patch patch);
+  Task<Result<void>> write(uint64_t block_number, Patch patch, const WriteGate& gate);
+  /// Returns for each of `count` blocks of one extent whether zeroing it needs no write.
+  Task<Result<std::vector<bool>>> find_zeroed_blocks(uint64_t first_block_number, uint64_t count);
+
+  /// Waits for the writes to an ordinary volume, which continue when their callers are cancelled.
+  Task<void> wait_until_idle();
+  /// True if a write that has failed can still change its block.
+  bool has_failed_write() const { return !failed_blocks_.empty(); }
 
  private:
   /// Patches that are saved under one version.
@@ -47,50 +50,39 @@ class VolumeWriter {
     Buffer data;
   };
 
-  Task<void> store_generation();
+  Task<Result<void>> write_shared_block(uint64_t block_number, Buffer data, const WriteGate& gate);
+  Task<Result<void>> queue_patch(uint64_t block_number, Patch patch, const WriteGate& gate);
   Task<void> drain_block(uint64_t block_number);
   Task<Result<void>> save_batch(uint64_t block_number, const Batch& batch);
   /// Takes a new version if the extent's write fence overtakes the write.
   Task<Result<void>> write_above_fence(uint64_t block_number, Buffer data);
-  void record_failed_block(uint64_t block_number, const Buffer& data);
-  /// ErrorCode::fenced if the block has a version of a later writer.
-  Task<Result<Block>> read_as_writer(uint64_t block_number);
   /// Returns the contents to which a partial write applies; see "Partial writes" in
   /// docs/protocol.md.
   Task<Result<Buffer>> read_base(uint64_t block_number);
   Task<Result<Buffer>> merge_patches(uint64_t block_number, const Batch& batch);
   /// Removes the block from `saved_blocks_`, and returns its data if it was there.
   std::optional<Buffer> take_saved_block(uint64_t block_number);
-  Task<Result<Version>> choose_version(uint64_t block_number);
 
-  ClientContext& context_;
-  std::shared_ptr<BlockRegister> blocks_;
-  VolumeId volume_;
+  std::shared_ptr<VolumeSettler> settler_;
+  BlockRegister& blocks_;
+  Generation generation_;
   bool is_shared_;
-
-  Generation requested_generation_ = Generation::none;
-  Generation generation_ = Generation::none;
-  /// The map's answer about `generation_`; absent while the controllers cannot be reached.
-  std::optional<Result<void>> attach_result_;
-  Signal attach_progressed_;
+  Result<void> status_;
 
   uint64_t write_count_ = 0;
   uint64_t client_id_;
   uint64_t hybrid_clock_ = 0;
-  bool has_failed_write_ = false;
-  /// The contents of the blocks whose latest write of this generation has failed.
-  boost::unordered_flat_map<uint64_t, Buffer> failed_blocks_;
-  /// `failed_blocks_` had no room for a block.
-  bool has_unrecorded_failure_ = false;
+  /// The blocks whose latest write has failed.
+  boost::unordered_flat_set<uint64_t> failed_blocks_;
+  /// The contents of some of these writes.
+  boost::unordered_flat_map<uint64_t, Buffer> failed_contents_;
 
   /// The blocks with a write in progress, each with the batch that follows it, if any.
   boost::unordered_flat_map<uint64_t, std::shared_ptr<Batch>> queues_;
   Signal queues_emptied_;
-  /// The results of the latest acknowledged partial writes of `generation_`, oldest first, which
-  /// spare the next one a read. Only a newer writer can have changed them, and then that write
-  /// fails.
+  /// The results of the latest acknowledged partial writes, oldest first, which spare the next one
+  /// a read. Only a newer writer can have changed them, and then that write fails.
   std::vector<SavedBlock> saved_blocks_;
-  TaskScope attach_task_;
   TaskScope block_tasks_;
 };
 

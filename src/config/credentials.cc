@@ -103,13 +103,14 @@ Result<std::optional<TlsContext>> load_credentials(const fs::path& credential_di
 }
 
 bool is_user_role(std::string_view role) {
-  return role == kClientRole || role == kOperatorRole || role == kMonitorRole ||
-         role == kScorerRole;
+  return role == kClientRole || role == kReaderRole || role == kOperatorRole ||
+         role == kMonitorRole || role == kScorerRole;
 }
 
 Result<void> validate_certificate_request(const CertificateRequest& request) {
-  constexpr std::array kRoles = {kStorageRole,  kControllerRole, kEtcdRole,   kGatewayRole,
-                                 kOperatorRole, kMonitorRole,    kScorerRole, kClientRole};
+  constexpr std::array kRoles = {kStorageRole, kControllerRole, kEtcdRole,
+                                 kGatewayRole, kOperatorRole,   kMonitorRole,
+                                 kScorerRole,  kClientRole,     kReaderRole};
   const PeerIdentity& identity = request.identity;
   if (std::ranges::count(kRoles, identity.role) == 0) {
     return make_error(ErrorCode::invalid_argument, "role '{}' is not one of {}", identity.role,
@@ -121,7 +122,8 @@ Result<void> validate_certificate_request(const CertificateRequest& request) {
     EVAC_TRY(
         check_role_option(request, "--host", !request.hosts.empty(), {kEtcdRole, kGatewayRole}));
   }
-  EVAC_TRY(check_role_option(request, "--volume", !identity.volumes.empty(), {kClientRole}));
+  EVAC_TRY(check_role_option(request, "--volume", !identity.volumes.empty(),
+                             {kClientRole, kReaderRole}));
   if (identity.volumes.size() > kMaximumVolumeCount) {
     return make_error(ErrorCode::invalid_argument, "volume count={} exceeds {}",
                       identity.volumes.size(), kMaximumVolumeCount);

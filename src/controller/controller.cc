@@ -4,8 +4,10 @@
 #include "controller/services/admin_service.h"
 #include "controller/services/client_service.h"
 #include "controller/services/connection_threads.h"
+#include "controller/services/fence_service.h"
 #include "controller/services/floor_service.h"
 #include "controller/services/key_service.h"
+#include "controller/services/ownership_service.h"
 #include "controller/services/recovery_service.h"
 #include "controller/services/registration_service.h"
 #include "controller/services/shard_service.h"
@@ -46,6 +48,8 @@ class Controller {
         floor_service_(state_, *server_),
         shard_service_(state_, *server_),
         client_service_(state_, *server_),
+        ownership_service_(state_, *server_),
+        fence_service_(state_, ownership_service_.get_sessions(), *server_),
         volume_service_(state_, *server_),
         admin_service_(state_, *server_),
         recovery_service_(state_, *server_) {}
@@ -65,6 +69,7 @@ class Controller {
     TaskScope tasks;
     tasks.spawn(state_.fleet.run());
     tasks.spawn(state_.recovery.run());
+    tasks.spawn(ownership_service_.count_serving_time());
     tasks.spawn(run_election());
     co_return co_await state_.cache.run();
   }
@@ -97,6 +102,8 @@ class Controller {
   FloorService floor_service_;
   ShardService shard_service_;
   ClientService client_service_;
+  OwnershipService ownership_service_;
+  FenceService fence_service_;
   VolumeService volume_service_;
   AdminService admin_service_;
   RecoveryService recovery_service_;

@@ -95,9 +95,11 @@ ResultTask<void> zero_range(VolumePointer volume, uint64_t offset, uint64_t leng
   co_return co_await volume->write_zeroes(offset, length);
 }
 
-Task<void> release_volume(VolumePointer volume) {
-  volume.reset();
-  co_return;
+Task<void> release_volume(VolumePointer volume) { co_await volume->close(); }
+
+ResultTask<void> close_volume(evac::Volume& volume) {
+  co_await volume.close();
+  co_return {};
 }
 
 ResultTask<std::vector<evac::VolumeRecord>> fetch_volumes(Executor& executor) {
@@ -131,6 +133,8 @@ struct Volume::State {
         is_shared(volume->is_shared()) {}
   ~State() {
     if (executor->check_process()) {
+      // Another host can write as soon as this returns. It is refused within a completion.
+      if (volume.use_count() == 1) std::ignore = executor->run_task(close_volume(*volume));
       executor->submit_task(release_volume(std::move(volume)));
     } else {
       // The volume belongs to the parent process, so this reference is never dropped.

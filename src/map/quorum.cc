@@ -66,6 +66,16 @@ bool Quorum::has_lowest_read_floor() const {
   return sort_answers(entry_.current, true).size() == kReplicaCount;
 }
 
+bool Quorum::is_final() const {
+  return get_read_floor() && is_visible(get_highest_version()) &&
+         std::ranges::all_of(entry_.get_members(),
+                             [&](DiskId disk) { return is_holder(disk, Version{}); });
+}
+
+bool Quorum::is_unanimous() const {
+  return !entry_.is_moving() && has_lowest_read_floor() && is_saved(get_highest_version());
+}
+
 bool Quorum::can_synchronize(const PresenceLookup& get_presence) const {
   if (get_read_floor()) return true;
   return std::ranges::all_of(entry_.get_copy_sets(), [&](const ReplicaSet& disks) {

@@ -48,6 +48,11 @@ class Quorum {
   std::optional<Version> get_read_floor() const;
   /// True if three verified members of `current` answered, so that no answer can lower the floor.
   bool has_lowest_read_floor() const;
+  /// True if every member has answered and the highest version is visible, so that only a write
+  /// that no member has admitted yet can change what reads return.
+  bool is_final() const;
+  /// True if the extent is not moving, and its three members are verified and hold one version.
+  bool is_unanimous() const;
 
   /// Returns what the map records about a disk.
   using PresenceLookup = std::function<DiskPresence(DiskId)>;

@@ -123,6 +123,9 @@ struct VolumeRecord {
   static constexpr size_t kPositionalFieldCount = 7;
 
   bool has_owner() const { return !owner.empty(); }
+  /// Of an ordinary volume: false while a write of a lower generation than `generation` may be on
+  /// only some replicas.
+  bool is_settled() const { return settled_generation == generation; }
 
   VolumeId id = VolumeId::none;
   std::string name;
@@ -138,6 +141,11 @@ struct VolumeRecord {
   std::string owner;
   /// Evicted and displaced owners, which cannot write until an operator unfences them.
   std::vector<std::string> fenced_owners;
+  /// The owner that has released the volume, until it has the next one.
+  std::string former_owner;
+  Generation settled_generation = Generation::none;
+  /// Raised before a silent owner is displaced, and reset by a controller that hears from it.
+  uint32_t challenge_count = 0;
   UnknownFields unknown_fields;
 };
 

@@ -4,9 +4,12 @@
 #include <string>
 #include <vector>
 
-#include "client/volume.h"
+#include "client/volume_client.h"
 
 namespace evac::nbd {
+
+/// Appended to the name of a volume, it selects the read-only export.
+inline constexpr std::string_view kReadOnlySuffix = ":read-only";
 
 /// The volumes that a gateway exports, as seen from one of its threads.
 class ExportCatalog {
@@ -15,7 +18,8 @@ class ExportCatalog {
 
   virtual Task<Result<std::vector<std::string>>> list_names() = 0;
   /// Has the contract of VolumeClient::open_volume.
-  virtual Task<Result<std::shared_ptr<Volume>>> open_volume(std::string name) = 0;
+  virtual Task<Result<std::shared_ptr<Volume>>> open_volume(std::string name,
+                                                            OpenOptions options) = 0;
 };
 
 }  // namespace evac::nbd

@@ -25,12 +25,13 @@ class ClusterCatalog final : public nbd::ExportCatalog {
     co_return names;
   }
 
-  Task<Result<std::shared_ptr<Volume>>> open_volume(std::string name) override {
+  Task<Result<std::shared_ptr<Volume>>> open_volume(std::string name,
+                                                    OpenOptions options) override {
     if (name.empty()) {
       co_return make_error(ErrorCode::not_found,
                            "there is no default export; use the name of a volume");
     }
-    co_return co_await client_.open_volume(std::move(name));
+    co_return co_await client_.open_volume(std::move(name), std::move(options));
   }
 
  private:

@@ -10,7 +10,8 @@ namespace evac {
 struct GatewayOptions {
   /// "host:port" on which NBD clients connect.
   std::string listen_address;
-  VolumeClientOptions client;
+  /// Requests wait out an outage, because a file system shuts down at its first I/O error.
+  VolumeClientOptions client{.io_timeout = 365 * 24h};
   /// Number of threads that serve volumes; 0 selects one per available core, at most 16.
   size_t thread_count = 0;
   /// A connection that has not selected an export within this time is closed.

@@ -87,8 +87,10 @@ Task<Result<std::string>> Negotiation::receive_export_request(ExportCatalog& cat
       case Option::info:
       case Option::go:
         if (parse_export_request(data)) {
-          const Result<void> access = authorize_export(export_name_);
-          if (access) co_return export_name_;
+          std::string name = export_name_;
+          if (name.ends_with(kReadOnlySuffix)) name.resize(name.size() - kReadOnlySuffix.size());
+          const Result<void> access = authorize_export(name);
+          if (access) co_return name;
           EVAC_CO_TRY(co_await answer_export_request(std::unexpected(access.error())));
           break;
         }
@@ -140,6 +142,11 @@ Task<Result<std::optional<SessionFeatures>>> Negotiation::answer_export_request(
                             .has_allocation_context = allocation_export_name_ == export_name_};
 }
 
+OpenOptions Negotiation::get_open_options(std::string host) const {
+  return {{identity_ ? identity_->name : "", std::move(host)},
+          export_name_.ends_with(kReadOnlySuffix) || is_read_only(identity_)};
+}
+
 Task<Result<void>> Negotiation::serve_plaintext_option(std::string_view data) {
   constexpr std::string_view kMessage = "this gateway requires TLS with a client certificate";
   if (option_ == Option::export_name) {
@@ -150,14 +157,18 @@ Task<Result<void>> Negotiation::serve_plaintext_option(std::string_view data) {
   } else if (require_empty_data(data)) {
     queue_reply(OptionReply::acknowledgement);
     EVAC_CO_TRY(co_await send_output());
-    stream_ = EVAC_CO_TRY(co_await tls_->upgrade_server(std::move(stream_)));
+    // The NBD specification requires TLS 1.2.
+    auto upgraded = co_await tls_->upgrade_server(std::move(stream_), true);
+    if (!upgraded)
+      co_return make_error(ErrorCode::permission_denied, "{}", upgraded.error().message);
+    stream_ = std::move(*upgraded);
     identity_ = stream_->get_peer_identity();
   }
   co_return co_await send_output();
 }
 
 Result<void> Negotiation::authorize_export(std::string_view name) const {
-  if (identity_ && identity_->role != kClientRole && identity_->role != kOperatorRole) {
+  if (identity_ && !is_restricted(identity_) && identity_->role != kOperatorRole) {
     return make_error(ErrorCode::permission_denied, "permission denied: role={} cannot use NBD",
                       identity_->role);
   }
@@ -241,6 +252,7 @@ void Negotiation::describe_export(const Volume& volume) {
       .size = volume.get_size(),
       .flags = kHasFlags | kSupportsFlush | kSupportsFua | kSupportsTrim | kSupportsWriteZeroes |
                kSupportsMultipleConnections | kSupportsCache |
+               (volume.is_read_only() ? kIsReadOnly : 0) |
                (has_structured_replies_ ? kSupportsDoNotFragment : 0)};
   if (option_ == Option::export_name) {
     output_ += encode(description);

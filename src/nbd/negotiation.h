@@ -23,12 +23,17 @@ class Negotiation {
       : stream_(std::move(stream)), tls_(std::move(tls)) {}
 
   Task<Result<void>> exchange_greetings();
-  /// Serves options until one needs an export to be opened, and returns the name of that export.
+  /// Serves options until one needs an export to be opened, and returns the name of its volume.
   Task<Result<std::string>> receive_export_request(ExportCatalog& catalog);
   /// Answers the pending request with the result of opening the export. Returns the negotiated
   /// features if the transmission phase has begun, and nothing if the handshake continues.
   Task<Result<std::optional<SessionFeatures>>> answer_export_request(
       const Result<std::shared_ptr<Volume>>& volume);
+
+  /// How to open the volume of the pending request for a client on `host`.
+  OpenOptions get_open_options(std::string host) const;
+  /// True if the pending request only asks for a description.
+  bool is_inquiry() const { return option_ == Option::info; }
 
   Stream& get_stream() { return *stream_; }
 

@@ -1,5 +1,9 @@
 #include "nbd/server.h"
 
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <poll.h>
+
 #include "base/log.h"
 #include "nbd/negotiation.h"
 #include "net/tcp.h"
@@ -8,16 +12,36 @@
 namespace evac::nbd {
 namespace {
 
+/// Linux's NBD driver resends a request on another connection after 30 s. Its first copy must not
+/// be accepted after that, so a connection whose peer is unreachable ends within half that time.
+void limit_peer_silence(const FileDescriptor& socket) {
+  constexpr std::array<std::pair<int, int>, 3> kOptions = {
+      {{TCP_KEEPIDLE, 5}, {TCP_KEEPINTVL, 2}, {TCP_USER_TIMEOUT, 15'000}}};
+  for (const auto& [name, value] : kOptions) {
+    ::setsockopt(socket.get(), IPPROTO_TCP, name, &value, sizeof value);
+  }
+}
+
+/// Asks the kernel, because the event loop's state is outdated after a pause of the process.
+bool has_peer_shut_down(const FileDescriptor& socket) {
+  pollfd request{.fd = socket.get(), .events = POLLRDHUP};
+  return ::poll(&request, 1, 0) > 0;
+}
+
 /// Everything that moves between threads with a connection.
 struct Connection {
   Connection(std::unique_ptr<Stream> stream, const std::optional<TlsContext>& tls,
              TimePoint deadline)
       : socket(dynamic_cast<TcpStream&>(*stream)),
         negotiation(std::move(stream), tls),
-        negotiation_deadline(deadline) {}
+        negotiation_deadline(deadline) {
+    limit_peer_silence(socket.get_socket());
+  }
 
   /// The transport beneath the stream that `negotiation` owns.
   TcpStream& socket;
+  /// Kept, because a failed TLS handshake destroys `socket`.
+  std::string host = socket.get_peer_host();
   Negotiation negotiation;
   TimePoint negotiation_deadline;
   bool is_greeted = false;
@@ -30,9 +54,10 @@ struct Selection {
   SessionFeatures features;
 };
 
-void log_abnormal_end(const Error& error) {
+void log_abnormal_end(const Connection& connection, const Error& error) {
   if (error.code == ErrorCode::unavailable) return;
-  log_message(LogLevel::warning, "closing NBD connection: cause={}", error.message);
+  log_message(LogLevel::warning, "closing NBD connection: host={} cause={}", connection.host,
+              error.message);
 }
 
 }  // namespace
@@ -83,7 +108,7 @@ class Server::Worker {
         connection->negotiation_deadline - get_now(), negotiate(*connection));
     if (!selection) {
       co_return log_abnormal_end(
-          {selection.error().code, "handshake failed: " + selection.error().message});
+          *connection, {selection.error().code, "handshake failed: " + selection.error().message});
     }
     if (!*selection) {
       Worker& owner = *server_.workers_[connection->requested_export->get_thread_index()];
@@ -91,8 +116,9 @@ class Server::Worker {
       co_return owner.adopt_connection(std::move(connection));
     }
     const Result<void> result = co_await serve_requests(
-        connection->negotiation.get_stream(), *(*selection)->volume, (*selection)->features);
-    if (!result) log_abnormal_end(result.error());
+        connection->negotiation.get_stream(), *(*selection)->volume, (*selection)->features,
+        [&] { return has_peer_shut_down(connection->socket.get_socket()); });
+    if (!result) log_abnormal_end(*connection, result.error());
   }
 
   /// Returns nothing if the handshake must continue on the thread of the requested export.
@@ -108,10 +134,12 @@ class Server::Worker {
         requested_export.emplace(server_.assignment_, std::move(name));
       }
       if (requested_export->get_thread_index() != index_) co_return std::nullopt;
-      const auto volume = co_await catalog_->open_volume(requested_export->get_name());
+      const auto volume = co_await catalog_->open_volume(
+          requested_export->get_name(), negotiation.get_open_options(connection.host));
       if (volume || volume.error().code == ErrorCode::not_found) {
         requested_export->set_persistent(volume.has_value());
       }
+      if (volume && negotiation.is_inquiry()) co_await (*volume)->close();
       const auto features = EVAC_CO_TRY(co_await negotiation.answer_export_request(volume));
       if (features) co_return Selection{*volume, *features};
     }

@@ -15,6 +15,8 @@ constexpr size_t kMaximumSkippedPayloadSize = size_t{2} * kMaximumPayloadSize;
 /// Bounds the replies without block data that wait for a client which does not receive.
 constexpr size_t kMaximumQueuedReplyBytes = kConnectionMemoryLimit + kMiB;
 constexpr Duration kFinalReplyTimeout = 30s;
+/// The input of a peer that has shut down is read in this time, unless it exceeds the memory limit.
+constexpr Duration kFinalInputTimeout = 1s;
 constexpr Duration kFailureLogInterval = 1s;
 
 /// The client library transfers whole blocks, so a request holds memory for each that it touches.
@@ -26,8 +28,15 @@ size_t get_memory_cost(const Request& request) {
 
 class Session {
  public:
-  Session(Stream& stream, Volume& volume, SessionFeatures features)
-      : volume_(volume), features_(features), reader_(stream), writer_(stream) {}
+  Session(Stream& stream, Volume& volume, SessionFeatures features,
+          std::function<bool()> has_peer_shut_down)
+      : volume_(volume),
+        features_(features),
+        has_peer_shut_down_(std::move(has_peer_shut_down)),
+        reader_(stream),
+        writer_(stream) {
+    volume_.set_write_gate([this] { return hold_abandoned_write(); });
+  }
 
   Task<Result<void>> run() {
     TaskScope tasks;
@@ -43,12 +52,38 @@ class Session {
     ended_.notify_all();
   }
 
-  Task<void> send_replies() { end_session(std::unexpected(co_await writer_.run())); }
+  Task<void> send_replies() {
+    Error error = co_await writer_.run();
+    // A client may close its socket right after its disconnect request.
+    co_await wait_for_disconnect_request(std::move(error));
+    co_await complete_requests();
+    end_session({});
+  }
+
+  Task<void> complete_requests() {
+    co_await requests_.join();
+    if (is_disconnect_requested_) co_await volume_.close();
+  }
+
+  Task<void> hold_abandoned_write() {
+    if (!has_peer_shut_down_()) co_return;
+    co_await wait_for_disconnect_request({ErrorCode::unavailable, "connection closed by peer"});
+  }
+
+  /// Ends the session with `error`, and never completes, if the input has no disconnect request.
+  Task<void> wait_for_disconnect_request(Error error) {
+    if (co_await disconnect_requested_.wait_until(get_now() + kFinalInputTimeout,
+                                                  [&] { return is_disconnect_requested_; })) {
+      co_return;
+    }
+    end_session(std::unexpected(std::move(error)));
+    co_await sleep_until(TimePoint::max());
+  }
 
   Task<void> receive_until_disconnect() {
     Result<void> result = co_await receive_requests();
     if (result || result.error().code != ErrorCode::unavailable) {
-      co_await requests_.join();
+      co_await complete_requests();
       std::ignore = co_await run_with_timeout(kFinalReplyTimeout, flush_replies());
     }
     end_session(std::move(result));
@@ -70,7 +105,11 @@ class Session {
         co_return make_error(ErrorCode::invalid_argument, "request magic={:#x} is not {:#x}",
                              request.magic.value(), kRequestMagic);
       }
-      if (request.get_command() == Command::disconnect) co_return {};
+      if (request.get_command() == Command::disconnect) {
+        is_disconnect_requested_ = true;
+        disconnect_requested_.notify_all();
+        co_return {};
+      }
       if (const Result<void> validity = validate_request(request, volume_, features_); !validity) {
         EVAC_CO_TRY(co_await reject_request(request, validity.error()));
         continue;
@@ -189,6 +228,9 @@ class Session {
 
   Volume& volume_;
   SessionFeatures features_;
+  std::function<bool()> has_peer_shut_down_;
+  bool is_disconnect_requested_ = false;
+  Signal disconnect_requested_;
   /// Declared before the writer, whose queue holds permits.
   Semaphore memory_{kConnectionMemoryLimit};
   StreamReader reader_;
@@ -201,8 +243,9 @@ class Session {
 
 }  // namespace
 
-Task<Result<void>> serve_requests(Stream& stream, Volume& volume, SessionFeatures features) {
-  Session session(stream, volume, features);
+Task<Result<void>> serve_requests(Stream& stream, Volume& volume, SessionFeatures features,
+                                  std::function<bool()> has_peer_shut_down) {
+  Session session(stream, volume, features, std::move(has_peer_shut_down));
   co_return co_await session.run();
 }
 

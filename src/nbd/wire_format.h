@@ -86,6 +86,7 @@ struct OptionReplyHeader {
 
 // Transmission flags.
 inline constexpr uint16_t kHasFlags = 1U << 0U;
+inline constexpr uint16_t kIsReadOnly = 1U << 1U;
 inline constexpr uint16_t kSupportsFlush = 1U << 2U;
 inline constexpr uint16_t kSupportsFua = 1U << 3U;
 inline constexpr uint16_t kSupportsTrim = 1U << 5U;

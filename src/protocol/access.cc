@@ -11,19 +11,25 @@ namespace {
 
 bool is_permitted(std::string_view role, Method method) {
   const bool is_operator = role == kOperatorRole;
-  const bool is_volume_user = is_operator || role == kClientRole || role == kGatewayRole;
+  const bool is_writer = is_operator || role == kClientRole || role == kGatewayRole;
+  const bool is_volume_user = is_writer || role == kReaderRole;
   const bool is_storage = role == kStorageRole;
   const bool is_controller = role == kControllerRole;
   switch (method) {
+    case Method::write_block:
+    case Method::offer_entry:
+    case Method::attach_volume:
+    case Method::release_volume:
+    case Method::mark_settled:
+    case Method::replace_replica:
+      return is_writer;
     case Method::read_block:
     case Method::await_read_start:
     case Method::cancel_read:
-    case Method::write_block:
-    case Method::offer_entry:
+    case Method::repair_block:
     case Method::open_volume:
-    case Method::attach_volume:
+    case Method::report_sessions:
     case Method::lookup_extents:
-    case Method::replace_replica:
     case Method::report_latency:
     case Method::list_volumes:
       return is_volume_user;
@@ -62,8 +68,9 @@ bool is_permitted(std::string_view role, Method method) {
 
 Result<void> check_method_access(const RpcPeer& peer, uint16_t method) {
   if (!peer.identity || is_permitted(peer.identity->role, Method{method})) return {};
-  std::vector<std::string_view> roles = {kClientRole,  kMonitorRole, kScorerRole,    kOperatorRole,
-                                         kGatewayRole, kStorageRole, kControllerRole};
+  std::vector<std::string_view> roles = {kClientRole,  kReaderRole,    kMonitorRole,
+                                         kScorerRole,  kOperatorRole,  kGatewayRole,
+                                         kStorageRole, kControllerRole};
   std::erase_if(roles, [&](std::string_view role) { return !is_permitted(role, Method{method}); });
   return make_error(ErrorCode::permission_denied,
                     "permission denied: the certificate of name={} has role={}, but this request "
@@ -89,6 +96,7 @@ Result<void> check_volume_access(const std::optional<PeerIdentity>& identity,
 
 Result<void> CommitRateLimiter::admit_request(const RpcPeer& peer, uint16_t method) {
   constexpr std::array kLimitedMethods = {Method::open_volume, Method::attach_volume,
+                                          Method::release_volume, Method::mark_settled,
                                           Method::replace_replica};
   if (!is_restricted(peer.identity) || std::ranges::count(kLimitedMethods, Method{method}) == 0) {
     return {};

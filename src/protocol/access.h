@@ -17,6 +17,7 @@ inline constexpr const char* kOperatorRole = "operator";
 inline constexpr const char* kMonitorRole = "monitor";
 inline constexpr const char* kScorerRole = "scorer";
 inline constexpr const char* kClientRole = "client";
+inline constexpr const char* kReaderRole = "reader";
 
 /// A method that the policy does not list is reserved for operators.
 Result<void> check_method_access(const RpcPeer& peer, uint16_t method);
@@ -26,9 +27,13 @@ Result<void> check_method_access(const RpcPeer& peer, uint16_t method);
 Result<void> check_controller_access(const RpcPeer& peer, uint16_t method,
                                      std::string_view certificate_name);
 
+inline bool is_read_only(const std::optional<PeerIdentity>& identity) {
+  return identity && identity->role == kReaderRole;
+}
+
 /// True if `identity` reaches only the volumes that it names.
 inline bool is_restricted(const std::optional<PeerIdentity>& identity) {
-  return identity && identity->role == kClientRole;
+  return (identity && identity->role == kClientRole) || is_read_only(identity);
 }
 
 /// The error does not contain `volume_name`, which the peer may not know.

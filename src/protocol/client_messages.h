@@ -21,24 +21,21 @@ struct DiskLocation {
 
 struct OpenVolumeRequest {
   static constexpr Method kMethod = Method::open_volume;
+  static constexpr size_t kPositionalFieldCount = 1;
   struct Response {
+    static constexpr size_t kPositionalFieldCount = 4;
+
     ClusterRecord cluster;
     VolumeRecord volume;
     /// The generation with which this opener may attach; above that of every earlier opener.
     Generation generation = Generation::none;
     Revision revision = Revision::none;
+    /// As requested, or because of the sender's certificate.
+    bool is_read_only = false;
   };
 
   std::string name;
-};
-
-/// Makes `generation` the writer of an ordinary volume. ErrorCode::fenced if a later opener is.
-struct AttachVolumeRequest {
-  static constexpr Method kMethod = Method::attach_volume;
-  using Response = EmptyResponse;
-
-  VolumeId volume = VolumeId::none;
-  Generation generation = Generation::none;
+  bool is_read_only = false;
 };
 
 struct LookupExtentsRequest {

@@ -22,6 +22,7 @@ enum class Method : uint16_t {
   retain_batches = 76,
   await_read_start = 77,
   cancel_read = 78,
+  repair_block = 20,
   read_inventory = 30,
   erase_disk = 50,
   check_metadata = 40,
@@ -44,6 +45,9 @@ enum class Method : uint16_t {
   replace_replica = 204,
   report_latency = 205,
   list_volumes = 206,
+  release_volume = 220,
+  mark_settled = 221,
+  report_sessions = 222,
 
   // Served by controllers, for operators.
   create_volume = 300,
@@ -57,6 +61,9 @@ enum class Method : uint16_t {
   list_events = 308,
   plan_evacuation = 309,
   backup_map = 310,
+  show_volume = 320,
+  fence_volume = 321,
+  unfence_volume = 322,
   restore_map = 330,
   reconcile_map = 331,
   list_keys = 350,

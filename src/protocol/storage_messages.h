@@ -20,7 +20,7 @@ struct ReplicaHeader {
   Epoch epoch = Epoch::none;
   /// A revision at which `epoch` was the latest epoch of the extent.
   Revision map_revision = Revision::none;
-  /// The sender's generation if it has attached to an ordinary volume.
+  /// A generation that the map has recorded for the volume; that of a writer is its own.
   Generation generation = Generation::none;
 };
 
@@ -71,6 +71,7 @@ struct ReadBlockRequest {
 
 struct WriteBlockRequest {
   static constexpr Method kMethod = Method::write_block;
+  static constexpr size_t kPositionalFieldCount = 3;
   struct Response {
     ReplicaStatus status;
   };
@@ -79,6 +80,21 @@ struct WriteBlockRequest {
   Block block;
   /// A reader propagates a version that it found on another replica.
   bool is_write_back = false;
+  /// The generation that a shared volume had when the sender opened it.
+  std::optional<Generation> shared_generation;
+};
+
+/// A write-back for which the replica fetches the block from `source`, a member that holds
+/// `version`.
+struct RepairBlockRequest {
+  static constexpr Method kMethod = Method::repair_block;
+  static constexpr size_t kPositionalFieldCount = 4;
+  using Response = WriteBlockRequest::Response;
+
+  ReplicaHeader header;
+  uint32_t index = 0;
+  Version version;
+  DiskId source = DiskId::none;
 };
 
 /// Passes the entry of `header` to a replica whose shard hears from no controller. ErrorCode::retry
@@ -107,6 +123,8 @@ struct GetTableRequest {
     bool is_salvaged = false;
     /// A write at or below the entry's fence can still change the table.
     bool has_write_below_fence = false;
+    /// The volume has a higher generation than the request.
+    bool is_fenced = false;
   };
 
   ReplicaHeader header;

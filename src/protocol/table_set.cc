@@ -55,4 +55,20 @@ Quorum TableSet::get_quorum(const ExtentEntry& entry, uint32_t index) const {
   return quorum;
 }
 
+bool TableSet::are_complete(const ExtentEntry& entry) const {
+  Quorum quorum(entry);
+  for (const auto& [disk, table] : tables_) {
+    // A hung disk omits the writes that it has not completed.
+    if (!table.response.status.is_slow)
+      quorum.record_answer(make_answer(disk, table.response.status));
+  }
+  return quorum.is_unanimous();
+}
+
+bool TableSet::have_equal_digests() const {
+  return std::ranges::all_of(tables_, [&](const auto& table) {
+    return table.second.response.summary.digest == tables_.begin()->second.response.summary.digest;
+  });
+}
+
 }  // namespace evac

@@ -27,6 +27,9 @@ class TableSet {
   Version get_highest_floor() const;
   /// Returns the answers about one block.
   Quorum get_quorum(const ExtentEntry& entry, uint32_t index = 0) const;
+  /// True if only differing versions can keep the answers from being unanimous.
+  bool are_complete(const ExtentEntry& entry) const;
+  bool have_equal_digests() const;
 
  private:
   std::map<DiskId, Table> tables_;

@@ -29,13 +29,14 @@ std::string expand_input(std::span<const uint8_t> bytes) {
 Task<Result<void>> serve_stream(std::bitset<8> selector, std::unique_ptr<Stream> stream) {
   MemoryCatalog catalog;
   Negotiation negotiation(std::move(stream));
-  Result<std::shared_ptr<Volume>> volume = co_await catalog.open_volume(selector[0] ? "a" : "b");
+  Result<std::shared_ptr<Volume>> volume =
+      co_await catalog.open_volume(selector[0] ? "a" : "b", {});
   std::optional<SessionFeatures> features;
   if (selector[1]) features = {selector[2], selector[2] && selector[3]};
   if (!features) EVAC_CO_TRY(co_await negotiation.exchange_greetings());
   while (!features) {
     std::string name = EVAC_CO_TRY(co_await negotiation.receive_export_request(catalog));
-    volume = co_await catalog.open_volume(std::move(name));
+    volume = co_await catalog.open_volume(std::move(name), {});
     features = EVAC_CO_TRY(co_await negotiation.answer_export_request(volume));
   }
   co_return co_await serve_requests(negotiation.get_stream(), **volume, *features);

@@ -141,6 +141,8 @@ def test_connections_of_one_gateway_are_one_writer(module_cluster):
 def test_opened_volume_takes_new_connections_without_controllers(cluster):
     contents = create_filled_volume(cluster, "volume", MIB)
     uri = cluster.get_uri("volume")
+    owner = connect_unchecked(uri)
+    owner.pwrite(b"a", 0)
     cluster.kill_processes(*cluster.list_process_names("controller"))
     handle = connect_unchecked(uri)
     handle.pwrite(b"abc", 0)

@@ -34,7 +34,12 @@ METHODS = {
 VOLUME_METHODS = {
     "read_block", "write_block", "get_table", "open_volume", "attach_volume", "lookup_extents",
     "lookup_disks", "replace_replica", "report_latency", "list_volumes", "offer_entry",
-    "await_read_start", "cancel_read",
+    "await_read_start", "cancel_read", "repair_block", "release_volume", "mark_settled",
+    "report_sessions",
+}
+WRITER_METHODS = {
+    "write_block", "attach_volume", "replace_replica", "offer_entry", "release_volume",
+    "mark_settled",
 }
 SHARD_METHODS = {
     "fetch_blocks", "pull_chunk", "retain_batches", "get_cluster", "register_disks", "heartbeat",
@@ -45,6 +50,7 @@ PERMITTED_METHODS = {
     "model": SCORER_METHODS,
     "prometheus": MONITOR_METHODS,
     "alice": VOLUME_METHODS,
+    "backup": VOLUME_METHODS - WRITER_METHODS,
     "gateway-0": VOLUME_METHODS,
     "storage-0": SHARD_METHODS | {"get_table", "lookup_disks"},
     "controller-0": {"get_table", "synchronize", "list_extents"},
@@ -63,6 +69,7 @@ def tls_cluster(tmp_path_factory):
             cluster.create_volume(name, "4MiB")
         cluster.connect("other").pwrite(SECRET, 0)
         cluster.run("certificates", "issue", "client", "alice", "--volume", "own", "reused")
+        cluster.run("certificates", "issue", "reader", "backup", "--volume", "own")
         cluster.run("certificates", "issue", "monitor", "prometheus")
         cluster.run("certificates", "issue", "scorer", "model")
         yield cluster

@@ -1,4 +1,4 @@
-// A write that was never acknowledged can be read at any time, so a partial write must include it.
+// A writer's failed write can be read at any time, so its partial write must include it.
 
 #include "simulation/scripted_extent.h"
 
@@ -9,29 +9,6 @@ class PartialWriteTest : public ScriptedExtentTest {
  protected:
   static Buffer make_patch() { return make_block(9).slice(0, 512); }
 };
-
-TEST_F(PartialWriteTest, IncludesWriteOfFormerWriterThatOneReplicaHolds) {
-  run_client([&](VolumeClient& client) -> Task<Result<void>> {
-    EVAC_CO_TRY(co_await create_extent(client));
-    const DiskId holder = entry.current[0];
-    EVAC_CO_TRY(co_await write_block(client, holder, Generation{1}, 7));
-    const auto volume = EVAC_CO_TRY(co_await client.open_volume("volume"));
-    // A write to another block attaches the writer, so that the next one starts without delay.
-    EVAC_CO_TRY(co_await volume->write(kBlockSize, make_block(1)));
-    const auto pause_holder = [&]() -> Task<void> {
-      get_server(holder).pause_process();
-      co_await sleep_for(60ms);
-      get_server(holder).resume_process();
-    };
-    TaskScope pause;
-    pause.spawn(pause_holder());
-    co_await sleep_for(1ms);
-    EVAC_CO_TRY(co_await volume->write(0, make_patch()));
-    co_await pause.join();
-    EXPECT_EQ(EVAC_CO_TRY(co_await read_value(client)), 7);
-    co_return {};
-  });
-}
 
 TEST_F(PartialWriteTest, IncludesOwnFailedWriteThatNoReplicaHolds) {
   run_client([&](VolumeClient& client) -> Task<Result<void>> {
@@ -89,16 +66,14 @@ TEST_F(PartialWriteTest, StoresNoContentsOfLaterWriterAtLowerVersion) {
   });
 }
 
-TEST_F(PartialWriteTest, NeedsStoredGenerationOnlyForBlockThatWriterHasNotWritten) {
+TEST_F(PartialWriteTest, OwnerNeedsNoController) {
   run_client([&](VolumeClient& client) -> Task<Result<void>> {
     EVAC_CO_TRY(co_await create_extent(client));
     const auto volume = EVAC_CO_TRY(co_await client.open_volume("volume"));
-    for (Machine& controller : cluster.get_controllers()) controller.stop_process(StopKind::kill);
     EVAC_CO_TRY(co_await volume->write(0, make_block(1)));
+    for (Machine& controller : cluster.get_controllers()) controller.stop_process(StopKind::kill);
     EVAC_CO_TRY(co_await volume->write(0, make_patch()));
     EXPECT_EQ(EVAC_CO_TRY(co_await read_value(client)), 1);
-    EXPECT_FALSE(co_await volume->write(kBlockSize, make_patch()));
-    for (Machine& controller : cluster.get_controllers()) controller.start_process();
     co_return co_await volume->write(kBlockSize, make_patch());
   });
 }

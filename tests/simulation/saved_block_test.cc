@@ -35,12 +35,13 @@ class SavedBlockTest : public ScriptedClusterTest {
     });
   }
 
-  /// Sets the second page to 2 through a client of its own.
+  /// Sets the second page to 2 through a gateway of the same owner.
   Task<Result<void>> write_as_other_client() {
     std::optional<Result<void>> result;
     const auto run_program = [&](Network& network) -> Task<void> {
       VolumeClient client(network, {.controllers = cluster.get_controller_addresses()});
-      result = co_await write_page(*(co_await client.open_volume("volume")).value(), 1, 2);
+      result = co_await write_page(
+          *(co_await client.open_volume("volume", {{.host = "client"}})).value(), 1, 2);
     };
     const Machine machine(simulator, fabric, "other", run_program);
     while (!result) co_await sleep_for(10ms);

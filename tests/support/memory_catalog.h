@@ -14,7 +14,8 @@ class MemoryCatalog final : public ExportCatalog {
     co_return std::vector<std::string>{"a", "b"};
   }
 
-  Task<Result<std::shared_ptr<Volume>>> open_volume(std::string name) override {
+  Task<Result<std::shared_ptr<Volume>>> open_volume(std::string name,
+                                                    OpenOptions /*options*/) override {
     if (name == "a") co_return ordinary_;
     if (name == "b") co_return shared_;
     co_return make_error(ErrorCode::not_found, "no volume {}", name);

@@ -16,6 +16,12 @@ class MemoryVolume final : public Volume {
 
   uint64_t get_size() const override { return bytes.size(); }
   bool is_shared() const override { return is_shared_; }
+  bool is_read_only() const override { return false; }
+  void set_write_gate(WriteGate gate) override { write_gate = std::move(gate); }
+  Task<void> close() override {
+    ++close_count;
+    co_return;
+  }
 
   Task<Result<std::vector<Buffer>>> read(uint64_t offset, size_t length) override {
     EVAC_CO_TRY(co_await begin_request(offset, length));
@@ -58,6 +64,9 @@ class MemoryVolume final : public Volume {
   std::function<Task<Result<void>>(uint64_t)> before_request;
   /// Optional; runs after a read or write has taken effect.
   std::function<Task<void>()> after_request;
+  /// That of the latest user. Only `before_request` awaits it.
+  WriteGate write_gate;
+  size_t close_count = 0;
   /// Writes succeed without effect.
   bool drops_writes = false;
 

@@ -14,6 +14,13 @@ Task<Result<RaiseFenceRequest::Response>> FloorService::raise_fence(
   if (!controller_.get_map().is_upgraded()) {
     co_return make_error(ErrorCode::conflict, "a cluster of format 1 has no write fences");
   }
+  // The owner settles blocks with the lowest version of its generation.
+  const VolumeRecord* volume = controller_.get_map().find_volume(request.extent.volume);
+  const Generation generation{request.version.major};
+  if (volume != nullptr && !volume->is_shared && generation >= volume->generation &&
+      generation > volume->settled_generation) {
+    co_return make_error(ErrorCode::conflict, "volume={} is not settled", volume->id);
+  }
   // A new epoch would restart the copy of a moving extent.
   if (observed.entry.epoch != request.epoch || observed.entry.is_moving()) {
     co_return make_error(ErrorCode::conflict, "extent={} has changed", request.extent);

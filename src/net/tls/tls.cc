@@ -78,7 +78,12 @@ Result<TlsContext> TlsContext::load_files(const TlsFiles& files) {
   EVAC_CHECK(context != nullptr && SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1 &&
              SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384") ==
                  1);
-  SSL_CTX_set_options(context, SSL_OP_CIPHER_SERVER_PREFERENCE);
+  // TLS 1.2 cannot update its keys, so it prefers the cipher without a limit on data. The
+  // accelerated AES-128-GCM does not implement its record format.
+  EVAC_CHECK(SSL_CTX_set_cipher_list(context, "ECDHE+CHACHA20:ECDHE+AESGCM:!AES128") == 1);
+  SSL_CTX_set_options(context,
+                      SSL_OP_CIPHER_SERVER_PREFERENCE | SSL_OP_NO_RENEGOTIATION | SSL_OP_NO_TICKET);
+  SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
   SSL_CTX_set_num_tickets(context, 0);
   SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
   const auto& [authority, certificate, key] = files;
@@ -116,9 +121,10 @@ Task<Result<std::unique_ptr<Stream>>> TlsContext::upgrade_client(
                        server.name, server.role, fmt::join(server_roles, " or "));
 }
 
-Task<Result<std::unique_ptr<Stream>>> TlsContext::upgrade_server(
-    std::unique_ptr<Stream> stream) const {
+Task<Result<std::unique_ptr<Stream>>> TlsContext::upgrade_server(std::unique_ptr<Stream> stream,
+                                                                 bool accepts_tls_1_2) const {
   auto upgraded = std::make_unique<TlsStream>(std::move(stream), *context_, true);
+  if (accepts_tls_1_2) upgraded->accept_tls_1_2();
   EVAC_CO_TRY(co_await upgraded->perform_handshake());
   co_return upgraded;
 }

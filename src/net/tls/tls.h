@@ -27,7 +27,8 @@ class TlsContext {
   Task<Result<std::unique_ptr<Stream>>> upgrade_client(std::unique_ptr<Stream> stream,
                                                        std::vector<std::string> server_roles) const;
   /// Performs the server's handshake on `stream`. Has no timeout.
-  Task<Result<std::unique_ptr<Stream>>> upgrade_server(std::unique_ptr<Stream> stream) const;
+  Task<Result<std::unique_ptr<Stream>>> upgrade_server(std::unique_ptr<Stream> stream,
+                                                       bool accepts_tls_1_2 = false) const;
   /// Returns a listener like that of a TlsNetwork.
   std::unique_ptr<Listener> upgrade_listener(std::unique_ptr<Listener> listener) const;
 

@@ -160,7 +160,8 @@ Result<void> TlsStream::encrypt_record(std::span<const std::byte> plaintext) {
   bytes_since_key_update_ += plaintext.size();
   if (bytes_since_key_update_ > kBytesPerKey) {
     bytes_since_key_update_ = 0;
-    SSL_key_update(session_.get(), SSL_KEY_UPDATE_NOT_REQUESTED);
+    if (SSL_version(session_.get()) == TLS1_3_VERSION)
+      SSL_key_update(session_.get(), SSL_KEY_UPDATE_NOT_REQUESTED);
   }
   size_t size = 0;
   if (SSL_write_ex(session_.get(), plaintext.data(), plaintext.size(), &size) == 1) return {};

@@ -19,6 +19,7 @@ class TlsStream final : public Stream {
   TlsStream(std::unique_ptr<Stream> inner, SSL_CTX& context, bool is_server);
   TlsStream(const TlsStream&) = delete;
 
+  void accept_tls_1_2() { SSL_set_min_proto_version(session_.get(), TLS1_2_VERSION); }
   /// Must succeed before the first read or write.
   Task<Result<void>> perform_handshake();
 

@@ -67,6 +67,7 @@ ReplicaService::ReplicaService(ShardState& shard, RpcServer& server)
       [this] { return ServedCluster{shard_.cluster.id, shard_.cluster.is_upgraded()}; });
   disk_requests_.add_method(*this, &ReplicaService::read_block);
   disk_requests_.add_method(*this, &ReplicaService::write_block);
+  disk_requests_.add_method(*this, &ReplicaService::repair_block);
   server.add_method(*this, &ReplicaService::offer_entry);
   server.add_method(tied_reads_, &TiedReads::await_start);
   server.add_method(tied_reads_, &TiedReads::cancel_read);
@@ -113,7 +114,9 @@ Task<Result<ReplicaService::Target>> ReplicaService::admit_request(const Replica
       (target.replica || target.disk->redirects.contains(header.extent))) {
     EVAC_CO_TRY(check_volume_access(peer->identity, shard_.volume_names[header.extent.volume]));
   }
-  if (!target.is_stale()) shard_.raise_generation(header.extent.volume, header.generation);
+  if (!target.is_stale() && (peer == nullptr || !is_read_only(peer->identity))) {
+    shard_.raise_generation(header.extent.volume, header.generation);
+  }
   co_return target;
 }
 
@@ -188,18 +191,50 @@ Task<Result<ReadBlockRequest::Response>> ReplicaService::read_block(const ReadBl
 Result<void> ReplicaService::check_generation(const Target& target,
                                               const WriteBlockRequest& request) {
   const ReplicaHeader& header = request.header;
-  // The writers of a shared volume have no generation, though a recovered one has it in the map.
-  if (request.is_write_back || header.generation == Generation::none) return {};
-  // The stored version remembers a writer whose generation has not reached the map.
+  // In wire format 1, the writers of a shared volume have no generation.
+  if (request.is_write_back ||
+      (header.generation == Generation::none && !request.shared_generation))
+    return {};
+  const Generation generation = request.shared_generation.value_or(header.generation);
+  // The stored version remembers a writer whose generation has not reached the shard's view.
   const Version stored =
-      target.disk->store->get_block_info(header.extent, request.block.index).version;
-  const Generation latest = shard_.raise_generation(
-      header.extent.volume, std::max(header.generation, Generation{stored.major}));
-  if (header.generation == latest) return {};
+      request.shared_generation
+          ? Version{}
+          : target.disk->store->get_block_info(header.extent, request.block.index).version;
+  const Generation latest =
+      shard_.raise_generation(header.extent.volume, std::max(generation, Generation{stored.major}));
+  if (generation == latest) return {};
   return make_error(ErrorCode::fenced,
-                    "write refused: another writer has attached to volume={} (generation={} is "
+                    "write refused: volume={} was fenced or has another writer (generation={} is "
                     "below {}); reconnect to write",
-                    header.extent.volume, header.generation, latest);
+                    header.extent.volume, generation, latest);
+}
+
+Result<void> ReplicaService::check_version(const Target& target, const WriteBlockRequest& request,
+                                           const RpcPeer& peer) {
+  const Version version = request.block.version;
+  const Version stored =
+      target.disk->store->get_block_info(target.extent, request.block.index).version;
+  if (!request.is_write_back) {
+    // A settling rewrite has the counter 0, and may follow the writes that supersede it.
+    if (request.header.generation == Generation::none || version.minor == 0 || version >= stored)
+      return {};
+    return make_error(ErrorCode::fenced,
+                      "write refused: version={} is below the stored version={}, as after a "
+                      "snapshot of the client was restored; reconnect to write",
+                      version, stored);
+  }
+  // If such a member lacks the version, its writer may have been told that it was refused.
+  const ExtentEntry& entry = target.replica->entry;
+  const bool has_all_writes = target.replica->is_verified &&
+                              contains_disk(entry.current, target.disk->id) &&
+                              contains_disk(entry.get_write_set(), target.disk->id);
+  if (!has_all_writes || version <= stored || peer.version == kFirstWireFormatVersion ||
+      Generation{version.major} >=
+          shard_.raise_generation(target.extent.volume, Generation::none)) {
+    return {};
+  }
+  return make_error(ErrorCode::fenced, "write-back refused: version={} is fenced", version);
 }
 
 Task<Result<WriteBlockRequest::Response>> ReplicaService::write_block(
@@ -213,7 +248,35 @@ Task<Result<WriteBlockRequest::Response>> ReplicaService::write_block(
     co_return make_error(ErrorCode::retry, "block of size={} does not match checksum={:#x}",
                          request.block.data.size(), request.block.checksum);
   }
+  EVAC_CO_TRY(check_version(target, request, *peer));
+  co_return co_await store_block(target, request);
+}
 
+Task<Result<RepairBlockRequest::Response>> ReplicaService::repair_block(
+    const RepairBlockRequest& request, const RpcServer::Peer& peer) {
+  const Target target = EVAC_CO_TRY(co_await admit_request(request.header, peer.get()));
+  if (target.is_stale()) co_return RepairBlockRequest::Response{make_status(target)};
+  if (!target.replica->entry.has_member(request.source)) {
+    co_return make_error(ErrorCode::invalid_argument, "source={} is no member of extent={}",
+                         request.source, target.extent);
+  }
+  FetchBlocksRequest fetch{request.header, {request.index}, IoPriority::repair};
+  fetch.header.disk = request.source;
+  fetch.header.generation = Generation::none;
+  const auto fetched = EVAC_CO_TRY(co_await shard_.directory.call(std::move(fetch)));
+  EVAC_CO_TRY(find_serving_disk(request.header.disk));
+  if (target.is_stale()) co_return RepairBlockRequest::Response{make_status(target)};
+  if (fetched.status.is_stale) co_return RepairBlockRequest::Response{fetched.status};
+  if (fetched.blocks.empty() || fetched.blocks[0].version < request.version ||
+      !is_intact(fetched.blocks[0])) {
+    co_return make_error(ErrorCode::unavailable, "{} cannot supply version={}", request.source,
+                         request.version);
+  }
+  co_return co_await store_block(target, {request.header, fetched.blocks[0], true});
+}
+
+Task<Result<WriteBlockRequest::Response>> ReplicaService::store_block(
+    const Target& target, const WriteBlockRequest& request) {
   EVAC_CO_TRY(target.disk->monitor.check_admission());
   Replica& replica = *target.replica;
   Replica::AdmittedWrite admitted;
@@ -312,6 +375,8 @@ Task<Result<GetTableRequest::Response>> ReplicaService::get_table(const GetTable
   const Version fence = target.replica->entry.fence.version;
   response.has_write_below_fence = fence > response.summary.version_floor &&
                                    store.has_incomplete_write(request.header.extent, fence);
+  response.is_fenced =
+      request.header.generation < shard_.raise_generation(target.extent.volume, Generation::none);
   if (request.block_count > 0) {
     response.blocks = store.get_table(
         request.header.extent, request.first_index,

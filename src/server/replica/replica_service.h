@@ -26,6 +26,10 @@ class ReplicaService {
   Result<std::shared_ptr<HostedDisk>> find_serving_disk(DiskId id) const;
   Result<void> validate_index(uint32_t index) const;
   Result<void> check_generation(const Target& target, const WriteBlockRequest& request);
+  Result<void> check_version(const Target& target, const WriteBlockRequest& request,
+                             const RpcPeer& peer);
+  Task<Result<WriteBlockRequest::Response>> store_block(const Target& target,
+                                                        const WriteBlockRequest& request);
   ReplicaStatus make_status(const Target& target) const;
   ReplicaStatus make_current_status(const Target& target) const;
 
@@ -33,6 +37,8 @@ class ReplicaService {
                                                       const RpcServer::Peer& peer);
   Task<Result<WriteBlockRequest::Response>> write_block(const WriteBlockRequest& request,
                                                         const RpcServer::Peer& peer);
+  Task<Result<RepairBlockRequest::Response>> repair_block(const RepairBlockRequest& request,
+                                                          const RpcServer::Peer& peer);
   Task<Result<OfferEntryRequest::Response>> offer_entry(const OfferEntryRequest& request,
                                                         const RpcServer::Peer& peer);
   Task<Result<GetTableRequest::Response>> get_table(const GetTableRequest& request,

@@ -74,10 +74,12 @@ void register_certificates_commands(Command root) {
           "issue", "Create the credential directory DIR/NAME, and on first use the authority",
           {"evac certificates issue storage server-17 --directory pki",
            "evac certificates issue gateway gateway-1 --directory pki --host 10.0.0.8",
-           "evac certificates issue client radiology --directory pki --volume scans archive"},
+           "evac certificates issue client radiology --directory pki --volume scans archive",
+           "evac certificates issue reader backup --directory pki --volume scans"},
           [options](Invocation& invocation) { return issue_identity(invocation, *options); })
       .add_option(
-          {"ROLE", "", "storage, controller, etcd, gateway, operator, monitor, scorer or client",
+          {"ROLE", "",
+           "storage, controller, etcd, gateway, operator, monitor, scorer, client or reader",
            Presence::required},
           request.identity.role, parse_text)
       .add_option({"NAME", "", "For a server, the `name` in its configuration", Presence::required},
@@ -87,7 +89,7 @@ void register_certificates_commands(Command root) {
       .add_list(
           {"--host", "HOST", "etcd, gateway and controller: the addresses by which peers reach it"},
           request.hosts)
-      .add_list({"--volume", "NAME", "client: the volumes that it may use"},
+      .add_list({"--volume", "NAME", "client: the volumes that it may use; reader: may read"},
                 request.identity.volumes)
       .add_option({"--lifetime", "DURATION", "Period of validity (default: 1825d)"},
                   request.lifetime, parse_positive_duration);

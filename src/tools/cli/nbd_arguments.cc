@@ -36,16 +36,36 @@ void warn_unless_default_credentials(const fs::path& credential_directory) {
 
 std::vector<std::string> make_qemu_arguments(const fs::path& credential_directory,
                                              const HostPort& gateway,
-                                             const std::string& volume_name) {
-  // qemu refuses a second object with the same id, and one command can name several volumes.
-  const std::string id = fmt::format("evac-{}", volume_name);
-  const Json server = {
-      {"type", "inet"}, {"host", gateway.host}, {"port", fmt::to_string(gateway.port)}};
-  const Json file = {
-      {"driver", "nbd"}, {"server", server}, {"export", volume_name}, {"tls-creds", id}};
-  return {fmt::format("--object=tls-creds-x509,id={},endpoint=client,dir={}", id,
-                      boost::replace_all_copy(credential_directory.string(), ",", ",,")),
-          "json:" + Json{{"driver", "raw"}, {"file", file}}.dump()};
+                                             const std::string& volume_name, NbdProgram program) {
+  const Json server = {{"type", "inet"},
+                       {"host", gateway.host},
+                       {"port", fmt::to_string(gateway.port)},
+                       {"keep-alive", true}};
+  // Requests wait for the gateway this many seconds, instead of failing when the connection ends.
+  Json file = {{"driver", "nbd"},
+               {"server", server},
+               {"export", volume_name},
+               {"reconnect-delay", 365 * 24h / 1s}};
+  std::vector<std::string> arguments;
+  if (!credential_directory.empty()) {
+    // qemu refuses a second object with the same id, and one command can name several volumes.
+    const std::string id = "evac-" + boost::replace_all_copy(volume_name, ":", ".");
+    file["tls-creds"] = id;
+    // qemu-system does not accept the form --object=VALUE.
+    arguments = {"--object",
+                 fmt::format("tls-creds-x509,id={},endpoint=client,dir={}", id,
+                             boost::replace_all_copy(credential_directory.string(), ",", ",,"))};
+  }
+  const Json image = {{"driver", "raw"}, {"file", file}};
+  if (program == NbdProgram::qemu) {
+    arguments.push_back("json:" + image.dump());
+  } else {
+    arguments.emplace_back("-drive");
+    arguments.push_back(fmt::format("if=virtio,discard=unmap,readonly={},file=json:{}",
+                                    volume_name.contains(':') ? "on" : "off",
+                                    boost::replace_all_copy(image.dump(), ",", ",,")));
+  }
+  return arguments;
 }
 
 }  // namespace
@@ -53,11 +73,11 @@ std::vector<std::string> make_qemu_arguments(const fs::path& credential_director
 std::vector<std::string> make_nbd_arguments(const ClientConfig& config, size_t gateway_index,
                                             const std::string& volume_name, NbdProgram program) {
   const std::string uri = format_nbd_uri(config, gateway_index, volume_name);
-  if (config.certificates.empty() || program == NbdProgram::libnbd) return {uri};
-  if (program == NbdProgram::qemu) {
+  if (program == NbdProgram::qemu || program == NbdProgram::qemu_system) {
     return make_qemu_arguments(config.certificates, *parse_address(config.gateways[gateway_index]),
-                               volume_name);
+                               volume_name, program);
   }
+  if (config.certificates.empty() || program == NbdProgram::libnbd) return {uri};
   warn_unless_default_credentials(config.certificates);
   return {uri.substr(0, uri.find('?'))};
 }

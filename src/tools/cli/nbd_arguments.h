@@ -8,7 +8,7 @@
 namespace evac {
 
 /// No TLS URI suits every NBD program: qemu has no `nbds` scheme, and fio refuses paths in a URI.
-enum class NbdProgram : uint8_t { libnbd, qemu, fio };
+enum class NbdProgram : uint8_t { libnbd, qemu, fio, qemu_system };
 
 /// Returns the arguments that name the volume to `program`. Without TLS, that is one URI.
 /// Warns on stderr if fio would not find the credentials of `config`.

@@ -1,10 +1,12 @@
 #include <fmt/format.h>
 
+#include "nbd/export_catalog.h"
 #include "protocol/client_messages.h"
 #include "tools/cli/cluster_session.h"
 #include "tools/cli/commands.h"
 #include "tools/cli/nbd_arguments.h"
 #include "tools/cli/output.h"
+#include "tools/cli/volume_lookup.h"
 
 namespace evac {
 namespace {
@@ -13,22 +15,11 @@ struct VolumeOptions {
   std::string name;
   uint64_t size_bytes = 0;
   bool is_shared = false;
+  bool is_read_only = false;
   uint64_t gateway_index = 0;
   uint64_t block_index = 0;
   NbdProgram program = NbdProgram::libnbd;
 };
-
-Result<VolumeRecord> find_volume(const ListVolumesRequest::Response& listing,
-                                 const std::string& name) {
-  const auto volume = std::ranges::find(listing.volumes, name, &VolumeRecord::name);
-  if (volume != listing.volumes.end()) return *volume;
-  return make_error(ErrorCode::not_found, "volume '{}' does not exist; see `evac volume list`",
-                    name);
-}
-
-Result<VolumeRecord> fetch_volume(ClusterSession& session, const std::string& name) {
-  return find_volume(EVAC_TRY(session.call_controller(ListVolumesRequest{})), name);
-}
 
 Json convert_to_json(const VolumeRecord& volume) {
   return {{"name", volume.name},
@@ -97,7 +88,9 @@ Result<void> print_volume_uri(Invocation& invocation, ClusterSession& session,
                listing.error().message);
   }
   const std::vector<std::string> arguments = make_nbd_arguments(
-      session.get_config(), options.gateway_index, options.name, options.program);
+      session.get_config(), options.gateway_index,
+      options.name + std::string(options.is_read_only ? nbd::kReadOnlySuffix : ""),
+      options.program);
   print_result(invocation, {{"uri", arguments.back()}, {"arguments", arguments}},
                fmt::to_string(fmt::join(arguments, "\n")));
   return {};
@@ -176,8 +169,13 @@ void register_volume_commands(Command root) {
               print_volume_uri)
       .add_option({"--gateway", "INDEX", "Index of the gateway (default: 0)"},
                   options->gateway_index, make_integer_parser(0, UINT32_MAX))
-      .add_option({"--program", "NAME", "With TLS, the form for libnbd (default), qemu or fio"},
-                  options->program, make_enumeration_parser<NbdProgram>({"libnbd", "qemu", "fio"}));
+      .add_flag("--read-only", "An export that cannot write, and so never owns the volume",
+                options->is_read_only)
+      .add_option({"--program", "NAME",
+                   "The form for libnbd (default), qemu (its tools), qemu-system or fio"},
+                  options->program,
+                  make_enumeration_parser<NbdProgram>({"libnbd", "qemu", "fio", "qemu-system"}));
+  register_ownership_commands(group);
   add_command("locate", "Show the disks that hold a block",
               {"evac volume locate scans --block 0 --json"}, locate_block)
       .add_option({"--block", "INDEX", "Index of the 64 KiB block", Presence::required},

@@ -11,6 +11,7 @@ namespace evac::bench {
 namespace {
 
 constexpr Duration kHandshakeTimeout = 30s;
+constexpr Duration kDisconnectTimeout = 3s;
 /// Bounds the time for which a busy connection delays the submission of new requests.
 constexpr int kMaximumPollsPerRound = 4;
 
@@ -60,6 +61,14 @@ class NbdTarget final : public Target {
 
   Task<Result<void>> write(uint64_t offset, Buffer data) override {
     return run_command(nbd_aio_pwrite, offset, std::move(data));
+  }
+
+  Task<void> close() override {
+    if (nbd_aio_disconnect(handle_.get(), 0) < 0) co_return;
+    watch_.writable.notify_all();
+    // The gateway ends the connection once it has released the volume.
+    const TimePoint deadline = get_now() + kDisconnectTimeout;
+    while (nbd_poll(handle_.get(), 0) >= 0 && get_now() < deadline) co_await sleep_for(1ms);
   }
 
  private:

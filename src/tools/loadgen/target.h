@@ -16,6 +16,7 @@ class Target {
   virtual bool is_shared() const = 0;
   virtual Task<Result<std::vector<Buffer>>> read(uint64_t offset, size_t length) = 0;
   virtual Task<Result<void>> write(uint64_t offset, Buffer data) = 0;
+  virtual Task<void> close() = 0;
 };
 
 class VolumeTarget final : public Target {
@@ -30,6 +31,7 @@ class VolumeTarget final : public Target {
   Task<Result<void>> write(uint64_t offset, Buffer data) override {
     return volume_->write(offset, std::move(data));
   }
+  Task<void> close() override { return volume_->close(); }
 
  private:
   std::shared_ptr<Volume> volume_;

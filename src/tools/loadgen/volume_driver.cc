@@ -52,6 +52,7 @@ Task<void> VolumeDriver::run(const std::atomic<bool>& is_stop_requested) {
     }
     report.is_incomplete |= !is_timed && generated_count_ < units_.get_unit_count();
   });
+  for (const std::unique_ptr<Target>& target : targets_) co_await target->close();
 }
 
 Task<void> VolumeDriver::generate_requests(TimePoint end_time) {

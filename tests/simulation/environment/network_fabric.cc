@@ -55,6 +55,7 @@ class NetworkFabric::PipeStream : public Stream, public ListHook {
   }
 
   const std::string& get_host() const { return output_->source; }
+  std::string get_peer_host() const override { return output_->destination; }
 
   void reset_connection() {
     input_->end_stream();

@@ -50,6 +50,12 @@ std::optional<Version> CopyMonitor::find_write_version(const BlockRecord& block,
   return std::nullopt;
 }
 
+std::optional<Version> CopyMonitor::find_first_version(BlockAddress address, WriteId id) const {
+  const auto block = blocks_.find(address);
+  if (id == 0 || block == blocks_.end()) return std::nullopt;
+  return find_write_version(block->second, id, Duration::max());
+}
+
 void CopyMonitor::remove_volume(VolumeId volume) {
   deleted_volumes_.insert(volume);
   std::erase_if(blocks_, [&](const auto& block) { return block.first.extent.volume == volume; });

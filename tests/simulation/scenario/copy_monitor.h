@@ -29,6 +29,8 @@ class CopyMonitor : public StoreObserver {
 
   /// The write `id`, which a client started at `start`, has just been acknowledged.
   void record_acknowledgement(BlockAddress address, WriteId id, Duration start);
+  /// Returns the lowest version that a store has received with bytes of the write `id`.
+  std::optional<Version> find_first_version(BlockAddress address, WriteId id) const;
   void remove_volume(VolumeId volume);
   void check_all_blocks();
   /// True if the write `id` (0 for zeros), started at `start`, was once stored but on no intact

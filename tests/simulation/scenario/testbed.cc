@@ -54,7 +54,7 @@ Testbed::Testbed(uint64_t seed)
                 image_uuids[slot.image] = store->get_uuid();
                 return create_observed_store(std::move(store), monitor);
               }),
-      workload(simulator, plan, monitor, cluster.get_controller_addresses()) {
+      workload(simulator, plan, map, monitor, cluster.get_controller_addresses()) {
   database.add_observer(std::bind_front(&Testbed::observe_commit, this));
   for (size_t index = 0; index < plan.client_count; ++index) {
     clients.emplace_back(
@@ -73,6 +73,7 @@ void Testbed::observe_commit(const std::vector<KeyValue>& changes, Revision revi
     EVAC_CHECK(map.apply(change, revision).has_value());
   }
   monitor.check_all_blocks();
+  workload.observe_commit();
   map_changed.notify_all();
 
   DiskList removed_disks;

@@ -1,5 +1,7 @@
 #include "simulation/scenario/workload.h"
 
+#include "protocol/client_messages.h"
+
 namespace evac::simulation {
 
 /// One opening of a volume by one client.
@@ -7,9 +9,11 @@ struct Workload::Session {
   TestVolume& volume;
   /// `open_start` stays that of the client's first opening, whose generation later ones may share.
   Attachment attachment;
+  OwnershipMonitor::Connection connection;
   std::shared_ptr<Volume> handle;
   bool has_written = false;
   bool is_fenced = false;
+  bool is_closed = false;
 };
 
 /// Covers consecutive blocks, from the segment `first_segment` of the first to the one before
@@ -48,11 +52,28 @@ bool Workload::try_stopping() {
 
 Task<void> Workload::run_session(VolumeClient& client, TestVolume& volume, size_t client_index) {
   const Duration start = simulator_.get_elapsed();
+  // Two clients are gateways of one host.
+  const std::string host = fmt::format("host-{}", (client_index + host_offset_) / 2);
+  Random& random = simulator_.get_random();
   std::shared_ptr<Session> session;
   TaskScope workers;
   for (; !is_stopping_ && !volume.is_deleted; co_await wait_for_burst(simulator_, plan_)) {
-    if (session && !(session->is_fenced && volume.writer_index == client_index)) continue;
-    auto opened = std::make_shared<Session>(volume, Attachment{.open_start = start});
+    const bool is_writer = volume.record.is_shared || volume.writer_index == client_index;
+    if (session && !session->is_closed) {
+      if (session->has_written && random.draw_bool(is_writer ? 0.03 : 0.3)) {
+        session->is_closed = true;
+        co_await session->handle->close();
+      } else if (volume.record.is_shared && !is_success_required_ && random.draw_bool(0.01)) {
+        std::ignore = co_await transfer_ownership(client, volume.record.id, host);
+        continue;
+      } else if (!session->is_fenced || !is_writer) {
+        continue;
+      } else if (!volume.record.is_shared) {
+        std::ignore = co_await transfer_ownership(client, volume.record.id, host);
+      }
+    }
+    auto opened = std::make_shared<Session>(volume, Attachment{.open_start = start},
+                                            OwnershipMonitor::Connection{volume.record.id, host});
     if (!co_await open_session(client, *opened)) continue;
     if (std::exchange(session, std::move(opened))) continue;
     for (size_t index = 0; index < plan_.workers_per_volume; ++index) {
@@ -62,8 +83,28 @@ Task<void> Workload::run_session(VolumeClient& client, TestVolume& volume, size_
   co_await workers.join();
 }
 
+Task<Result<void>> Workload::transfer_ownership(VolumeClient& client, VolumeId id,
+                                                std::string host) {
+  ControllerClient& controllers = client.get_controllers();
+  const auto listing = EVAC_CO_TRY(co_await controllers.call(ListVolumesRequest{}, 2s));
+  const auto volume = std::ranges::find(listing.volumes, id, &VolumeRecord::id);
+  if (volume == listing.volumes.end()) co_return {};
+  if (std::ranges::count(volume->fenced_owners, host) > 0) {
+    EVAC_CO_TRY(co_await controllers.call(UnfenceVolumeRequest{id, host}, 2s));
+  }
+  if (volume->owner == host) co_return {};
+  const auto response = EVAC_CO_TRY(
+      co_await controllers.call(FenceVolumeRequest{id, listing.revision, volume->owner}, 2s));
+  if (response.unreachable_servers.empty() && (volume->is_shared || volume->has_owner())) {
+    ownership_.record_fence(id, volume->generation);
+  }
+  co_return {};
+}
+
 Task<Result<void>> Workload::open_session(VolumeClient& client, Session& session) {
-  session.handle = EVAC_CO_TRY(co_await client.open_volume(session.volume.record.name));
+  session.handle = EVAC_CO_TRY(
+      co_await client.open_volume(session.volume.record.name, {{.host = session.connection.host}}));
+  ownership_.record_open(session.connection);
   session.attachment.open_end = simulator_.get_elapsed();
   co_return {};
 }
@@ -79,8 +120,9 @@ Task<void> Workload::run_worker(const std::shared_ptr<Session>& latest_session,
     if (is_stopping_) co_return;
     // NOLINTNEXTLINE(performance-unnecessary-copy-initialization): it is replaced while suspended.
     const std::shared_ptr<Session> session = latest_session;
-    const bool may_write = volume.record.is_shared || volume.writer_index == client_index ||
-                           (session->has_written && !session->is_fenced);
+    const bool may_write =
+        !session->is_closed && (volume.record.is_shared || volume.writer_index == client_index ||
+                                (session->has_written && !session->is_fenced));
     Task<Result<void>> request = execute_request(
         *session, draw_request(volume, may_write && random.draw_bool(plan_.write_probability)));
     const bool is_cancelled = random.draw_bool(plan_.cancel_probability);
@@ -109,6 +151,7 @@ Workload::Request Workload::draw_request(const TestVolume& volume, bool is_write
 }
 
 Task<Result<void>> Workload::execute_request(Session& session, Request request) {
+  if (request.is_write && session.is_closed) co_return {};
   TestVolume& volume = session.volume;
   std::vector<Operation*> operations;
   uint64_t length = 0;
@@ -147,6 +190,10 @@ Task<Result<void>> Workload::execute_request(Session& session, Request request) 
     co_return {};
   }
   for (Operation* operation : operations) operation->is_successful = result.has_value();
+  for (size_t index = 0; result && index < operations.size(); ++index) {
+    ownership_.check_operation(session.connection, get_address(volume, request.first_block + index),
+                               *operations[index]);
+  }
   successful_count_ += result ? 1 : 0;
   if (!result) check_error(session, request, result.error(), is_success_required);
   co_return result;
@@ -156,8 +203,8 @@ void Workload::check_error(Session& session, const Request& request, const Error
                            bool is_success_required) {
   log_message(LogLevel::debug, "request failed: {}", error.message);
   const TestVolume& volume = session.volume;
-  const bool is_fenced =
-      error.code == ErrorCode::fenced && request.is_write && !volume.record.is_shared;
+  const bool is_fenced = error.code == ErrorCode::fenced && request.is_write &&
+                         ownership_.can_be_refused(session.connection);
   const bool is_unavailable = is_transient(error.code) || error.code == ErrorCode::io_error ||
                               error.code == ErrorCode::no_space;
   session.is_fenced |= is_fenced;
@@ -226,8 +273,12 @@ Task<void> Workload::verify_volumes(Network& network) {
   VolumeClient client(network, {.controllers = controllers_});
   for (TestVolume& volume : volumes_) {
     if (volume.is_deleted) continue;
-    Session session{volume, {.open_start = simulator_.get_elapsed()}};
-    Result<void> result = co_await open_session(client, session);
+    Session session{
+        volume, {.open_start = simulator_.get_elapsed()}, {volume.record.id, "verifier"}};
+    Result<void> result;
+    if (!volume.record.is_shared)
+      result = co_await transfer_ownership(client, volume.record.id, session.connection.host);
+    if (result) result = co_await open_session(client, session);
     for (size_t block = 0; block < volume.histories.size(); ++block) {
       for (const bool is_write : {false, true, false}) {
         co_await sleep_for_jitter(simulator_, plan_);

@@ -3,13 +3,15 @@
 #include "client/volume_client.h"
 #include "simulation/scenario/copy_monitor.h"
 #include "simulation/scenario/linearizability.h"
+#include "simulation/scenario/ownership_monitor.h"
 #include "simulation/scenario/scenario_plan.h"
 
 namespace evac::simulation {
 
 struct TestVolume {
   VolumeRecord record;
-  /// The client that should write an ordinary volume. Earlier writers continue until fenced.
+  /// The client that should write an ordinary volume. Earlier writers close it, or continue until
+  /// fenced.
   size_t writer_index = 0;
   bool is_deleted = false;
   /// The history of each block.
@@ -19,10 +21,11 @@ struct TestVolume {
 /// The clients' requests and their recorded history.
 class Workload {
  public:
-  Workload(Simulator& simulator, const ScenarioPlan& plan, CopyMonitor& monitor,
-           std::vector<std::string> controllers)
+  Workload(Simulator& simulator, const ScenarioPlan& plan, const MapState& map,
+           CopyMonitor& monitor, std::vector<std::string> controllers)
       : simulator_(simulator),
         plan_(plan),
+        map_(map),
         monitor_(monitor),
         controllers_(std::move(controllers)) {}
 
@@ -38,6 +41,7 @@ class Workload {
   /// Reads, writes and rereads every block through a new client.
   Task<void> verify_volumes(Network& network);
 
+  void observe_commit() { ownership_.observe_commit(); }
   /// Two disks died at this instant; see check_history.
   void record_double_loss() { double_loss_times_.push_back(simulator_.get_elapsed()); }
   Result<void> check_histories(PartialWrites model) const;
@@ -48,6 +52,8 @@ class Workload {
   struct Request;
 
   Task<void> run_session(VolumeClient& client, TestVolume& volume, size_t client_index);
+  /// Does what an operator would, so that the next session of `host` can write.
+  Task<Result<void>> transfer_ownership(VolumeClient& client, VolumeId id, std::string host);
   Task<Result<void>> open_session(VolumeClient& client, Session& session);
   Task<void> run_worker(const std::shared_ptr<Session>& latest_session, size_t client_index);
   Request draw_request(const TestVolume& volume, bool is_write);
@@ -62,10 +68,13 @@ class Workload {
 
   Simulator& simulator_;
   const ScenarioPlan& plan_;
+  const MapState& map_;
   CopyMonitor& monitor_;
   std::vector<std::string> controllers_;
   std::deque<TestVolume> volumes_;
+  OwnershipMonitor ownership_{simulator_, map_, monitor_};
   std::vector<Duration> double_loss_times_;
+  size_t host_offset_ = simulator_.get_random().draw_below(2);
   WriteId last_write_id_ = 0;
   uint64_t successful_count_ = 0;
   size_t active_count_ = 0;

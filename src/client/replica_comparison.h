@@ -1,0 +1,28 @@
+#pragma once
+
+#include <vector>
+
+#include "protocol/replica_round.h"
+
+/// Attempts, each at one epoch, that ask all members of an extent instead of a quorum. A round must
+/// not deliver responses after its task completes.
+namespace evac {
+
+/// Returns the version of the block if it is final (Quorum::is_final), and otherwise nothing. Once
+/// a read quorum has answered, the other members get `straggler_timeout`.
+Task<Result<std::optional<Version>>> attempt_final_version_query(ReplicaRound& round,
+                                                                 uint32_t index,
+                                                                 Duration straggler_timeout);
+
+/// Returns the indices of the blocks on whose version below `generation` the members disagree, or
+/// nothing if their answers cannot be unanimous (Quorum::is_unanimous).
+Task<Result<std::optional<std::vector<uint32_t>>>> attempt_table_comparison(ReplicaRound& round,
+                                                                            uint32_t extent_blocks,
+                                                                            Generation generation);
+
+/// Reads the lowest version of a block that a read may return. Instead of writing it back, asks the
+/// replicas to fetch it from their peer.
+Task<Result<Block>> attempt_repairing_read(ReplicaRound& round, const DiskDirectory& directory,
+                                           uint32_t index);
+
+}  // namespace evac

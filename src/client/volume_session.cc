@@ -1,0 +1,207 @@
+#include "client/volume_session.h"
+
+namespace evac {
+namespace {
+
+using Role = VolumeSettler::Role;
+
+/// How long an owner's new connection waits for the map before it uses the present generation.
+constexpr Duration kConfirmationTimeout = 1s;
+/// How long closing waits for the release, which then continues in the background.
+constexpr Duration kCloseTimeout = 2s;
+
+}  // namespace
+
+VolumeSession::Connection VolumeSession::add_connection(const VolumeRecord& record,
+                                                        Generation generation) {
+  name_ = record.name;
+  size_bytes_ = std::max(size_bytes_, record.size_bytes);
+  is_shared_ = record.is_shared;
+  latest_claim_ = std::max(latest_claim_, generation);
+  ++connection_count_;
+  connections_changed_.notify_all();
+
+  observe_generation(record.generation);
+  const bool is_candidate = !is_read_only() && !is_shared_;
+  if (!settler_ || settler_->get_generation() < record.generation ||
+      (is_candidate && settler_->get_role() == Role::reader &&
+       settler_->get_generation() == record.generation)) {
+    replace_settler(record.generation, is_candidate ? Role::candidate : Role::reader,
+                    record.is_settled());
+  }
+  settler_->start_sweep(size_bytes_);
+  if (!is_shared_) return {{generation, record.generation, record.owner}};
+  if (!writer_) writer_ = std::make_shared<VolumeWriter>(settler_, true);
+  return {.writer = writer_};
+}
+
+void VolumeSession::remove_connection(bool is_clean) {
+  connections_changed_.notify_all();
+  is_interrupted_ |= !is_clean;
+  if (--connection_count_ > 0 || (is_interrupted_ && writer_ && !is_shared_)) return;
+  // The rewrite of a provisional read is a failed write.
+  const bool has_failed_write =
+      settler_->get_role() == Role::owner && settler_->has_provisional_reads();
+  settler_->resign();
+  std::shared_ptr<VolumeWriter> writer = std::move(writer_);
+  const Generation generation = std::exchange(requested_generation_, Generation::none);
+  if (generation == Generation::none || is_interrupted_) return;
+  owner_recording_.cancel_all();
+  ++release_count_;
+  releases_.spawn(
+      release_volume({blocks_->get_volume(), generation, has_failed_write}, std::move(writer)));
+}
+
+Task<void> VolumeSession::release_volume(ReleaseVolumeRequest request,
+                                         std::shared_ptr<VolumeWriter> writer) {
+  if (writer) {
+    co_await writer->wait_until_idle();
+    request.has_failed_write |= writer->has_failed_write();
+  }
+  while (true) {
+    const auto response = co_await context_.controllers.call(request);
+    if (response || !is_transient(response.error().code)) break;
+  }
+  --release_count_;
+  released_.notify_all();
+}
+
+Task<void> VolumeSession::wait_for_release() {
+  co_await released_.wait_until(get_now() + std::min(kCloseTimeout, context_.io_timeout),
+                                [&] { return !is_releasing(); });
+}
+
+void VolumeSession::replace_settler(Generation generation, Role role, bool is_settled) {
+  VolumeSettler::ProvisionalReads reads;
+  if (settler_) reads = settler_->resign();
+  if (role != Role::owner) reads.clear();
+  settler_ = std::make_shared<VolumeSettler>(context_.controllers, blocks_, generation, role,
+                                             is_settled, std::move(reads));
+}
+
+bool VolumeSession::can_share_writer(const OwnershipClaim& claim) const {
+  if (!writer_ || !writer_->get_status()) return false;
+  return claim.observed_generation >= writer_observed_generation_ &&
+         (claim.observed_owner.empty() || claim.observed_owner == owner_name_);
+}
+
+Task<Result<void>> VolumeSession::acquire_writer(Connection& connection, const WriteGate& gate) {
+  const TimePoint deadline = get_now() + context_.io_timeout;
+  const Semaphore::Permit permit = co_await attachment_.acquire();
+  OwnershipClaim& claim = connection.claim;
+  while (!connection.writer) {
+    const std::shared_ptr<VolumeWriter> held = can_share_writer(claim) ? writer_ : nullptr;
+    if (held && claim.generation <= std::max(held->get_generation(), spent_claim_)) {
+      connection.writer = held;
+      break;
+    }
+    if (claim.generation == Generation::none) {
+      EVAC_CO_TRY(co_await run_with_timeout(deadline - get_now(), allocate_generation(claim)));
+    }
+    if (claim.generation <= spent_claim_) co_return std::unexpected(make_superseded_error());
+
+    if (gate) co_await gate();
+    const Generation previous_request = std::exchange(requested_generation_, claim.generation);
+    // The owner may have written through another gateway since `held` was started.
+    const auto grant = co_await run_with_timeout(
+        held ? kConfirmationTimeout : deadline - get_now(),
+        context_.controllers.call(
+            AttachVolumeRequest{blocks_->get_volume(), claim.generation, claim.observed_generation,
+                                claim.observed_owner, options_.client,
+                                held ? held->get_generation() : Generation::none},
+            context_.io_timeout));
+    if (grant && !grant->is_held) {
+      EVAC_CO_TRY(co_await start_writer(claim, *grant));
+      connection.writer = writer_;
+      continue;
+    }
+    const bool is_refused = !grant && !is_transient(grant.error().code);
+    if (held || is_refused) requested_generation_ = previous_request;
+    if (held && !is_refused) {
+      connection.writer = held;
+    } else if (held && grant.error().code == ErrorCode::fenced) {
+      held->fence(make_superseded_error());
+    } else if (is_refused) {
+      co_return std::unexpected(grant.error());
+    } else {
+      co_return make_error(ErrorCode::unavailable,
+                           "the first write to volume '{}' needs a controller: {}", name_,
+                           grant.error().message);
+    }
+  }
+  co_return {};
+}
+
+Task<Result<void>> VolumeSession::allocate_generation(OwnershipClaim& claim) {
+  const auto response = EVAC_CO_TRY(
+      co_await context_.controllers.call(OpenVolumeRequest{name_}, context_.io_timeout));
+  const VolumeRecord& record = response.volume;
+  // The generation is later than the open, so the map cannot detect an owner in between.
+  const bool is_own_generation = record.generation == settler_->get_generation() &&
+                                 claim.observed_generation >= writer_observed_generation_ &&
+                                 record.generation <= spent_claim_;
+  if (record.id != blocks_->get_volume() ||
+      (record.generation != claim.observed_generation && !is_own_generation)) {
+    co_return std::unexpected(make_superseded_error());
+  }
+  claim.generation = response.generation;
+  latest_claim_ = std::max(latest_claim_, claim.generation);
+  co_return {};
+}
+
+Task<Result<void>> VolumeSession::start_writer(const OwnershipClaim& claim,
+                                               const AttachVolumeRequest::Response& grant) {
+  observe_generation(claim.generation);
+  spent_claim_ = claim.generation;
+  if (settler_->get_generation() > claim.generation) {
+    co_return std::unexpected(make_superseded_error());
+  }
+  replace_settler(claim.generation, Role::owner, grant.is_settled);
+  const std::shared_ptr<VolumeSettler> settler = settler_;
+  settler->start_sweep(size_bytes_);
+  if (settler->has_provisional_reads()) {
+    // Unless they are confirmed, no connection that can have made these reads may write.
+    spent_claim_ = latest_claim_;
+    if (const Result<void> result = co_await settler->confirm_provisional_reads(); !result) {
+      co_return make_error(ErrorCode::fenced, "write refused: volume '{}': {}; reconnect to write",
+                           name_, result.error().message);
+    }
+    if (settler != settler_) co_return std::unexpected(make_superseded_error());
+  }
+  writer_ = std::make_shared<VolumeWriter>(settler, false);
+  writer_observed_generation_ = claim.observed_generation;
+  owner_name_ = grant.owner;
+  co_return {};
+}
+
+SessionReport VolumeSession::make_report() const {
+  return {blocks_->get_volume(), options_.client, is_read_only(), connection_count_,
+          writer_ ? writer_->get_generation() : Generation::none};
+}
+
+void VolumeSession::observe_generation(Generation generation) {
+  if (!writer_ || writer_->get_generation() >= generation) return;
+  std::exchange(writer_, nullptr)->fence(make_superseded_error());
+  settler_->resign();
+}
+
+void VolumeSession::observe_upgrade() {
+  if (writer_ && !is_shared_ && owner_name_.empty() && owner_recording_.is_empty()) {
+    owner_recording_.spawn(record_owner(writer_->get_generation()));
+  }
+}
+
+Task<void> VolumeSession::record_owner(Generation generation) {
+  const auto grant = co_await context_.controllers.call(
+      AttachVolumeRequest{blocks_->get_volume(), generation, generation, {}, options_.client});
+  if (grant) owner_name_ = grant->owner;
+}
+
+Error VolumeSession::make_superseded_error() const {
+  return {ErrorCode::fenced,
+          fmt::format("write refused: volume '{}' was fenced or has had another writer since this "
+                      "connection was opened; reconnect to write",
+                      name_)};
+}
+
+}  // namespace evac

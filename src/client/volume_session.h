@@ -1,0 +1,95 @@
+#pragma once
+
+#include "client/volume_writer.h"
+
+namespace evac {
+
+/// What the connections of one client to one volume share: the ownership of the volume, and so its
+/// writer. See "Ownership" in docs/protocol.md.
+class VolumeSession {
+ public:
+  /// What a connection has learned, and whether it has written.
+  struct Connection {
+    /// Has no generation if the volume was opened without controllers.
+    OwnershipClaim claim;
+    /// Never replaced, so a fenced connection stays fenced.
+    std::shared_ptr<VolumeWriter> writer;
+  };
+
+  /// `connections_changed` is notified when the result of `make_report` changes.
+  VolumeSession(ClientContext& context, std::shared_ptr<BlockRegister> blocks, OpenOptions options,
+                Signal& connections_changed)
+      : context_(context),
+        blocks_(std::move(blocks)),
+        options_(std::move(options)),
+        connections_changed_(connections_changed) {}
+
+  /// `generation` is the one that opening the volume allocated.
+  Connection add_connection(const VolumeRecord& record, Generation generation);
+  /// The last connection starts to release the volume, unless one was not closed cleanly since the
+  /// latest write.
+  void remove_connection(bool is_clean);
+  /// Waits briefly for a release that has started.
+  Task<void> wait_for_release();
+
+  /// Gives `connection` a writer, for which it takes the ownership if necessary.
+  Task<Result<void>> acquire_writer(Connection& connection, const WriteGate& gate);
+  void record_write() { is_interrupted_ = false; }
+
+  bool is_read_only() const { return options_.is_read_only; }
+  BlockRegister& get_blocks() const { return *blocks_; }
+  /// Replaced when the generation changes.
+  const std::shared_ptr<VolumeSettler>& get_settler() const { return settler_; }
+
+  bool has_connections() const { return connection_count_ > 0; }
+  /// True if the session has connections, or a writer that the next one can use.
+  bool is_active() const { return has_connections() || writer_ != nullptr; }
+  bool is_releasing() const { return release_count_ > 0; }
+  SessionReport make_report() const;
+  /// Fences the writer if the map has a higher generation.
+  void observe_generation(Generation generation);
+  /// Records the owner of a generation that was attached before the map could store owners.
+  void observe_upgrade();
+
+ private:
+  void replace_settler(Generation generation, VolumeSettler::Role role, bool is_settled);
+  /// Returns whether a connection with `claim` may use `writer_`.
+  bool can_share_writer(const OwnershipClaim& claim) const;
+  Task<Result<void>> allocate_generation(OwnershipClaim& claim);
+  Task<Result<void>> start_writer(const OwnershipClaim& claim,
+                                  const AttachVolumeRequest::Response& grant);
+  Task<void> record_owner(Generation generation);
+  Task<void> release_volume(ReleaseVolumeRequest request, std::shared_ptr<VolumeWriter> writer);
+  Error make_superseded_error() const;
+
+  ClientContext& context_;
+  std::shared_ptr<BlockRegister> blocks_;
+  OpenOptions options_;
+  Signal& connections_changed_;
+  std::string name_;
+  uint64_t size_bytes_ = 0;
+  bool is_shared_ = false;
+
+  uint32_t connection_count_ = 0;
+  /// A connection has ended without a clean close, and none has written since.
+  bool is_interrupted_ = false;
+  Generation latest_claim_ = Generation::none;
+  /// Claims up to this generation cannot start a writer.
+  Generation spent_claim_ = Generation::none;
+  /// The highest generation at which the map may record this session as the owner.
+  Generation requested_generation_ = Generation::none;
+
+  std::shared_ptr<VolumeSettler> settler_;
+  std::shared_ptr<VolumeWriter> writer_;
+  /// What the connection that started `writer_` had observed, and the name under which it did.
+  Generation writer_observed_generation_ = Generation::none;
+  std::string owner_name_;
+
+  Semaphore attachment_{1};
+  size_t release_count_ = 0;
+  Signal released_;
+  TaskScope owner_recording_;
+  TaskScope releases_;
+};
+
+}  // namespace evac

@@ -1,0 +1,158 @@
+#include "client/volume_settler.h"
+
+#include "protocol/ownership_messages.h"
+
+namespace evac {
+namespace {
+
+constexpr size_t kExtentsInParallel = 8;
+constexpr size_t kBlocksInParallel = 16;
+/// After this time, as in a cluster that cannot take writes, a read stays provisional.
+constexpr Duration kRewriteTimeout = 2s;
+constexpr Duration kFirstSweepDelay = 100ms;
+constexpr Backoff::Growth kSweepDelayGrowth{10s};
+
+/// The version of a hole rises with the version floor.
+Version identify_contents(const Block& block) {
+  return block.data.empty() ? Version{} : block.version;
+}
+
+}  // namespace
+
+void VolumeSettler::start_sweep(uint64_t size_bytes) {
+  const uint64_t extent_count =
+      divide_rounding_up(size_bytes, blocks_->get_extent_blocks() * kBlockSize);
+  if (role_ == Role::reader || is_volume_settled_ || extent_count <= settled_extents_.size())
+    return;
+  settled_extents_.resize(extent_count);
+  sweep_.cancel_all();
+  sweep_.spawn(sweep_extents());
+}
+
+VolumeSettler::ProvisionalReads VolumeSettler::resign() {
+  role_ = Role::reader;
+  sweep_.cancel_all();
+  return std::exchange(provisional_reads_, {});
+}
+
+bool VolumeSettler::is_extent_settled(uint64_t block_number) const {
+  if (is_volume_settled_) return true;
+  const uint64_t extent_index = block_number / blocks_->get_extent_blocks();
+  return extent_index < settled_extents_.size() && settled_extents_[extent_index];
+}
+
+bool VolumeSettler::is_settled(uint64_t block_number) const {
+  return is_extent_settled(block_number) && !provisional_reads_.contains(block_number) &&
+         !locked_blocks_.contains(block_number);
+}
+
+Task<Result<Block>> VolumeSettler::read(uint64_t block_number, BlockRange range,
+                                        std::span<std::byte> destination) {
+  return role_ == Role::reader || is_settled(block_number)
+             ? blocks_->read(block_number, generation_, range, destination)
+             : read_unsettled_block(block_number, range, destination);
+}
+
+Task<Result<Block>> VolumeSettler::read_unsettled_block(uint64_t block_number, BlockRange range,
+                                                        std::span<std::byte> destination) {
+  Block block = EVAC_CO_TRY(co_await blocks_->read(block_number, generation_, range, destination));
+  if (Generation{block.version.major} >= generation_) co_return block;
+
+  co_await lock_block(block_number);
+  const ScopeExit unlock([&] { unlock_block(block_number); });
+  const bool is_final = EVAC_CO_TRY(co_await blocks_->query_final_version(
+                            block_number, generation_)) == block.version;
+  if (role_ == Role::candidate && !is_final)
+    provisional_reads_.emplace(block_number, identify_contents(block));
+  if (role_ != Role::owner) co_return block;
+  if (is_final) {
+    EVAC_CO_TRY(check_unchanged(block_number, identify_contents(block)));
+    co_return block;
+  }
+  block = EVAC_CO_TRY(co_await rewrite_block(block_number));
+  if (!block.data.empty()) block.data = block.data.slice(range.offset, range.length);
+  co_return block;
+}
+
+Task<Result<Block>> VolumeSettler::rewrite_block(uint64_t block_number) {
+  const Block block = EVAC_CO_TRY(co_await blocks_->read(block_number, generation_));
+  if (role_ == Role::owner && Generation{block.version.major} < generation_) {
+    // Every attempt has the same version, which precedes all writes, so it needs the same contents.
+    EVAC_CO_TRY(check_unchanged(block_number, identify_contents(block)));
+    provisional_reads_.emplace(block_number, identify_contents(block));
+    const Result<void> result = co_await run_with_timeout(
+        kRewriteTimeout, blocks_->write(block_number, {std::to_underlying(generation_), 0},
+                                        block.data, generation_));
+    if (!result && result.error().code != ErrorCode::fenced) co_return block;
+    if (!result) role_ = Role::reader;
+  }
+  provisional_reads_.erase(block_number);
+  co_return block;
+}
+
+Result<void> VolumeSettler::check_unchanged(uint64_t block_number, Version version) const {
+  const auto read = provisional_reads_.find(block_number);
+  if (read == provisional_reads_.end() || read->second == version) return {};
+  return make_error(ErrorCode::io_error,
+                    "a former writer's version={} has replaced version={} of block={} since it was "
+                    "read",
+                    version, read->second, block_number);
+}
+
+Task<Result<void>> VolumeSettler::confirm_provisional_reads() {
+  const std::vector<std::pair<uint64_t, Version>> reads(provisional_reads_.begin(),
+                                                        provisional_reads_.end());
+  const Result<void> result = co_await run_concurrently(
+      reads.size(), kBlocksInParallel, [&](size_t index) -> Task<Result<void>> {
+        EVAC_CO_TRY(co_await read(reads[index].first, {.length = 1}));
+        co_return {};
+      });
+  if (!result) resign();
+  co_return result;
+}
+
+Task<void> VolumeSettler::lock_block(uint64_t block_number) {
+  while (!locked_blocks_.insert(block_number).second) co_await block_unlocked_.wait();
+}
+
+void VolumeSettler::unlock_block(uint64_t block_number) {
+  locked_blocks_.erase(block_number);
+  block_unlocked_.notify_all();
+}
+
+Task<void> VolumeSettler::sweep_extents() {
+  const auto extent_count = static_cast<uint32_t>(settled_extents_.size());
+  for (Backoff backoff(kFirstSweepDelay);;) {
+    std::ignore = co_await run_concurrently(
+        extent_count, kExtentsInParallel, [&](size_t index) -> Task<Result<void>> {
+          if (settled_extents_[index] || role_ == Role::reader) co_return {};
+          const Result<void> result = co_await settle_extent(index);
+          settled_extents_[index] = result && role_ != Role::reader;
+          co_return {};
+        });
+    if (role_ == Role::reader || is_volume_settled_) co_return;
+    if (std::ranges::count(settled_extents_, false) == 0) break;
+    co_await sleep_for(backoff.take_delay(kSweepDelayGrowth));
+  }
+  // After a failure, the next connection sweeps again.
+  std::ignore = co_await controllers_.call(
+      MarkSettledRequest{blocks_->get_volume(), generation_, extent_count}, 1h);
+}
+
+Task<Result<void>> VolumeSettler::settle_extent(uint32_t extent_index) {
+  const std::vector<uint64_t> block_numbers =
+      EVAC_CO_TRY(co_await blocks_->find_divergent_blocks(extent_index, generation_));
+  co_return co_await run_concurrently(
+      block_numbers.size(), kBlocksInParallel, [&](size_t index) -> Task<Result<void>> {
+        const uint64_t block_number = block_numbers[index];
+        if (role_ == Role::owner) {
+          co_await lock_block(block_number);
+          const ScopeExit unlock([&] { unlock_block(block_number); });
+          EVAC_CO_TRY(co_await rewrite_block(block_number));
+          if (!provisional_reads_.contains(block_number)) co_return {};
+        }
+        co_return make_error(ErrorCode::retry, "block={} has not been rewritten", block_number);
+      });
+}
+
+}  // namespace evac

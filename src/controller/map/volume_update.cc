@@ -1,0 +1,24 @@
+#include "controller/map/volume_update.h"
+
+namespace evac {
+
+Result<VolumeRecord> find_ready_volume(const MapState& state, VolumeId id) {
+  EVAC_TRY(check_reconciled(*state.get_cluster()));
+  const VolumeRecord* volume = state.find_volume(id);
+  if (volume != nullptr && volume->state == VolumeState::ready) return *volume;
+  return make_error(ErrorCode::not_found, "volume={} was deleted", id);
+}
+
+Task<Result<Revision>> update_volume(MapCache& cache, VolumeId id, VolumeEditor edit) {
+  co_return co_await cache.update(
+      [&](const MapState& state, Transaction& transaction) -> Result<void> {
+        VolumeRecord volume = EVAC_TRY(find_ready_volume(state, id));
+        const std::string previous_encoding = encode_value(volume);
+        EVAC_TRY(edit(volume, transaction));
+        if (encode_value(volume) == previous_encoding) return {};
+        add_guarded_change(transaction, state, encode_record(make_volume_key(id), volume));
+        return {};
+      });
+}
+
+}  // namespace evac

@@ -1,0 +1,16 @@
+#pragma once
+
+#include "controller/map/map_cache.h"
+
+namespace evac {
+
+/// Returns ErrorCode::not_found unless the volume is ready.
+Result<VolumeRecord> find_ready_volume(const MapState& state, VolumeId id);
+
+/// Edits a volume's record, and can add events to the transaction.
+using VolumeEditor = std::function<Result<void>(VolumeRecord&, Transaction&)>;
+
+/// MapCache::update of the record of a ready volume, which is written only if `edit` changes it.
+Task<Result<Revision>> update_volume(MapCache& cache, VolumeId id, VolumeEditor edit);
+
+}  // namespace evac

@@ -1,0 +1,27 @@
+#pragma once
+
+#include "controller/controller_state.h"
+#include "controller/services/session_table.h"
+
+namespace evac {
+
+/// Lets operators see who uses a volume, and fence and unfence its owners.
+class FenceService {
+ public:
+  FenceService(ControllerState& controller, const SessionTable& sessions, RpcServer& server);
+
+ private:
+  Task<Result<ShowVolumeRequest::Response>> show_volume(const ShowVolumeRequest& request);
+  Task<Result<FenceVolumeRequest::Response>> fence_volume(const FenceVolumeRequest& request,
+                                                          const RpcServer::Peer& peer);
+  Task<Result<EmptyResponse>> unfence_volume(const UnfenceVolumeRequest& request,
+                                             const RpcServer::Peer& peer);
+
+  /// Returns the servers that have not reported `revision`, if they suffice to acknowledge a write.
+  std::vector<std::string> list_unfenced_servers(VolumeId id, Revision revision) const;
+
+  ControllerState& controller_;
+  const SessionTable& sessions_;
+};
+
+}  // namespace evac

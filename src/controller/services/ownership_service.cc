@@ -1,0 +1,243 @@
+#include "controller/services/ownership_service.h"
+
+#include "controller/map/volume_update.h"
+#include "protocol/access.h"
+
+namespace evac {
+namespace {
+
+constexpr Duration kTickInterval = 500ms;
+constexpr Duration kGenerationPropagationTimeout = 500ms;
+/// The time in which a controller that hears from an owner withdraws a challenge.
+constexpr Duration kChallengeTimeout = 1s;
+
+/// The rule of map format 1, which stores no owner: the latest open wins.
+Result<void> raise_generation(VolumeRecord& volume, Generation generation) {
+  if (generation < volume.generation) {
+    return make_error(ErrorCode::fenced,
+                      "write refused: a later connection has attached to volume '{}' "
+                      "(generation={} is below {}); reconnect to write",
+                      volume.name, generation, volume.generation);
+  }
+  volume.generation = generation;
+  return {};
+}
+
+}  // namespace
+
+OwnershipService::OwnershipService(ControllerState& controller, RpcServer& server)
+    : controller_(controller) {
+  server.add_method(*this, &OwnershipService::open_volume);
+  server.add_method(*this, &OwnershipService::attach_volume);
+  server.add_method(*this, &OwnershipService::release_volume);
+  server.add_method(*this, &OwnershipService::mark_settled);
+  server.add_method(*this, &OwnershipService::report_sessions);
+  controller.cache.add_listener([this](const MapState::Changes& changes) {
+    for (const VolumeId id : changes.volumes) observe_volume(id);
+  });
+}
+
+Task<void> OwnershipService::count_serving_time() {
+  const Fleet& fleet = controller_.fleet;
+  while (true) {
+    co_await sleep_for(kTickInterval);
+    const bool is_serving =
+        controller_.get_map().get_cluster() && controller_.cache.is_fresh() &&
+        controller_.check_reconciled() &&
+        std::ranges::any_of(fleet.get_disks(), std::bind_front(&Fleet::is_responsive, &fleet));
+    if (is_serving) sessions_.advance_time(kTickInterval);
+  }
+}
+
+Task<Result<OpenVolumeRequest::Response>> OwnershipService::open_volume(
+    const OpenVolumeRequest& request, const RpcServer::Peer& peer) {
+  EVAC_CO_TRY(check_volume_access(peer->identity, request.name));
+  const Semaphore::Permit permit = EVAC_CO_TRY(co_await volume_requests_.admit_request());
+  const auto find_volume = [&](const MapState& state) -> Result<VolumeRecord> {
+    EVAC_TRY(controller_.check_reconciled());
+    const VolumeRecord* volume = state.find_volume(request.name);
+    if (volume != nullptr && volume->state == VolumeState::ready) return *volume;
+    return make_error(ErrorCode::not_found, "volume '{}' does not exist", request.name);
+  };
+  const bool is_reader = request.is_read_only || is_read_only(peer->identity);
+  const auto needs_generation = [&](const VolumeRecord& volume) {
+    return !volume.is_shared && !is_reader;
+  };
+  const Revision revision = EVAC_CO_TRY(co_await controller_.cache.update(
+      [&](const MapState& state, Transaction& transaction) -> Result<void> {
+        if (needs_generation(EVAC_TRY(find_volume(state)))) {
+          transaction.changes.push_back(encode_record(kSequenceKey, get_random().draw_uuid()));
+        }
+        return {};
+      }));
+  const MapState& state = controller_.get_map();
+  const VolumeRecord volume = EVAC_CO_TRY(find_volume(state));
+  co_return OpenVolumeRequest::Response{
+      *state.get_cluster(), volume,
+      needs_generation(volume) ? Generation{std::to_underlying(revision)} : Generation::none,
+      state.get_revision(), is_reader};
+}
+
+Task<Result<AttachVolumeRequest::Response>> OwnershipService::attach_volume(
+    const AttachVolumeRequest& request, const RpcServer::Peer& peer) {
+  Semaphore::Permit permit = EVAC_CO_TRY(co_await volume_requests_.admit_request());
+  const std::string client = resolve_client_name(*peer, request.client);
+  const OwnershipClaim claim{request.generation, request.observed_generation,
+                             request.observed_owner};
+  VolumeRecord previous;
+  AttachVolumeRequest::Response response;
+  const auto grant_claim = [&](VolumeRecord& volume, Transaction& transaction) -> Result<void> {
+    EVAC_TRY(check_volume_access(peer->identity, volume.name));
+    const MapState& state = controller_.get_map();
+    if (volume.is_shared || claim.generation == Generation::none ||
+        std::to_underlying(claim.generation) > std::to_underlying(state.get_revision())) {
+      return make_error(ErrorCode::invalid_argument,
+                        "generation={} was not allocated for volume '{}'", claim.generation,
+                        volume.name);
+    }
+    previous = volume;
+    response = {.is_held = request.held_generation != Generation::none};
+    if (response.is_held) {
+      if (request.held_generation == volume.generation) return {};
+      return make_error(ErrorCode::fenced, "generation={} is below {}", request.held_generation,
+                        volume.generation);
+    }
+    if (!state.is_upgraded()) return raise_generation(volume, claim.generation);
+    EVAC_TRY(take_ownership(volume, client, claim));
+    if (!previous.has_owner() && previous.former_owner != client) {
+      transaction.changes.push_back(encode_event(
+          "owned", DiskId::none, fmt::format("{} took volume '{}'", client, volume.name)));
+    }
+    response.owner = client;
+    response.is_settled = volume.is_settled();
+    return {};
+  };
+  const Result<Revision> revision =
+      co_await update_volume(controller_.cache, request.volume, grant_claim);
+  permit.reset();
+  if (!revision) {
+    if (revision.error().code == ErrorCode::fenced && previous.has_owner() &&
+        previous.owner != client && std::ranges::count(previous.fenced_owners, client) == 0 &&
+        is_owner_silent(previous.id) && co_await displace_owner(previous, client)) {
+      co_return make_error(ErrorCode::fenced,
+                           "write refused: volume '{}' was owned by {}, which is unreachable and "
+                           "has now been fenced; reconnect to write",
+                           previous.name, previous.owner);
+    }
+    co_return std::unexpected(revision.error());
+  }
+
+  // Not needed for safety: it makes the previous writer's next write fail on every extent.
+  const TimePoint deadline = get_now() + kGenerationPropagationTimeout;
+  const Fleet& fleet = controller_.fleet;
+  const bool has_previous_writer =
+      !response.is_held && previous.generation != Generation::none && previous.former_owner.empty();
+  for (size_t index = 0; has_previous_writer && index < fleet.get_disks().size(); ++index) {
+    const FleetDisk& disk = fleet.get_disks()[index];
+    if (disk.session->revision >= *revision) continue;
+    co_await fleet.wait_for_view(disk.record.id, *revision, deadline);
+    if (get_now() >= deadline) break;
+  }
+  co_return response;
+}
+
+Task<Result<EmptyResponse>> OwnershipService::release_volume(const ReleaseVolumeRequest& request,
+                                                             const RpcServer::Peer& peer) {
+  const Semaphore::Permit permit = EVAC_CO_TRY(co_await volume_requests_.admit_request());
+  EVAC_CO_TRY(co_await update_volume(
+      controller_.cache, request.volume, [&](VolumeRecord& volume, Transaction&) -> Result<void> {
+        EVAC_TRY(check_volume_access(peer->identity, volume.name));
+        release_ownership(volume, request.generation, request.has_failed_write);
+        return {};
+      }));
+  co_return EmptyResponse{};
+}
+
+Task<Result<EmptyResponse>> OwnershipService::mark_settled(const MarkSettledRequest& request,
+                                                           const RpcServer::Peer& peer) {
+  const Semaphore::Permit permit = EVAC_CO_TRY(co_await volume_requests_.admit_request());
+  EVAC_CO_TRY(co_await update_volume(
+      controller_.cache, request.volume, [&](VolumeRecord& volume, Transaction&) -> Result<void> {
+        EVAC_TRY(check_volume_access(peer->identity, volume.name));
+        const ClusterRecord& cluster = *controller_.get_map().get_cluster();
+        if (cluster.is_upgraded() && volume.generation == request.generation &&
+            volume.size_bytes <= request.extent_count * cluster.get_extent_size()) {
+          volume.settled_generation = request.generation;
+        }
+        return {};
+      }));
+  co_return EmptyResponse{};
+}
+
+Task<Result<ReportSessionsRequest::Response>> OwnershipService::report_sessions(
+    const ReportSessionsRequest& request, const RpcServer::Peer& peer) {
+  EVAC_CO_TRY(co_await controller_.cache.wait_for_revision(Revision::none));
+  EVAC_CO_TRY(controller_.check_reconciled());
+  const MapState& state = controller_.get_map();
+  sessions_.record_report(state, *peer, request);
+  ReportSessionsRequest::Response response{{}, state.get_revision(), state.is_upgraded()};
+  for (const SessionReport& session : request.sessions) {
+    const VolumeRecord* volume = state.find_volume(session.volume);
+    response.statuses.push_back(volume != nullptr && volume->state == VolumeState::ready &&
+                                        check_volume_access(peer->identity, volume->name)
+                                    ? SessionStatus{false, volume->generation,
+                                                    volume->settled_generation, volume->owner,
+                                                    volume->name}
+                                    : SessionStatus{.is_deleted = true});
+  }
+  co_return response;
+}
+
+bool OwnershipService::is_owner_silent(VolumeId id) const {
+  // The owner can have been reachable until its next report was due.
+  return sessions_.get_owner_silence(id) > kOwnerTimeout + kSessionReportInterval;
+}
+
+Task<Result<void>> OwnershipService::displace_owner(VolumeRecord observed, std::string client) {
+  const auto check_unchanged = [&](const VolumeRecord& volume) -> Result<void> {
+    if (volume.generation == observed.generation && volume.owner == observed.owner &&
+        is_owner_silent(volume.id)) {
+      return {};
+    }
+    return make_error(ErrorCode::conflict, "the owner of volume={} is not silent", volume.id);
+  };
+  EVAC_CO_TRY(co_await update_volume(controller_.cache, observed.id,
+                                     [&](VolumeRecord& volume, Transaction&) {
+                                       ++volume.challenge_count;
+                                       return check_unchanged(volume);
+                                     }));
+  co_await sleep_for(kChallengeTimeout);
+  EVAC_CO_TRY(co_await update_volume(
+      controller_.cache, observed.id,
+      [&](VolumeRecord& volume, Transaction& transaction) -> Result<void> {
+        if (std::ranges::count(volume.fenced_owners, observed.owner) > 0) return {};
+        EVAC_TRY(check_unchanged(volume));
+        evict_owner(volume, controller_.get_map().get_revision());
+        transaction.changes.push_back(
+            encode_event("fenced", DiskId::none,
+                         fmt::format("{} displaced the unreachable owner {} from volume '{}'",
+                                     client, observed.owner, volume.name)));
+        return {};
+      }));
+  co_return {};
+}
+
+void OwnershipService::observe_volume(VolumeId id) {
+  const VolumeRecord* volume = controller_.get_map().find_volume(id);
+  if (volume == nullptr || !volume->has_owner()) return sessions_.forget_volume(id);
+  sessions_.observe_owner(*volume);
+  if (volume->challenge_count > 0 && sessions_.has_owner_report(id)) {
+    withdrawals_.spawn(withdraw_challenge(id));
+  }
+}
+
+Task<void> OwnershipService::withdraw_challenge(VolumeId id) {
+  // After a failure the owner is displaced, which is safe.
+  std::ignore = co_await update_volume(controller_.cache, id,
+                                       [](VolumeRecord& volume, Transaction&) -> Result<void> {
+                                         volume.challenge_count = 0;
+                                         return {};
+                                       });
+}
+
+}  // namespace evac

@@ -1,0 +1,46 @@
+#pragma once
+
+#include "controller/controller_state.h"
+#include "controller/services/session_table.h"
+
+namespace evac {
+
+/// An owner from which no controller has heard for this long can be displaced.
+inline constexpr Duration kOwnerTimeout = 60s;
+
+/// Serves the clients that open, own and release volumes; see "Ownership" in docs/protocol.md.
+class OwnershipService {
+ public:
+  OwnershipService(ControllerState& controller, RpcServer& server);
+
+  /// Counts the time for which the cluster serves.
+  Task<void> count_serving_time();
+  const SessionTable& get_sessions() const { return sessions_; }
+
+ private:
+  Task<Result<OpenVolumeRequest::Response>> open_volume(const OpenVolumeRequest& request,
+                                                        const RpcServer::Peer& peer);
+  Task<Result<AttachVolumeRequest::Response>> attach_volume(const AttachVolumeRequest& request,
+                                                            const RpcServer::Peer& peer);
+  Task<Result<EmptyResponse>> release_volume(const ReleaseVolumeRequest& request,
+                                             const RpcServer::Peer& peer);
+  Task<Result<EmptyResponse>> mark_settled(const MarkSettledRequest& request,
+                                           const RpcServer::Peer& peer);
+  Task<Result<ReportSessionsRequest::Response>> report_sessions(
+      const ReportSessionsRequest& request, const RpcServer::Peer& peer);
+
+  bool is_owner_silent(VolumeId id) const;
+  /// Evicts the owner of `observed`, unless another controller has heard from it.
+  Task<Result<void>> displace_owner(VolumeRecord observed, std::string client);
+  void observe_volume(VolumeId id);
+  Task<void> withdraw_challenge(VolumeId id);
+
+  ControllerState& controller_;
+  SessionTable sessions_;
+  /// The requests that commit to etcd. The timeout is below the delay after which a client also
+  /// asks another controller.
+  AdmissionQueue volume_requests_{16, 80ms};
+  TaskScope withdrawals_;
+};
+
+}  // namespace evac

@@ -1,0 +1,91 @@
+#include "controller/services/session_table.h"
+
+#include "protocol/access.h"
+
+namespace evac {
+namespace {
+
+constexpr Duration kReportLifetime = 2 * kSessionReportInterval;
+
+std::string normalize_host(const std::string& host) { return host == "::1" ? "127.0.0.1" : host; }
+
+bool is_loopback_host(std::string_view host) { return host.starts_with("127."); }
+
+}  // namespace
+
+std::string resolve_client_name(const RpcPeer& peer, const ClientIdentity& client) {
+  std::string name = peer.identity ? peer.identity->name : "";
+  std::string host = normalize_host(peer.host);
+  if (!client.host.empty() && !is_restricted(peer.identity)) {
+    name = client.certificate_name;
+    // Every gateway has its own loopback network, whose clients run on the gateway's host.
+    const std::string client_host = normalize_host(client.host);
+    if (!is_loopback_host(client_host) || is_loopback_host(host)) host = client_host;
+  }
+  return name.empty() ? host : name + "@" + host;
+}
+
+void SessionTable::advance_time(Duration elapsed) {
+  time_ += elapsed;
+  std::erase_if(reports_,
+                [&](const auto& report) { return time_ - report.second.time > kReportLifetime; });
+}
+
+void SessionTable::record_report(const MapState& state, const RpcPeer& peer,
+                                 const ReportSessionsRequest& request) {
+  Report& report = reports_[request.instance] = {time_};
+  for (const SessionReport& session : request.sessions) {
+    const VolumeRecord* volume = state.find_volume(session.volume);
+    if (volume == nullptr || session.connection_count == 0 ||
+        !check_volume_access(peer.identity, volume->name)) {
+      continue;
+    }
+    ConnectionInfo connection{
+        .client = resolve_client_name(peer, session.client),
+        .gateway = session.client.host.empty() ? "" : resolve_client_name(peer),
+        .is_read_only = session.is_read_only || is_read_only(peer.identity),
+        .connection_count = session.connection_count};
+    // Controllers can see a host with several interfaces under different addresses.
+    if (volume->has_owner() && !connection.is_read_only &&
+        (connection.client == volume->owner || session.generation == volume->generation)) {
+      Owner& owner = owners_[volume->id];
+      owner.report_time = owner.silence_start = time_;
+    }
+    report.connections.emplace_back(volume->id, std::move(connection));
+  }
+}
+
+void SessionTable::observe_owner(const VolumeRecord& volume) {
+  Owner& owner = owners_[volume.id];
+  const bool is_challenged = volume.challenge_count > 0;
+  if (owner.generation != volume.generation || (owner.is_challenged && !is_challenged)) {
+    owner.silence_start = time_;
+  }
+  owner.generation = volume.generation;
+  owner.is_challenged = is_challenged;
+}
+
+Duration SessionTable::get_owner_silence(VolumeId volume) const {
+  const auto owner = owners_.find(volume);
+  return owner != owners_.end() ? time_ - owner->second.silence_start : Duration(0);
+}
+
+bool SessionTable::has_owner_report(VolumeId volume) const {
+  const auto owner = owners_.find(volume);
+  return owner != owners_.end() && owner->second.report_time >= time_ - kReportLifetime;
+}
+
+std::vector<ConnectionInfo> SessionTable::list_connections(VolumeId volume) const {
+  std::vector<ConnectionInfo> connections;
+  for (const auto& [instance, report] : reports_) {
+    for (const auto& [id, connection] : report.connections) {
+      if (id == volume) connections.push_back(connection);
+    }
+  }
+  std::ranges::sort(connections, {}, [](const ConnectionInfo& connection) {
+    return std::tie(connection.client, connection.gateway, connection.is_read_only);
+  });
+  return connections;
+}
+
+}  // namespace evac

@@ -1,0 +1,60 @@
+#include "map/ownership.h"
+
+namespace evac {
+namespace {
+
+Result<void> check_claim(const VolumeRecord& volume, const std::string& client,
+                         const OwnershipClaim& claim) {
+  if (std::ranges::count(volume.fenced_owners, client) > 0) {
+    return make_error(ErrorCode::fenced,
+                      "write refused: {0} is fenced from volume '{1}'{2} until an operator runs "
+                      "`evac volume unfence {1} {0}`",
+                      client, volume.name,
+                      volume.has_owner() ? fmt::format(" (owned by {})", volume.owner) : "");
+  }
+  if (volume.has_owner() && volume.owner != client) {
+    return make_error(ErrorCode::fenced, "write refused: volume '{}' is owned by {}", volume.name,
+                      volume.owner);
+  }
+  const bool is_superseded = claim.generation < volume.generation;
+  const bool is_released = claim.generation == volume.generation && !volume.former_owner.empty();
+  // The latest owner's connection was opened before this one, and has seen no other owner since.
+  const bool is_latest_owner = volume.owner == client || volume.former_owner == client;
+  const bool is_unchanged = claim.observed_generation == volume.generation &&
+                            (claim.observed_owner.empty() || claim.observed_owner == client);
+  if (!is_superseded && !is_released && (is_latest_owner || is_unchanged)) return {};
+  return make_error(ErrorCode::fenced,
+                    "write refused: volume '{}' has had another writer since this connection was "
+                    "opened; reconnect to write",
+                    volume.name);
+}
+
+}  // namespace
+
+Result<void> take_ownership(VolumeRecord& volume, const std::string& client,
+                            const OwnershipClaim& claim) {
+  EVAC_TRY(check_claim(volume, client, claim));
+  const bool has_no_writer = volume.generation == Generation::none || !volume.former_owner.empty();
+  if (has_no_writer && volume.is_settled()) volume.settled_generation = claim.generation;
+  volume.generation = claim.generation;
+  volume.owner = client;
+  volume.former_owner.clear();
+  volume.challenge_count = 0;
+  return {};
+}
+
+bool release_ownership(VolumeRecord& volume, Generation generation, bool has_failed_write) {
+  if (!volume.has_owner() || volume.generation != generation) return false;
+  volume.former_owner = std::exchange(volume.owner, {});
+  if (has_failed_write) volume.generation = Generation{std::to_underlying(generation) + 1};
+  return true;
+}
+
+void evict_owner(VolumeRecord& volume, Revision revision) {
+  if (volume.has_owner()) volume.fenced_owners.push_back(std::exchange(volume.owner, {}));
+  volume.former_owner.clear();
+  volume.challenge_count = 0;
+  volume.generation = Generation{std::to_underlying(revision) + 1};
+}
+
+}  // namespace evac

@@ -1,0 +1,28 @@
+#pragma once
+
+#include "map/records.h"
+
+/// The rules of "Ownership" in docs/protocol.md, as changes of a VolumeRecord.
+namespace evac {
+
+/// What a connection learned when it opened an ordinary volume.
+struct OwnershipClaim {
+  /// Unique, and above that of every earlier open.
+  Generation generation = Generation::none;
+  Generation observed_generation = Generation::none;
+  std::string observed_owner;
+};
+
+/// Makes `client` the owner at `claim.generation`. Repeating it changes nothing. A refusal is
+/// ErrorCode::fenced.
+Result<void> take_ownership(VolumeRecord& volume, const std::string& client,
+                            const OwnershipClaim& claim);
+
+/// Ends the ownership that was taken at `generation`. Returns false if it has ended already.
+/// `has_failed_write` means that a write of `generation` can still reach a replica.
+bool release_ownership(VolumeRecord& volume, Generation generation, bool has_failed_write);
+
+/// Fences the owner, if any, and every connection that was opened up to the map's `revision`.
+void evict_owner(VolumeRecord& volume, Revision revision);
+
+}  // namespace evac

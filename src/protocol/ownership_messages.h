@@ -1,0 +1,167 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "map/ownership.h"
+#include "protocol/method.h"
+
+/// Requests to controllers about the owners and connections of volumes; see "Ownership" in
+/// docs/protocol.md.
+namespace evac {
+
+/// The NBD client for which a gateway acts. If `host` is empty, the sender acts for itself.
+struct ClientIdentity {
+  auto operator<=>(const ClientIdentity&) const = default;
+
+  /// Empty without TLS.
+  std::string certificate_name;
+  std::string host;
+};
+
+/// Takes the ownership of an ordinary volume. A refusal is ErrorCode::fenced.
+struct AttachVolumeRequest {
+  static constexpr Method kMethod = Method::attach_volume;
+  static constexpr size_t kPositionalFieldCount = 2;
+  struct Response {
+    static constexpr size_t kPositionalFieldCount = 0;
+
+    /// The name of the client. Empty until the cluster is upgraded, because no owner is stored.
+    std::string owner;
+    /// `held_generation` is still that of the volume.
+    bool is_held = false;
+    bool is_settled = false;
+  };
+
+  VolumeId volume = VolumeId::none;
+  /// These three form an OwnershipClaim.
+  Generation generation = Generation::none;
+  Generation observed_generation = Generation::none;
+  std::string observed_owner;
+  ClientIdentity client;
+  /// The generation with which the sender writes for other connections of `client`. If there is
+  /// one, the request only checks it.
+  Generation held_generation = Generation::none;
+};
+
+/// Has no effect unless `generation` is that of the volume.
+struct ReleaseVolumeRequest {
+  static constexpr Method kMethod = Method::release_volume;
+  static constexpr size_t kPositionalFieldCount = 3;
+  using Response = EmptyResponse;
+
+  VolumeId volume = VolumeId::none;
+  Generation generation = Generation::none;
+  bool has_failed_write = false;
+};
+
+/// Records that the replicas of every extent agree on the versions below `generation`. Has no
+/// effect unless the volume still has that generation and `extent_count`.
+struct MarkSettledRequest {
+  static constexpr Method kMethod = Method::mark_settled;
+  static constexpr size_t kPositionalFieldCount = 3;
+  using Response = EmptyResponse;
+
+  VolumeId volume = VolumeId::none;
+  Generation generation = Generation::none;
+  uint32_t extent_count = 0;
+};
+
+/// The connections of one client to one volume, or none if the sender only caches the volume.
+struct SessionReport {
+  static constexpr size_t kPositionalFieldCount = 5;
+
+  VolumeId volume = VolumeId::none;
+  ClientIdentity client;
+  bool is_read_only = false;
+  uint32_t connection_count = 0;
+  /// The generation with which they write, if any.
+  Generation generation = Generation::none;
+};
+
+struct SessionStatus {
+  static constexpr size_t kPositionalFieldCount = 5;
+
+  /// The volume does not exist, is in the trash, or is not for the sender.
+  bool is_deleted = false;
+  Generation generation = Generation::none;
+  Generation settled_generation = Generation::none;
+  std::string owner;
+  std::string name;
+};
+
+inline constexpr Duration kSessionReportInterval = 2s;
+
+/// Replaces the previous report of `instance`. Sent to every controller.
+struct ReportSessionsRequest {
+  static constexpr Method kMethod = Method::report_sessions;
+  static constexpr size_t kPositionalFieldCount = 2;
+  struct Response {
+    static constexpr size_t kPositionalFieldCount = 3;
+
+    /// One element for each of `sessions`.
+    std::vector<SessionStatus> statuses;
+    Revision revision = Revision::none;
+    bool is_upgraded = false;
+  };
+
+  Uuid instance;
+  std::vector<SessionReport> sessions;
+};
+
+struct ConnectionInfo {
+  static constexpr size_t kPositionalFieldCount = 4;
+
+  /// Has the form of an owner.
+  std::string client;
+  /// Has the same form. Empty for a client that uses the library.
+  std::string gateway;
+  bool is_read_only = false;
+  uint32_t connection_count = 0;
+};
+
+struct ShowVolumeRequest {
+  static constexpr Method kMethod = Method::show_volume;
+  static constexpr size_t kPositionalFieldCount = 1;
+  struct Response {
+    static constexpr size_t kPositionalFieldCount = 4;
+
+    VolumeRecord volume;
+    std::vector<ConnectionInfo> connections;
+    /// Before replication, and without the extents of which no replica answered.
+    uint64_t used_bytes = 0;
+    uint64_t unreachable_extent_count = 0;
+  };
+
+  VolumeId volume = VolumeId::none;
+};
+
+/// Evicts the owner, or fences the connections of a shared volume, as of `revision`. The request is
+/// thus idempotent, and spares a later owner.
+struct FenceVolumeRequest {
+  static constexpr Method kMethod = Method::fence_volume;
+  static constexpr size_t kPositionalFieldCount = 3;
+  struct Response {
+    static constexpr size_t kPositionalFieldCount = 1;
+
+    /// If there are any, they may not know of the fence, and can together acknowledge a write.
+    std::vector<std::string> unreachable_servers;
+  };
+
+  VolumeId volume = VolumeId::none;
+  Revision revision = Revision::none;
+  /// The owner at `revision`.
+  std::string owner;
+};
+
+/// Has no effect unless `owner` is fenced.
+struct UnfenceVolumeRequest {
+  static constexpr Method kMethod = Method::unfence_volume;
+  static constexpr size_t kPositionalFieldCount = 2;
+  using Response = EmptyResponse;
+
+  VolumeId volume = VolumeId::none;
+  std::string owner;
+};
+
+}  // namespace evac

@@ -1,0 +1,117 @@
+#include <fmt/format.h>
+
+#include "protocol/ownership_messages.h"
+#include "tools/cli/commands.h"
+#include "tools/cli/output.h"
+#include "tools/cli/volume_lookup.h"
+
+namespace evac {
+namespace {
+
+/// Covers a query of every extent, or the wait for unreachable servers.
+constexpr Duration kRequestTimeout = 60s;
+
+struct OwnershipOptions {
+  std::string name;
+  std::string owner;
+};
+
+Json convert_name_to_json(const std::string& name) { return name.empty() ? Json() : Json(name); }
+
+std::string describe_connections(const ConnectionInfo& connection) {
+  return fmt::format("{} from {}{}{}", connection.connection_count, connection.client,
+                     connection.gateway.empty() ? "" : " through gateway " + connection.gateway,
+                     connection.is_read_only ? ", read-only" : "");
+}
+
+Result<void> show_volume(Invocation& invocation, ClusterSession& session,
+                         const OwnershipOptions& options) {
+  const ShowVolumeRequest request{EVAC_TRY(fetch_volume(session, options.name)).id};
+  const auto response = EVAC_TRY(session.call_controller(request, kRequestTimeout));
+  const VolumeRecord& volume = response.volume;
+  Json document = {{"name", volume.name},
+                   {"id", std::to_underlying(volume.id)},
+                   {"shared", volume.is_shared},
+                   {"size_bytes", volume.size_bytes},
+                   {"used_bytes", response.used_bytes},
+                   {"unreachable_extents", response.unreachable_extent_count},
+                   {"owner", convert_name_to_json(volume.owner)},
+                   {"fenced_owners", volume.fenced_owners},
+                   {"connections", Json::array()}};
+  std::string used = format_size(response.used_bytes);
+  if (response.unreachable_extent_count > 0) {
+    used += fmt::format(", without {} unreachable extents", response.unreachable_extent_count);
+  }
+  std::vector<TableRow> rows = {{"Name", volume.name},
+                                {"Size", format_size(volume.size_bytes)},
+                                {"Used", used},
+                                {"Shared", volume.is_shared ? "yes" : "no"},
+                                {"Owner", volume.has_owner() ? volume.owner : "none"}};
+  for (const std::string& owner : volume.fenced_owners) rows.push_back({"Fenced", owner});
+  for (const ConnectionInfo& connection : response.connections) {
+    rows.push_back({"Connections", describe_connections(connection)});
+    document["connections"].push_back({{"client", connection.client},
+                                       {"gateway", convert_name_to_json(connection.gateway)},
+                                       {"read_only", connection.is_read_only},
+                                       {"count", connection.connection_count}});
+  }
+  print_result(invocation, document, format_table(rows));
+  return {};
+}
+
+Result<void> fence_volume(Invocation& invocation, ClusterSession& session,
+                          const OwnershipOptions& options) {
+  const auto listing = EVAC_TRY(session.call_controller(ListVolumesRequest{}));
+  const VolumeRecord volume = EVAC_TRY(find_volume(listing, options.name));
+  const auto response = EVAC_TRY(session.call_controller(
+      FenceVolumeRequest{volume.id, listing.revision, volume.owner}, kRequestTimeout));
+  if (!response.unreachable_servers.empty()) {
+    return make_error(ErrorCode::unavailable,
+                      "the fence of volume '{}' is recorded, but these unreachable servers can "
+                      "still acknowledge writes: {}; repeat the command once they are back",
+                      volume.name, fmt::join(response.unreachable_servers, ", "));
+  }
+  const std::string fenced = volume.is_shared ? "all present connections" : volume.owner;
+  print_result(invocation, {{"name", volume.name}, {"owner", convert_name_to_json(volume.owner)}},
+               fenced.empty() ? fmt::format("Volume {} has no owner", volume.name)
+                              : fmt::format("Fenced {} from volume {}", fenced, volume.name));
+  return {};
+}
+
+Result<void> unfence_volume(Invocation& invocation, ClusterSession& session,
+                            const OwnershipOptions& options) {
+  const VolumeRecord volume = EVAC_TRY(fetch_volume(session, options.name));
+  if (std::ranges::count(volume.fenced_owners, options.owner) == 0) {
+    return make_error(ErrorCode::not_found,
+                      "'{}' is not among the fenced owners of volume '{}': [{}]", options.owner,
+                      volume.name, fmt::join(volume.fenced_owners, ", "));
+  }
+  EVAC_TRY(session.call_controller(UnfenceVolumeRequest{volume.id, options.owner}));
+  print_result(
+      invocation, {{"name", volume.name}, {"owner", options.owner}},
+      fmt::format("{} can write volume {} again once it reconnects", options.owner, volume.name));
+  return {};
+}
+
+}  // namespace
+
+void register_ownership_commands(Command volume_group) {
+  const auto options = std::make_shared<OwnershipOptions>();
+  const auto add_command = [&](const std::string& name, const std::string& description,
+                               const std::string& example, auto function) {
+    return volume_group
+        .add_command(name, description, {example}, make_cluster_action(function, options))
+        .add_option({"NAME", "", "Name of the volume", Presence::required}, options->name,
+                    parse_text);
+  };
+  add_command("show", "Show the used space, owner and connections of a volume",
+              "evac volume show scans --json", show_volume);
+  add_command("fence", "Evict the owner of a volume, or all connections of a shared one",
+              "evac volume fence scans", fence_volume);
+  add_command("unfence", "Let a fenced owner write again",
+              "evac volume unfence scans radiology@10.0.0.7", unfence_volume)
+      .add_option({"OWNER", "", "As `evac volume show` prints it", Presence::required},
+                  options->owner, parse_text);
+}
+
+}  // namespace evac

@@ -1,0 +1,12 @@
+#pragma once
+
+#include "protocol/client_messages.h"
+#include "tools/cli/cluster_session.h"
+
+namespace evac {
+
+Result<VolumeRecord> find_volume(const ListVolumesRequest::Response& listing,
+                                 const std::string& name);
+Result<VolumeRecord> fetch_volume(ClusterSession& session, const std::string& name);
+
+}  // namespace evac

@@ -1,0 +1,81 @@
+#include "simulation/scenario/ownership_monitor.h"
+
+namespace evac::simulation {
+
+void OwnershipMonitor::observe_commit() {
+  for (const auto& [id, volume] : map_.get_volumes()) {
+    std::vector<State>& states = states_[id];
+    if (states.empty() || states.back().owner != volume.owner ||
+        states.back().generation != volume.generation) {
+      states.push_back({volume.owner, volume.generation, simulator_.get_elapsed()});
+    }
+  }
+}
+
+void OwnershipMonitor::record_open(Connection& connection) const {
+  connection.open_index = states_.at(connection.volume).size() - 1;
+}
+
+void OwnershipMonitor::record_fence(VolumeId volume, Generation generation) {
+  for (State& state : states_.at(volume)) {
+    if (state.generation > generation) break;
+    state.fence_time = std::min(state.fence_time, simulator_.get_elapsed());
+  }
+}
+
+bool OwnershipMonitor::can_be_refused(const Connection& connection) const {
+  return states_.at(connection.volume).size() > 1;
+}
+
+void OwnershipMonitor::check_operation(Connection& connection, BlockAddress address,
+                                       Operation operation) {
+  operation.end = simulator_.get_elapsed();
+  operation.is_write ? check_write(connection, address, operation)
+                     : check_read(connection, address, operation);
+}
+
+void OwnershipMonitor::check_write(Connection& connection, BlockAddress address,
+                                   const Operation& write) {
+  const std::vector<State>& states = states_.at(connection.volume);
+  const bool is_shared = !write.attachment;
+  // The latest state in which the write can have been made. An open without controllers can show
+  // an earlier state than that of the map.
+  std::optional<size_t> latest_index;
+  for (size_t index = 0; index < (is_shared ? connection.open_index + 1 : states.size()); ++index) {
+    const std::string& owner = states[index].owner;
+    if (is_shared || owner == connection.host) {
+      latest_index = index;
+    } else if (!owner.empty() && index >= connection.open_index) {
+      break;
+    }
+  }
+  if (!latest_index || states[*latest_index].fence_time < write.start) {
+    return simulator_.report_failure(
+        fmt::format("host={} wrote volume={} although it is fenced or not the owner: {}",
+                    connection.host, connection.volume, format_operation(write)));
+  }
+  const std::optional<Version> version = copies_.find_first_version(address, write.value[0]);
+  if (!is_shared && version && connection.generation == Generation::none) {
+    connection.generation = Generation{version->major};
+    connection.owner_time = write.end;
+  }
+}
+
+void OwnershipMonitor::check_read(Connection& connection, BlockAddress address,
+                                  const Operation& read) {
+  const std::vector<State>& states = states_.at(connection.volume);
+  if (connection.generation != states.back().generation || read.start < connection.owner_time)
+    return;
+  for (size_t segment = read.range.first; segment < read.range.end; ++segment) {
+    const Operation& first = connection.reads.try_emplace({address, segment}, read).first->second;
+    const WriteId id = read.value[segment];
+    if (first.end >= read.start || id == first.value[segment] || id == 0) continue;
+    const std::optional<Version> version = copies_.find_first_version(address, id);
+    if (!version || Generation{version->major} == connection.generation) continue;
+    simulator_.report_failure(
+        fmt::format("extent={} block_index={} changed under its owner: {} after {}", address.extent,
+                    address.index, format_operation(read), format_operation(first)));
+  }
+}
+
+}  // namespace evac::simulation

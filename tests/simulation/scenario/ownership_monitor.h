@@ -1,0 +1,59 @@
+#pragma once
+
+#include <map>
+
+#include "simulation/scenario/copy_monitor.h"
+#include "simulation/scenario/linearizability.h"
+
+namespace evac::simulation {
+
+/// Checks the clients' successful operations against the owners that the map has recorded:
+/// - Only the owner writes, and only if nobody else has been the owner since it connected.
+/// - No write that starts after `volume fence` has returned succeeds on a fenced connection.
+/// - A block that the owner has read changes only by the owner's writes.
+class OwnershipMonitor {
+ public:
+  struct Connection {
+    VolumeId volume = VolumeId::none;
+    std::string host;
+    /// The index of the volume's state when the open completed.
+    size_t open_index = 0;
+    /// The generation with which the connection has written, and since when.
+    Generation generation = Generation::none;
+    Duration owner_time = Duration::max();
+    /// By block and segment, the first read as the owner.
+    std::map<std::pair<BlockAddress, size_t>, Operation> reads;
+  };
+
+  OwnershipMonitor(Simulator& simulator, const MapState& map, const CopyMonitor& copies)
+      : simulator_(simulator), map_(map), copies_(copies) {}
+
+  void observe_commit();
+  void record_open(Connection& connection) const;
+  /// `volume fence` has succeeded for the connections of `generation`.
+  void record_fence(VolumeId volume, Generation generation);
+
+  /// `operation` has just succeeded.
+  void check_operation(Connection& connection, BlockAddress address, Operation operation);
+  /// True if the map has given a cause to refuse a write of `connection`.
+  bool can_be_refused(const Connection& connection) const;
+
+ private:
+  struct State {
+    std::string owner;
+    Generation generation = Generation::none;
+    Duration start_time{};
+    Duration fence_time = Duration::max();
+  };
+
+  void check_write(Connection& connection, BlockAddress address, const Operation& write);
+  void check_read(Connection& connection, BlockAddress address, const Operation& read);
+
+  Simulator& simulator_;
+  const MapState& map_;
+  const CopyMonitor& copies_;
+  /// Oldest first.
+  std::map<VolumeId, std::vector<State>> states_;
+};
+
+}  // namespace evac::simulation

@@ -1,0 +1,126 @@
+// The rules of "Settling" in docs/protocol.md.
+
+#include "simulation/scripted_gateways.h"
+
+namespace evac::simulation {
+namespace {
+
+class SettlingTest : public ScriptedGatewaysTest {
+ protected:
+  static constexpr int kAcknowledgedValue = 1;
+  static constexpr int kAbandonedValue = 7;
+
+  /// Runs `script` after the eviction of an owner whose last write reached only `get_holder()`.
+  void run_after_eviction(const std::function<Task<Result<void>>(VolumeClient&)>& script) {
+    run_gateways([&](VolumeClient& gateway, VolumeClient& other) -> Task<Result<void>> {
+      const Connection owner = co_await connect(gateway, "a");
+      EVAC_CO_TRY(co_await owner->write(0, make_block(kAcknowledgedValue)));
+      abandoned_version_ = {std::to_underlying(get_record().generation), 2};
+      EVAC_CO_TRY(co_await write_block(gateway, entry.current[0], get_record().generation,
+                                       kAbandonedValue, abandoned_version_.minor));
+      co_await fence_volume(other);
+      co_return co_await script(other);
+    });
+  }
+
+  Machine& get_holder() { return get_server(entry.current[0]); }
+
+  /// Copies the abandoned write to a second replica, as a synchronization can.
+  Task<void> spread_abandoned_write() {
+    VolumeClient client(*client_network, {.controllers = cluster.get_controller_addresses()});
+    std::ignore = co_await call_replica(
+        client, entry.current[1], Generation::none,
+        RepairBlockRequest{.version = abandoned_version_, .source = entry.current[0]});
+  }
+
+ private:
+  Version abandoned_version_;
+};
+
+TEST_F(SettlingTest, NoReadSpreadsAWriteThatOnlyOneReplicaHolds) {
+  run_after_eviction([&](VolumeClient& gateway) -> Task<Result<void>> {
+    const Connection reader = co_await connect(gateway, "b", true);
+    for (int count = 0; count < 100; ++count) {
+      EXPECT_EQ(co_await read_block(reader), kAcknowledgedValue);
+    }
+    co_return {};
+  });
+}
+
+TEST_F(SettlingTest, OwnerRewritesDivergentBlocksWithoutReadingThem) {
+  run_after_eviction([&](VolumeClient& gateway) -> Task<Result<void>> {
+    const Connection owner = co_await connect(gateway, "b");
+    co_await sleep_for(kStartTime);
+    EXPECT_FALSE(get_record().is_settled());
+    EVAC_CO_TRY(co_await owner->write(kBlockSize, make_block(2)));
+    co_await sleep_for(kStartTime);
+    EXPECT_TRUE(get_record().is_settled());
+    for (const DiskId disk : entry.current) {
+      const auto read =
+          EVAC_CO_TRY(co_await call_replica(gateway, disk, Generation::none, ReadBlockRequest{}));
+      EXPECT_EQ(read.block.data.get_span().back(), std::byte{kAcknowledgedValue});
+    }
+    co_return {};
+  });
+}
+
+TEST_F(SettlingTest, BlockThatOwnerReadBesideUnreachableReplicaStaysUnchanged) {
+  run_after_eviction([&](VolumeClient& gateway) -> Task<Result<void>> {
+    get_holder().pause_process();
+    const Connection owner = co_await connect(gateway, "b");
+    EVAC_CO_TRY(co_await owner->write(0, {}));
+    EXPECT_EQ(co_await read_block(owner), kAcknowledgedValue);
+    get_holder().resume_process();
+    co_await spread_abandoned_write();
+    for (int count = 0; count < 20; ++count) {
+      EXPECT_EQ(co_await read_block(owner), kAcknowledgedValue);
+    }
+    co_return {};
+  });
+}
+
+TEST_F(SettlingTest, FirstWriteIsRefusedIfABlockHasChangedSinceItWasRead) {
+  run_after_eviction([&](VolumeClient& gateway) -> Task<Result<void>> {
+    const Connection candidate = co_await connect(gateway, "b");
+    const Connection sibling = co_await connect(gateway, "b");
+    EXPECT_EQ(co_await read_block(candidate), kAcknowledgedValue);
+    co_await spread_abandoned_write();
+    EXPECT_THAT(co_await get_refusal(candidate), testing::HasSubstr("since it was read"));
+    EXPECT_THAT(co_await get_refusal(sibling), testing::HasSubstr("reconnect"));
+    const Connection reopened = co_await connect(gateway, "b");
+    EVAC_CO_TRY(co_await reopened->write(kBlockSize, make_block(2)));
+    EXPECT_THAT(co_await get_refusal(sibling), testing::HasSubstr("reconnect"));
+    co_return {};
+  });
+}
+
+TEST_F(SettlingTest, PartialWriteReplacesAWriteThatOnlyOneReplicaHolds) {
+  run_after_eviction([&](VolumeClient& gateway) -> Task<Result<void>> {
+    const Connection owner = co_await connect(gateway, "b");
+    EVAC_CO_TRY(co_await owner->write(0, make_block(9).slice(0, 512)));
+    co_await spread_abandoned_write();
+    EXPECT_EQ(co_await read_block(owner), kAcknowledgedValue);
+    co_return {};
+  });
+}
+
+TEST_F(SettlingTest, DiscardStoresNothingForHolesBesideUnreachableReplica) {
+  run_gateways([&](VolumeClient& gateway, VolumeClient&) -> Task<Result<void>> {
+    const Connection owner = co_await connect(gateway, "a");
+    for (Machine& server : cluster.get_servers()) server.stop_process(StopKind::kill);
+    EXPECT_FALSE(co_await owner->write(0, make_block(1)));
+    for (Machine& server : cluster.get_servers()) server.start_process();
+    co_await sleep_for(3 * kStartTime);
+    const ReplicaSet members = map.find_entry(extent)->current;
+    get_server(members[0]).stop_process(StopKind::kill);
+    EVAC_CO_TRY(co_await owner->write_zeroes(0, kExtentSize));
+    const auto table = EVAC_CO_TRY(co_await call_replica(
+        gateway, members[1], Generation::none, GetTableRequest{.block_count = kExtentBlocks}));
+    // Only the failed write needs a version above it.
+    EXPECT_THAT(table.blocks, testing::ElementsAre(testing::Field(&BlockInfo::index, 0)));
+    co_return {};
+  });
+}
+
+}  // namespace
+}  // namespace evac::simulation
