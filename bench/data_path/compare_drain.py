@@ -20,7 +20,7 @@ COPY_SECONDS = 1
 def recreate_volumes(cluster: Cluster, testbed: Testbed) -> None:
     """Spreads the data over all servers again, as the launcher does after each drain of Ceph."""
     for volume in cluster.run_json("volume", "list"):
-        cluster.run("volume", "delete", volume["name"])
+        cluster.run("volume", "delete", volume["name"], "--force", "--purge")
     wait_until(lambda: not any(disk["used_bytes"] for disk in cluster.list_disks().values()),
                "used_bytes=0 on every disk")
     prefill_volumes(cluster, testbed.volume_count, testbed.volume_mib)

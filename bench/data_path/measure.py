@@ -60,7 +60,7 @@ def measure_commands(name: str, cluster: Cluster, testbed: Testbed) -> None:
 
     print_figures(name, status_ms=time_command("status"), fsck_ms=time_command("fsck"),
                   create_ms=time_command("volume", "create", "thin", "--size=16GiB"),
-                  delete_ms=time_command("volume", "delete", "thin"))
+                  delete_ms=time_command("volume", "delete", "thin", "--purge"))
 
 
 def measure_idle(name: str, cluster: Cluster, testbed: Testbed) -> None:

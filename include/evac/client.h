@@ -97,6 +97,7 @@ class Client {
   /// Sorted by name.
   EVAC_API Result<std::vector<VolumeInfo>> list_volumes() const;
   EVAC_API Result<void> grow_volume(const std::string& name, uint64_t size_bytes) const;
+  /// Moves the volume to the trash. EVAC_FENCED while it has an owner, so close its handles first.
   EVAC_API Result<void> delete_volume(const std::string& name) const;
   EVAC_API Result<Volume> open_volume(const std::string& name) const;
 

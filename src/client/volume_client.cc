@@ -106,6 +106,7 @@ struct VolumeClient::State {
     volume.record.generation = status.generation;
     volume.record.settled_generation = status.settled_generation;
     volume.record.owner = status.owner;
+    volume.record.size_bytes = status.size_bytes;
     for (const auto& [options, session] : volume.sessions) {
       session->observe_generation(status.generation);
       session->get_settler()->observe_settled(status.settled_generation);
@@ -129,6 +130,11 @@ VolumeClient::VolumeClient(Network& network, const VolumeClientOptions& options)
     : state_(std::make_unique<State>(network, options)) {}
 
 VolumeClient::~VolumeClient() = default;
+
+uint64_t VolumeClient::get_latest_size(VolumeId id) const {
+  const auto found = state_->volumes.find(id);
+  return found != state_->volumes.end() ? found->second.record.size_bytes : 0;
+}
 
 ControllerClient& VolumeClient::get_controllers() { return state_->context.controllers; }
 

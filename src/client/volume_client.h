@@ -33,6 +33,9 @@ class VolumeClient {
   /// controllers for a volume opened before.
   Task<Result<std::shared_ptr<Volume>>> open_volume(std::string name, OpenOptions options = {});
 
+  /// Returns the size that a controller last reported for an open volume; 0 if it was deleted.
+  uint64_t get_latest_size(VolumeId id) const;
+
   /// For the requests of protocol/admin_messages.h and protocol/client_messages.h.
   ControllerClient& get_controllers();
   RpcClientPool& get_connections();

@@ -17,6 +17,10 @@ class VolumeHandle final : public Volume {
   VolumeHandle(const VolumeHandle&) = delete;
   ~VolumeHandle() override;
 
+  const VolumeRecord& get_record() const { return record_; }
+  /// Precondition: the volume has grown to `size_bytes`.
+  void raise_size(uint64_t size_bytes) { record_.size_bytes = size_bytes; }
+
   uint64_t get_size() const override { return record_.size_bytes; }
   bool is_shared() const override { return record_.is_shared; }
   bool is_read_only() const override { return session_->is_read_only(); }

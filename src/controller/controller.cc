@@ -11,6 +11,7 @@
 #include "controller/services/recovery_service.h"
 #include "controller/services/registration_service.h"
 #include "controller/services/shard_service.h"
+#include "controller/services/trash_service.h"
 #include "protocol/access.h"
 
 namespace evac {
@@ -51,6 +52,7 @@ class Controller {
         ownership_service_(state_, *server_),
         fence_service_(state_, ownership_service_.get_sessions(), *server_),
         volume_service_(state_, *server_),
+        trash_service_(state_, *server_),
         admin_service_(state_, *server_),
         recovery_service_(state_, *server_) {}
   /// The handlers' tasks refer to the services, so they end first.
@@ -105,6 +107,7 @@ class Controller {
   OwnershipService ownership_service_;
   FenceService fence_service_;
   VolumeService volume_service_;
+  TrashService trash_service_;
   AdminService admin_service_;
   RecoveryService recovery_service_;
   std::optional<ConnectionThreads> threads_;

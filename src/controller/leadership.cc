@@ -5,6 +5,7 @@
 #include "controller/fleet/format_upgrade.h"
 #include "controller/fleet/risk_supervisor.h"
 #include "controller/moves/move_scheduler.h"
+#include "controller/services/trash_service.h"
 
 namespace evac {
 namespace {
@@ -60,6 +61,7 @@ Task<void> act_as_leader(ControllerState& controller, VolumeService& volumes, Le
   duties.spawn(supervise_disks(controller));
   duties.spawn(supervise_risk(controller));
   duties.spawn(volumes.collect_garbage());
+  duties.spawn(empty_trash(controller.cache));
   duties.spawn(upgrade_format(controller.cache, controller.fleet));
   for (TimePoint renewal_time = get_now();
        is_leader(controller, record) && get_now() < renewal_time + kRenewalTimeout;) {

@@ -6,6 +6,7 @@
 #include "library/executor.h"
 #include "protocol/admin_messages.h"
 #include "protocol/client_messages.h"
+#include "protocol/trash_messages.h"
 
 namespace evacstore {
 namespace {
@@ -123,6 +124,14 @@ ResultTask<void> change_volume(Executor& executor, Request request) {
   co_return {};
 }
 
+ResultTask<void> move_to_trash(Executor& executor, evac::VolumeId id) {
+  evac::ControllerClient& controllers = executor.get_client().get_controllers();
+  const auto listing =
+      EVAC_CO_TRY(co_await controllers.call(evac::ListVolumesRequest{}, executor.get_io_timeout()));
+  EVAC_CO_TRY(evac::check_trash_support(listing.cluster));
+  co_return co_await change_volume(executor, evac::DeleteVolumeRequest{id});
+}
+
 }  // namespace
 
 struct Volume::State {
@@ -221,7 +230,7 @@ Result<void> Client::grow_volume(const std::string& name, uint64_t size_bytes) c
 
 Result<void> Client::delete_volume(const std::string& name) const {
   const auto id = EVAC_TRY(run_request(*executor_, fetch_volume_id(*executor_, name)));
-  return run_request(*executor_, change_volume(*executor_, evac::DeleteVolumeRequest{id}));
+  return run_request(*executor_, move_to_trash(*executor_, id));
 }
 
 Result<Volume> Client::open_volume(const std::string& name) const {

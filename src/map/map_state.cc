@@ -95,13 +95,13 @@ Result<void> MapState::apply_volume(const KeyValue& change, Revision revision) {
   Generation previous_generation = Generation::none;
   if (const VolumeRecord* previous = find_volume(id)) {
     previous_generation = previous->generation;
-    if (previous->state != VolumeState::deleting) volume_ids_.erase(previous->name);
+    if (previous->holds_name()) volume_ids_.erase(previous->name);
     volumes_by_revision_.erase({make_condition(change.key).revision, id});
     volumes_.erase(id);
   }
   if (!change.value) return {};
   const VolumeRecord& record = volumes_[id] = EVAC_TRY(decode_record<VolumeRecord>(*change.value));
-  if (record.state != VolumeState::deleting) volume_ids_[record.name] = id;
+  if (record.holds_name()) volume_ids_[record.name] = id;
   if (record.generation != Generation::none) volumes_by_revision_.emplace(revision, id);
   changes_.affects_all_shards |= record.generation != previous_generation;
   return {};

@@ -117,11 +117,12 @@ struct DiskRecord {
   UnknownFields unknown_fields;
 };
 
-enum class VolumeState : uint8_t { creating = 0, ready = 1, deleting = 2 };
+enum class VolumeState : uint8_t { creating = 0, ready = 1, deleting = 2, trashed = 3 };
 
 struct VolumeRecord {
   static constexpr size_t kPositionalFieldCount = 7;
 
+  bool holds_name() const { return state <= VolumeState::ready; }
   bool has_owner() const { return !owner.empty(); }
   /// Of an ordinary volume: false while a write of a lower generation than `generation` may be on
   /// only some replicas.
@@ -146,6 +147,8 @@ struct VolumeRecord {
   Generation settled_generation = Generation::none;
   /// Raised before a silent owner is displaced, and reset by a controller that hears from it.
   uint32_t challenge_count = 0;
+  /// For how much longer a leader must see the volume in the trash before it is purged.
+  Duration trash_time_left{};
   UnknownFields unknown_fields;
 };
 

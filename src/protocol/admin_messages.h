@@ -34,9 +34,14 @@ struct GrowVolumeRequest {
 
 struct DeleteVolumeRequest {
   static constexpr Method kMethod = Method::delete_volume;
+  static constexpr size_t kPositionalFieldCount = 1;
   using Response = EmptyResponse;
 
   VolumeId volume = VolumeId::none;
+  /// Evicts the owner instead of failing.
+  bool is_forced = false;
+  /// Bypasses the trash.
+  bool is_purge = false;
 };
 
 enum class DiskState : uint8_t { active = 0, draining = 1, drained = 2, offline = 3, failed = 4 };

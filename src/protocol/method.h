@@ -68,6 +68,10 @@ enum class Method : uint16_t {
   reconcile_map = 331,
   list_keys = 350,
   rotate_key = 351,
+  list_trash = 390,
+  restore_volume = 391,
+  purge_volume = 392,
+  rename_volume = 393,
 };
 
 struct EmptyResponse {};

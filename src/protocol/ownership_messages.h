@@ -88,6 +88,7 @@ struct SessionStatus {
   Generation settled_generation = Generation::none;
   std::string owner;
   std::string name;
+  uint64_t size_bytes = 0;
 };
 
 inline constexpr Duration kSessionReportInterval = 2s;

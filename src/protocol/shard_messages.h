@@ -127,7 +127,7 @@ struct VolumeGeneration {
   Generation generation = Generation::none;
 };
 
-/// A name can be reused after its volume is deleted, but an id keeps its name and is never reused.
+/// Names can be reused, but ids never are. A deleted volume has the empty name.
 struct VolumeName {
   VolumeId volume = VolumeId::none;
   std::string name;

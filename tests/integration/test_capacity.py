@@ -55,7 +55,7 @@ def test_full_cluster_refuses_new_blocks_and_loses_nothing(start_cluster, server
 def test_space_of_a_deleted_volume_is_reused_and_reads_as_zeros(start_cluster):
     cluster = start_cluster(servers=3, racks=3, disks_per_server=1)
     fill_until_error(cluster, "volume")
-    cluster.run("volume", "delete", "volume")
+    cluster.run("volume", "delete", "volume", "--force", "--purge")
     wait_until(lambda: get_used_bytes(cluster) == 0, "used_bytes=0")
     expected = bytearray(48 * MIB)
     cluster.create_volume("volume", len(expected))

@@ -42,7 +42,7 @@ def test_volume_is_created_grown_and_deleted(module_cluster):
     for arguments in ["locate status --block 48", "uri status --gateway 2",
                       "grow status --size 1MiB", "create status --size 1MiB"]:
         assert module_cluster.run("volume", *arguments.split(), expected_status=1).stdout == ""
-    module_cluster.run("volume", "delete", "status")
+    module_cluster.run("volume", "delete", "status", "--purge")
     assert "'status'" in module_cluster.run("volume", "uri", "status", expected_status=1).stderr
 
 

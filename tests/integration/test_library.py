@@ -55,7 +55,7 @@ def test_fio_engine_verifies_random_writes(module_cluster, tmp_path, flags):
         "--verify=crc32c", working_directory=tmp_path,
     )
     assert any(module_cluster.connect(name).pread(4096, 0))
-    module_cluster.run("volume", "delete", name)
+    module_cluster.run("volume", "delete", name, "--force", "--purge")
 
 
 @pytest.mark.skipif(not VERIFY_ENGINE.exists(), reason="optional; built by bench/fio/build.sh")
@@ -77,4 +77,4 @@ def test_verifying_fio_engine_finds_a_damaged_block_in_a_mixed_job(module_cluste
         connection.pwrite(bytes(512), offset)
     result = run_job("--rw=randrw")
     assert result.returncode != 0 and "verify failed" in result.stderr
-    module_cluster.run("volume", "delete", "mixed")
+    module_cluster.run("volume", "delete", "mixed", "--force", "--purge")

@@ -85,7 +85,7 @@ def test_largest_request_round_trips(module_cluster, handshake_flags):
     handle.cache(MIB, 0)
     is_equal = handle.pread(len(contents), 7) == contents
     assert is_equal
-    module_cluster.run("volume", "delete", name)
+    module_cluster.run("volume", "delete", name, "--force", "--purge")
 
 
 def test_block_status_follows_writes_and_trims(module_cluster):

@@ -289,7 +289,9 @@ def test_access_follows_the_name_after_deletion(tls_cluster):
         tls_cluster.connect(name).pwrite(SECRET, 0)
         connection, header = connect_replica(tls_cluster, name, "alice")
         assert connection.call(METHODS["read_block"], *header, 0, False, 0, 4096) == expected
-        tls_cluster.run("volume", "delete", name)
+        tls_cluster.run("volume", "delete", name, "--force")
+        request = (METHODS["read_block"], *header, 0, False, 0, 4096)
+        wait_until(lambda: connection.call(*request) == PERMISSION_DENIED, "a refusal in the trash")
 
 
 def test_out_of_range_fields_are_refused(tls_cluster):

@@ -185,7 +185,7 @@ def test_connection_to_a_deleted_volume_cannot_reach_its_successor(cluster):
     create_filled_volume(cluster, "volume", MIB)
     old_handle = cluster.connect("volume")
     old_handle.pwrite(os.urandom(BLOCK_SIZE), 0)
-    cluster.run("volume", "delete", "volume")
+    cluster.run("volume", "delete", "volume", "--force")
     cluster.create_volume("volume", MIB)
     assert_contents(cluster.connect("volume"), bytes(MIB))
 

@@ -120,7 +120,10 @@ class RandomRecoveryTest : public RecoveryFixture, public testing::WithParamInte
         break;
       case 2:
         log_step("deleting " + name);
-        EVAC_CO_TRY(co_await call_controller(DeleteVolumeRequest{record.id}));
+        EVAC_CO_TRY(co_await call_controller(
+            DeleteVolumeRequest{.volume = record.id,
+                                .is_forced = true,
+                                .is_purge = std::to_underlying(record.id) % 2 == 0}));
         volumes_.erase(name);
         co_return {};
       case 3:

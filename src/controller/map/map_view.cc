@@ -39,7 +39,10 @@ MapViewUpdate::MapViewUpdate(const MapState& state, const MapState::Changes& cha
   for (const ExtentId start : changes.pages) pages.emplace_back(start, state.share_page(start));
   for (const VolumeId id : changes.volumes) {
     const VolumeRecord* volume = state.find_volume(id);
-    volume_names.emplace_back(id, volume != nullptr ? std::optional(volume->name) : std::nullopt);
+    std::optional<std::string> name;
+    // No certificate lists the empty name, so one for a reused name cannot reach a deleted volume.
+    if (volume != nullptr) name = volume->holds_name() ? volume->name : "";
+    volume_names.emplace_back(id, std::move(name));
   }
   for (const DiskId id : changes.disk_records) {
     const DiskRecord& record = *state.find_disk(id);

@@ -2,6 +2,11 @@
 
 namespace evac {
 
+void add_volume_change(Transaction& transaction, const MapState& state,
+                       const VolumeRecord& volume) {
+  add_guarded_change(transaction, state, encode_record(make_volume_key(volume.id), volume));
+}
+
 Result<VolumeRecord> find_ready_volume(const MapState& state, VolumeId id) {
   EVAC_TRY(check_reconciled(*state.get_cluster()));
   const VolumeRecord* volume = state.find_volume(id);
@@ -16,7 +21,7 @@ Task<Result<Revision>> update_volume(MapCache& cache, VolumeId id, VolumeEditor 
         const std::string previous_encoding = encode_value(volume);
         EVAC_TRY(edit(volume, transaction));
         if (encode_value(volume) == previous_encoding) return {};
-        add_guarded_change(transaction, state, encode_record(make_volume_key(id), volume));
+        add_volume_change(transaction, state, volume);
         return {};
       });
 }

@@ -182,7 +182,7 @@ Task<Result<ReportSessionsRequest::Response>> OwnershipService::report_sessions(
                                         check_volume_access(peer->identity, volume->name)
                                     ? SessionStatus{false, volume->generation,
                                                     volume->settled_generation, volume->owner,
-                                                    volume->name}
+                                                    volume->name, volume->size_bytes}
                                     : SessionStatus{.is_deleted = true});
   }
   co_return response;

@@ -120,14 +120,16 @@ Result<HeartbeatRequest::Response> ShardService::make_update(
     update.extents.push_back({extent, entry != nullptr ? std::optional(*entry) : std::nullopt});
   });
   update.copies = records_.make_update(request, update.is_snapshot, volumes);
+  for (const VolumeRecord* volume :
+       state.list_attached_volumes(update.is_snapshot ? Revision::none : request.revision)) {
+    update.generations.push_back({volume->id, volume->generation});
+    // Renaming or deleting a volume raises its generation.
+    volumes.insert(volume->id);
+  }
   update.volume_names.reserve(volumes.size());
   for (const VolumeId id : volumes) {
     const std::string* name = controller_.cache.get_view().find_volume_name(id);
     if (name != nullptr) update.volume_names.push_back({id, *name});
-  }
-  for (const VolumeRecord* volume :
-       state.list_attached_volumes(update.is_snapshot ? Revision::none : request.revision)) {
-    update.generations.push_back({volume->id, volume->generation});
   }
   return update;
 }

@@ -1,6 +1,7 @@
 #include "controller/services/volume_service.h"
 
 #include "controller/map/volume_entries.h"
+#include "controller/map/volume_update.h"
 #include "controller/moves/placement.h"
 #include "map/names.h"
 
@@ -11,8 +12,6 @@ constexpr uint64_t kSectorSize = 512;
 /// Bounds the memory of controllers and etcd members.
 constexpr uint64_t kMaximumVolumeExtents = 1U << 20U;
 constexpr uint64_t kMaximumClusterExtents = 1U << 24U;
-/// A delayed duplicate of a creation must not create a deleted volume again.
-constexpr size_t kMaximumDeletedCreations = 1024;
 constexpr Duration kGarbageInterval = 5s;
 /// A creation that has added no extent in this many intervals is abandoned.
 constexpr int kAbandonedIntervals = 6;
@@ -40,13 +39,8 @@ Result<void> validate_size(const MapState& state, const VolumeRecord& volume, ui
 
 Result<VolumeRecord> find_live_volume(const MapState& state, VolumeId id) {
   const VolumeRecord* volume = state.find_volume(id);
-  if (volume != nullptr && volume->state != VolumeState::deleting) return *volume;
+  if (volume != nullptr && volume->holds_name()) return *volume;
   return make_error(ErrorCode::not_found, "volume={} was deleted", id);
-}
-
-void add_volume_change(Transaction& transaction, const MapState& state,
-                       const VolumeRecord& volume) {
-  add_guarded_change(transaction, state, encode_record(make_volume_key(volume.id), volume));
 }
 
 }  // namespace
@@ -55,7 +49,6 @@ VolumeService::VolumeService(ControllerState& controller, RpcServer& server)
     : controller_(controller) {
   server.add_method(*this, &VolumeService::create_volume);
   server.add_method(*this, &VolumeService::grow_volume);
-  server.add_method(*this, &VolumeService::delete_volume);
 }
 
 Task<Result<VolumeRecord>> VolumeService::create_volume(const CreateVolumeRequest& request,
@@ -144,57 +137,15 @@ Task<Result<VolumeRecord>> VolumeService::extend_volume(VolumeId id, uint64_t si
   }
 }
 
-Task<Result<EmptyResponse>> VolumeService::delete_volume(const DeleteVolumeRequest& request,
-                                                         const RpcServer::Peer& peer) {
-  EVAC_CO_TRY(co_await controller_.update_map(
-      peer, [&](const MapState& state, Transaction& transaction) -> Result<void> {
-        EVAC_TRY(controller_.check_reconciled());
-        if (Result<VolumeRecord> volume = find_live_volume(state, request.volume)) {
-          volume->state = VolumeState::deleting;
-          add_volume_change(transaction, state, *volume);
-          std::vector<Uuid> creations = state.get_deleted_creations();
-          if (creations.size() == kMaximumDeletedCreations) creations.erase(creations.begin());
-          creations.push_back(volume->creation_id);
-          add_guarded_change(transaction, state, encode_record(kDeletedVolumesKey, creations));
-        }
-        return {};
-      }));
-  EVAC_CO_TRY(co_await erase_volume(request.volume));
-  co_return EmptyResponse{};
-}
-
-/// Deletes the pages of a volume that is being deleted, from the last one, and then its record.
-Task<Result<void>> VolumeService::erase_volume(VolumeId id) {
-  while (controller_.get_map().find_volume(id) != nullptr) {
-    EVAC_CO_TRY(co_await controller_.cache.update(
-        [&](const MapState& state, Transaction& transaction) -> Result<void> {
-          if (state.find_volume(id) == nullptr) return {};
-          uint32_t end = state.get_extent_count(id);
-          while (end > 0 && transaction.changes.size() < kPagesPerTransaction) {
-            const ExtentId start = get_page_start({id, end - 1});
-            add_guarded_change(transaction, state, {make_page_key(start)});
-            end = start.index;
-          }
-          transaction.changes.push_back(
-              encode_record(make_purge_key(id), state.find_volume(id)->creation_id));
-          if (end == 0) add_guarded_change(transaction, state, {make_volume_key(id)});
-          return {};
-        }));
-  }
-  co_return {};
-}
-
 Task<void> VolumeService::collect_garbage() {
   /// The extent count of each volume in creation, and the intervals for which it has had it.
   std::map<VolumeId, std::pair<uint32_t, int>> creations;
   while (true) {
     co_await sleep_for(kGarbageInterval);
-    std::vector<VolumeId> garbage;
     Transaction abandonment;
     const MapState& state = controller_.get_map();
     const auto previous_creations = std::exchange(creations, {});
     for (const auto& [id, volume] : state.get_volumes()) {
-      if (volume.state == VolumeState::deleting) garbage.push_back(id);
       if (volume.state != VolumeState::creating) continue;
       const auto previous = previous_creations.find(id);
       const uint32_t extent_count = state.get_extent_count(id);
@@ -209,7 +160,6 @@ Task<void> VolumeService::collect_garbage() {
     }
     // A failure here is retried in the next interval.
     if (!abandonment.changes.empty()) std::ignore = co_await controller_.cache.commit(abandonment);
-    for (const VolumeId id : garbage) std::ignore = co_await erase_volume(id);
   }
 }
 

@@ -5,13 +5,13 @@
 
 namespace evac {
 
-/// Creates, grows and deletes volumes. Each takes several transactions; the volume record names
+/// Creates and grows volumes. Each takes several transactions; the volume record names
 /// the operation in progress, so any controller can complete it.
 class VolumeService {
  public:
   VolumeService(ControllerState& controller, RpcServer& server);
 
-  /// Completes the deletions, and undoes the creations, that a controller left unfinished.
+  /// Abandons the creations that a controller left unfinished.
   Task<void> collect_garbage();
 
  private:
@@ -19,12 +19,9 @@ class VolumeService {
                                            const RpcServer::Peer& peer);
   Task<Result<VolumeRecord>> grow_volume(const GrowVolumeRequest& request,
                                          const RpcServer::Peer& peer);
-  Task<Result<EmptyResponse>> delete_volume(const DeleteVolumeRequest& request,
-                                            const RpcServer::Peer& peer);
 
   Task<Result<VolumeRecord>> extend_volume(VolumeId id, uint64_t size_bytes,
                                            const RpcServer::Peer& peer);
-  Task<Result<void>> erase_volume(VolumeId id);
 
   ControllerState& controller_;
   /// Creations take ids from one counter, so all but one of the concurrent commits would conflict.

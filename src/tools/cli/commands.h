@@ -10,6 +10,8 @@ namespace evac {
 void register_cluster_commands(Command root);
 void register_volume_commands(Command root);
 void register_ownership_commands(Command volume_group);
+void register_attach_commands(Command volume_group);
+void register_trash_commands(Command volume_group);
 void register_health_commands(Command root);
 void register_disk_commands(Command root);
 void register_status_commands(Command root);

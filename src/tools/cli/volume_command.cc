@@ -21,13 +21,6 @@ struct VolumeOptions {
   NbdProgram program = NbdProgram::libnbd;
 };
 
-Json convert_to_json(const VolumeRecord& volume) {
-  return {{"name", volume.name},
-          {"id", std::to_underlying(volume.id)},
-          {"size_bytes", volume.size_bytes},
-          {"shared", volume.is_shared}};
-}
-
 Result<void> create_volume(Invocation& invocation, ClusterSession& session,
                            const VolumeOptions& options) {
   // Reports an unreachable cluster after the short default timeout.
@@ -59,14 +52,6 @@ Result<void> grow_volume(Invocation& invocation, ClusterSession& session,
   const VolumeRecord volume = EVAC_TRY(session.call_controller(request, kVolumeChangeTimeout));
   print_result(invocation, convert_to_json(volume),
                fmt::format("Volume {} now has {}", volume.name, format_size(volume.size_bytes)));
-  return {};
-}
-
-Result<void> delete_volume(Invocation& invocation, ClusterSession& session,
-                           const VolumeOptions& options) {
-  const VolumeRecord volume = EVAC_TRY(fetch_volume(session, options.name));
-  EVAC_TRY(session.call_controller(DeleteVolumeRequest{volume.id}, kVolumeChangeTimeout));
-  print_result(invocation, convert_to_json(volume), fmt::format("Deleted volume {}", volume.name));
   return {};
 }
 
@@ -161,8 +146,6 @@ void register_volume_commands(Command root) {
   add_command("grow", "Enlarge a volume; clients see the size when they reconnect",
               {"evac volume grow scans --size 20GiB"}, grow_volume)
       .add_option(size, options->size_bytes, parse_size);
-  add_command("delete", "Delete a volume and all of its data", {"evac volume delete scans"},
-              delete_volume);
   add_command("uri", "Print the NBD URI of a volume",
               {"nbdinfo \"$(evac volume uri scans)\"", "evac volume uri scans --gateway 1",
                "qemu-img info $(evac volume uri scans --program qemu)"},
@@ -176,6 +159,8 @@ void register_volume_commands(Command root) {
                   options->program,
                   make_enumeration_parser<NbdProgram>({"libnbd", "qemu", "fio", "qemu-system"}));
   register_ownership_commands(group);
+  register_attach_commands(group);
+  register_trash_commands(group);
   add_command("locate", "Show the disks that hold a block",
               {"evac volume locate scans --block 0 --json"}, locate_block)
       .add_option({"--block", "INDEX", "Index of the 64 KiB block", Presence::required},

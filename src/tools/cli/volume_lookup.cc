@@ -14,4 +14,11 @@ Result<VolumeRecord> fetch_volume(ClusterSession& session, const std::string& na
   return find_volume(EVAC_TRY(session.call_controller(ListVolumesRequest{})), name);
 }
 
+Json convert_to_json(const VolumeRecord& volume) {
+  return {{"name", volume.name},
+          {"id", std::to_underlying(volume.id)},
+          {"size_bytes", volume.size_bytes},
+          {"shared", volume.is_shared}};
+}
+
 }  // namespace evac

@@ -4,6 +4,7 @@
 
 #include "protocol/admin_messages.h"
 #include "protocol/table_set.h"
+#include "protocol/trash_messages.h"
 #include "runtime/semaphore.h"
 
 namespace evac {
@@ -28,7 +29,11 @@ class ClusterChecker {
         directory_(controllers, connections) {}
 
   Task<Result<ClusterCheckReport>> run() {
-    const auto listing = EVAC_CO_TRY(co_await controllers_.call(ListVolumesRequest{}));
+    auto listing = EVAC_CO_TRY(co_await controllers_.call(ListVolumesRequest{}));
+    if (listing.cluster.is_upgraded()) {
+      const auto trash = EVAC_CO_TRY(co_await controllers_.call(ListTrashRequest{}));
+      listing.volumes.insert(listing.volumes.end(), trash.begin(), trash.end());
+    }
     const auto disks = EVAC_CO_TRY(co_await controllers_.call(ListDisksRequest{})).disks;
     extent_blocks_ = listing.cluster.extent_blocks;
     concurrency_ = std::clamp(std::min(kConcurrentExtentsPerDisk * disks.size(),

@@ -86,7 +86,9 @@ Task<void> OperatorActions::run_random_action() {
 Task<void> OperatorActions::restore_cluster_health() {
   co_await set_evacuation_paused(false);
   if (filler_volume_ != VolumeId::none) {
-    std::ignore = co_await controllers_.call(DeleteVolumeRequest{filler_volume_}, kRequestTimeout);
+    std::ignore = co_await controllers_.call(
+        DeleteVolumeRequest{.volume = filler_volume_, .is_forced = true, .is_purge = true},
+        kRequestTimeout);
   }
   for (TestVolume& volume : testbed_.workload.get_volumes()) {
     if (volume.is_deleted) co_await delete_volume(volume);
@@ -140,7 +142,9 @@ Task<void> OperatorActions::delete_volume(TestVolume& volume) {
   log_message(LogLevel::debug, "operator: deleting volume={}", volume.record.id);
   volume.is_deleted = true;
   testbed_.monitor.remove_volume(volume.record.id);
-  std::ignore = co_await controllers_.call(DeleteVolumeRequest{volume.record.id}, kRequestTimeout);
+  std::ignore = co_await controllers_.call(
+      DeleteVolumeRequest{.volume = volume.record.id, .is_forced = true, .is_purge = true},
+      kRequestTimeout);
 }
 
 DiskId OperatorActions::draw_disk(const std::function<bool(const DiskRecord&)>& is_eligible) {

@@ -1,0 +1,217 @@
+#include "controller/services/trash_service.h"
+
+#include "controller/map/volume_entries.h"
+#include "controller/map/volume_update.h"
+#include "controller/services/session_table.h"
+#include "map/names.h"
+#include "map/ownership.h"
+
+namespace evac {
+namespace {
+
+/// A delayed duplicate of a creation must not create a deleted volume again.
+constexpr size_t kMaximumDeletedCreations = 1024;
+constexpr Duration kCheckInterval = 5s;
+/// Each step rewrites the volume's record in the map and on its disks.
+constexpr Duration kCountdownStep = 1h;
+
+void add_audited_change(Transaction& transaction, const MapState& state, const VolumeRecord& volume,
+                        const std::string& action, std::string_view actor) {
+  add_volume_change(transaction, state, volume);
+  transaction.changes.push_back(
+      encode_event(action, DiskId::none,
+                   fmt::format("{} {} volume '{}' (id={})", actor, action, volume.name,
+                               std::to_underlying(volume.id))));
+}
+
+Result<void> check_no_owner(const VolumeRecord& volume, std::string_view remedy) {
+  if (!volume.has_owner()) return {};
+  return make_error(ErrorCode::fenced,
+                    "volume '{}' is in use by its owner {}; disconnect it, or {}", volume.name,
+                    volume.owner, remedy);
+}
+
+Result<void> assign_name(Transaction& transaction, const MapState& state, VolumeRecord& volume,
+                         const std::string& name) {
+  EVAC_TRY(validate_name("volume", name, kMaximumVolumeNameLength));
+  if (state.find_volume(name) != nullptr) {
+    return make_error(ErrorCode::already_exists, "volume '{}' already exists", name);
+  }
+  volume.name = name;
+  // Conflicts with every other transaction that takes a name.
+  add_guarded_change(transaction, state,
+                     encode_record(kVolumeCounterKey, state.get_last_volume_id()));
+  return {};
+}
+
+/// Deletes the pages of a volume that is being purged, from the last one, and then its record.
+Task<Result<void>> erase_volume(MapCache& cache, VolumeId id) {
+  const auto is_purged = [id](const MapState& state) {
+    return state.find_volume(id) != nullptr &&
+           state.find_volume(id)->state == VolumeState::deleting;
+  };
+  while (is_purged(cache.get_state())) {
+    EVAC_CO_TRY(
+        co_await cache.update([&](const MapState& state, Transaction& transaction) -> Result<void> {
+          if (!is_purged(state)) return {};
+          uint32_t end = state.get_extent_count(id);
+          while (end > 0 && transaction.changes.size() < kPagesPerTransaction) {
+            const ExtentId start = get_page_start({id, end - 1});
+            add_guarded_change(transaction, state, {make_page_key(start)});
+            end = start.index;
+          }
+          transaction.changes.push_back(
+              encode_record(make_purge_key(id), state.find_volume(id)->creation_id));
+          if (end == 0) add_guarded_change(transaction, state, {make_volume_key(id)});
+          return {};
+        }));
+  }
+  co_return {};
+}
+
+Task<Result<Revision>> count_down(MapCache& cache, VolumeRecord volume) {
+  Transaction transaction;
+  volume.trash_time_left -= kCountdownStep;
+  if (volume.trash_time_left > 0s) {
+    add_volume_change(transaction, cache.get_state(), volume);
+  } else {
+    volume.state = VolumeState::deleting;
+    add_audited_change(transaction, cache.get_state(), volume, "purged", "the cluster");
+  }
+  return cache.commit(std::move(transaction));
+}
+
+}  // namespace
+
+TrashService::TrashService(ControllerState& controller, RpcServer& server)
+    : controller_(controller) {
+  server.add_method(*this, &TrashService::delete_volume);
+  server.add_method(*this, &TrashService::purge_volume);
+  server.add_method(*this, &TrashService::restore_volume);
+  server.add_method(*this, &TrashService::rename_volume);
+  server.add_method(*this, &TrashService::list_trash);
+}
+
+Task<Result<EmptyResponse>> TrashService::delete_volume(const DeleteVolumeRequest& request,
+                                                        const RpcServer::Peer& peer) {
+  EVAC_CO_TRY(co_await controller_.update_map(
+      peer, [&](const MapState& state, Transaction& transaction) -> Result<void> {
+        EVAC_TRY(controller_.check_reconciled());
+        if (!request.is_purge) EVAC_TRY(check_trash_support(*state.get_cluster()));
+        const VolumeRecord* stored = state.find_volume(request.volume);
+        if (stored == nullptr || !stored->holds_name()) return {};
+        VolumeRecord volume = *stored;
+        if (!request.is_forced) EVAC_TRY(check_no_owner(volume, "add --force"));
+        evict_owner(volume, state.get_revision());
+        volume.state = request.is_purge ? VolumeState::deleting : VolumeState::trashed;
+        volume.trash_time_left = kTrashRetention;
+        add_audited_change(transaction, state, volume, request.is_purge ? "purged" : "deleted",
+                           resolve_client_name(*peer));
+        std::vector<Uuid> creations = state.get_deleted_creations();
+        if (creations.size() == kMaximumDeletedCreations) creations.erase(creations.begin());
+        creations.push_back(volume.creation_id);
+        add_guarded_change(transaction, state, encode_record(kDeletedVolumesKey, creations));
+        return {};
+      }));
+  EVAC_CO_TRY(co_await erase_volume(controller_.cache, request.volume));
+  co_return EmptyResponse{};
+}
+
+Task<Result<EmptyResponse>> TrashService::purge_volume(const PurgeVolumeRequest& request,
+                                                       const RpcServer::Peer& peer) {
+  EVAC_CO_TRY(co_await controller_.update_map(
+      peer, [&](const MapState& state, Transaction& transaction) -> Result<void> {
+        EVAC_TRY(controller_.check_reconciled());
+        const VolumeRecord* stored = state.find_volume(request.volume);
+        if (stored == nullptr || stored->state == VolumeState::deleting) return {};
+        if (stored->holds_name()) {
+          return make_error(ErrorCode::not_found, "volume '{}' is not in the trash", stored->name);
+        }
+        VolumeRecord volume = *stored;
+        volume.state = VolumeState::deleting;
+        add_audited_change(transaction, state, volume, "purged", resolve_client_name(*peer));
+        return {};
+      }));
+  EVAC_CO_TRY(co_await erase_volume(controller_.cache, request.volume));
+  co_return EmptyResponse{};
+}
+
+Task<Result<EmptyResponse>> TrashService::restore_volume(const RestoreVolumeRequest& request,
+                                                         const RpcServer::Peer& peer) {
+  EVAC_CO_TRY(co_await controller_.update_map(
+      peer, [&](const MapState& state, Transaction& transaction) -> Result<void> {
+        EVAC_TRY(controller_.check_reconciled());
+        const VolumeRecord* stored = state.find_volume(request.volume);
+        if (stored == nullptr || stored->state == VolumeState::deleting) {
+          return make_error(ErrorCode::not_found, "volume={} has been purged", request.volume);
+        }
+        if (stored->holds_name()) return {};
+        VolumeRecord volume = *stored;
+        EVAC_TRY(assign_name(transaction, state, volume, request.name));
+        volume.state = VolumeState::ready;
+        volume.trash_time_left = {};
+        add_audited_change(transaction, state, volume, "restored", resolve_client_name(*peer));
+        return {};
+      }));
+  co_return EmptyResponse{};
+}
+
+Task<Result<EmptyResponse>> TrashService::rename_volume(const RenameVolumeRequest& request,
+                                                        const RpcServer::Peer& peer) {
+  EVAC_CO_TRY(co_await controller_.update_map(
+      peer, [&](const MapState& state, Transaction& transaction) -> Result<void> {
+        EVAC_TRY(check_trash_support(*state.get_cluster()));
+        VolumeRecord volume = EVAC_TRY(find_ready_volume(state, request.volume));
+        if (volume.name == request.new_name) return {};
+        if (volume.name != request.name) {
+          return make_error(ErrorCode::not_found, "volume '{}' has been renamed to '{}'",
+                            request.name, volume.name);
+        }
+        EVAC_TRY(check_no_owner(volume, "run `evac volume fence`"));
+        EVAC_TRY(assign_name(transaction, state, volume, request.new_name));
+        // The open connections were authorized for the former name.
+        evict_owner(volume, state.get_revision());
+        add_volume_change(transaction, state, volume);
+        transaction.changes.push_back(
+            encode_event("renamed", DiskId::none,
+                         fmt::format("{} renamed volume '{}' to '{}'", resolve_client_name(*peer),
+                                     request.name, volume.name)));
+        return {};
+      }));
+  co_return EmptyResponse{};
+}
+
+Task<Result<ListTrashRequest::Response>> TrashService::list_trash(
+    const ListTrashRequest& /*request*/) {
+  EVAC_CO_TRY(co_await controller_.prepare_read());
+  ListTrashRequest::Response volumes;
+  for (const auto& [id, volume] : controller_.get_map().get_volumes()) {
+    if (volume.state == VolumeState::trashed) volumes.push_back(volume);
+  }
+  co_return volumes;
+}
+
+Task<void> empty_trash(MapCache& cache) {
+  // For how long this leader has seen each record, by volume and revision.
+  std::map<std::pair<VolumeId, Revision>, Duration> ages;
+  while (true) {
+    co_await sleep_for(kCheckInterval);
+    const MapState& state = cache.get_state();
+    const auto previous_ages = std::exchange(ages, {});
+    for (const auto& [id, volume] : state.get_volumes()) {
+      if (volume.holds_name()) continue;
+      const std::pair key(id, state.make_condition(make_volume_key(id)).revision);
+      ages[key] = previous_ages.contains(key) ? previous_ages.at(key) + kCheckInterval : 0s;
+    }
+    // A failure here is retried in the next interval.
+    for (const auto& [key, age] : ages) {
+      const auto [id, revision] = key;
+      if (age >= kCountdownStep && state.make_condition(make_volume_key(id)).revision == revision) {
+        std::ignore = co_await count_down(cache, *state.find_volume(id));
+      }
+      std::ignore = co_await erase_volume(cache, id);
+    }
+  }
+}
+
+}  // namespace evac

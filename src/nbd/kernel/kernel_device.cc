@@ -1,0 +1,109 @@
+#include "nbd/kernel/kernel_device.h"
+
+#include <linux/nbd-netlink.h>
+#include <linux/nbd.h>
+#include <netlink/genl/ctrl.h>
+#include <netlink/genl/genl.h>
+
+#include <filesystem>
+#include <fstream>
+#include <functional>
+
+#include "base/time.h"
+
+namespace evac::nbd {
+namespace {
+
+constexpr uint64_t kSectorSize = 512;
+constexpr Duration kReconnectTimeout = 365 * 24h;
+
+int store_index(nl_msg* reply, void* index) {
+  if (nlattr* attribute = nlmsg_find_attr(nlmsg_hdr(reply), GENL_HDRLEN, NBD_ATTR_INDEX)) {
+    *static_cast<uint32_t*>(index) = nla_get_u32(attribute);
+  }
+  return NL_OK;
+}
+
+/// Returns the device index of the reply, if there is one.
+Result<uint32_t> send_command(uint8_t command, const std::function<void(nl_msg*)>& add_attributes) {
+  const std::unique_ptr<nl_sock, decltype(&nl_socket_free)> socket(nl_socket_alloc(),
+                                                                   nl_socket_free);
+  const std::unique_ptr<nl_msg, decltype(&nlmsg_free)> message(nlmsg_alloc(), nlmsg_free);
+  EVAC_CHECK(socket && message);
+  const int family =
+      genl_connect(socket.get()) == 0 ? genl_ctrl_resolve(socket.get(), NBD_GENL_FAMILY_NAME) : -1;
+  if (family < 0) {
+    return make_error(ErrorCode::not_found, "the kernel has no NBD driver; run `modprobe nbd`");
+  }
+  genlmsg_put(message.get(), NL_AUTO_PORT, NL_AUTO_SEQ, family, 0, 0, command, 0);
+  add_attributes(message.get());
+  uint32_t index = 0;
+  nl_socket_modify_cb(socket.get(), NL_CB_VALID, NL_CB_CUSTOM, store_index, &index);
+  int status = nl_send_auto(socket.get(), message.get());
+  if (status >= 0) status = nl_wait_for_ack(socket.get());
+  if (status >= 0) return index;
+  return make_error(ErrorCode::io_error, "the NBD driver refused command={}: {}; see `dmesg`",
+                    command, nl_geterror(status));
+}
+
+void add_configuration(nl_msg* message, const DeviceConfiguration& configuration,
+                       const FileDescriptor& socket) {
+  nla_put_string(message, NBD_ATTR_BACKEND_IDENTIFIER, configuration.backend.c_str());
+  nla_put_u64(message, NBD_ATTR_SIZE_BYTES, configuration.size_bytes);
+  if (!socket.is_valid()) return;
+  nlattr* sockets = nla_nest_start(message, NBD_ATTR_SOCKETS);
+  nlattr* item = nla_nest_start(message, NBD_SOCK_ITEM);
+  nla_put_u32(message, NBD_SOCK_FD, socket.get());
+  nla_nest_end(message, item);
+  nla_nest_end(message, sockets);
+}
+
+}  // namespace
+
+std::string make_device_path(uint32_t index) { return fmt::format("/dev/nbd{}", index); }
+
+bool is_device_read_only(uint32_t index) {
+  return std::ifstream(fmt::format("/sys/block/nbd{}/ro", index)).get() == '1';
+}
+
+std::optional<uint32_t> find_device(const std::string& prefix) {
+  std::error_code ignored_error;
+  for (const auto& entry : std::filesystem::directory_iterator("/sys/block", ignored_error)) {
+    const std::string name = entry.path().filename();
+    std::string backend;
+    std::getline(std::ifstream(entry.path() / "backend"), backend);
+    if (name.starts_with("nbd") && backend.starts_with(prefix)) return std::stoul(name.substr(3));
+  }
+  return std::nullopt;
+}
+
+Result<uint32_t> create_device(const DeviceConfiguration& configuration,
+                               const FileDescriptor& socket) {
+  return send_command(NBD_CMD_CONNECT, [&](nl_msg* message) {
+    add_configuration(message, configuration, socket);
+    nla_put_u64(message, NBD_ATTR_BLOCK_SIZE_BYTES, kSectorSize);
+    nla_put_u64(message, NBD_ATTR_TIMEOUT, 0);
+    nla_put_u64(message, NBD_ATTR_DEAD_CONN_TIMEOUT, kReconnectTimeout / 1s);
+    // Every acknowledged write is durable, so the device needs no flushes.
+    nla_put_u64(message, NBD_ATTR_SERVER_FLAGS,
+                NBD_FLAG_HAS_FLAGS |
+                    (configuration.is_read_only ? NBD_FLAG_READ_ONLY : NBD_FLAG_SEND_TRIM));
+  });
+}
+
+Result<void> reconfigure_device(uint32_t index, const DeviceConfiguration& configuration,
+                                const FileDescriptor& socket) {
+  EVAC_TRY(send_command(NBD_CMD_RECONFIGURE, [&](nl_msg* message) {
+    nla_put_u32(message, NBD_ATTR_INDEX, index);
+    add_configuration(message, configuration, socket);
+  }));
+  return {};
+}
+
+Result<void> disconnect_device(uint32_t index) {
+  EVAC_TRY(send_command(NBD_CMD_DISCONNECT,
+                        [&](nl_msg* message) { nla_put_u32(message, NBD_ATTR_INDEX, index); }));
+  return {};
+}
+
+}  // namespace evac::nbd

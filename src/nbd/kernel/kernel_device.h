@@ -1,0 +1,33 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "base/file_descriptor.h"
+#include "base/result.h"
+
+/// The devices of Linux's NBD driver, controlled through its netlink interface.
+namespace evac::nbd {
+
+struct DeviceConfiguration {
+  /// The kernel refuses to reconfigure a device that was created with another backend.
+  std::string backend;
+  uint64_t size_bytes = 0;
+  bool is_read_only = false;
+};
+
+std::string make_device_path(uint32_t index);
+bool is_device_read_only(uint32_t index);
+/// Returns the index of a connected device whose backend starts with `prefix`.
+std::optional<uint32_t> find_device(const std::string& prefix);
+
+/// Creates a device that sends its requests to `socket`, and returns its index. Its requests never
+/// time out, and wait while it has no connection.
+Result<uint32_t> create_device(const DeviceConfiguration& configuration,
+                               const FileDescriptor& socket);
+/// Updates the size, and replaces the lost connection with `socket` if that is valid.
+Result<void> reconfigure_device(uint32_t index, const DeviceConfiguration& configuration,
+                                const FileDescriptor& socket = FileDescriptor());
+Result<void> disconnect_device(uint32_t index);
+
+}  // namespace evac::nbd

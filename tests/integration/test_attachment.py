@@ -1,0 +1,82 @@
+"""`evac volume attach` under a real kernel, with file systems and a database on top."""
+
+import os
+import time
+
+import pytest
+
+from commands import EVAC_BINARY
+from guest import boot_guest
+from polling import wait_until
+
+# Above the 30 s after which the block layer times a request out.
+OUTAGE_SECONDS = float(os.environ.get("EVAC_OUTAGE_SECONDS", "40"))
+FILE_SYSTEMS = ("ext4", "xfs")
+DATABASE_WRITER = """
+until [ -e /run/stop ]; do
+  sqlite3 /run/$name/db 'insert into scans values (randomblob(100000))' || touch /run/failed
+  echo >>/run/$name.commits
+done
+"""
+
+
+@pytest.fixture
+def attached_host(start_cluster, tmp_path):
+    cluster = start_cluster(tls=True, disk_size="256MiB")
+    with boot_guest(tmp_path) as guest:
+        guest.run(f"export EVAC_CLUSTER={cluster.directory} PATH=$PATH:{EVAC_BINARY.parent}")
+        yield cluster, guest
+
+
+def count_commits(guest, name):
+    return int(guest.run(f"wc -l </run/{name}.commits"))
+
+
+def wait_for_commits(guest):
+    for name in FILE_SYSTEMS:
+        expected_count = count_commits(guest, name) + 2
+        wait_until(lambda: count_commits(guest, name) >= expected_count, f"commits on {name}", 120)
+
+
+def test_databases_survive_drains_restarts_and_an_outage(attached_host):
+    cluster, guest = attached_host
+    assert "does not exist" in guest.run("evac volume attach absent", expected_status=1)
+    for name in FILE_SYSTEMS:
+        cluster.create_volume(name, "320MiB")
+        device = guest.run(f"evac volume attach {name}")
+        assert guest.run(f"evac volume attach {name}") == device
+        guest.run(f"mkfs.{name} -q {device} && mkdir /run/{name} && "
+                  f"mount /run/evacstore/volumes/{name} /run/{name} && "
+                  f"sqlite3 /run/{name}/db 'create table scans (data)' && "
+                  f"touch /run/{name}.commits && (name={name}; "
+                  f"({DATABASE_WRITER} touch /run/{name}.done) &)")
+    wait_for_commits(guest)
+    assert "in use" in guest.run("evac volume detach ext4", expected_status=1)
+
+    flagged_disks = cluster.locate_block("ext4", 0)["disks"]
+    cluster.run("sim", "degrade", *flagged_disks)
+    for name in FILE_SYSTEMS:
+        guest.run(f"kill -9 $(sed -n 's/.* pid=//p' /run/evacstore/{name}.log)")
+    wait_for_commits(guest)
+    cluster.stop_all()
+    time.sleep(OUTAGE_SECONDS)
+    cluster.start_all()
+    wait_for_commits(guest)
+    cluster.run("volume", "grow", "xfs", "--size", "400MiB")
+    size_command = "blockdev --getsize64 /run/evacstore/volumes/xfs"
+    wait_until(lambda: int(guest.run(size_command)) == 400 << 20, "the new size")
+    guest.run("xfs_growfs /run/xfs && touch /run/stop")
+    for disk in flagged_disks:
+        cluster.wait_for_disk_state(disk, "drained")
+
+    for name, checker in zip(FILE_SYSTEMS, ("e2fsck -fn", "xfs_repair -n")):
+        guest.run(f"until [ -e /run/{name}.done ]; do sleep 1; done; "
+                  f"umount /run/{name} && evac volume detach {name}")
+        assert cluster.run_json("volume", "show", name)["owner"] is None
+        device = guest.run(f"evac volume attach {name} --read-only")
+        assert guest.run(f"blockdev --getro {device}") == "1"
+        guest.run(f"{checker} {device} && mount -o ro {device} /run/{name}")
+        query = "pragma integrity_check; select count(*) from scans"
+        assert guest.run(f"sqlite3 /run/{name}/db '{query}'").split() == [
+            "ok", str(count_commits(guest, name))]
+    guest.run("[ ! -e /run/failed ] && ! dmesg | grep 'I/O error'")
