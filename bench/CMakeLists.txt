@@ -1,6 +1,6 @@
 find_package(CLI11 REQUIRED)
 
-add_library(evac_fake STATIC EXCLUDE_FROM_ALL fake/fake_shard.cc)
+add_library(evac_fake STATIC EXCLUDE_FROM_ALL fake/fake_records.cc fake/fake_shard.cc)
 target_include_directories(evac_fake PUBLIC ${CMAKE_CURRENT_SOURCE_DIR})
 target_link_libraries(evac_fake PUBLIC evac_engine CLI11::CLI11)
 if(NOT EVAC_SANITIZERS)

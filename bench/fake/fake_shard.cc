@@ -2,6 +2,7 @@
 
 #include "disk/engine/space_account.h"
 #include "disk/health/synthetic_telemetry.h"
+#include "fake/fake_records.h"
 #include "net/rpc/rpc_server.h"
 #include "protocol/controller_client.h"
 
@@ -24,10 +25,24 @@ class Shard {
         controllers_(connections_, options_.controllers) {
     server_.add_method(*this, &Shard::get_table);
     server_.add_method(*this, &Shard::synchronize);
+    server_.add_method(*this, &Shard::read_inventory);
   }
 
   Task<Result<void>> run(std::unique_ptr<Listener> listener) {
     if (listener) server_.start(std::move(listener));
+    while (true) {
+      const Result<void> result = co_await serve_disks();
+      if (result || result.error().code != ErrorCode::conflict) co_return result;
+      counters_.started_count -= std::exchange(is_loaded_, false) ? 1 : 0;
+    }
+  }
+
+ private:
+  Task<Result<DiskInventory>> read_inventory(const ReadInventoryRequest& request) {
+    co_return records_.read_inventory(request.disk);
+  }
+
+  Task<Result<void>> serve_disks() {
     EVAC_CO_TRY(co_await register_disks());
     std::vector<Task<Result<void>>> followers;
     for (RpcClient* controller : controllers_.get_connections()) {
@@ -36,7 +51,6 @@ class Shard {
     co_return co_await wait_for_first(std::move(followers));
   }
 
- private:
   Task<Result<void>> register_disks() {
     cluster_ =
         EVAC_CO_TRY(co_await controllers_.call(GetClusterRequest{options_.server}, kStartTimeout))
@@ -54,12 +68,16 @@ class Shard {
     }
     const auto response = EVAC_CO_TRY(co_await controllers_.call(request, kStartTimeout));
     disks_ = response.disks;
+    for (size_t index = 0; index < disks_.size(); ++index) {
+      records_.add_disk(*request.disks[index].uuid, disks_[index]);
+    }
     revision_ = response.start_revision;
     co_return {};
   }
 
   HeartbeatRequest make_heartbeat(bool includes_health) const {
     HeartbeatRequest request{cluster_.id, instance_, revision_, !is_loaded_, awaited_revision_};
+    request.history.extent_blocks = cluster_.extent_blocks;
     request.disks.reserve(disks_.size());
     for (size_t index = 0; index < disks_.size(); ++index) {
       DiskReport& report = request.disks.emplace_back(disks_[index]);
@@ -108,6 +126,7 @@ class Shard {
     counters_.snapshot_count += update.is_snapshot ? 1 : 0;
     if (update.revision < revision_) return;
     counters_.started_count += std::exchange(is_loaded_, true) ? 0 : 1;
+    if (options_.keeps_records) records_.apply_update(update);
     revision_ = update.revision;
     revision_advanced_.notify_all();
   }
@@ -149,6 +168,7 @@ class Shard {
   /// The shards of one server share the high half.
   Uuid instance_{std::hash<std::string>()(options_.server), get_random()()};
   ClusterRecord cluster_;
+  FakeRecords records_;
   std::vector<DiskId> disks_;
   std::vector<HealthSample> health_;
   bool is_loaded_ = false;

@@ -33,6 +33,8 @@ struct ShardOptions {
   uint64_t capacity_bytes = 0;
   /// The shard sends heartbeats, but accepts no connection.
   bool is_firewalled = false;
+  /// The shard keeps the records from which the map can be rebuilt.
+  bool keeps_records = false;
 };
 
 struct ShardCounters {

@@ -21,6 +21,7 @@ struct Options {
   uint32_t shard_port = 0;
   /// Copies that each server completes in a second; 0 for no limit.
   double copy_rate = 0;
+  bool keeps_records = false;
 
   uint32_t volume_count = 0;
   uint32_t extents_per_volume = 0;

@@ -7,6 +7,7 @@ import json
 import math
 import os
 import resource
+import shutil
 import tempfile
 import time
 from collections import Counter
@@ -166,6 +167,35 @@ def measure_server_start(service: MapService) -> JsonObject:
     return {"start_seconds": service.start_servers(service.options.cutover_limit / 60)}
 
 
+def measure_recovery(service: MapService) -> JsonObject:
+    """Erases all etcd members, and rebuilds the map from the stand-in disks."""
+
+    def describe_map() -> tuple[object, ...]:
+        volumes = service.run_json("volume", "list")
+        return (
+            volumes,
+            [(disk["id"], disk["server"]) for disk in service.run_json("disk", "list")],
+            service.run_json("status")["extent_count"],
+            service.run_json("volume", "locate", volumes[-1]["name"], "--block=0")["disks"],
+        )
+
+    description = describe_map()
+    shard_count = service.get_shard_counter("started_count")
+    for role in ROLE_NAMES:
+        service.kill_processes(role)
+    for role in ROLE_NAMES[3:]:
+        shutil.rmtree(service.directory / role)
+    for role in ROLE_NAMES:
+        service.start_role(role)
+    start_time = time.monotonic()
+    report = service.run_json("map", "reconcile")
+    measure_wait(lambda: service.get_shard_counter("started_count") == shard_count)
+    recovery_seconds = round(time.monotonic() - start_time, 1)
+    if report is None or describe_map() != description:
+        raise RuntimeError(f"the rebuilt map differs from the lost one: report={report}")
+    return {"recovery_seconds": recovery_seconds, "online_disks": report["online_disks"]}
+
+
 def create_map(service: MapService) -> JsonObject:
     if service.run_json("status")["extent_count"] == 0:
         service.start_load("volumes", "volumes")
@@ -180,6 +210,7 @@ PHASES = {
     "reconnect": measure_reconnection,
     "failover": measure_failover,
     "restart-servers": measure_server_start,
+    "recovery": measure_recovery,
 }
 
 

@@ -110,6 +110,7 @@ class MapService:
                 shards_per_server=self.options.shards_per_server,
                 shard_port=self.options.base_port + 100,
                 copy_rate=copy_rate / self.options.server_count,
+                keeps_records="recovery" in self.options.phases,
             )
         shard_count = SERVER_PROCESS_COUNT * server_count * self.options.shards_per_server
         return measure_wait(lambda: self.get_shard_counter("started_count") == shard_count)

@@ -42,7 +42,8 @@ fake::ShardOptions make_shard_options(const Options& options, uint32_t server, u
                             .address = fmt::format("127.1.{}.{}:{}", server / 250, server % 250 + 1,
                                                    options.shard_port + shard),
                             .controllers = options.controllers,
-                            .capacity_bytes = kCapacityBytes};
+                            .capacity_bytes = kCapacityBytes,
+                            .keeps_records = options.keeps_records};
   for (uint32_t slot = shard; slot < kDisksPerServer; slot += options.shards_per_server) {
     result.firmwares.push_back(fmt::format("FW{}", (server + slot) % kFirmwareCount));
   }
