@@ -71,7 +71,7 @@ struct ExtentHolding {
 };
 
 struct DiskInventory {
-  static constexpr size_t kPositionalFieldCount = 5;
+  static constexpr size_t kPositionalFieldCount = 6;
 
   /// DiskId::none if the disk has no records.
   DiskId id = DiskId::none;
@@ -80,6 +80,8 @@ struct DiskInventory {
   bool is_described = false;
   std::vector<RecordCopy> records;
   std::vector<ExtentHolding> extents;
+  /// The disk has lost its journal, so it can lack writes and hold blocks that were freed.
+  bool is_salvaged = false;
 };
 
 /// Served by a storage shard, also for a disk whose registration is pending.

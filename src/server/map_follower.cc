@@ -13,7 +13,7 @@ constexpr Duration kRetryDelay = 50ms;
 
 DiskReport make_disk_report(HostedDisk& disk, bool includes_health) {
   DiskReport report{.disk = disk.id,
-                    .has_failed = disk.store->has_failed(),
+                    .has_failed = disk.store->has_failed() || disk.mirror.has_conflict(),
                     .usage = disk.store->get_usage(),
                     .statistics = disk.store->get_statistics(),
                     .copied_block_count = disk.copied_block_count,
@@ -89,6 +89,12 @@ void apply_map_update(ShardState& shard, const HeartbeatRequest::Response& updat
     disk.instruction = update.disks[index];
     // An operator has declared a stalled disk as failed. The other disks need not reopen for that.
     disk.instruction.is_removed |= disk.instruction.is_revoked && disk.monitor.is_stalled();
+    disk.mirror.detect_conflict(update);
+    if (disk.mirror.has_conflict()) {
+      disk.instruction.is_removed |= disk.instruction.is_revoked;
+      disk.is_loaded = false;
+      continue;
+    }
     disk.store->raise_map_revision(update.revision);
     for (const ExtentId extent : disk.mirror.apply_update(update)) {
       if (!disk.replicas.contains(extent)) disk.store->drop_extent(extent);
@@ -171,7 +177,8 @@ Task<void> follow_controller(ShardState& shard, RpcClient& controller) {
     for (size_t index = 0; index < shard.disks.size(); ++index) {
       const DiskInstruction& instruction = update.disks[index];
       if (instruction.is_revoked && !instruction.is_removed &&
-          !shard.disks[index]->store->has_failed() && !shard.disks[index]->monitor.is_stalled()) {
+          !shard.disks[index]->store->has_failed() && !shard.disks[index]->monitor.is_stalled() &&
+          !shard.disks[index]->mirror.has_conflict()) {
         co_return;
       }
     }

@@ -1,5 +1,6 @@
 #include "server/map_mirror.h"
 
+#include "base/log.h"
 #include "map/map_keys.h"
 #include "protocol/recovery_messages.h"
 
@@ -70,6 +71,22 @@ MapMirror::MapMirror(DiskId id, BlockStore& store) : id_(id), store_(store) {
     if (const auto extent = decode_value<ExtentId>(key.substr(kEntryPrefix.size()))) {
       extents_.insert(*extent);
     }
+  }
+}
+
+void MapMirror::detect_conflict(const HeartbeatRequest::Response& update) {
+  if (!update.copies || (!update.is_snapshot && unassigned_extents_.empty())) return;
+  for (const RecordCopy& copy : update.copies->records) {
+    if (has_conflict_ || !copy.key.starts_with(kVolumePrefix)) continue;
+    const Result<VolumeRecord> volume = decode_record<VolumeRecord>(copy.value);
+    if (!volume || !has_volume(volume->id)) continue;
+    const Uuid creation_id = find_creation_id(store_, volume->id);
+    if (creation_id == Uuid() || creation_id == volume->creation_id) continue;
+    has_conflict_ = true;
+    log_message(LogLevel::error,
+                "disk holds a volume of another history of the map, and is left unchanged: disk={} "
+                "volume_id={}",
+                id_, volume->id);
   }
 }
 
@@ -207,9 +224,9 @@ void MapMirror::extend_heartbeat(HeartbeatRequest& request) {
     if (next == unassigned_extents_.end()) next = unassigned_extents_.begin();
     const ExtentId extent = report_cursor_ = *next;
     const auto entry = find_record<ExtentEntry>(store_, make_entry_key(extent));
-    report.unassigned_extents.push_back({extent, entry ? entry->epoch : Epoch::none,
-                                         find_creation_id(store_, extent.volume),
-                                         store_.get_summary(extent).digest != 0});
+    report.unassigned_extents.push_back(
+        {extent, entry ? entry->epoch : Epoch::none, find_creation_id(store_, extent.volume),
+         store_.get_summary(extent).digest != 0 && (entry || !was_salvaged_)});
   }
 }
 
@@ -225,6 +242,7 @@ Result<DiskInventory> read_inventory(const BlockStore& store) {
   describe_history(store, registration);
   DiskInventory inventory{registration.recorded_id, registration.map_revision,
                           store.get_records().list_records().contains(kDescribedKey)};
+  inventory.is_salvaged = store.is_salvaged();
   for (const auto& [key, value] : list_records(store, kCopyPrefix)) {
     StoredCopy copy = EVAC_TRY(decode_value<StoredCopy>(value));
     inventory.records.push_back(

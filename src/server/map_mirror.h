@@ -16,6 +16,10 @@ class MapMirror {
  public:
   MapMirror(DiskId id, BlockStore& store);
 
+  void detect_conflict(const HeartbeatRequest::Response& update);
+  /// True if the disk would serve the data of one volume as that of another, and so counts as
+  /// failed.
+  bool has_conflict() const { return has_conflict_; }
   /// Stores the records of `update`. Call it before the replicas act on the update, so that the
   /// position is durable before anything is freed. Returns the extents that the update takes from
   /// the disk.
@@ -34,6 +38,8 @@ class MapMirror {
 
   DiskId id_;
   BlockStore& store_;
+  /// Blocks without a record may have been freed before the journal was lost.
+  bool was_salvaged_ = store_.is_salvaged();
   /// Those that the disk has a record or data of, or is a member of.
   std::set<ExtentId> extents_;
   /// The part of `extents_` that no update has assigned to the disk.
@@ -44,6 +50,7 @@ class MapMirror {
   ExtentId report_cursor_;
   /// The position of the update in progress, until it is stored.
   std::optional<HistoryPosition> unstored_position_;
+  bool has_conflict_ = false;
   bool is_enabled_ = false;
   /// Every record of the view has been stored.
   bool is_complete_ = false;

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "protocol/ownership_messages.h"
 #include "simulation/recovery_fixture.h"
 
 namespace evac::simulation {
@@ -9,6 +10,8 @@ using testing::HasSubstr;
 
 class MapRecoveryTest : public RecoveryFixture {
  protected:
+  using RecoveryFixture::RecoveryFixture;
+
   static constexpr size_t kExtentCount = 32;
 
   /// Writes `value` to the first block of every extent.
@@ -91,7 +94,7 @@ TEST_F(MapRecoveryTest, FencesOpenWritersOfBothKindsAndAcceptsNewOnes) {
   run_operator([&]() -> Task<Result<void>> {
     const auto client = create_client();
     std::map<std::string, std::shared_ptr<Volume>> writers;
-    for (const std::string name : {"ordinary"}) {
+    for (const std::string name : {"ordinary", "shared"}) {
       EVAC_CO_TRY(co_await call_controller(
           CreateVolumeRequest{name, kExtentSize, name == "shared", get_random().draw_uuid()}));
       writers[name] = EVAC_CO_TRY(co_await client->open_volume(name));
@@ -229,6 +232,93 @@ TEST_F(MapRecoveryTest, KeepsPausedDrainAndDoesNotRecordItAsComplete) {
     EXPECT_TRUE(state.find_disk(DiskId{1})->is_flagged());
     EXPECT_FALSE(state.find_disk(DiskId{1})->is_drain_recorded);
     co_return {};
+  });
+}
+
+TEST_F(MapRecoveryTest, KeepsOwnersAndFences) {
+  run_operator([&]() -> Task<Result<void>> {
+    const VolumeId owned = EVAC_CO_TRY(co_await create_filled_volume("owned", 1, 1)).id;
+    const VolumeId fenced = EVAC_CO_TRY(co_await create_filled_volume("fenced", 2, 1)).id;
+    const VolumeRecord record = *load_map().find_volume(fenced);
+    EVAC_CO_TRY(co_await call_controller(
+        FenceVolumeRequest{fenced, database.get_revision(), record.owner}));
+    co_await sleep_for(1s);
+    replace_map();
+    EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{}));
+
+    EXPECT_TRUE(record.has_owner());
+    EXPECT_EQ(load_map().find_volume(owned)->owner, record.owner);
+    const auto client = create_client();
+    const auto volume = EVAC_CO_TRY(co_await client->open_volume("fenced"));
+    const Result<void> write = co_await volume->write(0, make_block(3));
+    EXPECT_TRUE(!write && write.error().code == ErrorCode::fenced);
+    co_return {};
+  });
+}
+
+/// Three servers miss the end of one history, and alone serve the start of another.
+TEST_F(MapRecoveryTest, NeverMixesTwoVolumesThatARollbackGaveOneId) {
+  run_operator([&]() -> Task<Result<void>> {
+    std::deque<Machine>& servers = cluster.get_servers();
+    for (size_t index = 0; index < 3; ++index) servers[index].stop_process(StopKind::kill);
+    co_await sleep_for(kStartTime);
+    const MapDatabase::Image image = database.save_image();
+    EVAC_CO_TRY(co_await create_filled_volume("scans", 1, 1));
+    stop_machines(servers);
+    replace_map(image);
+    co_await sleep_for(kStartTime);
+    for (size_t index = 0; index < 6; ++index) servers[index % 3].start_process();
+    EVAC_CO_TRY(co_await create_filled_volume("reports", 2, 1));
+    for (size_t index = 3; index < 6; ++index) servers[index].start_process();
+    co_await sleep_for(kStartTime);
+    const auto refusal = co_await call_controller(ReconcileMapRequest{});
+    EXPECT_THAT(refusal ? "" : refusal.error().message, HasSubstr("same id"));
+
+    for (size_t index = 0; index < 3; ++index) servers[index].stop_process(StopKind::kill);
+    EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{true}));
+    for (size_t index = 0; index < 3; ++index) servers[index].start_process();
+    const ReplicaSet disks = load_map().find_entry({VolumeId{1}, 0})->current;
+    EVAC_CO_TRY(co_await call_controller(
+        ChangeDisksRequest{DiskAction::drain, {disks.begin(), disks.end()}}));
+    co_await sleep_for(30s);
+    co_return co_await expect_value("scans", 1, 1);
+  });
+}
+
+TEST_F(MapRecoveryTest, FullRecordSpaceIsReportedAndLosesNoWrittenExtent) {
+  run_operator([&]() -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await call_controller(
+        CreateVolumeRequest{"thin", 8192 * kExtentSize, false, get_random().draw_uuid()}));
+    EVAC_CO_TRY(co_await create_filled_volume("scans", 1));
+    co_await sleep_for(kStartTime);
+    EVAC_CO_TRY(co_await expect_check("map_not_on_disks"));
+    replace_map();
+    const auto report = EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{}));
+    EXPECT_THAT(report.incomplete_volumes,
+                testing::ElementsAre(testing::Field(&IncompleteVolume::name, "thin")));
+    co_return co_await expect_value("scans", 1);
+  });
+}
+
+/// Each disk stores the records of only half of the disks.
+class GroupedMapRecoveryTest : public MapRecoveryTest {
+ protected:
+  GroupedMapRecoveryTest()
+      : MapRecoveryTest({.disks_per_server = 11, .extent_blocks = kExtentBlocks}) {}
+};
+
+TEST_F(GroupedMapRecoveryTest, KeepsTheRecordsOfAStoppedServer) {
+  run_operator([&]() -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await create_filled_volume("scans", 1));
+    const MapState before = load_map();
+    cluster.get_servers()[0].stop_process(StopKind::kill);
+    replace_map();
+    EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{}));
+    const MapState after = load_map();
+    for (const auto& [id, disk] : before.get_disks()) {
+      EXPECT_EQ(after.get_disks().at(id).uuid, disk.uuid);
+    }
+    co_return co_await expect_value("scans", 1);
   });
 }
 

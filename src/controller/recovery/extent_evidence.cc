@@ -108,6 +108,9 @@ ExtentEntry ExtentEvidence::resolve_entry(const Context& context,
     entry.retained.clear();
   }
   entry.evicted.clear();
+  for (const ExtentEntry& stored : entries_) {
+    if (stored.fence.version > entry.fence.version) entry.fence = stored.fence;
+  }
   entry.is_unconfirmed = !is_confirmed;
   add_members(entry, holders);
   return entry;

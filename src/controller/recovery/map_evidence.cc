@@ -81,8 +81,9 @@ Task<Result<MapEvidence>> MapEvidence::collect_inventories(RpcClientPool& connec
 }
 
 Result<void> MapEvidence::add_inventory(const DiskRecord& disk, DiskInventory inventory) {
-  // A blank disk registers after the reconciliation like any new one.
+  // A blank or salvaged disk proves nothing. It registers after the reconciliation.
   if (inventory.map_revision == Revision::none && inventory.extents.empty()) return {};
+  if (inventory.is_salvaged) return {};
   const auto source_index = static_cast<uint32_t>(sources.size());
   sources.push_back(disk);
   if (!inventory.is_described && !inventory.extents.empty()) undescribed_disks.push_back(disk);

@@ -32,6 +32,7 @@ bool is_accounted_for(const MapState& state, const UnassignedExtent& extent) {
     return volume->state == VolumeState::deleting || !extent.has_data;
   }
   if (id > state.get_cluster()->last_recovered_volume) return id <= state.get_last_volume_id();
+  if (!extent.has_data && extent.epoch == Epoch::none) return true;
   const std::string* purge = state.find_stored_value(make_purge_key(id));
   return purge != nullptr && extent.creation_id != Uuid() &&
          decode_record<Uuid>(*purge).value_or(Uuid()) == extent.creation_id;
