@@ -24,6 +24,10 @@ Two cases needed more, and the seeded test found the second in 2 of its first 40
   the gap, and another one's watch continues in the wrong history. Each leader record now comes with
   its writer's position, and a conflict that the cache cannot explain makes it load again.
 
+Recognition takes a heartbeat. Once deleted volumes stayed in a trash, 3 of 40 seeds opened one by its
+reused name in that time, and running servers served it. A controller therefore opens no volume until
+most disks, or all that report within 1.5 s, have confirmed its history.
+
 ## What the disks store
 
 | Option | Verdict |

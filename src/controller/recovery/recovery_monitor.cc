@@ -8,6 +8,8 @@ namespace {
 constexpr Duration kCensusInterval = 250ms;
 /// Above the longest delay between the retries of a registration.
 constexpr Duration kReportLifetime = 4s;
+/// Every running shard sends a heartbeat in this time.
+constexpr Duration kConfirmationTimeout = 1500ms;
 constexpr int kSilentIntervalLimit = 4;
 
 bool is_in_history(const MapState& state, HistoryPosition position, Revision revision) {
@@ -169,6 +171,20 @@ Task<Error> RecoveryMonitor::diagnose_view(const HeartbeatRequest& request) {
     co_return retry_hint;
   }
   co_return Error{ErrorCode::conflict, "the map was lost or rolled back"};
+}
+
+void RecoveryMonitor::record_confirmation(const HeartbeatRequest& request) {
+  if (is_confirmed_ || request.disks.empty()) return;
+  if (confirming_disks_.empty()) first_confirmation_time_ = get_now();
+  for (const DiskReport& report : request.disks) confirming_disks_.insert(report.disk);
+  is_confirmed_ = 2 * confirming_disks_.size() > cache_.get_state().get_disks().size() ||
+                  get_now() >= first_confirmation_time_ + kConfirmationTimeout;
+  if (is_confirmed_) confirming_disks_.clear();
+}
+
+Result<void> RecoveryMonitor::check_confirmed() const {
+  if (is_confirmed_ && !cache_.is_rolled_back()) return {};
+  return make_error(ErrorCode::retry, "the storage servers have not confirmed the map yet");
 }
 
 void RecoveryMonitor::record_heartbeat(const HeartbeatRequest& request) {

@@ -41,6 +41,11 @@ class RecoveryMonitor {
   /// register again. Reports a rollback if the shard has seen another history.
   Task<Error> diagnose_view(const HeartbeatRequest& request);
   void record_heartbeat(const HeartbeatRequest& request);
+  /// Precondition: `includes_view(request)`.
+  void record_confirmation(const HeartbeatRequest& request);
+  /// Returns a retry hint until the running shards have confirmed the map's history. They would
+  /// otherwise serve a client that has opened a volume by its name in a rolled-back map.
+  Result<void> check_confirmed() const;
 
   const Census& get_census() const { return census_; }
   /// Includes paths without a readable disk, whose `uuid` is zero.
@@ -69,6 +74,10 @@ class RecoveryMonitor {
   TimePoint arrival_time_;
   /// By shard instance. Omits the shards that have nothing to report.
   std::map<Uuid, ShardReport> reports_;
+  /// Empty once `is_confirmed_` is set.
+  std::set<DiskId> confirming_disks_;
+  TimePoint first_confirmation_time_;
+  bool is_confirmed_ = false;
   uint64_t heartbeat_count_ = 0;
   bool is_diagnosing_ = false;
   Census census_;

@@ -55,6 +55,7 @@ Task<Result<OpenVolumeRequest::Response>> OwnershipService::open_volume(
   const Semaphore::Permit permit = EVAC_CO_TRY(co_await volume_requests_.admit_request());
   const auto find_volume = [&](const MapState& state) -> Result<VolumeRecord> {
     EVAC_TRY(controller_.check_reconciled());
+    EVAC_TRY(controller_.recovery.check_confirmed());
     const VolumeRecord* volume = state.find_volume(request.name);
     if (volume != nullptr && volume->state == VolumeState::ready) return *volume;
     return make_error(ErrorCode::not_found, "volume '{}' does not exist", request.name);
@@ -80,6 +81,7 @@ Task<Result<OpenVolumeRequest::Response>> OwnershipService::open_volume(
 
 Task<Result<AttachVolumeRequest::Response>> OwnershipService::attach_volume(
     const AttachVolumeRequest& request, const RpcServer::Peer& peer) {
+  EVAC_CO_TRY(controller_.recovery.check_confirmed());
   Semaphore::Permit permit = EVAC_CO_TRY(co_await volume_requests_.admit_request());
   const std::string client = resolve_client_name(*peer, request.client);
   const OwnershipClaim claim{request.generation, request.observed_generation,

@@ -42,6 +42,7 @@ Task<Result<HeartbeatRequest::Response>> ShardService::answer_heartbeat(
     }
     controller_.fleet.record_heartbeat(request, peer);
   }
+  recovery.record_confirmation(request);
 
   const bool is_before_log = request.revision < controller_.get_map().get_load_revision();
   if ((request.needs_snapshot || is_before_log) &&
