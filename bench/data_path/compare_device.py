@@ -2,7 +2,6 @@
 """Measures evacstore and its bare disk in alternating pairs of runs; see docs/performance.md."""
 
 import argparse
-from dataclasses import replace
 
 from compare import make_device_target, make_evac_target
 from fio_load import READ, WRITE, FioTarget, run_fio
@@ -28,8 +27,6 @@ def run_latency_pairs(evac: FioTarget, device: FioTarget) -> Runs:
     for name, options in (("read1", READ), ("write1", WRITE)):
         figures = run_fio(evac, options, 1, 1, 1)
         device_us = run_fio(device, options, 1, 1, 1)["p50_us"]
-        sleeping = run_fio(replace(evac, environment={"EVAC_BUSY_POLL": "0"}), options, 1, 1, 1)
-        yield f"{name}.without_polling", {"us": sleeping["p50_us"], "cpu_us": sleeping["cpu_us"]}
         yield name, {"us": figures["p50_us"], "device_us": device_us,
                      "ratio": figures["p50_us"] / device_us, "cpu_us": figures["cpu_us"]}
     floor = run_fio(device, WRITE + REPLICA_BATCH, 1, REPLICA_COUNT, 1)

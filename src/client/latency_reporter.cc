@@ -9,9 +9,6 @@ constexpr Duration kReportInterval = 200ms;
 
 void LatencyReporter::record(LatencyHistogram& histogram, Duration latency) {
   const TimePoint now = get_now();
-  Runtime& runtime = Runtime::get_current();
-  if (auto& policy = runtime.get_poll_policy()) policy->record_request(now, latency);
-  if (auto& detector = runtime.get_saturation_detector()) detector->record_request(now, latency);
   if (now < pause_end_) return;
   histogram.record(latency);
   if (!std::exchange(is_report_scheduled_, true)) tasks_.spawn(send_report());

@@ -37,8 +37,6 @@ class Stream {
   virtual std::optional<PeerIdentity> get_peer_identity() const { return std::nullopt; }
   /// The numeric address of the peer, without its port; empty if it is unknown.
   virtual std::string get_peer_host() const { return {}; }
-  /// Allows a short delay of reads and writes; see EventLoop::Watch::coalesce_events.
-  virtual void coalesce_events() {}
   /// Marks what the stream sends, so that a network can serve other traffic first.
   virtual void mark_as_bulk() {}
 };

@@ -12,7 +12,6 @@ class TcpStream final : public Stream {
 
   Task<Result<size_t>> read_some(std::span<const iovec> buffers) override;
   Task<Result<size_t>> write_some(std::span<const iovec> buffers) override;
-  void coalesce_events() override { watch_->coalesce_events(); }
   std::string get_peer_host() const override;
   void mark_as_bulk() override;
 

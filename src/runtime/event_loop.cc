@@ -6,8 +6,6 @@
 
 #include <algorithm>
 #include <array>
-#include <cstdlib>
-#include <ctime>
 #include <span>
 #include <thread>
 
@@ -29,17 +27,6 @@ void add_to_epoll(int epoll, int descriptor, uint32_t events, void* context) {
   EVAC_CHECK(::epoll_ctl(epoll, EPOLL_CTL_ADD, descriptor, &event) == 0);
 }
 
-bool is_busy_poll_enabled() {
-  const char* const setting = ::secure_getenv("EVAC_BUSY_POLL");
-  return setting == nullptr || std::string_view(setting) != "0";
-}
-
-Duration read_thread_cpu_time() {
-  timespec time{};
-  ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return time.tv_sec * 1s + time.tv_nsec * 1ns;
-}
-
 /// Returns the elements of `events` that it has filled.
 std::span<epoll_event> wait_for_events(int epoll, std::span<epoll_event> events, Duration timeout) {
   const timespec timeout_spec{.tv_sec = timeout / 1s, .tv_nsec = (timeout % 1s).count()};
@@ -49,57 +36,25 @@ std::span<epoll_event> wait_for_events(int epoll, std::span<epoll_event> events,
   return events.first(std::max(count, 0));
 }
 
-/// Like wait_for_events, but sleeps only once `policy` has no reason to poll.
-std::span<epoll_event> poll_for_events(int epoll, std::span<epoll_event> events, Duration timeout,
-                                       BusyPollPolicy& policy) {
-  TimePoint now = std::chrono::steady_clock::now();
-  const TimePoint deadline = now + std::min<Duration>(timeout, 1h);
-  if (policy.should_poll(now)) policy.record_cpu_time(now, read_thread_cpu_time());
-  for (; now < deadline && policy.should_poll(now); now = std::chrono::steady_clock::now()) {
-    if (const auto ready = wait_for_events(epoll, events, 0s); !ready.empty()) return ready;
-    // The thread that this one waits for can be queued on the same core.
-    std::this_thread::yield();
-  }
-  return wait_for_events(epoll, events, std::max<Duration>(deadline - now, 0s));
-}
-
 }  // namespace
 
 EventLoop::Watch::Watch(int descriptor) : loop_(get_current()), descriptor_(descriptor) {
-  move_to_epoll(&loop_.epoll_);
+  add_to_epoll(loop_.epoll_.get(), descriptor_, EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLET, this);
 }
 
-EventLoop::Watch::~Watch() { move_to_epoll(nullptr); }
-
-void EventLoop::Watch::coalesce_events() {
-  if (!is_coalesced()) move_to_epoll(&loop_.coalescing_epoll_);
-  unlink();
-  loop_.coalesced_watches_.push_back(*this);
-  coalescing_end_time_ = loop_.get_now() + kCoalescingDuration;
-}
-
-/// No event is lost, because epoll reports the readiness that a descriptor has when it is added.
-void EventLoop::Watch::move_to_epoll(const FileDescriptor* epoll) {
-  if (epoll_ != nullptr) ::epoll_ctl(epoll_->get(), EPOLL_CTL_DEL, descriptor_, nullptr);
-  epoll_ = epoll;
-  if (epoll == nullptr) return;
-  add_to_epoll(epoll->get(), descriptor_, EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLET, this);
-}
+EventLoop::Watch::~Watch() { ::epoll_ctl(loop_.epoll_.get(), EPOLL_CTL_DEL, descriptor_, nullptr); }
 
 EventLoop::EventLoop()
     : Runtime(read_random_seed()),
       activation_(std::in_place, *this),
       epoll_(::epoll_create1(EPOLL_CLOEXEC)),
-      coalescing_epoll_(::epoll_create1(EPOLL_CLOEXEC)),
       wakeup_(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
-  if (!epoll_.is_valid() || !coalescing_epoll_.is_valid() || !wakeup_.is_valid()) {
+  if (!epoll_.is_valid() || !wakeup_.is_valid()) {
     throw std::system_error(errno, std::system_category(), "cannot create an event loop");
   }
   add_to_epoll(epoll_.get(), wakeup_.get(), EPOLLIN | EPOLLET, nullptr);
   // The default slack of 50 us is half the service time of a request to a solid-state disk.
   ::prctl(PR_SET_TIMERSLACK, 1000UL);
-  if (is_busy_poll_enabled()) get_poll_policy().emplace();
-  get_saturation_detector().emplace();
 }
 
 EventLoop::~EventLoop() = default;
@@ -148,32 +103,11 @@ void EventLoop::run_once(Duration timeout) {
 
 void EventLoop::poll_events(Duration maximum_timeout) {
   const TimePoint start_time = get_now();
-  TimePoint deadline = has_ready() ? start_time : get_next_deadline().value_or(TimePoint::max());
-  if (!coalesced_watches_.empty()) deadline = std::min(deadline, next_coalesced_poll_time_);
+  const TimePoint deadline =
+      has_ready() ? start_time : get_next_deadline().value_or(TimePoint::max());
   const Duration timeout = std::clamp(deadline - start_time, Duration(0), maximum_timeout);
   std::array<epoll_event, kMaximumEventCount> buffer;
-  const std::span<epoll_event> events =
-      timeout > 0s && get_poll_policy()
-          ? poll_for_events(epoll_.get(), buffer, timeout, *get_poll_policy())
-          : wait_for_events(epoll_.get(), buffer, timeout);
-  if (auto& detector = get_saturation_detector(); detector && timeout > 0s) {
-    detector->record_idle_time(get_now() - start_time);
-  }
-  dispatch_events(events);
-  if (!coalesced_watches_.empty()) poll_coalesced_events();
-}
-
-void EventLoop::poll_coalesced_events() {
-  const TimePoint now = get_now();
-  if (now < next_coalesced_poll_time_) return;
-  std::array<epoll_event, kMaximumEventCount> buffer;
-  const std::span<epoll_event> events = wait_for_events(coalescing_epoll_.get(), buffer, 0s);
-  if (events.size() < buffer.size()) next_coalesced_poll_time_ = now + kCoalescingInterval;
-  dispatch_events(events);
-  while (!coalesced_watches_.empty() && coalesced_watches_.front().coalescing_end_time_ <= now) {
-    coalesced_watches_.front().move_to_epoll(&epoll_);
-    coalesced_watches_.pop_front();
-  }
+  dispatch_events(wait_for_events(epoll_.get(), buffer, timeout));
 }
 
 void EventLoop::dispatch_events(std::span<const epoll_event> events) {

@@ -19,17 +19,11 @@ class EventLoop final : public Runtime {
  public:
   /// Edge-triggered readiness of one descriptor. The flags are set by the loop; the owner clears
   /// them when a system call would block. Destroy it before closing the descriptor.
-  class Watch : public ListHook {
+  class Watch {
    public:
     explicit Watch(int descriptor);
     Watch(const Watch&) = delete;
     ~Watch();
-
-    /// For the next kCoalescingDuration, the descriptor's events do not wake the thread, which
-    /// instead collects them every kCoalescingInterval. That spares their sender an interprocessor
-    /// interrupt. Timers and other watches are not delayed.
-    void coalesce_events();
-    bool is_coalesced() const { return is_linked(); }
 
     bool is_readable = true;
     bool is_writable = true;
@@ -39,14 +33,8 @@ class EventLoop final : public Runtime {
     Signal writable;
 
    private:
-    friend class EventLoop;
-
-    void move_to_epoll(const FileDescriptor* epoll);
-
     EventLoop& loop_;
     int descriptor_;
-    const FileDescriptor* epoll_ = nullptr;
-    TimePoint coalescing_end_time_;
   };
 
   /// Throws std::system_error if the process has no file descriptors left.
@@ -102,17 +90,11 @@ class EventLoop final : public Runtime {
   Task<void> run_on_new_thread(std::move_only_function<void()> function);
   void run_until_empty(const TaskScope& scope);
   void poll_events(Duration maximum_timeout);
-  void poll_coalesced_events();
   void dispatch_events(std::span<const epoll_event> events);
   void run_posted_functions();
 
   std::optional<Activation> activation_;
   FileDescriptor epoll_;
-  /// Holds the descriptors of `coalesced_watches_`. The thread never sleeps on it.
-  FileDescriptor coalescing_epoll_;
-  /// In the order of their end times.
-  IntrusiveList<Watch> coalesced_watches_;
-  TimePoint next_coalesced_poll_time_;
   FileDescriptor wakeup_;
   std::mutex posted_mutex_;
   std::vector<std::move_only_function<void()>> posted_;

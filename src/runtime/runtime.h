@@ -8,8 +8,6 @@
 
 #include "base/random.h"
 #include "base/time.h"
-#include "runtime/busy_poll_policy.h"
-#include "runtime/saturation_detector.h"
 
 namespace evac {
 
@@ -61,10 +59,6 @@ class Runtime {
   Random& get_random() { return random_; }
   /// Returns `size` cryptographically random bytes. Only a simulation overrides it.
   virtual std::string draw_secret(size_t size);
-  /// Empty if the runtime never polls.
-  std::optional<BusyPollPolicy>& get_poll_policy() { return poll_policy_; }
-  /// Empty if the runtime does not measure its idle time.
-  std::optional<SaturationDetector>& get_saturation_detector() { return saturation_detector_; }
 
   void add_ready(Waiter& waiter) { ready_.push_back(waiter); }
   /// Queues `waiter` to resume once the ready queue has emptied or this round has ended.
@@ -81,8 +75,6 @@ class Runtime {
   static inline thread_local Runtime* current_ = nullptr;
 
   Random random_;
-  std::optional<BusyPollPolicy> poll_policy_;
-  std::optional<SaturationDetector> saturation_detector_;
   IntrusiveList<Waiter> ready_;
   IntrusiveList<Waiter> deferred_;
   boost::intrusive::multiset<Waiter, boost::intrusive::constant_time_size<false>> timers_;

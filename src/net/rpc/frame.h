@@ -14,11 +14,6 @@ inline constexpr uint8_t kWireFormatVersion = 2;
 inline constexpr uint8_t kFirstWireFormatVersion = 1;
 inline constexpr size_t kMaximumBodySize = 64 * kMiB;
 inline constexpr size_t kMaximumPayloadSize = 16 * kMiB;
-/// A request with this method asks the server's thread to busy-poll, and gets no response.
-inline constexpr uint16_t kPollHintMethod = 0;
-/// A request with this method lets the server coalesce the connection's events, and gets no
-/// response.
-inline constexpr uint16_t kCoalescingHintMethod = UINT16_MAX;
 /// A request with this method carries the Uuid of the cluster for which all later requests of the
 /// connection are meant, and gets no response.
 inline constexpr uint16_t kBindClusterMethod = UINT16_MAX - 1;

@@ -15,8 +15,6 @@ constexpr uint64_t kPingCallId = UINT64_MAX - 1;
 constexpr Duration kConnectTimeout = kMinimumSilenceLimit;
 constexpr Duration kDelayedConnectTimeout = 3s;
 constexpr Duration kReconnectDelay = 25ms;
-/// The time of this many calls decides whether a connection is busy enough to gain from a hint.
-constexpr int kCallsPerHint = 8;
 /// A failure that no attempt has confirmed for this long says nothing about the server.
 constexpr Duration kFailureLifetime = 1s;
 
@@ -64,7 +62,6 @@ void RpcClient::send_request(PendingCall& call) {
               *std::exchange(call.unsent_request, std::nullopt), version_);
   is_answer_due_ = true;
   request_sent_.notify_all();
-  if (call.call_id % kCallsPerHint == 0) send_hint_if_due();
 }
 
 void RpcClient::bind_cluster(Uuid cluster_id) {
@@ -75,20 +72,6 @@ void RpcClient::bind_cluster(Uuid cluster_id) {
 void RpcClient::send_notification(uint16_t method, Encoder message) {
   // An older server answers with an error, which matches no call.
   write_frame(*writer_, FrameKind::request, method, UINT64_MAX, std::move(message), version_);
-}
-
-void RpcClient::send_hint_if_due() {
-  const auto& policy = Runtime::get_current().get_poll_policy();
-  const auto& detector = Runtime::get_current().get_saturation_detector();
-  const TimePoint now = get_now();
-  const Duration interval = now - std::exchange(hint_check_time_, now);
-  if (policy && policy->has_serial_client(now) && interval < BusyPollPolicy::kPollDuration) {
-    send_notification(kPollHintMethod);
-  } else if (detector && detector->is_saturated(now) && now >= next_coalescing_hint_time_ &&
-             interval < kCallsPerHint * kCoalescingInterval) {
-    next_coalescing_hint_time_ = now + kCoalescingDuration / 4;
-    send_notification(kCoalescingHintMethod);
-  }
 }
 
 Task<void> RpcClient::run_connection() {

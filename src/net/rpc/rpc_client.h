@@ -82,7 +82,6 @@ class RpcClient {
   Task<void> measure_delay();
   Buffer allocate_payload(uint64_t call_id, size_t size);
   void send_request(PendingCall& call);
-  void send_hint_if_due();
   void send_notification(uint16_t method, Encoder message = {});
   void fail_calls(const Error& error);
 
@@ -101,8 +100,6 @@ class RpcClient {
   std::optional<TimePoint> down_since_;
   TimePoint next_connect_time_;
   bool has_connect_timed_out_ = false;
-  TimePoint hint_check_time_;
-  TimePoint next_coalescing_hint_time_;
   Error last_error_;
   uint64_t last_call_id_ = 0;
   /// A request was sent after the last received frame, even if its call was cancelled since.

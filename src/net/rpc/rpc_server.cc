@@ -14,10 +14,6 @@ constexpr size_t kRequestsPerTurn = 16;
 
 std::atomic<size_t> old_peer_count = 0;
 
-void record_poll_hint() {
-  if (auto& policy = Runtime::get_current().get_poll_policy()) policy->record_poll_hint(get_now());
-}
-
 }  // namespace
 
 struct RpcServer::Connection : RpcPeer {
@@ -126,16 +122,8 @@ Task<void> RpcServer::serve_connection(std::shared_ptr<Connection> connection) {
       std::ignore = co_await run_with_timeout(1s, connection->flush_output());
       co_return;
     }
-    if (frame->method == kPollHintMethod) {
-      record_poll_hint();
-      continue;
-    }
     if (frame->method == kPingMethod) {
       connection->send_frame(FrameKind::response, kPingMethod, frame->call_id, {});
-      continue;
-    }
-    if (frame->method == kCoalescingHintMethod) {
-      connection->stream->coalesce_events();
       continue;
     }
     if (frame->method == bulk_method_ && !std::exchange(connection->is_bulk, true)) {

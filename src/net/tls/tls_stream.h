@@ -25,7 +25,6 @@ class TlsStream final : public Stream {
 
   Task<Result<size_t>> read_some(std::span<const iovec> buffers) override;
   Task<Result<size_t>> write_some(std::span<const iovec> buffers) override;
-  void coalesce_events() override { inner_->coalesce_events(); }
   std::string get_peer_host() const override { return inner_->get_peer_host(); }
   void mark_as_bulk() override { inner_->mark_as_bulk(); }
   std::optional<PeerIdentity> get_peer_identity() const override;

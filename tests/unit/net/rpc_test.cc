@@ -35,24 +35,6 @@ TEST_F(RpcTest, MatchesConcurrentResponsesToTheirCalls) {
   EXPECT_FALSE(last_peer->identity);
 }
 
-TEST_F(RpcTest, PollHintMakesTheServerPollAndGetsNoResponse) {
-  const BusyPollPolicy& policy = loop.get_poll_policy().emplace();
-  const auto stream = loop.run(tcp.connect(address)).value();
-  StreamReader reader(*stream);
-  StreamWriter writer(*stream);
-  write_frame(writer, FrameKind::request, kPollHintMethod, 1, {});
-  write_frame(writer, FrameKind::request, 9, 2, {});
-  const auto send_frames = [&]() -> Task<void> { co_await writer.run(); };
-  TaskScope sender;
-  sender.spawn(send_frames());
-  const TimePoint start_time = get_now();
-  EXPECT_FALSE(policy.should_poll(start_time));
-  Frame frame;
-  while (frame.kind == FrameKind::keepalive) frame = loop.run(read_frame(reader)).value();
-  EXPECT_EQ(frame.call_id, 2);
-  EXPECT_TRUE(policy.should_poll(start_time));
-}
-
 TEST_F(RpcTest, RequestErrorsKeepTheConnection) {
   EXPECT_EQ(call({"fail"}).error().code, ErrorCode::no_space);
   EXPECT_THAT(loop.run(client.exchange_frames(9, {})).error().message, HasSubstr("method=9"));
