@@ -117,7 +117,8 @@ class Server::Worker {
     }
     const Result<void> result = co_await serve_requests(
         connection->negotiation.get_stream(), *(*selection)->volume, (*selection)->features,
-        [&] { return has_peer_shut_down(connection->socket.get_socket()); });
+        {[&] { return has_peer_shut_down(connection->socket.get_socket()); },
+         server_.memory_budget_});
     if (!result) log_abnormal_end(*connection, result.error());
   }
 

@@ -6,6 +6,7 @@
 
 #include "base/time.h"
 #include "nbd/export_catalog.h"
+#include "nbd/request_memory.h"
 #include "nbd/thread_assignment.h"
 #include "protocol/cluster_network.h"
 
@@ -28,6 +29,7 @@ class Server {
 
   Duration negotiation_timeout_;
   ThreadAssignment assignment_;
+  std::shared_ptr<MemoryBudget> memory_budget_ = std::make_shared<MemoryBudget>();
   std::vector<std::unique_ptr<Worker>> workers_;
 };
 

@@ -4,7 +4,6 @@
 #include "nbd/request_validation.h"
 #include "net/stream_reader.h"
 #include "net/stream_writer.h"
-#include "runtime/semaphore.h"
 #include "runtime/task_scope.h"
 
 namespace evac::nbd {
@@ -28,11 +27,11 @@ size_t get_memory_cost(const Request& request) {
 
 class Session {
  public:
-  Session(Stream& stream, Volume& volume, SessionFeatures features,
-          std::function<bool()> has_peer_shut_down)
+  Session(Stream& stream, Volume& volume, SessionFeatures features, SessionContext context)
       : volume_(volume),
         features_(features),
-        has_peer_shut_down_(std::move(has_peer_shut_down)),
+        has_peer_shut_down_(std::move(context.has_peer_shut_down)),
+        memory_(std::move(context.memory_budget)),
         reader_(stream),
         writer_(stream) {
     volume_.set_write_gate([this] { return hold_abandoned_write(); });
@@ -114,7 +113,7 @@ class Session {
         EVAC_CO_TRY(co_await reject_request(request, validity.error()));
         continue;
       }
-      Semaphore::Permit memory = co_await memory_.acquire(get_memory_cost(request));
+      RequestMemory::Permit memory = co_await memory_.acquire_bytes(get_memory_cost(request));
       Buffer payload;
       if (request.get_command() == Command::write) {
         payload = Buffer::allocate(request.length);
@@ -141,7 +140,7 @@ class Session {
     co_return {};
   }
 
-  Task<void> serve_request(Request request, Buffer payload, Semaphore::Permit memory) {
+  Task<void> serve_request(Request request, Buffer payload, RequestMemory::Permit memory) {
     switch (request.get_command()) {
       case Command::read:
         co_return send_data(request, co_await volume_.read(request.offset, request.length),
@@ -167,7 +166,7 @@ class Session {
   }
 
   void send_data(const Request& request, Result<std::vector<Buffer>> pieces,
-                 Semaphore::Permit memory) {
+                 RequestMemory::Permit memory) {
     if (!pieces) return report_failure(request, pieces.error());
     if (features_.has_structured_replies) {
       send_chunk_header(request, ChunkType::offset_data, sizeof request.offset + request.length);
@@ -176,7 +175,7 @@ class Session {
       send_status(request, {});
     }
     // The permit is released when the last piece has been sent.
-    const auto owner = std::make_shared<std::pair<std::vector<Buffer>, Semaphore::Permit>>(
+    const auto owner = std::make_shared<std::pair<std::vector<Buffer>, RequestMemory::Permit>>(
         std::move(*pieces), std::move(memory));
     for (const Buffer& piece : owner->first) writer_.append_buffer({owner, piece.get_span()});
   }
@@ -232,7 +231,7 @@ class Session {
   bool is_disconnect_requested_ = false;
   Signal disconnect_requested_;
   /// Declared before the writer, whose queue holds permits.
-  Semaphore memory_{kConnectionMemoryLimit};
+  RequestMemory memory_;
   StreamReader reader_;
   StreamWriter writer_;
   TimePoint next_log_time_;
@@ -244,8 +243,8 @@ class Session {
 }  // namespace
 
 Task<Result<void>> serve_requests(Stream& stream, Volume& volume, SessionFeatures features,
-                                  std::function<bool()> has_peer_shut_down) {
-  Session session(stream, volume, features, std::move(has_peer_shut_down));
+                                  SessionContext context) {
+  Session session(stream, volume, features, std::move(context));
   co_return co_await session.run();
 }
 

@@ -147,3 +147,18 @@ def test_opened_volume_takes_new_connections_without_controllers(cluster):
     handle = connect_unchecked(uri)
     handle.pwrite(b"abc", 0)
     assert_contents(handle, b"abc" + contents[3:])
+
+
+def test_write_waits_for_a_third_server(start_cluster):
+    cluster = start_cluster(servers=3, racks=3)
+    cluster.create_volume("volume", MIB)
+    handle = cluster.connect("volume")
+    cluster.kill_processes("storage-0")
+    cookie = handle.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(b"a" * BLOCK_SIZE)), 0)
+    cluster.wait_for_disk_state(cluster.list_disk_ids("storage-0")[0], "offline")
+    while handle.poll(2000):
+        assert not handle.aio_command_completed(cookie)
+    cluster.start_process("storage-0")
+    while not handle.aio_command_completed(cookie):
+        handle.poll(-1)
+    assert_contents(handle, b"a" * BLOCK_SIZE)

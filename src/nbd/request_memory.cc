@@ -1,0 +1,41 @@
+#include "nbd/request_memory.h"
+
+namespace evac::nbd {
+namespace {
+
+/// Connections on other threads release memory without a notification.
+constexpr Duration kBudgetPollInterval = 5ms;
+
+size_t get_shared_part(size_t used_bytes) {
+  return used_bytes - std::min(used_bytes, kReservedConnectionMemory);
+}
+
+}  // namespace
+
+bool MemoryBudget::try_acquire(size_t byte_count) {
+  size_t free_bytes = free_bytes_;
+  while (free_bytes >= byte_count) {
+    if (free_bytes_.compare_exchange_weak(free_bytes, free_bytes - byte_count)) return true;
+  }
+  return false;
+}
+
+Task<RequestMemory::Permit> RequestMemory::acquire_bytes(size_t byte_count) {
+  while (used_bytes_ + byte_count > kConnectionMemoryLimit) co_await released_.wait();
+  while (true) {
+    const size_t excess = get_shared_part(used_bytes_ + byte_count) - get_shared_part(used_bytes_);
+    if (excess == 0 || budget_->try_acquire(excess)) break;
+    co_await released_.wait_for(kBudgetPollInterval);
+  }
+  used_bytes_ += byte_count;
+  co_return Permit(this, {byte_count});
+}
+
+void RequestMemory::release_bytes(size_t byte_count) {
+  const size_t excess = get_shared_part(used_bytes_) - get_shared_part(used_bytes_ - byte_count);
+  if (excess > 0) budget_->release_bytes(excess);
+  used_bytes_ -= byte_count;
+  released_.notify_all();
+}
+
+}  // namespace evac::nbd

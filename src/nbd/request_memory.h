@@ -1,0 +1,51 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+
+#include "base/ids.h"
+#include "runtime/signal.h"
+
+namespace evac::nbd {
+
+/// What one connection's requests and unsent read replies may hold.
+inline constexpr size_t kConnectionMemoryLimit = 64 * kMiB;
+/// The part of it that no other connection can take.
+inline constexpr size_t kReservedConnectionMemory = 4 * kMiB + kBlockSize;
+
+/// The memory from which all connections of a gateway take what exceeds their reservations.
+class MemoryBudget {
+ public:
+  explicit MemoryBudget(size_t byte_count = 512 * kMiB) : free_bytes_(byte_count) {}
+
+  /// Both are thread-safe.
+  bool try_acquire(size_t byte_count);
+  void release_bytes(size_t byte_count) { free_bytes_ += byte_count; }
+
+ private:
+  std::atomic<size_t> free_bytes_;
+};
+
+/// Accounts for the memory of one connection. It must outlive its permits.
+class RequestMemory {
+ public:
+  struct Releaser {
+    void operator()(RequestMemory* memory) const { memory->release_bytes(byte_count); }
+    size_t byte_count;
+  };
+  using Permit = std::unique_ptr<RequestMemory, Releaser>;
+
+  explicit RequestMemory(std::shared_ptr<MemoryBudget> budget) : budget_(std::move(budget)) {}
+
+  /// Precondition: `byte_count` is at most kConnectionMemoryLimit.
+  Task<Permit> acquire_bytes(size_t byte_count);
+
+ private:
+  void release_bytes(size_t byte_count);
+
+  std::shared_ptr<MemoryBudget> budget_;
+  size_t used_bytes_ = 0;
+  Signal released_;
+};
+
+}  // namespace evac::nbd
