@@ -36,3 +36,6 @@ not final, and a connection that is not the owner yet has its reads checked befo
 
 The cost is that a rewrite discards an unacknowledged write. Another client that reads during the rewrite
 can see that write once, if a synchronization spreads it or it reaches other replicas than the owner does.
+The simulation showed this in 6 of 3,000 seeds, mostly for another reason: a replica that already held the
+rewrite counted as a holder of the discarded write, because its version was higher. Readers now prefer the
+rewrite, and such a replica refuses the write-back. Closing the rest would need ballots in synchronizations.

@@ -1,5 +1,7 @@
 #include "client/read_attempt.h"
 
+#include "client/replica_comparison.h"
+
 namespace evac {
 
 ReadAttempt::~ReadAttempt() {
@@ -34,6 +36,9 @@ Task<Result<Block>> ReadAttempt::run(std::span<std::byte> destination) {
     const TimePoint deadline = std::min(hedge_time, get_tie_time());
     const bool is_overdue = !co_await round_.wait_for_progress(deadline) && deadline == hedge_time;
     if (has_usable_content() && quorum_.is_visible(content_->version)) {
+      if (content_->version < quorum_.get_settling_version()) {
+        co_return co_await attempt_repairing_read(round_, selector_.get_directory(), index_);
+      }
       selector_.record_read_latency(get_now() - start_time, round_.get_pending_disks());
       co_return std::move(*content_);
     }

@@ -65,13 +65,16 @@ Task<Result<Block>> attempt_repairing_read(ReplicaRound& round, const DiskDirect
     round.send(disk, ReadBlockRequest{.index = index}, accept_block);
   }
   const auto has_lowest_copy = [&] {
-    return quorum.has_lowest_read_floor() && copies.contains(*quorum.get_read_floor());
+    return quorum.has_lowest_read_floor() &&
+           copies.contains(std::max(*quorum.get_read_floor(), quorum.get_settling_version()));
   };
   while (!round.get_pending_disks().empty() && !round.get_redirect() && !has_lowest_copy()) {
     co_await round.wait_for_progress();
   }
   const std::optional<Version> floor = quorum.get_read_floor();
-  const auto lowest = floor ? copies.lower_bound(*floor) : copies.end();
+  auto lowest = copies.end();
+  if (floor) lowest = copies.lower_bound(std::max(*floor, quorum.get_settling_version()));
+  if (floor && lowest == copies.end()) lowest = copies.lower_bound(*floor);
   if (round.get_redirect() || lowest == copies.end()) {
     co_return std::unexpected(round.describe_failure());
   }

@@ -72,6 +72,14 @@ bool Quorum::is_final() const {
                              [&](DiskId disk) { return is_holder(disk, Version{}); });
 }
 
+Version Quorum::get_settling_version() const {
+  Version highest;
+  for (const ReplicaResponse& answer : answers_) {
+    if (answer.version.minor == 0) highest = std::max(highest, answer.version);
+  }
+  return highest;
+}
+
 bool Quorum::is_unanimous() const {
   return !entry_.is_moving() && has_lowest_read_floor() && is_saved(get_highest_version());
 }

@@ -51,6 +51,9 @@ class Quorum {
   /// True if every member has answered and the highest version is visible, so that only a write
   /// that no member has admitted yet can change what reads return.
   bool is_final() const;
+  /// Returns the highest reported version with which an owner has settled the block, or zero. It
+  /// may have discarded a lower one that is visible.
+  Version get_settling_version() const;
   /// True if the extent is not moving, and its three members are verified and hold one version.
   bool is_unanimous() const;
 

@@ -67,3 +67,22 @@ def test_wait_names_the_process_that_has_not_returned(cluster):
         assert expected in result.stderr
         cluster.start_process(name)
         assert "Health          ok" in cluster.run("status", "--wait").stdout
+
+
+@pytest.mark.skipif(not PREVIOUS_BINARY.exists(), reason="run tools/build_previous_release.sh")
+def test_writer_from_before_the_switch_becomes_the_owner(start_cluster, monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setattr(commands, "EVAC_BINARY", PREVIOUS_BINARY)
+        cluster = start_cluster(servers=3, racks=3, gateways=1)
+        cluster.create_volume("scans", "4MiB")
+        cluster.connect("scans").pwrite(b"old", 0)
+    restart_process(cluster, "gateway-0")
+    writer = cluster.connect("scans")
+    writer.pwrite(b"O", 0)
+    for name in cluster.list_process_names("controller") + cluster.list_process_names("storage"):
+        restart_process(cluster, name)
+    wait_until(lambda: cluster.run_json("volume", "show", "scans")["owner"], "the owner")
+    writer.pwrite(b"L", 1)
+    assert writer.pread(3, 0) == b"OLd"
+    writer.shutdown()
+    assert cluster.run_json("volume", "show", "scans")["owner"] is None
