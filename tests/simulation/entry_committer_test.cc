@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "controller/map/removal_guard.h"
+#include "controller/map/volume_entries.h"
 #include "simulation/scripted_cluster.h"
 
 namespace evac::simulation {
@@ -14,10 +16,11 @@ constexpr ReplicaSet kTarget{DiskId{2}, DiskId{3}, DiskId{4}};
 
 Task<void> follow_map(MapCache& cache) { std::ignore = co_await cache.run(); }
 
-Task<Result<void>> create_pages(MapCache& cache, MapStore& store) {
-  EVAC_CO_TRY(co_await store.commit({.changes = {encode_record(kClusterKey, ClusterRecord{})}}));
+Task<Result<void>> create_pages(MapCache& cache, MapStore& store, size_t page_count = kPageCount) {
+  EVAC_CO_TRY(co_await store.commit(
+      {.changes = {encode_record(kClusterKey, ClusterRecord{.extent_blocks = 1})}}));
   const ExtentPage page(kEntriesPerPage, {Epoch::first, kDisks});
-  co_return co_await run_concurrently(kPageCount, 100, [&](size_t index) -> Task<Result<void>> {
+  co_return co_await run_concurrently(page_count, 100, [&](size_t index) -> Task<Result<void>> {
     const ExtentId start{kVolume, static_cast<uint32_t>(index * kEntriesPerPage)};
     EVAC_CO_TRY(co_await cache.commit({.changes = {encode_record(make_page_key(start), page)}}));
     co_return {};
@@ -80,10 +83,17 @@ class FlaggedTargetTest : public ScriptedTest {
       EntryCommitter committer(cache);
       TaskScope follower;
       follower.spawn(follow_map(cache));
-      EVAC_CO_TRY(co_await create_pages(cache, *store));
+      EVAC_CO_TRY(co_await create_pages(cache, *store, 2));
       EVAC_CO_TRY(co_await cache.commit({.changes = {encode_record(disk_key, disk)}}));
       co_return co_await script(cache, committer);
     });
+  }
+
+  Transaction build_removal(const MapCache& cache) {
+    disk.presence = DiskPresence::removed;
+    Transaction removal;
+    add_guarded_change(removal, cache.get_state(), encode_record(disk_key, disk));
+    return removal;
   }
 
   MapDatabase database{simulator, fabric};
@@ -128,15 +138,58 @@ TEST_F(FlaggedTargetTest, RefusesTransitionWhenStaleMapShowsAnExtentOnTheRemoved
   });
 }
 
+TEST_F(FlaggedTargetTest, RefusesTransitionOfControllerWhoseMapPredatesTheFlag) {
+  disk.drain_cause = DrainCause::none;
+  run_committer([&](MapCache& cache, EntryCommitter& /*committer*/) -> Task<Result<void>> {
+    const std::unique_ptr<MapStore> store = database.create_store("client");
+    MapCache stale_cache(*store, Revision::none);
+    EntryCommitter stale_committer(stale_cache);
+    {
+      TaskScope follower;
+      follower.spawn(follow_map(stale_cache));
+      EVAC_CO_TRY(co_await stale_cache.catch_up());
+    }
+    disk.drain_cause = DrainCause::operator_order;
+    EVAC_CO_TRY(co_await cache.commit({.changes = {encode_record(disk_key, disk)}}));
+    Transaction fence = build_removal(cache);
+    EXPECT_TRUE(replace_with_removal_fence(fence, cache.get_state(), {{disk.id}}));
+    EVAC_CO_TRY(co_await cache.commit(fence));
+    Transaction removal = build_removal(cache);
+    EXPECT_FALSE(replace_with_removal_fence(removal, cache.get_state(), {{disk.id}}));
+
+    EXPECT_FALSE(co_await stale_committer.commit({{kVolume, 0}, moving_entry}));
+    EVAC_CO_TRY(co_await cache.commit(removal));
+    EXPECT_FALSE(co_await stale_committer.commit({{kVolume, 0}, moving_entry}));
+    EXPECT_TRUE(cache.get_state().get_disk_extents(disk.id).empty());
+    co_return {};
+  });
+}
+
+class VolumeCreationRaceTest : public FlaggedTargetTest,
+                               public testing::WithParamInterface<bool> {};
+
+TEST_P(VolumeCreationRaceTest, EitherRemovesTheFlaggedDiskOrPlacesAnExtentOnIt) {
+  run_committer([&](MapCache& cache, EntryCommitter& /*committer*/) -> Task<Result<void>> {
+    Transaction creation;
+    EVAC_CO_TRY(add_missing_entries(cache.get_state(),
+                                    {.id = VolumeId{2}, .size_bytes = kBlockSize}, creation,
+                                    [](ExtentId) { return ExtentEntry{Epoch::first, kTarget}; }));
+    const Transaction removal = build_removal(cache);
+    EVAC_CO_TRY(co_await cache.commit(GetParam() ? removal : creation));
+    EXPECT_FALSE(co_await cache.commit(GetParam() ? creation : removal));
+    co_return {};
+  });
+}
+
+INSTANTIATE_TEST_SUITE_P(IsRemovalFirst, VolumeCreationRaceTest, testing::Bool());
+
 /// The parameter is the delay of the transition; a negative one delays the removal.
 class DiskRemovalRaceTest : public FlaggedTargetTest,
                             public testing::WithParamInterface<Duration> {};
 
 TEST_P(DiskRemovalRaceTest, EitherRemovesTheFlaggedDiskOrMakesItATarget) {
   run_committer([&](MapCache& cache, EntryCommitter& committer) -> Task<Result<void>> {
-    disk.presence = DiskPresence::removed;
-    Transaction removal;
-    add_guarded_change(removal, cache.get_state(), encode_record(disk_key, disk));
+    const Transaction removal = build_removal(cache);
     bool is_removed = false;
     const auto remove_disk = [&]() -> Task<void> {
       co_await sleep_for(-GetParam());

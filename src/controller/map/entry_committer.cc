@@ -1,47 +1,17 @@
 #include "controller/map/entry_committer.h"
 
+#include "controller/map/removal_guard.h"
+
 namespace evac {
 namespace {
 
-/// Leaves room for the totals, and for the removal guards of the last change.
-constexpr size_t kMaximumPages = Transaction::kMaximumSize - 1 - 2 * kReplicaCount;
+/// Leaves room for the totals, the removal fence, and the removal guards of the last change.
+constexpr size_t kMaximumPages = Transaction::kMaximumSize - 2 - kRemovalGuardSize * kReplicaCount;
 /// These lanes commit whatever is queued. The others wait for a full batch, because etcd's cost for
 /// each change falls with the size of a transaction.
 constexpr size_t kEagerLaneCount = 3;
 
-/// Returns the disks that `entry` adds to `stored` and that `evac disk remove` can remove, or has.
-std::vector<const DiskRecord*> list_removable_targets(const MapState& state,
-                                                      const ExtentEntry& stored,
-                                                      const ExtentEntry& entry) {
-  std::vector<const DiskRecord*> records;
-  for (const DiskId disk : entry.get_write_set()) {
-    const DiskRecord* record = stored.has_member(disk) ? nullptr : state.find_disk(disk);
-    if (record != nullptr && (record->is_flagged() || record->is_lost())) records.push_back(record);
-  }
-  return records;
-}
-
 bool is_removed(const DiskRecord* record) { return record->presence == DiskPresence::removed; }
-
-/// Makes `transaction` and a concurrent removal of the disk exclude each other. A disk with an
-/// extent cannot be removed, so a condition on that extent's page suffices. Only the record of an
-/// empty disk is rewritten, because constant rewrites would starve the record's other writers.
-void guard_against_removal(Transaction& transaction, const MapState& state,
-                           const DiskRecord& record) {
-  const ExtentSet& extents = state.get_disk_extents(record.id);
-  if (extents.empty()) {
-    DiskRecord refilled = record;
-    if (!record.is_lost()) {
-      refilled.is_drain_recorded = false;
-      refilled.is_refilled = true;
-      transaction.changes.push_back(encode_event(
-          "refilled", record.id, "draining again: a write or repair had no other target"));
-    }
-    add_guarded_change(transaction, state, encode_record(make_disk_key(record.id), refilled));
-  } else {
-    transaction.conditions.push_back(state.make_condition(make_page_key(*extents.begin())));
-  }
-}
 
 }  // namespace
 
@@ -83,7 +53,8 @@ Transaction EntryCommitter::build_transaction(size_t lane_index, RequestQueue& q
   bool has_cutover = false;
   std::map<ExtentId, ExtentPage> pages;
   std::map<DiskId, const DiskRecord*> targets;
-  for (; !queue.empty() && pages.size() + 2 * targets.size() < kMaximumPages; queue.pop_front()) {
+  for (; !queue.empty() && pages.size() + kRemovalGuardSize * targets.size() < kMaximumPages;
+       queue.pop_front()) {
     const std::shared_ptr<Request>& request = queue.front();
     const Change& change = request->change;
     // A caller that was cancelled has dropped its reference.
@@ -116,6 +87,7 @@ Transaction EntryCommitter::build_transaction(size_t lane_index, RequestQueue& q
     add_guarded_change(transaction, state, encode_record(make_page_key(start), page));
   }
   for (const auto& [disk, record] : targets) guard_against_removal(transaction, state, *record);
+  add_removal_fence_condition(transaction, state);
   if (has_cutover) add_guarded_change(transaction, state, encode_record(totals_key, totals));
   return transaction;
 }

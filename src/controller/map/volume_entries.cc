@@ -1,6 +1,7 @@
 #include "controller/map/volume_entries.h"
 
 #include "controller/map/map_cache.h"
+#include "controller/map/removal_guard.h"
 
 namespace evac {
 
@@ -12,11 +13,24 @@ Result<void> add_missing_entries(const MapState& state, const VolumeRecord& volu
   ExtentId extent{volume.id, state.get_extent_count(volume.id)};
   if (extent.index >= extent_count) return {};
   transaction.conditions.push_back(state.make_condition(make_volume_key(volume.id)));
-  while (extent.index < extent_count && transaction.changes.size() < kPagesPerTransaction) {
+  add_removal_fence_condition(transaction, state);
+  const auto has_next_entry = [&] {
+    const size_t size = std::max(transaction.conditions.size(), transaction.changes.size());
+    return extent.index < extent_count &&
+           size + kReplicaCount * kRemovalGuardSize < kPagesPerTransaction;
+  };
+  std::set<DiskId> guarded_disks;
+  while (has_next_entry()) {
     const std::string key = make_page_key(extent);
     ExtentPage page = state.find_page(extent) != nullptr ? *state.find_page(extent) : ExtentPage();
-    for (; page.size() < kEntriesPerPage && extent.index < extent_count; ++extent.index) {
+    for (; page.size() < kEntriesPerPage && has_next_entry(); ++extent.index) {
       page.push_back(EVAC_TRY(make_entry(extent)));
+      // No disk is removed during a recovery.
+      if (state.get_cluster()->is_recovering) continue;
+      for (const DiskRecord* record : list_removable_targets(state, {}, page.back())) {
+        if (guarded_disks.insert(record->id).second)
+          guard_against_removal(transaction, state, *record);
+      }
     }
     add_guarded_change(transaction, state, encode_record(key, page));
   }
