@@ -67,7 +67,7 @@ Task<void> SimulatedCluster::run_controller_process(Network& network, size_t ind
 
 Task<void> SimulatedCluster::run_server_process(Network& network, size_t index) {
   ShardOptions options{.server = get_server_host(index),
-                       .rack = fmt::format("rack-{}", index % layout_.rack_count),
+                       .rack = get_rack(index),
                        .shard_count = layout_.shards_per_server,
                        .controllers = controller_addresses_,
                        .encrypts_new_disks = layout_.encrypts_disks};

@@ -52,6 +52,9 @@ class SimulatedCluster {
 
   const std::vector<std::string>& get_controller_addresses() const { return controller_addresses_; }
   static std::string get_shard_address(std::string_view host, uint32_t shard_index);
+  std::string get_rack(size_t server_index) const {
+    return fmt::format("rack-{}", server_index % layout_.rack_count);
+  }
   std::deque<Machine>& get_controllers() { return controllers_; }
   std::deque<Machine>& get_servers() { return servers_; }
   std::deque<DiskSlot>& get_slots() { return slots_; }

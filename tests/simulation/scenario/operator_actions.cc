@@ -101,15 +101,28 @@ Task<void> OperatorActions::restore_cluster_health() {
   for (const AddedDisk& disk : std::vector(unconfirmed_disks_)) co_await send_addition(disk);
   if (usable_racks.size() >= kReplicaCount) co_return;
   const DiskId id = draw_disk([&](const auto& disk) { return !usable_racks.contains(disk.rack); });
-  if (id == DiskId::none) {
-    // No record names a server whose only disk was swapped for a removed one.
-    const Machine& server = simulator_.draw_element(testbed_.cluster.get_servers());
-    co_return co_await add_disk(SimulatedCluster::get_shard_address(server.get_host(), 0));
-  }
+  if (id == DiskId::none) co_return co_await add_disk_to_empty_rack(usable_racks);
   const DiskRecord& disk = testbed_.map.get_disks().at(id);
   co_await (disk.is_lost() || simulator_.get_random().draw_bool(0.3)
                 ? add_disk(disk.address)
                 : change_disks(DiskAction::undrain, {id}));
+}
+
+/// A rack has no record if its disks were swapped for removed or dead ones. After any other cause,
+/// such as a disk that does not register, nothing is added and the recovery times out.
+Task<void> OperatorActions::add_disk_to_empty_rack(std::set<std::string> usable_racks) {
+  std::set<std::string> excluded_racks = std::move(usable_racks);
+  for (const DiskSlot& slot : testbed_.cluster.get_slots()) {
+    const DiskRecord* record = testbed_.find_record(slot);
+    const bool is_removed = record != nullptr && record->presence == DiskPresence::removed;
+    if (!is_removed && !slot.faults.is_dead)
+      excluded_racks.insert(testbed_.cluster.get_rack(slot.server_index));
+  }
+  for (const DiskSlot& slot : testbed_.cluster.get_slots()) {
+    if (excluded_racks.contains(testbed_.cluster.get_rack(slot.server_index))) continue;
+    co_return co_await add_disk(
+        SimulatedCluster::get_shard_address(testbed_.get_server(slot).get_host(), 0));
+  }
 }
 
 Task<void> OperatorActions::change_disks(DiskAction action, std::vector<DiskId> disks) {

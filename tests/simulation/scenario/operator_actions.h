@@ -30,6 +30,7 @@ class OperatorActions {
   using AddedDisk = std::pair<std::string, std::string>;
 
   Task<void> run_random_action();
+  Task<void> add_disk_to_empty_rack(std::set<std::string> usable_racks);
   Task<void> change_disks(DiskAction action, std::vector<DiskId> disks);
   Task<void> set_evacuation_paused(bool is_paused);
   Task<void> add_disk(std::string address);
