@@ -29,6 +29,17 @@ inline Result<void> validate_hang(const Hang& hang) {
   return {};
 }
 
+/// Pages of 4 KiB that fail every read until they are written.
+struct BadSectors {
+  static constexpr uint32_t kMaximumCount = 10000;
+
+  uint32_t count = 1;
+  /// The start of consecutive sectors. Without it, each is at a random position.
+  std::optional<uint64_t> offset;
+  /// The time for which a read occupies the disk before it fails.
+  Duration delay = 7s;
+};
+
 /// A change to the faults of a simulated disk. Absent fields keep their value.
 struct FaultInjection {
   static constexpr size_t kPositionalFieldCount = 7;
@@ -43,6 +54,8 @@ struct FaultInjection {
   std::optional<Hang> hang;
   /// Suspends the service time of the disk model. Healing does not change it.
   std::optional<bool> is_timing_suspended;
+  /// Adds to the disk's bad sectors, and sets the delay of all.
+  std::optional<BadSectors> bad_sectors;
 };
 
 }  // namespace evac

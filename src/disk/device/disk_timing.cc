@@ -23,7 +23,8 @@ DiskTiming::DiskTiming(DiskModel model) : model_(model) {
   for (uint32_t index = 0; index < queue_depth; ++index) idle_times_.emplace();
 }
 
-TimePoint DiskTiming::schedule_request(DiskOperation operation, uint64_t offset, uint64_t size) {
+TimePoint DiskTiming::schedule_request(DiskOperation operation, uint64_t offset, uint64_t size,
+                                       Duration added_time) {
   const TimePoint start_time = std::max(get_now(), idle_times_.top());
   if (operation == DiskOperation::flush) offset = head_offset_;
   Duration delay = kSsdLatency;
@@ -35,7 +36,7 @@ TimePoint DiskTiming::schedule_request(DiskOperation operation, uint64_t offset,
   head_offset_ = offset + size;
   const double bytes_per_second = is_rotational() ? kRotationalBytesPerSecond : kSsdBytesPerSecond;
   const TimePoint end_time =
-      start_time + delay + from_seconds(static_cast<double>(size) / bytes_per_second);
+      start_time + delay + added_time + from_seconds(static_cast<double>(size) / bytes_per_second);
   idle_times_.pop();
   idle_times_.push(end_time);
   return end_time;

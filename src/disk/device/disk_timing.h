@@ -16,7 +16,8 @@ class DiskTiming {
   bool is_rotational() const { return model_ != DiskModel::ssd; }
   uint32_t get_queue_depth() const { return static_cast<uint32_t>(idle_times_.size()); }
   /// Queues a request and returns the time at which it completes.
-  TimePoint schedule_request(DiskOperation operation, uint64_t offset, uint64_t size);
+  TimePoint schedule_request(DiskOperation operation, uint64_t offset, uint64_t size,
+                             Duration added_time = 0s);
 
  private:
   Duration draw_nearline_delay(DiskOperation operation, uint64_t offset, Duration idle_time);

@@ -1,5 +1,7 @@
 #include "disk/device/simulated_device.h"
 
+#include <algorithm>
+
 #include "disk/health/synthetic_telemetry.h"
 #include "runtime/runtime.h"
 
@@ -31,6 +33,37 @@ Result<void> assign_rate(double& rate, std::optional<double> value, std::string_
     return make_error(ErrorCode::invalid_argument, "{}={} is not between 0 and 1", name, *value);
   }
   rate = value.value_or(rate);
+  return {};
+}
+
+auto make_range_predicate(uint64_t offset, uint64_t size) {
+  return [=](uint64_t page_index) {
+    return page_index * kPageSize >= offset && page_index * kPageSize < offset + size;
+  };
+}
+
+Result<void> add_bad_sectors(SimulatedFaults& faults, const BadSectors& sectors,
+                             uint64_t device_size) {
+  const uint64_t page_count = device_size / kPageSize;
+  const uint64_t first_index = sectors.offset.value_or(0) / kPageSize;
+  if (faults.bad_page_indices.size() + sectors.count > BadSectors::kMaximumCount) {
+    return make_error(ErrorCode::invalid_argument, "a disk has at most {} bad sectors",
+                      BadSectors::kMaximumCount);
+  }
+  if (first_index + sectors.count > page_count) {
+    return make_error(ErrorCode::invalid_argument,
+                      "count={} sectors from offset={} exceed size_bytes={}", sectors.count,
+                      sectors.offset.value_or(0), device_size);
+  }
+  if (sectors.delay < 0s || sectors.delay > kMaximumLatency) {
+    return make_error(ErrorCode::invalid_argument, "delay={}s is not between 0s and {}s",
+                      to_seconds(sectors.delay), to_seconds(kMaximumLatency));
+  }
+  for (uint32_t index = 0; index < sectors.count; ++index) {
+    faults.bad_page_indices.push_back(sectors.offset ? first_index + index
+                                                     : get_random().draw_below(page_count));
+  }
+  faults.bad_sector_delay = sectors.delay;
   return {};
 }
 
@@ -94,6 +127,9 @@ Result<void> SimulatedDevice::inject_faults(const FaultInjection& injection) {
     faults.hang_start_time = get_wall_time();
   }
   faults.is_timing_suspended = injection.is_timing_suspended.value_or(faults.is_timing_suspended);
+  if (injection.bad_sectors) {
+    EVAC_TRY(add_bad_sectors(faults, *injection.bad_sectors, properties_.size_bytes));
+  }
   if (write_faults_) EVAC_TRY(write_faults_(faults));
   faults_ = faults;
   faults_changed_.notify_all();
@@ -102,6 +138,7 @@ Result<void> SimulatedDevice::inject_faults(const FaultInjection& injection) {
 
 bool SimulatedDevice::is_transparent() const {
   return !timing_ && !faults_.is_dead && !faults_.hang && faults_.latency == 0s &&
+         faults_.bad_page_indices.empty() &&
          faults_.read_error_rate + faults_.write_error_rate + faults_.corruption_rate == 0;
 }
 
@@ -120,16 +157,30 @@ Task<void> SimulatedDevice::wait_for_hang_end() {
   }
 }
 
+void SimulatedDevice::reallocate_sectors(uint64_t offset, uint64_t size) {
+  if (std::erase_if(faults_.bad_page_indices, make_range_predicate(offset, size)) > 0 &&
+      write_faults_) {
+    std::ignore = write_faults_(faults_);
+  }
+}
+
 Task<Result<void>> SimulatedDevice::simulate_request(DiskOperation operation, uint64_t offset,
                                                      std::vector<Buffer> buffers) {
   if (faults_.hang) co_await wait_for_hang_end();
   if (faults_.is_dead) co_return make_dead_error();
   const bool is_timed = timing_ && !faults_.is_timing_suspended;
+  const uint64_t size = get_total_size(buffers);
+  const bool is_unreadable =
+      operation == DiskOperation::read &&
+      std::ranges::any_of(faults_.bad_page_indices, make_range_predicate(offset, size));
+  const Duration delay = is_unreadable ? faults_.bad_sector_delay : 0s;
   const TimePoint completion_time =
-      faults_.latency + (is_timed
-                             ? timing_->schedule_request(operation, offset, get_total_size(buffers))
-                             : get_now());
-  const Result<void> result = co_await execute_with_errors(operation, offset, std::move(buffers));
+      faults_.latency +
+      (is_timed ? timing_->schedule_request(operation, offset, size, delay) : get_now() + delay);
+  Result<void> result = co_await execute_with_errors(operation, offset, std::move(buffers));
+  if (is_unreadable)
+    result = make_error(ErrorCode::io_error, "bad sector: offset={} size={}", offset, size);
+  if (result && operation != DiskOperation::read) reallocate_sectors(offset, size);
   if (completion_time > get_now()) co_await sleep_until(completion_time);
   if (faults_.hang) co_await wait_for_hang_end();
   if (faults_.is_dead) co_return make_dead_error();

@@ -26,6 +26,8 @@ struct SimulatedFaults {
   std::optional<Hang> hang;
   WallTime hang_start_time;
   bool is_timing_suspended = false;
+  std::vector<uint64_t> bad_page_indices;
+  Duration bad_sector_delay{};
 };
 
 /// Adds a service-time model, injected faults and synthetic telemetry to another device. A request
@@ -54,6 +56,8 @@ class SimulatedDevice final : public Device {
   /// Returns the end of the current pause, which is not in the future if there is none.
   TimePoint get_hang_end_time() const;
   Task<void> wait_for_hang_end();
+  /// As a drive does on a write, replaces the bad sectors of a range by spare ones.
+  void reallocate_sectors(uint64_t offset, uint64_t size);
   /// `buffers` holds the destination of a read.
   Task<Result<void>> simulate_request(DiskOperation operation, uint64_t offset,
                                       std::vector<Buffer> buffers);

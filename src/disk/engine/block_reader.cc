@@ -8,9 +8,11 @@
 namespace evac::store {
 namespace {
 
-/// A real disk takes seconds to report an unreadable sector, so retries are also bounded in time.
+/// Bounds the retries on a slow disk.
 constexpr Duration kRetryTimeout = 2s;
 constexpr uint32_t kMinimumAttempts = 3;
+/// A bad sector that no peer has replaced by then is read again, at doubling intervals.
+constexpr Duration kFirstRereadDelay = 30s;
 /// At any error rate, fewer than 2 reads in a billion fail kMaximumAttempts times and then see this
 /// many probes succeed.
 constexpr uint32_t kProbeCount = 8;
@@ -43,8 +45,8 @@ class RetryPolicy {
 };
 
 /// Returns true if one copy of the superblock reads as the same bytes kProbeCount times in a row.
-Task<bool> probe_device(IoStream& stream) {
-  for (const uint64_t offset : {size_t{0}, kPageSize}) {
+Task<bool> probe_device(IoStream& stream, const Layout& layout) {
+  for (const uint64_t offset : layout.list_copy_offsets()) {
     std::optional<uint32_t> last_checksum;
     for (uint32_t count = 1;; ++count) {
       const Buffer page = Buffer::allocate(kPageSize);
@@ -58,6 +60,15 @@ Task<bool> probe_device(IoStream& stream) {
   co_return false;
 }
 
+std::optional<Block> parse_slot(Uuid uuid, BlockKey key, IndexEntry entry, const Buffer& slot) {
+  const auto header = slot.empty() ? std::nullopt : parse_slot_header(uuid, slot);
+  if (header && header->key == key && header->version == entry.version &&
+      has_valid_data(*header, slot)) {
+    return Block{key.index, entry.version, header->data_checksum, get_slot_data(slot)};
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 Task<Result<Block>> BlockReader::read_block(BlockKey key, IoPriority priority,
@@ -68,29 +79,26 @@ Task<Result<Block>> BlockReader::read_block(BlockKey key, IoPriority priority,
                          layout_.extent_blocks);
   }
   IoStream stream(scheduler_, priority);
-  RetryPolicy retries;
-  bool is_device_reliable = false;
-  while (!metadata_.get_journal().has_failed()) {
-    if (get_entry(key).has_slot()) co_await stream.acquire();
+  const auto report_start = [&] {
     if (on_start) std::exchange(on_start, {})();
+  };
+  while (!metadata_.get_journal().has_failed()) {
+    const bool is_queued = needs_device_read(key);
+    if (is_queued) co_await stream.acquire();
     const IndexEntry entry = get_entry(key);
-    if (!entry.has_data()) co_return Block{key.index, entry.version};
-    if (entry.has_slot()) {
-      const Buffer slot = Buffer::allocate(kSlotSize);
-      const Result<void> result = co_await stream.read(layout_.get_slot_offset(entry.slot), slot);
-      if (auto block = result ? verify_slot(key, entry, slot) : std::nullopt) {
-        co_return std::move(*block);
-      }
+    if (!is_queued || !needs_device_read(key)) {
+      report_start();
+      if (!entry.has_data()) co_return Block{key.index, entry.version};
+    } else if (PendingRead* other = find_pending_read(entry.slot, 1)) {
+      stream.release();
+      auto block = parse_slot(layout_.uuid, key, entry, co_await other->wait_for_slot(entry.slot));
+      if (!block) continue;
+      report_start();
+      co_return std::move(*block);
+    } else {
+      report_start();
+      if (auto block = co_await read_slot(stream, key, entry)) co_return std::move(*block);
       if (get_entry(key) != entry || metadata_.get_journal().has_failed()) continue;
-      if (retries.record_failure(result ? slot : Buffer())) continue;
-      // A synchronization gives up a block that is corrupt on every member, so a fault of the whole
-      // device, which can end, must not mark it. One more attempt follows a successful probe.
-      if (retries.has_stored_damage() || is_device_reliable) {
-        mark_corrupt(key, retries.has_stored_damage());
-      } else if (co_await probe_device(stream)) {
-        is_device_reliable = true;
-        continue;
-      }
     }
     co_return make_error(ErrorCode::corrupt,
                          "the block is unreadable: extent={} index={} version={}", key.extent,
@@ -99,14 +107,67 @@ Task<Result<Block>> BlockReader::read_block(BlockKey key, IoPriority priority,
   co_return make_error(ErrorCode::io_error, "the disk has failed: disk_uuid={}", layout_.uuid);
 }
 
-void BlockReader::mark_corrupt(BlockKey key, bool has_stored_damage) {
+Task<std::optional<Block>> BlockReader::read_slot(IoStream& stream, BlockKey key,
+                                                  IndexEntry entry) {
+  PendingRead pending(pending_reads_, entry.slot, 1);
+  RetryPolicy retries;
+  bool is_device_reliable = false;
+  for (;; co_await stream.acquire()) {
+    const Buffer slot = Buffer::allocate(kSlotSize);
+    const TimePoint start_time = get_now();
+    const Result<void> result = co_await stream.read(layout_.get_slot_offset(entry.slot), slot);
+    if (auto block = result ? verify_slot(key, entry, slot) : std::nullopt) {
+      if (is_suspect(entry.slot)) suspect_slots_[entry.slot] = false;
+      pending.share_bytes(slot);
+      co_return block;
+    }
+    const bool is_slow = !result && get_now() - start_time >= kSlowFailureTime;
+    if (!result) mark_suspect(entry.slot, 1);
+    if (!result && get_read_error_duration(key)) ++repeated_error_count_;
+    if (get_entry(key) != entry || metadata_.get_journal().has_failed()) co_return std::nullopt;
+    if (!is_slow && retries.record_failure(result ? slot : Buffer())) continue;
+    // A synchronization gives up a block that is corrupt on every member, so a fault of the whole
+    // device, which can end, must not mark it. After fast failures, one more attempt follows the
+    // probe.
+    if (!retries.has_stored_damage() && !is_device_reliable) {
+      is_device_reliable = co_await probe_device(stream, layout_);
+      if (!is_device_reliable || get_entry(key) != entry) co_return std::nullopt;
+      if (!is_slow) continue;
+    }
+    mark_corrupt(key, retries.has_stored_damage(), is_slow);
+    co_return std::nullopt;
+  }
+}
+
+bool BlockReader::needs_device_read(BlockKey key) const {
+  if (!get_entry(key).has_slot()) return false;
+  const std::optional<Duration> duration = get_read_error_duration(key);
+  if (!duration) return true;
+  const ReadErrors& errors = read_errors_.at(key);
+  return !errors.is_slow || get_now() >= errors.last_time + std::max(*duration, kFirstRereadDelay);
+}
+
+void BlockReader::mark_suspect(uint32_t first_slot, uint32_t slot_count) {
+  suspect_slots_.resize(layout_.slot_count);
+  std::fill_n(suspect_slots_.begin() + first_slot, slot_count, true);
+}
+
+PendingRead* BlockReader::find_pending_read(uint32_t first_slot, uint32_t slot_count) {
+  for (PendingRead& read : pending_reads_) {
+    if (read.overlaps_slots(first_slot, slot_count)) return &read;
+  }
+  return nullptr;
+}
+
+void BlockReader::mark_corrupt(BlockKey key, bool has_stored_damage, bool is_slow) {
   if (has_stored_damage) {
     read_errors_.erase(key);
   } else if (get_read_error_duration(key)) {
     read_errors_.at(key).last_time = get_now();
+    read_errors_.at(key).is_slow = is_slow;
   } else if (!metadata_.get_index().is_corrupt(key)) {
     if (read_errors_.size() >= 2 * retained_read_error_count_) erase_expired_read_errors();
-    read_errors_[key] = {get_entry(key), get_now(), get_now()};
+    read_errors_[key] = {get_entry(key), get_now(), get_now(), is_slow};
   }
   metadata_.set_corrupt(key, true);
 }
@@ -127,16 +188,12 @@ std::optional<Duration> BlockReader::get_read_error_duration(BlockKey key) const
 }
 
 std::optional<Block> BlockReader::verify_slot(BlockKey key, IndexEntry entry, const Buffer& slot) {
-  const std::optional<SlotHeader> header = parse_slot_header(layout_.uuid, slot);
-  if (header && header->key == key && header->version == entry.version &&
-      has_valid_data(*header, slot)) {
-    if (metadata_.get_index().is_corrupt(key) && get_entry(key) == entry) {
-      metadata_.set_corrupt(key, false);
-    }
-    return Block{key.index, entry.version, header->data_checksum, get_slot_data(slot)};
+  std::optional<Block> block = parse_slot(layout_.uuid, key, entry, slot);
+  if (block && metadata_.get_index().is_corrupt(key) && get_entry(key) == entry) {
+    metadata_.set_corrupt(key, false);
   }
-  if (get_entry(key) == entry) scheduler_.count_checksum_error();
-  return std::nullopt;
+  if (!block && get_entry(key) == entry) scheduler_.count_checksum_error();
+  return block;
 }
 
 Task<std::vector<Block>> BlockReader::read_blocks(ExtentId extent, std::vector<uint32_t> indices,
@@ -168,14 +225,20 @@ BlockReader::Piece BlockReader::plan_piece(std::span<const Target> targets,
                                            IoPriority priority) const {
   const bool is_rotational = scheduler_.is_rotational();
   const uint32_t hole_slots = is_rotational ? kRotationalHoleSlots : kSolidStateHoleSlots;
-  const uint32_t piece_slots = scheduler_.get_piece_slots(priority);
+  uint32_t piece_slots = scheduler_.get_piece_slots(priority);
   Piece piece{.first_slot = targets[0].entry.slot};
   // Wraps around to a large number if the head is beyond the target.
   const uint64_t distance =
       layout_.get_slot_offset(piece.first_slot) - scheduler_.get_head_offset();
   if (is_rotational && distance % kSlotSize == 0 &&
       distance / kSlotSize <= std::min(hole_slots, piece.first_slot)) {
-    piece.first_slot -= static_cast<uint32_t>(distance / kSlotSize);
+    for (uint64_t count = distance / kSlotSize; count > 0 && !is_suspect(piece.first_slot - 1);
+         --count) {
+      --piece.first_slot;
+    }
+  }
+  for (uint32_t index = 0; index < piece_slots; ++index) {
+    if (is_suspect(piece.first_slot + index)) piece_slots = index;
   }
   for (const Target& target : targets) {
     const uint32_t slot_index = target.entry.slot - piece.first_slot;
@@ -189,16 +252,32 @@ BlockReader::Piece BlockReader::plan_piece(std::span<const Target> targets,
 
 Task<void> BlockReader::read_targets(std::span<const Target> targets, IoPriority priority) {
   IoStream stream(scheduler_, priority);
-  while (!targets.empty() && !metadata_.get_journal().has_failed()) {
-    co_await stream.acquire();
+  for (bool has_waited = false; !metadata_.get_journal().has_failed();) {
+    if (!targets.empty()) co_await stream.acquire();
+    while (!targets.empty() && is_suspect(targets[0].entry.slot)) targets = targets.subspan(1);
+    if (targets.empty()) co_return;
     const Piece piece = plan_piece(targets, priority);
+    PendingRead* const other =
+        has_waited ? nullptr : find_pending_read(piece.first_slot, piece.slot_count);
+    has_waited = other != nullptr;
+    if (has_waited) {
+      stream.release();
+      co_await other->wait_for_slot(piece.first_slot);
+      continue;
+    }
+    PendingRead pending(pending_reads_, piece.first_slot, piece.slot_count);
     const Buffer bytes = Buffer::allocate(piece.slot_count * kSlotSize);
+    const TimePoint start_time = get_now();
     if (co_await stream.read(layout_.get_slot_offset(piece.first_slot), bytes)) {
+      pending.share_bytes(bytes);
       for (const Target& target : targets.first(piece.target_count)) {
         const Buffer slot =
             bytes.slice((target.entry.slot - piece.first_slot) * kSlotSize, kSlotSize);
         *target.result = verify_slot(target.key, target.entry, slot);
       }
+    } else {
+      mark_suspect(piece.first_slot, piece.slot_count);
+      if (get_now() - start_time >= kSlowFailureTime) ++repeated_error_count_;
     }
     targets = targets.subspan(piece.target_count);
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "disk/engine/metadata.h"
+#include "disk/engine/pending_read.h"
 
 namespace evac::store {
 
@@ -19,12 +20,15 @@ class BlockReader {
                                        IoPriority priority);
   /// Implements BlockStore::get_read_error_duration.
   std::optional<Duration> get_read_error_duration(BlockKey key) const;
+  /// The failed requests that only located or repeated a bad sector, which counts as one error.
+  uint64_t get_repeated_error_count() const { return repeated_error_count_; }
 
  private:
   struct ReadErrors {
     IndexEntry entry;
     TimePoint first_time;
     TimePoint last_time;
+    bool is_slow = false;
   };
   struct Target {
     BlockKey key;
@@ -39,11 +43,20 @@ class BlockReader {
   };
 
   IndexEntry get_entry(BlockKey key) const { return metadata_.get_index().get_entry(key); }
-  void mark_corrupt(BlockKey key, bool has_stored_damage);
+  /// False for a block without a slot, and for a while after a bad sector has been found in it.
+  bool needs_device_read(BlockKey key) const;
+  bool is_suspect(uint32_t slot) const {
+    return slot < suspect_slots_.size() && suspect_slots_[slot];
+  }
+  void mark_suspect(uint32_t first_slot, uint32_t slot_count);
+  PendingRead* find_pending_read(uint32_t first_slot, uint32_t slot_count);
+  /// Reads the slot of `entry` with retries on an acquired `stream`, and marks it if it is corrupt.
+  Task<std::optional<Block>> read_slot(IoStream& stream, BlockKey key, IndexEntry entry);
+  void mark_corrupt(BlockKey key, bool has_stored_damage, bool is_slow);
   void erase_expired_read_errors();
   /// Returns the block if `slot` holds `entry`, and counts a checksum error if it should.
   std::optional<Block> verify_slot(BlockKey key, IndexEntry entry, const Buffer& slot);
-  /// Plans the next request for `targets`, which are sorted by slot.
+  /// Plans the next request for `targets`, which are sorted by slot. The first is not suspect.
   Piece plan_piece(std::span<const Target> targets, IoPriority priority) const;
   /// Makes one attempt at each target.
   Task<void> read_targets(std::span<const Target> targets, IoPriority priority);
@@ -56,6 +69,11 @@ class BlockReader {
   /// The size of `read_errors_` after its last scan for expired elements. The next scan waits until
   /// the size has doubled, so that an insertion takes amortized logarithmic time.
   size_t retained_read_error_count_ = 0;
+  /// The slots of failed requests, until they have been read by themselves. Large requests avoid
+  /// them, free ones included. Empty until the first failure.
+  std::vector<bool> suspect_slots_;
+  IntrusiveList<PendingRead> pending_reads_;
+  uint64_t repeated_error_count_ = 0;
 };
 
 }  // namespace evac::store

@@ -25,9 +25,13 @@ class DiskStore final : public BlockStore {
   Uuid get_uuid() const override { return layout_.uuid; }
   MonitoredDevice& get_device() override { return *device_; }
   StoreUsage get_usage() const override { return metadata_.get_space().get_usage(); }
-  StoreStatistics get_statistics() const override { return scheduler_.get_statistics(); }
   void set_latency_ratio(double latency_ratio) override {
     scheduler_.set_latency_ratio(latency_ratio);
+  }
+  StoreStatistics get_statistics() const override {
+    StoreStatistics statistics = scheduler_.get_statistics();
+    statistics.faults.read_errors -= reader_.get_repeated_error_count();
+    return statistics;
   }
   bool has_failed() const override { return metadata_.get_journal().has_failed(); }
 

@@ -93,7 +93,8 @@ Task<void> resolve_slot_conflicts(Device& device, const Layout& layout, Recovere
 }  // namespace
 
 Task<Result<RecoveredState>> recover_state(Device& device, const Layout& layout) {
-  RecoveredState state{EVAC_CO_TRY(co_await replay_journal(device, layout))};
+  StartupDevice startup_device(device);
+  RecoveredState state{EVAC_CO_TRY(co_await replay_journal(startup_device, layout))};
   const std::vector<uint32_t> slots(state.armed_slots.begin(), state.armed_slots.end());
   EVAC_CO_TRY(co_await run_concurrently(
       slots.size(), std::min(device.get_properties().queue_depth, kMaximumScanConcurrency),

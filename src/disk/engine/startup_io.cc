@@ -9,9 +9,11 @@ Task<Result<Buffer>> read_until_stable(Device& device, uint64_t offset, size_t s
   Buffer previous;
   Error last_error;
   for (uint32_t attempt = 0; attempt < kMaximumAttempts; ++attempt) {
+    const TimePoint start_time = get_now();
     Buffer buffer = Buffer::allocate(size);
     if (Result<void> result = co_await device.read(offset, buffer); !result) {
       last_error = std::move(result).error();
+      if (get_now() - start_time >= kSlowFailureTime) break;
       continue;
     }
     if (is_valid(buffer)) co_return buffer;
@@ -20,6 +22,21 @@ Task<Result<Buffer>> read_until_stable(Device& device, uint64_t offset, size_t s
   }
   if (previous.empty()) co_return std::unexpected(std::move(last_error));
   co_return previous;
+}
+
+Task<Result<void>> StartupDevice::read(uint64_t offset, Buffer destination) {
+  const uint64_t end_offset = offset + destination.size();
+  for (const auto& [start, end] : failed_ranges_) {
+    if (offset <= start && end <= end_offset) {
+      co_return make_error(ErrorCode::io_error, "bad sector: offset={} size={}", start,
+                           end - start);
+    }
+  }
+  const TimePoint start_time = get_now();
+  Result<void> result = co_await inner_.read(offset, std::move(destination));
+  if (!result && get_now() - start_time >= kSlowFailureTime)
+    failed_ranges_.emplace_back(offset, end_offset);
+  co_return result;
 }
 
 }  // namespace evac::store

@@ -11,25 +11,55 @@ namespace evac::store {
 /// four billion fails them all.
 inline constexpr uint32_t kMaximumAttempts = 32;
 
-/// Bounds the attempts of one request. A real disk takes seconds to report a bad sector, and has
-/// retried it by then, so a slow failure is repeated only once.
+/// A drive takes seconds to report a bad sector, and has retried it by then.
+inline constexpr Duration kSlowFailureTime = 1s;
+
+/// Allows kMaximumAttempts attempts of one request, but none after a slow failure.
 class RetryBudget {
  public:
-  /// Call after a failed attempt. Returns true if another is allowed.
+  /// Call after each failed attempt. Returns true if another is allowed.
   bool consume_attempt() {
-    ++failure_count_;
-    return failure_count_ < 2 || (failure_count_ < kMaximumAttempts && get_now() < deadline_);
+    const Duration duration = get_now() - std::exchange(attempt_start_time_, get_now());
+    return ++failure_count_ < kMaximumAttempts && duration < kSlowFailureTime;
   }
 
  private:
   uint32_t failure_count_ = 0;
-  TimePoint deadline_ = get_now() + 2s;
+  TimePoint attempt_start_time_ = get_now();
 };
 
 /// Reads for start-up, which must not mistake a transient fault for the contents of the disk.
 /// Repeats the read until `is_valid` accepts the bytes, the same bytes are returned twice in a row,
-/// or the attempts are exhausted. Fails only if no attempt returned bytes.
+/// an error is slow, or the attempts are exhausted. Fails only if no attempt returned bytes.
 Task<Result<Buffer>> read_until_stable(Device& device, uint64_t offset, size_t size,
                                        std::function<bool(const Buffer&)> is_valid);
+
+/// A view of a device for one start, whose reads overlap. A read fails at once if it covers a range
+/// that has failed slowly since the last write.
+class StartupDevice final : public Device {
+ public:
+  explicit StartupDevice(Device& inner) : inner_(inner) {}
+
+  Task<Result<void>> read(uint64_t offset, Buffer destination) override;
+  Task<Result<void>> write(uint64_t offset, std::vector<Buffer> buffers) override {
+    failed_ranges_.clear();
+    return inner_.write(offset, std::move(buffers));
+  }
+  Task<Result<void>> write_volatile(uint64_t offset, std::vector<Buffer> buffers) override {
+    return write(offset, std::move(buffers));
+  }
+  Task<Result<void>> flush() override { return inner_.flush(); }
+  const DeviceProperties& get_properties() const override { return inner_.get_properties(); }
+  bool is_dead() const override { return inner_.is_dead(); }
+  HealthSample get_health_sample() override { return inner_.get_health_sample(); }
+  Result<void> inject_faults(const FaultInjection& faults) override {
+    return inner_.inject_faults(faults);
+  }
+
+ private:
+  Device& inner_;
+  /// Start and end offsets.
+  std::vector<std::pair<uint64_t, uint64_t>> failed_ranges_;
+};
 
 }  // namespace evac::store

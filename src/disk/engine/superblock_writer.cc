@@ -42,11 +42,11 @@ Task<void> rewrite_copies(Device& device, const Superblock& superblock, std::vec
     const bool is_last_valid = copy.state != CopyState::invalid &&
                                count_copies(copies, CopyState::invalid) == copies.size() - 1;
     if (is_last_valid) co_return;
-    for (uint32_t attempt = 0; attempt < kMaximumAttempts && copy.state != CopyState::current;
-         ++attempt) {
+    for (RetryBudget budget; copy.state != CopyState::current;) {
       const bool is_durable = (co_await device.write(copy.offset, {page})).has_value();
       copy.state = co_await read_copy_state(device, copy.offset, page);
       if (!is_durable && copy.state == CopyState::current) copy.state = CopyState::invalid;
+      if (!budget.consume_attempt()) break;
     }
   }
 }

@@ -107,6 +107,16 @@ void register_sim_commands(Command root) {
                   options->hang_duration, parse_duration)
       .add_option({"--every", "DURATION", "Time from the start of one pause to the next"},
                   options->hang_period, parse_duration);
+  const auto sector_options = create_options({.bad_sectors = BadSectors()});
+  BadSectors& sectors = *sector_options->faults.bad_sectors;
+  add_command("bad-sectors", "Make sectors of 4 KiB fail slowly when read, until they are written",
+              {"evac sim bad-sectors disk-1 --count 4"}, inject_faults, sector_options)
+      .add_option({"--count", "N", "Number of sectors (default: 1)"}, sectors.count,
+                  make_integer_parser(1, BadSectors::kMaximumCount))
+      .add_option({"--offset", "SIZE", "Start of consecutive sectors (default: random positions)"},
+                  sectors.offset, parse_size)
+      .add_option({"--delay", "DURATION", "Time that a read takes to fail (default: 7s)"},
+                  sectors.delay, parse_duration);
   Command timing = group.add_group("timing", "Suspend or resume the disk model on all disks");
   timing.add_command(
       "off", "Suspend the service time, to fill disks quickly", {"evac sim timing off"},
@@ -114,8 +124,7 @@ void register_sim_commands(Command root) {
   timing.add_command(
       "on", "Resume the service time", {"evac sim timing on"},
       make_cluster_action(inject_faults, create_options({.is_timing_suspended = false})));
-  add_command("heal",
-              "End injected errors, latency, hangs and bad telemetry; a dead disk stays dead",
+  add_command("heal", "End injected faults and bad telemetry; a dead disk stays dead",
               {"evac sim heal disk-1"}, inject_faults, create_options({.heal = true}));
 }
 
