@@ -66,7 +66,7 @@ Result<std::string> unwrap_key(std::string_view cluster_key, std::string_view wr
 }
 
 PageCipher::PageCipher(std::string_view disk_key, Direction direction)
-    : context_(create_context(EVP_aes_256_xts(), disk_key, direction)) {}
+    : context_(create_context(EVP_aes_128_xts(), disk_key, direction)) {}
 
 void PageCipher::transform_page(uint64_t page_index, const std::byte* source,
                                 std::byte* destination) {

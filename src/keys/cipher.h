@@ -13,7 +13,7 @@ namespace evac {
 
 inline constexpr size_t kClusterKeySize = 32;
 /// XTS takes two AES keys.
-inline constexpr size_t kDiskKeySize = 64;
+inline constexpr size_t kDiskKeySize = 32;
 
 /// Returns a hash that names `secret` without revealing it.
 Uuid compute_key_id(std::string_view secret);
@@ -25,7 +25,7 @@ Result<std::string> unwrap_key(std::string_view cluster_key, std::string_view wr
 
 using CipherContext = std::unique_ptr<EVP_CIPHER_CTX, void (*)(EVP_CIPHER_CTX*)>;
 
-/// AES-256-XTS, with a page as the data unit and its index as the tweak.
+/// AES-128-XTS, with a page as the data unit and its index as the tweak.
 class PageCipher {
  public:
   enum class Direction : uint8_t { decrypt = 0, encrypt = 1 };

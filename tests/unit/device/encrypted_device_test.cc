@@ -21,7 +21,7 @@ uint64_t get_last_word(const Buffer& buffer) {
 TEST(EncryptedDeviceTest, StoresAesXtsInItsRangeAndLeavesTheCallersBufferUnchanged) {
   constexpr uint64_t kPlaintext = 0x5a5a5a5a5a5a5a5a;
   // The end of data unit 2, computed from AES-ECB by the definition in IEEE 1619.
-  constexpr uint64_t kCiphertext = 0xa4fbb8cba22236a2;
+  constexpr uint64_t kCiphertext = 0xfc6ff604489feb51;
   VirtualRuntime runtime;
   std::string key(kDiskKeySize, '\0');
   std::iota(key.begin(), key.end(), 0);
