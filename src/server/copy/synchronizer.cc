@@ -297,7 +297,13 @@ Task<Result<SynchronizationProgress>> synchronize_replica(ShardState& shard, Hos
     job->last_wait_end = get_now();
   });
   if (!job->result) co_await job->ended.wait_until(deadline);
-  if (!job->result) co_return SynchronizationProgress{false, job->copied_block_count};
+  // The caller joins a more urgent job with its next request.
+  const bool is_preempted = job->result && !*job->result &&
+                            job->result->error().code == ErrorCode::retry && replica->job &&
+                            replica->job != job;
+  if (!job->result || is_preempted) {
+    co_return SynchronizationProgress{false, job->copied_block_count};
+  }
   if (replica->job == job) replica->job.reset();
   EVAC_CO_TRY(*job->result);
   co_return SynchronizationProgress{true, job->copied_block_count};
