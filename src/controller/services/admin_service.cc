@@ -1,6 +1,7 @@
 #include "controller/services/admin_service.h"
 
 #include "controller/fleet/disk_risk.h"
+#include "controller/map/removal_guard.h"
 #include "controller/moves/evacuation_plan.h"
 #include "controller/services/cluster_status.h"
 
@@ -173,6 +174,10 @@ Task<Result<EmptyResponse>> AdminService::change_disks(const ChangeDisksRequest&
             if (!event.empty()) {
               transaction.changes.push_back(encode_event(event, id, "by operator order"));
             }
+          }
+          if (request.action == DiskAction::remove &&
+              replace_with_removal_fence(transaction, state, batch)) {
+            batch.clear();
           }
           return {};
         }));

@@ -107,7 +107,10 @@ Task<void> DiskFaults::corrupt_disk() {
       image.corrupt_byte(page_index * kPageSize + simulator_.get_random().draw_below(kPageSize));
     }
     constexpr std::array kRates = {0.0, 0.05, 0.5, 1.0};
-    co_await hold_injection(target, {.corruption_rate = simulator_.draw_element(kRates)});
+    const BadSectors sectors{static_cast<uint32_t>(simulator_.get_random().draw_below(2)),
+                             simulator_.draw_element(image.pages).first * kPageSize};
+    co_await hold_injection(
+        target, {.corruption_rate = simulator_.draw_element(kRates), .bad_sectors = sectors});
     // The damage can stay latent for any time, so only the death of the disk ends this fault.
     co_await sleep_for(simulator_.draw_duration(1s, 60s));
     co_await kill_targets({target});
