@@ -189,10 +189,12 @@ std::optional<Duration> BlockReader::get_read_error_duration(BlockKey key) const
 
 std::optional<Block> BlockReader::verify_slot(BlockKey key, IndexEntry entry, const Buffer& slot) {
   std::optional<Block> block = parse_slot(layout_.uuid, key, entry, slot);
-  if (block && metadata_.get_index().is_corrupt(key) && get_entry(key) == entry) {
+  if (get_entry(key) != entry) return block;
+  if (!metadata_.get_index().is_corrupt(key)) {
+    if (!block) scheduler_.count_checksum_error();
+  } else if (block) {
     metadata_.set_corrupt(key, false);
   }
-  if (!block && get_entry(key) == entry) scheduler_.count_checksum_error();
   return block;
 }
 

@@ -73,6 +73,11 @@ void Testbed::observe_commit(const std::vector<KeyValue>& changes, Revision revi
     EVAC_CHECK(map.apply(change, revision).has_value());
   }
   monitor.check_all_blocks();
+  for (const auto& [id, record] : map.get_disks()) {
+    if (record.presence == DiskPresence::removed && !map.get_disk_extents(id).empty()) {
+      simulator.report_failure(fmt::format("an entry names the removed {}", id));
+    }
+  }
   workload.observe_commit();
   map_changed.notify_all();
 

@@ -56,7 +56,10 @@ TEST_F(StoreFaultTest, MarksDamagedBlockAndAcceptsEqualVersion) {
   EXPECT_EQ(store->get_block_info(extent_, 1).state, BlockState::corrupt);
   EXPECT_EQ(store->get_summary(extent_).corrupt_block_count, 1);
   EXPECT_EQ(store->list_corrupt_extents(), std::vector{extent_});
-  EXPECT_GT(store->get_statistics().faults.checksum_errors, 0);
+  const uint64_t error_count = store->get_statistics().faults.checksum_errors;
+  EXPECT_GT(error_count, 0);
+  EXPECT_FALSE(read(extent_, 1));
+  EXPECT_EQ(store->get_statistics().faults.checksum_errors, error_count);
 
   ASSERT_TRUE(write(extent_, make_data_block(1, 1)));
   EXPECT_TRUE(store->list_corrupt_extents().empty());
