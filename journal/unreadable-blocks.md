@@ -73,3 +73,14 @@ Two more changes were needed:
 The first version scanned all recorded read errors for expired ones whenever a block failed. With
 32,768 unreadable blocks, `TracksManyUnreadableBlocksUntilTheyAreRewritten` was stopped after 90 s.
 With a scan each time their number has doubled, it takes 1.3 s (measured, one run each).
+
+## Sectors that take 7 s to fail
+
+In 0.1.2 one such sector was read 15 times and flagged its disk. The causes were separate: three
+attempts for each read, one read for each client, new attempts at a block already marked, large
+requests that crossed the slot, and at a start 32 attempts for each overlapping request.
+
+The duration of a failure tells a bad sector from a random error, which needs its 32 attempts at an
+error rate of 0.5. Returning a batch without the blocks of its failed request would save the second
+read, but a synchronization would take the intact ones for unreadable. Checksum errors had the same
+flaw: the repair attempts for one damaged block flagged all three disks within 30 s.
