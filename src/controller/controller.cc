@@ -7,6 +7,7 @@
 #include "controller/services/fence_service.h"
 #include "controller/services/floor_service.h"
 #include "controller/services/key_service.h"
+#include "controller/services/loss_service.h"
 #include "controller/services/ownership_service.h"
 #include "controller/services/recovery_service.h"
 #include "controller/services/registration_service.h"
@@ -54,6 +55,7 @@ class Controller {
         volume_service_(state_, *server_),
         trash_service_(state_, *server_),
         admin_service_(state_, *server_),
+        loss_service_(state_, *server_),
         recovery_service_(state_, *server_) {}
   /// The handlers' tasks refer to the services, so they end first.
   ~Controller() {
@@ -109,6 +111,7 @@ class Controller {
   VolumeService volume_service_;
   TrashService trash_service_;
   AdminService admin_service_;
+  LossService loss_service_;
   RecoveryService recovery_service_;
   std::optional<ConnectionThreads> threads_;
 };

@@ -63,6 +63,9 @@ Task<void> ControllerState::wait_for_map_push(DiskId disk, Revision revision) co
 
 Task<Result<void>> ControllerState::prepare_read() {
   if (co_await run_with_timeout(kCatchUpTimeout, cache.catch_up())) co_return {};
+  if (!cache.is_loaded() && !cache.get_load_error().empty()) {
+    co_return make_error(ErrorCode::retry, "cannot load the map: {}", cache.get_load_error());
+  }
   co_return co_await cache.wait_for_revision(Revision::none);
 }
 

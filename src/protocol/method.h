@@ -72,6 +72,8 @@ enum class Method : uint16_t {
   restore_volume = 391,
   purge_volume = 392,
   rename_volume = 393,
+  list_lost_extents = 380,
+  accept_loss = 381,
 };
 
 struct EmptyResponse {};

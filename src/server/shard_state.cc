@@ -73,6 +73,11 @@ void HostedDisk::record_redirect(ExtentId extent, ObservedEntry observed) {
   redirect_order.pop_front();
 }
 
+void HostedDisk::expedite_verification(ExtentId extent) {
+  if (!unverified_extents.contains(extent)) return;
+  if (expedited_extents.emplace(extent, false).second) expedited.notify_all();
+}
+
 void HostedDisk::mark_verified(Replica& replica) {
   replica.is_verified = true;
   unverified_extents.erase(replica.extent);

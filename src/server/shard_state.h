@@ -76,6 +76,8 @@ struct HostedDisk {
   void apply_entry(ExtentId extent, const std::optional<ExtentEntry>& entry, Revision revision,
                    bool is_snapshot);
   void record_redirect(ExtentId extent, ObservedEntry observed);
+  /// If the extent awaits its verification, makes that precede the others.
+  void expedite_verification(ExtentId extent);
   void mark_verified(Replica& replica);
   /// Returns the extents that need a synchronization: unverified, or with a corrupt block.
   std::vector<ExtentId> list_degraded_extents() const;
@@ -92,6 +94,9 @@ struct HostedDisk {
   boost::unordered_flat_map<ExtentId, std::shared_ptr<Replica>> replicas;
   /// The unverified replicas that are members of `current` or older than this process.
   std::set<ExtentId> unverified_extents;
+  /// Those that a client has asked for, and whether their verification has started.
+  std::map<ExtentId, bool> expedited_extents;
+  Signal expedited;
   /// The entries with which the latest extents left this disk, oldest first. They redirect stale
   /// clients without a controller.
   boost::unordered_flat_map<ExtentId, ObservedEntry> redirects;

@@ -88,13 +88,13 @@ Task<Result<void>> MapCache::record_rollback() {
 }
 
 Task<void> MapCache::follow_store() {
-  for (std::string last_message;; co_await sleep_for(kReloadDelay)) {
+  for (;; co_await sleep_for(kReloadDelay)) {
     MapState loaded;
     const Result<Revision> revision = co_await store_.load_snapshot(
         [&](const KeyValue& key, Revision modified) { apply_change(loaded, key, modified); });
     if (!revision) {
-      if (std::exchange(last_message, revision.error().message) != revision.error().message) {
-        log_message(LogLevel::warning, "cannot load the map: cause={}", last_message);
+      if (std::exchange(load_error_, revision.error().message) != revision.error().message) {
+        log_message(LogLevel::warning, "cannot load the map: cause={}", load_error_);
       }
       continue;
     }

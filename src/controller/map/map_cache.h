@@ -30,6 +30,8 @@ class MapCache {
   /// Valid until the caller suspends.
   const MapState& get_state() const { return state_; }
   bool is_loaded() const { return state_.get_revision() != Revision::none; }
+  /// Why the latest attempt to load the map failed.
+  const std::string& get_load_error() const { return load_error_; }
   MapView& get_view() { return view_; }
   bool is_fresh() const { return view_.is_fresh(); }
   TimePoint get_load_time() const { return load_time_; }
@@ -69,6 +71,7 @@ class MapCache {
   MapState state_;
   MapView view_;
   TimePoint load_time_;
+  std::string load_error_;
   std::vector<Listener> listeners_;
   ViewListener view_listener_;
   Uuid timeline_;

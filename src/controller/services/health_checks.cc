@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "controller/recovery/recovery_checks.h"
+#include "controller/services/loss_service.h"
 #include "controller/services/placement_status.h"
 
 namespace evac {
@@ -74,6 +75,7 @@ Checks run_health_checks(const ControllerState& controller, const ClusterStatus&
   check_copies(status, checks);
   check_placement(controller.fleet, controller.get_map(), status, checks);
   check_stalled_disks(controller, checks);
+  if (status.min_copies == 0) check_lost_extents(controller.get_map(), checks);
   check_salvaged_disks(controller, checks);
   check_format(controller.get_map(), checks);
   check_encryption(controller.get_map(), checks);

@@ -101,7 +101,8 @@ Task<void> EtcdClient::run_attempt(Call& call, size_t member_index) {
     observe_term(*response, member_index);
   } else if (const ErrorCode code = response.error().code;
              is_transient(code) || code == ErrorCode::permission_denied) {
-    call.last_error = std::move(response).error();
+    // The notice of a waiting launcher says more than a refused connection.
+    if (call.last_error.code != ErrorCode::retry) call.last_error = std::move(response).error();
     call.eligible_times[member_index] = get_now() + kRetryDelay;
     call.next_attempt_time = get_now();
     co_return;

@@ -39,6 +39,9 @@ Result<Json> parse_json(std::string_view text) {
 Result<Json> parse_gateway_response(const HttpResponse& response) {
   Result<Json> body = parse_json(response.body);
   if (response.status == 200 && body && body->is_object()) return body;
+  if (body && !get_text(*body, kLauncherNoticeField).empty()) {
+    return make_error(ErrorCode::retry, "{}", get_text(*body, kLauncherNoticeField));
+  }
   return make_error(body ? get_error_code(*body) : ErrorCode::unavailable, "status={} body={:.200}",
                     response.status, response.body);
 }

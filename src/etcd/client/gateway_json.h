@@ -10,6 +10,9 @@
 /// that is absent or has another type.
 namespace evac {
 
+/// The field of a response in which a launcher says why it has not started etcd.
+inline constexpr std::string_view kLauncherNoticeField = "launcher_notice";
+
 using Json = boost::json::value;
 
 std::string encode_base64(std::string_view bytes);

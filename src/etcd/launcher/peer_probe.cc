@@ -43,7 +43,26 @@ Task<void> serve_connection(std::unique_ptr<Stream> stream, StartEvidence& evide
   std::ignore = co_await run_with_timeout(kProbeTimeout, answer_probe(*stream, evidence));
 }
 
+Task<Result<void>> answer_with_notice(Stream& stream, const std::string& notice) {
+  HttpRequestReader reader;
+  while (!reader.is_complete()) EVAC_CO_TRY(co_await reader.receive_some(stream));
+  const HttpResponse response{503, boost::json::serialize(Json{{kLauncherNoticeField, notice}})};
+  co_return co_await send_http_response(stream, response);
+}
+
+Task<void> serve_client(std::unique_ptr<Stream> stream, std::string notice) {
+  std::ignore = co_await run_with_timeout(kProbeTimeout, answer_with_notice(*stream, notice));
+}
+
 }  // namespace
+
+Task<void> serve_wait_notices(Listener& listener, std::function<std::string()> describe_wait) {
+  TaskScope connections;
+  while (true) {
+    std::unique_ptr<Stream> stream = co_await listener.accept();
+    connections.spawn(serve_client(std::move(stream), describe_wait()));
+  }
+}
 
 Task<void> serve_probes(Listener& listener, StartEvidence& evidence) {
   TaskScope connections;

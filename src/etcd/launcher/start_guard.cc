@@ -59,16 +59,24 @@ class StartGuard {
     }
   }
 
+  std::string describe_wait() const {
+    return fmt::format(
+        "etcd is not started: the other members have no quorum, and this member (term={} index={}) "
+        "may have lost committed writes. {}; {}. Start the missing members. If one is lost for "
+        "good, run `touch {}` on the host of {}. That starts this member as it is, which rolls the "
+        "map back if its disk is old",
+        evidence_.log.position.term, evidence_.log.position.index,
+        describe_peer(evidence_.peers[0]), describe_peer(evidence_.peers[1]),
+        directory_.get_force_start_path().string(), options_.name);
+  }
+
   Task<void> report_waiting() const {
-    for (co_await sleep_for(kFirstReportDelay);; co_await sleep_for(kReportInterval)) {
-      log_message(LogLevel::warning,
-                  "etcd is not started: the other members have no quorum, and this member "
-                  "(term={} index={}) may have lost committed writes. {}; {}. Start the missing "
-                  "members. If one is lost for good, create the file {} to start this member as "
-                  "it is, which rolls the map back if its disk is old",
-                  evidence_.log.position.term, evidence_.log.position.index,
-                  describe_peer(evidence_.peers[0]), describe_peer(evidence_.peers[1]),
-                  directory_.get_force_start_path().string());
+    co_await sleep_for(kFirstReportDelay);
+    const auto listener = network_.listen(options_.listen_client_address);
+    TaskScope notices;
+    if (listener) notices.spawn(serve_wait_notices(**listener, [this] { return describe_wait(); }));
+    for (;; co_await sleep_for(kReportInterval)) {
+      log_message(LogLevel::warning, "{}", describe_wait());
     }
   }
 

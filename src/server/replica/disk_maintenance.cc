@@ -48,6 +48,27 @@ Task<void> synchronize_degraded_replicas(ShardState& shard, HostedDisk& disk) {
   }
 }
 
+Task<void> verify_expedited_replica(ShardState& shard, HostedDisk& disk, ExtentId extent) {
+  if (disk.unverified_extents.contains(extent)) {
+    const IoPriority priority =
+        shard.cluster.is_upgraded() ? IoPriority::critical : IoPriority::repair;
+    if (!co_await synchronize_replica(shard, disk, disk.replicas.at(extent), priority, DiskId::none,
+                                      TimePoint::max())) {
+      co_await sleep_for(kHeartbeatInterval);
+    }
+  }
+  disk.expedited_extents.erase(extent);
+}
+
+Task<void> verify_expedited_replicas(ShardState& shard, HostedDisk& disk) {
+  for (TaskScope verifications;; co_await disk.expedited.wait()) {
+    for (auto& [extent, has_started] : disk.expedited_extents) {
+      if (std::exchange(has_started, true)) continue;
+      verifications.spawn(verify_expedited_replica(shard, disk, extent));
+    }
+  }
+}
+
 }  // namespace
 
 Task<void> maintain_disk(ShardState& shard, HostedDisk& disk) {
@@ -55,6 +76,7 @@ Task<void> maintain_disk(ShardState& shard, HostedDisk& disk) {
   tasks.spawn(synchronize_degraded_replicas(shard, disk));
   tasks.spawn(reclaim_trim_records(shard, disk));
   tasks.spawn(clear_salvage_mark(disk));
+  tasks.spawn(verify_expedited_replicas(shard, disk));
   tasks.spawn(run_scrubber(shard, disk));
   tasks.spawn(disk.monitor.run(shard.report_changed));
   co_await tasks.join();

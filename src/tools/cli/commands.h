@@ -12,6 +12,7 @@ void register_volume_commands(Command root);
 void register_ownership_commands(Command volume_group);
 void register_attach_commands(Command volume_group);
 void register_trash_commands(Command volume_group);
+void register_loss_command(Command volume_group);
 void register_health_commands(Command root);
 void register_disk_commands(Command root);
 void register_status_commands(Command root);

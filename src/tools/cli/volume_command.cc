@@ -161,6 +161,7 @@ void register_volume_commands(Command root) {
   register_ownership_commands(group);
   register_attach_commands(group);
   register_trash_commands(group);
+  register_loss_command(group);
   add_command("locate", "Show the disks that hold a block",
               {"evac volume locate scans --block 0 --json"}, locate_block)
       .add_option({"--block", "INDEX", "Index of the 64 KiB block", Presence::required},

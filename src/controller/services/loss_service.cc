@@ -1,0 +1,111 @@
+#include "controller/services/loss_service.h"
+
+#include <fmt/ranges.h>
+
+#include <set>
+
+#include "controller/moves/placement.h"
+
+namespace evac {
+namespace {
+
+constexpr size_t kExtentsPerRound = 4096;
+
+/// True if neither the quorum rule nor the union rule can hold again.
+bool is_lost(const MapState& state, const ExtentEntry& entry) {
+  const auto is_lost_disk = [&](DiskId disk) { return state.find_disk(disk)->is_lost(); };
+  return !entry.is_unconfirmed &&
+         std::cmp_greater_equal(std::ranges::count_if(entry.current, is_lost_disk), kMajority) &&
+         std::ranges::any_of(entry.get_copy_sets(), [&](const ReplicaSet& disks) {
+           return std::ranges::all_of(disks, is_lost_disk);
+         });
+}
+
+/// The surviving members stay, because their blocks are closer to the lost ones than zeros are.
+Result<ExtentEntry> replace_lost_members(const Fleet& fleet, const MapState& state,
+                                         ExtentEntry entry) {
+  DiskList survivors;
+  for (const DiskId disk : entry.get_members()) {
+    if (!state.find_disk(disk)->is_lost()) survivors.push_back(disk);
+  }
+  const Result<ReplicaSet> disks = Placement(fleet, state).place_new_extent(survivors);
+  if (!disks) return make_error(ErrorCode::no_space, "{}", disks.error().message);
+  entry.next = *disks;
+  return entry.cut_over();
+}
+
+}  // namespace
+
+LossService::LossService(ControllerState& controller, RpcServer& server) : controller_(controller) {
+  server.add_method(*this, &LossService::list_lost_extents);
+  server.add_method(*this, &LossService::accept_loss);
+}
+
+Task<Result<ListLostExtentsRequest::Response>> LossService::list_lost_extents(
+    const ListLostExtentsRequest& request) {
+  EVAC_CO_TRY(co_await controller_.cache.catch_up());
+  EVAC_CO_TRY(controller_.check_reconciled());
+  const MapState& state = controller_.get_map();
+  ListLostExtentsRequest::Response response;
+  LoopSlicer slicer(kExtentsPerRound);
+  for (uint32_t index = 0; const ExtentEntry* entry = state.find_entry({request.volume, index});
+       ++index) {
+    if (is_lost(state, *entry)) response.extent_indices.push_back(index);
+    if (entry->is_unconfirmed) response.unconfirmed_indices.push_back(index);
+    if (slicer.add_steps(1)) co_await yield_round();
+  }
+  co_return response;
+}
+
+Task<Result<EmptyResponse>> LossService::accept_loss(const AcceptLossRequest& request,
+                                                     const RpcServer::Peer& peer) {
+  if (!controller_.fleet.has_all_heartbeats()) {
+    co_return make_error(ErrorCode::retry, "the controller has not heard from all servers yet");
+  }
+  for (const uint32_t index : request.extent_indices) {
+    const ExtentId extent{request.volume, index};
+    EVAC_CO_TRY(co_await controller_.update_map(
+        peer, [&](const MapState& state, Transaction& transaction) -> Result<void> {
+          const ExtentEntry* entry = state.find_entry(extent);
+          if (entry == nullptr || !is_lost(state, *entry)) return {};
+          ExtentPage page = *state.find_page(extent);
+          page[index % kEntriesPerPage] =
+              EVAC_TRY(replace_lost_members(controller_.fleet, state, *entry));
+          add_guarded_change(transaction, state, encode_record(make_page_key(extent), page));
+          // A member that returns meanwhile cancels the loss, and a target must not be removed.
+          for (const ExtentEntry& value : {*entry, page[index % kEntriesPerPage]}) {
+            for (const DiskId disk : value.get_members()) {
+              transaction.conditions.push_back(state.make_condition(make_disk_key(disk)));
+            }
+          }
+          const uint64_t extent_size = state.get_cluster()->get_extent_size();
+          transaction.changes.push_back(
+              encode_event("lost", DiskId::none,
+                           fmt::format("an operator accepted the loss of volume='{}' offset={} "
+                                       "length={}",
+                                       state.find_volume(request.volume)->name, index * extent_size,
+                                       extent_size)));
+          return {};
+        }));
+  }
+  co_return EmptyResponse{};
+}
+
+void check_lost_extents(const MapState& state, std::vector<HealthCheck>& checks) {
+  std::set<std::string> volume_names;
+  for (const auto& [id, disk] : state.get_disks()) {
+    if (!disk.is_lost()) continue;
+    for (const ExtentId extent : state.get_disk_extents(id)) {
+      if (!is_lost(state, *state.find_entry(extent))) continue;
+      volume_names.insert(state.find_volume(extent.volume)->name);
+    }
+  }
+  if (volume_names.empty()) return;
+  checks.push_back({"lost_extents", CheckSeverity::critical,
+                    fmt::format("These volumes have extents whose disks have all failed: {}",
+                                fmt::join(volume_names, " ")),
+                    "Return one of the disks to a server. If they are destroyed, `evac volume "
+                    "accept-loss NAME` lists the ranges to restore and makes them writable."});
+}
+
+}  // namespace evac

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <vector>
+
+#include "base/ids.h"
+#include "protocol/method.h"
+
+namespace evac {
+
+/// Lists the extents of a volume that have a copy set whose disks are all failed or removed.
+struct ListLostExtentsRequest {
+  static constexpr Method kMethod = Method::list_lost_extents;
+  struct Response {
+    /// In ascending order.
+    std::vector<uint32_t> extent_indices;
+    /// The extents that a reconciliation of the map could not confirm, in ascending order.
+    std::vector<uint32_t> unconfirmed_indices;
+  };
+
+  VolumeId volume = VolumeId::none;
+};
+
+/// Gives working disks to those of `extent_indices` that are still lost.
+struct AcceptLossRequest {
+  static constexpr Method kMethod = Method::accept_loss;
+  using Response = EmptyResponse;
+
+  VolumeId volume = VolumeId::none;
+  std::vector<uint32_t> extent_indices;
+};
+
+}  // namespace evac
