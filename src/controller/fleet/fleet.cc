@@ -159,7 +159,12 @@ bool Fleet::is_warmed_up() const {
 }
 
 bool Fleet::has_all_heartbeats() const {
-  if (is_warmed_up()) return !detector_.is_isolated() || !cache_.is_fresh();
+  if (is_warmed_up()) {
+    // No shard sends heartbeats while the map is recovering.
+    const MapState& state = cache_.get_state();
+    return !detector_.is_isolated() || !cache_.is_fresh() || !state.get_leader() ||
+           state.get_leader()->is_isolated || state.get_cluster()->is_recovering;
+  }
   return std::ranges::all_of(disks_, [&](const FleetDisk& disk) {
     return !disk.record.is_online() || is_responsive(disk);
   });

@@ -103,7 +103,7 @@ class Fleet {
   /// silence says nothing about a shard.
   bool is_warmed_up() const;
   /// True if the warm-up is over, or every disk that the map records as online is responsive.
-  /// False while this controller is isolated and another one may know better.
+  /// False while this controller is isolated and the leader is not.
   bool has_all_heartbeats() const;
 
   /// Counts the changes of disk records that call for new scheduling decisions.
