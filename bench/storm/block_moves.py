@@ -1,74 +1,92 @@
 """Moves of one-block extents, which measure the map service from end to end."""
 
 import itertools
+import shutil
 import signal
 import time
 
-from cluster import MIB, JsonObject, Options, open_cluster
-from fleet import WARM_UP_SECONDS
-from fleet_scenarios import make_result
-from recording import VolumeSet, record_load, run_load
+from cluster import Cluster, JsonObject, wait_until
+from request_trace import RequestTrace
 
+WARM_UP_SECONDS = 15
+BASELINE_SECONDS = 15
 MOVE_SECONDS = 60
 CLIENT_RATE = 2000
-TARGET_MOVES_PER_MINUTE = 250_000
 
 
-def run_block_moves(options: Options) -> JsonObject:
+def drain_servers(cluster: Cluster, end_time: float, fails_disk: bool) -> None:
+    """Drains the servers in turn. With `fails_disk`, a disk dies during the first drain."""
+    disks = [disk for disk in cluster.list_disks().values() if disk["state"] != "failed"]
+    failed_ids: list[str] = []
+
+    def are_empty(disk_ids: list[str]) -> bool:
+        current_disks = cluster.list_disks()
+        return all(current_disks[key]["extent_count"] == 0 for key in disk_ids)
+
+    for server in itertools.cycle(sorted({disk["server"] for disk in disks})):
+        disk_ids = [
+            disk["id"] for disk in disks
+            if disk["server"] == server and disk["id"] not in failed_ids
+        ]
+        cluster.run_json("disk", "drain", *disk_ids)
+        if fails_disk and not failed_ids:
+            time.sleep(0.5)
+            failed_ids.append(disk_ids.pop())
+            cluster.run_json("sim", "fail", *failed_ids)
+        wait_until(lambda: are_empty(disk_ids + failed_ids), f"the drain of server={server}")
+        cluster.run_json("disk", "undrain", *disk_ids)
+        if time.time() >= end_time:
+            return
+
+
+def run_block_moves(cluster: Cluster, base_port: int) -> JsonObject:
     """Servers are drained in turn for a minute, and a flagged disk dies halfway.
 
-    Every client caches all entries, so each move leaves it stale. One client is also paused until
-    the disk has died.
+    Every client caches all entries, so each move leaves it stale. One client is also paused for the
+    first half.
     """
-    with open_cluster(
-        options, options.memory_directory, disk_size="1GiB", extent_size="64KiB"
-    ) as cluster:
-        volumes = VolumeSet(cluster, "client", 8, 1792 * MIB)
-        paused_volumes = VolumeSet(cluster, "paused", 1, 256 * MIB)
-        for volume_set in (volumes, paused_volumes):
-            cluster.run(*volume_set.make_arguments(mode="prefill"))
-        disks = cluster.list_disks().values()
-        servers = itertools.cycle(sorted({disk["server"] for disk in disks}))
-        failed_ids: list[str] = []
+    shutil.rmtree(cluster.directory, ignore_errors=True)
+    cluster.directory.mkdir(parents=True)
+    trace_path = cluster.directory / "trace.csv"
+    active, paused = (
+        {"volume_prefix": name, "volume_count": count, "volume_size": "224MiB",
+         "state": cluster.directory / f"{name}.json", "pattern": "uniform"}
+        for name, count in (("active", 8), ("paused", 1))
+    )
+    with cluster.start_processes(
+        disk_size="1GiB", extent_size="64KiB", prewrite=True, base_port=base_port
+    ):
+        # The drained disks return empty.
+        cluster.run_json("settings", "set", rebalancing="off")
+        for flags in (active, paused):
+            cluster.run_json("bench", mode="prefill", quiet=True, **flags)
         with (
-            run_load(paused_volumes, rate=20, pattern="uniform") as paused_load,
-            record_load(volumes, rate=CLIENT_RATE, pattern="uniform") as recording,
+            cluster.start_load(rate=20, read_share=1, **paused) as paused_load,
+            cluster.start_load(rate=CLIENT_RATE, trace=trace_path, **active),
         ):
-            time.sleep(WARM_UP_SECONDS)
-            baseline_time = recording.mark_event("baseline")
-            time.sleep(options.baseline_seconds)
-            paused_load.process.send_signal(signal.SIGSTOP)
-            start_time = recording.mark_event("flagged")
-            try:
-                while time.time() < start_time + MOVE_SECONDS or not failed_ids:
-                    server = next(servers)
-                    disk_ids = [
-                        disk["id"] for disk in disks
-                        if disk["server"] == server and disk["id"] not in failed_ids
-                    ]
-                    cluster.run("disk", "drain", *disk_ids)
-                    if not failed_ids and time.time() > start_time + MOVE_SECONDS / 2:
-                        time.sleep(0.5)
-                        recording.mark_event("disk dies")
-                        failed_ids.append(disk_ids.pop())
-                        cluster.run("sim", "fail", *failed_ids)
-                        paused_load.process.send_signal(signal.SIGCONT)
-                    cluster.wait_until_drained(disk_ids + failed_ids)
-                    cluster.run("disk", "undrain", *disk_ids)
-            finally:
-                paused_load.process.send_signal(signal.SIGCONT)
-            end_time = recording.mark_event("drained")
+            time.sleep(WARM_UP_SECONDS + BASELINE_SECONDS)
+            paused_load.send_signal(signal.SIGSTOP)
+            start_time = time.time()
+            drain_servers(cluster, start_time + MOVE_SECONDS / 2, fails_disk=False)
+            paused_load.send_signal(signal.SIGCONT)
+            drain_servers(cluster, start_time + MOVE_SECONDS, fails_disk=True)
+            end_time = time.time()
             status = cluster.get_status()
-        for volume_set in (volumes, paused_volumes):
-            volume_set.verify_contents()
-        cluster.run("fsck")
-        figures: JsonObject = {
+        for flags in (active, paused):
+            cluster.run_json("bench", mode="verify", quiet=True, **flags)
+        cluster.run_json("fsck")
+    trace = RequestTrace(trace_path)
+    baseline = trace.select_interval(start_time - BASELINE_SECONDS, start_time - 0.5)
+    during = trace.select_interval(start_time, end_time)
+    return {
+        "figures": {
             "moves_per_minute": round(60 * status["cutovers_total"] / (end_time - start_time)),
-            "blocks_moved": status["blocks_moved_total"],
-            "baseline": recording.load.summarize_window(baseline_time, start_time - 0.25),
-            "during": recording.load.summarize_window(start_time, end_time),
-        }
-    return make_result(recording, figures, {
-        "250,000 moves a minute": figures["moves_per_minute"] >= TARGET_MOVES_PER_MINUTE,
-        "three copies": status["min_copies"] == 3,
-    })
+            "min_copies": status["min_copies"],
+            "baseline_p99_ms": trace.get_percentiles(baseline, 99),
+            "p99_ms": trace.get_percentiles(during, 99),
+            "p99_ratio": trace.get_ratios(during, baseline),
+            "p50_ratio": trace.get_ratios(during, baseline, 50),
+        },
+        "minimums": {"moves_per_minute": 250_000, "min_copies": 3},
+        "maximums": {"p99_ratio": 1.25},
+    }

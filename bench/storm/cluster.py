@@ -2,37 +2,19 @@
 
 import contextlib
 import json
-import re
-import shutil
+import signal
 import subprocess
-import tempfile
 import time
 from collections.abc import Callable, Iterator
-from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
 MIB = 1 << 20
+GIB = 1 << 30
 BLOCK_SIZE = 64 << 10
 POLL_INTERVAL = 0.05
-DRAIN_TIMEOUT = 180
 
 JsonObject = dict[str, Any]
-
-
-@dataclass(frozen=True)
-class Options:
-    """The command-line options that scenarios read."""
-
-    binary: Path
-    memory_directory: Path
-    device_directory: Path
-    memory_bytes: int
-    disk_count: int
-    extent_size: str
-    base_port: int
-    baseline_seconds: float
-    latency_ratio: float | None
 
 
 def wait_until(condition: Callable[[], object], description: str, timeout: float = 300) -> float:
@@ -46,87 +28,75 @@ def wait_until(condition: Callable[[], object], description: str, timeout: float
 
 
 def format_flags(**flags: object) -> list[str]:
-    """Turns `disk_size="1GiB"` into `--disk-size=1GiB`."""
-    return [f"--{name.replace('_', '-')}={value}" for name, value in flags.items()]
+    """Turns `disk_size="1GiB"` into `--disk-size=1GiB`, and `quiet=True` into `--quiet`."""
+    return [
+        f"--{name.replace('_', '-')}" + ("" if value is True else f"={value}")
+        for name, value in flags.items()
+    ]
 
 
 class Cluster:
+    """The cluster in `directory`/cluster. The files of its loads are in `directory`."""
+
     def __init__(self, binary: Path, directory: Path) -> None:
         self.binary = binary
         self.directory = directory
 
-    def make_command(self, *arguments: object) -> list[str]:
-        cluster_path = self.directory / "cluster"
-        return [str(self.binary), *map(str, arguments), f"--cluster={cluster_path}"]
+    def make_command(self, *arguments: object, **flags: object) -> list[str]:
+        options = format_flags(cluster=self.directory / "cluster", **flags)
+        return [str(self.binary), *map(str, arguments), *options]
 
-    def run(self, *arguments: object) -> str:
-        result = subprocess.run(self.make_command(*arguments), capture_output=True, text=True)
+    def run(self, *arguments: object, **flags: object) -> str:
+        command = self.make_command(*arguments, **flags)
+        result = subprocess.run(command, capture_output=True, text=True)
         if result.returncode != 0:
             raise RuntimeError(
-                f"evac {arguments} exited with status={result.returncode}: "
-                f"{result.stderr[-1000:]} {result.stdout[:1000]}"
+                f"{command} exited with status={result.returncode}: {result.stderr[-1000:]}"
             )
         return result.stdout
 
-    def run_json(self, *arguments: object) -> Any:
-        return json.loads(self.run(*arguments, "--json"))
+    def run_json(self, *arguments: object, **flags: object) -> Any:
+        return json.loads(self.run(*arguments, json=True, **flags))
 
     def get_status(self) -> JsonObject:
         return dict(self.run_json("status"))
 
-    def list_disks(self) -> dict[str, JsonObject]:
-        return {disk["id"]: disk for disk in self.run_json("disk", "list")}
-
     def list_processes(self) -> dict[str, JsonObject]:
         return {process["name"]: process for process in self.run_json("cluster", "ps")}
+
+    def list_disks(self) -> dict[str, JsonObject]:
+        return {disk["id"]: disk for disk in self.run_json("disk", "list")}
 
     def wait_until_healthy(self) -> float:
         def is_healthy() -> bool:
             status = self.get_status()
-            return (status["health"], status["moves_active"]) == ("ok", 0)
+            figures = status["min_copies"], status["extents_degraded"], status["moves_active"]
+            return figures == (3, 0, 0)
 
-        return wait_until(is_healthy, "health=ok and moves_active=0")
-
-    def wait_until_drained(self, disk_ids: list[str]) -> float:
-        def is_drained() -> bool:
-            disks = self.list_disks()
-            return all(disks[disk_id]["extent_count"] == 0 for disk_id in disk_ids)
-
-        return wait_until(is_drained, f"the drain of disk_ids={disk_ids}", DRAIN_TIMEOUT)
+        return wait_until(is_healthy, "min_copies=3, extents_degraded=0 and moves_active=0")
 
     @contextlib.contextmanager
-    def override_grace_period(self, duration: str) -> Iterator[None]:
-        grace_seconds = self.run_json("settings")["grace_period_seconds"]
-        self.run("settings", "set", f"--grace-period={duration}")
-        yield
-        self.run("settings", "set", f"--grace-period={grace_seconds:.0f}s")
-
-    def set_disk_model(self, model: str) -> None:
-        """Restarts the cluster. The data and its layout on the disks remain."""
-        # A large `hdd` disk starts more slowly than a local cluster's grace period allows.
-        with self.override_grace_period("1h"):
-            self.run("cluster", "down")
-            for path in self.directory.glob("cluster/storage-*/config.toml"):
-                text = path.read_text()
-                path.write_text(re.sub(r'(simulated_disk_model = )"\w+"', rf'\1"{model}"', text))
-            self.run("cluster", "up")
+    def start_processes(self, **flags: object) -> Iterator[None]:
+        """`flags` are those of `evac cluster up`."""
+        try:
+            self.run_json("cluster", "up", **flags)
             self.wait_until_healthy()
+            yield
+        finally:
+            subprocess.run(self.make_command("cluster", "down"), capture_output=True)
 
-
-@contextlib.contextmanager
-def open_cluster(options: Options, parent_directory: Path, **flags: object) -> Iterator[Cluster]:
-    """Starts a cluster with the `flags` of `evac cluster up`, and deletes it on exit."""
-    directory = Path(tempfile.mkdtemp(prefix="evac-storm-", dir=parent_directory))
-    cluster = Cluster(options.binary, directory)
-    flags = {"base_port": options.base_port, "extent_size": options.extent_size} | flags
-    try:
-        # The first write to a page of a file costs far more than later ones.
-        cluster.run("cluster", "up", "--prewrite", *format_flags(gateways=1, **flags))
-        # The scenarios fill disks unevenly on purpose.
-        cluster.run("settings", "set", "--rebalancing=off")
-        if options.latency_ratio is not None:
-            cluster.run("settings", "set", f"--latency-ratio={options.latency_ratio}")
-        yield cluster
-    finally:
-        subprocess.run(cluster.make_command("cluster", "down"), capture_output=True)
-        shutil.rmtree(directory)
+    @contextlib.contextmanager
+    def start_load(self, **flags: object) -> Iterator[subprocess.Popen[str]]:
+        """Runs `evac bench` until the exit, and raises an error if a request failed."""
+        command = self.make_command("bench", duration="24h", quiet=True, **flags)
+        process = subprocess.Popen(
+            command, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True
+        )
+        try:
+            yield process
+        finally:
+            process.send_signal(signal.SIGCONT)
+            process.send_signal(signal.SIGINT)
+            errors = process.communicate()[1]
+        if process.returncode != 0:
+            raise RuntimeError(f"{command} exited with status={process.returncode}: {errors}")

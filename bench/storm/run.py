@@ -8,41 +8,19 @@ import argparse
 import json
 import os
 import platform
+import shutil
 import sys
-import tempfile
-from collections.abc import Callable, Iterator
 from pathlib import Path
 
-import block_moves
-import fleet_scenarios
-import rolling_scenarios
-import small_scenarios
-from cluster import JsonObject, Options
-from fleet import open_rolling_fleet
-from plot import write_plot
-from rolling_storm import RollingStorm
+import numpy as np
 
-# These share one fleet.
-ROLLING_SCENARIOS: dict[str, Callable[[RollingStorm], JsonObject]] = {
-    "sustained": rolling_scenarios.run_sustained,
-    "saturation": rolling_scenarios.run_saturation,
-}
-SEPARATE_SCENARIOS: dict[str, Callable[[Options], JsonObject]] = {
-    "storm": fleet_scenarios.run_storm,
-    "waves": fleet_scenarios.run_two_waves,
-    "one-disk": fleet_scenarios.run_one_disk,
-    "exposure": fleet_scenarios.run_exposure,
-    "server-death": fleet_scenarios.run_server_death,
-    "hot-block": small_scenarios.run_hot_block,
-    "few-targets": small_scenarios.run_few_targets,
-    "shared-device": small_scenarios.run_shared_device,
-    "block-moves": block_moves.run_block_moves,
-}
-SCENARIOS = [*ROLLING_SCENARIOS, *SEPARATE_SCENARIOS]
-LATENCY_FORMAT = (
-    "(p99={read_p99_ms:.1f}/{write_p99_ms:.1f} p999={read_p999_ms:.1f}/{write_p999_ms:.1f} "
-    "stall={longest_stall_ms:.0f})"
-)
+from block_moves import run_block_moves
+from cluster import MIB, Cluster, JsonObject
+from image import Shape, prepare_image
+from plot import write_plot
+from scenarios import SCENARIOS, Timing, run_scenario
+
+NAMES = [*SCENARIOS, "block-moves"]
 REPOSITORY_ROOT = Path(__file__).resolve().parents[2]
 
 
@@ -51,67 +29,60 @@ def parse_arguments() -> argparse.Namespace:
         description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
     )
     add = parser.add_argument
-    add("--scenarios", nargs="+", choices=SCENARIOS, default=SCENARIOS, help="those to run")
+    add("--scenarios", nargs="*", choices=NAMES, default=NAMES, help="none only creates the image")
     add("--repeats", type=int, default=1, help="runs of each scenario")
     add("--output-directory", type=Path, default=REPOSITORY_ROOT / "build/storm", help="results")
     add("--binary", type=Path, default=REPOSITORY_ROOT / "build/bin/evac", help="the program")
-    add("--memory-gib", type=int, default=96, help="size of all disk files")
-    add("--memory-directory", type=Path, default=Path("/dev/shm"), help="for modelled disks")
-    add("--device-directory", type=Path, default=tempfile.gettempdir(), help="for shared-device")
-    add("--disk-count", type=int, default=120, help="healthy disks of the fleet scenarios")
-    add("--extent-size", default="4MiB", help="of the fleet scenarios and shared-device")
-    add("--baseline-seconds", type=float, default=15, help="measured time before the flags")
-    add("--latency-ratio", type=float, help="replaces the cluster's default")
+    add("--directory", type=Path, default="/dev/shm/evac-storm", help="keeps the filled images")
+    add("--disk-count", type=int, default=120, help="a multiple of 30")
+    add("--disk-gib", type=int, default=200, help="data on each flagged disk")
+    add("--extent-mib", type=int, default=1024, help="extent size")
+    add("--baseline-seconds", type=float, default=60, help="measured time before the flags")
+    add("--drain-timeout", type=float, default=1800, help="seconds after which a drain is cut off")
     add("--base-port", type=int, default=10800, help="first of 500 ports")
     return parser.parse_args()
 
 
-def format_figures(figures: JsonObject) -> str:
-    def format_value(value: object) -> str:
-        if isinstance(value, dict):
-            return LATENCY_FORMAT.format(**value)
-        return f"{value:.4g}" if isinstance(value, float) else str(value)
-
-    return " ".join(f"{key}={format_value(value)}" for key, value in figures.items())
-
-
-def generate_results(options: Options, names: list[str], repeats: int) -> Iterator[JsonObject]:
-    rolling_names = [name for name in ROLLING_SCENARIOS if name in names]
-    if rolling_names:
-        with open_rolling_fleet(options) as fleet:
-            storm = RollingStorm(fleet)
-            rolling_scenarios.reach_steady_state(storm)
-            for name in rolling_names:
-                for _ in range(repeats):
-                    yield {"scenario": name} | ROLLING_SCENARIOS[name](storm)
-    for name in [name for name in SEPARATE_SCENARIOS if name in names]:
-        for _ in range(repeats):
-            yield {"scenario": name} | SEPARATE_SCENARIOS[name](options)
+def list_misses(result: JsonObject) -> list[str]:
+    return [
+        name
+        for key, compare in (("minimums", np.greater_equal), ("maximums", np.less_equal))
+        for name, limit in result[key].items()
+        if not np.all(compare(result["figures"][name], limit))
+    ]
 
 
 def run_scenarios() -> int:
     arguments = parse_arguments()
-    options = Options(
-        arguments.binary.resolve(), arguments.memory_directory, arguments.device_directory,
-        arguments.memory_gib << 30, arguments.disk_count, arguments.extent_size,
-        arguments.base_port, arguments.baseline_seconds, arguments.latency_ratio,
+    directory = arguments.directory.resolve()
+    cluster = Cluster(arguments.binary.resolve(), directory / "run" / "current")
+    shape = Shape(
+        arguments.disk_count, arguments.disk_gib, arguments.extent_mib * MIB, arguments.base_port
     )
+    timing = Timing(arguments.baseline_seconds, arguments.drain_timeout)
+    if arguments.scenarios != ["block-moves"]:
+        image_directory = prepare_image(cluster, shape, directory / "images")
     arguments.output_directory.mkdir(parents=True, exist_ok=True)
     results: list[JsonObject] = []
     document = {
-        "format": "evac-storm-results-1",
+        "format": "evac-storm-results-2",
         "arguments": sys.argv[1:],
         "machine": {"cores": os.cpu_count(), "platform": platform.platform()},
         "results": results,
     }
-    for result in generate_results(options, arguments.scenarios, arguments.repeats):
-        results.append(result)
-        misses = [check for check, has_passed in result["checks"].items() if not has_passed]
-        figures = format_figures(result["figures"])
-        print(f"{result['scenario']}: {figures}\n  missed: {misses}", flush=True)
+    for name in arguments.scenarios * arguments.repeats:
+        if name in SCENARIOS:
+            result = run_scenario(SCENARIOS[name], cluster, shape, image_directory, timing)
+        else:
+            result = run_block_moves(cluster, shape.base_port)
+        shutil.rmtree(cluster.directory)
+        results.append({"scenario": name, "misses": list_misses(result)} | result)
+        figures = " ".join(f"{key}={value}" for key, value in result["figures"].items())
+        print(f"{name}: {figures}\n  missed: {list_misses(result)}", flush=True)
         (arguments.output_directory / "results.json").write_text(json.dumps(document, indent=1))
-    write_plot(results, arguments.output_directory / "results.svg")
-    return 0 if all(all(result["checks"].values()) for result in results) else 1
+    if plotted := [result for result in results if "series" in result]:
+        write_plot(plotted, arguments.output_directory / "results.svg")
+    return 1 if any(result["misses"] for result in results) else 0
 
 
 if __name__ == "__main__":

@@ -96,6 +96,7 @@ Result<void> unfence_volume(Invocation& invocation, ClusterSession& session,
 }  // namespace
 
 void register_ownership_commands(Command volume_group) {
+  register_volume_extents_command(volume_group);
   const auto options = std::make_shared<OwnershipOptions>();
   const auto add_command = [&](const std::string& name, const std::string& description,
                                const std::string& example, auto function) {

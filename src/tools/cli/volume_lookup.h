@@ -11,4 +11,6 @@ Result<VolumeRecord> find_volume(const ListVolumesRequest::Response& listing,
 Result<VolumeRecord> fetch_volume(ClusterSession& session, const std::string& name);
 Json convert_to_json(const VolumeRecord& volume);
 
+void register_volume_extents_command(Command group);
+
 }  // namespace evac

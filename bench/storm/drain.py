@@ -1,0 +1,132 @@
+"""Samples a drain, and computes its figures."""
+
+import time
+from dataclasses import dataclass, field
+
+import numpy as np
+
+from cluster import BLOCK_SIZE, MIB, Cluster, JsonObject
+from host import read_resident_bytes
+from image import DISKS_PER_SERVER, Shape, list_extents
+from request_trace import Mask, RequestTrace
+
+SAMPLE_SECONDS = 0.5
+MAP_SAMPLE_SECONDS = 10
+WINDOW_SECONDS = 10
+COUNTED_SHARE = 0.9
+
+
+@dataclass
+class Drain:
+    shape: Shape
+    flagged_ids: list[str]
+    total_bytes: int = 0
+    is_complete: bool = False
+    # The largest growth of a storage process, per disk.
+    memory_bytes: float = 0
+    times: list[float] = field(default_factory=list)
+    # Flushed on the targets.
+    copied_bytes: list[int] = field(default_factory=list)
+    maps: list[tuple[float, list[list[JsonObject]]]] = field(default_factory=list)
+
+    def record_progress(self, cluster: Cluster, command: list[str], timeout: float) -> None:
+        """Runs `command` on the flagged disks, and samples until they hold no extent."""
+        disks = cluster.list_disks()
+        self.total_bytes = sum(disks[key]["used_bytes"] for key in self.flagged_ids)
+        initial_count = sum(disk["copied_block_count"] for disk in disks.values())
+        initial_memory = {
+            process["pid"]: read_resident_bytes(process["pid"])
+            for process in cluster.list_processes().values() if process["role"] == "storage"
+        }
+        self.times, self.copied_bytes = [time.time()], [0]
+        cluster.run_json(*command, *self.flagged_ids)
+        while not self.is_complete and time.time() < self.times[0] + timeout:
+            time.sleep(SAMPLE_SECONDS)
+            disks = cluster.list_disks()
+            self.times.append(time.time())
+            block_count = sum(disk["copied_block_count"] for disk in disks.values())
+            self.copied_bytes.append((block_count - initial_count) * BLOCK_SIZE)
+            self.is_complete = all(disks[key]["extent_count"] == 0 for key in self.flagged_ids)
+            for process_id, initial_bytes in initial_memory.items():
+                growth = (read_resident_bytes(process_id) - initial_bytes) / DISKS_PER_SERVER
+                self.memory_bytes = max(self.memory_bytes, growth)
+            if self.times[-1] - self.times[0] >= (len(self.maps) + 0.5) * MAP_SAMPLE_SECONDS:
+                self.maps.append((time.time(), list_extents(cluster, self.shape)))
+
+    def get_counted_end_time(self) -> float:
+        # A block that was copied again after a client's write counts once.
+        repeated_bytes = max(self.copied_bytes[-1] - self.total_bytes, 0)
+        counted_bytes = COUNTED_SHARE * self.total_bytes + repeated_bytes
+        return float(np.interp(counted_bytes, self.copied_bytes, self.times))
+
+    def get_rate(self, start_time: float, end_time: float) -> float:
+        """Returns MB/s per healthy disk."""
+        first, last = np.interp([start_time, end_time], self.times, self.copied_bytes)
+        unique_share = min(self.total_bytes / max(self.copied_bytes[-1], 1), 1)
+        disk_seconds = (self.shape.disk_count - len(self.flagged_ids)) * (end_time - start_time)
+        return round(float(last - first) * unique_share / disk_seconds / 1e6, 2)
+
+    def get_window_starts(self) -> list[float]:
+        window_count = max(int((self.times[-1] - self.times[0]) / WINDOW_SECONDS), 1)
+        return [self.times[0] + index * WINDOW_SECONDS for index in range(window_count)]
+
+    def select_affected_requests(self, trace: RequestTrace) -> tuple[Mask, Mask]:
+        """Returns the requests to moving extents, and to extents with a copy on a target disk."""
+        is_moving, is_on_target = np.zeros((2, trace.times.size), dtype=bool)
+        for sample_time, volumes in self.maps:
+            targets = {
+                disk for extents in volumes for extent in extents
+                for disk in set(extent.get("next_disks", [])) - set(extent["disks"])
+            }
+            states = np.array([
+                [(extent["moving"], not targets.isdisjoint(extent["disks"])) for extent in extents]
+                for extents in volumes
+            ])
+            margin = MAP_SAMPLE_SECONDS / 2
+            mask = trace.select_interval(sample_time - margin, sample_time + margin)
+            extent_indices = trace.offsets[mask] // self.shape.extent_size
+            selected = states[trace.volume_indices[mask], extent_indices]
+            is_moving[mask], is_on_target[mask] = selected.T
+        return is_moving, is_on_target
+
+    def compute_series(self, trace: RequestTrace) -> JsonObject:
+        """Returns the rate and the p99 of each window, from before the drain to its end."""
+        starts = [self.times[0] - WINDOW_SECONDS * count for count in (2, 1)]
+        windows = [(start, start + WINDOW_SECONDS) for start in starts + self.get_window_starts()]
+        return {
+            "seconds": [round(start - self.times[0]) for start, _ in windows],
+            "rate": [self.get_rate(*window) for window in windows],
+            "p99_ms": [
+                trace.get_percentiles(trace.select_interval(*window), 99) for window in windows
+            ],
+        }
+
+    def compute_figures(self, trace: RequestTrace, baseline_start_time: float) -> JsonObject:
+        """Pairs are for reads and writes."""
+        start_time, end_time = self.times[0], self.get_counted_end_time()
+        baseline = trace.select_interval(baseline_start_time, start_time - 0.5)
+        during = trace.select_interval(start_time, end_time)
+        is_moving, is_on_target = self.select_affected_requests(trace)
+        window_ratios = [
+            trace.get_ratios(trace.select_interval(start, start + WINDOW_SECONDS), baseline)
+            for start in self.get_window_starts()
+        ]
+        figures: JsonObject = {
+            "rate": self.get_rate(start_time, end_time),
+            "seconds": round(end_time - start_time),
+            "rate_at_10s": self.get_rate(start_time + 6, start_time + 10),
+            "baseline_p99_ms": trace.get_percentiles(baseline, 99),
+            "p99_ms": trace.get_percentiles(during, 99),
+            "p99_ratio": trace.get_ratios(during, baseline),
+            "p50_ratio": trace.get_ratios(during, baseline, 50),
+            "p999_ratio": trace.get_ratios(during, baseline, 99.9),
+            "worst_window_ratio": np.max(window_ratios, axis=0).tolist(),
+            "moving_ratio": trace.get_ratios(during & is_moving, baseline),
+            "target_ratio": trace.get_ratios(during & is_on_target, baseline),
+            "maximum_ms": trace.get_percentiles(during, 100),
+            "memory_mib_per_disk": round(self.memory_bytes / MIB),
+        }
+        if self.is_complete:
+            figures["rate_to_last_cutover"] = self.get_rate(start_time, self.times[-1])
+            figures["seconds_to_last_cutover"] = round(self.times[-1] - start_time)
+        return figures

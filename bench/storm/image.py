@@ -1,0 +1,116 @@
+"""A stopped cluster with aged data, from which each scenario starts."""
+
+import json
+import re
+import shutil
+import subprocess
+from dataclasses import dataclass
+from pathlib import Path
+
+from cluster import BLOCK_SIZE, GIB, Cluster, JsonObject
+
+DISKS_PER_SERVER = 5
+DISKS_PER_VOLUME = 3
+STORM_DIVISOR = 30
+# Clients use one block in this many, in every extent.
+WORKING_SET_STRIDE = 128
+# One block in this many is rewritten after the fill.
+REWRITE_STRIDE = 17
+
+
+@dataclass(frozen=True)
+class Shape:
+    disk_count: int
+    disk_gib: int
+    extent_size: int
+    base_port: int
+
+    def get_volume_count(self) -> int:
+        return self.disk_count // DISKS_PER_VOLUME
+
+
+def list_extents(cluster: Cluster, shape: Shape) -> list[list[JsonObject]]:
+    """Returns the extents of each volume."""
+    indices = range(shape.get_volume_count())
+    return [cluster.run_json("volume", "extents", f"bench-{index}") for index in indices]
+
+
+def select_flagged_disks(cluster: Cluster, shape: Shape) -> list[str]:
+    """The disks differ in rack and firmware, so that some extents have several flagged copies."""
+    ids_by_path = {Path(disk["path"]): key for key, disk in cluster.list_disks().items()}
+    return [
+        next(
+            key for path, key in ids_by_path.items()
+            if path.match(f"storage-{index}/*/slot-{index % DISKS_PER_SERVER}.img")
+        )
+        for index in range(max(shape.disk_count // STORM_DIVISOR, 1))
+    ]
+
+
+def write_ranges(path: Path, ranges: list[list[JsonObject]]) -> Path:
+    volumes = {f"bench-{index}": volume_ranges for index, volume_ranges in enumerate(ranges)}
+    path.write_text(json.dumps({"format": "evac-bench-ranges-1", "volumes": volumes}))
+    return path
+
+
+def fill_volumes(cluster: Cluster, shape: Shape) -> None:
+    """Fills the extents of the flagged disks in a scattered order, and then the working set."""
+    volume_count, volume_size = shape.get_volume_count(), shape.disk_gib * GIB
+    for index in range(volume_count):
+        cluster.run_json("volume", "create", f"bench-{index}", size=f"{shape.disk_gib}GiB")
+    flagged_ids = set(select_flagged_disks(cluster, shape))
+    flagged: list[list[JsonObject]] = [
+        [
+            {"offset": index * shape.extent_size, "length": shape.extent_size}
+            for index, extent in enumerate(extents) if flagged_ids & set(extent["disks"])
+        ]
+        for extents in list_extents(cluster, shape)
+    ]
+    rewritten = [
+        [extent | {"stride": REWRITE_STRIDE * BLOCK_SIZE} for extent in extents]
+        for extents in flagged
+    ]
+    working_set = {"offset": 0, "length": volume_size, "stride": WORKING_SET_STRIDE * BLOCK_SIZE}
+    for name, ranges in (
+        ("flagged", flagged), ("rewritten", rewritten),
+        ("working-set", [[working_set]] * volume_count),
+    ):
+        cluster.run_json(
+            "bench", mode="prefill", scatter=True, quiet=True, volume_count=volume_count,
+            ranges=write_ranges(cluster.directory / f"{name}.json", ranges), queue_depth=32,
+        )
+
+
+def copy_directory(source: Path, destination: Path) -> None:
+    shutil.rmtree(destination, ignore_errors=True)
+    subprocess.run(["cp", "--archive", source, destination], check=True)
+
+
+def prepare_image(cluster: Cluster, shape: Shape, parent_directory: Path) -> Path:
+    """Returns the directory of the image, which is created if it is missing."""
+    name = f"{shape.disk_count}-{shape.disk_gib}-{shape.extent_size}-{shape.base_port}"
+    image_directory = parent_directory / name
+    if image_directory.exists():
+        return image_directory
+    shutil.rmtree(cluster.directory, ignore_errors=True)
+    cluster.directory.mkdir(parents=True)
+    with cluster.start_processes(
+        servers=shape.disk_count // DISKS_PER_SERVER, disks_per_server=DISKS_PER_SERVER, threads=1,
+        racks=6, disk_model="nearline", compact_disks=True, disk_size=f"{2 * shape.disk_gib}GiB",
+        extent_size=f"{shape.extent_size // 1024}KiB", grace_period="10m",
+        base_port=shape.base_port,
+    ):
+        cluster.run_json("sim", "timing", "off")
+        # Only the flagged disks are full, which rebalancing would correct during the baseline.
+        cluster.run_json("settings", "set", rebalancing="off")
+        fill_volumes(cluster, shape)
+    parent_directory.mkdir(parents=True, exist_ok=True)
+    cluster.directory.rename(image_directory)
+    return image_directory
+
+
+def restore_image(cluster: Cluster, image_directory: Path, disk_model: str) -> None:
+    copy_directory(image_directory, cluster.directory)
+    for path in cluster.directory.glob("cluster/storage-*/config.toml"):
+        text = path.read_text()
+        path.write_text(re.sub(r'(simulated_disk_model = )"\w+"', rf'\1"{disk_model}"', text))

@@ -1,0 +1,50 @@
+#include <fmt/format.h>
+
+#include "tools/cli/commands.h"
+#include "tools/cli/output.h"
+#include "tools/cli/volume_lookup.h"
+
+namespace evac {
+namespace {
+
+std::vector<std::string> format_disk_ids(const ReplicaSet& disks) {
+  std::vector<std::string> ids;
+  for (const DiskId disk : disks) ids.push_back(fmt::format("{}", disk));
+  return ids;
+}
+
+Result<void> list_extents(Invocation& invocation, ClusterSession& session,
+                          const std::string& name) {
+  const auto listing = EVAC_TRY(session.call_controller(ListVolumesRequest{}));
+  LookupExtentsRequest request{{EVAC_TRY(find_volume(listing, name)).id, 0},
+                               LookupExtentsRequest::kMaximumCount,
+                               listing.revision};
+  Json document = Json::array();
+  std::vector<TableRow> rows = {{"EXTENT", "DISKS", "MOVING TO"}};
+  for (bool has_more = true; has_more;) {
+    const auto lookup = EVAC_TRY(session.call_controller(request));
+    has_more = lookup.entries.size() == request.count;
+    for (const ExtentEntry& entry : lookup.entries) {
+      document.push_back(
+          {{"disks", format_disk_ids(entry.current)}, {"moving", entry.is_moving()}});
+      if (entry.next) document.back()["next_disks"] = format_disk_ids(*entry.next);
+      rows.push_back({fmt::to_string(request.first.index++),
+                      fmt::format("{}", fmt::join(entry.current, " ")),
+                      entry.next ? fmt::format("{}", fmt::join(*entry.next, " ")) : ""});
+    }
+  }
+  print_result(invocation, document, format_table(rows));
+  return {};
+}
+
+}  // namespace
+
+void register_volume_extents_command(Command group) {
+  const auto name = std::make_shared<std::string>();
+  group
+      .add_command("extents", "List the disks of each extent", {"evac volume extents scans --json"},
+                   make_cluster_action(list_extents, name))
+      .add_option({"NAME", "", "Name of the volume", Presence::required}, *name, parse_text);
+}
+
+}  // namespace evac
