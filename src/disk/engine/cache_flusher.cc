@@ -5,6 +5,9 @@ namespace {
 
 /// Covers the flush and its wait for the clients of a hard disk.
 constexpr Duration kFlushLeadTime = 80ms;
+/// A flush and its commit take a hard disk 33 ms, so small batches cost its clients a tenth at
+/// most.
+constexpr Duration kMinimumFlushInterval = 300ms;
 
 }  // namespace
 
@@ -23,14 +26,19 @@ void CacheFlusher::expedite_flush() {
 
 Task<void> CacheFlusher::run_flushes() {
   while (is_requested_) {
+    const auto is_urgent = [this] { return is_urgent_; };
+    if (scheduler_.is_serving_clients() && scheduler_.is_rotational()) {
+      co_await sleep_until(last_flush_time_ + kMinimumFlushInterval);
+    }
     if (const TimePoint deadline = journal_.get_commit_deadline(); deadline != TimePoint::max()) {
-      co_await expedited_.wait_until(deadline - kFlushLeadTime, [this] { return is_urgent_; });
+      co_await expedited_.wait_until(deadline - kFlushLeadTime, is_urgent);
     }
     IoStream stream(scheduler_, IoPriority::repair, IoKind::flush);
     co_await stream.acquire();
     is_requested_ = is_urgent_ = false;
     ++started_count_;
     co_await stream.flush();
+    last_flush_time_ = get_now();
     ++completed_count_;
     completed_.notify_all();
   }

@@ -24,6 +24,7 @@ class CacheFlusher {
   const JournalWriter& journal_;
   bool is_requested_ = false;
   bool is_urgent_ = false;
+  TimePoint last_flush_time_;
   uint64_t started_count_ = 0;
   uint64_t completed_count_ = 0;
   Signal expedited_;

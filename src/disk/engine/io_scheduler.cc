@@ -32,6 +32,8 @@ constexpr Duration kStarvedTurn = 16ms;
 constexpr int64_t kMaximumForcedTurnCount = 3;
 /// The wait of clients for an IoPriority::critical copy, which makes its seeks negligible.
 constexpr Duration kMaximumClientWait = 200ms;
+/// Clients rarely wait for a commit, so it yields to them for this many waits of a write.
+constexpr int64_t kCommitWaitFactor = 4;
 /// Bounds the cost of a decision in a deep queue. The later clients have later deadlines.
 constexpr size_t kExaminedClientCount = 8;
 /// What copies cost even if no client is kept waiting, because a request cannot be interrupted. For
@@ -121,7 +123,7 @@ Task<Result<void>> IoStream::run_request(uint64_t offset, uint64_t size,
   end_offset_ = offset + size;
   Result<void> result = co_await transfer;
   request.record_completion();
-  scheduler_.record_latency(*this);
+  scheduler_.record_latency(*this, request.start_time);
   co_return result;
 }
 
@@ -158,9 +160,7 @@ uint32_t IoScheduler::get_piece_slots(IoPriority priority) const {
   return static_cast<uint32_t>(std::clamp<int64_t>(slot_count, 1, kLargePieceSlots));
 }
 
-bool IoScheduler::is_background_limited() const {
-  return is_rotational() || get_now() < client_activity_end_;
-}
+bool IoScheduler::is_background_limited() const { return is_rotational() || is_serving_clients(); }
 
 StoreStatistics IoScheduler::get_statistics() const {
   const Duration oldest_age = requests_.empty() ? 0s : get_now() - requests_.front().start_time;
@@ -174,20 +174,20 @@ void IoScheduler::check_for_reset() {
   if (get_now() - requests_.front().start_time >= kResetTimeout) ++cache_epoch_;
 }
 
-void IoScheduler::record_latency(const IoStream& stream) {
+void IoScheduler::record_latency(const IoStream& stream, TimePoint start_time) {
   if (stream.is_background()) {
     last_background_time_ = get_now();
   } else if (is_rotational() && stream.kind_ != IoKind::journal_commit) {
-    WaitBudget& budget = stream.kind_ == IoKind::read ? read_budget_ : write_budget_;
-    budget.record_latency(get_now() - stream.enqueue_time_);
+    budget_.record_request(stream.kind_ == IoKind::read, stream.enqueue_time_, start_time);
   }
 }
 
 Duration IoScheduler::get_client_wait(IoPriority priority, IoKind kind) const {
   if (priority == IoPriority::critical) return kMaximumClientWait;
   if (priority == IoPriority::scrub) return 0s;
-  const WaitBudget& budget = kind == IoKind::read ? read_budget_ : write_budget_;
-  return std::min(budget.get_wait(latency_ratio_), kMaximumClientWait);
+  const Duration wait = budget_.get_wait(kind == IoKind::read, latency_ratio_);
+  return std::min(kind == IoKind::journal_commit ? kCommitWaitFactor * wait : wait,
+                  kMaximumClientWait);
 }
 
 Duration IoScheduler::get_remaining_time(IoPriority priority) const {
@@ -200,7 +200,7 @@ Duration IoScheduler::get_remaining_time(IoPriority priority) const {
 }
 
 Duration IoScheduler::get_remaining_pause(IoPriority priority) {
-  if (latency_ratio_ >= kUnpausedLatencyRatio || get_now() >= client_activity_end_ ||
+  if (latency_ratio_ >= kUnpausedLatencyRatio || !is_serving_clients() ||
       (priority != IoPriority::evacuation && priority != IoPriority::rebalance)) {
     return 0s;
   }
@@ -274,19 +274,18 @@ IoStream* IoScheduler::select_stream() {
   const Duration floor_interval =
       is_rotational() ? kRotationalFloorInterval : kSolidStateFloorInterval;
   const TimePoint waiting_since = std::max(highest->waiting_since, last_background_time_);
-  const bool is_serving_clients = client != nullptr || (is_rotational() && granted_count_ > 0);
-  if (is_serving_clients && now - waiting_since < floor_interval) return client;
+  const bool has_clients = client != nullptr || (is_rotational() && granted_count_ > 0);
+  if (has_clients && now - waiting_since < floor_interval) return client;
 
   auto* const starved = std::find_if(highest + 1, queues_.end(), [&](const Queue& queue) {
     return is_waiting(queue) && now - queue.waiting_since >= kStarvationInterval;
   });
   Queue& queue = starved == queues_.end() ? *highest : *starved;
-  forced_turn_count_ =
-      is_serving_clients ? std::min(forced_turn_count_ + 1, kMaximumForcedTurnCount) : 0;
+  forced_turn_count_ = has_clients ? std::min(forced_turn_count_ + 1, kMaximumForcedTurnCount) : 0;
   const Duration forced_turn =
       std::max(forced_turn_count_ * kStarvedTurn,
                get_client_wait(queue.streams.front().priority_, IoKind::read));
-  forced_turn_end_time_ = is_serving_clients ? now + forced_turn : now;
+  forced_turn_end_time_ = has_clients ? now + forced_turn : now;
   turn_end_time_ = &queue != highest ? now + kStarvedTurn : forced_turn_end_time_;
   queue.waiting_since = now;
   IoStream& stream = select_background_stream(queue);

@@ -65,6 +65,7 @@ class IoScheduler {
 
   Device& get_device() const { return device_; }
   bool is_rotational() const { return device_.get_properties().is_rotational; }
+  bool is_serving_clients() const { return get_now() < client_activity_end_; }
   /// The number of slots that one request of a batch transfers.
   uint32_t get_piece_slots(IoPriority priority) const;
   /// The end of the last request.
@@ -106,7 +107,7 @@ class IoScheduler {
   /// True if background requests are small and sent one at a time, to bound the wait of clients.
   bool is_background_limited() const;
   void check_for_reset();
-  void record_latency(const IoStream& stream);
+  void record_latency(const IoStream& stream, TimePoint start_time);
   /// The time for which a running stream of `priority` may keep a client stream of `kind` waiting.
   Duration get_client_wait(IoPriority priority, IoKind kind) const;
   /// The time for which a running stream of `priority` may use the disk without reconsidering.
@@ -136,8 +137,7 @@ class IoScheduler {
   int64_t forced_turn_count_ = 0;
   double latency_ratio_ = Settings().latency_ratio;
   std::optional<Duration> pause_phase_;
-  WaitBudget read_budget_{WaitBudget::kReadTailFactor};
-  WaitBudget write_budget_{WaitBudget::kWriteTailFactor};
+  WaitBudget budget_;
 
   IntrusiveList<Request> requests_;
   uint64_t head_offset_ = 0;

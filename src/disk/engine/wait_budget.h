@@ -6,25 +6,28 @@
 
 namespace evac::store {
 
-/// The time for which a running copy may keep a client request of one kind waiting, derived from
-/// the recent latencies of such requests on this disk. See journal/io-scheduling.md.
+/// The time for which a running copy may keep the clients of a hard disk waiting, derived from
+/// their recent requests. See journal/io-scheduling.md.
 class WaitBudget {
  public:
-  /// Lower bounds of a client's p99 over the p90 of one disk, which an idle disk attains. A read
-  /// takes the first of three replicas, and a write waits for the last.
-  static constexpr double kReadTailFactor = 1.05;
-  static constexpr double kWriteTailFactor = 1.5;
-
-  explicit WaitBudget(double tail_factor) : tail_factor_(tail_factor) {}
-
-  void record_latency(Duration latency);
-  Duration get_wait(double latency_ratio) const;
+  /// Records a client request that has just completed.
+  void record_request(bool is_read, TimePoint enqueue_time, TimePoint start_time);
+  Duration get_wait(bool is_read, double latency_ratio) const;
 
  private:
-  double tail_factor_;
-  std::vector<Duration> latencies_;
-  size_t sample_count_ = 0;
-  Duration p90_latency_{};
+  struct LatencyWindow {
+    void add_sample(Duration latency);
+
+    std::vector<Duration> latencies;
+    size_t sample_count = 0;
+    Duration p90_latency{};
+  };
+
+  LatencyWindow reads_;
+  LatencyWindow writes_;
+  /// The share of the disk's recent time that clients took.
+  double utilization_ = 0;
+  TimePoint last_request_time_;
 };
 
 }  // namespace evac::store

@@ -16,7 +16,10 @@ Task<BufferBudget::Lease> BufferBudget::acquire_lease(IoPriority priority, size_
   Request request;
   queues_[rank].push_back(request);
   const ScopeExit wake_others([&] { changed_.notify_all(); });
-  while (compute_grant(request, rank, block_count) == 0) co_await changed_.wait();
+  while (compute_grant(request, rank, block_count) == 0) {
+    co_await changed_.wait_until(get_now() < request.reserve_time ? request.reserve_time
+                                                                  : TimePoint::max());
+  }
   const size_t granted_count = compute_grant(request, rank, block_count);
   leased_blocks_[rank] += granted_count;
   co_return Lease(this, {priority, granted_count});
@@ -28,7 +31,9 @@ size_t BufferBudget::compute_grant(const Request& request, size_t rank, size_t b
                                                   [](const auto& queue) { return queue.empty(); });
   const size_t leased_count = std::reduce(leased_blocks_.begin(), leased_blocks_.end());
   if (is_most_urgent && leased_count + block_count <= kSharedBlocks) return block_count;
-  return leased_blocks_[rank] == 0 ? std::min(block_count, kReservedBlocks) : 0;
+  return leased_blocks_[rank] == 0 && get_now() >= request.reserve_time
+             ? std::min(block_count, kReservedBlocks)
+             : 0;
 }
 
 }  // namespace evac

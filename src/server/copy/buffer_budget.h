@@ -21,8 +21,8 @@ constexpr size_t get_copy_rank(IoPriority priority) {
 
 /// Bounds the blocks that copies hold in memory for one disk in one direction, at 32 MiB.
 ///
-/// Waiters are served by priority. A priority that holds nothing never waits: it gets
-/// kReservedBlocks, so that it neither starves nor waits for a slow batch of a lower priority.
+/// Waiters are served by priority. A priority that holds nothing gets kReservedBlocks after
+/// kReserveDelay, so that it neither starves nor waits for a slow batch of a lower priority.
 class BufferBudget {
  public:
   /// 15 MiB take a hard disk 100 ms, ten times the seek to them.
@@ -31,6 +31,8 @@ class BufferBudget {
   static constexpr size_t kSharedBlocks = 2 * kBatchBlocks;
   static constexpr size_t kTotalBlocks = 32 * kMiB / kBlockSize;
   static constexpr size_t kReservedBlocks = (kTotalBlocks - kSharedBlocks) / kCopyPriorities.size();
+  /// Longer than a batch takes on a loaded hard disk, where a small one costs as many seeks.
+  static constexpr Duration kReserveDelay = 2s;
 
   struct Releaser {
     void operator()(BufferBudget* budget) const;
@@ -46,7 +48,9 @@ class BufferBudget {
   Task<Lease> acquire_lease(IoPriority priority, size_t block_count);
 
  private:
-  struct Request : ListHook {};
+  struct Request : ListHook {
+    TimePoint reserve_time = get_now() + kReserveDelay;
+  };
 
   /// Returns 0 if the request has to wait.
   size_t compute_grant(const Request& request, size_t rank, size_t block_count) const;

@@ -32,13 +32,25 @@ class BufferBudgetTest : public testing::Test {
 
 TEST_F(BufferBudgetTest, ServesEveryPriorityWithin32MiB) {
   for (size_t rank = kCopyPriorities.size(); rank-- > 0;) {
-    EXPECT_TRUE(request_lease(kCopyPriorities[rank]));
+    const BufferBudget::Lease& lease = request_lease(kCopyPriorities[rank]);
+    runtime.run_for(BufferBudget::kReserveDelay);
+    EXPECT_TRUE(lease);
     for (int count = 0; count < 3; ++count) request_lease(kCopyPriorities[rank]);
   }
   size_t leased_count = 0;
   for (const auto& lease : leases) leased_count += lease ? BufferBudget::get_block_count(lease) : 0;
   EXPECT_GE(leased_count, 2 * kBatchBlocks);
   EXPECT_LE(leased_count * kBlockSize, 32 * kMiB);
+}
+
+TEST_F(BufferBudgetTest, UrgentCopyWaitsForWholeBatch) {
+  BufferBudget::Lease& first = request_lease(IoPriority::evacuation);
+  request_lease(IoPriority::evacuation);
+  const BufferBudget::Lease& urgent = request_lease(IoPriority::exposed);
+  runtime.run_for(500ms);
+  first.reset();
+  runtime.run_for(1ms);
+  EXPECT_EQ(BufferBudget::get_block_count(urgent), kBatchBlocks);
 }
 
 TEST_F(BufferBudgetTest, GivesReleasedBlocksToMostUrgentWaiter) {
