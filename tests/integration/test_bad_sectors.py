@@ -1,0 +1,24 @@
+"""Sectors whose reads fail slowly."""
+
+from data_directories import find_stored_copies
+from local_cluster import MIB
+from polling import wait_until
+from volume_data import assert_contents, assert_three_copies, create_filled_volume
+
+
+def test_bad_sector_is_counted_once_and_rewritten_from_a_peer(start_cluster):
+    cluster = start_cluster(servers=3, racks=3, gateways=1, plaintext_disks="true")
+    contents = create_filled_volume(cluster, "volume", MIB)
+    path, offset = find_stored_copies(cluster, contents).popitem()
+    disk_id = next(disk["id"] for disk in cluster.list_disks() if disk["path"] == str(path))
+    result = cluster.run("sim", "bad-sectors", disk_id, "--offset", "1GiB", expected_status=1)
+    assert "exceed size_bytes" in result.stderr
+    cluster.run("sim", "bad-sectors", disk_id, "--offset", f"{offset // 1024}KiB", "--delay", "2s")
+
+    cluster.run("fsck", expected_status=None)
+    wait_until(lambda: cluster.run("fsck", expected_status=None).returncode == 0, "a clean fsck")
+    assert_contents(cluster.connect("volume"), contents)
+    assert_three_copies(cluster)
+    wait_until(lambda: cluster.get_disk(disk_id)["read_errors"] > 0, "a reported read error")
+    disk = cluster.get_disk(disk_id)
+    assert (disk["state"], disk["read_errors"]) == ("active", 1)
