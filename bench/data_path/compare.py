@@ -17,15 +17,16 @@ from testbed import (SERVER_COUNT, Runs, Testbed, add_testbed_arguments, list_pi
 
 DEVICE_FILE_SIZE = "4G"
 
+CEPH_LAUNCHER = Path(__file__).resolve().with_name("ceph.sh")
+
 
 @dataclass(frozen=True)
 class Ceph:
-    launcher: Path
     directory: Path
 
     def run(self, command: str, *arguments: str, **environment: object) -> str:
         variables = {name: str(value) for name, value in environment.items()}
-        return subprocess.run([self.launcher, command, self.directory, *arguments], check=True,
+        return subprocess.run([CEPH_LAUNCHER, command, self.directory, *arguments], check=True,
                               env=os.environ | variables, capture_output=True, text=True).stdout
 
     def make_target(self, volume_count: int) -> FioTarget:
@@ -40,9 +41,9 @@ class Ceph:
 
 
 @contextlib.contextmanager
-def open_ceph(launcher: Path, testbed: Testbed, medium: str) -> Iterator[Ceph]:
+def open_ceph(testbed: Testbed, medium: str) -> Iterator[Ceph]:
     with tempfile.TemporaryDirectory(dir=testbed.get_directory(medium)) as directory:
-        ceph = Ceph(launcher, Path(directory).resolve())
+        ceph = Ceph(Path(directory).resolve())
         try:
             ceph.run("up", str(SERVER_COUNT), f"{testbed.server_mib}M",
                      IMAGE_COUNT=testbed.volume_count, IMAGE_SIZE=f"{testbed.volume_mib}M")
@@ -87,7 +88,7 @@ def run_workloads(targets: dict[str, FioTarget], testbed: Testbed) -> Runs:
 
 def run_comparison(arguments: argparse.Namespace, testbed: Testbed) -> Runs:
     medium = arguments.medium
-    with (open_ceph(arguments.ceph_launcher.resolve(), testbed, medium) as ceph,
+    with (open_ceph(testbed, medium) as ceph,
           open_filled_cluster(testbed, medium) as cluster):
         targets = {"ceph": ceph.make_target(testbed.volume_count),
                    "evac": make_evac_target(cluster, testbed)}
@@ -103,7 +104,6 @@ def run_comparison(arguments: argparse.Namespace, testbed: Testbed) -> Runs:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("ceph_launcher", type=Path, help="the script that starts Ceph")
     parser.add_argument("medium", choices=["tmpfs", "disk"])
     parser.add_argument("--runs", type=int, default=3, help="default: %(default)s")
     add_testbed_arguments(parser)

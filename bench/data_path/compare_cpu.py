@@ -51,7 +51,7 @@ def run_comparison(arguments: argparse.Namespace, testbed: Testbed) -> Runs:
     if arguments.baseline_binary:
         variants.append(("baseline", arguments.baseline_binary))
     with contextlib.ExitStack() as stack:
-        ceph = stack.enter_context(open_ceph(arguments.ceph_launcher.resolve(), testbed, "tmpfs"))
+        ceph = stack.enter_context(open_ceph(testbed, "tmpfs"))
         targets = {"ceph": ceph.make_target(testbed.volume_count)}
         for index, (name, binary) in enumerate(variants):
             variant = replace(testbed, binary=binary,
@@ -72,7 +72,6 @@ def run_comparison(arguments: argparse.Namespace, testbed: Testbed) -> Runs:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("ceph_launcher", type=Path, help="the script that starts Ceph")
     parser.add_argument("--baseline-binary", type=Path,
                         help="evac of another build that has the fio engine, to measure as well")
     parser.add_argument("--workloads", nargs="+", choices=WORKLOADS, default=["mix"])

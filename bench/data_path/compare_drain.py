@@ -4,7 +4,6 @@
 import argparse
 import json
 from dataclasses import replace
-from pathlib import Path
 
 from cluster import MIB, Cluster, wait_until
 from compare import Ceph, make_device_target, open_ceph
@@ -57,7 +56,7 @@ def compare_idle_drain(cluster: Cluster, device: FioTarget, testbed: Testbed) ->
 
 
 def run_drains(arguments: argparse.Namespace, testbed: Testbed) -> Runs:
-    with (open_ceph(arguments.ceph_launcher.resolve(), testbed, "disk") as ceph,
+    with (open_ceph(testbed, "disk") as ceph,
           open_empty_cluster(testbed, "disk") as cluster):
         device = make_device_target(cluster.directory / "device", testbed.volume_count)
         for _ in range(arguments.runs):
@@ -71,7 +70,6 @@ def run_drains(arguments: argparse.Namespace, testbed: Testbed) -> Runs:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("ceph_launcher", type=Path, help="the script that starts and drains Ceph")
     parser.add_argument("--runs", type=int, default=3, help="default: %(default)s")
     parser.add_argument("--ratios", type=float, nargs="+", default=[4, 12, 1000],
                         help="latency ratios of evacstore (default: %(default)s)")
