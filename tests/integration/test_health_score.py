@@ -86,7 +86,8 @@ def test_date_format_decides_record_order(score):
 
 def test_smartctl_report(score):
     report = {"serial_number": "S1", "smart_status": {"passed": True}}
-    assert not score(json.dumps(report))["S1"]["flagged"]
+    assert "unknown" in score(json.dumps(report), expected_status=1)
+    assert not score(json.dumps(report | {"scsi_grown_defect_list": 0}))["S1"]["flagged"]
     assert score(json.dumps(report | {"scsi_grown_defect_list": 300}))["S1"]["flagged"]
 
 

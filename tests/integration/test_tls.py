@@ -43,7 +43,9 @@ WRITER_METHODS = {
 }
 SHARD_METHODS = {
     "fetch_blocks", "pull_chunk", "retain_batches", "get_cluster", "register_disks", "heartbeat",
+    "check_identity", "exchange_keys", "record_disk_key", "raise_fence",
 }
+CONTROLLER_METHODS = {"get_table", "synchronize", "list_extents", "read_inventory"}
 MONITOR_METHODS = {"get_status", "list_disks", "list_events"}
 SCORER_METHODS = MONITOR_METHODS | {"set_disk_risk"}
 PERMITTED_METHODS = {
@@ -52,9 +54,9 @@ PERMITTED_METHODS = {
     "alice": VOLUME_METHODS,
     "backup": VOLUME_METHODS - WRITER_METHODS,
     "gateway-0": VOLUME_METHODS,
-    "storage-0": SHARD_METHODS | {"get_table", "lookup_disks"},
-    "controller-0": {"get_table", "synchronize", "list_extents"},
-    "controller-1": {"get_table", "synchronize", "list_extents"},
+    "storage-0": SHARD_METHODS | {"get_table", "lookup_disks", "synchronize"},
+    "controller-0": CONTROLLER_METHODS,
+    "controller-1": CONTROLLER_METHODS,
     "operator": METHODS.keys() - SHARD_METHODS,
 }
 SECRET = b"secret".ljust(BLOCK_SIZE, b".")
