@@ -86,23 +86,22 @@ bool MoveChecker::is_legal_swap(const ReplicaSet& disks, DiskId source, DiskId t
          count_distinct(result, &DiskRecord::rack) >= count_distinct(disks, &DiskRecord::rack);
 }
 
-/// True if an extent of `disk` can move to a much emptier disk without any disadvantage.
+/// True if an extent of `disk` can move to a much emptier disk.
 bool MoveChecker::can_free_space(DiskId disk) const {
   const auto get_fill_level = [&](DiskId id) {
     return static_cast<double>(map_.get_disk_extents(id).size() * DiskModel::kExtentSize) /
            static_cast<double>(get_record(id).capacity_bytes);
   };
   for (const auto& [target, record] : map_.get_disks()) {
-    if (get_fill_level(target) + kLargeFillGap > get_fill_level(disk) || may_be_avoided(target))
-      continue;
+    if (get_fill_level(target) + kLargeFillGap > get_fill_level(disk)) continue;
     for (const ExtentId extent : map_.get_disk_extents(disk)) {
       const ReplicaSet& disks = map_.find_entry(extent)->current;
-      const auto is_suitable_peer = [&](DiskId id) {
-        return is_healthy(id) && (record.firmware == get_record(disk).firmware ||
-                                  get_record(id).firmware != record.firmware);
-      };
-      if (count_flagged(disks) == 0 && std::ranges::all_of(disks, is_suitable_peer) &&
-          is_legal_swap(disks, disk, target)) {
+      const bool may_be_wholly_suspect =
+          may_be_avoided(target) &&
+          count_distinct(swap_disk(disks, disk, target), &DiskRecord::firmware) == 1;
+      if (count_flagged(disks) == 0 && !may_be_wholly_suspect &&
+          is_legal_swap(disks, disk, target) &&
+          std::ranges::all_of(disks, [&](DiskId id) { return is_healthy(id); })) {
         return true;
       }
     }

@@ -37,6 +37,13 @@ void prefetch_disk(const FleetDisk& disk) {
   __builtin_prefetch(&disk.report.usage.limit_bytes);
 }
 
+/// Allows any number of violations of the constraints that are less important than `constraint`.
+Violations relax_after(Violations limits, Constraint constraint) {
+  std::ranges::fill(std::span(limits.counts).subspan(std::to_underlying(constraint) + 1),
+                    UINT8_MAX);
+  return limits;
+}
+
 std::span<const DiskId> to_span(const DiskList& disks) { return {disks.data(), disks.size()}; }
 
 }  // namespace
@@ -234,10 +241,8 @@ std::optional<Placement::Choice> Placement::find_best_target(const DiskList& cho
       std::ranges::for_each(sample, consider_disk);
     }
     // The less important constraints yield if the disks that satisfy them are too few to be drawn.
-    std::ranges::fill(
-        std::span(unavoidable.counts).subspan(std::to_underlying(Constraint::reserved_space)),
-        UINT8_MAX);
-    needs_all_disks = candidates.empty() || least > unavoidable;
+    needs_all_disks =
+        candidates.empty() || least > relax_after(unavoidable, Constraint::flagged_disk);
   }
   for (uint32_t number = 1; needs_all_disks && number <= disk_count; ++number) {
     consider_disk(DiskId{number});
@@ -311,8 +316,7 @@ ReplicaSet Placement::improve_write_set(const ExtentEntry& entry, Constraint goa
   if (limits[Constraint::unreachable_disk] > 0) goal = Constraint::unreachable_disk;
   if (limits[goal] == 0) return entry.current;
   --limits[goal];
-  const size_t strict_count = std::to_underlying(std::max(goal, Constraint::reserved_space)) + 1;
-  std::ranges::fill(std::span(limits.counts).subspan(strict_count), UINT8_MAX);
+  limits = relax_after(limits, std::max(goal, Constraint::reserved_space));
 
   Search search{.size_bytes = size_bytes,
                 .space_class = SpaceClass::planned_move,
@@ -366,9 +370,10 @@ ReplicaSet Placement::separate_batches(const ExtentEntry& entry, uint64_t size_b
   return entry.current;
 }
 
-bool Placement::can_replace(const ReplicaSet& disks, DiskId source, DiskId target) const {
+bool Placement::can_replace(const ReplicaSet& disks, DiskId source, DiskId target,
+                            Constraint last_constraint) const {
   const Search search{.space_class = SpaceClass::planned_move,
-                      .limits = count_violations(disks),
+                      .limits = relax_after(count_violations(disks), last_constraint),
                       .counts_wholly_suspect = true};
   return source != target && evaluate_target(remove_disk(disks, source), target, search);
 }

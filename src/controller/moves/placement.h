@@ -76,8 +76,9 @@ class Placement {
   /// Like `improve_write_set`, for the first constraint on batches and models that has a move.
   ReplicaSet separate_batches(const ExtentEntry& entry, uint64_t size_bytes,
                               DiskId excluded_disk = DiskId::none) const;
-  /// True if `target` can take the place of `source` without violating any constraint more.
-  bool can_replace(const ReplicaSet& disks, DiskId source, DiskId target) const;
+  /// True if `target` can replace `source` without a further violation, up to `last_constraint`.
+  bool can_replace(const ReplicaSet& disks, DiskId source, DiskId target,
+                   Constraint last_constraint) const;
 
   /// Counts the constraints that do not concern targets.
   Violations count_violations(std::span<const DiskId> disks) const;

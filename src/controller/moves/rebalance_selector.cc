@@ -25,8 +25,14 @@ std::vector<RebalanceSelector::Proposal> RebalanceSelector::select_moves(size_t 
   const size_t limit = std::min(
       fleet_.get_disks().size() * get_moves_per_disk(*state_.get_cluster()), kMaximumRunningMoves);
   const size_t maximum_count = std::min(limit - std::min(running_count, limit), kMaximumProposals);
+  // Restoring a limit could undo a move that has made room.
+  if (has_blocked_moves()) return select_fill_moves(maximum_count);
   std::vector<Proposal> proposals = select_limit_moves(maximum_count);
   return proposals.empty() ? select_fill_moves(maximum_count) : proposals;
+}
+
+bool RebalanceSelector::has_blocked_moves() const {
+  return state_.get_leader() && state_.get_leader()->blocked.byte_count > 0;
 }
 
 bool RebalanceSelector::is_healthy(DiskId disk) const {
@@ -104,7 +110,7 @@ std::vector<RebalanceSelector::Level> RebalanceSelector::list_uneven_levels() {
   }
   if (levels.size() <= kReplicaCount) return {};
   // Any difference may be what keeps a blocked extent from its only possible targets.
-  is_leveling_ |= state_.get_leader() && state_.get_leader()->blocked.byte_count > 0;
+  is_leveling_ |= has_blocked_moves();
   const auto [lowest, highest] = std::ranges::minmax(levels);
   const bool has_gap = highest.fill - lowest.fill >
                        (is_leveling_ ? get_gap(kStopFillGap, kStopExtentGap, lowest, highest)
@@ -131,8 +137,8 @@ std::vector<RebalanceSelector::Proposal> RebalanceSelector::select_fill_moves(
   const Level* first_target = nullptr;
   for (const Level& target : levels) {
     if (first_target != nullptr && target.fill > first_target->fill + kStopFillGap) break;
-    if (domains.is_avoided(domains.get_batch(target.disk)) ||
-        domains.has_avoidable_risk(target.disk)) {
+    if (!has_blocked_moves() && (domains.is_avoided(domains.get_batch(target.disk)) ||
+                                 domains.has_avoidable_risk(target.disk))) {
       continue;
     }
     const std::span sources(
@@ -155,7 +161,16 @@ std::vector<RebalanceSelector::Proposal> RebalanceSelector::select_fill_moves(
       if (sample->second.empty()) continue;
       const ExtentId extent = sample->second[get_random().draw_below(sample->second.size())];
       const ExtentEntry* entry = find_settled_entry(extent);
-      if (entry != nullptr && placement.can_replace(entry->current, source.disk, target.disk) &&
+      // Batches must not keep a disk too full for a blocked move. The first attempts respect them.
+      const bool do_batches_yield =
+          has_blocked_moves() &&
+          2 * (attempt_limit - attempt_count) < moves_per_disk * kAttemptsPerMove &&
+          get_free_bytes(fleet_, source.disk, SpaceClass::planned_move) <
+              state_.get_cluster()->get_extent_size();
+      const Constraint last_constraint =
+          do_batches_yield ? Constraint::wholly_suspect : Constraint::elevated_risk_target;
+      if (entry != nullptr &&
+          placement.can_replace(entry->current, source.disk, target.disk, last_constraint) &&
           selected.insert(extent).second) {
         proposals.push_back({extent, source.disk, target.disk});
         ++copy_count;

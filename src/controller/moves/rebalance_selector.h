@@ -27,6 +27,8 @@ class RebalanceSelector {
     auto operator<=>(const Level&) const = default;
   };
 
+  /// True if some move lacks space.
+  bool has_blocked_moves() const;
   bool is_healthy(DiskId disk) const;
   const ExtentEntry* find_settled_entry(ExtentId extent) const;
   double get_gap(double fill_gap, double extent_count, const Level& first,
