@@ -18,6 +18,7 @@ namespace evac {
 struct SynchronizationJob {
   IoPriority priority = IoPriority::repair;
   DiskId preferred_source = DiskId::none;
+  uint32_t source_change_count = 0;
   bool keeps_reserve = false;
   uint32_t copied_block_count = 0;
   /// The job stops when it has had no waiter for a while.

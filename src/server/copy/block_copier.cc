@@ -15,7 +15,12 @@ constexpr size_t kUnstagedBatchBlocks = 16;
 
 Task<Result<void>> BlockCopier::copy_blocks(DiskId source, std::vector<uint32_t> indices) {
   Result<void> result;
+  const DiskId preferred_source = job_.preferred_source;
   for (std::span<const uint32_t> remaining(indices); result && !remaining.empty();) {
+    if (job_.preferred_source != preferred_source) {
+      result = make_error(ErrorCode::retry, "the source of extent={} has changed", extent_);
+      break;
+    }
     result = co_await copy_batch(source, remaining);
   }
   co_await writes_.join();

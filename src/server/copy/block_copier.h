@@ -15,8 +15,8 @@ class BlockCopier {
       : shard_(shard), disk_(disk), extent_(extent), observed_(observed), job_(job) {}
 
   /// Fetches `indices` in order and stores them durably, except those that `source` cannot read.
-  /// Fails with ErrorCode::retry if the job is paused or has no waiter, and with
-  /// ErrorCode::unavailable if `source` fails.
+  /// Fails with ErrorCode::retry if the job is paused, has no waiter or prefers another source, and
+  /// with ErrorCode::unavailable if `source` fails.
   Task<Result<void>> copy_blocks(DiskId source, std::vector<uint32_t> indices);
   Task<Result<void>> store_blocks(std::vector<Block> blocks);
   SpaceClass get_space_class() const;

@@ -264,7 +264,11 @@ class Synchronization {
 };
 
 Task<void> run_job(ShardState& shard, HostedDisk& disk, Replica& replica, SynchronizationJob& job) {
-  job.result = co_await Synchronization(shard, disk, replica, job).run();
+  while (!job.result) {
+    const uint32_t change_count = job.source_change_count;
+    Result<void> result = co_await Synchronization(shard, disk, replica, job).run();
+    if (result || job.source_change_count == change_count) job.result = std::move(result);
+  }
   if (*job.result) disk.mark_verified(replica);
   job.ended.notify_all();
 }
@@ -289,7 +293,9 @@ Task<Result<SynchronizationProgress>> synchronize_replica(ShardState& shard, Hos
   }
   const std::shared_ptr<SynchronizationJob> job = replica->job;
   if (job->waiter_count == 0) job->priority = priority;
-  job->preferred_source = preferred_source;
+  if (std::exchange(job->preferred_source, preferred_source) != preferred_source) {
+    ++job->source_change_count;
+  }
   job->keeps_reserve = keeps_reserve;
   ++job->waiter_count;
   const ScopeExit leave([&] {
