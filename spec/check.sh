@@ -22,7 +22,7 @@ verify_rule_coverage() {
   while read -r rule; do
     [[ -n $(list_checks quick "REMOVED_RULE=$rule( |$)") ]] ||
       fail "checks.txt has no search with REMOVED_RULE=$rule"
-  done < <(sed -n '/^  no_rule,$/,/}/p' "$SPEC_DIRECTORY"/{parameters,ownership}.pml |
+  done < <(sed -n '/^  no_rule,$/,/}/p' "$SPEC_DIRECTORY"/*.pml |
     grep -Eo '\w+' | grep -vx no_rule)
 }
 

@@ -6,8 +6,6 @@ namespace {
 constexpr size_t kBlocksInParallel = 64;
 constexpr size_t kExtentsInParallel = 16;
 constexpr size_t kMaximumExtentsPerAllocationQuery = 256;
-/// Zeroing at least this many blocks first asks which of them are holes already.
-constexpr size_t kMinimumBlocksForHoleQuery = 8;
 
 /// A byte range, divided at the multiples of `unit`.
 struct SplitRange {
@@ -143,10 +141,8 @@ Task<Result<void>> VolumeHandle::zero_within_extent(uint64_t offset, uint64_t le
   const SplitRange range{offset, length};
   const size_t block_count = range.get_piece_count();
   // Skipping holes keeps the discard of a whole thin volume from storing a version for each block.
-  std::vector<bool> is_zeroed(block_count);
-  if (block_count >= std::min<size_t>(kMinimumBlocksForHoleQuery, blocks_.get_extent_blocks())) {
-    is_zeroed = EVAC_CO_TRY(co_await writer.find_zeroed_blocks(offset / kBlockSize, block_count));
-  }
+  const std::vector<bool> is_zeroed =
+      EVAC_CO_TRY(co_await writer.find_zeroed_blocks(offset / kBlockSize, block_count));
   co_return co_await run_concurrently(
       block_count, kBlocksInParallel, [&](size_t index) -> Task<Result<void>> {
         if (is_zeroed[index]) co_return {};

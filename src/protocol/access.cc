@@ -26,7 +26,6 @@ bool is_permitted(std::string_view role, Method method) {
     case Method::read_block:
     case Method::await_read_start:
     case Method::cancel_read:
-    case Method::repair_block:
     case Method::open_volume:
     case Method::report_sessions:
     case Method::lookup_extents:
@@ -34,6 +33,7 @@ bool is_permitted(std::string_view role, Method method) {
     case Method::list_volumes:
       return is_volume_user;
     case Method::lookup_disks:
+    case Method::repair_block:
       return is_volume_user || is_storage;
     case Method::get_table:
       return is_volume_user || is_storage || is_controller;

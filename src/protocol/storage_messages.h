@@ -174,7 +174,8 @@ struct CheckMetadataRequest {
     uint32_t damaged_page_count = 0;
   };
 
-  DiskId disk = DiskId::none;
+  /// Names only the disk.
+  ReplicaHeader header;
 };
 
 /// Lets the salvaged blocks of a disk count as current, although no peer has confirmed them.
@@ -182,7 +183,8 @@ struct AcceptSalvageRequest {
   static constexpr Method kMethod = Method::accept_salvage;
   using Response = EmptyResponse;
 
-  DiskId disk = DiskId::none;
+  /// Names only the disk.
+  ReplicaHeader header;
 };
 
 /// Lists the extents that have blocks on a disk, whatever the map says.

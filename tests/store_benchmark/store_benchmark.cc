@@ -6,6 +6,7 @@
 #include <ctime>
 #include <filesystem>
 
+#include "disk/engine/metadata.h"
 #include "runtime/event_loop.h"
 #include "support/store_fixture.h"
 #include "support/storm_model.h"
@@ -14,13 +15,6 @@ namespace evac {
 namespace {
 
 double get_cpu_seconds() { return static_cast<double>(std::clock()) / CLOCKS_PER_SEC; }
-
-void fill_extents(StoreFixture& fixture, uint32_t extent_count) {
-  for (uint32_t extent = 0; extent < extent_count; ++extent) {
-    EVAC_CHECK(fixture.write_batch(make_extent(extent),
-                                   make_data_blocks(0, fixture.options.extent_blocks, 1)));
-  }
-}
 
 void measure_storm(const StormModelOptions& options) {
   const StormFigures before = StormModel(options).measure_phase(false);
@@ -33,20 +27,58 @@ void measure_storm(const StormModelOptions& options) {
       during.write_p99_ms / before.write_p99_ms, during.maximum_ms);
 }
 
-/// Fills an `hdd` disk of 1 GiB extents to 80%, then cuts its power under uniform writes.
-void measure_restart(uint64_t disk_gib) {
-  constexpr uint32_t kExtentBlocks = kGiB / kBlockSize;
-  StoreFixture fixture(disk_gib * kGiB, kExtentBlocks, DiskModel::hdd);
-  EVAC_CHECK(fixture.reopen());
-  const auto extent_count = static_cast<uint32_t>(disk_gib * 8 / 10);
-  fill_extents(fixture, extent_count);
-  for (uint64_t counter = 2; counter < uint64_t{20} * extent_count; ++counter) {
-    const auto number =
-        static_cast<uint32_t>(get_random().draw_below(uint64_t{extent_count} * kExtentBlocks));
-    EVAC_CHECK(fixture.write(make_extent(number / kExtentBlocks),
-                             make_data_block(number % kExtentBlocks, counter)));
+/// Returns the version of write number `counter` on an `archive`, `aged` or `shared` volume.
+Version make_version(std::string_view kind, uint64_t counter) {
+  constexpr uint64_t kGeneration = 50'000'000;
+  constexpr auto kYear = static_cast<uint64_t>(Duration(365 * 24h).count());
+  const uint64_t noise = mix_bits(counter);
+  if (kind == "shared") return {57 * kYear + noise % kYear, mix_bits(1 + noise % 4)};
+  if (kind == "aged") return {kGeneration + noise % 8 * 1'000'000, noise >> 34U};
+  return {kGeneration, counter};
+}
+
+/// Writes the journal, but no slot, of a disk that is filled to 80% and then rewritten at random.
+/// With `is_longest` it stops near the end of a snapshot, and otherwise just after it.
+Task<void> write_journal(Device& device, store::Layout layout, std::string_view kind,
+                         bool is_longest) {
+  store::IoScheduler scheduler(device);
+  store::Metadata metadata(layout, scheduler,
+                           (co_await store::recover_state(device, layout)).value());
+  store::JournalWriter& journal = metadata.get_journal();
+  const auto write_block = [&](uint64_t number) {
+    const store::BlockKey key{make_extent(number / layout.extent_blocks),
+                              static_cast<uint32_t>(number % layout.extent_blocks)};
+    Version version = metadata.get_index().get_entry(key).version;
+    version = version == Version{} ? make_version(kind, number + 1)
+                                   : Version{version.major + 1, version.minor + (1U << 30U)};
+    const uint32_t slot = metadata.find_slot(key, store::Placement::batch).value();
+    metadata.complete_claim(
+        metadata.claim_slot(key, {version, slot}, SpaceClass::client, store::Placement::batch)
+            .value());
+  };
+  const uint64_t block_count = layout.size_bytes / kBlockSize * 8 / 10;
+  for (uint64_t number = 0; number < block_count; ++number) {
+    write_block(number);
+    if (number % 256 == 0) EVAC_CHECK(co_await journal.commit(journal.get_appended_position()));
   }
+  const uint32_t first_half = journal.get_written_pages().half.index;
+  const uint64_t end_page_count =
+      metadata.get_index().get_snapshot_size() / kPageSize * (is_longest ? 9 : 12) / 10;
+  while (journal.get_written_pages().half.index == first_half ||
+         journal.get_written_pages().page_count < end_page_count) {
+    for (int count = 0; count < 20; ++count) write_block(get_random().draw_below(block_count));
+    EVAC_CHECK(co_await journal.commit(journal.get_appended_position()));
+  }
+}
+
+/// Opens a `nearline` disk of 1 GiB extents after a power loss.
+void measure_restart(uint64_t disk_gib, std::string_view kind, bool is_longest) {
+  StoreFixture fixture(disk_gib * kGiB, kGiB / kBlockSize, DiskModel::nearline);
+  EVAC_CHECK(fixture.reopen());
+  const store::Layout layout(fixture.store->get_superblock());
   fixture.store.reset();
+  MemoryDevice device(fixture.disk);
+  fixture.runtime.run(write_journal(device, layout, kind, is_longest));
   fixture.read_byte_count = 0;
   const TimePoint start_time = get_now();
   const double start_cpu_seconds = get_cpu_seconds();
@@ -117,14 +149,14 @@ int main(int argument_count, char** arguments) {  // NOLINT(bugprone-exception-e
          .latency_ratio = std::stod(words[3]),
          .priority = words.back() == "critical" ? evac::IoPriority::critical
                                                 : evac::IoPriority::evacuation});
-  } else if (words.size() == 2 && words[0] == "restart") {
-    evac::measure_restart(std::stoul(words[1]));
+  } else if (words.size() == 4 && words[0] == "restart") {
+    evac::measure_restart(std::stoul(words[1]), words[2], words[3] == "longest");
   } else if (words.size() == 2 && words[0] == "file") {
     evac::measure_file(words[1]);
   } else {
     fmt::print(stderr,
                "usage: store_benchmark storm hdd|nearline LOAD_FACTOR LATENCY_RATIO [critical] | "
-               "restart DISK_GIB | "
+               "restart DISK_GIB archive|aged|shared shortest|longest | "
                "file NEW_PATH\n");
     return 2;
   }

@@ -1,6 +1,27 @@
 #include "controller/services/floor_service.h"
 
 namespace evac {
+namespace {
+
+/// The default io_timeout, after which a client no longer sends a write.
+constexpr Duration kSharedWriteLifetime = 30s;
+
+/// Refuses a fence that would overtake writes which cannot take another version.
+Result<void> check_writers(const VolumeRecord& volume, const RaiseFenceRequest& request) {
+  if (volume.is_shared) {
+    const WallTime write_time{Duration(request.version.major)};
+    if (request.is_urgent || write_time < get_wall_time() - kSharedWriteLifetime) return {};
+    return make_error(ErrorCode::conflict, "version={} is too recent", request.version);
+  }
+  // The owner settles blocks with the lowest version of its generation.
+  const Generation generation{request.version.major};
+  if (generation < volume.generation || (generation == volume.generation && volume.is_settled()))
+    return {};
+  return make_error(ErrorCode::conflict, "generation={} has not settled volume={}", generation,
+                    volume.id);
+}
+
+}  // namespace
 
 FloorService::FloorService(ControllerState& controller, RpcServer& server)
     : controller_(controller) {
@@ -14,17 +35,15 @@ Task<Result<RaiseFenceRequest::Response>> FloorService::raise_fence(
   if (!controller_.get_map().is_upgraded()) {
     co_return make_error(ErrorCode::conflict, "a cluster of format 1 has no write fences");
   }
-  // The owner settles blocks with the lowest version of its generation.
-  const VolumeRecord* volume = controller_.get_map().find_volume(request.extent.volume);
-  const Generation generation{request.version.major};
-  if (volume != nullptr && !volume->is_shared && generation >= volume->generation &&
-      generation > volume->settled_generation) {
-    co_return make_error(ErrorCode::conflict, "volume={} is not settled", volume->id);
-  }
   // A new epoch would restart the copy of a moving extent.
   if (observed.entry.epoch != request.epoch || observed.entry.is_moving()) {
     co_return make_error(ErrorCode::conflict, "extent={} has changed", request.extent);
   }
+  const VolumeRecord* volume = controller_.get_map().find_volume(request.extent.volume);
+  if (volume == nullptr) {
+    co_return make_error(ErrorCode::not_found, "volume={} does not exist", request.extent.volume);
+  }
+  EVAC_CO_TRY(check_writers(*volume, request));
   EVAC_CO_TRY(co_await controller_.committer.commit(
       {request.extent, observed.entry.raise_fence({request.version, observed.revision})}));
   co_return RaiseFenceRequest::Response{controller_.get_map().get_revision()};

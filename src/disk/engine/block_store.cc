@@ -107,7 +107,7 @@ class DiskStore final : public BlockStore {
   std::vector<TrimmedExtent> list_trimmed_extents() const override {
     return get_index().list_trimmed_extents();
   }
-  bool has_excess_trim_records() const override { return metadata_.has_excess_trim_records(); }
+  TrimPressure get_trim_pressure() const override { return metadata_.get_trim_pressure(); }
 
   void drop_extent(ExtentId extent) override {
     writer_.fail_requests(extent);

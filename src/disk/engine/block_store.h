@@ -18,6 +18,9 @@ namespace evac {
 /// can be outdated, so they prove nothing until a peer has confirmed them.
 inline constexpr std::string_view kSalvagedKey = "scrub-salvaged";
 
+/// What the trim records of a disk are about to exhaust.
+enum class TrimPressure : uint8_t { none, memory, index_space };
+
 /// The versioned, checksummed block store of one disk; see docs/disk-format.md.
 ///
 /// Every method reports only durable state, and an extent that was never written reads as zeros at
@@ -98,8 +101,7 @@ class BlockStore {
   /// failed or was cancelled.
   virtual bool has_incomplete_write(ExtentId extent, Version highest_version) const = 0;
   virtual std::vector<TrimmedExtent> list_trimmed_extents() const = 0;
-  /// True if the trim records take enough of the index to need floors without delay.
-  virtual bool has_excess_trim_records() const = 0;
+  virtual TrimPressure get_trim_pressure() const = 0;
 
   /// Removes the extent at once and fails its incomplete writes. It may be written again
   /// immediately, and starts empty. The deletion becomes durable in the background, before the

@@ -38,6 +38,8 @@ class JournalReader {
                                                uint32_t page_limit);
   Task<Result<PageCopy>> read_copy(JournalHalf half, uint32_t page_index, uint32_t copy);
   Task<Result<std::optional<FirstPage>>> read_first_page(uint32_t half_index);
+  Task<Result<void>> replay_needed_halves(std::optional<FirstPage> older, FirstPage newer);
+  Task<Result<void>> replay_both_halves(FirstPage older, FirstPage newer);
   Task<Result<void>> replay_half(FirstPage first_page);
   /// Reads both copies of the page at the tail. Returns nothing at the end of the journal.
   Task<Result<std::optional<StoredPage>>> read_next_page();
@@ -59,20 +61,9 @@ Task<Result<JournalState>> JournalReader::replay() {
   std::optional<FirstPage> older = EVAC_CO_TRY(co_await read_first_page(1));
   if (older && (!newer || older->header.sequence > newer->header.sequence)) std::swap(newer, older);
   if (!newer && layout_.format_version > 1) co_return make_damage_error();
-  if (newer) EVAC_CO_TRY(co_await replay_half(*newer));
+  if (newer) EVAC_CO_TRY(co_await replay_needed_halves(older, *newer));
   EVAC_CO_TRY(co_await check_for_later_commits(state_.tail.half, state_.tail.page_index));
   EVAC_CO_TRY(co_await check_for_later_commits({state_.tail.half.index ^ 1U}, 0));
-  if (state_.tail.snapshot_cursor) {
-    // The snapshot of the newer half is incomplete, so it continues the older half.
-    if (!newer || !older) co_return make_damage_error();
-    state_ = {};
-    EVAC_CO_TRY(co_await replay_half(*older));
-    if (state_.tail.snapshot_cursor || state_.tail.sequence != newer->header.sequence ||
-        state_.tail.previous_checksum != newer->header.previous_checksum) {
-      co_return make_damage_error();
-    }
-    EVAC_CO_TRY(co_await replay_half(*newer));
-  }
   if (older) state_.tail.older_half = older->half;
   EVAC_CO_TRY(co_await verify_last_commit());
   co_return std::move(state_);
@@ -128,6 +119,30 @@ Task<Result<std::optional<FirstPage>>> JournalReader::read_first_page(uint32_t h
     co_return make_damage_error();
   }
   co_return newest;
+}
+
+Task<Result<void>> JournalReader::replay_needed_halves(std::optional<FirstPage> older,
+                                                       FirstPage newer) {
+  // Format 2 erases the older half once the snapshot has ended, so it is probably needed.
+  if (older && !newer.half.is_paired) {
+    const Result<void> result = co_await replay_both_halves(*older, newer);
+    if (result || result.error().code != ErrorCode::corrupt) co_return result;
+    state_ = {};
+  }
+  EVAC_CO_TRY(co_await replay_half(newer));
+  if (!state_.tail.snapshot_cursor) co_return {};
+  if (!older) co_return make_damage_error();
+  co_return co_await replay_both_halves(*older, newer);
+}
+
+Task<Result<void>> JournalReader::replay_both_halves(FirstPage older, FirstPage newer) {
+  state_ = {};
+  EVAC_CO_TRY(co_await replay_half(older));
+  if (state_.tail.snapshot_cursor || state_.tail.sequence != newer.header.sequence ||
+      state_.tail.previous_checksum != newer.header.previous_checksum) {
+    co_return make_damage_error();
+  }
+  co_return co_await replay_half(newer);
 }
 
 Task<Result<void>> JournalReader::replay_half(FirstPage first_page) {

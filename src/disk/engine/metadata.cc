@@ -9,6 +9,7 @@ constexpr uint64_t kReclamationQuarters = 1;
 constexpr uint64_t kTrimQuarters = 2;
 constexpr uint64_t kDataQuarters = 3;
 constexpr uint64_t kAllQuarters = 4;
+constexpr uint32_t kSlotsPerTrimRecord = 4;
 
 }  // namespace
 
@@ -154,10 +155,12 @@ bool Metadata::has_pending_put(ExtentId extent, Version highest_version) const {
   });
 }
 
-bool Metadata::has_excess_trim_records() const {
-  // The first limit bounds memory. The second one is reached earlier with very small extents.
-  return index_.get_trim_record_count() > layout_.slot_count / 4 ||
-         (index_.get_trim_record_count() > 0 && !check_index_space(kReclamationQuarters));
+TrimPressure Metadata::get_trim_pressure() const {
+  const uint64_t record_count = index_.get_trim_record_count();
+  if (record_count > 0 && !check_index_space(kReclamationQuarters))
+    return TrimPressure::index_space;
+  return record_count > layout_.slot_count / kSlotsPerTrimRecord ? TrimPressure::memory
+                                                                 : TrimPressure::none;
 }
 
 void Metadata::drop_extent(ExtentId extent) {

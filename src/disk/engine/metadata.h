@@ -69,7 +69,7 @@ class Metadata final : private JournalWriter::Source {
   Result<JournalPosition> raise_floor(ExtentId extent, Version floor);
   /// True if a record of `extent` with a version up to `highest_version` is not durable yet.
   bool has_pending_put(ExtentId extent, Version highest_version) const;
-  bool has_excess_trim_records() const;
+  TrimPressure get_trim_pressure() const;
 
   void drop_extent(ExtentId extent);
 

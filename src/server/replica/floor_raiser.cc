@@ -55,7 +55,8 @@ class FloorRaiser {
 
   Task<Result<void>> commit_fence(Version version) {
     const auto response = EVAC_CO_TRY(co_await shard_.controllers.call(
-        RaiseFenceRequest{extent_, observed_.entry.epoch, observed_.revision, version}));
+        RaiseFenceRequest{extent_, observed_.entry.epoch, observed_.revision, version,
+                          disk_.store->get_trim_pressure() == TrimPressure::index_space}));
     if (!co_await shard_.wait_for_revision(response.revision)) {
       co_return make_refusal("its fence has not arrived");
     }
@@ -81,9 +82,15 @@ class FloorRaiser {
   Task<Result<void>> wait_for_agreement() {
     std::vector<uint32_t> indices;
     for (size_t round = 0; round < kMaximumRounds; ++round) {
-      if (round == kMaximumRounds / 2) EVAC_CO_TRY(co_await synchronize_members());
+      if (round == kMaximumRounds / 2) {
+        for (const uint32_t index : indices) co_await complete_write(index);
+        EVAC_CO_TRY(co_await synchronize_members());
+      }
       EVAC_CO_TRY(co_await collect_tables(shard_.cluster.extent_blocks));
       if (has_restarted_member()) co_return make_refusal("a member has restarted");
+      // Another member has been faster.
+      if (tables_.get_highest_floor() >= get_fence().version)
+        co_return make_refusal("it has risen");
       if (round == 0) indices = tables_.get_written_indices();
       indices = co_await list_disputed_blocks(std::move(indices));
       if (indices.empty()) co_return {};
@@ -98,6 +105,26 @@ class FloorRaiser {
       if (!tables_.get_quorum(observed_.entry, index).permits_floor()) disputed.push_back(index);
     }
     co_return disputed;
+  }
+
+  /// Spreads an abandoned write, as a read of it would. That of a fenced writer is left to the
+  /// volume's owner, because it may have been refused.
+  Task<void> complete_write(uint32_t index) {
+    const Quorum quorum = tables_.get_quorum(observed_.entry, index);
+    const Version version = quorum.get_highest_version();
+    if (Generation{version.major} < shard_.raise_generation(extent_.volume, Generation::none))
+      co_return;
+    const ReplicaSet& members = observed_.entry.current;
+    const auto has_version = [&](DiskId disk) {
+      return quorum.find_answer(disk)->version == version;
+    };
+    const RepairBlockRequest request{
+        .index = index, .version = version, .source = *std::ranges::find_if(members, has_version)};
+    ReplicaRound round(shard_.directory, extent_, observed_);
+    for (const DiskId disk : members) {
+      if (!has_version(disk)) round.send(disk, request, [](const auto&) {});
+    }
+    co_await round.wait_for_responses();
   }
 
   /// Also passes the highest floor to every member.

@@ -5,9 +5,10 @@
 
 namespace evac {
 
-MetadataService::MetadataService(ShardState& shard, RpcServer& server) : shard_(shard) {
-  server.add_method(*this, &MetadataService::check_metadata);
-  server.add_method(*this, &MetadataService::accept_salvage);
+MetadataService::MetadataService(ShardState& shard, RpcServer& server)
+    : shard_(shard), disk_requests_(shard, server) {
+  disk_requests_.add_method(*this, &MetadataService::check_metadata);
+  disk_requests_.add_method(*this, &MetadataService::accept_salvage);
 }
 
 Result<std::shared_ptr<HostedDisk>> MetadataService::find_disk(DiskId id) const {
@@ -18,18 +19,19 @@ Result<std::shared_ptr<HostedDisk>> MetadataService::find_disk(DiskId id) const 
 
 Task<Result<CheckMetadataRequest::Response>> MetadataService::check_metadata(
     const CheckMetadataRequest& request) {
-  const std::shared_ptr<HostedDisk> disk = EVAC_CO_TRY(find_disk(request.disk));
+  const std::shared_ptr<HostedDisk> disk = EVAC_CO_TRY(find_disk(request.header.disk));
   const uint32_t damaged_count = EVAC_CO_TRY(co_await scrub_metadata(*disk->store));
   co_return CheckMetadataRequest::Response{damaged_count};
 }
 
 Task<Result<EmptyResponse>> MetadataService::accept_salvage(const AcceptSalvageRequest& request) {
-  const std::shared_ptr<HostedDisk> disk = EVAC_CO_TRY(find_disk(request.disk));
+  const std::shared_ptr<HostedDisk> disk = EVAC_CO_TRY(find_disk(request.header.disk));
   if (!disk->store->is_salvaged()) {
     co_return make_error(ErrorCode::conflict, "{} has no unconfirmed salvaged blocks",
-                         request.disk);
+                         request.header.disk);
   }
-  log_message(LogLevel::warning, "accepting salvaged blocks as current: disk={}", request.disk);
+  log_message(LogLevel::warning, "accepting salvaged blocks as current: disk={}",
+              request.header.disk);
   RecordStore& records = disk->store->get_records();
   records.erase_record(kSalvagedKey);
   EVAC_CO_TRY(co_await records.commit_records());

@@ -1,7 +1,6 @@
 #pragma once
 
-#include "net/rpc/rpc_server.h"
-#include "server/shard_state.h"
+#include "server/replica/disk_request_runner.h"
 
 namespace evac {
 
@@ -16,6 +15,7 @@ class MetadataService {
   Task<Result<EmptyResponse>> accept_salvage(const AcceptSalvageRequest& request);
 
   ShardState& shard_;
+  DiskRequestRunner disk_requests_;
 };
 
 }  // namespace evac

@@ -24,9 +24,14 @@ class TrimReclaimer {
 
   Task<void> run() {
     TimePoint pass_time = get_now();
+    TrimPressure previous_pressure = TrimPressure::none;
     while (!disk_.store->has_failed()) {
       co_await sleep_for(kUrgentPassInterval);
-      const bool is_urgent = disk_.store->has_excess_trim_records();
+      const TrimPressure pressure = disk_.store->get_trim_pressure();
+      if (pressure > std::exchange(previous_pressure, pressure)) {
+        for (auto& [extent, candidate] : candidates_) candidate.retry_time = {};
+      }
+      const bool is_urgent = pressure != TrimPressure::none;
       if (!disk_.is_loaded || !shard_.cluster.is_upgraded() ||
           (!is_urgent && get_now() < pass_time + kPassInterval)) {
         continue;
@@ -52,7 +57,9 @@ class TrimReclaimer {
     std::map<ExtentId, Candidate> previous = std::exchange(candidates_, {});
     for (const TrimmedExtent& trimmed : disk_.store->list_trimmed_extents()) {
       candidates_.insert(previous.extract(trimmed.extent));
-      candidates_[trimmed.extent].trimmed = trimmed;
+      Candidate& candidate = candidates_[trimmed.extent];
+      // A version that was refused as too recent has to age.
+      if (candidate.retry_delay == kUrgentPassInterval) candidate.trimmed = trimmed;
     }
   }
 

@@ -174,7 +174,7 @@ Result<void> accept_salvage(Invocation& invocation, ClusterSession& session,
                             const DiskOptions& options) {
   for (const DiskSummary& disk : EVAC_TRY(session.find_disks(options.ids))) {
     EVAC_TRY(session.get_loop().run(
-        session.call_shard(disk.record.address, AcceptSalvageRequest{disk.record.id})));
+        session.call_shard(disk.record.address, AcceptSalvageRequest{{disk.record.id}})));
   }
   print_change(invocation, "Salvaged blocks accepted", options.ids);
   return {};

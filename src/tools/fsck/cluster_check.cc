@@ -238,7 +238,7 @@ class ClusterChecker {
   Task<Result<void>> check_metadata(const DiskRecord& disk) {
     if (!disk.is_online()) co_return {};
     const auto response =
-        co_await connections_.get_client(disk.address).call(CheckMetadataRequest{disk.id});
+        co_await connections_.get_client(disk.address).call(CheckMetadataRequest{{disk.id}});
     if (!response) {
       add_error(fmt::format("the metadata of {} cannot be checked or repaired: {}", disk.id,
                             response.error().message));

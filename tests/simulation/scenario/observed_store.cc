@@ -108,8 +108,9 @@ class ObservedStore final : public BlockStore {
   std::vector<TrimmedExtent> list_trimmed_extents() const override {
     return inner_->list_trimmed_extents();
   }
-  bool has_excess_trim_records() const override {
-    return observer_.is_reclamation_forced() || inner_->has_excess_trim_records();
+  TrimPressure get_trim_pressure() const override {
+    return observer_.is_reclamation_forced() ? TrimPressure::index_space
+                                             : inner_->get_trim_pressure();
   }
 
   void drop_extent(ExtentId extent) override {

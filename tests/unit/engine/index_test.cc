@@ -80,7 +80,7 @@ TEST_F(FloorTest, LeavesIndexSpaceForTrimAndRepairWhenClientsHaveFilledTheirs) {
   for (; write_batch(make_extent(extent_count), make_data_blocks(0, 64, 1)); ++extent_count) {
     ASSERT_TRUE(write_batch(make_extent(extent_count), make_zero_blocks(64, 2)));
   }
-  EXPECT_TRUE(store->has_excess_trim_records());
+  EXPECT_EQ(store->get_trim_pressure(), TrimPressure::index_space);
   EXPECT_TRUE(write(extent_, make_zero_block(0, 2)));
   EXPECT_TRUE(write_batch(make_extent(extent_count), make_zero_blocks(64, 2), SpaceClass::repair));
   EXPECT_TRUE(write_batch(make_extent(9000), make_data_blocks(0, 64, 1), SpaceClass::repair));
@@ -91,7 +91,7 @@ TEST_F(FloorTest, LeavesIndexSpaceForTrimAndRepairWhenClientsHaveFilledTheirs) {
   }
   ASSERT_TRUE(reopen());
   EXPECT_TRUE(store->list_trimmed_extents().empty());
-  EXPECT_FALSE(store->has_excess_trim_records());
+  EXPECT_EQ(store->get_trim_pressure(), TrimPressure::none);
   EXPECT_TRUE(write(make_extent(9001), make_data_block(0, 3)));
 }
 
