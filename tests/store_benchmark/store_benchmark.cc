@@ -61,13 +61,21 @@ Task<void> write_journal(Device& device, store::Layout layout, std::string_view 
     write_block(number);
     if (number % 256 == 0) EVAC_CHECK(co_await journal.commit(journal.get_appended_position()));
   }
-  const uint32_t first_half = journal.get_written_pages().half.index;
-  const uint64_t end_page_count =
-      metadata.get_index().get_snapshot_size() / kPageSize * (is_longest ? 9 : 12) / 10;
-  while (journal.get_written_pages().half.index == first_half ||
-         journal.get_written_pages().page_count < end_page_count) {
-    for (int count = 0; count < 20; ++count) write_block(get_random().draw_below(block_count));
-    EVAC_CHECK(co_await journal.commit(journal.get_appended_position()));
+  // The first snapshot of the full disk shows how long the second one will be.
+  uint32_t snapshot_page_count = UINT32_MAX;
+  for (int round = 0; round < 2; ++round) {
+    const uint32_t older_half = journal.get_written_pages().half.index;
+    const auto is_done = [&] {
+      const store::WrittenPages pages = journal.get_written_pages();
+      return pages.half.index != older_half &&
+             (!journal.is_rewriting() || (is_longest && pages.page_count >= snapshot_page_count));
+    };
+    while (!is_done()) {
+      for (int count = 0; count < 20; ++count) write_block(get_random().draw_below(block_count));
+      EVAC_CHECK(co_await journal.commit(journal.get_appended_position()));
+    }
+    snapshot_page_count = journal.get_written_pages().page_count / 100 * 95;
+    co_await sleep_for(1ms);
   }
 }
 

@@ -9,6 +9,7 @@ namespace {
 
 /// The fields of a journal record other than its entries.
 constexpr uint64_t kSnapshotSizePerExtent = 16;
+constexpr uint64_t kPackedRecordOverhead = 40;
 /// The index under which the floor enters the digest.
 constexpr uint32_t kFloorIndex = UINT32_MAX;
 
@@ -29,8 +30,8 @@ uint64_t get_entry_snapshot_size(uint32_t index, IndexEntry entry) {
 }  // namespace
 
 IndexEntry ExtentIndex::get_entry(uint32_t index) const {
-  const auto it = groups_.find(index / EntryGroup::kSize);
-  return it == groups_.end() ? IndexEntry{} : it->second.get_entry(index % EntryGroup::kSize);
+  const EntryGroup* group = find_group(index / EntryGroup::kSize);
+  return group == nullptr ? IndexEntry{} : group->get_entry(index % EntryGroup::kSize);
 }
 
 IndexEntry ExtentIndex::set_entry(uint32_t index, IndexEntry entry) {
@@ -40,11 +41,28 @@ IndexEntry ExtentIndex::set_entry(uint32_t index, IndexEntry entry) {
   const auto group = is_dense ? groups_.nth(number) : groups_.try_emplace(number).first;
   const IndexEntry previous = group->second.set_entry(index % EntryGroup::kSize, entry);
   if (group->second.is_empty()) groups_.erase(group);
+  count_change(index, previous, entry);
+  return previous;
+}
+
+const EntryGroup* ExtentIndex::find_group(uint32_t number) const {
+  const auto it = groups_.find(number);
+  return it == groups_.end() ? nullptr : &it->second;
+}
+
+void ExtentIndex::add_group(uint32_t number, EntryGroup group) {
+  group.visit_entries(0, [&](uint32_t offset, IndexEntry entry) {
+    count_change(number * EntryGroup::kSize + offset, {}, entry);
+    return true;
+  });
+  groups_.emplace(number, std::move(group));
+}
+
+void ExtentIndex::count_change(uint32_t index, IndexEntry previous, IndexEntry entry) {
   digest_ += hash_block(index, entry.version) - hash_block(index, previous.version);
   data_block_count_ += uint32_t{entry.has_data()} - uint32_t{previous.has_data()};
   trim_record_count_ += uint32_t{entry.is_trim_record()} - uint32_t{previous.is_trim_record()};
   if (!entry.has_data()) highest_trim_version_ = std::max(highest_trim_version_, entry.version);
-  return previous;
 }
 
 std::vector<ExtentId> BlockIndex::list_extents() const {
@@ -71,23 +89,67 @@ IndexEntry BlockIndex::get_entry(BlockKey key) const {
 
 IndexEntry BlockIndex::set_entry(BlockKey key, IndexEntry entry) {
   if (!entry.has_data() && entry.version <= get_floor(key.extent)) entry = {};
-  ExtentIndex*& entries = extents_by_hash_[key.extent];
-  if (entries == nullptr) {
-    entries = &extents_[key.extent];
-    snapshot_size_ += kSnapshotSizePerExtent;
-  }
-  const IndexEntry previous = entries->set_entry(key.index, entry);
-  if (entries->is_empty()) {
+  ExtentIndex& entries = find_or_add_extent(key.extent);
+  const IndexEntry previous = entries.set_entry(key.index, entry);
+  if (entries.is_empty()) {
     extents_.erase(key.extent);
     extents_by_hash_.erase(key.extent);
     snapshot_size_ -= kSnapshotSizePerExtent;
   }
+  count_change(key.index, previous, entry);
+  set_corrupt(key, entry.slot == kLostSlot);
+  return previous;
+}
+
+ExtentIndex& BlockIndex::find_or_add_extent(ExtentId extent) {
+  ExtentIndex*& entries = extents_by_hash_[extent];
+  if (entries == nullptr) {
+    entries = &extents_[extent];
+    snapshot_size_ += kSnapshotSizePerExtent;
+  }
+  return *entries;
+}
+
+void BlockIndex::count_change(uint32_t index, IndexEntry previous, IndexEntry entry) {
   data_block_count_ += uint64_t{entry.has_data()} - uint64_t{previous.has_data()};
   trim_record_count_ += uint64_t{entry.is_trim_record()} - uint64_t{previous.is_trim_record()};
   snapshot_size_ +=
-      get_entry_snapshot_size(key.index, entry) - get_entry_snapshot_size(key.index, previous);
-  set_corrupt(key, entry.slot == kLostSlot);
-  return previous;
+      get_entry_snapshot_size(index, entry) - get_entry_snapshot_size(index, previous);
+}
+
+void BlockIndex::merge_group(ExtentId extent, uint32_t number, EntryGroup group) {
+  const uint32_t start = number * EntryGroup::kSize;
+  const ExtentIndex* entries = find_extent(extent);
+  if (const EntryGroup* existing = entries == nullptr ? nullptr : entries->find_group(number)) {
+    if ((group.get_written_bits() & ~existing->get_written_bits()) == 0) return;
+    for (uint64_t bits = existing->get_written_bits(); bits != 0; bits &= bits - 1) {
+      const auto offset = static_cast<uint32_t>(std::countr_zero(bits));
+      group.set_entry(offset, set_entry({extent, start + offset}, {}));
+    }
+  }
+  // These are subject to the floor or need a corrupt mark.
+  std::vector<std::pair<uint32_t, IndexEntry>> slotless_entries;
+  group.visit_entries(0, [&](uint32_t offset, IndexEntry entry) {
+    count_change(start + offset, {}, entry);
+    if (!entry.has_slot()) slotless_entries.emplace_back(start + offset, entry);
+    return true;
+  });
+  find_or_add_extent(extent).add_group(number, std::move(group));
+  for (const auto& [index, entry] : slotless_entries) set_entry({extent, index}, entry);
+}
+
+std::optional<PackedGroup> BlockIndex::pack_group(BlockKey key) const {
+  const uint32_t number = key.index / EntryGroup::kSize;
+  const EntryGroup& group = *find_extent(key.extent)->find_group(number);
+  uint64_t unpacked_size = 0;
+  group.visit_entries(0, [&](uint32_t offset, IndexEntry entry) {
+    unpacked_size += get_entry_snapshot_size(number * EntryGroup::kSize + offset, entry);
+    return true;
+  });
+  PackedGroup packed = group.pack_group(number);
+  // Such a long record can leave up to a third of a page unused.
+  if ((packed.bytes.size() + kPackedRecordOverhead) * 4 / 3 > unpacked_size) return std::nullopt;
+  return packed;
 }
 
 Version BlockIndex::get_floor(ExtentId extent) const {

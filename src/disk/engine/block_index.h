@@ -29,6 +29,9 @@ class ExtentIndex {
   IndexEntry get_entry(uint32_t index) const;
   /// An `entry` of version 0 erases. Returns the previous entry.
   IndexEntry set_entry(uint32_t index, IndexEntry entry);
+  const EntryGroup* find_group(uint32_t number) const;
+  /// Precondition: the extent has no group `number`.
+  void add_group(uint32_t number, EntryGroup group);
   uint64_t get_digest() const { return digest_; }
   uint32_t get_data_block_count() const { return data_block_count_; }
   uint32_t get_trim_record_count() const { return trim_record_count_; }
@@ -51,6 +54,8 @@ class ExtentIndex {
   }
 
  private:
+  void count_change(uint32_t index, IndexEntry previous, IndexEntry entry);
+
   boost::container::flat_map<uint32_t, EntryGroup> groups_;
   uint64_t digest_ = 0;
   uint32_t data_block_count_ = 0;
@@ -71,6 +76,10 @@ class BlockIndex {
   /// Returns the previous entry, which has version 0 if there was none. The block is corrupt
   /// afterward only if its slot is kLostSlot.
   IndexEntry set_entry(BlockKey key, IndexEntry entry);
+  /// Adds those entries of `group` whose blocks have none.
+  void merge_group(ExtentId extent, uint32_t number, EntryGroup group);
+  /// Returns the group of `key`, unless its entries take less of a snapshot one by one.
+  std::optional<PackedGroup> pack_group(BlockKey key) const;
   void erase_extent(ExtentId extent);
 
   const std::map<ExtentId, Version>& get_floors() const { return floors_; }
@@ -97,6 +106,8 @@ class BlockIndex {
   BlockInfo make_block_info(BlockKey key, IndexEntry entry) const;
   /// Returns what the floor at `position` adds to get_snapshot_size().
   uint64_t get_floor_snapshot_size(std::map<ExtentId, Version>::const_iterator position) const;
+  ExtentIndex& find_or_add_extent(ExtentId extent);
+  void count_change(uint32_t index, IndexEntry previous, IndexEntry entry);
   void erase_floor(ExtentId extent);
 
   std::map<ExtentId, ExtentIndex> extents_;

@@ -21,6 +21,28 @@ size_t EntryGroup::get_allocation_size(size_t entry_size, size_t count) {
          sizeof(uint64_t);
 }
 
+std::optional<EntryGroup> EntryGroup::unpack_group(const PackedGroup& packed) {
+  const size_t count = std::popcount(packed.written_bits);
+  Frame frame;
+  if (count == 0 || packed.bytes.size() < sizeof frame) return std::nullopt;
+  std::memcpy(&frame, packed.bytes.data(), sizeof frame);
+  if (std::ranges::max(frame.widths) > sizeof(uint64_t) ||
+      frame.widths[0] + frame.widths[1] + frame.widths[2] != frame.entry_size ||
+      packed.bytes.size() != sizeof frame + count * frame.entry_size) {
+    return std::nullopt;
+  }
+  EntryGroup group;
+  group.written_bits_ = packed.written_bits;
+  group.bytes_ = std::make_unique<std::byte[]>(get_allocation_size(frame.entry_size, count));
+  std::memcpy(group.bytes_.get(), packed.bytes.data(), packed.bytes.size());
+  return group;
+}
+
+PackedGroup EntryGroup::pack_group(uint32_t number) const {
+  const size_t size = get_address(load_frame(), std::popcount(written_bits_)) - bytes_.get();
+  return {number, written_bits_, {reinterpret_cast<const char*>(bytes_.get()), size}};
+}
+
 IndexEntry EntryGroup::set_entry(uint32_t offset, IndexEntry entry) {
   const IndexEntry previous = get_entry(offset);
   if (entry == previous) return previous;

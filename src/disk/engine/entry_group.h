@@ -4,7 +4,9 @@
 #include <bit>
 #include <cstring>
 #include <memory>
+#include <optional>
 #include <span>
+#include <string>
 
 #include "base/ids.h"
 
@@ -25,12 +27,25 @@ struct IndexEntry {
   uint32_t slot = kZeroSlot;
 };
 
+/// An EntryGroup as the journal stores it.
+struct PackedGroup {
+  /// The index of its first block, divided by EntryGroup::kSize.
+  uint32_t number = 0;
+  uint64_t written_bits = 0;
+  std::string bytes;
+};
+
 /// The entries of 64 consecutive blocks. Only the written ones are stored, each field as its
 /// distance from the group's lowest value, in as few bytes as the group needs.
 class EntryGroup {
  public:
   static constexpr uint32_t kSize = 64;
 
+  /// Returns nothing if `packed` is empty or malformed.
+  static std::optional<EntryGroup> unpack_group(const PackedGroup& packed);
+  PackedGroup pack_group(uint32_t number) const;
+
+  uint64_t get_written_bits() const { return written_bits_; }
   bool is_empty() const { return written_bits_ == 0; }
   /// Returns version 0 for a block without an entry.
   IndexEntry get_entry(uint32_t offset) const {
@@ -58,7 +73,7 @@ class EntryGroup {
   /// The major version, the minor version and the slot.
   using Fields = std::array<uint64_t, kFieldCount>;
 
-  /// The start of `bytes_`.
+  /// The start of `bytes_`, and therefore part of the disk format.
   struct Frame {
     /// Slot field 0 is kLostSlot and 1 is kZeroSlot, so that those need no wide field.
     Fields encode(IndexEntry entry) const {
@@ -76,6 +91,7 @@ class EntryGroup {
     std::array<uint8_t, kFieldCount> widths{};
     uint8_t entry_size = 0;
   };
+  static_assert(sizeof(Frame) == 24);
 
   static constexpr uint64_t get_mask(uint8_t width) {
     return width == sizeof(uint64_t) ? UINT64_MAX : (uint64_t{1} << (8U * width)) - 1;

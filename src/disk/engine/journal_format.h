@@ -33,6 +33,8 @@ enum class RecordType : uint8_t {
   floor = 10,
   /// The same within a snapshot.
   snapshot_floor = 11,
+  /// Like `snapshot` for a `group` of `extent`, in the form that it has in memory.
+  snapshot_group = 12,
 };
 
 /// A reader skips the records of this type and above. It refuses a disk that has a lower type that
@@ -74,6 +76,7 @@ struct JournalRecord {
   std::vector<uint32_t> slots;
   uint64_t arm_generation = 0;
   std::optional<ValueChunk> chunk;
+  std::optional<PackedGroup> group;
 };
 
 struct JournalPageHeader {
@@ -123,6 +126,8 @@ struct JournalTail {
   Revision map_revision = Revision::none;
   /// Set while the snapshot of this half is incomplete.
   std::optional<SnapshotCursor> snapshot_cursor;
+  /// The pages of this half up to the end of its snapshot.
+  uint32_t snapshot_page_count = 0;
   /// Set until the first page of the other half is erased.
   std::optional<JournalHalf> older_half;
   std::vector<PageRepair> repairs;

@@ -72,6 +72,7 @@ Result<void> StoredPage::visit_records(
     decoder = Decoder(take_item(rest));
     if (Decoder(decoder).read<uint8_t>() >= kFirstOptionalRecordType) continue;
     record.chunk.reset();
+    record.group.reset();
     decoder.decode(record);
     decoder.decode_tagged_fields(record);
     if (!decoder.is_complete()) return make_error(ErrorCode::corrupt, "malformed journal page");

@@ -8,14 +8,32 @@ std::unexpected<Error> make_record_error(const Layout& layout, const JournalReco
                     layout.uuid, std::to_underlying(record.type));
 }
 
+bool is_valid_entry(const Layout& layout, uint64_t index, IndexEntry entry) {
+  return index < layout.extent_blocks && entry.version != Version{} &&
+         (!entry.has_slot() || entry.slot < layout.slot_count);
+}
+
+Result<void> apply_group(JournalState& state, const Layout& layout, const JournalRecord& record) {
+  std::optional<EntryGroup> group =
+      record.group ? EntryGroup::unpack_group(*record.group) : std::nullopt;
+  if (!group) return make_record_error(layout, record);
+  const uint64_t start = uint64_t{record.group->number} * EntryGroup::kSize;
+  if (!group->visit_entries(0, [&](uint32_t offset, IndexEntry entry) {
+        return is_valid_entry(layout, start + offset, entry);
+      })) {
+    return make_record_error(layout, record);
+  }
+  state.index.merge_group(record.extent, record.group->number, *std::move(group));
+  state.tail.snapshot_cursor = {
+      {}, {}, {record.extent, static_cast<uint32_t>(start + EntryGroup::kSize)}};
+  return {};
+}
+
 Result<void> apply_entries(JournalState& state, const Layout& layout, const JournalRecord& record) {
   for (const JournalEntry& stored : record.entries) {
     const BlockKey key{record.extent, stored.index};
     const IndexEntry entry = stored.decode();
-    if (key.index >= layout.extent_blocks || entry.version == Version{} ||
-        (entry.has_slot() && entry.slot >= layout.slot_count)) {
-      return make_record_error(layout, record);
-    }
+    if (!is_valid_entry(layout, key.index, entry)) return make_record_error(layout, record);
     const IndexEntry previous = state.index.set_entry(key, entry);
     if (record.type == RecordType::snapshot && previous.version != Version{}) {
       state.index.set_entry(key, previous);
@@ -60,6 +78,8 @@ Result<void> JournalState::apply_record(const Layout& layout, const JournalRecor
     case RecordType::put:
     case RecordType::snapshot:
       return apply_entries(*this, layout, record);
+    case RecordType::snapshot_group:
+      return apply_group(*this, layout, record);
     case RecordType::drop:
       index.erase_extent(record.extent);
       [[fallthrough]];
@@ -77,6 +97,7 @@ Result<void> JournalState::apply_record(const Layout& layout, const JournalRecor
       return {};
     case RecordType::snapshot_end:
       tail.snapshot_cursor.reset();
+      tail.snapshot_page_count = tail.page_index + 1;
       return {};
     case RecordType::value:
     case RecordType::snapshot_value:

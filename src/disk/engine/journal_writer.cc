@@ -230,9 +230,11 @@ void JournalWriter::erase_older_half() {
 
 void JournalWriter::rotate_if_due() {
   if (tail_.snapshot_cursor || !is_durable(snapshot_end_position_)) return;
-  const uint64_t snapshot_pages = source_.get_snapshot_size() / kRecordCapacity;
-  const uint64_t page_limit = std::min<uint64_t>(
-      std::max(2 * snapshot_pages, kMinimumRotationPages), layout_.half_page_count);
+  // The second limit applies once the index has shrunk.
+  const uint64_t useful_pages = std::min(uint64_t{tail_.snapshot_page_count} * 3 / 2,
+                                         2 * source_.get_snapshot_size() / kRecordCapacity);
+  const uint64_t page_limit =
+      std::min<uint64_t>(std::max(useful_pages, kMinimumRotationPages), layout_.half_page_count);
   if (tail_.page_index < page_limit && !is_rewriting()) return;
   is_rewrite_requested_ = false;
   tail_.older_half = std::exchange(tail_.half, {tail_.half.index ^ 1U});
@@ -251,6 +253,7 @@ void JournalWriter::advance_snapshot() {
     tail_.snapshot_cursor = source_.append_snapshot_record(*tail_.snapshot_cursor);
     if (!tail_.snapshot_cursor) {
       snapshot_end_position_ = append_record({.type = RecordType::snapshot_end});
+      tail_.snapshot_page_count = tail_.page_index + queue_.size();
     }
   }
   unmatched_size_ = 0;

@@ -83,6 +83,8 @@ class JournalWriter {
   void repair_page(PageRepair repair);
   /// Writes the whole state again, in the other half.
   void request_rewrite();
+  /// True while a snapshot is due or incomplete.
+  bool is_rewriting() const;
   /// Completes when all repairs and rewrites have.
   Task<Result<void>> wait_for_repairs();
 
@@ -95,7 +97,6 @@ class JournalWriter {
   /// Returns the copy that was written, or nothing if the device has died.
   Task<std::optional<uint32_t>> write_first_copy(IoStream& stream, uint32_t page_index,
                                                  const std::vector<Buffer>& pages);
-  bool is_rewriting() const;
   void rotate_if_due();
   void advance_snapshot();
   void erase_older_half();

@@ -228,12 +228,30 @@ std::optional<SnapshotCursor> Metadata::append_snapshot_record(const SnapshotCur
                                return record.entries.size() < kMaximumRecordEntries;
                              });
     if (record.entries.empty()) continue;
+    if (const auto end = append_snapshot_group({record.extent, record.entries.front().index})) {
+      return SnapshotCursor{{}, {}, *end};
+    }
     journal_.append_record(record);
     return SnapshotCursor{{}, {}, {record.extent, record.entries.back().index + 1}};
   }
   armed_slots_.append_snapshot();
   journal_.append_record({.type = RecordType::generation, .arm_generation = arm_generation_});
   return std::nullopt;
+}
+
+std::optional<BlockKey> Metadata::append_snapshot_group(BlockKey first) {
+  std::optional<PackedGroup> group =
+      layout_.format_version == 1 ? std::nullopt : index_.pack_group(first);
+  if (!group || static_cast<uint32_t>(std::countr_zero(group->written_bits)) !=
+                    first.index % EntryGroup::kSize)
+    return std::nullopt;
+  const BlockKey end{first.extent, (group->number + 1) * EntryGroup::kSize};
+  for (BlockKey key = first; key < end && !pending_versions_.empty(); ++key.index) {
+    if (pending_versions_.contains(key)) return std::nullopt;
+  }
+  journal_.append_record(
+      {.type = RecordType::snapshot_group, .extent = first.extent, .group = std::move(group)});
+  return end;
 }
 
 std::optional<ExtentId> Metadata::append_snapshot_floors(ExtentId first_extent) {

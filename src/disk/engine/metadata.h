@@ -102,6 +102,8 @@ class Metadata final : private JournalWriter::Source {
   }
   std::optional<SnapshotCursor> append_snapshot_record(const SnapshotCursor& cursor) override;
 
+  /// If `first` starts a group that is worth packing, appends that and returns the block after it.
+  std::optional<BlockKey> append_snapshot_group(BlockKey first);
   std::optional<ExtentId> append_snapshot_floors(ExtentId first_extent);
   /// Succeeds while the index is below `quarter_count` quarters of its limit.
   Result<void> check_index_space(uint64_t quarter_count) const;

@@ -83,7 +83,7 @@ class CrashScenario {
     for (uint32_t extent = 0; extent < 30'000 / (16 + 23 * extent_blocks); ++extent) {
       std::vector<Block> blocks(extent_blocks);
       for (uint32_t index = 0; index < extent_blocks; ++index) {
-        blocks[index] = {index, {UINT64_MAX, UINT64_MAX}};
+        blocks[index] = {index, {mix_bits(index + 1), ~mix_bits(index + 1)}};
       }
       const ExtentId id{VolumeId{extent % 2 * 2}, extent};
       ASSERT_TRUE(fixture_.write_batch(id, std::move(blocks)));
