@@ -41,8 +41,8 @@ TEST_F(ScrubberTest, KeepsPeriodAndPositionAcrossRestart) {
     EVAC_CO_TRY(co_await run_concurrently(kVolumeSize / kBlockSize, 32, [&](size_t index) {
       return volume->write(index * kBlockSize, block);
     }));
-    const WallTime first_time =
-        co_await wait_for_pass(client, co_await wait_for_pass(client, get_wall_time()));
+    const WallTime first_time = co_await wait_for_pass(
+        client, co_await wait_for_pass(client, (co_await get_scrub_time(client)).value()));
 
     co_await sleep_for(kScrubPeriod / 3);
     Machine& server = get_server(map.get_disks().begin()->first);

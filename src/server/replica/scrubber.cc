@@ -47,17 +47,18 @@ class Scrubber {
 
   Task<void> run() {
     load_progress();
+    while (!disk_.is_loaded) co_await sleep_for(kIdleInterval);
     while (!disk_.store->has_failed()) {
       if (!disk_.unscrubbed_copies.empty()) {
         const ExtentId extent = disk_.unscrubbed_copies.front();
         disk_.unscrubbed_copies.pop_front();
         co_await scrub_extent(shard_, disk_, extent, [] { return kUrgentBytesPerSecond; });
-      } else if (disk_.is_loaded && progress_.next_extent) {
+      } else if (progress_.next_extent) {
         co_await continue_pass();
       } else {
         co_await sleep_for(kIdleInterval);
         is_urgent_ = count_damage(disk_) > damage_before_pass_;
-        if (disk_.is_loaded && (is_urgent_ || is_pass_due())) co_await start_pass();
+        if (is_urgent_ || is_pass_due()) co_await start_pass();
       }
       save_progress();
     }
