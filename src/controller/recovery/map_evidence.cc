@@ -3,11 +3,19 @@
 namespace evac {
 namespace {
 
-constexpr size_t kDisksInParallel = 32;
+constexpr size_t kDisksInParallel = 256;
 constexpr Duration kInventoryTimeout = 30s;
 
 std::string describe_disk(const DiskRecord& disk) {
   return fmt::format("server={} path={}", disk.server, disk.path);
+}
+
+/// True for a disk that has joined the empty cluster that controllers form after a loss of the map.
+bool knows_only_interim_map(const DiskInventory& inventory, Uuid cluster_id) {
+  const auto copy = std::ranges::find(inventory.records, kClusterKey, &RecordCopy::key);
+  if (!inventory.extents.empty() || copy == inventory.records.end()) return false;
+  const Result<ClusterRecord> cluster = decode_record<ClusterRecord>(copy->value);
+  return cluster && cluster->id != cluster_id;
 }
 
 Result<void> add_volume_copy(VolumeEvidence& volume, RecordCopy copy) {
@@ -56,6 +64,7 @@ Result<void> add_copy(MapEvidence& evidence, RecordCopy copy) {
 }  // namespace
 
 Task<Result<MapEvidence>> MapEvidence::collect_inventories(RpcClientPool& connections,
+                                                           Uuid cluster_id,
                                                            std::vector<DiskRecord> present_disks) {
   std::map<Uuid, const DiskRecord*> disks_by_uuid;
   for (const DiskRecord& disk : present_disks) {
@@ -71,6 +80,7 @@ Task<Result<MapEvidence>> MapEvidence::collect_inventories(RpcClientPool& connec
         Result<DiskInventory> inventory = co_await run_with_timeout(
             kInventoryTimeout,
             connections.get_client(disk.address).call(ReadInventoryRequest{disk.uuid}));
+        if (inventory && knows_only_interim_map(*inventory, cluster_id)) co_return {};
         const Result<void> result = inventory ? evidence.add_inventory(disk, *std::move(inventory))
                                               : std::unexpected(inventory.error());
         if (result) co_return {};

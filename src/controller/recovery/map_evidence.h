@@ -16,12 +16,20 @@ struct VolumeEvidence {
 /// The merged inventories of the present disks.
 struct MapEvidence {
   /// Reads the inventories of `present_disks`, whose `uuid` and `address` are set.
-  static Task<Result<MapEvidence>> collect_inventories(RpcClientPool& connections,
+  static Task<Result<MapEvidence>> collect_inventories(RpcClientPool& connections, Uuid cluster_id,
                                                        std::vector<DiskRecord> present_disks);
 
   Result<void> add_inventory(const DiskRecord& disk, DiskInventory inventory);
   /// Adds the records of `backup` that no disk has a copy of.
   void add_backup(const MapBackup& backup);
+
+  template <typename Record>
+  std::optional<Record> find_common_record(std::string_view key) const {
+    const auto found = common_records.find(key);
+    if (found == common_records.end()) return std::nullopt;
+    const Result<Record> record = decode_record<Record>(found->second.value);
+    return record ? std::optional(*record) : std::nullopt;
+  }
 
   /// The disks with records or data, by source index.
   std::vector<DiskRecord> sources;

@@ -12,14 +12,6 @@ constexpr uint32_t kSkippedVolumeIds = 65536;
 constexpr uint64_t kSkippedRevisions = uint64_t{1} << 32U;
 constexpr size_t kExtentsPerRound = 8192;
 
-template <typename Record>
-std::optional<Record> find_common_record(const MapEvidence& evidence, std::string_view key) {
-  const auto found = evidence.common_records.find(key);
-  if (found == evidence.common_records.end()) return std::nullopt;
-  const Result<Record> record = decode_record<Record>(found->second.value);
-  return record ? std::optional(*record) : std::nullopt;
-}
-
 /// The steps that a rebuild and a completion share.
 class Planner {
  public:
@@ -115,11 +107,8 @@ class Planner {
 
 ClusterRecord resolve_cluster(const MapEvidence& evidence, const ClusterRecord& recovering) {
   ClusterRecord cluster =
-      find_common_record<ClusterRecord>(evidence, kClusterKey).value_or(recovering);
-  if (cluster.id != recovering.id) cluster = recovering;
-  for (const Uuid id : recovering.interim_ids) {
-    if (std::ranges::count(cluster.interim_ids, id) == 0) cluster.interim_ids.push_back(id);
-  }
+      evidence.find_common_record<ClusterRecord>(kClusterKey).value_or(recovering);
+  cluster.interim_ids = recovering.interim_ids;
   cluster.is_recovering = false;
   cluster.recovery_cause.clear();
   cluster.format_version = std::max(cluster.format_version, kMapFormatVersion);
@@ -131,7 +120,7 @@ ClusterRecord resolve_cluster(const MapEvidence& evidence, const ClusterRecord& 
   cluster.revision_base = Revision{std::max(microseconds, highest_revision) + kSkippedRevisions};
 
   VolumeId last_id =
-      find_common_record<VolumeId>(evidence, kVolumeCounterKey).value_or(VolumeId::none);
+      evidence.find_common_record<VolumeId>(kVolumeCounterKey).value_or(VolumeId::none);
   if (!evidence.volumes.empty()) last_id = std::max(last_id, evidence.volumes.rbegin()->first);
   cluster.last_recovered_volume = VolumeId{std::to_underlying(last_id) + kSkippedVolumeIds};
   return cluster;

@@ -146,9 +146,13 @@ Task<Error> RecoveryMonitor::diagnose_view(const HeartbeatRequest& request) {
   const Error retry_hint{
       ErrorCode::retry,
       fmt::format("the controller's map does not include revision={}", request.revision)};
-  // The shard has no view yet, and its disks are opening or wait for the reconciliation.
+  const auto is_own_disk = [&](const ForeignDisk& disk) {
+    return cache_.get_state().get_cluster()->has_id(disk.cluster_id);
+  };
+  // The shard has no view yet, and all its disks are opening or wait for the reconciliation.
   if (request.revision == Revision::none &&
-      request.cluster_id == cache_.get_view().get_cluster_id()) {
+      request.cluster_id == cache_.get_view().get_cluster_id() && request.cluster_id != Uuid() &&
+      std::ranges::none_of(request.history.foreign_disks, is_own_disk)) {
     co_return retry_hint;
   }
   // A lagging controller would otherwise ask etcd once for every heartbeat.

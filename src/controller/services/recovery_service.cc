@@ -41,6 +41,20 @@ Result<void> check_server_count(const std::vector<DiskRecord>& disks) {
                     kReplicaCount, servers.size());
 }
 
+/// Returns `cluster` with the ids that the disks record and it lacks, under which the servers then
+/// open further disks.
+std::optional<ClusterRecord> find_further_ids(const MapEvidence& evidence, ClusterRecord cluster) {
+  const auto recorded = evidence.find_common_record<ClusterRecord>(kClusterKey);
+  if (!recorded) return std::nullopt;
+  bool has_changed = std::exchange(cluster.id, recorded->id) != recorded->id;
+  for (const Uuid id : recorded->interim_ids) {
+    if (cluster.has_id(id)) continue;
+    cluster.interim_ids.push_back(id);
+    has_changed = true;
+  }
+  return has_changed ? std::optional(cluster) : std::nullopt;
+}
+
 ReconcileMapRequest::Response summarize_map(const MapState& state) {
   ReconcileMapRequest::Response response{.volume_count = state.get_volumes().size(),
                                          .incomplete_volumes = list_incomplete_volumes(state)};
@@ -86,13 +100,17 @@ Task<Result<MapBackup>> RecoveryService::back_up_map(const BackupMapRequest& /*r
 }
 
 Task<Result<void>> RecoveryService::adopt_cluster(ForeignDisk identity) {
-  const MapState& state = controller_.get_map();
-  ClusterRecord cluster = *state.get_cluster();
+  ClusterRecord cluster = *controller_.get_map().get_cluster();
   if (!cluster.is_recovering) cluster.interim_ids.push_back(cluster.id);
   cluster.id = identity.cluster_id;
   cluster.extent_blocks = identity.extent_blocks;
   cluster.is_recovering = true;
   cluster.recovery_cause = "the map was lost";
+  return commit_cluster(std::move(cluster));
+}
+
+Task<Result<void>> RecoveryService::commit_cluster(ClusterRecord cluster) {
+  const MapState& state = controller_.get_map();
   Transaction transaction{{state.make_condition(kVolumeCounterKey)}};
   add_guarded_change(transaction, state, encode_record(kClusterKey, cluster));
   const auto revision = co_await controller_.cache.commit_unchecked(std::move(transaction));
@@ -176,9 +194,16 @@ Task<Result<void>> RecoveryService::rebuild_map(bool allows_incomplete,
   if (get_now() < arrival_time + kObservationTime) co_return wait_for_servers();
 
   const TimePoint start_time = get_now();
-  MapEvidence evidence = EVAC_CO_TRY(
-      co_await MapEvidence::collect_inventories(controller_.connections, std::move(disks)));
+  MapEvidence evidence = EVAC_CO_TRY(co_await MapEvidence::collect_inventories(
+      controller_.connections, state.get_cluster()->id, std::move(disks)));
   if (evidence.sources.empty()) co_return wait_for_servers();
+  if (const auto cluster = find_further_ids(evidence, *state.get_cluster())) {
+    // The evidence is outdated if another controller has completed the rebuild meanwhile.
+    if (state.make_condition(kClusterKey).revision == cluster_revision) {
+      EVAC_CO_TRY(co_await commit_cluster(*cluster));
+    }
+    co_return wait_for_servers();
+  }
   if (const std::optional<MapBackup> backup = load_backup(state)) {
     evidence.add_backup(*backup);
   } else if (!evidence.undescribed_disks.empty() &&
@@ -223,8 +248,8 @@ Task<Result<void>> RecoveryService::complete_map(const std::vector<std::string>&
   for (const auto& [id, disk] : state.get_disks()) {
     if (disk.is_online()) disks.push_back(disk);
   }
-  const MapEvidence evidence = EVAC_CO_TRY(
-      co_await MapEvidence::collect_inventories(controller_.connections, std::move(disks)));
+  const MapEvidence evidence = EVAC_CO_TRY(co_await MapEvidence::collect_inventories(
+      controller_.connections, state.get_cluster()->id, std::move(disks)));
   MapPlan plan = EVAC_CO_TRY(plan_completion(evidence, controller_.fleet, state, accepted_volumes));
   co_return co_await commit_completion(controller_.cache, std::move(plan));
 }

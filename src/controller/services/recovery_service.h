@@ -30,6 +30,7 @@ class RecoveryService {
 
   /// Turns an unused or recovering map into a recovering one of another cluster.
   Task<Result<void>> adopt_cluster(ForeignDisk identity);
+  Task<Result<void>> commit_cluster(ClusterRecord cluster);
   /// Succeeds only by restarting the controller, so the answer goes to a repeated request.
   Task<Result<void>> rebuild_map(bool allows_incomplete, const RpcServer::Peer& peer);
   Result<void> check_missing_disks(const MapEvidence& evidence, const MapPlan& plan,
