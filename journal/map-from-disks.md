@@ -22,7 +22,8 @@ Two cases needed more, and the seeded test found the second in 2 of its first 40
   a second without any heartbeat starts a timeline. No test resumes a process from an image.
 - etcd goes back by a few revisions under running controllers. One of them notices, its commits fill
   the gap, and another one's watch continues in the wrong history. Each leader record now comes with
-  its writer's position, and a conflict that the cache cannot explain makes it load again.
+  its writer's position, and a conflict that the cache cannot explain makes it load again. In seed 205
+  a watch missed only the record of the rollback, so the position includes that record's revision.
 
 Recognition takes a heartbeat. Once deleted volumes stayed in a trash, 3 of 40 seeds opened one by its
 reused name in that time, and running servers served it. A controller therefore opens no volume until

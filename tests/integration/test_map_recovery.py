@@ -111,7 +111,8 @@ def test_disks_of_format_1_need_a_backup_and_unwritten_extents_an_acceptance(
     other_backup = tmp_path / "other.backup"
     cluster.run("map", "backup", other_backup)
     cluster.stop_all()
-    shutil.unpack_archive(REPOSITORY_ROOT / "tests/data/cluster-format-1.tar.xz", tmp_path / "image")
+    image_path = REPOSITORY_ROOT / "tests/data/cluster-format-1.tar.xz"
+    shutil.unpack_archive(image_path, tmp_path / "image")
     for process in cluster.list_processes("storage"):
         shutil.rmtree(process["data_directory"])
         shutil.move(tmp_path / "image" / process["name"], process["data_directory"])
@@ -126,8 +127,8 @@ def test_disks_of_format_1_need_a_backup_and_unwritten_extents_an_acceptance(
     cluster.run("map", "restore", REPOSITORY_ROOT / "tests/data/cluster-format-1.backup")
     report = cluster.run_json("map", "reconcile", expected_status=1)
     assert [volume["extents"] for volume in report["incomplete_volumes"]] == [1, 1]
-    cluster.run("map", "reconcile", "--accept-data-loss", "ordinary", "shared")
     for volume in ("ordinary", "shared"):
+        cluster.run("volume", "accept-loss", volume)
         contents = compute_contents(volume)
         assert cluster.connect(volume).pread(len(contents), 0) == contents
     assert "another file" in cluster.run("map", "backup", other_backup, expected_status=1).stderr

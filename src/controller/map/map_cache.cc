@@ -9,8 +9,16 @@ namespace {
 constexpr Duration kReloadDelay = 100ms;
 constexpr Duration kConflictDeliveryTimeout = 20ms;
 constexpr size_t kMaximumConflicts = 32;
-/// Accompanies each leader record, and holds the HistoryPosition of its writer.
+/// Accompanies each leader record, and holds a LeaderPosition.
 constexpr std::string_view kLeaderPositionKey = "leader_position";
+
+struct LeaderPosition {
+  static constexpr size_t kPositionalFieldCount = 2;
+
+  HistoryPosition position;
+  /// Of the cluster record, which says whether the map was rolled back.
+  Revision cluster_revision = Revision::none;
+};
 
 bool is_upgrade(const KeyValue& change) {
   if (change.key != kClusterKey) return false;
@@ -23,10 +31,11 @@ bool shows_divergence(const MapState& state, const KeyValue& change) {
   if (change.key != kLeaderPositionKey || !change.value || state.get_revision() == Revision::none) {
     return false;
   }
-  const Result<HistoryPosition> position = decode_record<HistoryPosition>(*change.value);
-  return position && state.get_cluster() &&
-         position->revision >= state.get_cluster()->revision_base &&
-         state.find_timeline(position->revision) != position->timeline;
+  const Result<LeaderPosition> leader = decode_record<LeaderPosition>(*change.value);
+  return leader && state.get_cluster() &&
+         leader->position.revision >= state.get_cluster()->revision_base &&
+         (state.find_timeline(leader->position.revision) != leader->position.timeline ||
+          state.make_condition(kClusterKey).revision != leader->cluster_revision);
 }
 
 }  // namespace
@@ -164,8 +173,10 @@ Task<Result<Revision>> MapCache::commit(Transaction transaction) {
     if (!revision && revision.error().code != ErrorCode::conflict) co_return revision;
   }
   if (is_leader_record) {
-    const HistoryPosition position{state_.find_timeline(state_.get_revision()),
-                                   state_.get_revision()};
+    transaction.conditions.push_back(state_.make_condition(kClusterKey));
+    const LeaderPosition position{
+        {state_.find_timeline(state_.get_revision()), state_.get_revision()},
+        transaction.conditions.back().revision};
     transaction.changes.push_back(encode_record(kLeaderPositionKey, position));
   }
   co_return co_await commit_unchecked(std::move(transaction));

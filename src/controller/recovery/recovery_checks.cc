@@ -40,8 +40,8 @@ void add_recovery_checks(const MapState& state, const RecoveryMonitor::Census& c
          fmt::format("{} extents of {} volumes, such as '{}', return errors, because disks that "
                      "may hold their data were missing when the map was rebuilt",
                      state.get_unconfirmed_extents().size(), volumes.size(), volumes.front().name),
-         "Start the missing servers and run `evac map reconcile`. If the disks are destroyed, add "
-         "`--accept-data-loss VOLUME`."});
+         "Start the missing servers and run `evac map reconcile`. If the disks are destroyed, run "
+         "`evac volume accept-loss NAME`."});
   }
   if (census.unknown_extent_count > 0) {
     checks.push_back({"map_unknown_extents", CheckSeverity::degraded,

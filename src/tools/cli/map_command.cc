@@ -26,7 +26,6 @@ struct MapOptions {
   std::string path;
   Duration timeout = kReconcileTimeout;
   bool allows_incomplete = false;
-  std::vector<std::string> accepted_volumes;
 };
 
 Result<MapBackup> read_backup(const std::string& path) {
@@ -91,8 +90,8 @@ Result<void> restore_map(Invocation& invocation, ClusterSession& session,
 
 Result<void> reconcile_map(Invocation& invocation, ClusterSession& session,
                            const MapOptions& options) {
-  const auto report = EVAC_TRY(session.call_controller(
-      ReconcileMapRequest{options.allows_incomplete, options.accepted_volumes}, options.timeout));
+  const auto report = EVAC_TRY(
+      session.call_controller(ReconcileMapRequest{options.allows_incomplete}, options.timeout));
   std::vector<std::string> lines = report.notes;
   lines.push_back(fmt::format("The map has {} volumes, {} online disks and {} offline disks",
                               report.volume_count, report.online_disk_count,
@@ -112,7 +111,7 @@ Result<void> reconcile_map(Invocation& invocation, ClusterSession& session,
   if (report.incomplete_volumes.empty()) return {};
   return make_error(ErrorCode::corrupt,
                     "{} volumes may have data on missing disks. Start their servers and repeat the "
-                    "command. If the disks are destroyed, add `--accept-data-loss VOLUME`",
+                    "command. If the disks are destroyed, run `evac volume accept-loss NAME`",
                     report.incomplete_volumes.size());
 }
 
@@ -131,16 +130,12 @@ void register_map_commands(Command root) {
       .add_option(file_option, options->path, parse_text);
   map.add_command("reconcile",
                   "Rebuild a lost or rolled-back map from the disks, and resume service",
-                  {"evac map reconcile", "evac map reconcile --accept-data-loss scans"},
-                  make_cluster_action(reconcile_map, options))
+                  {"evac map reconcile"}, make_cluster_action(reconcile_map, options))
       .add_option({"--timeout", "DURATION", "How long to wait for every disk (default: 10m)"},
                   options->timeout, parse_duration)
       .add_flag("--allow-incomplete",
                 "Do not wait for missing disks; extents that may need them return errors",
-                options->allows_incomplete)
-      .add_list({"--accept-data-loss", "VOLUME",
-                 "Serve such extents of these volumes from the remaining copies, or as zeros"},
-                options->accepted_volumes);
+                options->allows_incomplete);
 }
 
 }  // namespace evac
