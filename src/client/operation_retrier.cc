@@ -18,6 +18,9 @@ constexpr Duration kMaximumChargePerAttempt = 6s;
 /// to the controllers, and a corrupt copy is read again, within this time.
 constexpr Duration kPermanentErrorTimeout = 600ms;
 
+/// How long a write waits for a disk that can replace a failed one.
+constexpr Duration kReplacementTimeout = 30s;
+
 bool is_final(ErrorCode code) {
   return code == ErrorCode::fenced || code == ErrorCode::invalid_argument ||
          code == ErrorCode::permission_denied || code == ErrorCode::not_found;
@@ -145,7 +148,18 @@ Task<Result<void>> OperationRetrier::recover(BlockOperation& operation,
   }
   if (has_newer_entry()) co_return {};
 
-  if (error.code == ErrorCode::no_space || error.code == ErrorCode::corrupt) {
+  // Failed disks are no outage that a gateway could wait out.
+  const auto has_failed = [&](DiskId disk) {
+    return context_.directory.get_presence(disk, Revision::none) >= DiskPresence::failed;
+  };
+  if (!lookup && lookup.error().code == ErrorCode::no_space && operation.blocking_failure &&
+      has_failed(operation.blocking_failure->disk) && operation.elapsed > kReplacementTimeout) {
+    co_return make_error(ErrorCode::no_space, "{}", error.message);
+  }
+  bool is_lost = std::ranges::all_of(observed.entry.get_members(), has_failed);
+  if (is_lost) is_lost = co_await cache_.refresh_entry(extent_index) && !has_newer_entry();
+  if (is_lost) error = {ErrorCode::io_error, "every disk has failed: " + error.message};
+  if (is_lost || error.code == ErrorCode::no_space || error.code == ErrorCode::corrupt) {
     if (!operation.permanent_error_start) operation.permanent_error_start = operation.elapsed;
     if (operation.elapsed - *operation.permanent_error_start > kPermanentErrorTimeout) {
       co_return std::unexpected(std::move(error));

@@ -32,7 +32,7 @@ Task<Result<std::optional<std::vector<uint32_t>>>> attempt_table_comparison(Repl
     tables = {};
     tables.request_tables(round, entry.get_active_members(), {.block_count = block_count});
     co_await round.wait_for_responses();
-    // A member that cannot be reached may have left the extent, which only a lookup shows.
+    // If no member answers, only the lookup that follows an error can show a newer entry.
     if (round.get_redirect() || tables.get_tables().empty()) {
       co_return std::unexpected(round.describe_failure());
     }

@@ -159,9 +159,9 @@ Task<Result<std::vector<AllocationRange>>> VolumeHandle::get_allocation(uint64_t
   EVAC_CO_TRY(co_await run_concurrently(
       maps.size(), kExtentsInParallel, [&](size_t index) -> Task<Result<void>> {
         const SplitRange::Piece piece = extents.get_piece(index);
-        maps[index] = EVAC_CO_TRY(co_await blocks_.find_holes(
-            piece.offset / kBlockSize, SplitRange{piece.offset, piece.length}.get_piece_count(),
-            Generation::none));
+        const std::shared_ptr<VolumeSettler> settler = session_->get_settler();
+        maps[index] = EVAC_CO_TRY(co_await settler->find_holes(
+            piece.offset / kBlockSize, SplitRange{piece.offset, piece.length}.get_piece_count()));
         co_return {};
       }));
 

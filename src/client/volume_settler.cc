@@ -53,6 +53,18 @@ Task<Result<Block>> VolumeSettler::read(uint64_t block_number, BlockRange range,
              : read_unsettled_block(block_number, range, destination);
 }
 
+Task<Result<HoleMap>> VolumeSettler::find_holes(uint64_t first_block_number, uint64_t count) {
+  std::vector<bool> was_settled(count);
+  for (uint64_t index = 0; index < count; ++index) {
+    was_settled[index] = role_ == Role::reader || is_settled(first_block_number + index);
+  }
+  HoleMap holes = EVAC_CO_TRY(co_await blocks_->find_holes(first_block_number, count, generation_));
+  for (uint64_t index = 0; index < count && !holes.has_all_answers; ++index) {
+    if (!was_settled[index]) holes.is_hole[index] = false;
+  }
+  co_return holes;
+}
+
 Task<Result<Block>> VolumeSettler::read_unsettled_block(uint64_t block_number, BlockRange range,
                                                         std::span<std::byte> destination) {
   Block block = EVAC_CO_TRY(co_await blocks_->read(block_number, generation_, range, destination));

@@ -75,7 +75,7 @@ bool Quorum::is_final() const {
 Version Quorum::get_settling_version() const {
   Version highest;
   for (const ReplicaResponse& answer : answers_) {
-    if (answer.version.minor == 0) highest = std::max(highest, answer.version);
+    if (is_settling_version(answer.version)) highest = std::max(highest, answer.version);
   }
   return highest;
 }

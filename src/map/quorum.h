@@ -21,6 +21,9 @@ struct ReplicaResponse {
   bool is_salvaged = false;
 };
 
+/// True for a version with which an owner settles a block; its writes have counters from 1.
+inline bool is_settling_version(Version version) { return version.minor == 0; }
+
 /// True if every majority of one set includes a member of the other.
 bool share_majority(const ReplicaSet& first, const ReplicaSet& second);
 

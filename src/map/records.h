@@ -194,7 +194,7 @@ struct MoveTotals {
 struct EventRecord {
   WallTime time;
   /// "flagged", "drained", "undrained", "offline", "online", "failed", "slow", "added", "removed",
-  /// or "recovered", which concerns no disk.
+  /// or one that concerns no disk, such as "recovered", "owned", "fenced" and "unfenced".
   std::string kind;
   DiskId disk = DiskId::none;
   std::string message;

@@ -149,7 +149,7 @@ def test_opened_volume_takes_new_connections_without_controllers(cluster):
     assert_contents(handle, b"abc" + contents[3:])
 
 
-def test_write_waits_for_a_third_server(start_cluster):
+def test_requests_wait_for_a_server_but_not_for_failed_disks(start_cluster):
     cluster = start_cluster(servers=3, racks=3)
     cluster.create_volume("volume", MIB)
     handle = cluster.connect("volume")
@@ -162,3 +162,9 @@ def test_write_waits_for_a_third_server(start_cluster):
     while not handle.aio_command_completed(cookie):
         handle.poll(-1)
     assert_contents(handle, b"a" * BLOCK_SIZE)
+
+    cluster.run("sim", "fail", *cluster.list_disk_ids())
+    with pytest.raises(nbd.Error, match="EIO"):
+        handle.pread(1, 0)
+    with pytest.raises(nbd.Error, match="EIO"):
+        handle.pwrite(b"b" * BLOCK_SIZE, 0)

@@ -3,6 +3,7 @@
 import socket
 import ssl
 import struct
+from concurrent.futures import ThreadPoolExecutor
 
 import nbd
 import pytest
@@ -148,7 +149,7 @@ def test_certificates_name_owners_and_readers(start_cluster):
     certificates = cluster.directory / "certificates"
     handles = {}
     for role, name in (("client", "first"), ("client", "second"), ("reader", "backup")):
-        cluster.run("certificates", "issue", role, name, "--volume", "scans")
+        cluster.run("certificates", "issue", role, name, "--volume", "scans", "hot")
         handles[name] = connect_uri(cluster, "scans", "--cluster", certificates / name)
     assert handles["backup"].is_read_only()
     assert_write_refused(handles["backup"])
@@ -156,6 +157,15 @@ def test_certificates_name_owners_and_readers(start_cluster):
     assert_write_refused(handles["second"])
     assert cluster.run_json("volume", "show", "scans")["owner"] == "first@127.0.0.1"
     assert handles["backup"].pread(1, 0) == b"A"
+
+    # These reads meet writes in progress, which a reader cannot write back.
+    cluster.create_volume("hot", "4MiB")
+    load = ["bench", "--volume=hot", "--pattern=hot", "--duration=2s", "--concurrent-writers"]
+    with ThreadPoolExecutor() as executor:
+        writer = executor.submit(cluster.run, *load, "--read-share=0")
+        report = cluster.run_json(*load, "--read-share=1", "--cluster", certificates / "backup")
+        writer.result()
+    assert report["errors"] == 0
 
     # nbd-client offers only TLS 1.2.
     context = ssl.create_default_context(cafile=certificates / "first/ca-cert.pem")

@@ -104,6 +104,16 @@ TEST_F(SettlingTest, PartialWriteReplacesAWriteThatOnlyOneReplicaHolds) {
   });
 }
 
+TEST_F(SettlingTest, ReportsNoHoleThatAnUnreachableReplicaCanFill) {
+  run_after_eviction([&](VolumeClient& gateway) -> Task<Result<void>> {
+    const Connection candidate = co_await connect(gateway, "b");
+    EXPECT_TRUE(EVAC_CO_TRY(co_await candidate->get_allocation(kBlockSize, 1)).at(0).is_hole);
+    get_holder().pause_process();
+    EXPECT_FALSE(EVAC_CO_TRY(co_await candidate->get_allocation(kBlockSize, 1)).at(0).is_hole);
+    co_return {};
+  });
+}
+
 TEST_F(SettlingTest, DiscardStoresNothingForHolesBesideUnreachableReplica) {
   run_gateways([&](VolumeClient& gateway, VolumeClient&) -> Task<Result<void>> {
     const Connection owner = co_await connect(gateway, "a");

@@ -40,12 +40,14 @@ OwnershipService::OwnershipService(ControllerState& controller, RpcServer& serve
 Task<void> OwnershipService::count_serving_time() {
   const Fleet& fleet = controller_.fleet;
   while (true) {
+    const TimePoint start_time = get_now();
     co_await sleep_for(kTickInterval);
     const bool is_serving =
         controller_.get_map().get_cluster() && controller_.cache.is_fresh() &&
         controller_.check_reconciled() &&
         std::ranges::any_of(fleet.get_disks(), std::bind_front(&Fleet::is_responsive, &fleet));
-    if (is_serving) sessions_.advance_time(kTickInterval);
+    // A pause of this process hardly counts.
+    if (is_serving) sessions_.advance_time(std::min(get_now() - start_time, 2 * kTickInterval));
   }
 }
 

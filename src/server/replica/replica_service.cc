@@ -5,6 +5,7 @@
 #include "protocol/access.h"
 #include "server/copy/synchronizer.h"
 #include "server/replica/scrubber.h"
+#include "server/replica/write_rules.h"
 
 namespace evac {
 namespace {
@@ -43,19 +44,6 @@ void mask_recent_read_errors(std::span<BlockInfo> table, const BlockStore& store
     const std::optional<Duration> duration = store.get_read_error_duration(extent, block.index);
     if (duration && *duration < timeout) block.state = BlockState::data;
   }
-}
-
-/// A floor would discard the write, so it must not be acknowledged. A write-back only spreads a
-/// version that a member holds.
-Result<void> check_write_fence(const BlockStore& store, const Replica& replica,
-                               const WriteBlockRequest& request) {
-  // A recovered map can lack the fence.
-  const Version fence =
-      std::max(replica.entry.fence.version, store.get_summary(replica.extent).version_floor);
-  if (request.is_write_back || fence == Version{} || request.block.version > fence) return {};
-  return make_error(ErrorCode::conflict,
-                    "write refused: version={} is not above fence={} of extent={}",
-                    request.block.version, fence, replica.extent);
 }
 
 }  // namespace
@@ -189,67 +177,21 @@ Task<Result<ReadBlockRequest::Response>> ReplicaService::read_block(const ReadBl
   co_return response;
 }
 
-Result<void> ReplicaService::check_generation(const Target& target,
-                                              const WriteBlockRequest& request) {
-  const ReplicaHeader& header = request.header;
-  // In wire format 1, the writers of a shared volume have no generation.
-  if (request.is_write_back ||
-      (header.generation == Generation::none && !request.shared_generation))
-    return {};
-  const Generation generation = request.shared_generation.value_or(header.generation);
-  // The stored version remembers a writer whose generation has not reached the shard's view.
-  const Version stored =
-      request.shared_generation
-          ? Version{}
-          : target.disk->store->get_block_info(header.extent, request.block.index).version;
-  const Generation latest =
-      shard_.raise_generation(header.extent.volume, std::max(generation, Generation{stored.major}));
-  if (generation == latest) return {};
-  return make_error(ErrorCode::fenced,
-                    "write refused: volume={} was fenced or has another writer (generation={} is "
-                    "below {}); reconnect to write",
-                    header.extent.volume, generation, latest);
-}
-
-Result<void> ReplicaService::check_version(const Target& target, const WriteBlockRequest& request,
-                                           const RpcPeer& peer) {
-  const Version version = request.block.version;
-  const Version stored =
-      target.disk->store->get_block_info(target.extent, request.block.index).version;
-  if (!request.is_write_back) {
-    // A settling rewrite has the counter 0, and may follow the writes that supersede it.
-    if (request.header.generation == Generation::none || version.minor == 0 || version >= stored)
-      return {};
-    return make_error(ErrorCode::fenced,
-                      "write refused: version={} is below the stored version={}, as after a "
-                      "snapshot of the client was restored; reconnect to write",
-                      version, stored);
-  }
-  // If such a member lacks the version, its writer may have been told that it was refused.
-  const ExtentEntry& entry = target.replica->entry;
-  const bool has_all_writes = target.replica->is_verified &&
-                              contains_disk(entry.current, target.disk->id) &&
-                              contains_disk(entry.get_write_set(), target.disk->id);
-  if (!has_all_writes || version <= stored || peer.version == kFirstWireFormatVersion ||
-      Generation{version.major} >=
-          shard_.raise_generation(target.extent.volume, Generation::none)) {
-    return {};
-  }
-  return make_error(ErrorCode::fenced, "write-back refused: version={} is fenced", version);
-}
-
 Task<Result<WriteBlockRequest::Response>> ReplicaService::write_block(
     const WriteBlockRequest& request, const RpcServer::Peer& peer) {
   const Target target = EVAC_CO_TRY(co_await admit_request(request.header, peer.get()));
   EVAC_CO_TRY(validate_index(request.block.index));
   if (target.is_stale()) co_return WriteBlockRequest::Response{make_status(target)};
-  EVAC_CO_TRY(check_generation(target, request));
-  EVAC_CO_TRY(check_write_fence(*target.disk->store, *target.replica, request));
+  const WriteRules rules{shard_, *target.disk, *target.replica, request};
+  EVAC_CO_TRY(rules.check_admission());
   if (!is_intact(request.block)) {
     co_return make_error(ErrorCode::retry, "block of size={} does not match checksum={:#x}",
                          request.block.data.size(), request.block.checksum);
   }
-  EVAC_CO_TRY(check_version(target, request, *peer));
+  // A reader of wire format 1 knows no RepairBlockRequest.
+  if (request.is_write_back && peer->version > kFirstWireFormatVersion) {
+    EVAC_CO_TRY(rules.check_write_back());
+  }
   co_return co_await store_block(target, request);
 }
 
@@ -302,8 +244,7 @@ Task<Result<WriteBlockRequest::Response>> ReplicaService::store_block(
   }
   EVAC_CO_TRY(find_serving_disk(request.header.disk));
   EVAC_CO_TRY(result);
-  // A newer writer that read the block meanwhile did not see this write.
-  EVAC_CO_TRY(check_generation(target, request));
+  EVAC_CO_TRY(WriteRules{shard_, *target.disk, replica, request}.check_completion());
   co_return WriteBlockRequest::Response{make_current_status(target)};
 }
 

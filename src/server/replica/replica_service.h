@@ -25,9 +25,6 @@ class ReplicaService {
   Task<Result<Target>> admit_request(const ReplicaHeader& header, const RpcPeer* peer = nullptr);
   Result<std::shared_ptr<HostedDisk>> find_serving_disk(DiskId id) const;
   Result<void> validate_index(uint32_t index) const;
-  Result<void> check_generation(const Target& target, const WriteBlockRequest& request);
-  Result<void> check_version(const Target& target, const WriteBlockRequest& request,
-                             const RpcPeer& peer);
   Task<Result<WriteBlockRequest::Response>> store_block(const Target& target,
                                                         const WriteBlockRequest& request);
   ReplicaStatus make_status(const Target& target) const;
