@@ -10,6 +10,7 @@ cancel     returns the drained disks to service, so that a drain can be repeated
 """
 
 import argparse
+import json
 import time
 from collections import Counter
 from pathlib import Path
@@ -59,6 +60,7 @@ def run_steps() -> None:
     parser.add_argument("steps", nargs="+", type=parse_step, metavar="STEP[:SECONDS]")
     parser.add_argument("--output-directory", type=Path, required=True)
     arguments = parser.parse_args()
+    start_time = time.strftime("%FT%TZ", time.gmtime())
     for index, (step, seconds) in enumerate(arguments.steps):
         window = f"{index}-{step}"
         end_time = time.time() + seconds
@@ -68,8 +70,8 @@ def run_steps() -> None:
             time.sleep(min(SAMPLE_INTERVAL, remaining_seconds))
             if record_sample(arguments.output_directory, window) == 0 and step == "repair":
                 break
-    events = run_evac("events", "--json")
-    (arguments.output_directory / "events.json").write_text(events)
+    events = [event for event in query_evac("events") if event["time"] >= start_time]
+    (arguments.output_directory / "events.json").write_text(json.dumps(events))
 
 
 if __name__ == "__main__":

@@ -16,7 +16,7 @@ Task<Result<Block>> ReadAttempt::run(std::span<std::byte> destination) {
   ranking_ = selector_.rank_disks({entry.current.begin(), entry.current.end()});
   // Only this request gets `destination`, so that no other response can overwrite checked data.
   if (selector_.can_tie(ranking_[0])) {
-    tie_.emplace(selector_.get_directory());
+    tie_.emplace(selector_.get_directory(), selector_.get_tie_stagger());
     request_tied_content(ranking_[0], destination);
   } else {
     request_block(ranking_[0], false, destination);
@@ -46,7 +46,7 @@ Task<Result<Block>> ReadAttempt::run(std::span<std::byte> destination) {
     if (has_answer_ && !std::exchange(had_answer, true)) {
       // The delay of the first answer is probably that of the client's link, which all share.
       hedge_time = std::max(hedge_time, get_now() + (get_now() - start_time));
-      if (tie_) tie_->set_round_trip(get_now() - start_time);
+      if (tie_) selector_.record_round_trip(get_now() - start_time);
     }
     if (tie_ && get_now() >= get_tie_time()) extend_tie();
     if (is_overdue) {

@@ -3,27 +3,15 @@
 #include "protocol/tie_messages.h"
 
 namespace evac {
-namespace {
-
-/// Covers the scheduling jitter of two threads, and is a tenth of a seek.
-constexpr Duration kMinimumStagger = 1ms;
-
-}  // namespace
 
 void ReadTie::add_member(DiskId disk) {
   members_.push_back(disk);
   calls_.spawn(await_start(disk));
 }
 
-void ReadTie::set_round_trip(Duration round_trip) {
-  // A cancellation takes one round trip. Disks that copy defer a read equally long, so with a
-  // stagger of only one they would both start it half of the time.
-  stagger_ = std::max(2 * round_trip, kMinimumStagger);
-}
-
 TimePoint ReadTie::get_next_member_time() const {
-  if (is_closed_ || !stagger_) return TimePoint::max();
-  return start_time_ + *stagger_ * std::ssize(members_);
+  if (is_closed_) return TimePoint::max();
+  return start_time_ + stagger_ * std::ssize(members_);
 }
 
 Task<void> ReadTie::await_start(DiskId disk) {

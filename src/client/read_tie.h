@@ -8,13 +8,12 @@ namespace evac {
 /// it on one more. It affects only latency; see "Tied reads" in docs/protocol.md.
 class ReadTie {
  public:
-  explicit ReadTie(DiskDirectory& directory) : directory_(directory) {}
+  /// `stagger` is the time from one member to the next.
+  ReadTie(DiskDirectory& directory, Duration stagger) : directory_(directory), stagger_(stagger) {}
 
   uint64_t get_id() const { return id_; }
   /// Call it right after sending a request with this tie's id to `disk`.
   void add_member(DiskId disk);
-  /// Until the network's round trip is known, no further member is due.
-  void set_round_trip(Duration round_trip);
   /// Returns TimePoint::max() once a member has started, or after `close`.
   TimePoint get_next_member_time() const;
   void close() { is_closed_ = true; }
@@ -24,9 +23,9 @@ class ReadTie {
   Task<void> cancel_member(DiskId disk);
 
   DiskDirectory& directory_;
+  Duration stagger_;
   uint64_t id_ = get_random()() | 1U;
   TimePoint start_time_ = get_now();
-  std::optional<Duration> stagger_;
   DiskList members_;
   bool is_closed_ = false;
   TaskScope calls_;

@@ -16,6 +16,11 @@ constexpr Duration kMinimumHedgeDelay = 15ms;
 /// A client with this many reads on one disk balances the replicas by its own counts. Its reads are
 /// probably sequential, and would end before a cancellation arrives.
 constexpr uint32_t kMaximumTiedDepth = 4;
+/// A read that starts within a round trip of being queued elsewhere is executed and sent twice.
+/// With a shorter stagger, those duplicates cost more on a slow network than the ties save.
+constexpr int kStaggerRoundTrips = 4;
+/// Covers the scheduling jitter of two threads, and is a tenth of a seek.
+constexpr Duration kMinimumStagger = 1ms;
 
 }  // namespace
 
@@ -59,6 +64,14 @@ bool ReplicaSelector::can_tie(DiskId disk) {
 
 void ReplicaSelector::record_disk_kind(DiskId disk, bool is_rotational) {
   loads_[disk].is_rotational = was_last_disk_rotational_ = is_rotational;
+}
+
+void ReplicaSelector::record_round_trip(Duration round_trip) {
+  mean_round_trip_ += (std::min(round_trip, get_tie_stagger()) - mean_round_trip_) / 32;
+}
+
+Duration ReplicaSelector::get_tie_stagger() const {
+  return std::max(kMinimumStagger, kStaggerRoundTrips * mean_round_trip_);
 }
 
 void ReplicaSelector::record_status(DiskId disk, const ReplicaStatus& status) {

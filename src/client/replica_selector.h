@@ -19,6 +19,10 @@ class ReplicaSelector {
   /// True if a read that is queued on `disk` should be tied to requests to other replicas.
   bool can_tie(DiskId disk);
   void record_disk_kind(DiskId disk, bool is_rotational);
+  /// Records the time to the first answer of a read, which needs no disk.
+  void record_round_trip(Duration round_trip);
+  /// How long a tied read waits for a replica to start before it is queued on the next one.
+  Duration get_tie_stagger() const;
 
   /// Counts a data read until `end_read`.
   void begin_read(DiskId disk) { ++loads_[disk].pending_reads; }
@@ -53,6 +57,7 @@ class ReplicaSelector {
   boost::unordered_flat_map<DiskId, Load> loads_;
   /// Assumed for the disks that have never answered.
   bool was_last_disk_rotational_ = false;
+  Duration mean_round_trip_{};
   Duration mean_read_latency_ = 10ms;
 };
 

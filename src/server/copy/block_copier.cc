@@ -73,7 +73,7 @@ Task<Result<void>> BlockCopier::copy_batch(DiskId source, std::span<const uint32
     disk_.last_copy_time = get_now();
     Result<std::vector<Block>> blocks = co_await batch.pull_blocks(
         {BufferBudget::get_block_count(lease), get_now() + kMaximumPullTime, job_.priority,
-         compute_delay_target(shard_.settings.latency_ratio, is_rotational, job_.priority)});
+         DelayLimit(shard_.settings.latency_ratio, is_rotational, job_.priority)});
     if (!blocks) co_return blame_source(blocks.error());
     writes_.spawn(write_part(std::move(*blocks), std::move(lease)));
   }

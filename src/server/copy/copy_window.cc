@@ -6,8 +6,13 @@
 namespace evac {
 namespace {
 
-/// Growth per round trip. All connections of a link grow at once, so it is about one packet.
-constexpr double kIncrease = 2 * kKiB;
+/// Growth per round trip. It is small, because dozens of connections of one link grow at once.
+constexpr double kIncrease = 0.6 * kKiB;
+/// The share of an excess delay that one round trip corrects. More would overshoot, since the mean
+/// lags behind the queue.
+constexpr double kDecreaseGain = 0.3;
+/// The window follows a mean of this many round trips, and so ignores single bursts of clients.
+constexpr int kMeanSampleCount = 4;
 /// Keeps a copy going on a link that others have filled.
 constexpr double kMinimumSize = 2 * kKiB;
 /// The default limit of a socket's send buffer; more would only wait in the source's process.
@@ -26,26 +31,41 @@ constexpr Duration kBaseInterval = 1min;
 /// pull only probes. The phase outlasts a queue and the error of NTP, and costs 2.5% of a link.
 constexpr Duration kProbePhase = 50ms;
 constexpr Duration kProbePeriod = 2s;
-constexpr Duration kProbeInterval = kProbePhase / 5;
+constexpr Duration kProbeInterval = kProbePhase / 10;
 constexpr size_t kProbeSize = 512;
+/// The round trip without copies is the mean of the probes of about three phases.
+constexpr int kProbeSampleCount = 16;
+/// The smallest chunk on two links of 64 Mbit/s. A longer time is taken for a queue.
+constexpr Duration kMaximumTransmissionTime = 4ms;
 
-/// What a client request takes on a loaded disk of each kind; `latency_ratio` applies to it.
-constexpr Duration kRotationalLatency = 16ms;
-constexpr Duration kSolidStateLatency = 4ms;
+/// The part of a client's latency, apart from the path's, on which the connections may draw. The
+/// disk scheduler draws on the rest.
+constexpr Duration kRotationalTime = 4ms;
+constexpr Duration kSolidStateTime = 1ms;
+/// The mean round trip counts this many times, because a client's p99 includes its variation.
+constexpr double kPathWeight = 1.5;
+/// Bounds the delay where the probes are misleading, because clocks differ or clients fill the
+/// link: a client's p99 is at most this many disk times.
+constexpr int kMaximumDiskTimes = 8;
 /// For each of kCopyPriorities. A more urgent copy tolerates more delay, so other connections yield
 /// the link to it. By default a repair adds up to half of the latency, and saving a last copy all.
 constexpr std::array<double, kCopyPriorities.size()> kDelayFactors = {4, 2, 1.5, 1, 0.5};
-/// Far below the timeouts of keepalives and heartbeats, whatever the `latency_ratio`.
-constexpr Duration kMaximumDelayTarget = 50ms;
+/// Keeps queues far below the timeouts of keepalives and heartbeats, whatever the `latency_ratio`.
+constexpr Duration kMaximumDelay = 50ms;
 
-bool is_probe_phase() { return get_wall_time().time_since_epoch() % kProbePeriod < kProbePhase; }
+Duration get_probe_period_offset() { return get_wall_time().time_since_epoch() % kProbePeriod; }
 
 }  // namespace
 
-Duration compute_delay_target(double latency_ratio, bool is_rotational, IoPriority priority) {
-  const double seconds = (latency_ratio - 1) * kDelayFactors[get_copy_rank(priority)] *
-                         to_seconds(is_rotational ? kRotationalLatency : kSolidStateLatency);
-  return from_seconds(std::min(seconds, to_seconds(kMaximumDelayTarget)));
+DelayLimit::DelayLimit(double latency_ratio, bool is_rotational, IoPriority priority)
+    : tolerance_((latency_ratio - 1) * kDelayFactors[get_copy_rank(priority)]),
+      disk_time_(is_rotational ? kRotationalTime : kSolidStateTime) {}
+
+Duration DelayLimit::compute_round_trip_limit(Duration base, Duration unloaded) const {
+  const auto get_share = [&](Duration time) { return from_seconds(tolerance_ * to_seconds(time)); };
+  return std::min(
+      {unloaded + get_share(disk_time_ + from_seconds(kPathWeight * to_seconds(unloaded))),
+       base + get_share(kMaximumDiskTimes * disk_time_ + base), base + kMaximumDelay});
 }
 
 void CopyWindow::Releaser::operator()(CopyWindow* window) const {
@@ -61,7 +81,7 @@ Task<CopyWindow::Grant> CopyWindow::acquire_chunk(IoPriority priority, size_t ma
     wake_next_request();
   });
   while (true) {
-    const bool is_probe = is_probe_phase();
+    const bool is_probe = get_probe_period_offset() < kProbePhase;
     const size_t size = std::min(maximum_size, is_probe ? kProbeSize : get_chunk_size());
     const bool has_room =
         bytes_in_flight_ == 0 || static_cast<double>(bytes_in_flight_ + size) <= size_;
@@ -81,15 +101,23 @@ Task<CopyWindow::Grant> CopyWindow::acquire_chunk(IoPriority priority, size_t ma
   }
 }
 
-void CopyWindow::record_round_trip(size_t chunk_size, Duration round_trip, Duration delay_target) {
+void CopyWindow::record_round_trip(size_t chunk_size, Duration round_trip, DelayLimit limit) {
   update_base_round_trip(round_trip);
-  const Duration delay = round_trip - base_round_trip_;
-  // A long path has more jitter, and its clients wait for a round trip anyway.
-  const Duration target = delay_target + std::min(base_round_trip_, delay_target);
+  if (chunk_size <= kProbeSize) return record_probe(round_trip);
+  if (chunk_size >= kMinimumChunkSize) fastest_chunk_ = std::min(fastest_chunk_, round_trip);
+  // Probes are small, and on a slow link the transmission of a chunk alone would exceed the limit.
+  const Duration transmission_time =
+      std::clamp(fastest_chunk_ - base_round_trip_, Duration(0), kMaximumTransmissionTime);
+  round_trip -= transmission_time;
+  mean_round_trip_ += (round_trip - mean_round_trip_) / kMeanSampleCount;
+  const Duration delay = mean_round_trip_ - base_round_trip_;
+  const Duration unloaded = std::max(probe_round_trip_, base_round_trip_);
+  const Duration target =
+      limit.compute_round_trip_limit(base_round_trip_, unloaded) - base_round_trip_;
   // The chunks of one round trip add up to a whole step.
   const double weight = std::min(static_cast<double>(chunk_size) / size_, 1.0);
   if (delay > target) {
-    size_ -= weight * size_ * std::min(0.5, 1 - to_seconds(target) / to_seconds(delay));
+    size_ -= weight * size_ * kDecreaseGain * (1 - to_seconds(target) / to_seconds(delay));
   } else if (find_next_request() != nullptr) {
     size_ += weight * kIncrease;
   }
@@ -97,6 +125,13 @@ void CopyWindow::record_round_trip(size_t chunk_size, Duration round_trip, Durat
   if (const double idle_share = static_cast<double>(chunk_size) / size_ - 1; idle_share > 0) {
     next_grant_time_ = get_now() + from_seconds(to_seconds(round_trip) * idle_share);
   }
+}
+
+void CopyWindow::record_probe(Duration round_trip) {
+  // The queues empty in the first half of the phase.
+  if (get_probe_period_offset() - round_trip < kProbePhase / 2) return;
+  probe_count_ = std::min(probe_count_ + 1, kProbeSampleCount);
+  probe_round_trip_ += (round_trip - probe_round_trip_) / probe_count_;
 }
 
 CopyWindow::Request* CopyWindow::find_next_request() {

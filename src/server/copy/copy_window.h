@@ -4,13 +4,27 @@
 
 namespace evac {
 
+/// How much a copy may delay the clients that share its path.
+class DelayLimit {
+ public:
+  DelayLimit(double latency_ratio, bool is_rotational, IoPriority priority);
+
+  /// `base` is the minimum round trip of the path, and `unloaded` its mean without copies.
+  Duration compute_round_trip_limit(Duration base, Duration unloaded) const;
+
+ private:
+  /// The share by which the latency of clients may grow.
+  double tolerance_;
+  Duration disk_time_;
+};
+
 /// Limits the bytes in flight on one copy connection, so that the queues on its path, in switches
-/// and in the two threads, delay clients by no more than a target. journal/copy-window.md has the
-/// measurements behind the constants.
+/// and in the two threads, delay clients by no more than a DelayLimit. journal/copy-window.md has
+/// the measurements behind the constants.
 class CopyWindow {
  public:
   /// Smaller chunks cost more in headers and system calls than they save in delay.
-  static constexpr size_t kMinimumChunkSize = 8 * kKiB;
+  static constexpr size_t kMinimumChunkSize = 16 * kKiB;
   /// Encrypting and sending this much occupies a thread for about 0.2 ms.
   static constexpr size_t kMaximumChunkSize = 256 * kKiB;
 
@@ -26,7 +40,7 @@ class CopyWindow {
   /// Waits until a chunk of at most `maximum_size` bytes may be requested.
   Task<Grant> acquire_chunk(IoPriority priority, size_t maximum_size);
   /// Adjusts the window to the round trip of one chunk. Call it before releasing the grant.
-  void record_round_trip(size_t chunk_size, Duration round_trip, Duration delay_target);
+  void record_round_trip(size_t chunk_size, Duration round_trip, DelayLimit limit);
 
  private:
   struct Request : ListHook {
@@ -39,12 +53,19 @@ class CopyWindow {
   Request* find_next_request();
   void wake_next_request();
   size_t get_chunk_size() const;
+  void record_probe(Duration round_trip);
   void update_base_round_trip(Duration round_trip);
 
   double size_ = kInitialSize;
   size_t bytes_in_flight_ = 0;
   uint64_t grant_count_ = 0;
   TimePoint next_grant_time_;
+  Duration fastest_chunk_ = Duration::max();
+  /// Without the transmission of the chunks themselves.
+  Duration mean_round_trip_{};
+  /// The mean while no copies run.
+  Duration probe_round_trip_{};
+  int probe_count_ = 0;
   /// The recent minimum; 0 before the first sample.
   Duration base_round_trip_{};
   /// Of the present and of the previous interval.
@@ -52,8 +73,5 @@ class CopyWindow {
   TimePoint base_interval_end_;
   std::array<IntrusiveList<Request>, kCopyPriorities.size()> queues_;
 };
-
-/// Returns the queueing delay that copies of `priority` may add to the clients of a disk.
-Duration compute_delay_target(double latency_ratio, bool is_rotational, IoPriority priority);
 
 }  // namespace evac

@@ -39,7 +39,7 @@ Task<Result<std::vector<Block>>> RemoteBatch::pull_blocks(PullOptions options) {
           co_await link_.get_window().acquire_chunk(options.priority, segment.size() - offset);
       const size_t size = CopyWindow::get_size(grant);
       pulls.spawn(pull_chunk(requested_bytes_, segment.slice(offset, size), std::move(grant),
-                             options.delay_target));
+                             options.delay_limit));
       offset += size;
       requested_bytes_ += size;
     }
@@ -74,14 +74,14 @@ Buffer RemoteBatch::allocate_segment(size_t& end, size_t limit) {
 }
 
 Task<void> RemoteBatch::pull_chunk(uint32_t offset, Buffer destination, CopyWindow::Grant grant,
-                                   Duration delay_target) {
+                                   DelayLimit delay_limit) {
   const TimePoint start_time = get_now();
   // A response of another size leaves `destination` unwritten, which fails the checksums.
   const auto response = co_await link_.get_connection().call(
       PullChunkRequest{id_, offset, static_cast<uint32_t>(destination.size())},
       destination.get_span());
   if (response) {
-    link_.get_window().record_round_trip(destination.size(), get_now() - start_time, delay_target);
+    link_.get_window().record_round_trip(destination.size(), get_now() - start_time, delay_limit);
   } else if (status_) {
     status_ = std::unexpected(response.error());
   }

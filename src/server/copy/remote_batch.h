@@ -12,7 +12,7 @@ class RemoteBatch {
     /// No further block is requested after this time, unless it is the first.
     TimePoint deadline;
     IoPriority priority = IoPriority::evacuation;
-    Duration delay_target{};
+    DelayLimit delay_limit;
   };
 
   explicit RemoteBatch(CopyLink& link) : link_(link), id_(link.open_batch()) {}
@@ -31,7 +31,7 @@ class RemoteBatch {
   /// and advances `end` to at most `limit`.
   Buffer allocate_segment(size_t& end, size_t limit);
   Task<void> pull_chunk(uint32_t offset, Buffer destination, CopyWindow::Grant grant,
-                        Duration delay_target);
+                        DelayLimit delay_limit);
 
   CopyLink& link_;
   uint64_t id_;

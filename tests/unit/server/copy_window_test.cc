@@ -30,7 +30,7 @@ class CopyWindowTest : public testing::Test {
     longest_queue = std::max(longest_queue, idle_time - start_time);
     co_await sleep_until(idle_time + propagation_time);
     window.record_round_trip(CopyWindow::get_size(grant), get_now() - start_time,
-                             compute_delay_target(latency_ratio, true, priority));
+                             DelayLimit(latency_ratio, true, priority));
     rates[priority] += size;
     grant.reset();
   }
@@ -75,7 +75,7 @@ TEST_F(CopyWindowTest, LaterConnectionsDoNotAddToQueue) {
 
 TEST_F(CopyWindowTest, QueueFollowsLatencyRatioUpToLimit) {
   start_connections(10, IoPriority::evacuation);
-  latency_ratio = 2;
+  latency_ratio = 5;
   measure_second();
   EXPECT_GT(longest_queue, 16ms);
   latency_ratio = 1e6;
