@@ -48,8 +48,7 @@ def test_fsck_repairs_metadata_so_that_either_copy_can_be_lost(start_cluster):
     disks = cluster.list_disks()
     for disk in disks:
         overwrite_range(disk, 0, JOURNAL_OFFSET + 2 * PAGE_SIZE)
-    errors = cluster.run_json("fsck", expected_status=1)["errors"]
-    assert len(errors) == 3 and all("4 damaged pages" in error for error in errors), errors
+    assert cluster.run_json("fsck")["metadata_pages_repaired"] == 3 * 4
     cluster.stop_all()
     for disk in disks:
         overwrite_range(disk, JOURNAL_OFFSET + COPY_DISTANCE, COPY_DISTANCE)

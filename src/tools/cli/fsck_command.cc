@@ -12,10 +12,15 @@ Result<void> run_fsck(Invocation& invocation, ClusterSession& session) {
   std::vector<TableRow> rows = {{"Blocks checked", fmt::to_string(report.blocks_checked)},
                                 {"Minimum copies", fmt::to_string(report.min_copies)},
                                 {"Errors", fmt::to_string(report.errors.size())}};
+  if (report.metadata_pages_repaired > 0) {
+    rows.insert(rows.end() - 1,
+                {"Metadata pages repaired", fmt::to_string(report.metadata_pages_repaired)});
+  }
   for (const std::string& error : report.errors) rows.push_back({"", error});
   print_result(invocation,
                {{"blocks_checked", report.blocks_checked},
                 {"min_copies", report.min_copies},
+                {"metadata_pages_repaired", report.metadata_pages_repaired},
                 {"errors", report.errors}},
                format_table(rows));
   if (report.errors.empty()) return {};

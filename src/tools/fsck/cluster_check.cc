@@ -237,15 +237,20 @@ class ClusterChecker {
 
   Task<Result<void>> check_metadata(const DiskRecord& disk) {
     if (!disk.is_online()) co_return {};
-    const auto response =
-        co_await connections_.get_client(disk.address).call(CheckMetadataRequest{{disk.id}});
+    RpcClient& connection = connections_.get_client(disk.address);
+    const CheckMetadataRequest request{{disk.id}};
+    auto response = co_await connection.call(request);
+    if (response && response->damaged_page_count > 0) {
+      report_.metadata_pages_repaired += response->damaged_page_count;
+      response = co_await connection.call(request);
+    }
     if (!response) {
       add_error(fmt::format("the metadata of {} cannot be checked or repaired: {}", disk.id,
                             response.error().message));
     } else if (response->damaged_page_count > 0) {
-      add_error(
-          fmt::format("{} had {} damaged pages in its superblock or journal, which were rewritten",
-                      disk.id, response->damaged_page_count));
+      add_error(fmt::format(
+          "{} has {} pages of its superblock or journal that stay damaged after a rewrite", disk.id,
+          response->damaged_page_count));
     }
     co_return {};
   }

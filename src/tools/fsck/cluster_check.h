@@ -13,6 +13,8 @@ struct ClusterCheckReport {
   uint32_t min_copies = 0;
   /// Blocks of interrupted writes that had reached two replicas and were copied to the third.
   uint64_t blocks_completed = 0;
+  /// Damaged copies of superblock and journal pages that were rewritten.
+  uint64_t metadata_pages_repaired = 0;
   std::vector<std::string> errors;
 };
 
