@@ -35,9 +35,10 @@ def parse_arguments() -> argparse.Namespace:
     add("--binary", type=Path, default=REPOSITORY_ROOT / "build/bin/evac", help="the program")
     add("--directory", type=Path, default="/dev/shm/evac-storm", help="keeps the filled images")
     add("--disk-count", type=int, default=120, help="a multiple of 30")
-    add("--disk-gib", type=int, default=200, help="data on each flagged disk")
+    add("--disk-gib", type=int, default=160, help="data on each flagged disk")
     add("--extent-mib", type=int, default=1024, help="extent size")
-    add("--baseline-seconds", type=float, default=60, help="measured time before the flags")
+    # Scrubbing starts after a minute, and would raise a longer baseline.
+    add("--baseline-seconds", type=float, default=25, help="measured time before the flags")
     add("--drain-timeout", type=float, default=1800, help="seconds after which a drain is cut off")
     add("--base-port", type=int, default=10800, help="first of 500 ports")
     return parser.parse_args()
@@ -46,9 +47,9 @@ def parse_arguments() -> argparse.Namespace:
 def list_misses(result: JsonObject) -> list[str]:
     return [
         name
-        for key, compare in (("minimums", np.greater_equal), ("maximums", np.less_equal))
+        for key, sign in (("minimums", 1), ("maximums", -1))
         for name, limit in result[key].items()
-        if not np.all(compare(result["figures"][name], limit))
+        if not np.all(sign * np.subtract(result["figures"][name], limit) >= 0)
     ]
 
 

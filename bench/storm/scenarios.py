@@ -13,7 +13,7 @@ from image import Shape, restore_image, select_flagged_disks
 from request_trace import RequestTrace
 
 OPERATIONS_PER_DISK = 27.5
-SETTLING_SECONDS = 8
+SETTLING_SECONDS = 5
 
 
 @dataclass(frozen=True)

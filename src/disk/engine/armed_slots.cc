@@ -38,13 +38,16 @@ void ArmedSlots::begin_write(uint32_t slot, bool is_batch) {
   Zone& zone = zones_[id];
   zone.id = id;
   if (is_batch) {
-    // The next commit arms slots for the clients of the extent, even before the batch is flushed.
-    mark_zone_dirty(id).copy_end_time = get_now() + kCopyIdleTimeout;
+    begin_copy(id);
   } else {
     ++zone.write_count;
     ++write_count_;
   }
   if (is_armed_[slot]) std::ranges::find(zone.slots, slot, &Slot::slot)->is_being_written = true;
+}
+
+void ArmedSlots::begin_copy(uint32_t zone) {
+  mark_zone_dirty(zone).copy_end_time = get_now() + kCopyIdleTimeout;
 }
 
 ArmedSlots::Zone& ArmedSlots::mark_zone_dirty(uint32_t id) {

@@ -15,6 +15,8 @@ class ArmedSlots {
   std::optional<uint32_t> find_free_slot(uint32_t zone) const;
   /// Keeps `slot` armed, if it is, until end_write. `is_batch` writes do not raise a zone's share.
   void begin_write(uint32_t slot, bool is_batch);
+  /// Makes the next commit arm the end of `zone`, which a copy fills from its start.
+  void begin_copy(uint32_t zone);
   /// Returns true if `slot` is durably armed.
   bool end_write(uint32_t slot);
   /// True if the busy zone of `slot` is about to run out, and a commit would arm more.

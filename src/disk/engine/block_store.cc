@@ -11,6 +11,9 @@ namespace evac {
 namespace store {
 namespace {
 
+/// A smaller copy is over too soon to repay a commit for the client writes during it.
+constexpr uint32_t kMinimumArmedCopyBlocks = 512;
+
 class DiskStore final : public BlockStore {
  public:
   DiskStore(std::unique_ptr<Device> device, const Layout& layout, RecoveredState state)
@@ -87,7 +90,11 @@ class DiskStore final : public BlockStore {
   }
   Result<std::unique_ptr<Reservation>> reserve_space(ExtentId extent, uint32_t block_count,
                                                      SpaceClass space_class) override {
-    return metadata_.get_space().reserve_blocks(extent, block_count, space_class);
+    auto reservation = metadata_.get_space().reserve_blocks(extent, block_count, space_class);
+    if (reservation && scheduler_.is_rotational() && block_count >= kMinimumArmedCopyBlocks) {
+      metadata_.arm_home_zone(extent);
+    }
+    return reservation;
   }
 
   Task<Result<void>> raise_floor(ExtentId extent, Version floor) override {

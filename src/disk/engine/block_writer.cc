@@ -111,6 +111,9 @@ Task<void> BlockWriter::run_request(std::shared_ptr<Request> request) {
   JournalWriter& journal = metadata_.get_journal();
   Result<void> result = co_await write_and_flush(*request);
   if (!journal.is_durable(request->position)) {
+    const int32_t waiter_count = request->priority == IoPriority::client ? 1 : 0;
+    scheduler_.add_commit_waiters(waiter_count);
+    const ScopeExit leave([&] { scheduler_.add_commit_waiters(-waiter_count); });
     Result<void> committed = co_await journal.commit(request->position);
     if (result) result = std::move(committed);
   }

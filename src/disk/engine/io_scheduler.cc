@@ -24,6 +24,8 @@ constexpr Duration kRotationalFloorInterval = 200ms;
 constexpr Duration kSolidStateFloorInterval = 20ms;
 /// The longest that higher background priorities keep a lower one waiting.
 constexpr Duration kStarvationInterval = 1s;
+/// On a loaded hard disk, one turn of the scrubber a second would cost copies 4% of their rate.
+constexpr Duration kScrubStarvationInterval = 10s;
 /// Amortizes the seek of a starved stream on a rotational disk.
 constexpr Duration kStarvedTurn = 16ms;
 /// Turns that are forced on clients grow to this many kStarvedTurn while the disk never becomes
@@ -32,7 +34,7 @@ constexpr Duration kStarvedTurn = 16ms;
 constexpr int64_t kMaximumForcedTurnCount = 3;
 /// The wait of clients for an IoPriority::critical copy, which makes its seeks negligible.
 constexpr Duration kMaximumClientWait = 200ms;
-/// Clients rarely wait for a commit, so it yields to them for this many waits of a write.
+/// A commit that no client awaits yields to clients for this many waits of a write.
 constexpr int64_t kCommitWaitFactor = 4;
 /// Bounds the cost of a decision in a deep queue. The later clients have later deadlines.
 constexpr size_t kExaminedClientCount = 8;
@@ -185,6 +187,7 @@ void IoScheduler::record_latency(const IoStream& stream, TimePoint start_time) {
 Duration IoScheduler::get_client_wait(IoPriority priority, IoKind kind) const {
   if (priority == IoPriority::critical) return kMaximumClientWait;
   if (priority == IoPriority::scrub) return 0s;
+  if (kind == IoKind::journal_commit && commit_waiter_count_ > 0) return 0s;
   const Duration wait = budget_.get_wait(kind == IoKind::read, latency_ratio_);
   return std::min(kind == IoKind::journal_commit ? kCommitWaitFactor * wait : wait,
                   kMaximumClientWait);
@@ -278,7 +281,9 @@ IoStream* IoScheduler::select_stream() {
   if (has_clients && now - waiting_since < floor_interval) return client;
 
   auto* const starved = std::find_if(highest + 1, queues_.end(), [&](const Queue& queue) {
-    return is_waiting(queue) && now - queue.waiting_since >= kStarvationInterval;
+    const bool is_scrub = is_rotational() && &queue == &queues_.back();
+    return is_waiting(queue) &&
+           now - queue.waiting_since >= (is_scrub ? kScrubStarvationInterval : kStarvationInterval);
   });
   Queue& queue = starved == queues_.end() ? *highest : *starved;
   forced_turn_count_ = has_clients ? std::min(forced_turn_count_ + 1, kMaximumForcedTurnCount) : 0;

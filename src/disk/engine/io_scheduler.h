@@ -75,6 +75,8 @@ class IoScheduler {
   uint64_t get_cache_epoch() const { return cache_epoch_; }
   void set_latency_ratio(double latency_ratio) { latency_ratio_ = latency_ratio; }
   StoreStatistics get_statistics() const;
+  /// Adds `count`, which can be negative, to the client writes that wait for a journal commit.
+  void add_commit_waiters(int32_t count) { commit_waiter_count_ += count; }
   void count_checksum_error() { ++faults_.checksum_errors; }
 
  private:
@@ -129,6 +131,7 @@ class IoScheduler {
   uint32_t granted_count_ = 0;
   uint32_t granted_background_count_ = 0;
   uint32_t client_stream_count_ = 0;
+  int32_t commit_waiter_count_ = 0;
   TimePoint last_background_time_;
   /// Until then, a stream that was starved keeps its grant against other background streams, and
   /// against clients.

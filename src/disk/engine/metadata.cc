@@ -163,6 +163,13 @@ TrimPressure Metadata::get_trim_pressure() const {
                                                                  : TrimPressure::none;
 }
 
+void Metadata::arm_home_zone(ExtentId extent) {
+  if (allocator_.get_free_count() == 0) return;
+  armed_slots_.begin_copy(allocator_.select_zone(extent, {}));
+  armed_slots_.refill_zones();
+  journal_.request_commit();
+}
+
 void Metadata::drop_extent(ExtentId extent) {
   allocator_.erase_home_zone(extent);
   PendingDrop drop;

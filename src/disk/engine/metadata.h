@@ -71,6 +71,8 @@ class Metadata final : private JournalWriter::Source {
   bool has_pending_put(ExtentId extent, Version highest_version) const;
   TrimPressure get_trim_pressure() const;
 
+  /// Arms slots for the client writes to `extent`, which a copy is about to fill.
+  void arm_home_zone(ExtentId extent);
   void drop_extent(ExtentId extent);
 
  private:

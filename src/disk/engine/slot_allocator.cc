@@ -73,7 +73,16 @@ uint32_t SlotAllocator::select_zone(ExtentId extent, IndexEntry previous) {
   }
   const uint32_t zone = select_new_home(has_home ? home->second + 1 : 0);
   home_zones_[extent] = zone;
+  // A copy selects its zone before it takes a slot.
+  empty_zones_.reset(zone);
   return zone;
+}
+
+void SlotAllocator::erase_home_zone(ExtentId extent) {
+  const auto home = home_zones_.find(extent);
+  if (home == home_zones_.end()) return;
+  empty_zones_[home->second] = get_free_count(home->second) == get_zone_capacity(home->second);
+  home_zones_.erase(home);
 }
 
 uint32_t SlotAllocator::select_new_home(uint32_t preferred_zone) {

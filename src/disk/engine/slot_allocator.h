@@ -39,7 +39,7 @@ class SlotAllocator {
 
   void take_slot(uint32_t slot);
   void free_slot(uint32_t slot);
-  void erase_home_zone(ExtentId extent) { home_zones_.erase(extent); }
+  void erase_home_zone(ExtentId extent);
 
  private:
   struct Zone {

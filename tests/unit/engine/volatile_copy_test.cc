@@ -113,6 +113,14 @@ TEST_F(VolatileCopyTest, RewritesSmallBatchAfterFailedFlush) {
   for (uint32_t index = 0; index < 8; ++index) expect_block(index, 5);
 }
 
+TEST_F(VolatileCopyTest, ClientWriteBeforeFirstBatchNeedsNoCommit) {
+  const auto reservation = store->reserve_space(extent_, 4096, SpaceClass::planned_move);
+  runtime.run_for(200ms);
+  write_request_count = 0;
+  ASSERT_TRUE(write(extent_, make_data_block(4000, 6)));
+  EXPECT_EQ(write_request_count, 1);
+}
+
 TEST_F(VolatileCopyTest, ClientWriteToCopiedExtentNeedsNoCommit) {
   start_batch(0);
   runtime.run_for(1s);
