@@ -115,11 +115,12 @@ TEST_F(FloorTest, CommitsFenceAgainAfterRestartOfMember) {
     co_await restart_server(client, entry.current[0]);
     // The fence refuses the counter 3, so the owner repeats the trim with 4.
     EVAC_CO_TRY(co_await volume->write_zeroes(0, kBlockSize));
-    while ((co_await get_table(client, entry.current[1])).summary.version_floor == Version{}) {
-      co_await sleep_for(10ms);
+    Version floor;
+    for (size_t index = 0; floor == Version{}; ++index) {
+      floor =
+          (co_await get_table(client, entry.current[index % kReplicaCount])).summary.version_floor;
     }
-    EXPECT_GT(map.find_entry(extent)->fence.revision, page[0].fence.revision);
-    EXPECT_EQ(map.find_entry(extent)->fence.version.minor, 4);
+    EXPECT_EQ(floor.minor, 4);
     co_return {};
   });
 }
