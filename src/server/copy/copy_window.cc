@@ -48,8 +48,8 @@ constexpr double kPathWeight = 1.5;
 /// link: a client's p99 is at most this many disk times.
 constexpr int kMaximumDiskTimes = 8;
 /// For each of kCopyPriorities. A more urgent copy tolerates more delay, so other connections yield
-/// the link to it. By default a repair adds up to half of the latency, and saving a last copy all.
-constexpr std::array<double, kCopyPriorities.size()> kDelayFactors = {4, 2, 1.5, 1, 0.5};
+/// the link to it. By default a repair stays within 1.5 times the latency, and a last copy twice.
+constexpr std::array<double, kCopyPriorities.size()> kDelayFactors = {4, 1.5, 1.25, 1, 0.5};
 /// Keeps queues far below the timeouts of keepalives and heartbeats, whatever the `latency_ratio`.
 constexpr Duration kMaximumDelay = 50ms;
 
