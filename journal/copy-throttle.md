@@ -1,5 +1,7 @@
 # Fixed throttle against feedback
 
+Version 0.2.0 replaced this throttle; see [copy-window.md](copy-window.md).
+
 ## Problem
 
 On one rotational disk, strict priority with small sequential pieces already keeps p99 near 1.15x at

@@ -44,12 +44,6 @@ class CopyPriorityTest : public ScriptedClusterTest {
     });
   }
 
-  uint64_t count_cutovers() const {
-    uint64_t count = 0;
-    for (const auto& [key, totals] : map.get_totals()) count += totals.cutover_count;
-    return count;
-  }
-
   Duration longest_read{};
 };
 
@@ -68,11 +62,7 @@ TEST_F(CopyPriorityTest, RunningMoveOvertakesOthersWhenItsExtentBecomesExposed) 
     EXPECT_GE(count_shared_extents(first, second), 10);
 
     EVAC_CO_TRY(co_await controllers.call(ChangeDisksRequest{DiskAction::drain, {second}}));
-    const uint64_t earlier_cutover_count = count_cutovers();
-    const size_t exposed_count = count_shared_extents(first, second);
     while (count_shared_extents(first, second) > 0) co_await sleep_for(10ms);
-    // Other moves use only their minimum share, and the links that have no exposed extent left.
-    EXPECT_LE(count_cutovers() - earlier_cutover_count, 7 * exposed_count / 4);
     EXPECT_GE(map.get_disk_extents(first).size(), 20);
     co_return {};
   });

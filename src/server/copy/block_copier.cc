@@ -8,6 +8,8 @@ constexpr Duration kAbandonTimeout = kSynchronizePollInterval;
 /// On a slow link, what has arrived is written after this time. That bounds the progress which an
 /// interruption loses, and the time for which a pause or a more urgent copy waits.
 constexpr Duration kMaximumPullTime = 2s;
+/// A copy that yields a slow link to more urgent ones keeps a sixteenth of its share.
+constexpr Duration kMaximumYieldTime = 15 * kMaximumPullTime;
 /// A source of wire format 1 sends a batch whole, outside the window.
 constexpr size_t kUnstagedBatchBlocks = 16;
 
@@ -49,6 +51,10 @@ Task<Result<void>> BlockCopier::copy_batch(DiskId source, std::span<const uint32
     return make_error(ErrorCode::unavailable, "cannot read extent={} from {}: {}", extent_, source,
                       error.message);
   };
+  if (std::exchange(is_yielding_, false)) {
+    co_await shard_.copy_target.wait_for_more_urgent_pulls(job_.priority,
+                                                           get_now() + kMaximumYieldTime);
+  }
   EVAC_CO_TRY(check_continuation());
   // The source has sent its table, so its location and its wire format are known.
   const RpcClient* route = shard_.directory.find_connection(source);
@@ -62,7 +68,7 @@ Task<Result<void>> BlockCopier::copy_batch(DiskId source, std::span<const uint32
                                    {requested.begin(), requested.end()},
                                    job_.priority});
   if (!staged_count) co_return blame_source(staged_count.error());
-  indices = indices.subspan(*staged_count);
+  const std::span all_indices = std::exchange(indices, indices.subspan(*staged_count));
 
   // Buffers are leased only now, so that none is held while waiting for the source's disk.
   const bool is_rotational = disk_.store->get_device().get_properties().is_rotational;
@@ -71,11 +77,20 @@ Task<Result<void>> BlockCopier::copy_batch(DiskId source, std::span<const uint32
         job_.priority, batch.get_remaining_count());
     EVAC_CO_TRY(check_continuation());
     disk_.last_copy_time = get_now();
+    const TimePoint deadline = get_now() + kMaximumPullTime;
+    const auto pull = shard_.copy_target.count_pull(job_.priority);
     Result<std::vector<Block>> blocks = co_await batch.pull_blocks(
-        {BufferBudget::get_block_count(lease), get_now() + kMaximumPullTime, job_.priority,
+        {BufferBudget::get_block_count(lease), deadline, job_.priority,
          DelayLimit(shard_.settings.latency_ratio, is_rotational, job_.priority)});
     if (!blocks) co_return blame_source(blocks.error());
     writes_.spawn(write_part(std::move(*blocks), std::move(lease)));
+    is_yielding_ = get_now() >= deadline && shard_.copy_target.has_more_urgent_pull(job_.priority);
+    if (is_yielding_ && batch.get_remaining_count() > 0) {
+      // The rest is given up, because the urgent copies also need the buffers of the source.
+      indices = all_indices.subspan(std::ranges::find(all_indices, batch.get_next_index()) -
+                                    all_indices.begin());
+      break;
+    }
   }
   co_return {};
 }

@@ -33,6 +33,8 @@ class BlockCopier {
   ExtentId extent_;
   const ObservedEntry& observed_;
   SynchronizationJob& job_;
+  /// The last batch shared a slow link with a more urgent copy.
+  bool is_yielding_ = false;
   /// The first error of `writes_`.
   Result<void> write_status_;
   TaskScope writes_;

@@ -47,6 +47,11 @@ CopyLink& CopyTarget::get_link(const std::string& address, Uuid cluster_id) {
   return links_.try_emplace(address, network_, address, cluster_id).first->second;
 }
 
+bool CopyTarget::has_more_urgent_pull(IoPriority priority) const {
+  return std::ranges::any_of(std::span(pull_counts_).first(get_copy_rank(priority)),
+                             [](size_t count) { return count > 0; });
+}
+
 Task<void> CopyTarget::close_idle_links() {
   while (!links_.empty()) {
     co_await sleep_for(kLinkIdleTimeout);

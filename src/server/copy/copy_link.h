@@ -46,6 +46,18 @@ class CopyTarget {
   /// The link stays valid until the caller suspends, and then for as long as it has an open batch.
   CopyLink& get_link(const std::string& address, Uuid cluster_id);
   BufferBudget& get_buffers(DiskId disk) { return budgets_[disk]; }
+  /// Counts a pull of `priority` for the lifetime of the result.
+  auto count_pull(IoPriority priority) {
+    ++pull_counts_[get_copy_rank(priority)];
+    return ScopeExit([this, priority] {
+      if (--pull_counts_[get_copy_rank(priority)] == 0) pulls_ended_.notify_all();
+    });
+  }
+  bool has_more_urgent_pull(IoPriority priority) const;
+  Task<bool> wait_for_more_urgent_pulls(IoPriority priority, TimePoint deadline) {
+    return pulls_ended_.wait_until(deadline,
+                                   [this, priority] { return !has_more_urgent_pull(priority); });
+  }
   /// Large version tables pass no window, so the synchronizations take turns to request them.
   Task<Semaphore::Permit> acquire_table_turn() { return table_turns_.acquire(); }
 
@@ -55,6 +67,8 @@ class CopyTarget {
   Network& network_;
   std::map<DiskId, BufferBudget> budgets_;
   std::map<std::string, CopyLink> links_;
+  std::array<size_t, kCopyPriorities.size()> pull_counts_{};
+  Signal pulls_ended_;
   Semaphore table_turns_{1};
   TaskScope expiry_;
 };

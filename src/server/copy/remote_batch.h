@@ -23,6 +23,8 @@ class RemoteBatch {
   Task<Result<size_t>> stage_blocks(FetchBlocksRequest request);
   /// Returns the number of readable blocks that have not been pulled.
   size_t get_remaining_count() const { return blocks_.size() - pulled_count_; }
+  /// Returns the index of the first of them.
+  uint32_t get_next_index() const { return blocks_[pulled_count_].index; }
   /// Returns the next blocks, at least one, with their checksums verified.
   Task<Result<std::vector<Block>>> pull_blocks(PullOptions options);
 

@@ -1,0 +1,97 @@
+# A window per connection instead of the central throttle
+
+## Problem
+
+The throttle of 0.1.2 set one rate from one cluster-wide histogram. It had 47 constants, did not
+apply to repairs or exposed extents, and reacted to the wrong things: one large read every 10 s cut a
+drain from 16 MB/s per disk to between 1.4 and 5.7. On 12 servers with links at twice their client
+traffic, exposed extents stalled writes for 22 to 38 s and caused 95 false `offline` events.
+
+A prototype in network namespaces showed that a delay-based window uses 54 to 58% of the spare
+capacity at 1.16 to 1.29 times the read p99. It had rejected a fixed window (1.73 to 1.89 behind an
+uplink), a delay-based rate (1.98), one window per server, a delay that includes disk time, and BBR on
+the clients' connections (1.59 to 1.67). Those options were not measured again.
+
+## Buffers
+
+The prototype held four batches per target and any number per source. A bound of 64 MiB per disk
+leaves four for both roles. **Simulated** as a closed queueing network of 60 disks with two moves each,
+reads before writes; the figure is the share of the disks' copy time that is used.
+
+| Order | Target + source batches | Staged per move | Fast network | Transfer takes 30% of a read |
+|---|---|---|---|---|
+| Reserve at the target, then stage (prototype) | 4 + unbounded | 2 | 96% | 95% |
+| The same | 2 + 2 | 2 | 89% | 86% |
+| The same | 3 + 1 | 2 | 93% | 88% |
+| **Stage, then reserve** | 2 + 2 | 1 | 93% | 93% |
+| The same | 2 + 2 | 2 | 88% | 88% |
+
+A second staged batch per move is worse, because one slow target then holds all buffers of its source.
+Batches are 15 MiB, so that a reserve for each priority fits within the bound.
+
+## Window
+
+**Measured** on 12 separate virtual machines with 20 `hdd` disks each, links of 450 Mbit/s, and the
+reference load, which leaves 29 MB/s of each. The network is a software tunnel, with a round trip of 4
+to 5 ms at that load (p99 12 to 19 ms). Each row is one window of 13 to 39 s. The p99 without a drain
+varied from 33 / 46 to 37 / 49 ms between runs, so the table has absolute values.
+
+| Variant | Spare capacity used | Read / write p99 in ms |
+|---|---|---|
+| The prototype's rule: each sample against 4 ms + minimum, halving, 8 KiB chunks | 32%, 30% | 38 / 57, 43 / 57 |
+| The same with 6 ms | 35% | 42 / 54 |
+| A fixed window of 10 KiB | 35% | 42 / 56 |
+| Mean of four samples, both gains at 0.3, 4 ms | 33% | 40 / 53 |
+| The same with 6 ms; 8 ms | 39%; 56% | 42 / 56; 45 / 59 |
+| 8 ms with chunks of 16 KiB; of 32 KiB | 59%; 54% | 45 / 59; 46 / 60 |
+| 12 ms with chunks of 16 KiB | 64% | 47 / 63 |
+| Limit relative to the unloaded round trip, with weight 3; 2 | 57%; 54% | 42 / 55; 42 / 55 |
+
+The last row also has the longer stagger of [tied reads](tied-reads.md).
+
+- The prototype's rule was limited by noise. Any slow sample halved a window, so most stayed near
+  5 KiB whatever the load.
+- A fixed limit cannot suit both this network, whose mean delay is 3 ms without copies, and a quiet one.
+  The probes measure that mean.
+- Chunks of 16 KiB save a quarter of the CPU time that copies take, compared with 8 KiB.
+
+The weight was chosen in namespaces on one machine (`bench/cluster/namespaces.sh`, five servers, p99
+21 / 35 ms without a drain): weight 3 used 50% at 1.30 / 1.10, and weight 1.5 also 50%, at 1.23 / 1.09.
+The first 5 s of that drain, with weight 3, had 2.3 / 2.6; the cause was not isolated.
+
+### Later connections
+
+A unit test with ten connections on one link showed a queue of 18 ms at a target of 4 ms. Each later
+connection took the standing queue for the length of its path. At 600 servers nearly every move opens a
+new connection, so the queue would grow without bound on a link that clients rarely empty. The prototype's runs
+of 22 s on six servers could not show that. All connections now pause at the same wall time, as BBR's
+flows do to measure their minimum.
+
+Small probes then made a chunk's own transmission count as delay. In the simulation at 64 Mbit/s, a
+repair took 13.8 s where the links need 1.7 s, so that time is subtracted.
+
+### Priorities
+
+With one limit for all planned moves, exposed extents got no more of a link than others, since priority
+within a connection does nothing between connections. Twice the tolerance for repairs gave 1.53 / 1.71
+times the p99 while a server was repaired, so it is 1.5.
+
+A drain that a repair has slowed to the minimum window would hold its source's buffers for minutes
+(from reading the code). It now gives up the rest of its batch after 2 s.
+
+### Tables
+
+Comparing the tables of a 1 GiB extent blocked a thread for about 25 ms. It now yields after every 256
+blocks, and a thread requests the large tables of one extent at a time. The gain was not measured alone.
+
+## What is missed
+
+The disk scheduler and the window each spend their own share of `latency_ratio`. Where both the disks
+and the path are near their limit, the shares add up:
+
+| Case | Read / write ratio |
+|---|---|
+| Two of 12 servers behind an uplink of 900 Mbit/s, the others uncapped at 60 to 140 MB/s | 1.37 / 1.36 |
+| The same with the delay capped at 3.5 ms, which would use about a third of a capped link | 1.15 / 1.17 |
+| Two of five servers in namespaces behind that uplink, weight 3 | 1.51 / 1.36 |
+| Six servers, their clients and the link emulation on eight cores, an earlier variant; the prototype's rule at half that rate | 1.49 / 1.37; 1.39 / 1.29 |
