@@ -39,6 +39,8 @@ TEST_F(ReplicaRulesTest, FencesWriterByStoredVersionAfterRestart) {
     co_await restart_server(client, disk);
     const auto response = co_await write_block(client, disk, kFormerWriter);
     EXPECT_TRUE(!response && response.error().code == ErrorCode::fenced);
+    const WriteBlockRequest other_block{.block = {1, {std::to_underlying(kFormerWriter), 2}}};
+    EXPECT_FALSE(co_await call_replica(client, disk, kFormerWriter, other_block));
     co_return {};
   });
 }
