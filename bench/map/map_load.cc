@@ -33,7 +33,7 @@ int main(int argument_count, char** arguments) {
   parser.add_option("--shards-per-server", options.shards_per_server);
   parser.add_option("--shard-port", options.shard_port);
   parser.add_option("--copy-rate", options.copy_rate);
-  parser.add_option("--keeps-records", options.keeps_records);
+  parser.add_flag("--keeps-records", options.keeps_records);
   parser.add_option("--volume-count", options.volume_count);
   parser.add_option("--extents-per-volume", options.extents_per_volume);
   parser.add_option("--client-count", options.client_count);
