@@ -6,6 +6,8 @@ namespace evac {
 namespace {
 
 constexpr Duration kMaximumRetryDelay = 50ms;
+/// The probe of an extent can fail for a reason that concerns only its own block.
+constexpr Duration kProbeWaitTimeout = 1s;
 /// A write asks this often whether the disk that it waits for is slow.
 constexpr Duration kInquiryInterval = 250ms;
 /// A disk that the controllers find healthy is replaced once it has refused a write for this long.
@@ -165,7 +167,17 @@ Task<Result<void>> OperationRetrier::recover(BlockOperation& operation,
       co_return std::unexpected(std::move(error));
     }
   }
-  co_await sleep_for(operation.backoff.take_delay({kMaximumRetryDelay}));
+  const Duration delay = operation.backoff.take_delay({kMaximumRetryDelay});
+  if (delay == kMaximumRetryDelay && !operation.probe && !operation.permanent_error_start) {
+    const RetryGate::Key key(extent_index, operation.is_write);
+    operation.probe = gate_.start_probe(key);
+    if (!operation.probe) {
+      co_await gate_.wait_for_probe(
+          key, std::min(kProbeWaitTimeout, context_.io_timeout - operation.elapsed));
+      co_return {};
+    }
+  }
+  co_await sleep_for(delay);
   co_return {};
 }
 

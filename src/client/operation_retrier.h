@@ -3,6 +3,7 @@
 #include "base/backoff.h"
 #include "client/client_context.h"
 #include "client/extent_cache.h"
+#include "client/retry_gate.h"
 #include "protocol/replica_round.h"
 
 namespace evac {
@@ -29,6 +30,7 @@ struct BlockOperation {
   Duration blocking_start{};
   /// The entry of this epoch was just offered with success, so the next attempt needs no recovery.
   Epoch offered_epoch = Epoch::none;
+  RetryGate::Probe probe;
 };
 
 /// Repeats the attempts of the operations on one volume until the I/O timeout. Between attempts it
@@ -74,6 +76,7 @@ class OperationRetrier {
   ClientContext& context_;
   ExtentCache& cache_;
   uint32_t extent_blocks_;
+  RetryGate gate_;
 };
 
 template <typename T, typename Attempt>

@@ -60,34 +60,25 @@ Task<Result<ReplicaSet>> ReplicaReplacer::choose_set_with_space(
   }
 }
 
-/// A client that cannot reach a disk probably cannot reach its server, nor its rack if the write
-/// set has already left another server there.
+/// A client that cannot reach a disk may miss its whole rack, and each further unreachable member
+/// would stall the write again. If the cluster allows, the leader then restores distinct racks.
 Result<ReplicaSet> ReplicaReplacer::choose_reachable_set(const ExtentEntry& entry,
                                                          const PlacementRequest& request) const {
   const MapState& state = controller_.get_map();
-  const DiskRecord& unreachable = *state.find_disk(request.excluded_disk);
-  ExtentEntry avoided = entry;
-  evict_server(state, unreachable.id, avoided);
-  bool is_rack_suspect = false;
-  for (const DiskId disk : entry.get_members()) {
-    if (contains_disk(entry.get_write_set(), disk)) continue;
-    const DiskRecord& former = *state.find_disk(disk);
-    is_rack_suspect |= former.rack == unreachable.rack && former.server != unreachable.server;
-    evict_server(state, disk, avoided);
-  }
+  const std::string& rack = state.find_disk(request.excluded_disk)->rack;
   const auto choose_outside = [&](ExtentEntry candidate) {
     std::erase_if(candidate.evicted,
                   [&](DiskId disk) { return contains_disk(entry.get_write_set(), disk); });
     return choose_set(candidate, request);
   };
-  if (is_rack_suspect) {
-    ExtentEntry without_rack = avoided;
-    for (const FleetDisk& disk : controller_.fleet.get_disks()) {
-      if (disk.record.rack == unreachable.rack) without_rack.evicted.push_back(disk.record.id);
-    }
-    if (auto target = choose_outside(std::move(without_rack))) return target;
+  ExtentEntry without_rack = entry;
+  for (const FleetDisk& disk : controller_.fleet.get_disks()) {
+    if (disk.record.rack == rack) without_rack.evicted.push_back(disk.record.id);
   }
-  return choose_outside(std::move(avoided));
+  if (auto target = choose_outside(std::move(without_rack))) return target;
+  ExtentEntry without_server = entry;
+  evict_server(state, request.excluded_disk, without_server);
+  return choose_outside(std::move(without_server));
 }
 
 Task<Result<void>> ReplicaReplacer::start_replacement(const ReplaceReplicaRequest& request,

@@ -1,0 +1,1 @@
+../storm/image.py

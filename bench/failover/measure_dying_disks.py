@@ -1,0 +1,118 @@
+#!/usr/bin/python3
+"""Compares a storm whose flagged disks hang, pause and crawl with one whose disks behave.
+
+Prints one JSON line for each storm; see docs/failure-detection.md.
+"""
+
+import argparse
+import itertools
+import json
+import shutil
+import time
+from pathlib import Path
+
+import numpy as np
+
+from cluster import MIB, Cluster, JsonObject, wait_until
+from image import Shape, list_extents, prepare_image, restore_image, select_flagged_disks
+from request_trace import Mask, RequestTrace
+
+OPERATIONS_PER_DISK = 27.5
+WARMUP_SECONDS = 5
+ONSET_SECONDS = 2
+
+
+def count_copies(volumes: list[list[JsonObject]], disk_ids: set[str]) -> list[list[int]]:
+    """Returns, for each extent of each volume, how many of `disk_ids` have a copy."""
+    return [[len(disk_ids & set(extent["disks"])) for extent in extents] for extents in volumes]
+
+
+def inject_faults(cluster: Cluster, hung_ids: set[str], other_ids: list[str]) -> None:
+    cluster.run_json("sim", "hang", *hung_ids)
+    cluster.run_json("sim", "hang", *other_ids[::2], "--for=7s", every="20s")
+    cluster.run_json("sim", "slow", *other_ids[1::2], latency="500ms")
+
+
+def measure_storm(cluster: Cluster, shape: Shape, has_faults: bool, seconds: float) -> JsonObject:
+    """Pairs are for reads and writes."""
+    trace_path = cluster.directory / "trace.csv"
+    volume_flags = {"volume_count": shape.get_volume_count(), "prefilled": True,
+                    "state": cluster.directory / "state.json",
+                    "ranges": cluster.directory / "working-set.json"}
+    load_flags = volume_flags | {"via": "nbd", "zipf_exponent": 0.8, "threads": 2}
+    rate = OPERATIONS_PER_DISK * shape.disk_count
+    flagged_ids = select_flagged_disks(cluster, shape)
+    volumes = list_extents(cluster, shape)
+    hung_ids = max((set(pair) for pair in itertools.combinations(flagged_ids, 2)),
+                   key=lambda pair: max(map(max, count_copies(volumes, pair))))
+
+    def is_drained() -> bool:
+        time.sleep(0.5)
+        disks = cluster.list_disks()
+        return all(disks[disk_id]["extent_count"] == 0 for disk_id in flagged_ids)
+
+    # After a restart, the first write to each extent needs a journal commit.
+    cluster.run_json("bench", rate=rate, read_share=0, duration="5s", quiet=True, **load_flags)
+    cluster.run_json("sim", "timing", "on")
+    with cluster.start_load(rate=rate, trace=trace_path, **load_flags):
+        time.sleep(WARMUP_SECONDS)
+        start_time = time.time()
+        cluster.run_json("disk", "drain", *flagged_ids)
+        if has_faults:
+            inject_faults(cluster, hung_ids, [key for key in flagged_ids if key not in hung_ids])
+        onset_time = time.time()
+        wait_until(is_drained, "the drain", 600)
+        drain_seconds = time.time() - start_time
+        time.sleep(max(seconds - drain_seconds, 0))
+    epochs = [[[extent["epoch"] for extent in extents] for extents in state]
+              for state in (volumes, list_extents(cluster, shape))]
+    cluster.run_json("sim", "timing", "off")
+    cluster.run_json("bench", mode="verify", quiet=True, **volume_flags)
+
+    trace = RequestTrace(trace_path)
+    flagged_counts = np.array(count_copies(volumes, set(flagged_ids)))
+    hung_counts = np.array(count_copies(volumes, hung_ids))
+
+    def get_longest_ms(is_selected_extent: Mask) -> list[float]:
+        mask = is_selected_extent[trace.volume_indices, trace.offsets // shape.extent_size]
+        return trace.get_percentiles(mask & (trace.times >= start_time), 100)
+
+    window = trace.select_interval(onset_time + ONSET_SECONDS, start_time + seconds)
+    return {
+        "has_faults": has_faults,
+        "drain_seconds": round(drain_seconds),
+        "p99_ms": trace.get_percentiles(window, 99),
+        "longest_ms_by_flagged_copies": [get_longest_ms(flagged_counts == count)
+                                         for count in range(3)],
+        "longest_ms_with_two_hung_copies": get_longest_ms(hung_counts == 2),
+        "false_alarms": int(np.sum(np.not_equal(*epochs) & (flagged_counts == 0))),
+    }
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
+    )
+    add = parser.add_argument
+    add("--binary", type=Path, default=Path("build/bin/evac"), help="binary under test")
+    add("--directory", type=Path, default=Path("/dev/shm/evac-dying-disks"),
+        help="keeps the filled cluster for the next run")
+    add("--base-port", type=int, default=7400, help="first of 500 ports")
+    add("--disk-gib", type=int, default=12, help="data on each flagged disk")
+    add("--extent-mib", type=int, default=1024, help="extent size")
+    add("--seconds", type=float, default=30, help="end of the window of p99")
+    add("--runs", type=int, default=3, help="of each storm")
+    arguments = parser.parse_args()
+    shape = Shape(180, arguments.disk_gib, arguments.extent_mib * MIB, arguments.base_port)
+    cluster = Cluster(arguments.binary, arguments.directory / "running")
+    image_directory = prepare_image(cluster, shape, arguments.directory)
+    for has_faults in (False, True) * arguments.runs:
+        restore_image(cluster, image_directory, "hdd")
+        with cluster.start_processes():
+            figures = measure_storm(cluster, shape, has_faults, arguments.seconds)
+        shutil.rmtree(cluster.directory)
+        print(json.dumps(figures), flush=True)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,1 @@
+../storm/request_trace.py
