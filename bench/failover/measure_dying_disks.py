@@ -64,8 +64,8 @@ def measure_storm(cluster: Cluster, shape: Shape, has_faults: bool, seconds: flo
         wait_until(is_drained, "the drain", 600)
         drain_seconds = time.time() - start_time
         time.sleep(max(seconds - drain_seconds, 0))
-    epochs = [[[extent["epoch"] for extent in extents] for extents in state]
-              for state in (volumes, list_extents(cluster, shape))]
+    members = [[[" ".join(extent["disks"]) for extent in extents] for extents in state]
+               for state in (volumes, list_extents(cluster, shape))]
     cluster.run_json("sim", "timing", "off")
     cluster.run_json("bench", mode="verify", quiet=True, **volume_flags)
 
@@ -85,7 +85,7 @@ def measure_storm(cluster: Cluster, shape: Shape, has_faults: bool, seconds: flo
         "longest_ms_by_flagged_copies": [get_longest_ms(flagged_counts == count)
                                          for count in range(3)],
         "longest_ms_with_two_hung_copies": get_longest_ms(hung_counts == 2),
-        "false_alarms": int(np.sum(np.not_equal(*epochs) & (flagged_counts == 0))),
+        "false_alarms": int(np.sum((np.array(members[0]) != members[1]) & (flagged_counts == 0))),
     }
 
 

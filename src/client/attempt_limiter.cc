@@ -8,6 +8,17 @@ constexpr Duration kSlowLatency = 200ms;
 
 }  // namespace
 
+Task<Semaphore::Permit> AttemptLimiter::wait_for_permit(TimePoint operation_start) {
+  const auto waiter =
+      waiters_.emplace(std::piecewise_construct, std::tuple(operation_start), std::tuple());
+  const ScopeExit leave([&] {
+    waiters_.erase(waiter);
+    if (!waiters_.empty()) waiters_.begin()->second.notify_all();
+  });
+  while (waiter != waiters_.begin()) co_await waiter->second.wait();
+  co_return co_await permits_.acquire();
+}
+
 void AttemptLimiter::record_latency(Duration latency) {
   const TimePoint now = get_now();
   const bool is_used = 2 * permits_.get_used_count() >= get_limit();

@@ -19,13 +19,21 @@ class AttemptLimiter {
 
   explicit AttemptLimiter(PeerMonitor& peers) : peers_(peers) {}
 
-  Task<Semaphore::Permit> acquire_permit() { return permits_.acquire(); }
+  /// Serves the oldest operation first, so that a retry does not wait for a backlog once more.
+  Task<Semaphore::Permit> acquire_permit(TimePoint operation_start) {
+    const bool is_free = waiters_.empty() && permits_.get_used_count() < get_limit();
+    return is_free ? permits_.acquire() : wait_for_permit(operation_start);
+  }
   /// Call it for a successful attempt, before its permit is released.
   void record_latency(Duration latency);
   size_t get_limit() const { return static_cast<size_t>(limit_); }
 
  private:
+  Task<Semaphore::Permit> wait_for_permit(TimePoint operation_start);
+
   PeerMonitor& peers_;
+  /// An operation joins the queue of `permits_` once it is the first here.
+  std::multimap<TimePoint, Signal> waiters_;
   Semaphore permits_{kBaseLimit};
   double limit_ = kBaseLimit;
   TimePoint decrease_time_ = TimePoint::min();

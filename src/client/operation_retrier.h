@@ -87,7 +87,8 @@ Task<Result<T>> OperationRetrier::retry_attempts(BlockOperation& operation, Atte
         operation.is_write ? context_.write_attempts : context_.read_attempts;
     operation.update_elapsed();
     const Duration previous_elapsed = operation.elapsed;
-    Semaphore::Permit permit = co_await attempts.acquire_permit();
+    Semaphore::Permit permit =
+        co_await attempts.acquire_permit(operation.update_time - operation.elapsed);
     // The wait for the permit is no evidence against a replica.
     operation.update_elapsed();
     operation.blocking_start += operation.elapsed - previous_elapsed;
