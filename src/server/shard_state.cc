@@ -73,9 +73,10 @@ void HostedDisk::record_redirect(ExtentId extent, ObservedEntry observed) {
   redirect_order.pop_front();
 }
 
-void HostedDisk::expedite_verification(ExtentId extent) {
-  if (!unverified_extents.contains(extent)) return;
+bool HostedDisk::expedite_verification(ExtentId extent) {
+  if (!unverified_extents.contains(extent)) return false;
   if (expedited_extents.emplace(extent, false).second) expedited.notify_all();
+  return true;
 }
 
 void HostedDisk::mark_verified(Replica& replica) {

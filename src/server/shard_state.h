@@ -77,8 +77,8 @@ struct HostedDisk {
   void apply_entry(ExtentId extent, const std::optional<ExtentEntry>& entry, Revision revision,
                    bool is_snapshot);
   void record_redirect(ExtentId extent, ObservedEntry observed);
-  /// If the extent awaits its verification, makes that precede the others.
-  void expedite_verification(ExtentId extent);
+  /// If the extent awaits its verification, makes that precede the others and returns true.
+  bool expedite_verification(ExtentId extent);
   void mark_verified(Replica& replica);
   /// Returns the extents that need a synchronization: unverified, or with a corrupt block.
   std::vector<ExtentId> list_degraded_extents() const;

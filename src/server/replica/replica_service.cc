@@ -155,7 +155,10 @@ Task<Result<ReadBlockRequest::Response>> ReplicaService::read_block(const ReadBl
   BlockStore& store = *target.disk->store;
   const ExtentId extent = request.header.extent;
   response.is_rotational = store.get_device().get_properties().is_rotational;
-  target.disk->expedite_verification(extent);
+  // Clients repeat their reads until two replicas are verified, which would saturate the disk.
+  if (target.disk->expedite_verification(extent) && !request.is_version_only) {
+    co_return make_error(ErrorCode::unavailable, "the replica is not verified yet");
+  }
   if (!request.is_version_only) {
     EVAC_CO_TRY(target.disk->monitor.check_admission());
     Result<Block> block = co_await read.read_block(store, extent, request.index);
