@@ -18,7 +18,7 @@ from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from cluster import Cluster, JsonObject, wait_until
+from cluster import MIB, Cluster, JsonObject
 from request_trace import RequestTrace
 
 CLONE_NEWNET = 0x40000000
@@ -26,6 +26,7 @@ SERVER_COUNT = 9
 DISKS_PER_SERVER = 5
 RACK_COUNT = 3
 VOLUME_COUNT = 6
+EXTENT_MIB = 4
 OPERATIONS_PER_DISK = 27.5
 WARMUP_SECONDS = 2
 FAULT_SECONDS = 6
@@ -41,16 +42,12 @@ def run_program(command: str) -> None:
     subprocess.run(command.split(), check=True)
 
 
-def list_processes(cluster: Cluster) -> dict[str, JsonObject]:
-    return {process["name"]: process for process in cluster.run_json("cluster", "ps")}
-
-
 def get_port(cluster: Cluster, name: str) -> str:
-    return str(list_processes(cluster)[name]["address"].rpartition(":")[2])
+    return str(cluster.list_processes()[name]["address"].rpartition(":")[2])
 
 
 def send_signal(cluster: Cluster, names: list[str], signal_number: signal.Signals) -> None:
-    for name, process in list_processes(cluster).items():
+    for name, process in cluster.list_processes().items():
         if name in names and process["pid"] is not None:
             os.kill(process["pid"], signal_number)
 
@@ -129,7 +126,7 @@ def open_filled_cluster(binary: Path, parent_directory: Path) -> Iterator[Cluste
         cluster = Cluster(binary, Path(directory))
         with cluster.start_processes(
             servers=SERVER_COUNT, disks_per_server=DISKS_PER_SERVER, threads=1, racks=RACK_COUNT,
-            disk_model="hdd", compact_disks=True, disk_size="1GiB", extent_size="4MiB",
+            disk_model="hdd", compact_disks=True, disk_size="1GiB", extent_size=f"{EXTENT_MIB}MiB",
             grace_period="10m",
         ):
             cluster.run_json("settings", "set", rebalancing="off")
@@ -138,6 +135,15 @@ def open_filled_cluster(binary: Path, parent_directory: Path) -> Iterator[Cluste
                                 volume_size="128MiB", quiet=True)
             cluster.run_json("sim", "timing", "on")
             yield cluster
+
+
+def find_last_extent_ms(trace: RequestTrace, restart_time: float) -> int:
+    """Returns the time until every extent with a waiting read has completed one."""
+    end_ms = (trace.times - restart_time) * 1000 + trace.latencies_ms
+    mask = trace.is_read & (trace.times < restart_time) & (end_ms > 0)
+    extents = zip(trace.volume_indices[mask], trace.offsets[mask] // (EXTENT_MIB * MIB))
+    first_ms = {extent: value for value, extent in sorted(zip(end_ms[mask], extents), reverse=True)}
+    return int(max(first_ms.values()))
 
 
 def measure_fault(cluster: Cluster, fault: Fault) -> JsonObject:
@@ -157,8 +163,11 @@ def measure_fault(cluster: Cluster, fault: Fault) -> JsonObject:
     send_signal(cluster, SERVERS, signal.SIGCONT)
     trace = RequestTrace(trace_path)
     read_ms, write_ms = trace.get_percentiles(trace.times >= start_time, 100)
-    return {"read_ms": round(read_ms - outage_ms), "write_ms": round(write_ms - outage_ms),
-            "cutovers": cutover_count}
+    figures = {"read_ms": round(read_ms - outage_ms), "write_ms": round(write_ms - outage_ms),
+               "cutovers": cutover_count}
+    if outage_ms > 0:
+        figures["last_extent_ms"] = find_last_extent_ms(trace, start_time + outage_ms / 1000)
+    return figures
 
 
 def main() -> None:

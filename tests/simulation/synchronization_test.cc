@@ -75,7 +75,9 @@ TEST_F(SynchronizationTest, KeepsVisibleWriteAcrossRollbackBesideShortOutage) {
     get_server(offline).stop_process(StopKind::kill);
     co_await restart_server(client, rolled_back, old_image);
     EXPECT_EQ(map.find_disk(offline)->presence, DiskPresence::offline);
-    EXPECT_FALSE(EVAC_CO_TRY(co_await read_replica(client, rolled_back)).status.is_verified);
+    const auto version = EVAC_CO_TRY(co_await call_replica(
+        client, rolled_back, Generation::none, ReadBlockRequest{.is_version_only = true}));
+    EXPECT_FALSE(version.status.is_verified);
 
     get_server(offline).start_process();
     EXPECT_EQ(EVAC_CO_TRY(co_await read_value(client)), kUnsavedValue);

@@ -32,6 +32,7 @@ constexpr Duration kStarvedTurn = 16ms;
 /// idle, which is a fifth of its time. A long first turn would prolong the busy periods of an
 /// ordinary load.
 constexpr int64_t kMaximumForcedTurnCount = 3;
+constexpr int kCriticalQueueIndex = 2;
 /// The wait of clients for an IoPriority::critical copy, which makes its seeks negligible.
 constexpr Duration kMaximumClientWait = 200ms;
 /// A commit that no client awaits yields to clients for this many waits of a write.
@@ -116,7 +117,8 @@ Task<void> IoStream::flush() {
 size_t IoStream::get_queue_index() const {
   if (!is_background()) return 0;
   if (kind_ == IoKind::flush) return 1;
-  return priority_ == IoPriority::critical ? 2 : 2 + std::to_underlying(priority_);
+  return priority_ == IoPriority::critical ? kCriticalQueueIndex
+                                           : 2 + std::to_underlying(priority_);
 }
 
 Task<Result<void>> IoStream::run_request(uint64_t offset, uint64_t size,
@@ -278,6 +280,11 @@ IoStream* IoScheduler::select_stream() {
       is_rotational() ? kRotationalFloorInterval : kSolidStateFloorInterval;
   const TimePoint waiting_since = std::max(highest->waiting_since, last_background_time_);
   const bool has_clients = client != nullptr || (is_rotational() && granted_count_ > 0);
+  // Small critical copies and their flushes share a turn. Otherwise each would wait for its own.
+  if (has_clients && now < critical_turn_end_time_ &&
+      highest - queues_.begin() <= kCriticalQueueIndex) {
+    return &select_background_stream(*highest);
+  }
   if (has_clients && now - waiting_since < floor_interval) return client;
 
   auto* const starved = std::find_if(highest + 1, queues_.end(), [&](const Queue& queue) {
@@ -292,6 +299,7 @@ IoStream* IoScheduler::select_stream() {
                get_client_wait(queue.streams.front().priority_, IoKind::read));
   forced_turn_end_time_ = has_clients ? now + forced_turn : now;
   turn_end_time_ = &queue != highest ? now + kStarvedTurn : forced_turn_end_time_;
+  if (&queue == &queues_[kCriticalQueueIndex]) critical_turn_end_time_ = forced_turn_end_time_;
   queue.waiting_since = now;
   IoStream& stream = select_background_stream(queue);
   is_seek_pending_ = stream.end_offset_ != head_offset_;

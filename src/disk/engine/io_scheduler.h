@@ -137,6 +137,7 @@ class IoScheduler {
   /// against clients.
   TimePoint turn_end_time_;
   TimePoint forced_turn_end_time_;
+  TimePoint critical_turn_end_time_;
   int64_t forced_turn_count_ = 0;
   double latency_ratio_ = Settings().latency_ratio;
   std::optional<Duration> pause_phase_;
