@@ -132,7 +132,7 @@ def open_filled_cluster(binary: Path, parent_directory: Path) -> Iterator[Cluste
             cluster.run_json("settings", "set", rebalancing="off")
             cluster.run_json("sim", "timing", "off")
             cluster.run_json("bench", mode="prefill", volume_count=VOLUME_COUNT,
-                                volume_size="128MiB", quiet=True)
+                             volume_size="128MiB", quiet=True)
             cluster.run_json("sim", "timing", "on")
             yield cluster
 

@@ -22,6 +22,10 @@ Task<Semaphore::Permit> AttemptLimiter::wait_for_permit(TimePoint operation_star
 void AttemptLimiter::record_latency(Duration latency) {
   const TimePoint now = get_now();
   const bool is_used = 2 * permits_.get_used_count() >= get_limit();
+  const bool is_saturated = 2 * permits_.get_used_count() >= std::min(get_limit(), kBaseLimit);
+  const Duration sample = is_saturated ? std::min(latency, kFastLatency) : 0s;
+  saturated_latency_ += (sample - saturated_latency_) / int64_t{kBaseLimit};
+  saturation_.record_delay(saturated_latency_);
   if (latency < kFastLatency) {
     // Late answers beside fast attempts stem from packet loss, not from a standing queue.
     if (is_used) limit_ += 1;

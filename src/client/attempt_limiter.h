@@ -26,6 +26,8 @@ class AttemptLimiter {
   }
   /// Call it for a successful attempt, before its permit is released.
   void record_latency(Duration latency);
+  /// Returns the recent peak of the mean latency, counted only while many attempts are in flight.
+  Duration get_saturated_latency() const { return saturation_.get_peak_delay().value_or(0s); }
   size_t get_limit() const { return static_cast<size_t>(limit_); }
 
  private:
@@ -35,6 +37,9 @@ class AttemptLimiter {
   /// An operation joins the queue of `permits_` once it is the first here.
   std::multimap<TimePoint, Signal> waiters_;
   Semaphore permits_{kBaseLimit};
+  Duration saturated_latency_{};
+  /// A connection that stalls takes all permits, which makes the last other attempts fast.
+  PeerMonitor::Peer saturation_;
   double limit_ = kBaseLimit;
   TimePoint decrease_time_ = TimePoint::min();
 };

@@ -27,9 +27,11 @@ Reachability assess_reachability(ClientContext& context, const ExtentEntry& entr
   if (!connection->is_late()) {
     return connection->is_down() ? Reachability::unknown : Reachability::reachable;
   }
+  // A client that saturates the cluster causes retransmissions and queues on single connections.
   const Duration threshold =
-      get_outlier_threshold(std::max(context.connections.get_peers().get_median_delay(),
-                                     get_member_delay(context.directory, entry.current)),
+      get_outlier_threshold(std::max({context.connections.get_peers().get_median_delay(),
+                                      get_member_delay(context.directory, entry.current),
+                                      context.write_attempts.get_saturated_latency()}),
                             kMinimumLateDelay);
   const Duration delay = connection->get_delay();
   if (delay < threshold) return Reachability::unknown;

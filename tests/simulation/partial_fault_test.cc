@@ -246,6 +246,22 @@ TEST_F(HardDiskFaultTest, DeepQueuesOnOneExtentReplaceNoReplica) {
   EXPECT_EQ(count_changed_extents(), 0);
 }
 
+TEST_F(HardDiskFaultTest, RetransmissionsOfASaturatedClientReplaceNoReplica) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    const std::shared_ptr<Volume> volume = EVAC_CO_TRY(co_await open_filled_volume(client, "a"));
+    const auto repeat_writes = [&]() -> Task<void> {
+      while (true) co_await run_request(*volume, true);
+    };
+    TaskScope loads;
+    for (size_t index = 0; index < 128; ++index) loads.spawn(repeat_writes());
+    fabric.set_loss_rate(kClientHost, 0.0002);
+    co_await sleep_for(3s);
+    co_return {};
+  });
+  EXPECT_GT(writes.longest_latency, 200ms);
+  EXPECT_EQ(count_changed_extents(), 0);
+}
+
 TEST_F(HardDiskFaultTest, ServesSoonAfterAStaggeredRestartOfAllServers) {
   static constexpr Duration kOutage = 6s;
   run_under_load([&](VolumeClient&) -> Task<Result<void>> {
