@@ -57,7 +57,7 @@ std::optional<uint32_t> find_attached_device(const std::string& volume_name) {
   return find_device(make_backend_prefix(volume_name));
 }
 
-Task<Result<void>> serve_attachment(VolumeClient& client, std::string volume_name,
+Task<Result<void>> serve_attachment(VolumeClient& client, const std::string& volume_name,
                                     bool is_read_only) {
   const std::shared_ptr<Volume> opened =
       EVAC_CO_TRY(co_await client.open_volume(volume_name, {.is_read_only = is_read_only}));

@@ -16,7 +16,7 @@ std::optional<uint32_t> find_attached_device(const std::string& volume_name);
 /// Creates the device, or resumes the one of an earlier process, and serves its requests. Succeeds
 /// once the device has been disconnected. After an error, the device keeps its requests for the
 /// next call.
-Task<Result<void>> serve_attachment(VolumeClient& client, std::string volume_name,
+Task<Result<void>> serve_attachment(VolumeClient& client, const std::string& volume_name,
                                     bool is_read_only);
 
 }  // namespace evac::nbd
