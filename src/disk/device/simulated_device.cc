@@ -72,7 +72,7 @@ Result<void> add_bad_sectors(SimulatedFaults& faults, const BadSectors& sectors,
 SimulatedDevice::SimulatedDevice(std::unique_ptr<Device> inner, DiskModel model,
                                  SimulatedFaults faults, FaultWriter write_faults)
     : inner_(std::move(inner)),
-      faults_(faults),
+      faults_(std::move(faults)),
       write_faults_(std::move(write_faults)),
       properties_(inner_->get_properties()) {
   if (model == DiskModel::none) return;
