@@ -58,7 +58,7 @@ void ExtentIndex::add_group(uint32_t number, EntryGroup group) {
   groups_.emplace(number, std::move(group));
 }
 
-void ExtentIndex::count_change(uint32_t index, IndexEntry previous, IndexEntry entry) {
+inline void ExtentIndex::count_change(uint32_t index, IndexEntry previous, IndexEntry entry) {
   digest_ += hash_block(index, entry.version) - hash_block(index, previous.version);
   data_block_count_ += uint32_t{entry.has_data()} - uint32_t{previous.has_data()};
   trim_record_count_ += uint32_t{entry.is_trim_record()} - uint32_t{previous.is_trim_record()};
@@ -110,7 +110,7 @@ ExtentIndex& BlockIndex::find_or_add_extent(ExtentId extent) {
   return *entries;
 }
 
-void BlockIndex::count_change(uint32_t index, IndexEntry previous, IndexEntry entry) {
+inline void BlockIndex::count_change(uint32_t index, IndexEntry previous, IndexEntry entry) {
   data_block_count_ += uint64_t{entry.has_data()} - uint64_t{previous.has_data()};
   trim_record_count_ += uint64_t{entry.is_trim_record()} - uint64_t{previous.is_trim_record()};
   snapshot_size_ +=

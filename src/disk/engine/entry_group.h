@@ -49,7 +49,8 @@ class EntryGroup {
   bool is_empty() const { return written_bits_ == 0; }
   /// Returns version 0 for a block without an entry.
   IndexEntry get_entry(uint32_t offset) const {
-    return (written_bits_ >> offset & 1U) != 0 ? load_entry(get_position(offset)) : IndexEntry{};
+    return (written_bits_ >> offset & 1U) != 0 ? load_entry(load_frame(), get_position(offset))
+                                               : IndexEntry{};
   }
   /// An `entry` of version 0 erases. Returns the previous entry.
   IndexEntry set_entry(uint32_t offset, IndexEntry entry);
@@ -58,10 +59,12 @@ class EntryGroup {
   /// Returns false if `visit` did.
   template <typename Visitor>
   bool visit_entries(uint32_t first_offset, Visitor visit) const {
+    if (is_empty()) return true;
+    const Frame frame = load_frame();
     size_t position = get_position(first_offset);
     for (uint64_t bits = written_bits_ >> first_offset << first_offset; bits != 0;
          bits &= bits - 1) {
-      if (!visit(static_cast<uint32_t>(std::countr_zero(bits)), load_entry(position++))) {
+      if (!visit(static_cast<uint32_t>(std::countr_zero(bits)), load_entry(frame, position++))) {
         return false;
       }
     }
@@ -109,8 +112,7 @@ class EntryGroup {
   std::byte* get_address(const Frame& frame, size_t position) const {
     return bytes_.get() + sizeof frame + position * frame.entry_size;
   }
-  IndexEntry load_entry(size_t position) const {
-    const Frame frame = load_frame();
+  IndexEntry load_entry(const Frame& frame, size_t position) const {
     const std::byte* address = get_address(frame, position);
     Fields fields{};
     for (size_t field = 0; field < kFieldCount; address += frame.widths[field++]) {
