@@ -95,3 +95,10 @@ and the path are near their limit, the shares add up:
 | The same with the delay capped at 3.5 ms, which would use about a third of a capped link | 1.15 / 1.17 |
 | Two of five servers in namespaces behind that uplink, weight 3 | 1.51 / 1.36 |
 | Six servers, their clients and the link emulation on eight cores, an earlier variant; the prototype's rule at half that rate | 1.49 / 1.37; 1.39 / 1.29 |
+
+The run on 100 servers was meant to have two moves per disk. Under the saturating prefill, clients
+replaced about 900 replicas on healthy disks, which left the flagged ones 404 of about 960 extents. The
+drain thus ended before the server was lost. Check `evac status` for cutovers after a prefill.
+
+In one of two cancelled drains of the final build, p99 was 200 / 230 ms for the next 4 s. The
+monitors' own round trips reached 204 ms then, so a machine may have stalled; the cause is unknown.

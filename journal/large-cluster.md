@@ -6,7 +6,7 @@ collapsed under that load.
 
 ## Procedure
 
-The programs are in `bench/cluster/`; each has `--help`. Each machine has an output directory.
+The programs were in `bench/cluster/`, as of commit 896939c. Each machine has an output directory.
 
 1. On every machine: `configure.py`, `evac run` for each role, and `monitor.py`. Servers also run
    `network.py --listen`. An operator's machine runs `storm.py sample`.
