@@ -15,6 +15,7 @@ The owner is in the volume record, committed before the first write is sent.
 | The host of an owner | Its host name, its own address, or the address that its peer sees | The peer's view: NBD sends no name, and containers share private addresses. A loopback client gets its gateway's address, or every host with a local gateway would be `127.0.0.1`. |
 | A generation that changed since the open | Always refuse, or only if another owner changed it | Only another owner. Spin finds both safe, and the first refuses an owner that opens two gateways and then fails over. |
 | Agreeing that an owner is silent | A lease in etcd, the view of one controller, or a challenge in the record | The challenge. A lease costs a commit per owner and interval, and one controller can be cut off from a live owner. |
+| The owner's connections on other gateways | List them in the record, let the writer retry its release, or record a pending release | A pending release. A crash would leave list entries forever, and a library process exits after its close. Two concurrent closes can each see the other's outdated report, so the controller rechecks. |
 | Read-only certificates | A subject field, or a role | A role. A 0.1.2 server would ignore the field and allow writes. |
 
 A first draft let one request both check a held generation and take over if it was gone. A hedged

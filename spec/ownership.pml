@@ -106,10 +106,11 @@ inline take_ownership(c) {
 
 #define IS_ACKNOWLEDGED(c) (stored_version[0] >= WRITE_VERSION(claim[c]))
 
-inline release_ownership(c) {
-  WHEN(owner == HOST(c) && (generation == claim[c] || !HAS_RULE(release_checks_generation)),
+inline close_writer(c) {
+  WHEN(owner == HOST(c) && former_owner == 0 &&
+       (generation == claim[c] || !HAS_RULE(release_checks_generation)),
        CHECK(single_owner, !IS_OWNER(0) && !IS_OWNER(1) && !IS_OWNER(2));
-       former_owner = owner; owner = 0;
+       former_owner = owner;
        generation = generation +
                     (has_sent[c] && !IS_ACKNOWLEDGED(c) && HAS_RULE(failed_write_raises_generation)));
   phase[c] = closed
@@ -145,7 +146,7 @@ end:
   DELIVERY_STEP(_pid, 1)
   DELIVERY_STEP(_pid, 2)
   :: d_step { phase[_pid] == owning -> phase[_pid] = closing }
-  :: d_step { phase[_pid] == closing -> revision++; release_ownership(_pid) }
+  :: d_step { phase[_pid] == closing -> revision++; close_writer(_pid) }
   od
 }
 
@@ -238,8 +239,11 @@ end:
        has_evicted = true;
        fenced_owner = owner;
        owner = 0;
+       former_owner = 0;
        revision++;
        WHEN(HAS_RULE(eviction_raises_generation), generation = revision) }
+  /* The owner's other connections defer a pending release arbitrarily. */
+  :: d_step { owner != 0 && owner == former_owner -> owner = 0 }
   :: d_step { fenced_owner != 0 -> fenced_owner = 0 }
   SPREAD_STEP(0, 1)
   SPREAD_STEP(0, 2)

@@ -33,10 +33,10 @@ struct VolumeClient::State {
                         *bound_id, cluster_id);
     }
     context.connections.bind_new_clients(cluster_id);
-    const Uuid instance = get_random().draw_uuid();
+    instance = get_random().draw_uuid();
     for (RpcClient* controller : context.controllers.get_connections()) {
       controller->bind_cluster(cluster_id);
-      reporters.spawn(report_sessions(*controller, instance));
+      reporters.spawn(report_sessions(*controller));
     }
     return {};
   }
@@ -56,7 +56,7 @@ struct VolumeClient::State {
   }
 
   /// Tells one controller that the owners are reachable, and learns of fences and deletions.
-  Task<void> report_sessions(RpcClient& controller, Uuid instance) {
+  Task<void> report_sessions(RpcClient& controller) {
     while (true) {
       const ReportSessionsRequest request{instance, list_sessions()};
       const TimePoint next_time = get_now() + kSessionReportInterval;
@@ -119,6 +119,8 @@ struct VolumeClient::State {
   }
 
   ClientContext context;
+  /// Identifies this client's reports.
+  Uuid instance;
   Signal connections_changed;
   std::map<VolumeId, OpenedVolume> volumes;
   /// The ids in `volumes` to which names last referred.
@@ -167,7 +169,7 @@ Task<Result<std::shared_ptr<Volume>>> VolumeClient::open_volume(std::string name
   const std::shared_ptr<BlockRegister> blocks = volume.blocks;
   std::shared_ptr<VolumeSession>& session = volume.sessions[options];
   if (!session) {
-    session = std::make_shared<VolumeSession>(state_->context, blocks, options,
+    session = std::make_shared<VolumeSession>(state_->context, blocks, options, state_->instance,
                                               state_->connections_changed);
   }
   auto handle =

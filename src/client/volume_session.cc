@@ -9,6 +9,8 @@ using Role = VolumeSettler::Role;
 constexpr Duration kConfirmationTimeout = 1s;
 /// How long closing waits for the release, which then continues in the background.
 constexpr Duration kCloseTimeout = 2s;
+/// The same for a session that has not written, and so seldom releases anything.
+constexpr Duration kCloseReportTimeout = 500ms;
 
 }  // namespace
 
@@ -19,6 +21,7 @@ VolumeSession::Connection VolumeSession::add_connection(const VolumeRecord& reco
   is_shared_ = record.is_shared;
   latest_claim_ = std::max(latest_claim_, generation);
   ++connection_count_;
+  interruption_expiry_.reset();
   connections_changed_.notify_all();
 
   observe_generation(record.generation);
@@ -45,11 +48,27 @@ void VolumeSession::remove_connection(bool is_clean) {
   settler_->resign();
   std::shared_ptr<VolumeWriter> writer = std::move(writer_);
   const Generation generation = std::exchange(requested_generation_, Generation::none);
-  if (generation == Generation::none || is_interrupted_) return;
+  if (is_read_only() || is_shared_) return;
+  if (!is_clean) {
+    interruption_expiry_ = get_now() + kReportLifetime;
+    return;
+  }
+  ReleaseVolumeRequest request{.volume = blocks_->get_volume(),
+                               .client = options_.client,
+                               .instance = instance_,
+                               .latest_claim = latest_claim_};
+  if (generation == Generation::none || is_interrupted_) {
+    close_report_.cancel_all();
+    is_reporting_close_ = true;
+    close_report_deadline_ = get_now() + std::min(kCloseReportTimeout, context_.io_timeout);
+    close_report_.spawn(report_close(std::move(request)));
+    return;
+  }
+  request.generation = generation;
+  request.has_failed_write = has_failed_write;
   owner_recording_.cancel_all();
   ++release_count_;
-  releases_.spawn(
-      release_volume({blocks_->get_volume(), generation, has_failed_write}, std::move(writer)));
+  releases_.spawn(release_volume(std::move(request), std::move(writer)));
 }
 
 Task<void> VolumeSession::release_volume(ReleaseVolumeRequest request,
@@ -58,17 +77,28 @@ Task<void> VolumeSession::release_volume(ReleaseVolumeRequest request,
     co_await writer->wait_until_idle();
     request.has_failed_write |= writer->has_failed_write();
   }
+  co_await send_release(std::move(request));
+  --release_count_;
+  released_.notify_all();
+}
+
+Task<void> VolumeSession::report_close(ReleaseVolumeRequest request) {
+  co_await send_release(std::move(request));
+  is_reporting_close_ = false;
+  released_.notify_all();
+}
+
+Task<void> VolumeSession::send_release(ReleaseVolumeRequest request) {
   while (true) {
     const auto response = co_await context_.controllers.call(request);
     if (response || !is_transient(response.error().code)) break;
   }
-  --release_count_;
-  released_.notify_all();
 }
 
 Task<void> VolumeSession::wait_for_release() {
   co_await released_.wait_until(get_now() + std::min(kCloseTimeout, context_.io_timeout),
                                 [&] { return !is_releasing(); });
+  co_await released_.wait_until(close_report_deadline_, [&] { return !is_reporting_close_; });
 }
 
 void VolumeSession::replace_settler(Generation generation, Role role, bool is_settled) {
@@ -175,8 +205,13 @@ Task<Result<void>> VolumeSession::start_writer(const OwnershipClaim& claim,
 }
 
 SessionReport VolumeSession::make_report() const {
-  return {blocks_->get_volume(), options_.client, is_read_only(), connection_count_,
-          writer_ ? writer_->get_generation() : Generation::none};
+  return {blocks_->get_volume(),
+          options_.client,
+          is_read_only(),
+          connection_count_,
+          writer_ ? writer_->get_generation() : Generation::none,
+          latest_claim_,
+          is_reporting_interruption()};
 }
 
 void VolumeSession::observe_generation(Generation generation) {

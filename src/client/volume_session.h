@@ -18,10 +18,11 @@ class VolumeSession {
 
   /// `connections_changed` is notified when the result of `make_report` changes.
   VolumeSession(ClientContext& context, std::shared_ptr<BlockRegister> blocks, OpenOptions options,
-                Signal& connections_changed)
+                Uuid instance, Signal& connections_changed)
       : context_(context),
         blocks_(std::move(blocks)),
         options_(std::move(options)),
+        instance_(instance),
         connections_changed_(connections_changed) {}
 
   /// `generation` is the one that opening the volume allocated.
@@ -42,8 +43,11 @@ class VolumeSession {
   const std::shared_ptr<VolumeSettler>& get_settler() const { return settler_; }
 
   bool has_connections() const { return connection_count_ > 0; }
-  /// True if the session has connections, or a writer that the next one can use.
-  bool is_active() const { return has_connections() || writer_ != nullptr; }
+  /// True if the session has connections, a writer that the next one can use, or a close to report.
+  bool is_active() const {
+    return has_connections() || writer_ != nullptr || is_reporting_close_ ||
+           is_reporting_interruption();
+  }
   bool is_releasing() const { return release_count_ > 0; }
   SessionReport make_report() const;
   /// Fences the writer if the map has a higher generation.
@@ -60,11 +64,16 @@ class VolumeSession {
                                   const AttachVolumeRequest::Response& grant);
   Task<void> record_owner(Generation generation);
   Task<void> release_volume(ReleaseVolumeRequest request, std::shared_ptr<VolumeWriter> writer);
+  /// Completes a release that only this session's connections have deferred.
+  Task<void> report_close(ReleaseVolumeRequest request);
+  Task<void> send_release(ReleaseVolumeRequest request);
+  bool is_reporting_interruption() const { return interruption_expiry_ > get_now(); }
   Error make_superseded_error() const;
 
   ClientContext& context_;
   std::shared_ptr<BlockRegister> blocks_;
   OpenOptions options_;
+  Uuid instance_;
   Signal& connections_changed_;
   std::string name_;
   uint64_t size_bytes_ = 0;
@@ -73,6 +82,8 @@ class VolumeSession {
   uint32_t connection_count_ = 0;
   /// A connection has ended without a clean close, and none has written since.
   bool is_interrupted_ = false;
+  /// Until when reports say that the last connection ended without a clean close.
+  std::optional<TimePoint> interruption_expiry_;
   Generation latest_claim_ = Generation::none;
   /// Claims up to this generation cannot start a writer.
   Generation spent_claim_ = Generation::none;
@@ -87,9 +98,12 @@ class VolumeSession {
 
   Semaphore attachment_{1};
   size_t release_count_ = 0;
+  bool is_reporting_close_ = false;
+  TimePoint close_report_deadline_{};
   Signal released_;
   TaskScope owner_recording_;
   TaskScope releases_;
+  TaskScope close_report_;
 };
 
 }  // namespace evac

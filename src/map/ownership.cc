@@ -43,11 +43,20 @@ Result<void> take_ownership(VolumeRecord& volume, const std::string& client,
   return {};
 }
 
-bool release_ownership(VolumeRecord& volume, Generation generation, bool has_failed_write) {
+bool close_writer(VolumeRecord& volume, Generation generation, bool has_failed_write) {
   if (!volume.has_owner() || volume.generation != generation) return false;
-  volume.former_owner = std::exchange(volume.owner, {});
+  if (is_release_pending(volume)) return false;
+  volume.former_owner = volume.owner;
   if (has_failed_write) volume.generation = Generation{std::to_underlying(generation) + 1};
   return true;
+}
+
+bool is_release_pending(const VolumeRecord& volume) {
+  return volume.has_owner() && volume.owner == volume.former_owner;
+}
+
+void release_ownership(VolumeRecord& volume, Generation generation) {
+  if (is_release_pending(volume) && volume.generation == generation) volume.owner.clear();
 }
 
 void evict_owner(VolumeRecord& volume, Revision revision) {

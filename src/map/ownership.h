@@ -18,9 +18,15 @@ struct OwnershipClaim {
 Result<void> take_ownership(VolumeRecord& volume, const std::string& client,
                             const OwnershipClaim& claim);
 
-/// Ends the ownership that was taken at `generation`. Returns false if it has ended already.
+/// Ends the writer of `generation`, but keeps the owner. Returns false if it has ended already.
 /// `has_failed_write` means that a write of `generation` can still reach a replica.
-bool release_ownership(VolumeRecord& volume, Generation generation, bool has_failed_write);
+bool close_writer(VolumeRecord& volume, Generation generation, bool has_failed_write);
+
+/// True if the owner's writer has closed, so that only its other connections keep the ownership.
+bool is_release_pending(const VolumeRecord& volume);
+
+/// Ends the ownership if its release is pending at `generation`.
+void release_ownership(VolumeRecord& volume, Generation generation);
 
 /// Fences the owner, if any, and every connection that was opened up to the map's `revision`.
 void evict_owner(VolumeRecord& volume, Revision revision);

@@ -44,7 +44,8 @@ struct AttachVolumeRequest {
   Generation held_generation = Generation::none;
 };
 
-/// Has no effect unless `generation` is that of the volume.
+/// The sender's last writable connection of `client` has closed cleanly. Ends the writer of
+/// `generation`, if any, and then the ownership, unless the owner has another writer or connection.
 struct ReleaseVolumeRequest {
   static constexpr Method kMethod = Method::release_volume;
   static constexpr size_t kPositionalFieldCount = 3;
@@ -53,6 +54,10 @@ struct ReleaseVolumeRequest {
   VolumeId volume = VolumeId::none;
   Generation generation = Generation::none;
   bool has_failed_write = false;
+  ClientIdentity client;
+  /// The connections that `instance` has reported with up to this `latest_claim` are closed.
+  Uuid instance;
+  Generation latest_claim = Generation::none;
 };
 
 /// Records that the replicas of every extent agree on the versions below `generation`. Has no
@@ -77,6 +82,10 @@ struct SessionReport {
   uint32_t connection_count = 0;
   /// The generation with which they write, if any.
   Generation generation = Generation::none;
+  /// The highest generation that opening them allocated.
+  Generation latest_claim = Generation::none;
+  /// The last connection has recently ended without a clean close.
+  bool is_interrupted = false;
 };
 
 struct SessionStatus {
@@ -92,6 +101,7 @@ struct SessionStatus {
 };
 
 inline constexpr Duration kSessionReportInterval = 2s;
+inline constexpr Duration kReportLifetime = 2 * kSessionReportInterval;
 
 /// Replaces the previous report of `instance`. Sent to every controller.
 struct ReportSessionsRequest {

@@ -76,6 +76,20 @@ def test_second_host_writes_only_after_clean_close(module_cluster):
     write_block(connect_from(cluster, HOST_B, "handover"), b"B")
 
 
+def test_connection_through_another_gateway_keeps_ownership(cluster):
+    cluster.create_volume("scans", "4MiB")
+    writer, idle = (connect_from(cluster, HOST_A, "scans", gateway) for gateway in (0, 1))
+    write_block(writer, b"A")
+    wait_until(lambda: len(cluster.run_json("volume", "show", "scans")["connections"]) == 2)
+    writer.shutdown()
+    assert cluster.run_json("volume", "show", "scans")["owner"] == HOST_A
+    assert_write_refused(connect_from(cluster, HOST_B, "scans"))
+
+    idle.shutdown()
+    wait_until(lambda: cluster.run_json("volume", "show", "scans")["owner"] is None)
+    write_block(connect_from(cluster, HOST_B, "scans"), b"B")
+
+
 def test_fence_outlasts_restart_until_unfence(cluster):
     cluster.create_volume("scans", "4MiB")
     evicted = connect_from(cluster, HOST_A, "scans")

@@ -51,6 +51,80 @@ TEST_F(OwnershipTest, OwnerMovesToAnotherGatewayWithItsFirstWriteThere) {
   });
 }
 
+TEST_F(OwnershipTest, KeepsOwnerUntilItsConnectionToAnotherGatewayCloses) {
+  run_gateways([&](VolumeClient& gateway, VolumeClient& other) -> Task<Result<void>> {
+    const Connection writer = co_await connect(gateway, "a");
+    const Connection idle = co_await connect(other, "a");
+    const Connection reader = co_await connect(gateway, "a", true);
+    const Connection foreign = co_await connect(gateway, "b");
+    EVAC_CO_TRY(co_await writer->write(0, make_block(1)));
+    co_await writer->close();
+    co_await sleep_for(10s);
+    stop_controllers();
+    start_controllers();
+    co_await sleep_for(kStartTime);
+    co_await (co_await connect(other, "b"))->close();
+    EXPECT_THAT(co_await get_refusal(foreign), HasSubstr("owned by a"));
+
+    co_await idle->close();
+    EXPECT_FALSE(get_record().has_owner());
+    EXPECT_TRUE(get_record().is_settled());
+    co_return co_await (co_await connect(gateway, "b"))->write(0, make_block(2));
+  });
+}
+
+TEST_F(OwnershipTest, LateReleaseSparesWriterOnRemainingConnection) {
+  run_gateways([&](VolumeClient& gateway, VolumeClient& other) -> Task<Result<void>> {
+    const Connection first = co_await connect(gateway, "a");
+    const Connection second = co_await connect(other, "a");
+    EVAC_CO_TRY(co_await first->write(0, make_block(1)));
+    const ReleaseVolumeRequest late{extent.volume, get_record().generation, true, {.host = "a"}};
+    co_await first->close();
+    EVAC_CO_TRY(co_await gateway.get_controllers().call(late));
+    EXPECT_EQ(get_record().owner, "a");
+    EXPECT_EQ(get_record().generation, late.generation);
+
+    EVAC_CO_TRY(co_await second->write(0, make_block(2)));
+    EVAC_CO_TRY(co_await gateway.get_controllers().call(late));
+    co_await (co_await connect(gateway, "a"))->close();
+    co_await sleep_for(10s);
+    EXPECT_EQ(get_record().owner, "a");
+    co_return co_await second->write(0, make_block(3));
+  });
+}
+
+TEST_F(OwnershipTest, ConcurrentClosesOnTwoGatewaysRelease) {
+  run_gateways([&](VolumeClient& gateway, VolumeClient& other) -> Task<Result<void>> {
+    for (size_t round = 0; round < 10; ++round) {
+      std::vector<Connection> connections{co_await connect(gateway, "a")};
+      EVAC_CO_TRY(co_await connections[0]->write(0, make_block(1)));
+      connections.push_back(co_await connect(other, "a"));
+      EVAC_CO_TRY(co_await run_concurrently(2, 2, [&](size_t index) -> Task<Result<void>> {
+        co_await connections[(index + round) % 2]->close();
+        co_return {};
+      }));
+      co_await sleep_for(1s);
+      EXPECT_FALSE(get_record().has_owner());
+    }
+    co_return {};
+  });
+}
+
+TEST_F(OwnershipTest, KeepsOwnerWhoseLastConnectionIsInterruptedOnAnotherGateway) {
+  run_gateways([&](VolumeClient& gateway, VolumeClient& other) -> Task<Result<void>> {
+    const Connection writer = co_await connect(gateway, "a");
+    Connection idle = co_await connect(other, "a");
+    EVAC_CO_TRY(co_await writer->write(0, make_block(1)));
+    co_await writer->close();
+    idle.reset();
+    co_await sleep_for(10s);
+    EXPECT_EQ(get_record().owner, "a");
+    co_await (co_await connect(other, "a"))->close();
+    EXPECT_FALSE(get_record().has_owner());
+    co_return {};
+  });
+}
+
 TEST_F(OwnershipTest, InterruptedOwnerReleasesOnlyAfterWritingAgain) {
   run_gateways([&](VolumeClient& gateway, VolumeClient&) -> Task<Result<void>> {
     EVAC_CO_TRY(co_await (co_await connect(gateway, "a"))->write(0, make_block(1)));

@@ -7,6 +7,7 @@ namespace evac {
 namespace {
 
 constexpr Duration kTickInterval = 500ms;
+constexpr Duration kReleaseCheckInterval = 50ms;
 constexpr Duration kGenerationPropagationTimeout = 500ms;
 /// The time in which a controller that hears from an owner withdraws a challenge.
 constexpr Duration kChallengeTimeout = 1s;
@@ -148,13 +149,50 @@ Task<Result<AttachVolumeRequest::Response>> OwnershipService::attach_volume(
 Task<Result<EmptyResponse>> OwnershipService::release_volume(const ReleaseVolumeRequest& request,
                                                              const RpcServer::Peer& peer) {
   const Semaphore::Permit permit = EVAC_CO_TRY(co_await volume_requests_.admit_request());
+  const std::string client = resolve_client_name(*peer, request.client);
+  VolumeRecord pending;
+  std::set<Uuid> instances;
   EVAC_CO_TRY(co_await update_volume(
       controller_.cache, request.volume, [&](VolumeRecord& volume, Transaction&) -> Result<void> {
         EVAC_TRY(check_volume_access(peer->identity, volume.name));
-        release_ownership(volume, request.generation, request.has_failed_write);
+        instances.clear();
+        const bool is_owner = close_writer(volume, request.generation, request.has_failed_write) ||
+                              volume.owner == client;
+        if (!is_owner || !is_release_pending(volume)) return {};
+        pending = volume;
+        instances = sessions_.find_owner_instances(volume, request);
+        if (instances.empty()) release_ownership(volume, volume.generation);
         return {};
       }));
+  if (!instances.empty()) {
+    release_checks_.spawn(recheck_release(std::move(pending), request, std::move(instances)));
+  }
   co_return EmptyResponse{};
+}
+
+Task<void> OwnershipService::recheck_release(VolumeRecord pending, ReleaseVolumeRequest request,
+                                             std::set<Uuid> instances) {
+  const Duration end_time = sessions_.get_time() + kReportLifetime;
+  const auto is_interrupted = [&](Uuid instance) {
+    return sessions_.is_owner_interrupted(pending, instance);
+  };
+  while (!instances.empty()) {
+    if (sessions_.get_time() > end_time) co_return;
+    co_await sleep_for(kReleaseCheckInterval);
+    if (std::ranges::any_of(instances, is_interrupted)) co_return;
+    instances = sessions_.find_owner_instances(pending, request);
+  }
+  const auto complete_release = [&](VolumeRecord& volume, Transaction&) -> Result<void> {
+    if (sessions_.find_owner_instances(pending, request).empty()) {
+      release_ownership(volume, pending.generation);
+    }
+    return {};
+  };
+  while (true) {
+    const auto revision = co_await update_volume(controller_.cache, pending.id, complete_release);
+    if (revision || !is_transient(revision.error().code)) break;
+    co_await sleep_for(kTickInterval);
+  }
 }
 
 Task<Result<EmptyResponse>> OwnershipService::mark_settled(const MarkSettledRequest& request,
@@ -178,7 +216,7 @@ Task<Result<ReportSessionsRequest::Response>> OwnershipService::report_sessions(
   EVAC_CO_TRY(co_await controller_.cache.wait_for_revision(Revision::none));
   EVAC_CO_TRY(controller_.check_reconciled());
   const MapState& state = controller_.get_map();
-  sessions_.record_report(state, *peer, request);
+  sessions_.record_report(state, peer, request);
   ReportSessionsRequest::Response response{{}, state.get_revision(), state.is_upgraded()};
   for (const SessionReport& session : request.sessions) {
     const VolumeRecord* volume = state.find_volume(session.volume);

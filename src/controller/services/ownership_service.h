@@ -29,6 +29,11 @@ class OwnershipService {
   Task<Result<ReportSessionsRequest::Response>> report_sessions(
       const ReportSessionsRequest& request, const RpcServer::Peer& peer);
 
+  /// The reports that deferred a release can be outdated. Completes the release if they are
+  /// withdrawn or expire within their lifetime, unless one of the connections is interrupted.
+  Task<void> recheck_release(VolumeRecord pending, ReleaseVolumeRequest request,
+                             std::set<Uuid> instances);
+
   bool is_owner_silent(VolumeId id) const;
   /// Evicts the owner of `observed`, unless another controller has heard from it.
   Task<Result<void>> displace_owner(VolumeRecord observed, std::string client);
@@ -41,6 +46,7 @@ class OwnershipService {
   /// asks another controller.
   AdmissionQueue volume_requests_{16, 80ms};
   TaskScope withdrawals_;
+  TaskScope release_checks_;
 };
 
 }  // namespace evac

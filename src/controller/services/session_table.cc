@@ -5,8 +5,6 @@
 namespace evac {
 namespace {
 
-constexpr Duration kReportLifetime = 2 * kSessionReportInterval;
-
 std::string normalize_host(const std::string& host) { return host == "::1" ? "127.0.0.1" : host; }
 
 bool is_loopback_host(std::string_view host) { return host.starts_with("127."); }
@@ -31,27 +29,27 @@ void SessionTable::advance_time(Duration elapsed) {
                 [&](const auto& report) { return time_ - report.second.time > kReportLifetime; });
 }
 
-void SessionTable::record_report(const MapState& state, const RpcPeer& peer,
+void SessionTable::record_report(const MapState& state, const RpcServer::Peer& peer,
                                  const ReportSessionsRequest& request) {
-  Report& report = reports_[request.instance] = {time_};
+  Report& report = reports_[request.instance] = {time_, peer};
   for (const SessionReport& session : request.sessions) {
     const VolumeRecord* volume = state.find_volume(session.volume);
-    if (volume == nullptr || session.connection_count == 0 ||
-        !check_volume_access(peer.identity, volume->name)) {
+    if (volume == nullptr || (session.connection_count == 0 && !session.is_interrupted) ||
+        !check_volume_access(peer->identity, volume->name)) {
       continue;
     }
     ConnectionInfo connection{
-        .client = resolve_client_name(peer, session.client),
-        .gateway = session.client.host.empty() ? "" : resolve_client_name(peer),
-        .is_read_only = session.is_read_only || is_read_only(peer.identity),
+        .client = resolve_client_name(*peer, session.client),
+        .gateway = session.client.host.empty() ? "" : resolve_client_name(*peer),
+        .is_read_only = session.is_read_only || is_read_only(peer->identity),
         .connection_count = session.connection_count};
     // Controllers can see a host with several interfaces under different addresses.
-    if (volume->has_owner() && !connection.is_read_only &&
+    if (volume->has_owner() && !connection.is_read_only && session.connection_count > 0 &&
         (connection.client == volume->owner || session.generation == volume->generation)) {
       Owner& owner = owners_[volume->id];
       owner.report_time = owner.silence_start = time_;
     }
-    report.connections.emplace_back(volume->id, std::move(connection));
+    report.sessions.emplace_back(session, std::move(connection));
   }
 }
 
@@ -78,14 +76,43 @@ bool SessionTable::has_owner_report(VolumeId volume) const {
 std::vector<ConnectionInfo> SessionTable::list_connections(VolumeId volume) const {
   std::vector<ConnectionInfo> connections;
   for (const auto& [instance, report] : reports_) {
-    for (const auto& [id, connection] : report.connections) {
-      if (id == volume) connections.push_back(connection);
+    for (const auto& [session, connection] : report.sessions) {
+      if (session.volume == volume && session.connection_count > 0) {
+        connections.push_back(connection);
+      }
     }
   }
   std::ranges::sort(connections, {}, [](const ConnectionInfo& connection) {
     return std::tie(connection.client, connection.gateway, connection.is_read_only);
   });
   return connections;
+}
+
+std::set<Uuid> SessionTable::find_owner_instances(const VolumeRecord& volume,
+                                                  const ReleaseVolumeRequest& closed) const {
+  std::set<Uuid> instances;
+  for (const auto& [instance, report] : reports_) {
+    if (report.peer.expired()) continue;
+    for (const auto& [session, connection] : report.sessions) {
+      if (session.volume != volume.id || connection.client != volume.owner) continue;
+      const bool is_closed = session.connection_count == 0 ||
+                             session.generation == volume.generation ||
+                             (instance == closed.instance && session.client == closed.client &&
+                              session.latest_claim <= closed.latest_claim);
+      if (!is_closed && !connection.is_read_only) instances.insert(instance);
+    }
+  }
+  return instances;
+}
+
+bool SessionTable::is_owner_interrupted(const VolumeRecord& volume, Uuid instance) const {
+  const auto report = reports_.find(instance);
+  return report != reports_.end() &&
+         std::ranges::any_of(report->second.sessions, [&](const auto& entry) {
+           const auto& [session, connection] = entry;
+           return session.volume == volume.id && session.is_interrupted &&
+                  connection.client == volume.owner;
+         });
 }
 
 }  // namespace evac

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "map/map_state.h"
 #include "net/rpc/rpc_server.h"
@@ -17,21 +18,31 @@ class SessionTable {
  public:
   /// Advances the clock, and forgets the reports that are outdated.
   void advance_time(Duration elapsed);
-  void record_report(const MapState& state, const RpcPeer& peer,
+  void record_report(const MapState& state, const RpcServer::Peer& peer,
                      const ReportSessionsRequest& request);
   /// Restarts the silence of an owner that has just attached, or whose challenge was withdrawn.
   void observe_owner(const VolumeRecord& volume);
   void forget_volume(VolumeId volume) { owners_.erase(volume); }
 
+  Duration get_time() const { return time_; }
   Duration get_owner_silence(VolumeId volume) const;
   /// True if this controller has a current report of the owner.
   bool has_owner_report(VolumeId volume) const;
   std::vector<ConnectionInfo> list_connections(VolumeId volume) const;
+  /// Returns the instances that report a writable connection of the owner of `volume`, whose
+  /// release is pending. Ignores the connections of the closed writer, and those that `closed`
+  /// covers.
+  std::set<Uuid> find_owner_instances(const VolumeRecord& volume,
+                                      const ReleaseVolumeRequest& closed) const;
+  /// True if the owner's last connection through `instance` has ended without a clean close.
+  bool is_owner_interrupted(const VolumeRecord& volume, Uuid instance) const;
 
  private:
   struct Report {
     Duration time{};
-    std::vector<std::pair<VolumeId, ConnectionInfo>> connections;
+    /// Expires when the sender disconnects.
+    RpcServer::Peer::weak_type peer;
+    std::vector<std::pair<SessionReport, ConnectionInfo>> sessions;
   };
 
   struct Owner {
