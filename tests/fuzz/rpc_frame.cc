@@ -4,6 +4,7 @@
 #include "protocol/admin_messages.h"
 #include "protocol/client_messages.h"
 #include "protocol/copy_messages.h"
+#include "protocol/ownership_messages.h"
 #include "protocol/shard_messages.h"
 #include "protocol/storage_messages.h"
 #include "runtime/event_loop.h"
@@ -53,7 +54,8 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
                     ListVolumesRequest, GetClusterRequest, RegisterDisksRequest, HeartbeatRequest,
                     ReadBlockRequest, WriteBlockRequest, GetTableRequest, FetchBlocksRequest,
                     SynchronizeRequest, CheckExtentRequest, ListExtentsRequest, AddDiskRequest,
-                    ProbeShardRequest, InjectFaultsRequest>;
+                    ProbeShardRequest, InjectFaultsRequest, ReportSessionsRequest,
+                    ReleaseVolumeRequest>;
   while (const Result<Frame> frame = loop.run(read_frame(reader))) {
     check_body(frame->body, frame->payload);
   }

@@ -35,5 +35,6 @@ def test_data_survives_drain_failure_replacement_and_restart(cluster):
     assert cluster.connect("scans", gateway=1).pread(len(data), 0) == data
     cluster.wait_until_healthy()
     assert cluster.run_json("fsck") == {
+        "metadata_pages_repaired": 0,
         "blocks_checked": len(data) // BLOCK_SIZE, "min_copies": 3, "errors": []
     }

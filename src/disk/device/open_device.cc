@@ -64,10 +64,11 @@ Task<void> erase_contents(std::shared_ptr<FileDescriptor> descriptor, std::strin
   const ScopeExit wait_for_erasure([is_erased = erased.get_future().share()] { is_erased.wait(); });
   co_await EventLoop::get_current().run_blocking(
       [descriptor, path, erased = std::move(erased)]() mutable {
-        erased.set_value_at_thread_exit();
         if (::ftruncate(descriptor->get(), 0) != 0 || ::fsync(descriptor->get()) != 0) {
           log_message(LogLevel::warning, "cannot erase a dead disk: path={} errno={}", path, errno);
         }
+        descriptor.reset();
+        erased.set_value();
       });
 }
 

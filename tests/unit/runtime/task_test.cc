@@ -160,7 +160,7 @@ TEST(EventLoopTest, CancelledBlockingFunctionOutlivesItsCallerAndLoop) {
     EventLoop loop;
     auto block_thread = [is_released = released.get_future(), ended = std::move(ended)]() mutable {
       is_released.wait();
-      ended.set_value_at_thread_exit();
+      ended.set_value();
       return Result<void>();
     };
     EXPECT_FALSE(loop.run(run_with_timeout(1ms, loop.run_blocking(std::move(block_thread)))));
