@@ -54,3 +54,9 @@ synchronize with each other once the only holder had been offline for 10 s.
 
 `ExtentEvidenceTest` checks the rule against 100 random histories of 60 steps, with every subset of
 seven disks missing. It is not in the Spin model.
+
+## What the first tests missed
+
+Their disks all opened within 200 ms, and so registered in one batch. With hard disks, a shard's first
+batch waited for the recovery, its second batch for the first, and the recovery for the second. Batches
+now overlap.

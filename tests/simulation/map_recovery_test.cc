@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "protocol/client_messages.h"
 #include "protocol/ownership_messages.h"
 #include "simulation/recovery_fixture.h"
 
@@ -318,6 +319,25 @@ TEST_F(GroupedMapRecoveryTest, KeepsTheRecordsOfAStoppedServer) {
     for (const auto& [id, disk] : before.get_disks()) {
       EXPECT_EQ(after.get_disks().at(id).uuid, disk.uuid);
     }
+    co_return co_await expect_value("scans", 1);
+  });
+}
+
+TEST_F(GroupedMapRecoveryTest, IncludesDisksThatOpenLongAfterTheOthersOfTheirShard) {
+  run_operator([&]() -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await create_filled_volume("scans", 1));
+    stop_machines(cluster.get_servers());
+    replace_map();
+    for (DiskSlot& slot : cluster.get_slots()) {
+      if (!slot.path.ends_with('0')) cluster.inject_faults(slot, {.latency = 200ms});
+    }
+    start_machines(cluster.get_servers());
+    co_await sleep_for(kStartTime);
+    const auto listing = co_await call_controller(ListVolumesRequest{}, 1s);
+    EXPECT_THAT(listing ? "" : listing.error().message, HasSubstr("evac map reconcile"));
+
+    const auto report = EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{}, 1min));
+    EXPECT_EQ(report.online_disk_count, cluster.get_slots().size());
     co_return co_await expect_value("scans", 1);
   });
 }

@@ -56,6 +56,7 @@ Task<Result<ReportLatencyRequest::Response>> ClientService::report_latency(
 Task<Result<ListVolumesRequest::Response>> ClientService::list_volumes(
     const ListVolumesRequest& /*request*/, const RpcServer::Peer& peer) {
   EVAC_CO_TRY(co_await controller_.prepare_read());
+  EVAC_CO_TRY(controller_.check_reconciled());
   const MapState& state = controller_.get_map();
   ListVolumesRequest::Response response{*state.get_cluster(), {}, state.get_revision()};
   for (const auto& [id, volume] : state.get_volumes()) {

@@ -184,6 +184,7 @@ Task<Result<EmptyResponse>> TrashService::rename_volume(const RenameVolumeReques
 Task<Result<ListTrashRequest::Response>> TrashService::list_trash(
     const ListTrashRequest& /*request*/) {
   EVAC_CO_TRY(co_await controller_.prepare_read());
+  EVAC_CO_TRY(controller_.check_reconciled());
   ListTrashRequest::Response volumes;
   for (const auto& [id, volume] : controller_.get_map().get_volumes()) {
     if (volume.state == VolumeState::trashed) volumes.push_back(volume);

@@ -142,19 +142,27 @@ Task<Result<DiskId>> DiskRegistrar::attach_disk(DiskSpecification specification,
 }
 
 Task<Error> DiskRegistrar::run_registrations() {
+  std::optional<Error> refusal;
+  const auto register_batch = [&](std::vector<std::shared_ptr<PendingDisk>> disks) -> Task<void> {
+    if (const Result<void> result = co_await register_disks(disks); !result) {
+      refusal = result.error();
+      opening_ended_.notify_all();
+    }
+    registration_ended_.notify_all();
+    shard_.report_changed.notify_all();
+  };
+  // Batches overlap, because during a map recovery each one waits for the disks of all others.
+  TaskScope batches;
   while (true) {
-    while (pending_disks_.empty()) co_await opening_ended_.wait();
+    while (pending_disks_.empty() && !refusal) co_await opening_ended_.wait();
+    if (refusal) co_return *refusal;
     co_await opening_ended_.wait_until(get_now() + kBatchDelay,
                                        [&] { return opening_count_ == 0; });
     std::ranges::sort(pending_disks_, {}, [](const auto& disk) { return disk->registration.path; });
     const auto batch_size =
         std::min(std::ssize(pending_disks_), RegisterDisksRequest::kMaximumDiskCount);
-    const Result<void> result =
-        co_await register_disks({pending_disks_.begin(), pending_disks_.begin() + batch_size});
-    if (!result) co_return result.error();
+    batches.spawn(register_batch({pending_disks_.begin(), pending_disks_.begin() + batch_size}));
     pending_disks_.erase(pending_disks_.begin(), pending_disks_.begin() + batch_size);
-    registration_ended_.notify_all();
-    shard_.report_changed.notify_all();
   }
 }
 
@@ -163,12 +171,16 @@ Task<Result<void>> DiskRegistrar::register_disks(std::vector<std::shared_ptr<Pen
                                options_.shard_index, options_.advertised_address,
                                shard_.instance,      shard_.cluster.id};
   for (const auto& disk : disks) request.disks.push_back(disk->registration);
+  const ScopeExit end_registration([&] {
+    for (const DiskRegistration& disk : request.disks) {
+      if (disk.uuid) shard_.registering_stores.erase(*disk.uuid);
+    }
+  });
   const auto response = co_await call_until_answered(shard_.controllers, request);
   if (!response && response.error().code != ErrorCode::already_exists)
     co_return std::unexpected(response.error());
   for (size_t index = 0; index < disks.size(); ++index) {
     PendingDisk& disk = *disks[index];
-    if (disk.store) shard_.registering_stores.erase(disk.store->get_uuid());
     // After a race with another process, the next identity check finds which disk is a copy.
     disk.result = response ? host_disk(disk, response->disks.at(index), response->start_revision)
                            : make_error(ErrorCode::retry, "{}", response.error().message);

@@ -88,10 +88,22 @@ Result<void> restore_map(Invocation& invocation, ClusterSession& session,
   return {};
 }
 
+/// Prints what the controllers wait for. The interval doubles, so that a slow request can complete.
+Result<ReconcileMapRequest::Response> wait_for_reconciliation(ClusterSession& session,
+                                                              const MapOptions& options) {
+  const TimePoint deadline = get_now() + options.timeout;
+  for (Duration interval = 5s;; interval *= 2) {
+    auto report = session.call_controller(ReconcileMapRequest{options.allows_incomplete},
+                                          std::min(interval, deadline - get_now()));
+    if (report || !is_transient(report.error().code) || get_now() >= deadline) return report;
+    const std::string& message = report.error().message;
+    fmt::print(stderr, "In progress:{}\n", message.substr(message.find(':') + 1));
+  }
+}
+
 Result<void> reconcile_map(Invocation& invocation, ClusterSession& session,
                            const MapOptions& options) {
-  const auto report = EVAC_TRY(
-      session.call_controller(ReconcileMapRequest{options.allows_incomplete}, options.timeout));
+  const auto report = EVAC_TRY(wait_for_reconciliation(session, options));
   std::vector<std::string> lines = report.notes;
   lines.push_back(fmt::format("The map has {} volumes, {} online disks and {} offline disks",
                               report.volume_count, report.online_disk_count,

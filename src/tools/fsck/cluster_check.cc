@@ -29,6 +29,14 @@ class ClusterChecker {
         directory_(controllers, connections) {}
 
   Task<Result<ClusterCheckReport>> run() {
+    const ClusterStatus status = EVAC_CO_TRY(co_await controllers_.call(GetStatusRequest{}));
+    for (const HealthCheck& check : status.checks) {
+      if (check.code.starts_with("map_") && check.severity == CheckSeverity::critical) {
+        add_error(fmt::format("{}. {}", check.message, check.action));
+        report_.min_copies = 0;
+        if (check.code != "map_incomplete") co_return report_;
+      }
+    }
     auto listing = EVAC_CO_TRY(co_await controllers_.call(ListVolumesRequest{}));
     if (listing.cluster.is_upgraded()) {
       const auto trash = EVAC_CO_TRY(co_await controllers_.call(ListTrashRequest{}));
@@ -39,14 +47,6 @@ class ClusterChecker {
     concurrency_ = std::clamp(std::min(kConcurrentExtentsPerDisk * disks.size(),
                                        kMaximumConcurrentBlocks / extent_blocks_),
                               kMinimumConcurrency, kMaximumConcurrency);
-    const ClusterStatus status = EVAC_CO_TRY(co_await controllers_.call(GetStatusRequest{}));
-    for (const HealthCheck& check : status.checks) {
-      if (check.code.starts_with("map_") && check.severity == CheckSeverity::critical) {
-        add_error(fmt::format("{}. {}", check.message, check.action));
-        report_.min_copies = 0;
-      }
-    }
-    if (listing.cluster.is_recovering) co_return report_;
     EVAC_CO_TRY(co_await check_volumes(listing));
     EVAC_CO_TRY(co_await run_concurrently(disks.size(), concurrency_, [&](size_t index) {
       return find_leaked_extents(disks[index].record);
