@@ -14,6 +14,8 @@ constexpr Duration kListenTimeout = 60s;
 constexpr Duration kEtcdJoinTimeout = 3s;
 /// Applies to each shard, and includes the time to write new disk files in full.
 constexpr Duration kRegistrationTimeout = 5min;
+/// The controllers learn within this time that the disks belong to a lost map.
+constexpr Duration kForeignDiskReportTime = 1s;
 constexpr Duration kStalledRecoveryTimeout = 2s;
 /// A long repair continues in the background.
 constexpr Duration kRecoveryTimeout = 15s;
@@ -139,6 +141,7 @@ Result<void> wait_until_serving(ClusterSession& session, const ClusterLayout& la
     }
   }
   EVAC_TRY(wait_for_recovery(session));
+  if (EVAC_TRY(session.list_disks()).empty()) session.wait_for(kForeignDiskReportTime);
   EVAC_TRY(check_map(session));
   return check_running(layout.get_processes());
 }
