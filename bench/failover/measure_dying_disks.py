@@ -5,7 +5,6 @@ Prints one JSON line for each storm; see docs/failure-detection.md.
 """
 
 import argparse
-import itertools
 import json
 import shutil
 import time
@@ -27,6 +26,16 @@ def count_copies(volumes: list[list[JsonObject]], disk_ids: set[str]) -> list[li
     return [[len(disk_ids & set(extent["disks"])) for extent in extents] for extents in volumes]
 
 
+def select_hung_pair(volumes: list[list[JsonObject]], flagged_ids: list[str]) -> set[str]:
+    """Returns two flagged disks that share an extent. If none do, replaces one of `flagged_ids`."""
+    members = max((extent["disks"] for extents in volumes for extent in extents),
+                  key=lambda disks: (len(set(disks) & set(flagged_ids)), flagged_ids[0] in disks))
+    first_id, second_id, _ = sorted(members, key=lambda disk_id: disk_id not in flagged_ids)
+    if second_id not in flagged_ids:
+        flagged_ids[-1] = second_id
+    return {first_id, second_id}
+
+
 def inject_faults(cluster: Cluster, hung_ids: set[str], other_ids: list[str]) -> None:
     cluster.run_json("sim", "hang", *hung_ids)
     cluster.run_json("sim", "hang", *other_ids[::2], "--for=7s", every="20s")
@@ -43,8 +52,7 @@ def measure_storm(cluster: Cluster, shape: Shape, has_faults: bool, seconds: flo
     rate = OPERATIONS_PER_DISK * shape.disk_count
     flagged_ids = select_flagged_disks(cluster, shape)
     volumes = list_extents(cluster, shape)
-    hung_ids = max((set(pair) for pair in itertools.combinations(flagged_ids, 2)),
-                   key=lambda pair: max(map(max, count_copies(volumes, pair))))
+    hung_ids = select_hung_pair(volumes, flagged_ids)
 
     def is_drained() -> bool:
         time.sleep(0.5)
@@ -82,6 +90,10 @@ def measure_storm(cluster: Cluster, shape: Shape, has_faults: bool, seconds: flo
         "has_faults": has_faults,
         "drain_seconds": round(drain_seconds),
         "p99_ms": trace.get_percentiles(window, 99),
+        "write_p99_ms_by_second": [
+            np.round(trace.get_percentiles(trace.select_interval(second, second + 1), 99)[1])
+            for second in np.arange(start_time, start_time + seconds)
+        ],
         "longest_ms_by_flagged_copies": [get_longest_ms(flagged_counts == count)
                                          for count in range(3)],
         "longest_ms_with_two_hung_copies": get_longest_ms(hung_counts == 2),
@@ -98,7 +110,7 @@ def main() -> None:
     add("--directory", type=Path, default=Path("/dev/shm/evac-dying-disks"),
         help="keeps the filled cluster for the next run")
     add("--base-port", type=int, default=7400, help="first of 500 ports")
-    add("--disk-gib", type=int, default=12, help="data on each flagged disk")
+    add("--disk-gib", type=int, default=8, help="data on each flagged disk")
     add("--extent-mib", type=int, default=1024, help="extent size")
     add("--seconds", type=float, default=30, help="end of the window of p99")
     add("--runs", type=int, default=3, help="of each storm")

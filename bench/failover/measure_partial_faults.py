@@ -85,7 +85,7 @@ def slow_link(cluster: Cluster) -> None:
 
 def start_in_parallel(cluster: Cluster, names: list[str]) -> None:
     with ThreadPoolExecutor(SERVER_COUNT) as pool:
-        list(pool.map(lambda name: cluster.run_json("cluster", "start", name), names))
+        list(pool.map(lambda name: cluster.run("cluster", "start", name), names))
 
 
 def restart_all_servers(cluster: Cluster) -> float:

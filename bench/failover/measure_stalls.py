@@ -32,7 +32,7 @@ class Fault(NamedTuple):
 FAULTS = {
     "none": Fault(None, False, 150),
     "killed_server": Fault(signal.SIGKILL, False, 150),
-    "silent_server": Fault(signal.SIGSTOP, False, 1000),
+    "silent_server": Fault(signal.SIGSTOP, False, 250),
     "killed_leader_machine": Fault(signal.SIGKILL, True, 3000),
     "silent_leader_machine": Fault(signal.SIGSTOP, True, 3000),
 }

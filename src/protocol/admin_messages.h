@@ -6,6 +6,7 @@
 
 #include "map/records.h"
 #include "protocol/method.h"
+#include "protocol/store_statistics.h"
 
 /// Requests from operators to controllers. Any controller serves them, and all are idempotent.
 namespace evac {
@@ -48,6 +49,8 @@ enum class DiskState : uint8_t { active = 0, draining = 1, drained = 2, offline 
 
 struct DiskSummary {
   static constexpr size_t kPositionalFieldCount = 9;
+
+  bool is_stalled() const { return record.is_online() && service_time >= kDeviceDeadline; }
 
   DiskRecord record;
   DiskState state = DiskState::active;

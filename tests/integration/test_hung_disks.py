@@ -22,6 +22,7 @@ def test_hung_disks_are_drained_and_repaired_under_load(start_cluster):
         cluster.run("sim", "hang", first_id)
         load.ordinary.write_all_blocks()
         wait_until(lambda: "stalled_disks" in list_check_codes(cluster), "the check stalled_disks")
+        assert cluster.get_disk(first_id)["stalled"]
         assert cluster.get_status()["min_copies"] <= 2
         cluster.run("disk", "drain", first_id, "--wait")
 

@@ -48,6 +48,7 @@ Json convert_to_json(const DiskSummary& disk) {
           {"encrypted", record.is_encrypted()},
           {"address", record.address},
           {"slow", record.is_slow},
+          {"stalled", disk.is_stalled()},
           {"copied_block_count", disk.copied_block_count},
           {"client_request_count", disk.client_request_count},
           {"read_errors", disk.faults.read_errors},

@@ -39,7 +39,9 @@ struct AddOptions {
 };
 
 std::string describe_state(const DiskSummary& disk) {
-  return fmt::format("{}{}", get_state_name(disk.state), disk.record.is_slow ? " (slow)" : "");
+  const char* condition = disk.record.is_slow ? " (slow)" : "";
+  return fmt::format("{}{}", get_state_name(disk.state),
+                     disk.is_stalled() ? " (stalled)" : condition);
 }
 
 /// Model and firmware are empty for a disk that has never had telemetry.
