@@ -19,6 +19,8 @@ from request_trace import Mask, RequestTrace
 OPERATIONS_PER_DISK = 27.5
 WARMUP_SECONDS = 5
 ONSET_SECONDS = 2
+# In the last one, the two hung disks share an extent.
+STORMS = ["healthy", "dying", "two_hung"]
 
 
 def count_copies(volumes: list[list[JsonObject]], disk_ids: set[str]) -> list[list[int]]:
@@ -42,7 +44,7 @@ def inject_faults(cluster: Cluster, hung_ids: set[str], other_ids: list[str]) ->
     cluster.run_json("sim", "slow", *other_ids[1::2], latency="500ms")
 
 
-def measure_storm(cluster: Cluster, shape: Shape, has_faults: bool, seconds: float) -> JsonObject:
+def measure_storm(cluster: Cluster, shape: Shape, storm: str, seconds: float) -> JsonObject:
     """Pairs are for reads and writes."""
     trace_path = cluster.directory / "trace.csv"
     volume_flags = {"volume_count": shape.get_volume_count(), "prefilled": True,
@@ -52,7 +54,7 @@ def measure_storm(cluster: Cluster, shape: Shape, has_faults: bool, seconds: flo
     rate = OPERATIONS_PER_DISK * shape.disk_count
     flagged_ids = select_flagged_disks(cluster, shape)
     volumes = list_extents(cluster, shape)
-    hung_ids = select_hung_pair(volumes, flagged_ids)
+    hung_ids = select_hung_pair(volumes, flagged_ids) if storm == "two_hung" else {*flagged_ids[:2]}
 
     def is_drained() -> bool:
         time.sleep(0.5)
@@ -66,7 +68,7 @@ def measure_storm(cluster: Cluster, shape: Shape, has_faults: bool, seconds: flo
         time.sleep(WARMUP_SECONDS)
         start_time = time.time()
         cluster.run_json("disk", "drain", *flagged_ids)
-        if has_faults:
+        if storm != "healthy":
             inject_faults(cluster, hung_ids, [key for key in flagged_ids if key not in hung_ids])
         onset_time = time.time()
         wait_until(is_drained, "the drain", 600)
@@ -87,7 +89,7 @@ def measure_storm(cluster: Cluster, shape: Shape, has_faults: bool, seconds: flo
 
     window = trace.select_interval(onset_time + ONSET_SECONDS, start_time + seconds)
     return {
-        "has_faults": has_faults,
+        "storm": storm,
         "drain_seconds": round(drain_seconds),
         "p99_ms": trace.get_percentiles(window, 99),
         "write_p99_ms_by_second": [
@@ -114,14 +116,15 @@ def main() -> None:
     add("--extent-mib", type=int, default=1024, help="extent size")
     add("--seconds", type=float, default=30, help="end of the window of p99")
     add("--runs", type=int, default=3, help="of each storm")
+    add("--storms", nargs="+", choices=STORMS, default=STORMS, help="storms to run")
     arguments = parser.parse_args()
     shape = Shape(180, arguments.disk_gib, arguments.extent_mib * MIB, arguments.base_port)
     cluster = Cluster(arguments.binary, arguments.directory / "running")
     image_directory = prepare_image(cluster, shape, arguments.directory)
-    for has_faults in (False, True) * arguments.runs:
+    for storm in arguments.storms * arguments.runs:
         restore_image(cluster, image_directory, "hdd")
         with cluster.start_processes():
-            figures = measure_storm(cluster, shape, has_faults, arguments.seconds)
+            figures = measure_storm(cluster, shape, storm, arguments.seconds)
         shutil.rmtree(cluster.directory)
         print(json.dumps(figures), flush=True)
 

@@ -6,7 +6,8 @@ namespace evac {
 namespace {
 
 constexpr Duration kMaximumRetryDelay = 50ms;
-/// The probe of an extent can fail for a reason that concerns only its own block.
+/// The probe of an extent can fail for a reason that concerns only its own block, so the others
+/// try again after this time, and then whenever their age has doubled.
 constexpr Duration kProbeWaitTimeout = 1s;
 /// A write asks this often whether the disk that it waits for is slow.
 constexpr Duration kInquiryInterval = 250ms;
@@ -172,8 +173,8 @@ Task<Result<void>> OperationRetrier::recover(BlockOperation& operation,
     const RetryGate::Key key(extent_index, operation.is_write);
     operation.probe = gate_.start_probe(key);
     if (!operation.probe) {
-      co_await gate_.wait_for_probe(
-          key, std::min(kProbeWaitTimeout, context_.io_timeout - operation.elapsed));
+      co_await gate_.wait_for_probe(key, std::min(std::max(kProbeWaitTimeout, operation.elapsed),
+                                                  context_.io_timeout - operation.elapsed));
       co_return {};
     }
   }
@@ -212,6 +213,9 @@ Task<Result<void>> OperationRetrier::wait_for_write_set(BlockOperation& operatio
   const ReplicaSet& write_set = entry.get_write_set();
   const auto has_failed = [&](DiskId disk) { return round.find_failure(disk) != nullptr; };
   const auto is_missing = [&](DiskId disk) { return !quorum.is_holder(disk, version); };
+  const auto has_majority = [&] {
+    return std::cmp_less(std::ranges::count_if(entry.current, has_failed), kMajority);
+  };
   const auto is_suspect = [&](DiskId disk) {
     return context_.selector.is_slow(disk) ||
            assess_reachability(context_, entry, disk) >= Reachability::unreachable;
@@ -227,7 +231,7 @@ Task<Result<void>> OperationRetrier::wait_for_write_set(BlockOperation& operatio
   Backoff suspect_backoff(kPingInterval);
   Duration suspect_interval{};
   while (!round.get_pending_disks().empty() && !round.get_redirect() &&
-         std::ranges::none_of(write_set, has_failed)) {
+         std::ranges::none_of(write_set, has_failed) && has_majority()) {
     const bool is_overdue = !co_await round.wait_for_progress(check_time);
     if (quorum.is_saved(version)) co_return {};
     if (!is_overdue && !operation.blocking_failure) continue;
@@ -254,7 +258,8 @@ Task<Result<void>> OperationRetrier::wait_for_write_set(BlockOperation& operatio
     if (operation.blocking_failure->error.code == ErrorCode::no_space) {
       error.code = ErrorCode::no_space;
     }
-  } else if (disk = std::ranges::find_if(write_set, is_missing); disk != write_set.end()) {
+  } else if (disk = std::ranges::find_if(write_set, is_missing);
+             disk != write_set.end() && has_majority()) {
     record_blocking_disk(operation, *disk, {ErrorCode::retry});
   } else {
     operation.blocking_failure.reset();

@@ -73,7 +73,14 @@ TEST_F(StalledDiskTest, ThreeHungCopiesBlockTheDrainUntilOneReturns) {
     for (const DiskId disk : entry.current) hang_disk(disk);
     EVAC_CO_TRY(co_await client.get_controllers().call(
         ChangeDisksRequest{DiskAction::drain, {entry.current.begin(), entry.current.end()}}));
-    co_await sleep_for(70s);
+    co_await sleep_for(10s);
+    const Epoch epoch = map.find_entry(extent)->epoch;
+    for (const DiskId disk : map.find_entry(extent)->get_write_set()) {
+      fabric.limit_bandwidth(get_server(disk).get_host(), 50 * kBlockSize);
+    }
+    EXPECT_FALSE(co_await volume->write(kBlockSize, make_block(8)));
+    EXPECT_EQ(map.find_entry(extent)->epoch, epoch) << "the waiting write replaced a target";
+    co_await sleep_for(30s);
     const auto status = EVAC_CO_TRY(co_await client.get_controllers().call(GetStatusRequest{}));
     EXPECT_EQ(status.min_copies, 0);
     EXPECT_EQ(status.extents_blocked, 1);

@@ -95,10 +95,11 @@ Task<Result<void>> ReplicaReplacer::start_replacement(const ReplaceReplicaReques
                            (!is_busy && request.is_persistent);
   if (is_writable && !is_refusing && !request.is_unreachable) co_return {};
   // No write set helps without a majority of `current`. After a power loss, the first servers to
-  // return would otherwise be given every extent.
-  const size_t available_count = std::ranges::count_if(
-      observed.entry.current, [&](DiskId id) { return fleet.is_available(fleet.get_disk(id)); });
-  if (available_count < kMajority) co_return {};
+  // return would otherwise be given every extent, and beside two hung disks a new target would
+  // restart the copy that the write waits for.
+  const size_t readable_count = std::ranges::count_if(
+      observed.entry.current, [&](DiskId id) { return fleet.is_readable(fleet.get_disk(id)); });
+  if (readable_count < kMajority) co_return {};
 
   // Without an eviction, the leader returns the extent to a writable disk, and copies only the
   // blocks that it has missed. That makes it cheap to act on a client's first suspicion.
