@@ -1,0 +1,74 @@
+# Failure detection
+
+## Problem
+
+Six sets of thresholds each handled the clean fault that had prompted them. A hung disk, a slow link or
+a controller that was cut off stopped clients, mostly while `health` was `ok`.
+`tests/simulation/partial_fault_test.cc` on the old logic (commit `bcb0dec`) and the new, simulated:
+
+| Fault | Old: longest write | Old: other result | New: longest write |
+|---|---|---|---|
+| One of a thread's five disks hangs under a hot block | 31 s | 127 errors, `min_copies` 3 | 493 ms |
+| A hung or slow disk on each of nine servers | 1.7 s | All slow marks cleared | 509 ms |
+| Two hung copies | 55 s | 22 errors, no repair | 2.5 s |
+| One hung copy, and one dead or offline | 55 s | 27 and 54 errors | 478 ms |
+| A follower is cut off, and a server dies for 2 s | 2.1 s | | 15 ms |
+| The leader is cut off | 4 ms | All 45 disks offline, no drain | 7 ms |
+| Slow link | 1.2 s | | 260 ms |
+| Rack cut from the client | 1.3 s | | 188 ms |
+| Silent server | 532 ms | | 184 ms |
+
+The old logic also never repaired the flapping server.
+
+## Decisions
+
+- **The deadline is above the store.** A device wrapper that returned a timeout would make the store
+  free a slot that a late write then destroys. Cancelling the handler would lose the record of a write
+  that can still land, and a bad sector that takes 7 s would never be marked. So only the caller is released.
+- **Two thresholds.** Writes must leave a disk within 1 s, but three copies at 500 ms per request must
+  still be drained. Slowness is therefore relative and only steers, and the deadline is 2.5 s.
+- **Service time is a minimum over 250 ms.** One late request does not move it, so the old confirmation
+  periods are gone.
+- **A stalled replica stays verified.** The plan was to verify it again. Its index never left memory, so
+  that would find nothing, and beside an offline member it would block reads for 10 s after each pause.
+  Spin finds no violation with two stalls in a transition (1.4 million states). A first model let tables
+  skip *all* writes of a stalled disk, and violated `no_inversion`: only those from before the stall may be skipped.
+- **Pings, not request latency, judge a link.** Latency includes the disk's queue, and keepalives pass
+  an overloaded link. Only volume clients ping: the long polls of 2,400 shards would send each controller
+  96,000 a second (calculated).
+- **The first suspicion evicts nothing.** At 150 ms nobody can tell a silent server from a pause, and an
+  eviction copies the whole extent.
+- **No automatic start without an etcd member.** If A and absent C acknowledged a commit and A's disk
+  is old, A and B hold equal logs without it. No rule on the survivors can tell that from a clean state.
+
+## What real processes showed and the simulation had not
+
+Measured with `bench/failover`, one run each, on a machine with a load average of 30 to 90.
+
+| Finding | Change | Before | After |
+|---|---|---|---|
+| A write tried each server of a cut rack | Leave the rack at the first replacement | 2.2 s | 0.4 s |
+| A saturated client had healthy replicas replaced (137 moves on 100 servers) | Its mean write latency raises the threshold | 111 extents (simulated) | 36 |
+| A stalled connection takes all permits, so that mean falls | Use its recent peak | 36 (simulated) | 0 |
+| Writes to an extent with two hung copies had its repair targets replaced | No replacement without two readable members | 9 new epochs in 53 s | Not counted; stall 42 s |
+
+Longest read beyond the outage, after all nine servers restart under load on `hdd`:
+
+| Change, each on top of those above | Seconds |
+|---|---|
+| Verify first what clients read | 6.6 |
+| One retrying operation per extent | 5.9, 9.5 |
+| Permits go to the oldest operation | 6.5, 6.8 |
+| An unverified replica supplies no data | 6.2, 8.6; but the median write during the outage fell from 1.2 s to 17 ms |
+| Small critical copies share one turn of the disk | 4.0 |
+
+The guess that retries starve verification was only part of it. On a disk that the backlog saturates,
+every read, write and flush of a verification waited 200 ms for a turn of its own, so copying at most 17
+blocks took up to 5.3 s. The second and third changes gained nothing measurable here; they bound the work
+and the reordering of a longer outage.
+
+## Not solved
+
+- With three racks, one of them cut from clients, the leader keeps moving copies back to it, and clients
+  keep evicting them: 100 to 300 cutovers of 4 MiB in 6 s.
+- The repair of an extent with two hung copies preempts clients on three disks, which sets the p99 of 180.
