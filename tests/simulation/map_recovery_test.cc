@@ -199,6 +199,30 @@ TEST_F(MapRecoveryTest, LateDisksKeepVolumeThatTheRebuildDidNotFind) {
   });
 }
 
+TEST_F(MapRecoveryTest, PurgeThatOneRebuildHasOverruledFreesNothingInTheNext) {
+  run_operator([&]() -> Task<Result<void>> {
+    const VolumeId id = EVAC_CO_TRY(co_await create_filled_volume("scans", 1, 1)).id;
+    co_await sleep_for(1s);
+    const std::vector<Machine*> servers = stop_members({id, 0});
+    EVAC_CO_TRY(co_await call_controller(
+        DeleteVolumeRequest{.volume = id, .is_forced = true, .is_purge = true}));
+    co_await sleep_for(kStartTime);
+    replace_map();
+    for (Machine* server : servers) server->start_process();
+    co_await sleep_for(kStartTime);
+    EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{}));
+    EVAC_CO_TRY(co_await expect_value("scans", 1, 1));
+    EVAC_CO_TRY(co_await wait_until_healthy());
+
+    const MapState state = load_map();
+    find_server(*state.find_disk(state.find_entry({id, 0})->current[0]))
+        .stop_process(StopKind::kill);
+    replace_map();
+    EXPECT_EQ(EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{true})).volume_count, 1U);
+    co_return co_await expect_value("scans", 1, 1);
+  });
+}
+
 TEST_F(MapRecoveryTest, BlankDiskThatJoinedTheEmptyMapJoinsTheRebuiltOne) {
   run_operator([&]() -> Task<Result<void>> {
     EVAC_CO_TRY(co_await create_filled_volume("scans", 1));

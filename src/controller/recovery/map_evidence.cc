@@ -53,7 +53,8 @@ Result<void> add_copy(MapEvidence& evidence, RecordCopy copy) {
     return add_volume_copy(evidence.volumes[id], std::move(copy));
   } else if (is_copied_to_all_disks(copy.key)) {
     if (copy.key.starts_with(kPurgePrefix)) {
-      evidence.purges.insert(EVAC_TRY(decode_record<Uuid>(copy.value)));
+      Revision& revision = evidence.purges[EVAC_TRY(decode_record<Uuid>(copy.value))];
+      revision = std::max(revision, copy.revision);
     }
     RecordCopy& latest = evidence.common_records[copy.key];
     if (copy.revision >= latest.revision) latest = std::move(copy);

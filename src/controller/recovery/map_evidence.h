@@ -39,8 +39,8 @@ struct MapEvidence {
   std::map<VolumeId, VolumeEvidence> volumes;
   /// The latest copy of each key that all disks store.
   std::map<std::string, RecordCopy, std::less<>> common_records;
-  /// The creation ids of purged volumes.
-  std::set<Uuid> purges;
+  /// The highest revision of each purge record, by the volume's creation id.
+  std::map<Uuid, Revision> purges;
   Revision highest_revision = Revision::none;
   /// The highest disk id in any entry.
   DiskId last_member = DiskId::none;

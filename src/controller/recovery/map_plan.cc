@@ -40,9 +40,11 @@ class Planner {
       if (index < count_extents(volume) && extent->is_intact()) ++intact_extent_count;
     }
     const bool is_intact = found.record && intact_extent_count == count_extents(volume);
-    // A purge that no member has acted on may be from a rolled-back map.
-    const bool is_purged =
-        volume.creation_id != Uuid() && evidence_.purges.contains(volume.creation_id) && !is_intact;
+    // A purge that no member has acted on may be from a rolled-back map. Disks keep its record, so
+    // it must not apply to a volume that has changed since.
+    const auto purge = evidence_.purges.find(volume.creation_id);
+    const bool is_purged = volume.creation_id != Uuid() && purge != evidence_.purges.end() &&
+                           purge->second > found.latest_copy.revision && !is_intact;
     if (is_purged || volume.state == VolumeState::deleting) return std::nullopt;
     if (volume.state == VolumeState::creating) {
       if (!is_intact && data_extent_count == 0) return std::nullopt;
@@ -132,6 +134,9 @@ std::vector<VolumeRecord> resolve_volumes(Planner& planner, const MapEvidence& e
   std::multimap<Revision, VolumeRecord, std::greater<>> volumes_by_revision;
   for (const auto& [id, found] : evidence.volumes) {
     if (std::optional<VolumeRecord> volume = planner.resolve_volume(id, found)) {
+      const auto purge = purge_records.find(make_purge_key(id));
+      if (purge != purge_records.end() && decode_record<Uuid>(purge->second) == volume->creation_id)
+        purge_records.erase(purge);
       volumes_by_revision.emplace(found.latest_copy.revision, *std::move(volume));
     } else if (found.record) {
       purge_records[make_purge_key(id)] = *encode_record("", found.record->creation_id).value;
