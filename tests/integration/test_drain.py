@@ -229,7 +229,7 @@ def test_copies_stay_on_distinct_servers_and_racks_after_a_drain(start_cluster):
     assert_distinct_racks()
 
 
-@pytest.mark.parametrize("disk_model", ["ssd", "nearline"])
+@pytest.mark.parametrize("disk_model", ["ssd", "hdd", "nearline"])
 def test_drain_under_load_with_disk_model(start_cluster, disk_model):
     cluster = start_cluster(disk_model=disk_model)
     with record_load(cluster, volume_size=4 * MIB), require_two_copies(cluster):

@@ -24,6 +24,42 @@ TEST_F(PartialWriteTest, IncludesOwnFailedWriteThatNoReplicaHolds) {
   });
 }
 
+TEST_F(PartialWriteTest, IncludesFailedWriteThatOneReplicaHoldsAfterTheWriterHasDroppedItsCopy) {
+  static constexpr size_t kFailedBlockCount = 256;
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await create_extent(client));
+    EVAC_CO_TRY(co_await client.get_controllers().call(
+        GrowVolumeRequest{extent.volume, (kFailedBlockCount + 1) * kBlockSize}));
+    const auto volume = EVAC_CO_TRY(co_await client.open_volume("volume"));
+    EVAC_CO_TRY(co_await volume->write(0, make_block(1)));
+    for (Machine& server : cluster.get_servers()) server.stop_process(StopKind::kill);
+    EVAC_CO_TRY(co_await run_concurrently(
+        kFailedBlockCount, kFailedBlockCount, [&](size_t index) -> Task<Result<void>> {
+          EXPECT_FALSE(co_await volume->write((index + 1) * kBlockSize, make_block(2)));
+          co_return {};
+        }));
+    EXPECT_FALSE(co_await volume->write(0, make_block(7)));
+    for (Machine& server : cluster.get_servers()) server.start_process();
+    co_await sleep_for(3 * kStartTime);
+
+    const DiskId holder = map.find_entry(extent)->current[0];
+    EVAC_CO_TRY(
+        co_await write_block(client, holder, map.find_volume(extent.volume)->generation, 7, 2));
+    const auto pause_holder = [&]() -> Task<void> {
+      get_server(holder).pause_process();
+      co_await sleep_for(60ms);
+      get_server(holder).resume_process();
+    };
+    TaskScope pause;
+    pause.spawn(pause_holder());
+    co_await sleep_for(1ms);
+    EVAC_CO_TRY(co_await volume->write(0, make_patch()));
+    co_await pause.join();
+    EXPECT_EQ(EVAC_CO_TRY(co_await read_value(client)), 7);
+    co_return {};
+  });
+}
+
 TEST_F(PartialWriteTest, IgnoresOwnFailedWriteThatAnotherWriterHasReplaced) {
   run_script([&](Network& network) -> Task<Result<void>> {
     co_await sleep_for(kStartTime);

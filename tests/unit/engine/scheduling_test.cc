@@ -98,7 +98,7 @@ TEST_F(StoreSchedulingTest, NoClassStarvesUnderClientSaturation) {
   scope.spawn(read_repeatedly(IoPriority::repair, 16, repair_count));
   scope.spawn(read_repeatedly(IoPriority::evacuation, 16, evacuation_count));
   runtime.run_for(10s);
-  EXPECT_GT(client_count, 1181 / 1.25);  // An otherwise idle disk serves 1181.
+  EXPECT_GT(client_count, 1000);  // An otherwise idle disk serves 1181.
   EXPECT_GT(evacuation_count, 64);
   EXPECT_GT(repair_count, 2 * evacuation_count);
   EXPECT_EQ(store->get_statistics().client_queue_length, 8);
