@@ -72,3 +72,8 @@ and the reordering of a longer outage.
 - With three racks, one of them cut from clients, the leader keeps moving copies back to it, and clients
   keep evicting them: 100 to 300 cutovers of 4 MiB in 6 s.
 - The repair of an extent with two hung copies preempts clients on three disks, which sets the p99 of 180.
+
+Without that repair the faults cost little. A one-off simulation of 180 `hdd` disks at 4,950 operations a
+second, without a drain, had two disks hang, two pause 7 s in 20 and two take 500 ms. From 2 s after the
+onset, read p99 rose from 14.4 to 14.8 ms and write p99 from 29.3 to 32.1 ms. The longest read took 52 ms
+and the longest write 511 ms.
