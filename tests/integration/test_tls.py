@@ -54,7 +54,7 @@ PERMITTED_METHODS = {
     "alice": VOLUME_METHODS,
     "backup": VOLUME_METHODS - WRITER_METHODS,
     "gateway-0": VOLUME_METHODS,
-    "storage-0": SHARD_METHODS | {"get_table", "lookup_disks", "synchronize"},
+    "storage-0": SHARD_METHODS | {"get_table", "lookup_disks", "synchronize", "repair_block"},
     "controller-0": CONTROLLER_METHODS,
     "controller-1": CONTROLLER_METHODS,
     "operator": METHODS.keys() - SHARD_METHODS,
