@@ -58,7 +58,7 @@ class IoStream : public ListHook {
 
 /// Orders the requests to one device by IoPriority, with a floor share for starved classes. On a
 /// hard disk, a running copy keeps clients waiting within a WaitBudget, because each interruption
-/// costs it a seek. See journal/io-scheduling.md for the measurements behind the constants.
+/// costs it a seek. See journal/nearline-storm.md for the measurements behind the constants.
 class IoScheduler {
  public:
   explicit IoScheduler(Device& device);

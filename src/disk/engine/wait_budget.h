@@ -7,7 +7,7 @@
 namespace evac::store {
 
 /// The time for which a running copy may keep the clients of a hard disk waiting, derived from
-/// their recent requests. See journal/io-scheduling.md.
+/// their recent requests. See journal/nearline-storm.md.
 class WaitBudget {
  public:
   /// Records a client request that has just completed.
