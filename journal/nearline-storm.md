@@ -82,7 +82,7 @@ a load average of 40 to 120. evacstore had 64 MiB extents and no encryption. Def
 
 | System | MB/s per healthy disk | p99 before, ms | p99 during |
 |---|---|---|---|
-| evacstore | 11.0; 11.0 | 34 / 64; 34 / 63 | 43 / 82; 44 / 82 |
+| evacstore | 11.0; 11.0; 13.0 | 34 / 64; 34 / 63; 30 / 58 | 43 / 82; 44 / 82; 39 / 80 |
 | Ceph 16.2 | 10.8; 7.6 | 61 / 116; 65 / 129 | 261 / 496; 255 / 498 |
 
 ## Not done
