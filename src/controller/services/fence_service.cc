@@ -80,6 +80,8 @@ Task<Result<FenceVolumeRequest::Response>> FenceService::fence_volume(
     co_await fleet.wait_for_view(fleet.get_disks()[index].record.id, revision, deadline);
   }
   while (true) {
+    // A purged volume has no entries, although lagging servers can still serve it.
+    EVAC_CO_TRY(find_ready_volume(controller_.get_map(), request.volume));
     std::vector<std::string> servers = list_unfenced_servers(request.volume, revision);
     if (servers.empty() || get_now() >= deadline) {
       co_return FenceVolumeRequest::Response{std::move(servers)};
