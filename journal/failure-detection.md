@@ -70,8 +70,9 @@ and the reordering of a longer outage.
 ## Not solved
 
 - With three racks, one of them cut from clients, the leader keeps moving copies back to it, and clients
-  keep evicting them: 100 to 300 cutovers of 4 MiB in 6 s.
-- The repair of an extent with two hung copies preempts clients on three disks, which sets the p99 of 180.
+  keep evicting them: 100 to 450 cutovers of 4 MiB in 6 s. At a load average of 90, its longest
+  writes took 752, 943 and 1,065 ms, and those beside a silent server 673, 260 and 306 ms.
+- The repair of an extent with two hung copies preempts clients on three disks, which probably sets the p99 of 180.
 
 Without that repair the faults cost little. A one-off simulation of 180 `hdd` disks at 4,950 operations a
 second, without a drain, had two disks hang, two pause 7 s in 20 and two take 500 ms. From 2 s after the
