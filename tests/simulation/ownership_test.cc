@@ -187,6 +187,26 @@ TEST_F(OwnershipTest, FenceNamesServersThatCanStillAcknowledgeAWrite) {
   });
 }
 
+TEST_F(OwnershipTest, FenceFailsIfVolumeIsPurgedBeforeItsServersAreFenced) {
+  run_gateways([&](VolumeClient& gateway, VolumeClient& other) -> Task<Result<void>> {
+    const Connection owner = co_await connect(gateway, "a");
+    EVAC_CO_TRY(co_await owner->write(0, make_block(1)));
+    for (Machine& server : cluster.get_servers()) server.pause_process();
+    const auto purge_volume = [&]() -> Task<void> {
+      while (get_record().has_owner()) co_await sleep_for(1ms);
+      EXPECT_TRUE(co_await other.get_controllers().call(
+          DeleteVolumeRequest{.volume = extent.volume, .is_purge = true}));
+    };
+    TaskScope purge;
+    purge.spawn(purge_volume());
+    const auto response = co_await other.get_controllers().call(
+        FenceVolumeRequest{extent.volume, map.get_revision(), "a"}, 30s);
+    EXPECT_TRUE(!response && response.error().code == ErrorCode::not_found);
+    co_await purge.join();
+    co_return {};
+  });
+}
+
 TEST_F(OwnershipTest, DisplacesOwnerAfterAMinuteInWhichTheClusterServes) {
   run_gateways([&](VolumeClient& gateway, VolumeClient& other) -> Task<Result<void>> {
     EVAC_CO_TRY(co_await (co_await connect(gateway, "a"))->write(0, make_block(1)));
