@@ -40,3 +40,7 @@ can see that write once, if a synchronization spreads it or it reaches other rep
 The simulation showed this in 6 of 3,000 seeds, mostly for another reason: a replica that already held the
 rewrite counted as a holder of the discarded write, because its version was higher. Readers now prefer the
 rewrite, and such a replica refuses the write-back. Closing the rest would need ballots in synchronizations.
+
+The history check has no exception for the rest. Counting a discarding rewrite as a write was tried, and would
+also have accepted a rewrite of zeros that undoes a concurrent acknowledged write. With the two rules above,
+12,000 seeds pass without it (simulated). A seed that does reach the remaining case fails as not linearizable.

@@ -32,8 +32,6 @@ void CopyMonitor::record_acknowledgement(BlockAddress address, WriteId id, Durat
     if (older_version >= *version) break;
     written.superseded_time = std::min(written.superseded_time, simulator_.get_elapsed());
   }
-  block.versions.at(*version).is_acknowledged |=
-      id != 0 && std::ranges::count(block.versions.at(*version).value, id) > 0;
   block.acknowledged_version = std::max(block.acknowledged_version, *version);
   check_block(address, block);
 }
@@ -60,9 +58,6 @@ std::optional<Version> CopyMonitor::find_first_version(BlockAddress address, Wri
 
 void CopyMonitor::remove_volume(VolumeId volume) {
   deleted_volumes_.insert(volume);
-  for (const auto& block : blocks_) {
-    if (block.first.extent.volume == volume) deleted_blocks_.insert(block);
-  }
   std::erase_if(blocks_, [&](const auto& block) { return block.first.extent.volume == volume; });
 }
 
@@ -80,25 +75,6 @@ bool CopyMonitor::is_missable(BlockAddress address, WriteId id, Duration start) 
            return written.is_missable && written.time >= start &&
                   std::ranges::count(written.value, id) > 0;
          });
-}
-
-std::vector<std::pair<Duration, BlockValue>> CopyMonitor::list_discarding_rewrites(
-    BlockAddress address) const {
-  const auto& blocks = deleted_volumes_.contains(address.extent.volume) ? deleted_blocks_ : blocks_;
-  const auto block = blocks.find(address);
-  if (block == blocks.end()) return {};
-  std::vector<std::pair<Duration, BlockValue>> rewrites;
-  // The values from the latest acknowledged version on.
-  std::vector<BlockValue> values;
-  for (const auto& [version, written] : block->second.versions) {
-    if (version.minor == 0 && std::ranges::count(values, written.value) > 0 &&
-        values.back() != written.value) {
-      rewrites.emplace_back(written.time, written.value);
-    }
-    if (written.is_acknowledged) values.clear();
-    values.push_back(written.value);
-  }
-  return rewrites;
 }
 
 void CopyMonitor::exempt_disk(Uuid disk) {
@@ -166,13 +142,8 @@ void CopyMonitor::observe_close(BlockStore& store) {
 
 void CopyMonitor::observe_write(ExtentId extent, const Block& block) {
   const BlockAddress address{extent, block.index};
-  if (is_floor(extent, block)) return;
+  if (deleted_volumes_.contains(extent.volume) || is_floor(extent, block)) return;
   const std::optional<BlockValue> value = parse_block(block);
-  if (deleted_volumes_.contains(extent.volume)) {
-    deleted_blocks_[address].versions.try_emplace(block.version, simulator_.get_elapsed(),
-                                                  value.value_or(BlockValue{}));
-    return;
-  }
   log_message(LogLevel::debug, "writing block: {} version={} value={}", format_block(address),
               block.version, value.value_or(BlockValue{}));
   const auto [written, is_new] = blocks_[address].versions.try_emplace(

@@ -36,9 +36,6 @@ class CopyMonitor : public StoreObserver {
   /// True if the write `id` (0 for zeros), started at `start`, was once stored but on no intact
   /// disk of both `current` and the write set. Only those disks must answer before a partial write.
   bool is_missable(BlockAddress address, WriteId id, Duration start) const;
-  /// Returns the time and value of each rewrite with which an owner has discarded stored writes,
-  /// none of them acknowledged.
-  std::vector<std::pair<Duration, BlockValue>> list_discarding_rewrites(BlockAddress address) const;
 
   void exempt_disk(Uuid disk);
   /// From now on the disk holds nothing, unless a store opens it again.
@@ -68,7 +65,6 @@ class CopyMonitor : public StoreObserver {
     /// When a higher version was first acknowledged.
     Duration superseded_time;
     bool is_missable = false;
-    bool is_acknowledged = false;
   };
   struct BlockRecord {
     std::map<Version, WrittenVersion> versions = {{Version{}, {0s, {}, Duration::max()}}};
@@ -100,8 +96,6 @@ class CopyMonitor : public StoreObserver {
   std::map<BlockAddress, BlockRecord> blocks_;
   std::map<Uuid, DiskContents> disks_;
   std::set<VolumeId> deleted_volumes_;
-  /// Their copies are not checked.
-  std::map<BlockAddress, BlockRecord> deleted_blocks_;
   std::set<std::pair<ExtentId, Version>> floors_;
   bool is_reclamation_forced_ = false;
   int reservation_count_ = 0;

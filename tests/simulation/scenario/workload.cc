@@ -302,17 +302,6 @@ Result<void> Workload::check_histories(PartialWrites model) const {
             write.is_write && !write.is_successful &&
             monitor_.is_missable(get_address(volume, block), write.value[0], write.start);
       }
-      if (model == PartialWrites::read_then_write) {
-        for (const auto& [time, value] :
-             monitor_.list_discarding_rewrites(get_address(volume, block))) {
-          // Its attachment precedes all others, so every later write supersedes it.
-          operations.push_back({.is_write = true,
-                                .value = value,
-                                .start = time,
-                                .end = time,
-                                .attachment = Attachment{-1ns, -1ns}});
-        }
-      }
       if (const Result<void> result = check_history(operations, model, double_loss_times_);
           !result) {
         return make_error(ErrorCode::corrupt, "volume={} block={}: {}", volume.record.id, block,
