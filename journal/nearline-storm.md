@@ -90,3 +90,7 @@ a load average of 40 to 120. evacstore had 64 MiB extents and no encryption. Def
 - Two pieces in flight would hide the 0.1 ms between pieces, an estimated 3% of the rate.
 - Pieces of many sizes use many classes of the memory pool, which probably explains 93 MiB per disk.
 - Forced turns on saturated disks raise the write p99 of the quiet volumes that share them.
+- A block rewritten 500 times a second slows its extent's copy on `hdd` from about 60 to 3.1 MB/s
+  (measured). The disk probably has idle moments that reset the floor but pay only for a seek. Forcing a
+  turn whenever copies fall behind a fifth of the disk's time gave 5.4 MB/s, and was not kept. Counting
+  only their transfer time is untried, and must not trigger at 1.3 times the load.
