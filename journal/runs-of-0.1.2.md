@@ -47,7 +47,7 @@ arrivals; Ceph's is fio, timed from submission. Ceph's time includes peering and
 delay, which understates the rate of a drain this short. A p99 above 10 ms before a drain is a
 period in which the host slowed the disk.
 
-![Drain rate against client p99](../docs/images/drain-rate-p99.png)
+![Drain rate against client p99](drain-rate-p99.png)
 
 | | MB/s | p99 before, ms | p99 during, ms |
 |---|---|---|---|

@@ -20,3 +20,12 @@ coalescing shows above that, and on loopback it had gained 7%. A network with a 
 not available; polling halved the latency of serial reads on loopback, and might gain there.
 
 Both were removed; 3b6dbba is the last commit with them, and 896939c the last with shared memory.
+
+On loopback TCP with plaintext disks, the 64 KiB mix lost little with all changes of 0.2.0. Three
+alternating runs of 896939c and 07a1aa7, in thousand operations a second:
+
+| | 896939c | 07a1aa7 |
+|---|---|---|
+| Library | 134 / 138 / 139 | 133 / 138 / 131 |
+| NBD | 85 / 92 / 91 | 83 / 98 / 96 |
+| NBD with TLS | 32 / 35 / 36 | 34 / 38 / 35 |
