@@ -320,3 +320,60 @@ With TLS and a busy loop on its core, so not directly comparable with docs/promi
 | None, 8 s | 1 | 198 | 232 |
 | Storage server killed | 3 | 183 to 244 | 175 to 268 |
 | Storage server paused, partitioned or without power | 8 | 221 to 909, 1,434, 2,072 | 409 to 822, 2,654 |
+
+## Check of version 0.2.0
+
+Written from the documents, by an author of none of the code. `docs/promises.md` has the machines and
+the longest stalls; its figures for 0.1.2 are in commit `896939c`. Each run had a new cluster, and
+ended with a read of every block and `evac fsck`.
+
+| Commit | Disks | Recorded requests | `evac bench` | Cutovers | Faults |
+|---|---|---|---|---|---|
+| `e34bc36` | `nearline` | 349,579 | 137,056 | 1,030 | 4 power losses, one of all servers; 11 partitions; a capped and a lossy link; 2 storms; 3 hangs; old, empty, dead, slow and erring disks; 2 kills; a pause; five servers at once |
+| `86c0308` | `nearline` | 190,892 | 95,399 | 501 | 8 kills, 2 pauses, 2 hangs, old and empty disks, a storm, a map rollback, a map loss, no etcd, no controller |
+| `9abbcaf` | `none` | 210,182 | 79,606 | 185 | 6 kills, 4 pauses, a power loss, 7 partitions |
+| `0a58c7f` | `nearline` | 122,830 | 78,510 | 390 | 2 kills, 2 hangs, old and empty disks, a storm, a map rollback, a map loss, a power loss, 2 partitions |
+
+The counts of `evac bench` include its prefill and verification. Four clusters on loopback, with
+`nearline`, `hdd` and `ssd` disks, added 251,070 recorded requests and 9,375 cutovers, also with
+killed gateways and overlapping faults. They had no wrong read either.
+
+| Claim | Check | Result |
+|---|---|---|
+| Promises 1 and 2 | Linearizability, also through a gateway paused for 11 of every 14 s and with a `reader` certificate | Held |
+| Promise 3 | 2,724 samples of `min_copies`; `evac fsck` | Held. It was below 2 only under several faults at once, and during map recoveries. |
+| A copy counts only once it is flushed | Kills and power losses during continuous drains; each disk's checksum errors, sampled every second | Held; no checksum error |
+| Trimmed data never returns, and no data is reported as a hole | One writer with writes, trims and write-zeroes of one block to a whole extent; two readers, also with block status. Zeros are not unique, so each read is matched against the writer's order. | Held in 219,551 requests. Whether floors rose was not observed. |
+| One owner | No connection has an acknowledged write after another host has written since its open | Held |
+| `volume fence` | No write of the fenced host that starts between the command's return and `unfence` is acknowledged | Held |
+| A block that the owner has read changes only by its writes | Each connection's reads, up to its last acknowledged write; 30% of the connections end without `DISC` | Held |
+| Displacement and trash | Once on loopback, during faults | Displaced after 64 s; deletion fenced the owner, and the restored data was intact |
+| Map recovery needs no backup | Rollbacks and losses under load | **Failed** on `1ae4172` and `19d433e`; held in 8 of 8 after `da82903` |
+| Stall bounds | 17 faults on `none` disks | One read took 109 ms; not traced |
+| A client with a saturated link has no replica replaced | Six runs without drains | Held |
+
+The trim and ownership checks are not in the repository. They found two altered reads, and refusals
+altered into acknowledgements. Comparisons between machines allowed a clock error of 50 ms.
+
+### What failed
+
+- `evac map reconcile` waited forever for about half of the disks of running servers, in 3 of 5
+  recoveries. A shard registered the disks that had opened within 200 ms, and that call blocked for
+  the whole recovery, so the other disks were never reported. It needs several slow disks on a thread.
+- During that recovery, `evac volume list` printed no volume and `volume show` denied that one
+  existed. Commit `da82903` addresses both. Two seconds after a map loss, `evac disk wait` still
+  called a disk nonexistent.
+- On `e34bc36` and a busy machine, a 1 GiB extent on `hdd` disks was copied at 3.1 MB/s while one of
+  its blocks took 500 writes a second, against 58.9 MB/s at one write a second.
+- On `nearline` disks, reads of one volume with partial writes took up to 740 ms when a server stopped
+  receiving. No write took over 242 ms. It was not traced.
+
+### Faults beyond the promises
+
+The first schedule had a start time in the past, so five of eight servers were killed or paused at
+once, and the elected controller's machine 9 s later. Requests waited for up to 15.3 s. A client that
+was partitioned for 5 s from the three control machines, and thus from three storage servers, waited
+5.7 s. Neither had a failed or wrong request, and neither is in the table of stalls.
+
+Not repeated from 0.1.2: clock jumps, corrupt writes, a replaced machine, faults during an etcd
+rejoin, and a client that saturates its thread, which missed the bounds then.
