@@ -78,3 +78,16 @@ Without that repair the faults cost little. A one-off simulation of 180 `hdd` di
 second, without a drain, had two disks hang, two pause 7 s in 20 and two take 500 ms. From 2 s after the
 onset, read p99 rose from 14.4 to 14.8 ms and write p99 from 29.3 to 32.1 ms. The longest read took 52 ms
 and the longest write 511 ms.
+
+## The dying storm on a quiet machine
+
+Runs on a machine with a load average of 20 to 130 hid a miss. Alone, at 922b78a, write p99 was 33, 31 and
+35 ms with healthy flagged disks, and 123, 105 and 123 ms with dying ones; read p99 stayed at 18 ms. Each
+dying run had an extent with two dying copies, which stalled for 26, 36 and 32 s. Its repair may keep
+clients waiting for 200 ms, which is the likely cause; that was not isolated. The earlier runs:
+
+| Flagged disks | Read p99 (ms) | Write p99 (ms) | Longest read and write with one flagged copy (ms) |
+|---|---|---|---|
+| Healthy | 1198, 26, 55 | 1314, 39, 71 | 3005 and 2806; 91 and 128; 128 and 193 |
+| Dying | 773, 34, 19 | 874, 47, 33 | 1094 and 1283; 90 and 105; 65 and 107 |
+| Dying, and the hung ones share an extent | 32, 48, 57 | 122, 249, 349 | 336 and 1263; 173 and 1312; 152 and 2505 |
