@@ -43,6 +43,13 @@ class ClusterChecker {
       listing.volumes.insert(listing.volumes.end(), trash.begin(), trash.end());
     }
     const auto disks = EVAC_CO_TRY(co_await controllers_.call(ListDisksRequest{})).disks;
+    // A controller notices the loss of the map only once a server has reached it.
+    if (disks.empty()) {
+      add_error(
+          "the map lists no disks; start the storage servers, and run `evac map reconcile` if the "
+          "map was lost");
+      report_.min_copies = 0;
+    }
     extent_blocks_ = listing.cluster.extent_blocks;
     concurrency_ = std::clamp(std::min(kConcurrentExtentsPerDisk * disks.size(),
                                        kMaximumConcurrentBlocks / extent_blocks_),
