@@ -114,6 +114,9 @@ struct DiskRecord {
   bool is_refilled = false;
   /// The cluster key that wraps the disk's key; zero if the disk is not known to be encrypted.
   Uuid key_id;
+  /// The drive's serial number and enclosure slot; empty if the system reports none.
+  std::string serial;
+  std::string slot;
   UnknownFields unknown_fields;
 };
 
@@ -149,6 +152,12 @@ struct VolumeRecord {
   uint32_t challenge_count = 0;
   /// For how much longer a leader must see the volume in the trash before it is purged.
   Duration trash_time_left{};
+  /// The extents of a stripe group, and the consecutive blocks that each receives in turn. A volume
+  /// with a width below 2 is not striped. Only VolumeLayout interprets them.
+  uint32_t stripe_width = 0;
+  uint32_t stripe_unit_blocks = 0;
+  /// The space, before replication, that no other volume may take.
+  uint64_t reserved_bytes = 0;
   UnknownFields unknown_fields;
 };
 
