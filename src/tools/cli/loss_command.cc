@@ -1,3 +1,4 @@
+#include "map/volume_layout.h"
 #include "protocol/loss_messages.h"
 #include "protocol/recovery_messages.h"
 #include "tools/cli/commands.h"
@@ -12,30 +13,12 @@ struct LossOptions {
   bool is_dry_run = false;
 };
 
-struct ByteRange {
-  uint64_t start = 0;
-  uint64_t end = 0;
-};
-
-std::vector<ByteRange> merge_extents(std::vector<uint32_t> indices, uint64_t extent_size,
-                                     uint64_t volume_size) {
-  std::ranges::sort(indices);
-  std::vector<ByteRange> ranges;
-  for (const uint32_t index : indices) {
-    const uint64_t start = index * extent_size;
-    if (start >= volume_size) break;
-    if (ranges.empty() || ranges.back().end != start) ranges.push_back({start});
-    ranges.back().end = std::min(start + extent_size, volume_size);
-  }
-  return ranges;
-}
-
 void print_ranges(const Invocation& invocation, const std::vector<ByteRange>& ranges) {
   Json document = Json::array();
   std::vector<TableRow> rows = {{"OFFSET", "LENGTH"}};
-  for (const auto& [start, end] : ranges) {
-    document.push_back({{"offset", start}, {"length", end - start}});
-    rows.push_back({fmt::to_string(start), fmt::to_string(end - start)});
+  for (const auto& [offset, length] : ranges) {
+    document.push_back({{"offset", offset}, {"length", length}});
+    rows.push_back({fmt::to_string(offset), fmt::to_string(length)});
   }
   print_result(invocation, document,
                ranges.empty() ? "No extent is lost. A disk counts as lost only once it is `failed`."
@@ -51,7 +34,7 @@ Result<void> accept_loss(Invocation& invocation, ClusterSession& session,
   std::ranges::copy(lost.unconfirmed_indices, std::back_inserter(indices));
   // The list must outlast a failure that leaves only some of the extents accepted.
   print_ranges(invocation,
-               merge_extents(indices, listing.cluster.get_extent_size(), volume.size_bytes));
+               VolumeLayout(listing.cluster, volume).list_byte_ranges(indices, volume.size_bytes));
   std::fflush(stdout);
   if (options.is_dry_run || indices.empty()) return {};
 
