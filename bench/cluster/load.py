@@ -1,4 +1,4 @@
-#!/usr/bin/python3
+#!/usr/bin/env -S PYTHONPATH=.:${PYTHONPATH} /usr/bin/python3
 """Runs one phase of the load of one client machine, which also runs a gateway.
 
 `evac bench` drives the machine's volumes through the library. Beside it, tests/history records the
@@ -17,14 +17,8 @@ import subprocess
 import sys
 from pathlib import Path
 
-from commands import (
-    BLOCK_SIZE,
-    LOST_SERVER,
-    READ_SHARE,
-    query_evac,
-    run_evac,
-    select_flagged_disks,
-)
+from common import LOST_SERVER, READ_SHARE, get_cluster, select_flagged_disks
+from harness.cluster import BLOCK_SIZE
 
 HISTORY_BLOCK_COUNT = 512
 HISTORY_CLIENT_COUNT = 4
@@ -56,12 +50,12 @@ def parse_arguments() -> argparse.Namespace:
 def create_volumes(arguments: argparse.Namespace) -> None:
     """Also writes the ranges of the working set and of all data to the state directory."""
     flagged_ids = set(select_flagged_disks())
-    lost_ids = set(run_evac("disk", "list", f"--server={LOST_SERVER}", "--ids").split())
+    lost_ids = set(get_cluster().list_disk_ids(LOST_SERVER))
     volume_size = arguments.volume_gib << 30
     ranges: dict[str, dict[str, list[dict[str, int]]]] = {"working-set": {}, "data": {}}
     for volume in (f"load{arguments.index}-{index}" for index in range(arguments.volume_count)):
-        run_evac("volume", "create", volume, f"--size={arguments.volume_gib}GiB")
-        extents = query_evac("volume", "extents", volume)
+        get_cluster().run("volume", "create", volume, f"--size={arguments.volume_gib}GiB")
+        extents = get_cluster().run_json("volume", "extents", volume)
         extent_size = volume_size // len(extents)
         stride = {"stride": WORKING_SET_STRIDE}
         ranges["working-set"][volume] = [{"offset": 0, "length": volume_size} | stride]
@@ -113,8 +107,9 @@ def start_recorder(arguments: argparse.Namespace) -> subprocess.Popen[bytes]:
     volume = f"history{arguments.index}"
     if arguments.phase == "prefill":
         flags = ["--shared"] if arguments.index % 2 else []
-        run_evac("volume", "create", volume, f"--size={HISTORY_BLOCK_COUNT * 64}KiB", *flags)
-    uri = run_evac("volume", "uri", volume).strip()
+        size_flag = f"--size={HISTORY_BLOCK_COUNT * 64}KiB"
+        get_cluster().run("volume", "create", volume, size_flag, *flags)
+    uri = get_cluster().get_uri(volume)
     client_flag = "--reader" if arguments.phase == "verify" else "--writer"
     is_sequential = arguments.phase in ("prefill", "verify")
     return subprocess.Popen([

@@ -1,4 +1,4 @@
-#!/usr/bin/python3
+#!/usr/bin/env -S PYTHONPATH=.:${PYTHONPATH} /usr/bin/python3
 """Records, once a second until it is killed, what one machine and its processes use.
 
 It also exchanges UDP probes with the monitors of the other machines, one after the other, which
@@ -16,7 +16,8 @@ import threading
 import time
 from pathlib import Path
 
-from commands import JsonObject, append_record
+from common import append_record
+from harness.cluster import JsonObject
 
 PROBE_INTERVAL = 0.025
 SOCKET_COUNT_INTERVAL = 10

@@ -15,7 +15,7 @@ programs=$(dirname "$(realpath "$0")")
 mkdir "$1"
 directory=$(realpath "$1")
 server_count=$2
-export EVAC_CLUSTER=$directory/control-0/client.toml
+export PYTHONPATH=$programs/../.. EVAC_CLUSTER=$directory/control-0/client.toml
 process_ids=() namespaces=() routers=() server_ids=()
 trap 'kill -KILL "${process_ids[@]}" 2> /dev/null' EXIT
 

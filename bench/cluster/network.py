@@ -1,4 +1,4 @@
-#!/usr/bin/python3
+#!/usr/bin/env -S PYTHONPATH=.:${PYTHONPATH} /usr/bin/python3
 """Measures the network without the product: bare TCP with the fan-out and bytes of load.py.
 
 A read fetches one block from a random server and a header from another. A write sends one block to
@@ -15,7 +15,8 @@ import time
 from collections import deque
 from pathlib import Path
 
-from commands import BLOCK_SIZE, READ_SHARE, append_record
+from common import READ_SHARE, append_record
+from harness.cluster import BLOCK_SIZE
 
 # Sizes of this message's payload and of the response's payload.
 HEADER = struct.Struct("<II56x")

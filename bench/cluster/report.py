@@ -1,4 +1,4 @@
-#!/usr/bin/python3
+#!/usr/bin/env -S PYTHONPATH=.:${PYTHONPATH} /usr/bin/python3
 """Prints the figures of a run as JSON, from the output directories of its machines."""
 
 import argparse
@@ -12,7 +12,8 @@ import tempfile
 from collections import Counter, defaultdict
 from pathlib import Path
 
-from commands import BLOCK_SIZE, LOST_SERVER, JsonObject, read_records, summarize_latencies
+from common import LOST_SERVER, read_records, summarize_latencies
+from harness.cluster import BLOCK_SIZE, JsonObject
 from load import PHASES
 
 WARM_UP_SECONDS = 5

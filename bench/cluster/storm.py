@@ -1,4 +1,4 @@
-#!/usr/bin/python3
+#!/usr/bin/env -S PYTHONPATH=.:${PYTHONPATH} /usr/bin/python3
 """Runs the operator's steps of a storm. Each one starts a window of report.py.
 
 baseline   changes nothing
@@ -15,7 +15,7 @@ import time
 from collections import Counter
 from pathlib import Path
 
-from commands import LOST_SERVER, append_record, query_evac, run_evac, select_flagged_disks
+from common import LOST_SERVER, append_record, get_cluster, select_flagged_disks
 
 STEPS = ("baseline", "drain", "fail-disk", "loss", "repair", "cancel")
 # Listing 12,000 disks is itself a load on a controller.
@@ -24,7 +24,7 @@ SAMPLE_INTERVAL = 2
 
 def record_sample(output_directory: Path, window: str) -> int:
     """Returns the number of extents on the lost server."""
-    status, disks = query_evac("status"), query_evac("disk", "list")
+    status, disks = get_cluster().run_json("status"), get_cluster().list_disks()
     copied_blocks: Counter[str] = Counter()
     for disk in disks:
         copied_blocks[disk["server"]] += disk["copied_block_count"]
@@ -36,14 +36,14 @@ def record_sample(output_directory: Path, window: str) -> int:
 
 
 def start_step(step: str) -> None:
+    cluster = get_cluster()
     if step in ("drain", "cancel"):
-        run_evac("disk", "drain" if step == "drain" else "undrain", *select_flagged_disks())
+        cluster.run("disk", "drain" if step == "drain" else "undrain", *select_flagged_disks())
     elif step == "fail-disk":
-        draining = query_evac("disk", "list", "--state=draining")
-        run_evac("sim", "fail", max(draining, key=lambda disk: int(disk["extent_count"]))["id"])
+        draining = cluster.run_json("disk", "list", "--state=draining")
+        cluster.run("sim", "fail", max(draining, key=lambda disk: int(disk["extent_count"]))["id"])
     elif step == "repair":
-        lost_ids = run_evac("disk", "list", f"--server={LOST_SERVER}", "--ids").split()
-        run_evac("disk", "fail", *lost_ids)
+        cluster.run("disk", "fail", *cluster.list_disk_ids(LOST_SERVER))
 
 
 def parse_step(text: str) -> tuple[str, float]:
@@ -70,7 +70,7 @@ def run_steps() -> None:
             time.sleep(min(SAMPLE_INTERVAL, remaining_seconds))
             if record_sample(arguments.output_directory, window) == 0 and step == "repair":
                 break
-    events = [event for event in query_evac("events") if event["time"] >= start_time]
+    events = [event for event in get_cluster().run_json("events") if event["time"] >= start_time]
     (arguments.output_directory / "events.json").write_text(json.dumps(events))
 
 

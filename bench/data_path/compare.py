@@ -1,4 +1,4 @@
-#!/usr/bin/python3
+#!/usr/bin/env -S PYTHONPATH=.:${PYTHONPATH} /usr/bin/python3
 """Measures evacstore, Ceph and the bare device alternately with fio; see docs/performance.md."""
 
 import argparse
@@ -10,10 +10,10 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
-from cluster import Cluster
+from harness.bench_cluster import BenchCluster
+from harness.testbed import (SERVER_COUNT, Runs, Testbed, add_testbed_arguments, list_pids,
+                             make_testbed, open_filled_cluster, print_runs, run_load)
 from fio_load import MIX, READ, WRITE, FioTarget, run_fio
-from testbed import (SERVER_COUNT, Runs, Testbed, add_testbed_arguments, list_pids, make_testbed,
-                     open_filled_cluster, print_runs, run_load)
 
 DEVICE_FILE_SIZE = "4G"
 
@@ -52,7 +52,7 @@ def open_ceph(testbed: Testbed, medium: str) -> Iterator[Ceph]:
             ceph.run("down")
 
 
-def make_evac_target(cluster: Cluster, testbed: Testbed) -> FioTarget:
+def make_evac_target(cluster: BenchCluster, testbed: Testbed) -> FioTarget:
     engine = testbed.binary.resolve().parent.parent / "lib/libevac_fio.so"
     return FioTarget([f"--ioengine={engine}", f"--cluster={cluster.directory / 'cluster'}"],
                      [f"--filename=bench-{index}" for index in range(testbed.volume_count)],
@@ -67,7 +67,7 @@ def make_device_target(path: Path, job_count: int) -> FioTarget:
                      [f"--filename={path}"] * job_count)
 
 
-def run_verified_mix(cluster: Cluster, testbed: Testbed) -> Runs:
+def run_verified_mix(cluster: BenchCluster, testbed: Testbed) -> Runs:
     for via in ("library", "nbd"):
         report = run_load(cluster, testbed, via=via)
         yield f"verified.{via}", {"ops": report["operations_per_second"],

@@ -1,4 +1,4 @@
-#!/usr/bin/python3
+#!/usr/bin/env -S PYTHONPATH=.:${PYTHONPATH} /usr/bin/python3
 """Measures evacstore and Ceph alternately on tmpfs, with fio verifying every read; see
 docs/performance.md."""
 
@@ -9,11 +9,11 @@ import subprocess
 from dataclasses import replace
 from pathlib import Path
 
-from cluster import Cluster
+from harness.bench_cluster import BenchCluster
+from harness.testbed import (Runs, Testbed, add_testbed_arguments, list_pids, make_testbed,
+                             open_filled_cluster, print_runs)
 from compare import make_evac_target, open_ceph
 from fio_load import MIX, WRITE, FioTarget, run_fio
-from testbed import (Runs, Testbed, add_testbed_arguments, list_pids, make_testbed,
-                     open_filled_cluster, print_runs)
 
 # With `verify`, fio ends a job that only reads after one pass over the volume, and empties the
 # queue of any other job after `io_size` bytes.
@@ -40,8 +40,8 @@ def make_verified_target(target: FioTarget, testbed: Testbed, request_kib: int) 
     return verified
 
 
-def make_nbd_target(cluster: Cluster, testbed: Testbed) -> FioTarget:
-    uris = (cluster.run("volume", "uri", f"bench-{index}").strip()
+def make_nbd_target(cluster: BenchCluster, testbed: Testbed) -> FioTarget:
+    uris = (cluster.get_uri(f"bench-{index}")
             for index in range(testbed.volume_count))
     return FioTarget(["--ioengine=nbd"], [f"--uri={uri}" for uri in uris], list_pids(cluster))
 

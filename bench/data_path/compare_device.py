@@ -1,12 +1,12 @@
-#!/usr/bin/python3
+#!/usr/bin/env -S PYTHONPATH=.:${PYTHONPATH} /usr/bin/python3
 """Measures evacstore and its bare disk in alternating pairs of runs; see docs/performance.md."""
 
 import argparse
 
 from compare import make_device_target, make_evac_target
 from fio_load import READ, WRITE, FioTarget, run_fio
-from testbed import (Runs, Testbed, add_testbed_arguments, make_testbed, open_filled_cluster,
-                     print_runs)
+from harness.testbed import (Runs, Testbed, add_testbed_arguments, make_testbed,
+                             open_filled_cluster, print_runs)
 
 REPLICA_COUNT = 3
 # Submits one write for each replica and waits for all of them.

@@ -1,26 +1,28 @@
-#!/usr/bin/python3
+#!/usr/bin/env -S PYTHONPATH=.:${PYTHONPATH} /usr/bin/python3
 """Drains one server of evacstore and of Ceph alternately on the disk; see docs/performance.md."""
 
 import argparse
 import json
 from dataclasses import replace
 
-from cluster import MIB, Cluster, wait_until
+from harness.bench_cluster import BenchCluster
+from harness.cluster import MIB
+from harness.polling import wait_until
+from harness.testbed import (Figures, Runs, Testbed, add_testbed_arguments, make_testbed,
+                             open_empty_cluster, prefill_volumes, print_runs)
 from compare import Ceph, make_device_target, open_ceph
 from drain import LOAD_RATE, measure_idle_drain, measure_loaded_drain
 from fio_load import FioTarget, run_fio
-from testbed import (Figures, Runs, Testbed, add_testbed_arguments, make_testbed,
-                     open_empty_cluster, prefill_volumes, print_runs)
 
 # fio then copies about as much as a drain does. The scrubber starts 2 s after the drain.
 COPY_SECONDS = 1
 
 
-def recreate_volumes(cluster: Cluster, testbed: Testbed) -> None:
+def recreate_volumes(cluster: BenchCluster, testbed: Testbed) -> None:
     """Spreads the data over all servers again, as the launcher does after each drain of Ceph."""
     for volume in cluster.run_json("volume", "list"):
         cluster.run("volume", "delete", volume["name"], "--force", "--purge")
-    wait_until(lambda: not any(disk["used_bytes"] for disk in cluster.list_disks().values()),
+    wait_until(lambda: not any(disk["used_bytes"] for disk in cluster.list_disks()),
                "used_bytes=0 on every disk")
     prefill_volumes(cluster, testbed.volume_count, testbed.volume_mib)
 
@@ -45,7 +47,7 @@ def measure_copy_rates(device: FioTarget, testbed: Testbed) -> Figures:
     return rates
 
 
-def compare_idle_drain(cluster: Cluster, device: FioTarget, testbed: Testbed) -> Figures:
+def compare_idle_drain(cluster: BenchCluster, device: FioTarget, testbed: Testbed) -> Figures:
     """Compares the drain with the faster of fio's runs just before and just after it."""
     rates_before = measure_copy_rates(device, testbed)
     figures = measure_idle_drain(cluster)

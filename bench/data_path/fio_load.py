@@ -6,8 +6,8 @@ import resource
 import subprocess
 from dataclasses import dataclass, field
 
-from cluster import JsonObject
-from testbed import read_cpu_seconds
+from harness.cluster import JsonObject
+from harness.testbed import read_cpu_seconds
 
 READ = ["--rw=randread"]
 WRITE = ["--rw=randwrite"]

@@ -1,47 +1,47 @@
-#!/usr/bin/python3
+#!/usr/bin/env -S PYTHONPATH=.:${PYTHONPATH} /usr/bin/python3
 """Measures the data path of one evac binary; see docs/performance.md."""
 
 import argparse
 import time
 from collections.abc import Callable
 
-from cluster import Cluster
+from harness.bench_cluster import BenchCluster
+from harness.testbed import (SERVER_COUNT, Testbed, add_testbed_arguments, list_pids, make_testbed,
+                             open_empty_cluster, prefill_volumes, print_figures, read_cpu_seconds,
+                             run_load)
 from drain import measure_idle_drain, measure_loaded_drain
 from faults import measure_faults
-from testbed import (SERVER_COUNT, Testbed, add_testbed_arguments, list_pids, make_testbed,
-                     open_empty_cluster, prefill_volumes, print_figures, read_cpu_seconds,
-                     run_load)
 
 READ: dict[str, object] = {"read_share": 1, "pattern": "uniform"}
 WRITE: dict[str, object] = {"read_share": 0, "pattern": "uniform"}
 
 
-def measure_throughput(name: str, cluster: Cluster, testbed: Testbed, **flags: object) -> None:
+def measure_throughput(name: str, cluster: BenchCluster, testbed: Testbed, **flags: object) -> None:
     report = run_load(cluster, testbed, **flags)
     print_figures(name, ops=report["operations_per_second"],
                   cpu_us=report["cpu_us_per_operation"]["total"])
 
 
-def measure_mix(name: str, cluster: Cluster, testbed: Testbed) -> None:
+def measure_mix(name: str, cluster: BenchCluster, testbed: Testbed) -> None:
     measure_throughput(name, cluster, testbed)
 
 
-def measure_uniform(name: str, cluster: Cluster, testbed: Testbed) -> None:
+def measure_uniform(name: str, cluster: BenchCluster, testbed: Testbed) -> None:
     measure_throughput(f"{name}.read", cluster, testbed, **READ)
     measure_throughput(f"{name}.write", cluster, testbed, **WRITE)
 
 
-def measure_depth_one(name: str, cluster: Cluster, testbed: Testbed) -> None:
+def measure_depth_one(name: str, cluster: BenchCluster, testbed: Testbed) -> None:
     reads = run_load(cluster, testbed, volume_count=1, queue_depth=1, **READ)["reads"]
     writes = run_load(cluster, testbed, volume_count=1, queue_depth=1, **WRITE)["writes"]
     print_figures(name, read_us=reads["p50_ms"] * 1000, write_us=writes["p50_ms"] * 1000)
 
 
-def measure_nbd(name: str, cluster: Cluster, testbed: Testbed) -> None:
+def measure_nbd(name: str, cluster: BenchCluster, testbed: Testbed) -> None:
     measure_throughput(name, cluster, testbed, via="nbd")
 
 
-def measure_sizes(name: str, cluster: Cluster, testbed: Testbed) -> None:
+def measure_sizes(name: str, cluster: BenchCluster, testbed: Testbed) -> None:
     for operation, flags in (("read", READ), ("write", WRITE)):
         measure_throughput(f"{name}.4k.{operation}", cluster, testbed, request_size="4KiB", **flags)
         measure_throughput(f"{name}.4m.{operation}", cluster, testbed, request_size="4MiB",
@@ -52,7 +52,7 @@ def measure_sizes(name: str, cluster: Cluster, testbed: Testbed) -> None:
                        **(WRITE | {"pattern": "sequential"}))
 
 
-def measure_commands(name: str, cluster: Cluster, testbed: Testbed) -> None:
+def measure_commands(name: str, cluster: BenchCluster, testbed: Testbed) -> None:
     def time_command(*arguments: str) -> float:
         start_time = time.monotonic()
         cluster.run(*arguments)
@@ -63,7 +63,7 @@ def measure_commands(name: str, cluster: Cluster, testbed: Testbed) -> None:
                   delete_ms=time_command("volume", "delete", "thin", "--purge"))
 
 
-def measure_idle(name: str, cluster: Cluster, testbed: Testbed) -> None:
+def measure_idle(name: str, cluster: BenchCluster, testbed: Testbed) -> None:
     pids = list_pids(cluster, "storage")
     cpu_seconds = read_cpu_seconds(pids)
     time.sleep(testbed.seconds)
@@ -71,12 +71,12 @@ def measure_idle(name: str, cluster: Cluster, testbed: Testbed) -> None:
     print_figures(name, server_cpu_percent=100 * share)
 
 
-def measure_drain(name: str, cluster: Cluster, testbed: Testbed) -> None:
+def measure_drain(name: str, cluster: BenchCluster, testbed: Testbed) -> None:
     print_figures(f"{name}.loaded", **measure_loaded_drain(cluster, testbed, ratio=1000))
     print_figures(f"{name}.idle", **measure_idle_drain(cluster))
 
 
-SUITES: dict[str, Callable[[str, Cluster, Testbed], None]] = {
+SUITES: dict[str, Callable[[str, BenchCluster, Testbed], None]] = {
     "mix": measure_mix, "uniform": measure_uniform, "depth1": measure_depth_one,
     "nbd": measure_nbd, "sizes": measure_sizes, "idle": measure_idle,
     "commands": measure_commands, "drain": measure_drain, "faults": measure_faults,

@@ -1,4 +1,4 @@
-#!/usr/bin/python3
+#!/usr/bin/env -S PYTHONPATH=.:${PYTHONPATH} /usr/bin/python3
 """Plots drain rate against client p99 from the output of `compare_drain.py` on stdin."""
 
 import argparse

@@ -1,4 +1,4 @@
-#!/usr/bin/python3
+#!/usr/bin/env -S PYTHONPATH=.:${PYTHONPATH} /usr/bin/python3
 """Measures a storage server's memory and restart time at several sizes; see docs/performance.md."""
 
 import argparse
@@ -9,9 +9,10 @@ import time
 from dataclasses import replace
 from pathlib import Path
 
-from cluster import BLOCK_SIZE, MIB, wait_until
-from testbed import (Testbed, add_testbed_arguments, make_testbed, open_empty_cluster,
-                     prefill_volumes, print_figures)
+from harness.cluster import BLOCK_SIZE, MIB
+from harness.polling import wait_until
+from harness.testbed import (Testbed, add_testbed_arguments, make_testbed, open_empty_cluster,
+                             prefill_volumes, print_figures)
 
 
 def read_anonymous_kib(pid: int) -> int:
@@ -24,16 +25,16 @@ def measure_restart(testbed: Testbed, medium: str, data_mib: int) -> None:
     testbed = replace(testbed, server_mib=data_mib * 5 // 4)
     with open_empty_cluster(testbed, medium, servers=3, extent_size="256MiB") as cluster:
         prefill_volumes(cluster, testbed.volume_count, data_mib // testbed.volume_count)
-        name = next(name for name in cluster.list_processes() if name.startswith("storage"))
-        os.kill(cluster.list_processes()[name]["pid"], signal.SIGKILL)
-        wait_until(lambda: cluster.list_processes()[name]["pid"] is None, f"the exit of {name}")
+        name = next(name for name in cluster.get_processes_by_name() if name.startswith("storage"))
+        os.kill(cluster.get_process(name)["pid"], signal.SIGKILL)
+        wait_until(lambda: cluster.get_process(name)["pid"] is None, f"the exit of {name}")
         start_time = time.monotonic()
         cluster.run("cluster", "up")
         restart_seconds = time.monotonic() - start_time
-        cluster.wait_until_healthy()
+        cluster.wait_until_replicated()
         print_figures(f"{medium}.restart", blocks=data_mib * MIB // BLOCK_SIZE,
                       seconds=restart_seconds,
-                      memory_kib=read_anonymous_kib(cluster.list_processes()[name]["pid"]))
+                      memory_kib=read_anonymous_kib(cluster.get_process(name)["pid"]))
 
 
 def main() -> None:

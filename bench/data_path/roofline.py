@@ -1,4 +1,4 @@
-#!/usr/bin/python3
+#!/usr/bin/env -S PYTHONPATH=.:${PYTHONPATH} /usr/bin/python3
 """Measures the CPU time of the transfers that no request can avoid; see journal/data-path.md."""
 
 import argparse
@@ -12,8 +12,8 @@ import time
 from collections.abc import Callable
 from functools import partial
 
-from cluster import BLOCK_SIZE
-from testbed import print_figures
+from harness.cluster import BLOCK_SIZE
+from harness.testbed import print_figures
 
 # As many threads as the benchmark's cluster and its clients have, so that they share the caches.
 PAIR_COUNT = 10

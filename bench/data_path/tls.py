@@ -1,10 +1,10 @@
-#!/usr/bin/python3
+#!/usr/bin/env -S PYTHONPATH=.:${PYTHONPATH} /usr/bin/python3
 """Measures the data path alternately without and with TLS; see docs/security.md."""
 
 import argparse
 
 from measure import measure_depth_one, measure_throughput
-from testbed import add_testbed_arguments, make_testbed, open_empty_cluster, prefill_volumes
+from harness.testbed import add_testbed_arguments, make_testbed, open_empty_cluster, prefill_volumes
 
 
 def main() -> None:

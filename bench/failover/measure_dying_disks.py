@@ -1,4 +1,4 @@
-#!/usr/bin/python3
+#!/usr/bin/env -S PYTHONPATH=.:${PYTHONPATH} /usr/bin/python3
 """Compares a storm whose flagged disks hang, pause and crawl with one whose disks behave.
 
 Prints one JSON line for each storm; see docs/failure-detection.md.
@@ -12,9 +12,11 @@ from pathlib import Path
 
 import numpy as np
 
-from cluster import MIB, Cluster, JsonObject, wait_until
-from image import Shape, list_extents, prepare_image, restore_image, select_flagged_disks
-from request_trace import Mask, RequestTrace
+from harness.bench_cluster import BenchCluster
+from harness.cluster import MIB, JsonObject
+from harness.image import Shape, list_extents, prepare_image, restore_image, select_flagged_disks
+from harness.polling import wait_until
+from harness.request_trace import Mask, RequestTrace
 
 OPERATIONS_PER_DISK = 27.5
 WARMUP_SECONDS = 5
@@ -38,13 +40,13 @@ def select_hung_pair(volumes: list[list[JsonObject]], flagged_ids: list[str]) ->
     return {first_id, second_id}
 
 
-def inject_faults(cluster: Cluster, hung_ids: set[str], other_ids: list[str]) -> None:
+def inject_faults(cluster: BenchCluster, hung_ids: set[str], other_ids: list[str]) -> None:
     cluster.run_json("sim", "hang", *hung_ids)
     cluster.run_json("sim", "hang", *other_ids[::2], "--for=7s", every="20s")
     cluster.run_json("sim", "slow", *other_ids[1::2], latency="500ms")
 
 
-def measure_storm(cluster: Cluster, shape: Shape, storm: str, seconds: float) -> JsonObject:
+def measure_storm(cluster: BenchCluster, shape: Shape, storm: str, seconds: float) -> JsonObject:
     """Pairs are for reads and writes."""
     trace_path = cluster.directory / "trace.csv"
     volume_flags = {"volume_count": shape.get_volume_count(), "prefilled": True,
@@ -58,7 +60,7 @@ def measure_storm(cluster: Cluster, shape: Shape, storm: str, seconds: float) ->
 
     def is_drained() -> bool:
         time.sleep(0.5)
-        disks = cluster.list_disks()
+        disks = cluster.get_disks_by_id()
         return all(disks[disk_id]["extent_count"] == 0 for disk_id in flagged_ids)
 
     # After a restart, the first write to each extent needs a journal commit.
@@ -119,7 +121,7 @@ def main() -> None:
     add("--storms", nargs="+", choices=STORMS, default=STORMS, help="storms to run")
     arguments = parser.parse_args()
     shape = Shape(180, arguments.disk_gib, arguments.extent_mib * MIB, arguments.base_port)
-    cluster = Cluster(arguments.binary, arguments.directory / "running")
+    cluster = BenchCluster(arguments.binary, arguments.directory / "running")
     image_directory = prepare_image(cluster, shape, arguments.directory)
     for storm in arguments.storms * arguments.runs:
         restore_image(cluster, image_directory, "hdd")

@@ -1,4 +1,4 @@
-#!/usr/bin/python3
+#!/usr/bin/env -S PYTHONPATH=.:${PYTHONPATH} /usr/bin/python3
 """Measures the longest client stall under partial network faults, and after a power loss.
 
 Needs root, nft and tc, and runs in a network namespace of its own. Prints one JSON line for each
@@ -18,8 +18,9 @@ from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from cluster import MIB, Cluster, JsonObject
-from request_trace import RequestTrace
+from harness.bench_cluster import BenchCluster
+from harness.cluster import MIB, JsonObject
+from harness.request_trace import RequestTrace
 
 CLONE_NEWNET = 0x40000000
 SERVER_COUNT = 9
@@ -35,19 +36,19 @@ CLIENT_GROUP_ID = 1
 SERVERS = [f"storage-{index}" for index in range(SERVER_COUNT)]
 
 # Injects a fault, and returns the seconds for which it made all service impossible, if any.
-Fault = Callable[[Cluster], float | None]
+Fault = Callable[[BenchCluster], float | None]
 
 
 def run_program(command: str) -> None:
     subprocess.run(command.split(), check=True)
 
 
-def get_port(cluster: Cluster, name: str) -> str:
-    return str(cluster.list_processes()[name]["address"].rpartition(":")[2])
+def get_port(cluster: BenchCluster, name: str) -> str:
+    return str(cluster.get_process(name)["address"].rpartition(":")[2])
 
 
-def send_signal(cluster: Cluster, names: list[str], signal_number: signal.Signals) -> None:
-    for name, process in cluster.list_processes().items():
+def send_signal(cluster: BenchCluster, names: list[str], signal_number: signal.Signals) -> None:
+    for name, process in cluster.get_processes_by_name().items():
         if name in names and process["pid"] is not None:
             os.kill(process["pid"], signal_number)
 
@@ -56,7 +57,7 @@ def drop_packets(match: str) -> None:
     run_program(f"nft add rule ip faults output {match} meta mark set 1")
 
 
-def cut_controller_and_kill_server(cluster: Cluster, offset_from_leader: int) -> None:
+def cut_controller_and_kill_server(cluster: BenchCluster, offset_from_leader: int) -> None:
     index = (int(cluster.run_json("status")["leader"][-1]) + offset_from_leader) % 3
     port = get_port(cluster, f"controller-{index}")
     drop_packets(f"tcp dport {port} meta skgid != {CLIENT_GROUP_ID}")
@@ -64,17 +65,17 @@ def cut_controller_and_kill_server(cluster: Cluster, offset_from_leader: int) ->
     send_signal(cluster, SERVERS[:1], signal.SIGKILL)
 
 
-def cut_rack_from_clients(cluster: Cluster) -> None:
+def cut_rack_from_clients(cluster: BenchCluster) -> None:
     for name in SERVERS[::RACK_COUNT]:
         drop_packets(f"tcp dport {get_port(cluster, name)} meta skgid {CLIENT_GROUP_ID}")
 
 
-def lose_packets(cluster: Cluster) -> None:
+def lose_packets(cluster: BenchCluster) -> None:
     for direction in ("sport", "dport"):
         drop_packets(f"tcp {direction} {get_port(cluster, SERVERS[0])} numgen random mod 100 < 30")
 
 
-def slow_link(cluster: Cluster) -> None:
+def slow_link(cluster: BenchCluster) -> None:
     """Leaves a server about 45% of the rate that its clients need."""
     for index, direction in enumerate(("sport", "dport"), 1):
         run_program(f"tc class add dev lo parent 1: classid 1:{index} htb rate 24mbit quantum 9000")
@@ -83,12 +84,12 @@ def slow_link(cluster: Cluster) -> None:
                     f"{get_port(cluster, SERVERS[0])} 0xffff flowid 1:{index}")
 
 
-def start_in_parallel(cluster: Cluster, names: list[str]) -> None:
+def start_in_parallel(cluster: BenchCluster, names: list[str]) -> None:
     with ThreadPoolExecutor(SERVER_COUNT) as pool:
         list(pool.map(lambda name: cluster.run("cluster", "start", name), names))
 
 
-def restart_all_servers(cluster: Cluster) -> float:
+def restart_all_servers(cluster: BenchCluster) -> float:
     start_time = time.monotonic()
     send_signal(cluster, SERVERS, signal.SIGKILL)
     time.sleep(1)
@@ -111,7 +112,7 @@ FAULTS: dict[str, Fault] = {
 
 
 @contextlib.contextmanager
-def open_filled_cluster(binary: Path, parent_directory: Path) -> Iterator[Cluster]:
+def open_filled_cluster(binary: Path, parent_directory: Path) -> Iterator[BenchCluster]:
     """Each cluster has a new network namespace, and thus no fault of an earlier one."""
     if ctypes.CDLL(None, use_errno=True).unshare(CLONE_NEWNET) != 0:
         raise OSError(ctypes.get_errno(), "cannot create a network namespace; run as root")
@@ -123,7 +124,7 @@ def open_filled_cluster(binary: Path, parent_directory: Path) -> Iterator[Cluste
                 "add chain ip faults input { type filter hook input priority 0 ; } ; "
                 "add rule ip faults input meta mark 1 drop")
     with tempfile.TemporaryDirectory(prefix="evac-faults-", dir=parent_directory) as directory:
-        cluster = Cluster(binary, Path(directory))
+        cluster = BenchCluster(binary, Path(directory))
         with cluster.start_processes(
             servers=SERVER_COUNT, disks_per_server=DISKS_PER_SERVER, threads=1, racks=RACK_COUNT,
             disk_model="hdd", compact_disks=True, disk_size="1GiB", extent_size=f"{EXTENT_MIB}MiB",
@@ -146,7 +147,7 @@ def find_last_extent_ms(trace: RequestTrace, restart_time: float) -> int:
     return int(max(first_ms.values()))
 
 
-def measure_fault(cluster: Cluster, fault: Fault) -> JsonObject:
+def measure_fault(cluster: BenchCluster, fault: Fault) -> JsonObject:
     trace_path = cluster.directory / "trace.csv"
     with contextlib.ExitStack() as stack:
         os.setgid(CLIENT_GROUP_ID)

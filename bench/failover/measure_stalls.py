@@ -1,4 +1,4 @@
-#!/usr/bin/python3
+#!/usr/bin/env -S PYTHONPATH=.:${PYTHONPATH} /usr/bin/python3
 """Measures the longest client stall for each kind of fault; see docs/promises.md."""
 
 import argparse
@@ -13,8 +13,11 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import NamedTuple
 
-from cluster import Cluster, JsonObject, format_flags, wait_until
-from testbed import Testbed, open_filled_cluster
+from harness.bench_cluster import BenchCluster
+from harness.cluster import JsonObject
+from harness.polling import wait_until
+from harness.programs import format_flags
+from harness.testbed import Testbed, open_filled_cluster
 
 WARMUP_SECONDS = 1
 # Above every bound, so that the return of the processes cannot end a stall within its bound.
@@ -38,7 +41,7 @@ FAULTS = {
 }
 
 
-def list_etcd_leaders(cluster: Cluster) -> list[str]:
+def list_etcd_leaders(cluster: BenchCluster) -> list[str]:
     """Returns an empty list unless every member answers and votes."""
     leader_names = []
     credentials = cluster.directory / "cluster/certificates/controller-0/etcd"
@@ -48,7 +51,7 @@ def list_etcd_leaders(cluster: Cluster) -> list[str]:
         "ETCDCTL_CERT": str(credentials / "client-cert.pem"),
         "ETCDCTL_KEY": str(credentials / "client-key.pem"),
     }
-    for name, process in cluster.list_processes().items():
+    for name, process in cluster.get_processes_by_name().items():
         if process["role"] != "etcd":
             continue
         result = subprocess.run(
@@ -64,12 +67,12 @@ def list_etcd_leaders(cluster: Cluster) -> list[str]:
 
 
 @contextlib.contextmanager
-def inject_fault(cluster: Cluster, fault: Fault, names: list[str]) -> Iterator[None]:
+def inject_fault(cluster: BenchCluster, fault: Fault, names: list[str]) -> Iterator[None]:
     """Signals the processes `names`, and returns them to service on exit."""
     if fault.signal_number is None:
         yield
         return
-    processes = cluster.list_processes()
+    processes = cluster.get_processes_by_name()
     for name in names:
         os.kill(processes[name]["pid"], fault.signal_number)
     yield
@@ -80,9 +83,9 @@ def inject_fault(cluster: Cluster, fault: Fault, names: list[str]) -> Iterator[N
             cluster.run("cluster", "start", name)
 
 
-def measure_fault(cluster: Cluster, fault: Fault, load_flags: list[str]) -> JsonObject:
+def measure_fault(cluster: BenchCluster, fault: Fault, load_flags: list[str]) -> JsonObject:
     """Fails the fullest server while a disk of another drains; returns the load's report."""
-    disks = sorted(cluster.list_disks().values(), key=lambda disk: -int(disk["used_bytes"]))
+    disks = sorted(cluster.list_disks(), key=lambda disk: -int(disk["used_bytes"]))
     names = [disks[0]["server"]]
     drained_id = next(disk["id"] for disk in disks if disk["server"] != names[0])
     if fault.includes_leaders:
@@ -104,7 +107,7 @@ def measure_fault(cluster: Cluster, fault: Fault, load_flags: list[str]) -> Json
     if not report["success"]:
         raise RuntimeError(f"the load failed with {names=}: messages={report['messages']}")
     cluster.run("disk", "undrain", drained_id)
-    cluster.wait_until_healthy()
+    cluster.wait_until_replicated()
     return report
 
 

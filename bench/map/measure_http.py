@@ -1,4 +1,4 @@
-#!/usr/bin/python3
+#!/usr/bin/env -S PYTHONPATH=.:${PYTHONPATH} /usr/bin/python3
 """Times a controller's HTTP interface with stand-in disks; takes the options of run.py."""
 
 import json

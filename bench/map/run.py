@@ -1,4 +1,4 @@
-#!/usr/bin/python3
+#!/usr/bin/env -S PYTHONPATH=.:${PYTHONPATH} /usr/bin/python3
 """Measures the map service at fleet size and prints one JSON line per phase; see docs/sizing.md."""
 
 import argparse
@@ -14,7 +14,7 @@ from collections import Counter
 from collections.abc import Callable
 from pathlib import Path
 
-from cluster import JsonObject
+from harness.cluster import JsonObject
 from service import MapService, measure_wait
 
 DISKS_PER_SERVER = 20

@@ -10,7 +10,9 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
-from cluster import MIB, JsonObject, format_flags, wait_until
+from harness.cluster import MIB, JsonObject
+from harness.polling import wait_until
+from harness.programs import format_flags
 
 SERVER_PROCESS_COUNT = 6
 
@@ -18,7 +20,7 @@ SERVER_PROCESS_COUNT = 6
 def measure_wait(condition: Callable[[], object], timeout: float = 90) -> float:
     """Returns the seconds until `condition` holds."""
     start_time = time.monotonic()
-    wait_until(condition, str(condition), timeout)
+    wait_until(condition, str(condition), timeout, interval=0.05)
     return round(time.monotonic() - start_time, 2)
 
 

@@ -5,8 +5,10 @@ import shutil
 import signal
 import time
 
-from cluster import Cluster, JsonObject, wait_until
-from request_trace import RequestTrace
+from harness.bench_cluster import BenchCluster
+from harness.cluster import JsonObject
+from harness.polling import wait_until
+from harness.request_trace import RequestTrace
 
 WARM_UP_SECONDS = 15
 BASELINE_SECONDS = 15
@@ -14,13 +16,13 @@ MOVE_SECONDS = 60
 CLIENT_RATE = 2000
 
 
-def drain_servers(cluster: Cluster, end_time: float, fails_disk: bool) -> None:
+def drain_servers(cluster: BenchCluster, end_time: float, fails_disk: bool) -> None:
     """Drains the servers in turn. With `fails_disk`, a disk dies during the first drain."""
-    disks = [disk for disk in cluster.list_disks().values() if disk["state"] != "failed"]
+    disks = [disk for disk in cluster.list_disks() if disk["state"] != "failed"]
     failed_ids: list[str] = []
 
     def are_empty(disk_ids: list[str]) -> bool:
-        current_disks = cluster.list_disks()
+        current_disks = cluster.get_disks_by_id()
         return all(current_disks[key]["extent_count"] == 0 for key in disk_ids)
 
     for server in itertools.cycle(sorted({disk["server"] for disk in disks})):
@@ -33,13 +35,14 @@ def drain_servers(cluster: Cluster, end_time: float, fails_disk: bool) -> None:
             time.sleep(0.5)
             failed_ids.append(disk_ids.pop())
             cluster.run_json("sim", "fail", *failed_ids)
-        wait_until(lambda: are_empty(disk_ids + failed_ids), f"the drain of server={server}")
+        wait_until(lambda: are_empty(disk_ids + failed_ids), f"the drain of server={server}", 600,
+                   interval=0.05)
         cluster.run_json("disk", "undrain", *disk_ids)
         if time.time() >= end_time:
             return
 
 
-def run_block_moves(cluster: Cluster, base_port: int) -> JsonObject:
+def run_block_moves(cluster: BenchCluster, base_port: int) -> JsonObject:
     """Servers are drained in turn for a minute, and a flagged disk dies halfway.
 
     Every client caches all entries, so each move leaves it stale. One client is also paused for the

@@ -10,11 +10,12 @@ from collections import Counter
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 
-from cluster import Cluster, JsonObject
+from harness.bench_cluster import BenchCluster
+from harness.cluster import JsonObject
 from drain import MAP_SAMPLE_SECONDS, Drain
 
 # Runs from the warm-up to the end of the drain, and may add figures.
-Disturbance = Callable[[Cluster, Drain, JsonObject], contextlib.AbstractContextManager[object]]
+Disturbance = Callable[[BenchCluster, Drain, JsonObject], contextlib.AbstractContextManager[object]]
 
 HOT_WRITES_PER_SECOND = 500
 
@@ -36,7 +37,7 @@ def repeat_action(action: Callable[[], object], interval_seconds: float) -> Iter
         future.result()
 
 
-def create_noisy_volume(cluster: Cluster, drain: Drain) -> JsonObject:
+def create_noisy_volume(cluster: BenchCluster, drain: Drain) -> JsonObject:
     """Returns the flags of a load on a volume whose copies are on a tenth of the disks."""
     extent_count = max(drain.shape.disk_count // 10 // 3, 1)
     size = f"{extent_count * drain.shape.extent_size // 1024}KiB"
@@ -46,21 +47,23 @@ def create_noisy_volume(cluster: Cluster, drain: Drain) -> JsonObject:
 
 
 @contextlib.contextmanager
-def run_large_reads(cluster: Cluster, drain: Drain, figures: JsonObject) -> Iterator[None]:
+def run_large_reads(cluster: BenchCluster, drain: Drain, figures: JsonObject) -> Iterator[None]:
     flags = create_noisy_volume(cluster, drain)
     with cluster.start_load(request_size="4MiB", read_share=1, rate=1, **flags):
         yield
 
 
 @contextlib.contextmanager
-def run_saturating_client(cluster: Cluster, drain: Drain, figures: JsonObject) -> Iterator[None]:
+def run_saturating_client(
+    cluster: BenchCluster, drain: Drain, figures: JsonObject
+) -> Iterator[None]:
     queue_depth = 4 * drain.shape.disk_count // 10
     with cluster.start_load(queue_depth=queue_depth, **create_noisy_volume(cluster, drain)):
         yield
 
 
 @contextlib.contextmanager
-def run_slow_client(cluster: Cluster, drain: Drain, figures: JsonObject) -> Iterator[None]:
+def run_slow_client(cluster: BenchCluster, drain: Drain, figures: JsonObject) -> Iterator[None]:
     """The client is stopped for half of every second."""
     signals = itertools.cycle([signal.SIGSTOP, signal.SIGCONT])
     with (
@@ -71,7 +74,7 @@ def run_slow_client(cluster: Cluster, drain: Drain, figures: JsonObject) -> Iter
 
 
 @contextlib.contextmanager
-def run_hot_block(cluster: Cluster, drain: Drain, figures: JsonObject) -> Iterator[None]:
+def run_hot_block(cluster: BenchCluster, drain: Drain, figures: JsonObject) -> Iterator[None]:
     """Rewrites one block of a flagged disk, and compares its extent's move with the other moves."""
     for index in itertools.count():
         name = f"hot-{index}"

@@ -5,10 +5,11 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
-from cluster import BLOCK_SIZE, MIB, Cluster, JsonObject
+from harness.bench_cluster import BenchCluster
+from harness.cluster import BLOCK_SIZE, MIB, JsonObject
+from harness.image import DISKS_PER_SERVER, Shape, list_extents
+from harness.request_trace import Mask, RequestTrace
 from host import read_resident_bytes
-from image import DISKS_PER_SERVER, Shape, list_extents
-from request_trace import Mask, RequestTrace
 
 SAMPLE_SECONDS = 0.5
 MAP_SAMPLE_SECONDS = 10
@@ -29,20 +30,20 @@ class Drain:
     copied_bytes: list[int] = field(default_factory=list)
     maps: list[tuple[float, list[list[JsonObject]]]] = field(default_factory=list)
 
-    def record_progress(self, cluster: Cluster, command: list[str], timeout: float) -> None:
+    def record_progress(self, cluster: BenchCluster, command: list[str], timeout: float) -> None:
         """Runs `command` on the flagged disks, and samples until they hold no extent."""
-        disks = cluster.list_disks()
+        disks = cluster.get_disks_by_id()
         self.total_bytes = sum(disks[key]["used_bytes"] for key in self.flagged_ids)
         initial_count = sum(disk["copied_block_count"] for disk in disks.values())
         initial_memory = {
             process["pid"]: read_resident_bytes(process["pid"])
-            for process in cluster.list_processes().values() if process["role"] == "storage"
+            for process in cluster.list_processes() if process["role"] == "storage"
         }
         self.times, self.copied_bytes = [time.time()], [0]
         cluster.run_json(*command, *self.flagged_ids)
         while not self.is_complete and time.time() < self.times[0] + timeout:
             time.sleep(SAMPLE_SECONDS)
-            disks = cluster.list_disks()
+            disks = cluster.get_disks_by_id()
             self.times.append(time.time())
             block_count = sum(disk["copied_block_count"] for disk in disks.values())
             self.copied_bytes.append((block_count - initial_count) * BLOCK_SIZE)

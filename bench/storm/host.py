@@ -9,7 +9,7 @@ from collections.abc import Iterator
 from multiprocessing.connection import Connection
 from pathlib import Path
 
-from cluster import JsonObject
+from harness.cluster import JsonObject
 
 PR_SET_TIMERSLACK = 29
 PROBE_SECONDS = 0.002

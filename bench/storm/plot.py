@@ -4,7 +4,7 @@ from pathlib import Path
 
 from matplotlib.figure import Figure
 
-from cluster import JsonObject
+from harness.cluster import JsonObject
 
 
 def write_plot(results: list[JsonObject], path: Path) -> None:

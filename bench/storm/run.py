@@ -1,4 +1,4 @@
-#!/usr/bin/python3
+#!/usr/bin/env -S PYTHONPATH=.:${PYTHONPATH} /usr/bin/python3
 """Runs the evacuation scenarios on real processes; writes results.json and results.svg.
 
 The exit status is 1 if a scenario misses a target. A wrong read or a failed request ends the run.
@@ -15,8 +15,9 @@ from pathlib import Path
 import numpy as np
 
 from block_moves import run_block_moves
-from cluster import MIB, Cluster, JsonObject
-from image import Shape, prepare_image
+from harness.bench_cluster import BenchCluster
+from harness.cluster import MIB, JsonObject
+from harness.image import Shape, prepare_image
 from plot import write_plot
 from scenarios import SCENARIOS, Timing, run_scenario
 
@@ -56,7 +57,7 @@ def list_misses(result: JsonObject) -> list[str]:
 def run_scenarios() -> int:
     arguments = parse_arguments()
     directory = arguments.directory.resolve()
-    cluster = Cluster(arguments.binary.resolve(), directory / "run" / "current")
+    cluster = BenchCluster(arguments.binary.resolve(), directory / "run" / "current")
     shape = Shape(
         arguments.disk_count, arguments.disk_gib, arguments.extent_mib * MIB, arguments.base_port
     )

@@ -6,11 +6,12 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 import disturbances
-from cluster import Cluster, JsonObject
+from harness.bench_cluster import BenchCluster
+from harness.cluster import JsonObject
+from harness.image import Shape, restore_image, select_flagged_disks
+from harness.request_trace import RequestTrace
 from drain import Drain
 from host import measure_host
-from image import Shape, restore_image, select_flagged_disks
-from request_trace import RequestTrace
 
 OPERATIONS_PER_DISK = 27.5
 SETTLING_SECONDS = 5
@@ -64,7 +65,7 @@ SCENARIOS = {
 
 
 def run_scenario(
-    scenario: Scenario, cluster: Cluster, shape: Shape, image_directory: Path, timing: Timing
+    scenario: Scenario, cluster: BenchCluster, shape: Shape, image_directory: Path, timing: Timing
 ) -> JsonObject:
     restore_image(cluster, image_directory, scenario.disk_model)
     trace_path = cluster.directory / "trace.csv"

@@ -7,8 +7,8 @@ from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
-from local_cluster import LocalCluster
-from polling import wait_until
+from harness.local_cluster import LocalCluster
+from harness.polling import wait_until
 
 
 @contextlib.contextmanager

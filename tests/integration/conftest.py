@@ -7,7 +7,6 @@ cluster in seconds. Logs and histories stay in the test's temporary directory; d
 import contextlib
 import os
 import shutil
-import sys
 import threading
 from collections.abc import Callable, Generator, Iterator
 from pathlib import Path
@@ -15,11 +14,8 @@ from typing import Any
 
 import pytest
 
-from commands import REPOSITORY_ROOT
-from local_cluster import DEFAULT_OPTIONS, LocalCluster
-from port_ranges import claim_port_range
-
-sys.path.append(str(REPOSITORY_ROOT / "tests"))
+from harness.local_cluster import DEFAULT_OPTIONS, LocalCluster
+from harness.port_ranges import claim_port_range
 
 CLUSTER_TIMEOUT = float(os.environ.get("EVAC_TEST_TIMEOUT", "400"))
 

@@ -4,8 +4,9 @@ import mmap
 import shutil
 from pathlib import Path
 
-from commands import run_program
-from local_cluster import MIB, LocalCluster
+from harness.cluster import MIB
+from harness.local_cluster import LocalCluster
+from harness.programs import run_program
 
 MINIMUM_DISK_FILE_SIZE = 48 * MIB
 SIGNATURE_SIZE = 256

@@ -6,7 +6,7 @@ import threading
 from collections.abc import Iterator
 from pathlib import Path
 
-from commands import REPOSITORY_ROOT
+from harness.programs import REPOSITORY_ROOT
 
 GUEST_TIMEOUT = 900
 

@@ -6,9 +6,9 @@ import ssl
 from typing import Any, NamedTuple
 from urllib.parse import urlsplit
 
-from commands import COMMAND_TIMEOUT
-from local_cluster import LocalCluster
-from polling import wait_until
+from harness.local_cluster import LocalCluster
+from harness.polling import wait_until
+from harness.programs import COMMAND_TIMEOUT
 
 
 class Response(NamedTuple):

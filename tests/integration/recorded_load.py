@@ -12,9 +12,10 @@ from history.checker import check_files
 from history.records import FILE_HEADER, RECORD_LAYOUT, Kind, Outcome, read_operations
 
 from background import drain_continuously, require_two_copies, set_disk_latency
-from commands import COMMAND_TIMEOUT, REPOSITORY_ROOT
-from local_cluster import BLOCK_SIZE, MIB, LocalCluster
-from polling import wait_until
+from harness.cluster import BLOCK_SIZE, MIB
+from harness.local_cluster import LocalCluster
+from harness.polling import wait_until
+from harness.programs import COMMAND_TIMEOUT, REPOSITORY_ROOT
 from volume_data import assert_three_copies
 
 CLIENT_IDS_PER_RECORDING = 16

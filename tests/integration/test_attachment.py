@@ -5,9 +5,9 @@ import time
 
 import pytest
 
-from commands import EVAC_BINARY
+from harness.polling import wait_until
+from harness.programs import EVAC_BINARY
 from guest import boot_guest
-from polling import wait_until
 
 # Above the 30 s after which the block layer times a request out.
 OUTAGE_SECONDS = float(os.environ.get("EVAC_OUTAGE_SECONDS", "40"))

@@ -1,8 +1,8 @@
 """Sectors whose reads fail slowly."""
 
 from data_directories import find_stored_copies
-from local_cluster import MIB
-from polling import wait_until
+from harness.cluster import MIB
+from harness.polling import wait_until
 from volume_data import assert_contents, assert_three_copies, create_filled_volume
 
 

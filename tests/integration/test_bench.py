@@ -6,8 +6,8 @@ import subprocess
 
 import pytest
 
-from commands import COMMAND_TIMEOUT, EVAC_BINARY, run_evac
-from local_cluster import BLOCK_SIZE, MIB
+from harness.cluster import BLOCK_SIZE, MIB
+from harness.programs import COMMAND_TIMEOUT, EVAC_BINARY, run_evac
 
 
 def run_bench(cluster, *arguments, expected_status=0):

@@ -7,8 +7,8 @@ from pathlib import Path
 
 import pytest
 
-from commands import run_program
-from local_cluster import MIB
+from harness.cluster import MIB
+from harness.programs import run_program
 from volume_data import assert_contents, assert_three_copies, create_filled_volume
 
 pytestmark = pytest.mark.skipif(

@@ -6,8 +6,8 @@ import nbd
 import pytest
 
 from background import require_two_copies
-from local_cluster import BLOCK_SIZE, MIB
-from polling import wait_until
+from harness.cluster import BLOCK_SIZE, MIB
+from harness.polling import wait_until
 from recorded_load import record_load
 from volume_data import assert_contents, assert_intact_copies, assert_three_copies, get_used_bytes
 

@@ -11,8 +11,8 @@ from pathlib import Path
 
 import pytest
 
-from commands import run_evac
-from local_cluster import BLOCK_SIZE
+from harness.cluster import BLOCK_SIZE
+from harness.programs import run_evac
 
 
 @pytest.fixture

@@ -8,9 +8,9 @@ import subprocess
 
 import pytest
 
-from commands import COMMAND_TIMEOUT, EVAC_BINARY, run_evac
-from local_cluster import MIB
-from polling import wait_until
+from harness.cluster import MIB
+from harness.polling import wait_until
+from harness.programs import COMMAND_TIMEOUT, EVAC_BINARY, run_evac
 
 
 @contextlib.contextmanager

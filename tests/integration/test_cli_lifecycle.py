@@ -2,7 +2,7 @@
 
 import os
 
-from local_cluster import BLOCK_SIZE, MIB
+from harness.cluster import BLOCK_SIZE, MIB
 
 
 def test_data_survives_drain_failure_replacement_and_restart(cluster):

@@ -5,7 +5,7 @@ import shlex
 
 import pytest
 
-from commands import run_evac
+from harness.programs import run_evac
 
 
 def list_commands(*prefix):

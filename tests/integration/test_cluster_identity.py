@@ -6,8 +6,9 @@ from ctypes import byref, c_size_t, c_uint64, c_void_p
 
 import pytest
 
-from commands import EVAC_BINARY
-from local_cluster import BLOCK_SIZE, DEFAULT_OPTIONS, MIB
+from harness.cluster import BLOCK_SIZE, MIB
+from harness.local_cluster import DEFAULT_OPTIONS
+from harness.programs import EVAC_BINARY
 
 IO_TIMEOUT_MS = 5000
 # With three disks, both clusters store the extent on the same disk ids.

@@ -13,8 +13,8 @@ from pathlib import Path
 
 import pytest
 
-from commands import REPOSITORY_ROOT, run_program
-from local_cluster import BLOCK_SIZE, MIB
+from harness.cluster import BLOCK_SIZE, MIB
+from harness.programs import REPOSITORY_ROOT, run_program
 from volume_data import assert_contents, assert_three_copies
 
 IMAGE_OPTIONS = {"servers": 5, "disks_per_server": 1, "racks": 5, "extent_size": "1MiB"}

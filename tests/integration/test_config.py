@@ -3,7 +3,7 @@
 import re
 import socket
 
-from commands import REPOSITORY_ROOT, run_evac
+from harness.programs import REPOSITORY_ROOT, run_evac
 
 
 def test_documented_role_files_are_valid(tmp_path):

@@ -8,8 +8,8 @@ import nbd
 import pytest
 
 from data_directories import damage_stored_copy, find_stored_copies
-from local_cluster import BLOCK_SIZE, MIB
-from polling import wait_until
+from harness.cluster import BLOCK_SIZE, MIB
+from harness.polling import wait_until
 from volume_data import assert_contents, assert_three_copies, create_filled_volume
 
 PAGE_SIZE = 4096

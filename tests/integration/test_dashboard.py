@@ -14,8 +14,8 @@ from selenium.webdriver.common.by import By
 from selenium.webdriver.common.keys import Keys
 
 from http_interface import HttpInterface
-from local_cluster import MIB
-from polling import wait_until
+from harness.cluster import MIB
+from harness.polling import wait_until
 
 CHROMIUM_FLAGS = [
     "--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-sync",

@@ -9,8 +9,8 @@ from history.records import Outcome
 
 from background import require_two_copies, set_disk_latency, try_json_command
 from data_directories import damage_stored_copy, find_stored_copies, list_disk_files
-from local_cluster import BLOCK_SIZE, MIB
-from polling import wait_until
+from harness.cluster import BLOCK_SIZE, MIB
+from harness.polling import wait_until
 from recorded_load import record_load, record_load_during_drains
 from volume_data import assert_contents, assert_three_copies, create_filled_volume, get_used_bytes
 

@@ -5,9 +5,9 @@ import re
 import shutil
 from pathlib import Path
 
-from commands import run_evac
-from local_cluster import MIB
-from polling import wait_until
+from harness.cluster import MIB
+from harness.polling import wait_until
+from harness.programs import run_evac
 from volume_data import assert_contents, assert_three_copies, create_filled_volume
 
 

@@ -7,8 +7,8 @@ import pytest
 from history.nbd_client import COMMAND_READ, NbdClient, parse_uri
 
 from background import move_block, require_two_copies, set_disk_latency, wait_for_move
-from local_cluster import BLOCK_SIZE, MIB
-from polling import DEFAULT_TIMEOUT, wait_until
+from harness.cluster import BLOCK_SIZE, MIB
+from harness.polling import DEFAULT_TIMEOUT, wait_until
 from recorded_load import RecordedVolume, record_load
 from volume_data import assert_contents, assert_three_copies, create_filled_volume, get_used_bytes
 

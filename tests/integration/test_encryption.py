@@ -4,8 +4,8 @@ import stat
 from pathlib import Path
 
 from data_directories import find_stored_copies, get_data_directory
-from local_cluster import MIB
-from polling import wait_until
+from harness.cluster import MIB
+from harness.polling import wait_until
 from volume_data import assert_contents, assert_three_copies, create_filled_volume
 
 PAGE_SIZE = 4096

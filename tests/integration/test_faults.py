@@ -10,10 +10,10 @@ import pytest
 from history.records import Outcome
 
 from background import move_block, set_disk_latency, try_json_command, wait_for_move
-from commands import run_program
+from harness.cluster import BLOCK_SIZE, MIB
+from harness.polling import wait_until
+from harness.programs import run_program
 from data_directories import empty_data_directory, restore_snapshot, save_snapshot
-from local_cluster import BLOCK_SIZE, MIB
-from polling import wait_until
 from recorded_load import record_load, record_load_during_drains
 from volume_data import assert_contents, assert_three_copies, create_filled_volume
 

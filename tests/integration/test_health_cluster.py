@@ -4,7 +4,7 @@ import collections
 
 import pytest
 
-from polling import wait_until
+from harness.polling import wait_until
 from recorded_load import record_load
 
 FLAGGED_STATES = ("draining", "drained")

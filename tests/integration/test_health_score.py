@@ -9,7 +9,7 @@ import sys
 import numpy as np
 import pytest
 
-from commands import EVAC_BINARY, REPOSITORY_ROOT, run_evac, run_program
+from harness.programs import EVAC_BINARY, REPOSITORY_ROOT, run_evac, run_program
 
 sys.path.append(str(REPOSITORY_ROOT / "tools"))
 import fit_risk_model  # noqa: E402

@@ -2,8 +2,8 @@
 
 import os
 
-from local_cluster import BLOCK_SIZE, MIB
-from polling import wait_until
+from harness.cluster import BLOCK_SIZE, MIB
+from harness.polling import wait_until
 from recorded_load import record_load
 from volume_data import assert_contents, assert_three_copies, create_filled_volume
 

@@ -5,7 +5,7 @@ import subprocess
 
 import pytest
 
-from commands import EVAC_BINARY, run_program
+from harness.programs import EVAC_BINARY, run_program
 
 LIBRARY_DIRECTORY = EVAC_BINARY.parents[1] / "lib"
 FIO_ENGINE = LIBRARY_DIRECTORY / "libevac_fio.so"

@@ -4,7 +4,7 @@ import sys
 
 import pytest
 
-from commands import EVAC_BINARY, run_program
+from harness.programs import EVAC_BINARY, run_program
 
 PROLOGUE = """
 import ctypes, os, resource, signal, sys

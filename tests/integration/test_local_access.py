@@ -11,9 +11,9 @@ from pathlib import Path
 
 import pytest
 
-from commands import EVAC_BINARY, run_program
+from harness.polling import wait_until
+from harness.programs import EVAC_BINARY, run_program
 from http_interface import HttpInterface
-from polling import wait_until
 from rpc_connection import split_address
 
 requires_root = pytest.mark.skipif(os.geteuid() != 0, reason="only root can act as another user")

@@ -6,8 +6,8 @@ import socket
 from collections import Counter
 from pathlib import Path
 
-from local_cluster import MIB
-from process_table import list_process_tree
+from harness.cluster import MIB
+from harness.process_table import list_process_tree
 from volume_data import assert_contents, create_filled_volume
 
 TCP_LISTEN_STATE = "0A"

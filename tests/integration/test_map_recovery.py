@@ -6,10 +6,10 @@ import shutil
 import nbd
 import pytest
 
-from commands import REPOSITORY_ROOT
+from harness.cluster import BLOCK_SIZE, MIB
+from harness.polling import wait_until
+from harness.programs import REPOSITORY_ROOT
 from data_directories import empty_data_directory, restore_snapshot, save_snapshot
-from local_cluster import BLOCK_SIZE, MIB
-from polling import wait_until
 from test_cluster_images import IMAGE_OPTIONS, compute_contents
 
 

@@ -10,10 +10,10 @@ from pathlib import Path
 
 import pytest
 
-from commands import COMMAND_TIMEOUT, REPOSITORY_ROOT, run_evac, run_program
+from harness.cluster import MIB
+from harness.polling import wait_until
+from harness.programs import COMMAND_TIMEOUT, REPOSITORY_ROOT, run_evac, run_program
 from http_interface import HttpInterface
-from local_cluster import MIB
-from polling import wait_until
 from rpc_connection import create_tls_context
 
 PROMETHEUS_DIRECTORY = REPOSITORY_ROOT / "packaging/prometheus"

@@ -9,8 +9,8 @@ import urllib.parse
 import nbd
 import pytest
 
-from commands import run_program
-from local_cluster import BLOCK_SIZE, MIB
+from harness.cluster import BLOCK_SIZE, MIB
+from harness.programs import run_program
 from volume_data import assert_contents, create_filled_volume
 
 REQUEST_MAGIC = 0x25609513

@@ -8,8 +8,8 @@ from concurrent.futures import ThreadPoolExecutor
 import nbd
 import pytest
 
-from local_cluster import BLOCK_SIZE
-from polling import wait_until
+from harness.cluster import BLOCK_SIZE
+from harness.polling import wait_until
 from rpc_connection import split_address
 
 HOST_A, HOST_B = "127.0.0.2", "127.0.0.3"

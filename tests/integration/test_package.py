@@ -5,7 +5,7 @@ import shlex
 
 import pytest
 
-from commands import REPOSITORY_ROOT, run_program
+from harness.programs import REPOSITORY_ROOT, run_program
 
 CONSUMER_PROJECT = """
 cmake_minimum_required(VERSION 3.25)

@@ -1,7 +1,7 @@
 """Failure domains: firmware batches and racks, drained disks, and pushed scores."""
 
-from local_cluster import BLOCK_SIZE, MIB
-from polling import wait_until
+from harness.cluster import BLOCK_SIZE, MIB
+from harness.polling import wait_until
 from volume_data import assert_contents, assert_three_copies, create_filled_volume
 
 

@@ -3,8 +3,8 @@
 import re
 from pathlib import Path
 
-from local_cluster import MIB
-from polling import wait_until
+from harness.cluster import MIB
+from harness.polling import wait_until
 from volume_data import assert_contents, create_filled_volume
 
 

@@ -8,14 +8,14 @@ from pathlib import Path
 
 import pytest
 
-import commands
+from harness import programs
 from background import drain_continuously, require_two_copies
-from polling import wait_until
+from harness.polling import wait_until
 from recorded_load import record_load
 from volume_data import assert_three_copies
 
 PREVIOUS_BINARY = Path(os.environ.get(
-    "EVAC_PREVIOUS_BINARY", commands.REPOSITORY_ROOT / "build-previous/build/bin/evac")).resolve()
+    "EVAC_PREVIOUS_BINARY", programs.REPOSITORY_ROOT / "build-previous/build/bin/evac")).resolve()
 
 
 def is_mixed(cluster):
@@ -32,14 +32,14 @@ def restart_process(cluster, name):
             f"the health of {name}",
         )
     else:
-        assert Path(f"/proc/{process['pid']}/exe").resolve() == commands.EVAC_BINARY
+        assert Path(f"/proc/{process['pid']}/exe").resolve() == programs.EVAC_BINARY
     cluster.run("status", "--wait", "--timeout", "100s")
 
 
 @pytest.mark.skipif(not PREVIOUS_BINARY.exists(), reason="run tools/build_previous_release.sh")
 def test_clients_see_no_error_and_two_copies_remain(start_cluster, monkeypatch):
     with monkeypatch.context() as patch:
-        patch.setattr(commands, "EVAC_BINARY", PREVIOUS_BINARY)
+        patch.setattr(programs, "EVAC_BINARY", PREVIOUS_BINARY)
         cluster = start_cluster(tls=True, servers=4, racks=4)
     with record_load(cluster) as load, require_two_copies(cluster), drain_continuously(cluster):
         for role in ("etcd", "controller", "storage"):
@@ -54,7 +54,7 @@ def test_clients_see_no_error_and_two_copies_remain(start_cluster, monkeypatch):
         wait_until(lambda: not is_mixed(cluster), "the switch to the new format")
         load.wait_for_progress()
     assert_three_copies(cluster)
-    monkeypatch.setattr(commands, "EVAC_BINARY", PREVIOUS_BINARY)
+    monkeypatch.setattr(programs, "EVAC_BINARY", PREVIOUS_BINARY)
     assert "upgrade this program" in cluster.run("volume", "list", expected_status=1).stderr
 
 
@@ -72,7 +72,7 @@ def test_wait_names_the_process_that_has_not_returned(cluster):
 @pytest.mark.skipif(not PREVIOUS_BINARY.exists(), reason="run tools/build_previous_release.sh")
 def test_writer_from_before_the_switch_becomes_the_owner(start_cluster, monkeypatch):
     with monkeypatch.context() as patch:
-        patch.setattr(commands, "EVAC_BINARY", PREVIOUS_BINARY)
+        patch.setattr(programs, "EVAC_BINARY", PREVIOUS_BINARY)
         cluster = start_cluster(servers=3, racks=3, gateways=1)
         cluster.create_volume("scans", "4MiB")
         cluster.connect("scans").pwrite(b"old", 0)

@@ -3,8 +3,8 @@
 import csv
 import json
 
-from local_cluster import BLOCK_SIZE, MIB
-from polling import wait_until
+from harness.cluster import BLOCK_SIZE, MIB
+from harness.polling import wait_until
 
 
 def test_drain_survives_kill_of_targets_with_unflushed_copies(start_cluster, tmp_path):

@@ -10,10 +10,10 @@ import time
 import nbd
 import pytest
 
-from commands import EVAC_BINARY, REPOSITORY_ROOT, run_evac, run_program
+from harness.cluster import BLOCK_SIZE, MIB
+from harness.polling import wait_until
+from harness.programs import EVAC_BINARY, REPOSITORY_ROOT, run_evac, run_program
 from conftest import open_cluster
-from local_cluster import BLOCK_SIZE, MIB
-from polling import wait_until
 from recorded_load import record_load
 from rpc_connection import (
     INVALID_ARGUMENT,

@@ -7,9 +7,9 @@ import shutil
 import pytest
 
 from background import drain_continuously, set_disk_latency, wait_for_move
-from commands import run_program
-from local_cluster import MIB
-from polling import wait_until
+from harness.cluster import MIB
+from harness.polling import wait_until
+from harness.programs import run_program
 from volume_data import assert_contents, assert_three_copies, create_filled_volume
 
 VOLUME_SIZE = 24 * MIB

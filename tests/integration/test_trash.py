@@ -3,8 +3,8 @@
 import nbd
 import pytest
 
-from local_cluster import BLOCK_SIZE, MIB
-from polling import wait_until
+from harness.cluster import BLOCK_SIZE, MIB
+from harness.polling import wait_until
 from volume_data import assert_contents, assert_three_copies, create_filled_volume, get_used_bytes
 
 

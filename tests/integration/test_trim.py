@@ -5,8 +5,8 @@ import os
 import nbd
 import pytest
 
-from local_cluster import BLOCK_SIZE, MIB
-from polling import wait_until
+from harness.cluster import BLOCK_SIZE, MIB
+from harness.polling import wait_until
 from volume_data import (assert_contents, assert_intact_copies, create_filled_volume,
                          get_used_bytes)
 

@@ -11,8 +11,8 @@ from history.nbd_client import COMMAND_WRITE, NbdClient, NbdError, parse_uri
 
 from background import drain_continuously, move_block
 from data_directories import find_stored_copies
-from local_cluster import BLOCK_SIZE, MIB
-from polling import DEFAULT_TIMEOUT, wait_until
+from harness.cluster import BLOCK_SIZE, MIB
+from harness.polling import DEFAULT_TIMEOUT, wait_until
 from rpc_connection import SUCCESS, RpcConnection
 from volume_data import assert_contents, assert_three_copies, create_filled_volume, get_used_bytes
 

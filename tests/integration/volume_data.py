@@ -3,7 +3,8 @@
 import os
 from typing import Any
 
-from local_cluster import BLOCK_SIZE, MIB, LocalCluster
+from harness.cluster import BLOCK_SIZE, MIB
+from harness.local_cluster import LocalCluster
 
 
 def write_contents(handle: Any, contents: bytes) -> None:

@@ -12,7 +12,9 @@ from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, fields
 from pathlib import Path
 
-from cluster import MIB, Cluster, JsonObject, format_flags
+from harness.bench_cluster import BenchCluster
+from harness.cluster import MIB, JsonObject
+from harness.programs import format_flags
 
 SERVER_COUNT = 6
 
@@ -80,12 +82,12 @@ def read_cpu_seconds(pids: Iterable[int]) -> float:
     return sum(int(row[11]) + int(row[12]) for row in rows) / os.sysconf("SC_CLK_TCK")
 
 
-def list_pids(cluster: Cluster, role: str | None = None) -> list[int]:
-    processes = cluster.list_processes().values()
+def list_pids(cluster: BenchCluster, role: str | None = None) -> list[int]:
+    processes = cluster.list_processes()
     return [process["pid"] for process in processes if role in (None, process["role"])]
 
 
-def run_load(cluster: Cluster, testbed: Testbed, **flags: object) -> JsonObject:
+def run_load(cluster: BenchCluster, testbed: Testbed, **flags: object) -> JsonObject:
     """Runs `evac bench`, which verifies every read, and returns its report."""
     defaults = {"volume_count": testbed.volume_count, "queue_depth": testbed.queue_depth,
                 "duration": f"{testbed.seconds}s"}
@@ -93,16 +95,16 @@ def run_load(cluster: Cluster, testbed: Testbed, **flags: object) -> JsonObject:
     return dict(cluster.run_json("bench", "--quiet", "--prefilled", *arguments))
 
 
-def prefill_volumes(cluster: Cluster, volume_count: int, volume_mib: int) -> JsonObject:
+def prefill_volumes(cluster: BenchCluster, volume_count: int, volume_mib: int) -> JsonObject:
     flags = format_flags(volume_count=volume_count, volume_size=volume_mib * MIB)
     return dict(cluster.run_json("bench", "--quiet", "--mode=prefill", *flags))
 
 
 @contextlib.contextmanager
-def open_empty_cluster(testbed: Testbed, medium: str, **flags: object) -> Iterator[Cluster]:
+def open_empty_cluster(testbed: Testbed, medium: str, **flags: object) -> Iterator[BenchCluster]:
     """Starts a cluster with its disk files on `medium`, and deletes it on exit."""
     directory = Path(tempfile.mkdtemp(prefix="evac-data-path-", dir=testbed.get_directory(medium)))
-    cluster = Cluster(testbed.binary, directory)
+    cluster = BenchCluster(testbed.binary, directory)
     defaults = {"servers": SERVER_COUNT, "disks_per_server": testbed.disks_per_server,
                 "disk_size": f"{testbed.server_mib // testbed.disks_per_server}MiB",
                 "base_port": testbed.base_port}
@@ -117,7 +119,7 @@ def open_empty_cluster(testbed: Testbed, medium: str, **flags: object) -> Iterat
 
 
 @contextlib.contextmanager
-def open_filled_cluster(testbed: Testbed, medium: str) -> Iterator[Cluster]:
+def open_filled_cluster(testbed: Testbed, medium: str) -> Iterator[BenchCluster]:
     with open_empty_cluster(testbed, medium) as cluster:
         prefill_volumes(cluster, testbed.volume_count, testbed.volume_mib)
         yield cluster

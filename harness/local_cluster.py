@@ -1,7 +1,6 @@
-"""A local cluster, controlled only through the command line, NBD and signals."""
+"""The local cluster of a test, controlled only through the command line, NBD and signals."""
 
 import contextlib
-import json
 import re
 import signal
 import subprocess
@@ -10,13 +9,10 @@ from typing import Any
 
 import nbd
 
-from commands import COMMAND_TIMEOUT, run_evac, run_program
-from polling import DEFAULT_TIMEOUT, wait_until
-from process_table import ProcessHandle, has_running_thread, list_process_tree
-
-KIB = 1024
-MIB = 1024 * KIB
-BLOCK_SIZE = 64 * KIB
+from harness.cluster import KIB, Cluster
+from harness.polling import DEFAULT_TIMEOUT, wait_until
+from harness.process_table import ProcessHandle, has_running_thread, list_process_tree
+from harness.programs import format_flags, run_program
 
 DEFAULT_OPTIONS: dict[str, object] = {
     "servers": 6,
@@ -30,34 +26,17 @@ DEFAULT_OPTIONS: dict[str, object] = {
 SANITIZER_REPORT = re.compile(r"(ERROR|WARNING|SUMMARY): \w+Sanitizer|:\d+:\d+: runtime error: ")
 LOG_TAIL_LINE_COUNT = 30
 
-JsonObject = dict[str, Any]
 
-
-class LocalCluster:
+class LocalCluster(Cluster):
     """Tracks which processes a test stopped, so that any other exit is a failure."""
 
     def __init__(self, directory: Path, base_port: int) -> None:
+        super().__init__(directory)
         self.directory = directory
         self.base_port = base_port
         self.stopped_names: set[str] = set()
         self._handles: dict[int, ProcessHandle] = {}
         self._problems: set[str] = set()
-
-    # Commands
-
-    def run(
-        self, *arguments: object, expected_status: int | None = 0, timeout: float = COMMAND_TIMEOUT
-    ) -> subprocess.CompletedProcess[str]:
-        """Runs `evac ARGUMENTS` with EVAC_CLUSTER set, and asserts its exit status."""
-        return run_evac(
-            *arguments,
-            expected_status=expected_status,
-            timeout=timeout,
-            environment={"EVAC_CLUSTER": str(self.directory)},
-        )
-
-    def run_json(self, *arguments: object, expected_status: int | None = 0) -> Any:
-        return json.loads(self.run(*arguments, "--json", expected_status=expected_status).stdout)
 
     def run_etcdctl(
         self, address: str, *arguments: object, identity: str = "controller-0/etcd"
@@ -72,36 +51,6 @@ class LocalCluster:
             *arguments, expected_status=None, environment={"ETCDCTL_API": "3"},
         )
 
-    def get_status(self) -> JsonObject:
-        return dict(self.run_json("status"))
-
-    def list_disks(self) -> list[JsonObject]:
-        return list(self.run_json("disk", "list"))
-
-    def get_disk(self, disk_id: str) -> JsonObject:
-        return {disk["id"]: disk for disk in self.list_disks()}[disk_id]
-
-    def list_disk_ids(self, server: str | None = None) -> list[str]:
-        return [disk["id"] for disk in self.list_disks() if server in (None, disk["server"])]
-
-    def locate_block(self, volume: str, block_index: int) -> JsonObject:
-        return dict(self.run_json("volume", "locate", volume, "--block", block_index))
-
-    def wait_for_disk_state(self, disk_id: str, *states: str) -> None:
-        wait_until(
-            lambda: self.get_disk(disk_id)["state"] in states, f"disk {disk_id} in states={states}"
-        )
-
-    def wait_until_healthy(self, timeout: float = DEFAULT_TIMEOUT) -> None:
-        """Waits for health=ok without active moves; tolerates an unavailable map service."""
-
-        def is_healthy() -> bool:
-            result = self.run("status", "--json", expected_status=None)
-            status = json.loads(result.stdout) if result.returncode == 0 else {}
-            return (status.get("health"), status.get("moves_active")) == ("ok", 0)
-
-        wait_until(is_healthy, "health=ok and moves_active=0", timeout)
-
     # Volumes
 
     def create_volume(self, name: str, size: int | str, shared: bool = False) -> str:
@@ -109,9 +58,6 @@ class LocalCluster:
         size_text = f"{size // KIB}KiB" if isinstance(size, int) else size
         self.run("volume", "create", name, "--size", size_text, *(["--shared"] if shared else []))
         return self.get_uri(name)
-
-    def get_uri(self, volume: str, gateway: int = 0) -> str:
-        return self.run("volume", "uri", volume, "--gateway", gateway).stdout.strip()
 
     def connect(self, volume: str, gateway: int = 0) -> Any:
         """Returns a connected libnbd handle."""
@@ -122,21 +68,11 @@ class LocalCluster:
 
     # Processes
 
-    def list_processes(self, role: str | None = None) -> list[JsonObject]:
-        return [row for row in self.run_json("cluster", "ps") if role in (None, row["role"])]
-
-    def list_process_names(self, role: str | None = None) -> list[str]:
-        return [process["name"] for process in self.list_processes(role)]
-
-    def get_process(self, name: str) -> JsonObject:
-        return {process["name"]: process for process in self.list_processes()}[name]
-
     def start_all(self, **options: object) -> None:
         """Runs `cluster up`; the option `disk_size` becomes the flag `--disk-size`."""
         if self._handles and self.directory.exists():
             self._inspect_processes()
-        flags = [f"--{name.replace('_', '-')}={value}" for name, value in options.items()]
-        self.run("cluster", "up", "--cluster", self.directory, *flags)
+        self.run("cluster", "up", "--cluster", self.directory, *format_flags(**options))
         self.stopped_names.clear()
         self._inspect_processes()
 

@@ -6,15 +6,23 @@ import subprocess
 from collections.abc import Mapping
 from pathlib import Path
 
-REPOSITORY_ROOT = Path(__file__).resolve().parents[2]
+REPOSITORY_ROOT = Path(__file__).resolve().parents[1]
 EVAC_BINARY = Path(os.environ.get("EVAC_BINARY", REPOSITORY_ROOT / "build/bin/evac")).resolve()
 COMMAND_TIMEOUT = 120.0
+
+
+def format_flags(**flags: object) -> list[str]:
+    """Turns `disk_size="1GiB"` into `--disk-size=1GiB`, and `quiet=True` into `--quiet`."""
+    return [
+        f"--{name.replace('_', '-')}" + ("" if value is True else f"={value}")
+        for name, value in flags.items()
+    ]
 
 
 def run_program(
     *arguments: object,
     expected_status: int | None = 0,
-    timeout: float = COMMAND_TIMEOUT,
+    timeout: float | None = COMMAND_TIMEOUT,
     environment: Mapping[str, str] | None = None,
     working_directory: Path | None = None,
 ) -> subprocess.CompletedProcess[str]:

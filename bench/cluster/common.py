@@ -1,33 +1,29 @@
-"""Runs `evac`, which is found through PATH and selects its cluster through EVAC_CLUSTER."""
+"""What the programs of a benchmark on separate machines share."""
 
 import json
+import os
 import random
 import statistics
-import subprocess
 from pathlib import Path
-from typing import Any
 
-JsonObject = dict[str, Any]
+from harness.cluster import Cluster, JsonObject
 
-BLOCK_SIZE = 64 << 10
 READ_SHARE = 250_000 / 330_000
 # One of this many disks is flagged: 400 of 12,000.
 STORM_DIVISOR = 30
 LOST_SERVER = "storage-1"
 
 
-def run_evac(*arguments: object) -> str:
-    command = ["evac", *map(str, arguments)]
-    return subprocess.run(command, stdout=subprocess.PIPE, text=True, check=True).stdout
-
-
-def query_evac(*arguments: object) -> Any:
-    return json.loads(run_evac(*arguments, "--json"))
+def get_cluster() -> Cluster:
+    """Finds `evac` through PATH, and the client configuration through EVAC_CLUSTER."""
+    cluster = Cluster(Path(os.environ["EVAC_CLUSTER"]), Path("evac"))
+    cluster.command_timeout = None
+    return cluster
 
 
 def select_flagged_disks() -> list[str]:
     """Returns the same disks on every machine and at every call."""
-    disks = query_evac("disk", "list")
+    disks = get_cluster().list_disks()
     ids = sorted(disk["id"] for disk in disks if disk["server"] != LOST_SERVER)
     return random.Random(0).sample(ids, max(len(disks) // STORM_DIVISOR, 1))
 

@@ -7,7 +7,8 @@ import subprocess
 from dataclasses import dataclass
 from pathlib import Path
 
-from cluster import BLOCK_SIZE, GIB, Cluster, JsonObject
+from harness.bench_cluster import BenchCluster
+from harness.cluster import BLOCK_SIZE, GIB, JsonObject
 
 DISKS_PER_SERVER = 5
 DISKS_PER_VOLUME = 3
@@ -29,15 +30,15 @@ class Shape:
         return self.disk_count // DISKS_PER_VOLUME
 
 
-def list_extents(cluster: Cluster, shape: Shape) -> list[list[JsonObject]]:
+def list_extents(cluster: BenchCluster, shape: Shape) -> list[list[JsonObject]]:
     """Returns the extents of each volume."""
     indices = range(shape.get_volume_count())
     return [cluster.run_json("volume", "extents", f"bench-{index}") for index in indices]
 
 
-def select_flagged_disks(cluster: Cluster, shape: Shape) -> list[str]:
+def select_flagged_disks(cluster: BenchCluster, shape: Shape) -> list[str]:
     """The disks differ in rack and firmware, so that some extents have several flagged copies."""
-    ids_by_path = {Path(disk["path"]): key for key, disk in cluster.list_disks().items()}
+    ids_by_path = {Path(disk["path"]): key for key, disk in cluster.get_disks_by_id().items()}
     return [
         next(
             key for path, key in ids_by_path.items()
@@ -53,7 +54,7 @@ def write_ranges(path: Path, ranges: list[list[JsonObject]]) -> Path:
     return path
 
 
-def fill_volumes(cluster: Cluster, shape: Shape) -> None:
+def fill_volumes(cluster: BenchCluster, shape: Shape) -> None:
     """Fills the extents of the flagged disks in a scattered order, and then the working set."""
     volume_count, volume_size = shape.get_volume_count(), shape.disk_gib * GIB
     for index in range(volume_count):
@@ -86,7 +87,7 @@ def copy_directory(source: Path, destination: Path) -> None:
     subprocess.run(["cp", "--archive", source, destination], check=True)
 
 
-def prepare_image(cluster: Cluster, shape: Shape, parent_directory: Path) -> Path:
+def prepare_image(cluster: BenchCluster, shape: Shape, parent_directory: Path) -> Path:
     """Returns the directory of the image, which is created if it is missing."""
     name = f"{shape.disk_count}-{shape.disk_gib}-{shape.extent_size}-{shape.base_port}"
     image_directory = parent_directory / name
@@ -109,7 +110,7 @@ def prepare_image(cluster: Cluster, shape: Shape, parent_directory: Path) -> Pat
     return image_directory
 
 
-def restore_image(cluster: Cluster, image_directory: Path, disk_model: str) -> None:
+def restore_image(cluster: BenchCluster, image_directory: Path, disk_model: str) -> None:
     copy_directory(image_directory, cluster.directory)
     for path in cluster.directory.glob("cluster/storage-*/config.toml"):
         text = path.read_text()

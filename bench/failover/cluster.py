@@ -1,1 +1,0 @@
-../storm/cluster.py

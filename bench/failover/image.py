@@ -1,1 +1,0 @@
-../storm/image.py

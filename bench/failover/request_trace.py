@@ -1,1 +1,0 @@
-../storm/request_trace.py

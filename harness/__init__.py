@@ -1,0 +1,1 @@
+"""The cluster drivers that the integration tests and the benchmarks share."""
