@@ -187,11 +187,14 @@ Task<Result<void>> TlsStream::send_output() {
 Error TlsStream::take_error() const {
   const int reason = ERR_GET_REASON(ERR_peek_error());
   if (reason == 0) return {ErrorCode::unavailable, "connection closed by peer"};
-  constexpr std::array kRejections = {
-      SSL_R_CERTIFICATE_VERIFY_FAILED,        SSL_R_PEER_DID_NOT_RETURN_A_CERTIFICATE,
-      SSL_R_TLSV1_ALERT_UNKNOWN_CA,           SSL_R_SSLV3_ALERT_BAD_CERTIFICATE,
-      SSL_R_SSLV3_ALERT_CERTIFICATE_EXPIRED,  SSL_R_TLSV1_ALERT_DECRYPT_ERROR,
-      SSL_R_TLSV13_ALERT_CERTIFICATE_REQUIRED};
+  constexpr std::array kRejections = {SSL_R_CERTIFICATE_VERIFY_FAILED,
+                                      SSL_R_PEER_DID_NOT_RETURN_A_CERTIFICATE,
+                                      SSL_R_TLSV1_ALERT_UNKNOWN_CA,
+                                      SSL_R_SSLV3_ALERT_BAD_CERTIFICATE,
+                                      SSL_R_SSLV3_ALERT_CERTIFICATE_EXPIRED,
+                                      SSL_R_TLSV1_ALERT_DECRYPT_ERROR,
+                                      SSL_R_TLSV13_ALERT_CERTIFICATE_REQUIRED,
+                                      SSL_R_SSLV3_ALERT_CERTIFICATE_REVOKED};
   const bool is_rejection = std::ranges::count(kRejections, reason) > 0;
   Error error = make_openssl_error(
                     is_rejection ? ErrorCode::permission_denied : ErrorCode::unavailable, "TLS")
@@ -203,7 +206,7 @@ Error TlsStream::take_error() const {
 }
 
 std::optional<PeerIdentity> TlsStream::get_peer_identity() const {
-  return read_identity(*SSL_get0_peer_certificate(session_.get()));
+  return read_identity(get_peer_certificate());
 }
 
 PeerIdentity read_identity(const X509& certificate) {

@@ -23,6 +23,13 @@ class TlsStream final : public Stream {
   /// Must succeed before the first read or write.
   Task<Result<void>> perform_handshake();
 
+  /// Precondition: the handshake has succeeded.
+  const X509& get_peer_certificate() const { return *SSL_get0_peer_certificate(session_.get()); }
+  /// `registration` is destroyed before the inner stream.
+  void keep_registration(std::shared_ptr<void> registration) {
+    registration_ = std::move(registration);
+  }
+
   Task<Result<size_t>> read_some(std::span<const iovec> buffers) override;
   Task<Result<size_t>> write_some(std::span<const iovec> buffers) override;
   std::string get_peer_host() const override { return inner_->get_peer_host(); }
@@ -50,6 +57,7 @@ class TlsStream final : public Stream {
   std::string output_in_flight_;
   uint64_t bytes_since_key_update_ = 0;
   std::optional<Error> read_error_;
+  std::shared_ptr<void> registration_;
 };
 
 }  // namespace evac
