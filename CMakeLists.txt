@@ -16,7 +16,8 @@ evac_add_component(protocol DIRECTORIES protocol LINKS evac_map evac_net)
 evac_add_component(config DIRECTORIES config LINKS evac_protocol tomlplusplus::tomlplusplus)
 evac_add_component(keys DIRECTORIES keys LINKS evac_config)
 evac_add_component(etcd DIRECTORIES etcd/client etcd/launcher LINKS evac_map evac_net)
-evac_add_component(health DIRECTORIES disk/health LINKS evac_config ZLIB::ZLIB ${CSV_LIBRARY})
+evac_add_component(health DIRECTORIES disk/health LINKS evac_config ZLIB::ZLIB ${CSV_LIBRARY}
+                   PkgConfig::blkid)
 evac_add_component(device DIRECTORIES disk/device LINKS evac_health evac_keys PkgConfig::uring)
 evac_add_component(engine DIRECTORIES disk/engine LINKS evac_device)
 evac_add_component(server DIRECTORIES server server/copy server/disks server/replica
@@ -27,7 +28,7 @@ evac_add_component(controller DIRECTORIES controller controller/fleet controller
                    controller/moves controller/recovery controller/services
                    LINKS evac_health evac_keys)
 evac_add_component(web DIRECTORIES controller/web LINKS evac_health)
-evac_add_component(roles DIRECTORIES config/roles
+evac_add_component(roles DIRECTORIES config/roles config/fleet
                    LINKS evac_controller evac_etcd evac_nbd evac_server evac_web)
 evac_add_component(fsck DIRECTORIES tools/fsck LINKS evac_client)
 evac_add_component(loadgen DIRECTORIES tools/loadgen LINKS evac_client evac_config PkgConfig::nbd)

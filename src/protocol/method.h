@@ -18,6 +18,9 @@ enum class Method : uint16_t {
   inject_faults = 9,
   probe_shard = 10,
   offer_entry = 11,
+  read_range = 12,
+  write_range = 13,
+  prefetch_blocks = 14,
   pull_chunk = 75,
   retain_batches = 76,
   await_read_start = 77,
@@ -27,6 +30,7 @@ enum class Method : uint16_t {
   erase_disk = 50,
   check_metadata = 40,
   accept_salvage = 41,
+  discover_devices = 60,
 
   // Served by controllers, for storage shards.
   get_cluster = 100,
@@ -36,6 +40,9 @@ enum class Method : uint16_t {
   exchange_keys = 151,
   record_disk_key = 152,
   raise_fence = 140,
+  watch_revocations = 160,
+  report_process = 170,
+  append_audit = 171,
 
   // Served by controllers, for clients.
   open_volume = 200,
@@ -74,6 +81,15 @@ enum class Method : uint16_t {
   rename_volume = 393,
   list_lost_extents = 380,
   accept_loss = 381,
+  revoke_certificates = 360,
+  list_certificates = 361,
+  start_maintenance = 370,
+  end_maintenance = 371,
+  list_maintenance = 372,
+  list_audit = 400,
+  list_processes = 401,
+  forget_process = 402,
+  list_volume_statistics = 403,
 };
 
 struct EmptyResponse {};

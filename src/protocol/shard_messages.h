@@ -55,6 +55,9 @@ struct DiskRegistration {
   /// Another disk that the map records at `path` may have been renamed, and is not marked as
   /// failed.
   bool keeps_recorded_disk = false;
+  /// Empty if the system does not report them.
+  std::string serial;
+  std::string slot;
 };
 
 struct RegisterDisksRequest {

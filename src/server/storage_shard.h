@@ -12,6 +12,8 @@
 
 namespace evac {
 
+class DeviceInspector;
+
 struct DiskSpecification {
   std::string path;
   /// Size of the file to create if `path` does not exist; 0 if it must exist.
@@ -32,6 +34,8 @@ struct ServerContext {
   DiskSurvey survey;
   /// Random; the high half of each shard's instance id.
   uint64_t process_id = 0;
+  /// Absent in a simulation.
+  const DeviceInspector* inspector = nullptr;
 };
 
 struct ShardOptions {

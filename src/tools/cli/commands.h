@@ -24,6 +24,12 @@ void register_bench_commands(Command root);
 void register_sim_commands(Command root);
 void register_certificates_commands(Command root);
 void register_key_commands(Command root);
+void register_maintenance_commands(Command root);
+void register_fleet_commands(Command root);
+void register_setup_command(Command root);
+void register_audit_command(Command root);
+void register_process_commands(Command root);
+void register_statistics_command(Command volume_group);
 void register_run_command(Command root);
 
 /// In the order of `evac --help`.
