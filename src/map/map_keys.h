@@ -18,6 +18,7 @@ using ExtentPage = std::vector<ExtentEntry>;
 inline constexpr std::string_view kClusterKey = "cluster";
 inline constexpr std::string_view kSettingsKey = "settings";
 inline constexpr std::string_view kLeaderKey = "leader";
+inline constexpr std::string_view kMaintenanceKey = "maintenance";
 /// Holds the last VolumeId.
 inline constexpr std::string_view kVolumeCounterKey = "volume_counter";
 /// Holds the creation ids of the volumes deleted last, oldest first.
@@ -33,6 +34,10 @@ inline constexpr std::string_view kEventPrefix = "events/";
 inline constexpr std::string_view kTimelinePrefix = "timelines/";
 /// Each key holds the creation id of a purged volume.
 inline constexpr std::string_view kPurgePrefix = "purges/";
+/// Each key ends with the serial number of a revoked certificate, and holds its description.
+inline constexpr std::string_view kRevocationPrefix = "revocations/";
+/// The audit log and the list of gateways. No decision depends on them.
+inline constexpr std::string_view kMonitoringPrefix = "monitoring/";
 /// The parts of a backup, from `evac map restore` until `evac map reconcile`.
 inline constexpr std::string_view kBackupPrefix = "backup/";
 

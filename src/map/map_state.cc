@@ -45,8 +45,10 @@ Result<void> MapState::apply(const KeyValue& change, Revision revision) {
     timelines_[revision] = EVAC_TRY(decode_record<Uuid>(*change.value));
   }
   const bool is_copied = is_copied_to_all_disks(change.key);
-  if (is_copied || change.key.starts_with(kBackupPrefix))
+  if (is_copied || change.key.starts_with(kBackupPrefix) ||
+      change.key.starts_with(kMonitoringPrefix)) {
     stored_values_[change.key] = *change.value;
+  }
   if (is_copied) changes_.copied_keys.insert(change.key);
   changes_.affects_all_shards |= is_copied || change.key.starts_with(kVolumePrefix);
   return {};
@@ -54,6 +56,7 @@ Result<void> MapState::apply(const KeyValue& change, Revision revision) {
 
 Result<void> MapState::apply_record(const KeyValue& change) {
   if (change.key == kLeaderKey) return assign_record<LeaderRecord>(change, leader_);
+  if (change.key == kMaintenanceKey) return assign_record<MaintenanceRecord>(change, maintenance_);
   if (change.key == kClusterKey) {
     EVAC_TRY(assign_record<ClusterRecord>(change, cluster_));
     if (!cluster_ || cluster_->required_features == 0) return {};

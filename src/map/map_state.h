@@ -5,8 +5,10 @@
 #include <deque>
 #include <map>
 #include <memory>
+#include <ranges>
 #include <set>
 
+#include "map/maintenance.h"
 #include "map/map_keys.h"
 
 namespace evac {
@@ -50,8 +52,15 @@ class MapState {
   /// Returns the condition that `key` has not changed since this state.
   Transaction::Condition make_condition(std::string_view key) const;
   std::vector<std::string> list_keys() const;
-  /// Returns the stored value of a key that is copied to all disks or has kBackupPrefix.
+  /// Returns the stored value of a key that is copied to all disks, or has kBackupPrefix or
+  /// kMonitoringPrefix.
   const std::string* find_stored_value(std::string_view key) const;
+  /// Returns the keys with `prefix` and their values, in the order of the keys. See
+  /// find_stored_value.
+  auto list_stored_values(const std::string& prefix) const {
+    return std::ranges::subrange(stored_values_.lower_bound(prefix),
+                                 stored_values_.lower_bound(prefix + '\xff'));
+  }
   /// Returns the timeline that `revision` belongs to, or the zero Uuid before the first one.
   Uuid find_timeline(Revision revision) const;
 
@@ -59,6 +68,7 @@ class MapState {
   /// False while a process of format 1 may be running, and tagged fields are thus not stored.
   bool is_upgraded() const { return cluster_ && cluster_->is_upgraded(); }
   const Settings& get_settings() const { return settings_; }
+  const MaintenanceRecord& get_maintenance() const { return maintenance_; }
   const std::optional<LeaderRecord>& get_leader() const { return leader_; }
   const std::vector<Uuid>& get_deleted_creations() const { return deleted_creations_; }
   VolumeId get_last_volume_id() const { return last_volume_id_; }
@@ -138,6 +148,7 @@ class MapState {
 
   std::optional<ClusterRecord> cluster_;
   Settings settings_;
+  MaintenanceRecord maintenance_;
   std::optional<LeaderRecord> leader_;
   VolumeId last_volume_id_ = VolumeId::none;
   std::vector<Uuid> deleted_creations_;

@@ -17,6 +17,7 @@ bool is_permitted(std::string_view role, Method method) {
   const bool is_controller = role == kControllerRole;
   switch (method) {
     case Method::write_block:
+    case Method::write_range:
     case Method::offer_entry:
     case Method::attach_volume:
     case Method::release_volume:
@@ -24,6 +25,8 @@ bool is_permitted(std::string_view role, Method method) {
     case Method::replace_replica:
       return is_writer;
     case Method::read_block:
+    case Method::read_range:
+    case Method::prefetch_blocks:
     case Method::await_read_start:
     case Method::cancel_read:
     case Method::open_volume:
@@ -47,7 +50,11 @@ bool is_permitted(std::string_view role, Method method) {
     case Method::register_disks:
     case Method::heartbeat:
     case Method::raise_fence:
+    case Method::append_audit:
       return is_storage;
+    case Method::watch_revocations:
+    case Method::report_process:
+      return is_storage || role == kGatewayRole;
     case Method::synchronize:
       return is_controller || is_operator || is_storage;
     case Method::list_extents:
@@ -58,6 +65,9 @@ bool is_permitted(std::string_view role, Method method) {
     case Method::get_status:
     case Method::list_disks:
     case Method::list_events:
+    case Method::list_maintenance:
+    case Method::list_processes:
+    case Method::list_volume_statistics:
       return is_operator || role == kScorerRole || role == kMonitorRole;
     default:
       return is_operator;

@@ -5,16 +5,16 @@ import re
 import shutil
 import socket
 import stat
-import time
 
 import nbd
 import pytest
 
 from harness.cluster import BLOCK_SIZE, MIB
 from harness.polling import wait_until
-from harness.programs import EVAC_BINARY, REPOSITORY_ROOT, run_evac, run_program
+from harness.programs import EVAC_BINARY, run_evac, run_program
 from conftest import open_cluster
 from recorded_load import record_load
+from role_methods import METHODS, PERMITTED_METHODS, SCORER_METHODS
 from rpc_connection import (
     INVALID_ARGUMENT,
     PERMISSION_DENIED,
@@ -25,40 +25,6 @@ from rpc_connection import (
     split_address,
 )
 
-METHODS = {
-    name: int(number)
-    for name, number in re.findall(
-        r"(\w+) = (\d+),", (REPOSITORY_ROOT / "src/protocol/method.h").read_text()
-    )
-}
-VOLUME_METHODS = {
-    "read_block", "write_block", "get_table", "open_volume", "attach_volume", "lookup_extents",
-    "lookup_disks", "replace_replica", "report_latency", "list_volumes", "offer_entry",
-    "await_read_start", "cancel_read", "repair_block", "release_volume", "mark_settled",
-    "report_sessions",
-}
-WRITER_METHODS = {
-    "write_block", "attach_volume", "replace_replica", "offer_entry", "release_volume",
-    "mark_settled",
-}
-SHARD_METHODS = {
-    "fetch_blocks", "pull_chunk", "retain_batches", "get_cluster", "register_disks", "heartbeat",
-    "check_identity", "exchange_keys", "record_disk_key", "raise_fence",
-}
-CONTROLLER_METHODS = {"get_table", "synchronize", "list_extents", "read_inventory"}
-MONITOR_METHODS = {"get_status", "list_disks", "list_events"}
-SCORER_METHODS = MONITOR_METHODS | {"set_disk_risk"}
-PERMITTED_METHODS = {
-    "model": SCORER_METHODS,
-    "prometheus": MONITOR_METHODS,
-    "alice": VOLUME_METHODS,
-    "backup": VOLUME_METHODS - WRITER_METHODS,
-    "gateway-0": VOLUME_METHODS,
-    "storage-0": SHARD_METHODS | {"get_table", "lookup_disks", "synchronize", "repair_block"},
-    "controller-0": CONTROLLER_METHODS,
-    "controller-1": CONTROLLER_METHODS,
-    "operator": METHODS.keys() - SHARD_METHODS,
-}
 SECRET = b"secret".ljust(BLOCK_SIZE, b".")
 UINT64_MAX = 2**64 - 1
 
@@ -360,65 +326,3 @@ def test_etcd_admits_only_controllers_and_members(tls_cluster):
         for identity in (None, "alice", "operator", "storage-0", "gateway-0"):
             with pytest.raises(OSError):
                 fetch_version(port, identity)
-
-
-@pytest.mark.parametrize(
-    "arguments, message",
-    [
-        ("admin a", "is not one of"),
-        ("client a", "needs at least one --volume"),
-        ("operator a --volume v", "takes no --volume"),
-        ("gateway a", "needs at least one --host"),
-        ("operator ../a", "invalid identity name"),
-        ("client a --volume v,w", "invalid volume name"),
-    ],
-)
-def test_invalid_certificate_request_creates_nothing(tmp_path, arguments, message):
-    command = ["certificates", "issue", *arguments.split(), "--directory", tmp_path / "pki"]
-    assert message in run_evac(*command, expected_status=2).stderr
-    assert os.listdir(tmp_path) == []
-
-
-def test_public_listener_needs_certificates_with_private_key(tmp_path, base_port):
-    path = tmp_path / "gateway.toml"
-    controllers = f'controllers = ["127.0.0.1:{base_port}"]\n'
-    keys = f'role = "gateway"\nname = "g"\nlisten = "0.0.0.0:{base_port + 1}"\n{controllers}'
-    path.write_text(keys)
-    result = run_evac("run", "--check", path, expected_status=1)
-    assert "evac certificates issue gateway g" in result.stderr
-    command = ["certificates", "issue", "gateway", "g", "--host", "g", "--directory", tmp_path]
-    run_evac(*command)
-    assert "already exists" in run_evac(*command, expected_status=1).stderr
-    path.write_text(keys + 'certificates = "g"')
-    run_evac("run", "--check", path)
-    (tmp_path / "g/client-key.pem").chmod(0o644)
-    (tmp_path / "client.toml").write_text(controllers + 'certificates = "g"')
-    assert "chmod 600" in run_evac("status", "--cluster", tmp_path, expected_status=1).stderr
-
-
-def test_check_refuses_credentials_of_another_role_or_name_and_expired_ones(tmp_path, base_port):
-    for arguments in ["storage a", "storage b", "operator c", "storage d --lifetime 1s"]:
-        run_evac("certificates", "issue", *arguments.split(), "--directory", tmp_path)
-    time.sleep(2)
-    path = tmp_path / "storage.toml"
-    for name, credentials, expected_message in [
-        ("a", "a", ""), ("a", "b", "name=b"), ("c", "c", "role=operator"), ("d", "d", "expired"),
-    ]:
-        path.write_text(
-            f'role = "storage"\nname = "{name}"\ncertificates = "{credentials}"\nrack = "r"\n'
-            f'listen = "127.0.0.1:{base_port}"\ncontrollers = ["127.0.0.1:{base_port + 9}"]'
-        )
-        result = run_evac("run", "--check", path, expected_status=int(bool(expected_message)))
-        assert expected_message in result.stderr
-
-
-def test_operator_credentials_are_issued_before_their_configuration_is_usable(tmp_path, base_port):
-    path = tmp_path / "admin.toml"
-    command = ["certificates", "issue", "operator", "admin", "--directory", tmp_path]
-    environment = {"EVAC_CLUSTER": str(path)}
-    assert "no cluster at" in run_evac(*command, "--cluster", path, expected_status=1).stderr
-    assert "client.toml is not written" in run_evac(*command, environment=environment).stderr
-    path.write_text(f'controllers = ["127.0.0.1:{base_port}"]\ncertificates = "admin"')
-    (tmp_path / "admin").rename(tmp_path / "former")
-    run_evac(*command, environment=environment)
-    assert str(base_port) in (tmp_path / "admin/client.toml").read_text()

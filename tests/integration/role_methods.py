@@ -1,0 +1,46 @@
+"""The RPC methods, and those that each identity of test_tls.py may call."""
+
+import re
+
+from harness.programs import REPOSITORY_ROOT
+
+METHODS = {
+    name: int(number)
+    for name, number in re.findall(
+        r"(\w+) = (\d+),", (REPOSITORY_ROOT / "src/protocol/method.h").read_text()
+    )
+}
+VOLUME_METHODS = {
+    "read_block", "write_block", "get_table", "open_volume", "attach_volume", "lookup_extents",
+    "lookup_disks", "replace_replica", "report_latency", "list_volumes", "offer_entry",
+    "await_read_start", "cancel_read", "repair_block", "release_volume", "mark_settled",
+    "report_sessions", "read_range", "write_range", "prefetch_blocks",
+}
+WRITER_METHODS = {
+    "write_block", "attach_volume", "replace_replica", "offer_entry", "release_volume",
+    "mark_settled", "write_range",
+}
+SHARD_METHODS = {
+    "fetch_blocks", "pull_chunk", "retain_batches", "get_cluster", "register_disks", "heartbeat",
+    "check_identity", "exchange_keys", "record_disk_key", "raise_fence", "append_audit",
+}
+SERVER_METHODS = {"watch_revocations", "report_process"}
+CONTROLLER_METHODS = {"get_table", "synchronize", "list_extents", "read_inventory"}
+MONITOR_METHODS = {
+    "get_status", "list_disks", "list_events", "list_maintenance", "list_processes",
+    "list_volume_statistics",
+}
+SCORER_METHODS = MONITOR_METHODS | {"set_disk_risk"}
+PERMITTED_METHODS = {
+    "model": SCORER_METHODS,
+    "prometheus": MONITOR_METHODS,
+    "alice": VOLUME_METHODS,
+    "backup": VOLUME_METHODS - WRITER_METHODS,
+    "gateway-0": VOLUME_METHODS | SERVER_METHODS,
+    "storage-0": SHARD_METHODS | SERVER_METHODS | {
+        "get_table", "lookup_disks", "synchronize", "repair_block",
+    },
+    "controller-0": CONTROLLER_METHODS,
+    "controller-1": CONTROLLER_METHODS,
+    "operator": METHODS.keys() - SHARD_METHODS - SERVER_METHODS,
+}
