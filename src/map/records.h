@@ -156,7 +156,8 @@ struct VolumeRecord {
   /// with a width below 2 is not striped. Only VolumeLayout interprets them.
   uint32_t stripe_width = 0;
   uint32_t stripe_unit_blocks = 0;
-  /// The space, before replication, that no other volume may take.
+  /// The bytes from offset 0 for which every disk of the volume holds space: 0 in a thin volume,
+  /// and otherwise at least `size_bytes`.
   uint64_t reserved_bytes = 0;
   UnknownFields unknown_fields;
 };

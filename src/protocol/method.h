@@ -31,6 +31,8 @@ enum class Method : uint16_t {
   check_metadata = 40,
   accept_salvage = 41,
   discover_devices = 60,
+  measure_volumes = 65,
+  check_reservation = 66,
 
   // Served by controllers, for storage shards.
   get_cluster = 100,
@@ -90,6 +92,8 @@ enum class Method : uint16_t {
   list_processes = 401,
   forget_process = 402,
   list_volume_statistics = 403,
+  list_volume_usage = 410,
+  reserve_volume = 411,
 };
 
 struct EmptyResponse {};

@@ -13,6 +13,7 @@
 namespace evac {
 
 class DeviceInspector;
+class RpcServerGroup;
 
 struct DiskSpecification {
   std::string path;
@@ -36,6 +37,8 @@ struct ServerContext {
   uint64_t process_id = 0;
   /// Absent in a simulation.
   const DeviceInspector* inspector = nullptr;
+  /// Lets one connection reach all shards. Absent in a simulation.
+  RpcServerGroup* server_group = nullptr;
 };
 
 struct ShardOptions {

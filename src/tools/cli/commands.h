@@ -30,6 +30,8 @@ void register_setup_command(Command root);
 void register_audit_command(Command root);
 void register_process_commands(Command root);
 void register_statistics_command(Command volume_group);
+void register_volume_extents_command(Command volume_group);
+void register_reservation_commands(Command volume_group);
 void register_run_command(Command root);
 
 /// In the order of `evac --help`.
