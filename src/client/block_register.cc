@@ -26,15 +26,16 @@ Task<Result<Version>> attempt_version_query(ReplicaRound& round, uint32_t index)
 
 BlockOperation BlockRegister::start_operation(uint64_t block_number, Generation generation,
                                               bool is_write) const {
-  return {.extent = {volume_, static_cast<uint32_t>(block_number / extent_blocks_)},
-          .index = static_cast<uint32_t>(block_number % extent_blocks_),
+  const BlockLocation location = layout_.locate_block(block_number);
+  return {.extent = {volume_, location.extent_index},
+          .index = location.block_index,
           .generation = generation,
           .is_write = is_write,
           .update_time = get_now()};
 }
 
 Task<Result<void>> BlockRegister::preload_map(uint64_t size_bytes, Revision revision) {
-  return cache_.preload(divide_rounding_up(size_bytes, extent_blocks_ * kBlockSize), revision);
+  return cache_.preload(layout_.count_extents(size_bytes), revision);
 }
 
 Task<Result<Block>> BlockRegister::read(uint64_t block_number, Generation generation,
@@ -94,28 +95,27 @@ Task<Result<std::optional<Version>>> BlockRegister::query_final_version(uint64_t
 
 Task<Result<std::vector<uint64_t>>> BlockRegister::find_divergent_blocks(uint32_t extent_index,
                                                                          Generation generation) {
-  const uint64_t first_block_number = uint64_t{extent_index} * extent_blocks_;
-  BlockOperation operation = start_operation(first_block_number, generation, false);
+  BlockOperation operation =
+      start_operation(layout_.get_block_number({extent_index, 0}), generation, false);
   const auto indices =
       EVAC_CO_TRY(co_await retrier_.retry_attempts<std::optional<std::vector<uint32_t>>>(
           operation, [&](ReplicaRound& round) {
-            return attempt_table_comparison(round, extent_blocks_, generation);
+            return attempt_table_comparison(round, layout_.get_extent_blocks(), generation);
           }));
   if (!indices) {
     co_return make_error(ErrorCode::retry, "extent={} is moving or degraded", operation.extent);
   }
   std::vector<uint64_t> block_numbers;
-  for (const uint32_t index : *indices) block_numbers.push_back(first_block_number + index);
+  for (const uint32_t index : *indices) {
+    block_numbers.push_back(layout_.get_block_number({extent_index, index}));
+  }
   co_return block_numbers;
 }
 
-Task<Result<HoleMap>> BlockRegister::find_holes(uint64_t first_block_number, uint64_t count,
-                                                Generation generation) {
-  BlockOperation operation = start_operation(first_block_number, generation, false);
-  const auto block_count =
-      static_cast<uint32_t>(std::min<uint64_t>(count, extent_blocks_ - operation.index));
+Task<Result<HoleMap>> BlockRegister::find_holes(ExtentRange range, Generation generation) {
+  BlockOperation operation = start_operation(get_block_number(range, 0), generation, false);
   co_return co_await retrier_.retry_attempts<HoleMap>(operation, [&](ReplicaRound& round) {
-    return attempt_hole_query(round, operation.index, block_count);
+    return attempt_hole_query(round, range.first_index, range.block_count);
   });
 }
 

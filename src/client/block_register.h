@@ -2,6 +2,7 @@
 
 #include "client/hole_query.h"
 #include "client/operation_retrier.h"
+#include "map/volume_layout.h"
 
 namespace evac {
 
@@ -9,16 +10,20 @@ namespace evac {
 /// I/O timeout. A block number counts from the start of the volume.
 class BlockRegister {
  public:
-  BlockRegister(ClientContext& context, VolumeId volume, uint32_t extent_blocks)
+  BlockRegister(ClientContext& context, VolumeId volume, const VolumeLayout& layout)
       : context_(context),
         volume_(volume),
-        extent_blocks_(extent_blocks),
+        layout_(layout),
         cache_(context, volume),
-        retrier_(context, cache_, extent_blocks) {}
+        retrier_(context, cache_, layout) {}
 
   Task<Result<void>> preload_map(uint64_t size_bytes, Revision revision);
   VolumeId get_volume() const { return volume_; }
-  uint32_t get_extent_blocks() const { return extent_blocks_; }
+  const VolumeLayout& get_layout() const { return layout_; }
+  /// Returns the number of the block that is `offset` blocks from the start of `range`.
+  uint64_t get_block_number(ExtentRange range, uint32_t offset) const {
+    return layout_.get_block_number({range.extent_index, range.first_index + offset});
+  }
 
   /// The data is the bytes of `range`, or empty for zeros. The bytes can be a view of
   /// `destination`, whose contents are otherwise unspecified.
@@ -40,9 +45,7 @@ class BlockRegister {
   /// `generation`.
   Task<Result<void>> write(uint64_t block_number, Version version, Buffer data,
                            Generation generation);
-  /// Examines up to `count` blocks, but none beyond the extent of `first_block_number`.
-  Task<Result<HoleMap>> find_holes(uint64_t first_block_number, uint64_t count,
-                                   Generation generation);
+  Task<Result<HoleMap>> find_holes(ExtentRange range, Generation generation);
 
  private:
   BlockOperation start_operation(uint64_t block_number, Generation generation, bool is_write) const;
@@ -51,7 +54,7 @@ class BlockRegister {
 
   ClientContext& context_;
   VolumeId volume_;
-  uint32_t extent_blocks_;
+  VolumeLayout layout_;
   ExtentCache cache_;
   OperationRetrier retrier_;
 };

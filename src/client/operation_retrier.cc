@@ -146,7 +146,7 @@ Task<Result<void>> OperationRetrier::recover(BlockOperation& operation,
   if (operation.elapsed > context_.io_timeout) {
     co_return make_error(ErrorCode::io_error, "{} of block={} failed for io_timeout={:.3g}s: {}",
                          operation.is_write ? "write" : "read",
-                         uint64_t{extent_index} * extent_blocks_ + operation.index,
+                         layout_.get_block_number({extent_index, operation.index}),
                          to_seconds(context_.io_timeout), error.message);
   }
   if (has_newer_entry()) co_return {};

@@ -4,6 +4,7 @@
 #include "client/client_context.h"
 #include "client/extent_cache.h"
 #include "client/retry_gate.h"
+#include "map/volume_layout.h"
 #include "protocol/replica_round.h"
 
 namespace evac {
@@ -37,8 +38,8 @@ struct BlockOperation {
 /// follows redirects, refreshes the extent's entry and asks to replace a failing replica.
 class OperationRetrier {
  public:
-  OperationRetrier(ClientContext& context, ExtentCache& cache, uint32_t extent_blocks)
-      : context_(context), cache_(cache), extent_blocks_(extent_blocks) {}
+  OperationRetrier(ClientContext& context, ExtentCache& cache, const VolumeLayout& layout)
+      : context_(context), cache_(cache), layout_(layout) {}
 
   /// `attempt(round)` must not suspend after its last use of the round, whose callbacks refer to
   /// it.
@@ -75,7 +76,7 @@ class OperationRetrier {
 
   ClientContext& context_;
   ExtentCache& cache_;
-  uint32_t extent_blocks_;
+  VolumeLayout layout_;
   RetryGate gate_;
 };
 

@@ -45,8 +45,8 @@ struct VolumeClient::State {
     const VolumeRecord& record = response.volume;
     OpenedVolume& volume = volumes[record.id];
     if (!volume.blocks) {
-      volume.blocks =
-          std::make_shared<BlockRegister>(context, record.id, response.cluster.extent_blocks);
+      volume.blocks = std::make_shared<BlockRegister>(context, record.id,
+                                                      VolumeLayout(response.cluster, record));
     }
     if (volume.record.name != record.name) forget_names(record.id);
     volume_ids[record.name] = record.id;
@@ -158,6 +158,11 @@ Task<Result<std::shared_ptr<Volume>>> VolumeClient::open_volume(std::string name
   const auto response = co_await request_volume();
   if (response) {
     EVAC_CO_TRY(state_->bind_cluster(response->cluster.id));
+    if (!VolumeLayout::is_valid(response->cluster, response->volume)) {
+      co_return make_error(ErrorCode::corrupt,
+                           "the stripes of volume '{}' do not fit extent_blocks={}", name,
+                           response->cluster.extent_blocks);
+    }
     state_->update_volume(*response);
     options.is_read_only |= response->is_read_only;
   } else if (!is_transient(response.error().code) || !state_->volume_ids.contains(name)) {

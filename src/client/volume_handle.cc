@@ -7,31 +7,21 @@ constexpr size_t kBlocksInParallel = 64;
 constexpr size_t kExtentsInParallel = 16;
 constexpr size_t kMaximumExtentsPerAllocationQuery = 256;
 
-/// A byte range, divided at the multiples of `unit`.
-struct SplitRange {
-  struct Piece {
-    uint64_t unit_number;
-    uint64_t offset;
-    uint64_t length;
-  };
+uint64_t get_first_block(ByteRange bytes) { return bytes.offset / kBlockSize; }
 
-  size_t get_piece_count() const {
-    return length == 0 ? 0 : (offset + length - 1) / unit - offset / unit + 1;
-  }
+uint64_t count_blocks(ByteRange bytes) {
+  if (bytes.length == 0) return 0;
+  return divide_rounding_up(bytes.offset + bytes.length, kBlockSize) - get_first_block(bytes);
+}
 
-  Piece get_piece(size_t index) const {
-    const uint64_t unit_number = offset / unit + index;
-    const uint64_t start = std::max(offset, unit_number * unit);
-    return {unit_number, start, std::min(offset + length, (unit_number + 1) * unit) - start};
-  }
+/// Returns the part of `bytes` that lies in one block.
+ByteRange clip_to_block(ByteRange bytes, uint64_t block_number) {
+  const uint64_t start = std::max(bytes.offset, block_number * kBlockSize);
+  return {start, std::min(bytes.offset + bytes.length, (block_number + 1) * kBlockSize) - start};
+}
 
-  uint64_t offset;
-  uint64_t length;
-  uint64_t unit = kBlockSize;
-};
-
-VolumeWriter::Patch make_patch(const SplitRange::Piece& piece, Buffer data) {
-  return {static_cast<uint32_t>(piece.offset % kBlockSize), static_cast<uint32_t>(piece.length),
+VolumeWriter::Patch make_patch(ByteRange part, Buffer data) {
+  return {static_cast<uint32_t>(part.offset % kBlockSize), static_cast<uint32_t>(part.length),
           std::move(data)};
 }
 
@@ -76,11 +66,12 @@ Result<void> VolumeHandle::validate_write(uint64_t offset, uint64_t length) cons
 Task<Result<std::vector<Buffer>>> VolumeHandle::read_pieces(uint64_t offset, size_t length,
                                                             std::span<std::byte> destination) {
   EVAC_CO_TRY(validate_range(offset, length));
-  const SplitRange range{offset, length};
-  std::vector<Buffer> buffers(range.get_piece_count());
+  const ByteRange bytes{offset, length};
+  std::vector<Buffer> buffers(count_blocks(bytes));
   EVAC_CO_TRY(co_await run_concurrently(
       buffers.size(), kBlocksInParallel, [&](size_t index) -> Task<Result<void>> {
-        const SplitRange::Piece piece = range.get_piece(index);
+        const uint64_t block_number = get_first_block(bytes) + index;
+        const ByteRange piece = clip_to_block(bytes, block_number);
         const BlockRange part{static_cast<uint32_t>(piece.offset % kBlockSize),
                               static_cast<uint32_t>(piece.length)};
         const auto piece_destination =
@@ -90,8 +81,7 @@ Task<Result<std::vector<Buffer>>> VolumeHandle::read_pieces(uint64_t offset, siz
         // A read that overlaps a takeover is repeated, so that the new owner has settled it.
         for (std::shared_ptr<VolumeSettler> settler; settler != session_->get_settler();) {
           settler = session_->get_settler();
-          data =
-              EVAC_CO_TRY(co_await settler->read(piece.unit_number, part, piece_destination)).data;
+          data = EVAC_CO_TRY(co_await settler->read(block_number, part, piece_destination)).data;
         }
         buffers[index] = data.empty() ? get_zero_block().slice(0, part.length) : std::move(data);
         co_return {};
@@ -115,64 +105,70 @@ Task<Result<void>> VolumeHandle::run_write(uint64_t offset, uint64_t length,
 }
 
 Task<Result<void>> VolumeHandle::write(uint64_t offset, Buffer data) {
-  const SplitRange range{offset, data.size()};
-  return run_write(offset, range.length, [this, range, data = std::move(data)] {
-    return run_concurrently(range.get_piece_count(), kBlocksInParallel, [&](size_t index) {
-      const SplitRange::Piece piece = range.get_piece(index);
+  const ByteRange bytes{offset, data.size()};
+  return run_write(offset, bytes.length, [this, bytes, data = std::move(data)] {
+    return run_concurrently(count_blocks(bytes), kBlocksInParallel, [&](size_t index) {
+      const uint64_t block_number = get_first_block(bytes) + index;
+      const ByteRange part = clip_to_block(bytes, block_number);
       return connection_->writer->write(
-          piece.unit_number,
-          make_patch(piece, data.slice(piece.offset - range.offset, piece.length)), gate_);
+          block_number, make_patch(part, data.slice(part.offset - bytes.offset, part.length)),
+          gate_);
     });
   });
 }
 
 Task<Result<void>> VolumeHandle::write_zeroes(uint64_t offset, uint64_t length) {
-  const SplitRange range{offset, length, blocks_.get_extent_blocks() * kBlockSize};
-  return run_write(offset, length, [this, range] {
-    return run_concurrently(range.get_piece_count(), kExtentsInParallel, [&](size_t index) {
-      const SplitRange::Piece piece = range.get_piece(index);
-      return zero_within_extent(piece.offset, piece.length);
-    });
-  });
+  return run_write(
+      offset, length, [this, bytes = ByteRange{offset, length}]() -> Task<Result<void>> {
+        const std::vector<ExtentRange> ranges =
+            blocks_.get_layout().split_by_extent(get_first_block(bytes), count_blocks(bytes));
+        co_return co_await run_concurrently(ranges.size(), kExtentsInParallel, [&](size_t index) {
+          return zero_extent_range(ranges[index], bytes);
+        });
+      });
 }
 
-Task<Result<void>> VolumeHandle::zero_within_extent(uint64_t offset, uint64_t length) {
+Task<Result<void>> VolumeHandle::zero_extent_range(ExtentRange range, ByteRange bytes) {
   VolumeWriter& writer = *connection_->writer;
-  const SplitRange range{offset, length};
-  const size_t block_count = range.get_piece_count();
   // Skipping holes keeps the discard of a whole thin volume from storing a version for each block.
-  const std::vector<bool> is_zeroed =
-      EVAC_CO_TRY(co_await writer.find_zeroed_blocks(offset / kBlockSize, block_count));
+  const std::vector<bool> is_zeroed = EVAC_CO_TRY(co_await writer.find_zeroed_blocks(range));
   co_return co_await run_concurrently(
-      block_count, kBlocksInParallel, [&](size_t index) -> Task<Result<void>> {
+      range.block_count, kBlocksInParallel, [&](size_t index) -> Task<Result<void>> {
         if (is_zeroed[index]) co_return {};
-        const SplitRange::Piece piece = range.get_piece(index);
-        co_return co_await writer.write(piece.unit_number, make_patch(piece, {}), gate_);
+        const uint64_t block_number = blocks_.get_block_number(range, index);
+        co_return co_await writer.write(block_number,
+                                        make_patch(clip_to_block(bytes, block_number), {}), gate_);
       });
 }
 
 Task<Result<std::vector<AllocationRange>>> VolumeHandle::get_allocation(uint64_t offset,
                                                                         uint64_t length) {
   EVAC_CO_TRY(validate_range(offset, length));
-  const SplitRange extents{offset, length, blocks_.get_extent_blocks() * kBlockSize};
-  std::vector<HoleMap> maps(std::min(extents.get_piece_count(), kMaximumExtentsPerAllocationQuery));
+  const VolumeLayout& layout = blocks_.get_layout();
+  const ByteRange bytes{offset, length};
+  const uint64_t first_block = get_first_block(bytes);
+  const uint64_t group_count =
+      divide_rounding_up(kMaximumExtentsPerAllocationQuery, layout.get_stripe_width());
+  std::vector<bool> is_hole(
+      std::min(count_blocks(bytes),
+               group_count * layout.get_group_blocks() - first_block % layout.get_group_blocks()));
+  const std::vector<ExtentRange> extents = layout.split_by_extent(first_block, is_hole.size());
   EVAC_CO_TRY(co_await run_concurrently(
-      maps.size(), kExtentsInParallel, [&](size_t index) -> Task<Result<void>> {
-        const SplitRange::Piece piece = extents.get_piece(index);
+      extents.size(), kExtentsInParallel, [&](size_t extent) -> Task<Result<void>> {
+        const ExtentRange range = extents[extent];
         const std::shared_ptr<VolumeSettler> settler = session_->get_settler();
-        maps[index] = EVAC_CO_TRY(co_await settler->find_holes(
-            piece.offset / kBlockSize, SplitRange{piece.offset, piece.length}.get_piece_count()));
+        const HoleMap holes = EVAC_CO_TRY(co_await settler->find_holes(range));
+        for (uint32_t index = 0; index < range.block_count; ++index) {
+          is_hole[blocks_.get_block_number(range, index) - first_block] = holes.is_hole[index];
+        }
         co_return {};
       }));
 
-  const SplitRange blocks{offset, length};
   std::vector<AllocationRange> ranges;
-  size_t block_index = 0;
-  for (const HoleMap& map : maps) {
-    for (const bool is_hole : map.is_hole) {
-      if (ranges.empty() || ranges.back().is_hole != is_hole) ranges.push_back({0, is_hole});
-      ranges.back().length += blocks.get_piece(block_index++).length;
-    }
+  for (uint64_t index = 0; index < is_hole.size(); ++index) {
+    if (ranges.empty() || ranges.back().is_hole != is_hole[index])
+      ranges.push_back({0, is_hole[index]});
+    ranges.back().length += clip_to_block(bytes, first_block + index).length;
   }
   co_return ranges;
 }

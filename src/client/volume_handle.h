@@ -48,7 +48,8 @@ class VolumeHandle final : public Volume {
   /// Runs `execute_writes()` once the connection has a writer.
   template <typename Function>
   Task<Result<void>> run_write(uint64_t offset, uint64_t length, Function execute_writes);
-  Task<Result<void>> zero_within_extent(uint64_t offset, uint64_t length);
+  /// Zeroes the part of `bytes` that lies in the blocks of `range`.
+  Task<Result<void>> zero_extent_range(ExtentRange range, ByteRange bytes);
 
   VolumeRecord record_;
   std::shared_ptr<VolumeSession> session_;

@@ -20,8 +20,7 @@ Version identify_contents(const Block& block) {
 }  // namespace
 
 void VolumeSettler::start_sweep(uint64_t size_bytes) {
-  const uint64_t extent_count =
-      divide_rounding_up(size_bytes, blocks_->get_extent_blocks() * kBlockSize);
+  const uint64_t extent_count = blocks_->get_layout().count_extents(size_bytes);
   if (role_ == Role::reader || is_volume_settled_ || extent_count <= settled_extents_.size())
     return;
   settled_extents_.resize(extent_count);
@@ -37,7 +36,7 @@ VolumeSettler::ProvisionalReads VolumeSettler::resign() {
 
 bool VolumeSettler::is_extent_settled(uint64_t block_number) const {
   if (is_volume_settled_) return true;
-  const uint64_t extent_index = block_number / blocks_->get_extent_blocks();
+  const uint32_t extent_index = blocks_->get_layout().locate_block(block_number).extent_index;
   return extent_index < settled_extents_.size() && settled_extents_[extent_index];
 }
 
@@ -53,13 +52,14 @@ Task<Result<Block>> VolumeSettler::read(uint64_t block_number, BlockRange range,
              : read_unsettled_block(block_number, range, destination);
 }
 
-Task<Result<HoleMap>> VolumeSettler::find_holes(uint64_t first_block_number, uint64_t count) {
-  std::vector<bool> was_settled(count);
-  for (uint64_t index = 0; index < count; ++index) {
-    was_settled[index] = role_ == Role::reader || is_settled(first_block_number + index);
+Task<Result<HoleMap>> VolumeSettler::find_holes(ExtentRange range) {
+  std::vector<bool> was_settled(range.block_count);
+  for (uint32_t index = 0; index < range.block_count; ++index) {
+    was_settled[index] =
+        role_ == Role::reader || is_settled(blocks_->get_block_number(range, index));
   }
-  HoleMap holes = EVAC_CO_TRY(co_await blocks_->find_holes(first_block_number, count, generation_));
-  for (uint64_t index = 0; index < count && !holes.has_all_answers; ++index) {
+  HoleMap holes = EVAC_CO_TRY(co_await blocks_->find_holes(range, generation_));
+  for (uint32_t index = 0; index < range.block_count && !holes.has_all_answers; ++index) {
     if (!was_settled[index]) holes.is_hole[index] = false;
   }
   co_return holes;

@@ -46,7 +46,7 @@ class VolumeSettler {
   Task<Result<Block>> read(uint64_t block_number, BlockRange range = {},
                            std::span<std::byte> destination = {});
   /// Like BlockRegister::find_holes, without the holes that a former writer can still fill.
-  Task<Result<HoleMap>> find_holes(uint64_t first_block_number, uint64_t count);
+  Task<Result<HoleMap>> find_holes(ExtentRange range);
   /// True if only a write of this generation can change the block.
   bool is_settled(uint64_t block_number) const;
   bool has_provisional_reads() const { return !provisional_reads_.empty(); }

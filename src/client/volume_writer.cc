@@ -28,19 +28,19 @@ Task<Result<void>> VolumeWriter::write(uint64_t block_number, Patch patch, const
                     : queue_patch(block_number, std::move(patch), gate);
 }
 
-Task<Result<std::vector<bool>>> VolumeWriter::find_zeroed_blocks(uint64_t first_block_number,
-                                                                 uint64_t count) {
+Task<Result<std::vector<bool>>> VolumeWriter::find_zeroed_blocks(ExtentRange range) {
+  const uint32_t count = range.block_count;
   std::vector<bool> is_zeroed(count);
   // The zeros of such a write, also of one that starts during the query, can lack their third copy.
-  const auto has_open_write = [&](uint64_t index) {
-    return failed_blocks_.contains(first_block_number + index) ||
-           queues_.contains(first_block_number + index);
+  const auto has_open_write = [&](uint32_t index) {
+    const uint64_t block_number = blocks_.get_block_number(range, index);
+    return failed_blocks_.contains(block_number) || queues_.contains(block_number);
   };
-  for (uint64_t index = 0; index < count; ++index) is_zeroed[index] = !has_open_write(index);
-  const HoleMap holes = EVAC_CO_TRY(co_await settler_->find_holes(first_block_number, count));
+  for (uint32_t index = 0; index < count; ++index) is_zeroed[index] = !has_open_write(index);
+  const HoleMap holes = EVAC_CO_TRY(co_await settler_->find_holes(range));
   // The holes can hide an unacknowledged write of a later writer.
   if (holes.is_fenced || !status_) co_return std::vector<bool>(count);
-  for (uint64_t index = 0; index < count; ++index) {
+  for (uint32_t index = 0; index < count; ++index) {
     const bool is_saved = !is_shared_ || holes.has_all_answers || holes.is_unwritten[index];
     is_zeroed[index] =
         is_zeroed[index] && holes.is_hole[index] && is_saved && !has_open_write(index);

@@ -28,8 +28,8 @@ class VolumeWriter {
   const Result<void>& get_status() const { return status_; }
 
   Task<Result<void>> write(uint64_t block_number, Patch patch, const WriteGate& gate);
-  /// Returns for each of `count` blocks of one extent whether zeroing it needs no write.
-  Task<Result<std::vector<bool>>> find_zeroed_blocks(uint64_t first_block_number, uint64_t count);
+  /// Returns for each block of `range` whether zeroing it needs no write.
+  Task<Result<std::vector<bool>>> find_zeroed_blocks(ExtentRange range);
 
   /// Waits for the writes to an ordinary volume, which continue when their callers are cancelled.
   Task<void> wait_until_idle();

@@ -178,7 +178,7 @@ TEST_F(VersionQueryTest, FindsWriteThatFollowsCutoverWhichFormerMembersMissed) {
     server.add_method(handlers, &MissedCutoverServer::read_block);
     server.start(EVAC_CO_TRY(network.listen(MissedCutoverServer::kAddress)));
     ClientContext context(network, {.controllers = {MissedCutoverServer::kAddress}});
-    BlockRegister blocks(context, VolumeId{1}, 1);
+    BlockRegister blocks(context, VolumeId{1}, VolumeLayout({.extent_blocks = 1}, {}));
     const Version version = EVAC_CO_TRY(co_await blocks.query_version(0));
     EXPECT_EQ(version, MissedCutoverServer::kLatestVersion);
     co_return {};

@@ -1,5 +1,6 @@
 #include "simulation/scenario/workload.h"
 
+#include "map/volume_layout.h"
 #include "protocol/client_messages.h"
 
 namespace evac::simulation {
@@ -264,9 +265,10 @@ Task<Result<void>> Workload::execute_write(Session& session, uint64_t offset, ui
 }
 
 BlockAddress Workload::get_address(const TestVolume& volume, size_t block) const {
-  const uint32_t extent_blocks = plan_.layout.extent_blocks;
-  return {{volume.record.id, static_cast<uint32_t>(block / extent_blocks)},
-          static_cast<uint32_t>(block % extent_blocks)};
+  const BlockLocation location =
+      VolumeLayout({.extent_blocks = plan_.layout.extent_blocks}, volume.record)
+          .locate_block(block);
+  return {{volume.record.id, location.extent_index}, location.block_index};
 }
 
 Task<void> Workload::verify_volumes(Network& network) {
