@@ -7,12 +7,19 @@
 namespace evac {
 
 struct StoreUsage {
+  static constexpr size_t kPositionalFieldCount = 3;
+
+  uint64_t get_committed_bytes() const { return used_bytes + held_bytes; }
+
   /// Size of the device.
   uint64_t capacity_bytes = 0;
   /// kBlockSize for each stored data block.
   uint64_t used_bytes = 0;
-  /// Indexed by SpaceClass: the highest `used_bytes` that the class may reach.
+  /// Indexed by SpaceClass: the highest `used_bytes` that the class may reach. `held_bytes` count
+  /// toward the limits too, except that of repair.
   std::array<uint64_t, 3> limit_bytes{};
+  /// What the extents of reserved volumes have not written yet.
+  uint64_t held_bytes = 0;
 };
 
 /// A disk is stalled once a device request has taken this long.

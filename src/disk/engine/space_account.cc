@@ -53,13 +53,18 @@ SpaceAccount::SpaceAccount(const Layout& layout, const BlockIndex& index)
       limit_bytes_(compute_space_limits(layout)) {}
 
 StoreUsage SpaceAccount::get_usage() const {
-  return {capacity_bytes_, index_.get_data_block_count() * kBlockSize, limit_bytes_};
+  return {capacity_bytes_, index_.get_data_block_count() * kBlockSize, limit_bytes_,
+          total_held_count_ * kBlockSize};
 }
 
 Result<std::unique_ptr<BlockStore::Reservation>> SpaceAccount::reserve_blocks(
     ExtentId extent, uint32_t block_count, SpaceClass space_class) {
-  if (block_count > 0) EVAC_TRY(check_limit(block_count, space_class));
-  return std::make_unique<Reservation>(ledger_, extent, block_count);
+  const uint32_t unheld_count = block_count - std::min(block_count, get_held_count(extent));
+  if (block_count > 0) {
+    EVAC_TRY(
+        check_limit(space_class == SpaceClass::repair ? block_count : unheld_count, space_class));
+  }
+  return std::make_unique<Reservation>(ledger_, extent, unheld_count);
 }
 
 Result<void> SpaceAccount::charge_block(ExtentId extent, SpaceClass space_class) {
@@ -69,22 +74,48 @@ Result<void> SpaceAccount::charge_block(ExtentId extent, SpaceClass space_class)
     --reservation->second;
     --ledger_->total_count;
   } else {
-    EVAC_TRY(check_limit(1, space_class));
+    EVAC_TRY(check_limit(1, get_held_count(extent) > 0 ? SpaceClass::repair : space_class));
   }
   ++charged_count_;
   return {};
 }
 
+void SpaceAccount::set_quota(ExtentId extent, uint32_t block_count) {
+  if (block_count == 0 && !holds_.contains(extent)) return;
+  holds_[extent].quota_count = block_count;
+  update_hold(extent);
+  if (block_count == 0) holds_.erase(extent);
+}
+
+void SpaceAccount::update_hold(ExtentId extent) {
+  const auto found = holds_.find(extent);
+  if (found == holds_.end()) return;
+  Hold& hold = found->second;
+  total_held_count_ -= hold.held_count;
+  hold.held_count =
+      hold.quota_count - std::min(hold.quota_count, index_.get_summary(extent).data_block_count);
+  total_held_count_ += hold.held_count;
+}
+
+uint32_t SpaceAccount::get_held_count(ExtentId extent) const {
+  const auto found = holds_.find(extent);
+  return found != holds_.end() ? found->second.held_count : 0;
+}
+
 Result<void> SpaceAccount::check_limit(uint32_t block_count, SpaceClass space_class) const {
   const uint64_t used_bytes = index_.get_data_block_count() * kBlockSize;
-  const uint64_t reserved_bytes = (charged_count_ + ledger_->total_count) * kBlockSize;
+  const uint64_t pending_bytes = (charged_count_ + ledger_->total_count) * kBlockSize;
+  // Stored data outranks data that is yet to be written.
+  const uint64_t held_bytes =
+      space_class == SpaceClass::repair ? 0 : total_held_count_ * kBlockSize;
   const uint64_t requested_bytes = block_count * kBlockSize;
   const uint64_t limit_bytes = limit_bytes_[std::to_underlying(space_class)];
-  if (used_bytes + reserved_bytes + requested_bytes <= limit_bytes) return {};
+  if (used_bytes + pending_bytes + held_bytes + requested_bytes <= limit_bytes) return {};
   return make_error(ErrorCode::no_space,
-                    "the disk is full: used_bytes={} reserved_bytes={} requested_bytes={} "
-                    "limit_bytes={}",
-                    used_bytes, reserved_bytes, requested_bytes, limit_bytes);
+                    "the disk is full{}: used_bytes={} held_bytes={} pending_bytes={} "
+                    "requested_bytes={} limit_bytes={}",
+                    held_bytes > 0 ? ", except for the space of reserved volumes" : "", used_bytes,
+                    held_bytes, pending_bytes, requested_bytes, limit_bytes);
 }
 
 }  // namespace evac::store

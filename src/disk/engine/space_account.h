@@ -11,7 +11,10 @@ namespace evac::store {
 std::array<uint64_t, 3> compute_space_limits(const Layout& layout);
 
 /// Admits new blocks up to the limit of their SpaceClass. The committed space is the stored blocks,
-/// the charges of incomplete writes, and the reservations.
+/// the charges of incomplete writes, the reservations of copies, and the holds.
+///
+/// A **hold** keeps space for an extent of a reserved volume: the difference between its quota and
+/// its data blocks. Only that extent and SpaceClass::repair can use the space.
 class SpaceAccount {
  public:
   SpaceAccount(const Layout& layout, const BlockIndex& index);
@@ -24,6 +27,11 @@ class SpaceAccount {
   Result<void> charge_block(ExtentId extent, SpaceClass space_class);
   void release_charge() { --charged_count_; }
 
+  /// Holds space for `extent` to reach `block_count` data blocks, even beyond the limits.
+  void set_quota(ExtentId extent, uint32_t block_count);
+  /// Call it after each change of the data blocks of `extent`.
+  void update_hold(ExtentId extent);
+
  private:
   class Reservation;
   /// Shared with the reservations, which can outlive the store.
@@ -32,12 +40,20 @@ class SpaceAccount {
     uint64_t total_count = 0;
   };
 
+  struct Hold {
+    uint32_t quota_count = 0;
+    uint32_t held_count = 0;
+  };
+
+  uint32_t get_held_count(ExtentId extent) const;
   Result<void> check_limit(uint32_t block_count, SpaceClass space_class) const;
 
   const BlockIndex& index_;
   uint64_t capacity_bytes_;
   std::array<uint64_t, 3> limit_bytes_;
   uint64_t charged_count_ = 0;
+  boost::unordered_flat_map<ExtentId, Hold> holds_;
+  uint64_t total_held_count_ = 0;
   std::shared_ptr<Ledger> ledger_ = std::make_shared<Ledger>();
 };
 
