@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/log.h"
 #include "protocol/access.h"
 #include "runtime/runtime.h"
 
@@ -55,6 +56,12 @@ class OptionParser {
 std::string describe_malformed_option(Option option, std::string_view data) {
   return fmt::format("the fields of option={} do not match its length={}, or a string exceeds {}",
                      std::to_underlying(option), data.size(), kMaximumStringSize);
+}
+
+OptionReply to_export_refusal(ErrorCode code) {
+  if (code == ErrorCode::permission_denied) return OptionReply::error_policy;
+  // It is the protocol's only temporary refusal.
+  return is_transient(code) ? OptionReply::error_shutdown : OptionReply::error_unknown_export;
 }
 
 }  // namespace
@@ -132,9 +139,11 @@ Task<Result<std::optional<SessionFeatures>>> Negotiation::answer_export_request(
     // This option has no error reply.
     co_return std::unexpected(volume.error());
   } else {
-    const bool is_denied = volume.error().code == ErrorCode::permission_denied;
-    queue_error(is_denied ? OptionReply::error_policy : OptionReply::error_unknown_export,
-                volume.error().message);
+    const OptionReply reply = to_export_refusal(volume.error().code);
+    if (reply == OptionReply::error_shutdown) {
+      log_message(LogLevel::warning, "cannot open an export: cause={}", volume.error().message);
+    }
+    queue_error(reply, volume.error().message);
   }
   EVAC_CO_TRY(co_await send_output());
   if (!volume || option_ == Option::info) co_return std::nullopt;

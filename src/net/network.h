@@ -28,9 +28,11 @@ class Stream {
  public:
   virtual ~Stream() = default;
 
-  /// Reads at least one byte. The end of the stream is ErrorCode::unavailable. While the read is
-  /// suspended, the caller may change the addresses in `buffers`.
+  /// Reads at least one byte. The end of the stream is ErrorCode::unavailable.
   virtual Task<Result<size_t>> read_some(std::span<const iovec> buffers) = 0;
+  /// Lets the caller change the addresses in the `buffers` of a suspended read, until it suspends
+  /// itself. The read can already have stored bytes at the old addresses.
+  virtual void pause_read() {}
   /// Writes at least one byte.
   virtual Task<Result<size_t>> write_some(std::span<const iovec> buffers) = 0;
   /// Absent unless the stream authenticates its peer.

@@ -36,6 +36,7 @@ Task<Result<void>> StreamReader::read_exact(std::span<std::byte> destination) {
 }
 
 void StreamReader::release_destination() {
+  stream_.pause_read();
   discarded_ = Buffer::allocate(buffers_[0].iov_len);
   buffers_[0].iov_base = discarded_.data();
 }

@@ -3,6 +3,7 @@
 #include <netinet/in.h>
 #include <netinet/ip.h>
 #include <netinet/tcp.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include "base/log.h"
@@ -37,14 +38,10 @@ Result<FileDescriptor> create_socket(const addrinfo& address) {
   return socket;
 }
 
-size_t get_total_size(std::span<const iovec> buffers) {
-  size_t size = 0;
-  for (const iovec& buffer : buffers) size += buffer.iov_len;
+size_t get_readable_size(const FileDescriptor& socket) {
+  int size = 0;
+  ::ioctl(socket.get(), FIONREAD, &size);
   return size;
-}
-
-msghdr make_message(std::span<const iovec> buffers) {
-  return {.msg_iov = const_cast<iovec*>(buffers.data()), .msg_iovlen = buffers.size()};
 }
 
 bool is_trusted_user(uid_t user) { return user == 0 || user == ::geteuid(); }
@@ -113,30 +110,55 @@ TcpStream::TcpStream(FileDescriptor socket) : socket_(std::move(socket)) {
 
 Task<Result<size_t>> TcpStream::read_some(std::span<const iovec> buffers) {
   while (true) {
-    if (!watch_->is_readable) co_await watch_->readable.wait();
-    msghdr message = make_message(buffers);
-    const ssize_t size = ::recvmsg(socket_.get(), &message, 0);
-    if (size > 0) {
-      // A short read emptied the socket, which saves the call that would return EAGAIN.
-      watch_->is_readable =
-          static_cast<size_t>(size) == get_total_size(buffers) || watch_->is_hung_up;
-      co_return size;
+    Result<size_t> size;
+    {
+      // The flag is cleared first, so that an event during a job is not lost.
+      SocketAccess socket{socket_.get(), std::exchange(watch_->is_readable, false),
+                          watch_->is_hung_up};
+      const ScopeExit end_access([&] {
+        read_job_.reset();
+        watch_->is_readable |= socket.is_ready;
+      });
+      const auto receive = [&] {
+        size = codec_ ? codec_->receive_bytes(socket, buffers) : socket.receive_bytes(buffers);
+      };
+      if (socket.is_ready && buffers.front().iov_len >= kMinimumWorkerBytes / 2 &&
+          get_readable_size(socket_) >= kMinimumWorkerBytes / 2) {
+        co_await read_job_.emplace(receive).wait_until_complete();
+      } else {
+        receive();
+      }
     }
-    if (size == 0) co_return make_error(ErrorCode::unavailable, "connection closed by peer");
-    if (errno != EAGAIN) co_return make_system_error(ErrorCode::unavailable, "receive", errno);
-    watch_->is_readable = false;
+    if (size != 0) co_return size;
+    if (!watch_->is_readable) co_await watch_->readable.wait();
   }
 }
 
 Task<Result<size_t>> TcpStream::write_some(std::span<const iovec> buffers) {
-  while (true) {
-    if (!watch_->is_writable) co_await watch_->writable.wait();
-    const msghdr message = make_message(buffers);
-    const ssize_t size = ::sendmsg(socket_.get(), &message, MSG_NOSIGNAL);
-    if (size >= 0) co_return size;
-    if (errno != EAGAIN) co_return make_system_error(ErrorCode::unavailable, "send", errno);
-    watch_->is_writable = false;
+  if (codec_ && std::exchange(has_incomplete_write_, true)) {
+    co_return make_error(ErrorCode::unavailable, "an earlier write failed or was cancelled");
   }
+  Result<size_t> size;
+  while (size == 0) {
+    if (!watch_->is_writable) co_await watch_->writable.wait();
+    watch_->is_writable = false;
+    SocketAccess socket{socket_.get(), true};
+    const ScopeExit end_access([&] { watch_->is_writable |= socket.is_ready; });
+    const auto send = [&] {
+      size = codec_ ? codec_->send_bytes(socket, buffers) : socket.send_bytes(buffers);
+    };
+    if (get_total_size(buffers) >= kMinimumWorkerBytes) {
+      co_await WorkerJob(send).wait_until_complete();
+    } else {
+      send();
+    }
+  }
+  has_incomplete_write_ = !size;
+  co_return size;
+}
+
+void TcpStream::pause_read() {
+  if (read_job_) read_job_->complete_now();
 }
 
 std::string TcpStream::get_peer_host() const {

@@ -1,19 +1,27 @@
 #pragma once
 
 #include "net/network.h"
+#include "net/socket_codec.h"
 #include "runtime/event_loop.h"
+#include "runtime/worker_pool.h"
 
 namespace evac {
 
-/// A non-blocking socket on the current EventLoop.
+/// A non-blocking socket on the current EventLoop. Large transfers run on worker threads, so that
+/// one loop can use several cores.
 class TcpStream final : public Stream {
  public:
   explicit TcpStream(FileDescriptor socket);
 
   Task<Result<size_t>> read_some(std::span<const iovec> buffers) override;
   Task<Result<size_t>> write_some(std::span<const iovec> buffers) override;
+  void pause_read() override;
   std::string get_peer_host() const override;
   void mark_as_bulk() override;
+
+  /// Passes all later bytes through `codec`. After a write has been cancelled, all writes then
+  /// fail.
+  void set_codec(std::unique_ptr<SocketCodec> codec) { codec_ = std::move(codec); }
 
   /// Waits until a non-blocking connect has completed.
   Task<Result<void>> finish_connect();
@@ -27,6 +35,9 @@ class TcpStream final : public Stream {
  private:
   FileDescriptor socket_;
   std::optional<EventLoop::Watch> watch_;
+  std::unique_ptr<SocketCodec> codec_;
+  bool has_incomplete_write_ = false;
+  std::optional<WorkerJob> read_job_;
 };
 
 /// The peers with which a network communicates.

@@ -178,6 +178,11 @@ Result<void> RpcServer::check_cluster(const Connection& connection) const {
 }
 
 Task<Result<Encoder>> RpcServer::dispatch_request(Frame& frame, const Peer& peer) {
+  if (!interceptor_) return handle_request(frame, peer);
+  return interceptor_(frame, peer, handle_request(frame, peer));
+}
+
+Task<Result<Encoder>> RpcServer::handle_request(Frame& frame, const Peer& peer) {
   if (authorizer_) EVAC_CO_TRY(authorizer_(*peer, frame.method));
   const auto handler = handlers_.find(frame.method);
   if (handler == handlers_.end()) {

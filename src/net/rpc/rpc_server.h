@@ -74,6 +74,11 @@ class RpcServer {
   using Authorizer = std::function<Result<void>(const RpcPeer& peer, uint16_t method)>;
   void set_authorizer(Authorizer authorizer) { authorizer_ = std::move(authorizer); }
 
+  /// Runs around every request. Awaiting `handling` authorizes and handles it.
+  using Interceptor = std::function<Task<Result<Encoder>>(const Frame&, const Peer&,
+                                                          Task<Result<Encoder>> handling)>;
+  void set_interceptor(Interceptor interceptor) { interceptor_ = std::move(interceptor); }
+
   /// Requests of a connection that is bound to another id than that of `source` fail with
   /// ErrorCode::unavailable.
   void set_cluster_source(std::function<ServedCluster()> source) {
@@ -109,11 +114,13 @@ class RpcServer {
   Task<void> accept_connections(std::unique_ptr<Listener> listener);
   Task<void> serve_connection(std::shared_ptr<Connection> connection);
   Task<void> serve_request(std::shared_ptr<Connection> connection, Frame frame);
+  Task<Result<Encoder>> handle_request(Frame& frame, const Peer& peer);
   Result<void> check_cluster(const Connection& connection) const;
 
   boost::unordered_flat_map<uint16_t, FrameHandler> handlers_;
   FrameHandler default_handler_;
   Authorizer authorizer_;
+  Interceptor interceptor_;
   std::function<ServedCluster()> get_cluster_;
   boost::unordered_flat_set<uint16_t> low_priority_methods_;
   std::optional<uint16_t> bulk_method_;

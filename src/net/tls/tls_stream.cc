@@ -5,6 +5,7 @@
 
 #include "base/codec.h"
 #include "base/ids.h"
+#include "net/tcp.h"
 
 namespace evac {
 namespace {
@@ -14,12 +15,7 @@ constexpr size_t kRecordSize = SSL3_RT_MAX_PLAIN_LENGTH;
 constexpr size_t kInputSize = kBlockSize + kPageSize;
 /// Plaintext per write. Larger writes save few system calls and leave the CPU cache.
 constexpr size_t kMaximumWriteSize = 256 * kKiB;
-/// AES-GCM keeps its safety margin for 2^24.5 full records, or 360 GiB (RFC 8446, section 5.5).
-constexpr uint64_t kBytesPerKey = 64 * kGiB;
-
-std::span<std::byte> to_span(const iovec& buffer) {
-  return {static_cast<std::byte*>(buffer.iov_base), buffer.iov_len};
-}
+constexpr uint64_t kBytesPerKey = kRecordsPerKey * kRecordSize;
 
 std::vector<std::string> list_subject_values(const X509& certificate, int field) {
   const X509_NAME* subject = X509_get_subject_name(&certificate);
@@ -46,7 +42,45 @@ TlsStream::TlsStream(std::unique_ptr<Stream> inner, SSL_CTX& context, bool is_se
   BIO_set_data(bio, this);
   BIO_set_init(bio, 1);
   SSL_set_bio(session_.get(), bio, bio);
+  record_options_.is_server = is_server;
   (is_server ? SSL_set_accept_state : SSL_set_connect_state)(session_.get());
+}
+
+TlsStream::~TlsStream() { OPENSSL_cleanse(&record_options_, sizeof record_options_); }
+
+void TlsStream::prepare_context(SSL_CTX& context) {
+  if (AesGcm::is_available()) SSL_CTX_set_keylog_callback(&context, store_secret);
+}
+
+/// `line` is a label, the client's random and a secret, in the format of SSLKEYLOGFILE.
+void TlsStream::store_secret(const SSL* session, const char* line) {
+  auto& stream = *static_cast<TlsStream*>(BIO_get_data(SSL_get_rbio(session)));
+  const std::string_view text = line;
+  const bool is_server_secret = text.starts_with("SERVER_TRAFFIC_SECRET_0 ");
+  if (!is_server_secret && !text.starts_with("CLIENT_TRAFFIC_SECRET_0 ")) return;
+  if (SSL_CIPHER_get_id(SSL_get_current_cipher(session)) != TLS1_3_CK_AES_128_GCM_SHA256) return;
+  RecordLayer::Options& options = stream.record_options_;
+  TrafficSecret& secret =
+      is_server_secret == options.is_server ? options.write_secret : options.read_secret;
+  size_t size = 0;
+  EVAC_CHECK(OPENSSL_hexstr2buf_ex(reinterpret_cast<uint8_t*>(secret.data()), secret.size(), &size,
+                                   line + text.rfind(' ') + 1, '\0') == 1 &&
+             size == secret.size());
+  ++stream.secret_count_;
+}
+
+/// OpenSSL has used neither secret, because it sends no session tickets and does not read ahead.
+void TlsStream::install_record_layer() {
+  auto* const socket = dynamic_cast<TcpStream*>(inner_.get());
+  has_record_layer_ = socket != nullptr && secret_count_ == 2;
+  if (has_record_layer_) {
+    EVAC_CHECK(SSL_get_num_tickets(session_.get()) == 0 && SSL_has_pending(session_.get()) == 0);
+    socket->set_codec(std::make_unique<RecordLayer>(record_options_, unread_input_));
+    unread_input_ = {};
+    input_ = {};
+    SSL_free_buffers(session_.get());
+  }
+  OPENSSL_cleanse(&record_options_, sizeof record_options_);
 }
 
 const BIO_METHOD* TlsStream::get_bio_method() {
@@ -92,12 +126,22 @@ Task<Result<void>> TlsStream::perform_handshake() {
       co_return std::unexpected(std::move(error));
     }
     EVAC_CO_TRY(co_await send_output());
-    if (is_complete) co_return {};
+    if (is_complete) break;
     EVAC_CO_TRY(co_await receive_input());
   }
+  install_record_layer();
+  co_return {};
 }
 
 Task<Result<size_t>> TlsStream::read_some(std::span<const iovec> buffers) {
+  return has_record_layer_ ? inner_->read_some(buffers) : read_with_openssl(buffers);
+}
+
+Task<Result<size_t>> TlsStream::write_some(std::span<const iovec> buffers) {
+  return has_record_layer_ ? inner_->write_some(buffers) : write_with_openssl(buffers);
+}
+
+Task<Result<size_t>> TlsStream::read_with_openssl(std::span<const iovec> buffers) {
   while (!read_error_) {
     if (const size_t size = decrypt_input(buffers); size > 0) co_return size;
     if (!read_error_) EVAC_CO_TRY(co_await receive_input());
@@ -122,7 +166,7 @@ size_t TlsStream::decrypt_input(std::span<const iovec> buffers) {
   return total_size;
 }
 
-Task<Result<size_t>> TlsStream::write_some(std::span<const iovec> buffers) {
+Task<Result<size_t>> TlsStream::write_with_openssl(std::span<const iovec> buffers) {
   if (!output_in_flight_.empty()) {
     co_return make_error(ErrorCode::unavailable, "an earlier TLS write failed or was cancelled");
   }
@@ -131,7 +175,7 @@ Task<Result<size_t>> TlsStream::write_some(std::span<const iovec> buffers) {
   co_return size;
 }
 
-/// Full records are encrypted from their source; smaller pieces are gathered into shared records.
+/// Full records are encrypted from their source; smaller chunks are gathered into shared records.
 Result<size_t> TlsStream::encrypt_output(std::span<const iovec> buffers) {
   std::array<std::byte, kRecordSize> gathered;
   size_t gathered_size = 0;
@@ -141,14 +185,14 @@ Result<size_t> TlsStream::encrypt_output(std::span<const iovec> buffers) {
     rest = rest.first(std::min(rest.size(), kMaximumWriteSize - total_size));
     total_size += rest.size();
     while (!rest.empty()) {
-      const auto piece = rest.first(std::min(rest.size(), kRecordSize - gathered_size));
-      rest = rest.subspan(piece.size());
-      if (piece.size() == kRecordSize) {
-        EVAC_TRY(encrypt_record(piece));
+      const auto chunk = rest.first(std::min(rest.size(), kRecordSize - gathered_size));
+      rest = rest.subspan(chunk.size());
+      if (chunk.size() == kRecordSize) {
+        EVAC_TRY(encrypt_record(chunk));
         continue;
       }
-      std::memcpy(gathered.data() + gathered_size, piece.data(), piece.size());
-      gathered_size = (gathered_size + piece.size()) % kRecordSize;
+      std::memcpy(gathered.data() + gathered_size, chunk.data(), chunk.size());
+      gathered_size = (gathered_size + chunk.size()) % kRecordSize;
       if (gathered_size == 0) EVAC_TRY(encrypt_record(gathered));
     }
   }
@@ -185,20 +229,7 @@ Task<Result<void>> TlsStream::send_output() {
 }
 
 Error TlsStream::take_error() const {
-  const int reason = ERR_GET_REASON(ERR_peek_error());
-  if (reason == 0) return {ErrorCode::unavailable, "connection closed by peer"};
-  constexpr std::array kRejections = {SSL_R_CERTIFICATE_VERIFY_FAILED,
-                                      SSL_R_PEER_DID_NOT_RETURN_A_CERTIFICATE,
-                                      SSL_R_TLSV1_ALERT_UNKNOWN_CA,
-                                      SSL_R_SSLV3_ALERT_BAD_CERTIFICATE,
-                                      SSL_R_SSLV3_ALERT_CERTIFICATE_EXPIRED,
-                                      SSL_R_TLSV1_ALERT_DECRYPT_ERROR,
-                                      SSL_R_TLSV13_ALERT_CERTIFICATE_REQUIRED,
-                                      SSL_R_SSLV3_ALERT_CERTIFICATE_REVOKED};
-  const bool is_rejection = std::ranges::count(kRejections, reason) > 0;
-  Error error = make_openssl_error(
-                    is_rejection ? ErrorCode::permission_denied : ErrorCode::unavailable, "TLS")
-                    .error();
+  Error error = take_tls_error();
   if (const long result = SSL_get_verify_result(session_.get()); result != X509_V_OK) {
     error.message += fmt::format(" ({})", X509_verify_cert_error_string(result));
   }

@@ -6,6 +6,7 @@
 
 #include "base/buffer.h"
 #include "net/network.h"
+#include "net/tls/record_layer.h"
 #include "net/tls/tls_support.h"
 
 namespace evac {
@@ -13,11 +14,16 @@ namespace evac {
 PeerIdentity read_identity(const X509& certificate);
 
 /// Runs OpenSSL over a Stream. OpenSSL only touches two memory buffers, so it never blocks, and a
-/// read and a write can be pending together.
+/// read and a write can be pending together. After the handshake, a RecordLayer takes over if it
+/// supports the negotiated cipher on this machine.
 class TlsStream final : public Stream {
  public:
   TlsStream(std::unique_ptr<Stream> inner, SSL_CTX& context, bool is_server);
   TlsStream(const TlsStream&) = delete;
+  ~TlsStream() override;
+
+  /// Lets the streams of `context` use a RecordLayer. Precondition: it sends no session tickets.
+  static void prepare_context(SSL_CTX& context);
 
   void accept_tls_1_2() { SSL_set_min_proto_version(session_.get(), TLS1_2_VERSION); }
   /// Must succeed before the first read or write.
@@ -32,6 +38,7 @@ class TlsStream final : public Stream {
 
   Task<Result<size_t>> read_some(std::span<const iovec> buffers) override;
   Task<Result<size_t>> write_some(std::span<const iovec> buffers) override;
+  void pause_read() override { inner_->pause_read(); }
   std::string get_peer_host() const override { return inner_->get_peer_host(); }
   void mark_as_bulk() override { inner_->mark_as_bulk(); }
   std::optional<PeerIdentity> get_peer_identity() const override;
@@ -40,7 +47,11 @@ class TlsStream final : public Stream {
   static const BIO_METHOD* get_bio_method();
   static int read_ciphertext(BIO* bio, char* destination, size_t size, size_t* read_size);
   static int write_ciphertext(BIO* bio, const char* source, size_t size, size_t* written_size);
+  static void store_secret(const SSL* session, const char* line);
 
+  void install_record_layer();
+  Task<Result<size_t>> read_with_openssl(std::span<const iovec> buffers);
+  Task<Result<size_t>> write_with_openssl(std::span<const iovec> buffers);
   size_t decrypt_input(std::span<const iovec> buffers);
   Result<size_t> encrypt_output(std::span<const iovec> buffers);
   Result<void> encrypt_record(std::span<const std::byte> plaintext);
@@ -50,6 +61,9 @@ class TlsStream final : public Stream {
 
   std::unique_ptr<Stream> inner_;
   OpensslPointer<SSL, SSL_free> session_;
+  RecordLayer::Options record_options_;
+  int secret_count_ = 0;
+  bool has_record_layer_ = false;
   Buffer input_;
   std::span<const std::byte> unread_input_;
   std::string output_;

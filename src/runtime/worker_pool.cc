@@ -1,0 +1,128 @@
+#include "runtime/worker_pool.h"
+
+#include <pthread.h>
+
+#include <condition_variable>
+#include <list>
+
+#include "base/signal_blocker.h"
+#include "runtime/event_loop_thread.h"
+
+namespace evac {
+namespace {
+
+constexpr Duration kIdleThreadLifetime = 5s;
+
+}  // namespace
+
+struct WorkerJob::State {
+  void mark_complete() {
+    is_complete = true;
+    completed.notify_all();
+  }
+
+  /// Held while `function` runs.
+  std::mutex mutex;
+  /// Empty once it has run or was dropped. Until then, `loop` exists.
+  std::function<void()> function;
+  EventLoop* loop = nullptr;
+  /// These two belong to the thread of `loop`.
+  bool is_complete = false;
+  Signal completed;
+};
+
+class WorkerJob::Pool {
+ public:
+  static Pool& get_instance() {
+    static Pool* const instance = [] {
+      // A forked child has none of the threads, and one of them may have held the mutex.
+      ::pthread_atfork(nullptr, nullptr, [] { std::construct_at(&get_instance()); });
+      return new Pool;  // Threads can outlive static destructors.
+    }();
+    return *instance;
+  }
+
+  /// Returns false if no thread can run `job`.
+  bool submit_job(const std::shared_ptr<State>& job) {
+    if (core_count_ == 1) return false;
+    std::unique_lock lock(mutex_);
+    if (queue_.size() >= idle_count_ && thread_count_ < core_count_) start_thread();
+    if (thread_count_ == 0) return false;
+    queue_.push_back(job);
+    lock.unlock();
+    job_queued_.notify_one();
+    return true;
+  }
+
+ private:
+  void start_thread() {
+    const SignalBlocker blocker;
+    try {
+      std::thread([this] { run_jobs(); }).detach();
+    } catch (const std::system_error&) {
+      return;
+    }
+    ++thread_count_;
+    ++idle_count_;
+  }
+
+  void run_jobs() {
+    ::pthread_setname_np(::pthread_self(), "evac-worker");
+    std::unique_lock lock(mutex_);
+    while (job_queued_.wait_for(lock, kIdleThreadLifetime, [&] { return !queue_.empty(); })) {
+      const std::shared_ptr<State> job = std::move(queue_.front());
+      queue_.pop_front();
+      --idle_count_;
+      lock.unlock();
+      run_job(job);
+      lock.lock();
+      ++idle_count_;
+    }
+    --thread_count_;
+    --idle_count_;
+  }
+
+  static void run_job(const std::shared_ptr<State>& job) {
+    const std::scoped_lock lock(job->mutex);
+    if (!job->function) return;
+    std::exchange(job->function, nullptr)();
+    job->loop->post([job] { job->mark_complete(); });
+  }
+
+  size_t core_count_ = get_available_core_count();
+  std::mutex mutex_;
+  std::condition_variable job_queued_;
+  std::list<std::shared_ptr<State>> queue_;
+  size_t thread_count_ = 0;
+  size_t idle_count_ = 0;
+};
+
+WorkerJob::WorkerJob(std::function<void()> function) : state_(std::make_shared<State>()) {
+  state_->function = std::move(function);
+  state_->loop = dynamic_cast<EventLoop*>(&Runtime::get_current());
+  if (state_->loop == nullptr || !Pool::get_instance().submit_job(state_)) complete_now();
+}
+
+WorkerJob::~WorkerJob() {
+  if (state_->is_complete) return;
+  const std::scoped_lock lock(state_->mutex);
+  state_->function = nullptr;
+}
+
+Task<void> WorkerJob::wait_until_complete() {
+  if (!state_->is_complete) co_await state_->completed.wait();
+}
+
+void WorkerJob::complete_now() {
+  const std::scoped_lock lock(state_->mutex);
+  if (state_->function) std::exchange(state_->function, nullptr)();
+  state_->mark_complete();
+}
+
+Task<void> run_on_worker(size_t byte_count, std::function<void()> function) {
+  if (byte_count < kMinimumWorkerBytes) co_return function();
+  WorkerJob job(std::move(function));
+  co_await job.wait_until_complete();
+}
+
+}  // namespace evac

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "base/ids.h"
+#include "runtime/signal.h"
+
+namespace evac {
+
+/// Copying, encrypting or checksumming fewer bytes takes less time than two thread switches.
+inline constexpr size_t kMinimumWorkerBytes = 256 * kKiB;
+
+/// Runs a function that does not block on one of the process's worker threads, which exist only
+/// while they have work. Without an EventLoop, a second core or a thread, the constructor runs it.
+class WorkerJob {
+ public:
+  explicit WorkerJob(std::function<void()> function);
+  WorkerJob(const WorkerJob&) = delete;
+  /// Drops the function if it has not started, and blocks while it runs. The function can therefore
+  /// use the variables of a coroutine that may be cancelled.
+  ~WorkerJob();
+
+  Task<void> wait_until_complete();
+  /// Blocks until the function has run, on this thread unless it has started.
+  void complete_now();
+
+ private:
+  struct State;
+  class Pool;
+
+  std::shared_ptr<State> state_;
+};
+
+/// Runs `function`, which processes `byte_count` bytes, as a WorkerJob if that is worthwhile.
+Task<void> run_on_worker(size_t byte_count, std::function<void()> function);
+
+}  // namespace evac
