@@ -96,6 +96,9 @@ class DiskStore final : public BlockStore {
     }
     return reservation;
   }
+  void set_quota(ExtentId extent, uint32_t block_count) override {
+    metadata_.get_space().set_quota(extent, block_count);
+  }
 
   Task<Result<void>> raise_floor(ExtentId extent, Version floor) override {
     JournalWriter& journal = metadata_.get_journal();

@@ -97,6 +97,9 @@ class ObservedStore final : public BlockStore {
     return std::make_unique<ObservedReservation>(
         EVAC_TRY(inner_->reserve_space(extent, block_count, space_class)), observer_);
   }
+  void set_quota(ExtentId extent, uint32_t block_count) override {
+    inner_->set_quota(extent, block_count);
+  }
 
   Task<Result<void>> raise_floor(ExtentId extent, Version floor) override {
     observer_.observe_floor(extent, floor);
