@@ -60,6 +60,9 @@ struct Version {
   auto operator<=>(const Version&) const = default;
 };
 
+/// The hybrid clock is a multiple of this many nanoseconds, whose low bits a disk need not store.
+inline constexpr uint64_t kSharedClockStep = 4096;
+
 /// Parses the printed form of a DiskId, such as "disk-17".
 Result<DiskId> parse_disk_id(std::string_view text);
 

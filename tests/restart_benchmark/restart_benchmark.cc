@@ -53,6 +53,8 @@ class JournalGenerator {
                   make_initial_version(number), store::Placement::batch);
       if (number % 256 == 0) co_await commit_records();
     }
+    // While a zone counts as being copied, its armed slots are adjacent.
+    co_await sleep_for(2min);
     // The first snapshot of the full disk shows how long the second one will be.
     co_await rewrite_until_snapshot(UINT32_MAX);
     const uint32_t page_count = metadata_.get_journal().get_written_pages().page_count;
@@ -63,10 +65,9 @@ class JournalGenerator {
   static constexpr uint64_t kGeneration = 50'000'000;
   static constexpr uint64_t kGenerationStep = 1'000'000;
   static constexpr auto kYear = static_cast<uint64_t>(Duration(365 * 24h).count());
-  static constexpr uint64_t kClockStep = 4096;
 
   static Version make_shared_version(uint64_t time) {
-    return {time / kClockStep * kClockStep, mix_bits(1 + mix_bits(time) % kWriterCount)};
+    return {time - time % kSharedClockStep, mix_bits(1 + mix_bits(time) % kWriterCount)};
   }
 
   Version make_initial_version(uint64_t number) const {
@@ -138,9 +139,8 @@ struct ShardDisks {
   Task<void> open_disks(std::string path, uint64_t size_bytes, size_t disk_count) {
     TaskScope timer;
     timer.spawn(measure_stalls());
-    EVAC_CHECK(co_await run_concurrently(disk_count, disk_count, [&](size_t /*index*/) {
-      return open_disk(path, size_bytes);
-    }));
+    EVAC_CHECK(co_await run_concurrently(
+        disk_count, disk_count, [&](size_t /*index*/) { return open_disk(path, size_bytes); }));
     co_await sleep_for(2ms);
   }
 

@@ -1,28 +1,20 @@
 #pragma once
 
-#include <memory>
-
-#include "disk/device/device.h"
+#include "disk/device/forwarding_device.h"
 #include "runtime/signal.h"
 
 namespace evac {
 
 /// Records the progress of a device's requests. It never ends a request early, because the store
 /// must keep a write's slot and buffers until the device has completed it.
-class MonitoredDevice final : public Device {
+class MonitoredDevice final : public ForwardingDevice {
  public:
-  explicit MonitoredDevice(std::unique_ptr<Device> inner) : inner_(std::move(inner)) {}
+  using ForwardingDevice::ForwardingDevice;
 
-  const DeviceProperties& get_properties() const override { return inner_->get_properties(); }
   Task<Result<void>> read(uint64_t offset, Buffer destination) override;
   Task<Result<void>> write(uint64_t offset, std::vector<Buffer> buffers) override;
   Task<Result<void>> write_volatile(uint64_t offset, std::vector<Buffer> buffers) override;
   Task<Result<void>> flush() override;
-  bool is_dead() const override { return inner_->is_dead(); }
-  HealthSample get_health_sample() override { return inner_->get_health_sample(); }
-  Result<void> inject_faults(const FaultInjection& faults) override {
-    return inner_->inject_faults(faults);
-  }
 
   /// Returns the sequence number of the oldest incomplete request, or 0 if the device is idle.
   uint64_t get_oldest_request() const { return requests_.empty() ? 0 : requests_.front().sequence; }
@@ -40,7 +32,6 @@ class MonitoredDevice final : public Device {
   Task<Result<void>> track_request(Task<Result<void>> operation,
                                    std::optional<uint64_t> sampled_size);
 
-  std::unique_ptr<Device> inner_;
   IntrusiveList<Request> requests_;
   uint64_t request_count_ = 0;
   std::optional<Duration> lowest_latency_;

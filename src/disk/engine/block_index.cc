@@ -35,18 +35,23 @@ IndexEntry ExtentIndex::get_entry(uint32_t index) const {
 }
 
 IndexEntry ExtentIndex::set_entry(uint32_t index, IndexEntry entry) {
-  const uint32_t number = index / EntryGroup::kSize;
-  // Most extents have no gaps, which spares the search.
-  const bool is_dense = number < groups_.size() && groups_.nth(number)->first == number;
-  const auto group = is_dense ? groups_.nth(number) : groups_.try_emplace(number).first;
+  const auto group = find_or_add_group(index / EntryGroup::kSize);
   const IndexEntry previous = group->second.set_entry(index % EntryGroup::kSize, entry);
   if (group->second.is_empty()) groups_.erase(group);
   count_change(index, previous, entry);
   return previous;
 }
 
+ExtentIndex::Groups::iterator ExtentIndex::find_or_add_group(uint32_t number) {
+  if (is_at_own_position(number)) return groups_.nth(number);
+  if (const auto it = groups_.find(number); it != groups_.end()) return it;
+  // A full extent has a power of two of groups, and so no unused capacity.
+  groups_.reserve(std::bit_ceil(groups_.size() + 1));
+  return groups_.try_emplace(number).first;
+}
+
 const EntryGroup* ExtentIndex::find_group(uint32_t number) const {
-  const auto it = groups_.find(number);
+  const auto it = is_at_own_position(number) ? groups_.nth(number) : groups_.find(number);
   return it == groups_.end() ? nullptr : &it->second;
 }
 
@@ -55,7 +60,7 @@ void ExtentIndex::add_group(uint32_t number, EntryGroup group) {
     count_change(number * EntryGroup::kSize + offset, {}, entry);
     return true;
   });
-  groups_.emplace(number, std::move(group));
+  find_or_add_group(number)->second = std::move(group);
 }
 
 inline void ExtentIndex::count_change(uint32_t index, IndexEntry previous, IndexEntry entry) {
@@ -117,11 +122,16 @@ inline void BlockIndex::count_change(uint32_t index, IndexEntry previous, IndexE
       get_entry_snapshot_size(index, entry) - get_entry_snapshot_size(index, previous);
 }
 
+bool BlockIndex::has_entries(ExtentId extent, uint32_t number, uint64_t written_bits) const {
+  const ExtentIndex* entries = find_extent(extent);
+  const EntryGroup* group = entries == nullptr ? nullptr : entries->find_group(number);
+  return group != nullptr && (written_bits & ~group->get_written_bits()) == 0;
+}
+
 void BlockIndex::merge_group(ExtentId extent, uint32_t number, EntryGroup group) {
   const uint32_t start = number * EntryGroup::kSize;
   const ExtentIndex* entries = find_extent(extent);
   if (const EntryGroup* existing = entries == nullptr ? nullptr : entries->find_group(number)) {
-    if ((group.get_written_bits() & ~existing->get_written_bits()) == 0) return;
     for (uint64_t bits = existing->get_written_bits(); bits != 0; bits &= bits - 1) {
       const auto offset = static_cast<uint32_t>(std::countr_zero(bits));
       group.set_entry(offset, set_entry({extent, start + offset}, {}));

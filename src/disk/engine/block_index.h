@@ -54,9 +54,16 @@ class ExtentIndex {
   }
 
  private:
+  using Groups = boost::container::flat_map<uint32_t, EntryGroup>;
+
+  Groups::iterator find_or_add_group(uint32_t number);
+  /// Most extents have no gaps, which spares the search.
+  bool is_at_own_position(uint32_t number) const {
+    return number < groups_.size() && groups_.nth(number)->first == number;
+  }
   void count_change(uint32_t index, IndexEntry previous, IndexEntry entry);
 
-  boost::container::flat_map<uint32_t, EntryGroup> groups_;
+  Groups groups_;
   uint64_t digest_ = 0;
   uint32_t data_block_count_ = 0;
   uint32_t trim_record_count_ = 0;
@@ -76,6 +83,8 @@ class BlockIndex {
   /// Returns the previous entry, which has version 0 if there was none. The block is corrupt
   /// afterward only if its slot is kLostSlot.
   IndexEntry set_entry(BlockKey key, IndexEntry entry);
+  /// True if group `number` of `extent` has an entry for each of `written_bits`.
+  bool has_entries(ExtentId extent, uint32_t number, uint64_t written_bits) const;
   /// Adds those entries of `group` whose blocks have none.
   void merge_group(ExtentId extent, uint32_t number, EntryGroup group);
   /// Returns the group of `key`, unless its entries take less of a snapshot one by one.

@@ -33,8 +33,10 @@ enum class RecordType : uint8_t {
   floor = 10,
   /// The same within a snapshot.
   snapshot_floor = 11,
+  /// Like `snapshot_group`, with fields of whole bytes and no table. It is no longer written.
+  snapshot_byte_group = 12,
   /// Like `snapshot` for a `group` of `extent`, in the form that it has in memory.
-  snapshot_group = 12,
+  snapshot_group = 13,
 };
 
 /// A reader skips the records of this type and above. It refuses a disk that has a lower type that

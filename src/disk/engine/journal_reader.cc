@@ -1,9 +1,11 @@
 #include "disk/engine/journal_reader.h"
 
 #include <algorithm>
+#include <deque>
 
 #include "disk/engine/journal_page.h"
 #include "disk/engine/startup_io.h"
+#include "runtime/task_scope.h"
 
 namespace evac::store {
 namespace {
@@ -11,6 +13,15 @@ namespace {
 constexpr uint32_t kChunkPages = 256;
 /// Pages after the end of the journal that are searched for proof that it continued.
 constexpr uint32_t kDamageSearchPages = 1024;
+
+/// Keeps the disk busy while the thread replays the chunks of its other disks.
+constexpr uint32_t kReadAheadChunks = 4;
+
+/// A chunk that is being read.
+struct ChunkRead {
+  std::optional<Result<std::vector<Buffer>>> pages;
+  TaskScope task;
+};
 
 /// One copy of a journal page.
 struct PageCopy {
@@ -154,11 +165,22 @@ Task<Result<void>> JournalReader::replay_half(FirstPage first_page) {
   // The first half of a new disk starts from the empty state and needs no snapshot.
   if (tail.sequence != 0) tail.snapshot_cursor = SnapshotCursor{};
   std::vector<Buffer> chunk;
+  std::deque<ChunkRead> reads;
+  uint32_t read_end_index = 0;
   while (tail.page_index < layout_.half_page_count) {
     const uint32_t chunk_index = tail.page_index % kChunkPages;
     if (chunk_index == 0) {
-      chunk =
-          EVAC_CO_TRY(co_await read_chunk(tail.half, 0, tail.page_index, layout_.half_page_count));
+      // Most journals end within their first chunk.
+      const size_t read_count = tail.page_index == 0 ? 1 : kReadAheadChunks;
+      for (; reads.size() < read_count && read_end_index < layout_.half_page_count;
+           read_end_index += kChunkPages) {
+        ChunkRead& read = reads.emplace_back();
+        read.task.spawn(internal::store_result(
+            read_chunk(tail.half, 0, read_end_index, layout_.half_page_count), read.pages));
+      }
+      co_await reads.front().task.join();
+      chunk = EVAC_CO_TRY(std::move(reads.front().pages).value());
+      reads.pop_front();
     }
     std::optional<StoredPage> page;
     if (!chunk.empty()) page = parse_journal_page(layout_.uuid, chunk[chunk_index]);

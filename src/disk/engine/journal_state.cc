@@ -14,18 +14,22 @@ bool is_valid_entry(const Layout& layout, uint64_t index, IndexEntry entry) {
 }
 
 Result<void> apply_group(JournalState& state, const Layout& layout, const JournalRecord& record) {
-  std::optional<EntryGroup> group =
-      record.group ? EntryGroup::unpack_group(*record.group) : std::nullopt;
-  if (!group) return make_record_error(layout, record);
+  if (!record.group) return make_record_error(layout, record);
   const uint64_t start = uint64_t{record.group->number} * EntryGroup::kSize;
-  if (!group->visit_entries(0, [&](uint32_t offset, IndexEntry entry) {
+  state.tail.snapshot_cursor = {
+      {}, {}, {record.extent, static_cast<uint32_t>(start + EntryGroup::kSize)}};
+  // After the older half, this holds for every group.
+  if (state.index.has_entries(record.extent, record.group->number, record.group->written_bits)) {
+    return {};
+  }
+  std::optional<EntryGroup> group =
+      EntryGroup::unpack_group(*record.group, record.type == RecordType::snapshot_byte_group);
+  if (!group || !group->visit_entries(0, [&](uint32_t offset, IndexEntry entry) {
         return is_valid_entry(layout, start + offset, entry);
       })) {
     return make_record_error(layout, record);
   }
   state.index.merge_group(record.extent, record.group->number, *std::move(group));
-  state.tail.snapshot_cursor = {
-      {}, {}, {record.extent, static_cast<uint32_t>(start + EntryGroup::kSize)}};
   return {};
 }
 
@@ -34,9 +38,10 @@ Result<void> apply_entries(JournalState& state, const Layout& layout, const Jour
     const BlockKey key{record.extent, stored.index};
     const IndexEntry entry = stored.decode();
     if (!is_valid_entry(layout, key.index, entry)) return make_record_error(layout, record);
-    const IndexEntry previous = state.index.set_entry(key, entry);
-    if (record.type == RecordType::snapshot && previous.version != Version{}) {
-      state.index.set_entry(key, previous);
+    if (record.type == RecordType::put ||
+        !state.index.has_entries(key.extent, key.index / EntryGroup::kSize,
+                                 uint64_t{1} << key.index % EntryGroup::kSize)) {
+      state.index.set_entry(key, entry);
     }
   }
   if (record.type == RecordType::snapshot && !record.entries.empty()) {
@@ -73,11 +78,18 @@ void apply_chunk(JournalState& state, RecordType type, const ValueChunk& chunk) 
 
 }  // namespace
 
+std::vector<uint32_t> JournalState::list_armed_slots() const {
+  std::vector<uint32_t> slots(armed_slots.begin(), armed_slots.end());
+  std::ranges::sort(slots);
+  return slots;
+}
+
 Result<void> JournalState::apply_record(const Layout& layout, const JournalRecord& record) {
   switch (record.type) {
     case RecordType::put:
     case RecordType::snapshot:
       return apply_entries(*this, layout, record);
+    case RecordType::snapshot_byte_group:
     case RecordType::snapshot_group:
       return apply_group(*this, layout, record);
     case RecordType::drop:

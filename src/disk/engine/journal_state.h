@@ -1,6 +1,6 @@
 #pragma once
 
-#include <set>
+#include <boost/unordered/unordered_flat_set.hpp>
 
 #include "disk/engine/journal_format.h"
 #include "disk/engine/layout.h"
@@ -12,12 +12,14 @@ struct JournalState {
   /// Fails with ErrorCode::corrupt if `record` contradicts `layout`, and with
   /// ErrorCode::invalid_argument if a newer program wrote it.
   Result<void> apply_record(const Layout& layout, const JournalRecord& record);
+  /// In ascending order.
+  std::vector<uint32_t> list_armed_slots() const;
 
   BlockIndex index;
   RecordStore::Records records;
   /// The chunks read so far of a value that has more.
   std::optional<ValueChunk> partial_value;
-  std::set<uint32_t> armed_slots;
+  boost::unordered_flat_set<uint32_t> armed_slots;
   uint64_t arm_generation = 0;
   JournalTail tail;
 };

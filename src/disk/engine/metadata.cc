@@ -16,7 +16,7 @@ constexpr uint32_t kSlotsPerTrimRecord = 4;
 Metadata::Metadata(const Layout& layout, IoScheduler& scheduler, RecoveredState state)
     : layout_(layout),
       index_(std::move(state.index)),
-      allocator_(layout, index_),
+      allocator_(std::move(state.allocator).value()),
       space_(layout, index_),
       journal_(layout, scheduler, *this, std::move(state.tail)),
       records_(layout, journal_, std::move(state.records)),
@@ -24,7 +24,7 @@ Metadata::Metadata(const Layout& layout, IoScheduler& scheduler, RecoveredState 
       durable_arm_generation_(state.arm_generation),
       arm_generation_(state.arm_generation + 1) {
   for (const BlockKey key : state.unjournaled_blocks) append_put(key, index_.get_entry(key));
-  const std::vector<uint32_t> slots(state.armed_slots.begin(), state.armed_slots.end());
+  const std::vector<uint32_t> slots = state.list_armed_slots();
   journal_.append_slots(RecordType::disarm, slots);
   pending_drops_.push_back(
       {journal_.append_record({.type = RecordType::generation, .arm_generation = arm_generation_}),

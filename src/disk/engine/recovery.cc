@@ -44,40 +44,27 @@ Task<Result<void>> scan_armed_slot(Device& device, const Layout& layout, Recover
   co_return {};
 }
 
-template <typename Visitor>
-void visit_slots(const BlockIndex& index, Visitor visit) {
+std::multimap<uint32_t, BlockKey> list_slot_users(const BlockIndex& index,
+                                                  const std::set<uint32_t>& slots) {
+  std::multimap<uint32_t, BlockKey> users;
   for (const auto& [extent, entries] : index.get_extents()) {
     entries.visit_entries(0, [&](uint32_t block_index, IndexEntry entry) {
-      if (entry.has_slot()) visit(BlockKey{extent, block_index}, entry.slot);
+      if (slots.contains(entry.slot)) users.emplace(entry.slot, BlockKey{extent, block_index});
       return true;
     });
   }
+  return users;
 }
 
 /// If the armed copy of a block was damaged, its journal entry can name a slot that another block
 /// has reused since.
-std::multimap<uint32_t, BlockKey> find_slot_conflicts(const Layout& layout,
-                                                      const BlockIndex& index) {
-  std::vector<bool> is_used(layout.slot_count);
-  std::set<uint32_t> shared_slots;
-  visit_slots(index, [&](BlockKey /*key*/, uint32_t slot) {
-    if (is_used[slot]) shared_slots.insert(slot);
-    is_used[slot] = true;
-  });
-  std::multimap<uint32_t, BlockKey> conflicts;
-  if (shared_slots.empty()) return conflicts;
-  visit_slots(index, [&](BlockKey key, uint32_t slot) {
-    if (shared_slots.contains(slot)) conflicts.emplace(slot, key);
-  });
-  return conflicts;
-}
-
-Task<void> resolve_slot_conflicts(Device& device, const Layout& layout, RecoveredState& state) {
+Task<void> resolve_slot_conflicts(Device& device, const Layout& layout, RecoveredState& state,
+                                  const std::set<uint32_t>& shared_slots) {
   const auto is_valid = [&](const Buffer& page) {
     return parse_slot_header(layout.uuid, page).has_value();
   };
   std::optional<uint32_t> last_assigned_slot;
-  for (const auto& [slot, key] : find_slot_conflicts(layout, state.index)) {
+  for (const auto& [slot, key] : list_slot_users(state.index, shared_slots)) {
     const Result<Buffer> page =
         co_await read_until_stable(device, layout.get_slot_offset(slot), kPageSize, is_valid);
     const auto header = page ? parse_slot_header(layout.uuid, *page) : std::nullopt;
@@ -92,14 +79,28 @@ Task<void> resolve_slot_conflicts(Device& device, const Layout& layout, Recovere
 
 }  // namespace
 
+Task<std::set<uint32_t>> restore_allocator(const Layout& layout, RecoveredState& state) {
+  SlotAllocator& allocator = state.allocator.emplace(layout);
+  std::set<uint32_t> shared_slots;
+  for (const auto& [extent, entries] : state.index.get_extents()) {
+    allocator.restore_extent(extent, entries, shared_slots);
+    // The other disks of this thread can already be serving.
+    co_await yield_round();
+  }
+  co_return shared_slots;
+}
+
 Task<Result<RecoveredState>> recover_state(Device& device, const Layout& layout) {
   StartupDevice startup_device(device);
   RecoveredState state{EVAC_CO_TRY(co_await replay_journal(startup_device, layout))};
-  const std::vector<uint32_t> slots(state.armed_slots.begin(), state.armed_slots.end());
+  const std::vector<uint32_t> slots = state.list_armed_slots();
   EVAC_CO_TRY(co_await run_concurrently(
       slots.size(), std::min(device.get_properties().queue_depth, kMaximumScanConcurrency),
       [&](size_t index) { return scan_armed_slot(device, layout, state, slots[index]); }));
-  co_await resolve_slot_conflicts(device, layout, state);
+  if (const auto shared_slots = co_await restore_allocator(layout, state); !shared_slots.empty()) {
+    co_await resolve_slot_conflicts(device, layout, state, shared_slots);
+    EVAC_CHECK((co_await restore_allocator(layout, state)).empty());
+  }
   co_return state;
 }
 

@@ -33,6 +33,7 @@ class Salvage {
     state_.tail.snapshot_cursor = SnapshotCursor{};
     state_.tail.older_half = JournalHalf{1};
     state_.records.emplace(kSalvagedKey, "");
+    EVAC_CHECK((co_await restore_allocator(layout_, state_)).empty());
     log_message(LogLevel::warning,
                 "salvaged a disk: disk_uuid={} block_count={} unreadable_slot_count={}",
                 layout_.uuid, state_.index.get_data_block_count(), unreadable_count_);

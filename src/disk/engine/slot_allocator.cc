@@ -30,7 +30,7 @@ uint32_t compute_zone_size(const Layout& layout) {
 
 }  // namespace
 
-SlotAllocator::SlotAllocator(const Layout& layout, const BlockIndex& index)
+SlotAllocator::SlotAllocator(const Layout& layout)
     : zone_size_(compute_zone_size(layout)),
       rewrite_reserve_(get_zone_slack(layout) / 2),
       free_count_(layout.slot_count),
@@ -40,7 +40,6 @@ SlotAllocator::SlotAllocator(const Layout& layout, const BlockIndex& index)
   for (uint32_t zone = 0; zone < zones_.size(); ++zone) {
     zones_[zone] = {get_zone_capacity(zone), zone * zone_size_};
   }
-  for (const auto& [extent, entries] : index.get_extents()) restore_extent(extent, entries);
 }
 
 uint32_t SlotAllocator::get_zone_capacity(uint32_t zone) const {
@@ -48,13 +47,18 @@ uint32_t SlotAllocator::get_zone_capacity(uint32_t zone) const {
   return static_cast<uint32_t>(free_slots_.size()) - zone * zone_size_;
 }
 
-void SlotAllocator::restore_extent(ExtentId extent, const ExtentIndex& entries) {
+void SlotAllocator::restore_extent(ExtentId extent, const ExtentIndex& entries,
+                                   std::set<uint32_t>& shared_slots) {
   // The Boyer-Moore majority vote finds the zone that holds most of the extent.
   uint32_t home = 0;
   int64_t vote_count = 0;
   entries.visit_entries(0, [&](uint32_t /*index*/, IndexEntry entry) {
     if (!entry.has_slot()) return true;
-    take_slot(entry.slot);
+    if (is_free(entry.slot)) {
+      take_slot(entry.slot);
+    } else {
+      shared_slots.insert(entry.slot);
+    }
     if (vote_count == 0) home = get_zone(entry.slot);
     vote_count += home == get_zone(entry.slot) ? 1 : -1;
     return true;

@@ -14,8 +14,11 @@ namespace evac::store {
 /// fill. This is only a policy, which is not stored: zones are shared when no empty one is left.
 class SlotAllocator {
  public:
-  /// Marks the slots of `index` as used. Precondition: no two blocks have the same slot.
-  SlotAllocator(const Layout& layout, const BlockIndex& index);
+  explicit SlotAllocator(const Layout& layout);
+
+  /// Takes the slots of `entries`. Adds those that were already taken to `shared_slots`.
+  void restore_extent(ExtentId extent, const ExtentIndex& entries,
+                      std::set<uint32_t>& shared_slots);
 
   uint32_t get_zone_count() const { return static_cast<uint32_t>(zones_.size()); }
   uint32_t get_zone(uint32_t slot) const {
@@ -49,7 +52,6 @@ class SlotAllocator {
   };
 
   uint32_t get_zone_capacity(uint32_t zone) const;
-  void restore_extent(ExtentId extent, const ExtentIndex& entries);
   uint32_t select_new_home(uint32_t preferred_zone);
 
   uint32_t zone_size_;

@@ -33,7 +33,7 @@ Task<Result<void>> StartupDevice::read(uint64_t offset, Buffer destination) {
     }
   }
   const TimePoint start_time = get_now();
-  Result<void> result = co_await inner_.read(offset, std::move(destination));
+  Result<void> result = co_await inner_->read(offset, std::move(destination));
   if (!result && get_now() - start_time >= kSlowFailureTime)
     failed_ranges_.emplace_back(offset, end_offset);
   co_return result;

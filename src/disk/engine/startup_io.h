@@ -2,7 +2,7 @@
 
 #include <functional>
 
-#include "disk/device/device.h"
+#include "disk/device/forwarding_device.h"
 #include "runtime/runtime.h"
 
 namespace evac::store {
@@ -36,28 +36,20 @@ Task<Result<Buffer>> read_until_stable(Device& device, uint64_t offset, size_t s
 
 /// A view of a device for one start, whose reads overlap. A read fails at once if it covers a range
 /// that has failed slowly since the last write.
-class StartupDevice final : public Device {
+class StartupDevice final : public ForwardingDevice {
  public:
-  explicit StartupDevice(Device& inner) : inner_(inner) {}
+  using ForwardingDevice::ForwardingDevice;
 
   Task<Result<void>> read(uint64_t offset, Buffer destination) override;
   Task<Result<void>> write(uint64_t offset, std::vector<Buffer> buffers) override {
     failed_ranges_.clear();
-    return inner_.write(offset, std::move(buffers));
+    return inner_->write(offset, std::move(buffers));
   }
   Task<Result<void>> write_volatile(uint64_t offset, std::vector<Buffer> buffers) override {
     return write(offset, std::move(buffers));
   }
-  Task<Result<void>> flush() override { return inner_.flush(); }
-  const DeviceProperties& get_properties() const override { return inner_.get_properties(); }
-  bool is_dead() const override { return inner_.is_dead(); }
-  HealthSample get_health_sample() override { return inner_.get_health_sample(); }
-  Result<void> inject_faults(const FaultInjection& faults) override {
-    return inner_.inject_faults(faults);
-  }
 
  private:
-  Device& inner_;
   /// Start and end offsets.
   std::vector<std::pair<uint64_t, uint64_t>> failed_ranges_;
 };

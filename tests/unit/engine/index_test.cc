@@ -16,8 +16,10 @@ TEST(EntryGroupTest, MatchesArrayForFieldsOfEveryWidth) {
   Random random(1);
   for (int group_count = 0; group_count < 1000; ++group_count) {
     const auto make_distribution = [&] {
-      return [&random, base = random(), shift = random.draw_below(64)] {
-        return base + (random() >> shift);
+      return [&random, base = random(), shift = random.draw_below(64),
+              zero_bit_count = random.draw_below(20),
+              value_count = uint64_t{1} << random.draw_below(8)] {
+        return base + (mix_bits(base + random.draw_below(value_count)) >> shift << zero_bit_count);
       };
     };
     const std::array draw_field{make_distribution(), make_distribution(), make_distribution()};
@@ -32,12 +34,44 @@ TEST(EntryGroupTest, MatchesArrayForFieldsOfEveryWidth) {
       ASSERT_EQ(group.set_entry(offset, entry), std::exchange(expected[offset], entry));
     }
     std::array<store::IndexEntry, store::EntryGroup::kSize> visited;
+    group = store::EntryGroup::unpack_group(group.pack_group(0), false).value();
     group.visit_entries(0, [&](uint32_t offset, store::IndexEntry entry) {
       visited[offset] = entry;
       return true;
     });
     ASSERT_EQ(visited, expected);
   }
+}
+
+TEST(EntryGroupTest, StoresAgedBlocksOfSharedVolumeInNineAndAHalfBytes) {
+  Random random(1);
+  store::EntryGroup group;
+  for (uint32_t offset = 0; offset < store::EntryGroup::kSize; ++offset) {
+    const uint64_t clock = random.draw_below(Duration(365 * 24h).count() / kSharedClockStep);
+    group.set_entry(offset, {{clock * kSharedClockStep, mix_bits(1 + offset % 8)},
+                             static_cast<uint32_t>(random.draw_below(17408))});
+  }
+  EXPECT_LE(group.pack_group(0).bytes.size(), 9.5 * store::EntryGroup::kSize);
+}
+
+TEST(EntryGroupTest, UnpacksFieldsOfWholeBytes) {
+  const std::array<uint8_t, 30> bytes{7, 0, 0, 0, 0, 0, 0, 0, 9, 0, 0, 0, 0, 0, 0,
+                                      0, 5, 0, 0, 0, 0, 2, 1, 3, 0, 0, 2, 1, 1, 1};
+  const auto group =
+      store::EntryGroup::unpack_group({0, 0b101, {bytes.begin(), bytes.end()}}, true);
+  EXPECT_EQ(group.value().get_entry(0), (store::IndexEntry{{7, 9}, 5}));
+  EXPECT_EQ(group.value().get_entry(2), (store::IndexEntry{{7, 9 + 257}, store::kZeroSlot}));
+}
+
+TEST(EntryGroupTest, RefusesIndexBeyondItsTable) {
+  store::EntryGroup group;
+  for (uint32_t offset = 0; offset < 30; ++offset) {
+    group.set_entry(offset, {{1, mix_bits(1 + offset % 3)}, store::kLostSlot});
+  }
+  store::PackedGroup packed = group.pack_group(0);
+  ASSERT_TRUE(store::EntryGroup::unpack_group(packed, false));
+  packed.bytes.back() = 3;
+  EXPECT_FALSE(store::EntryGroup::unpack_group(packed, false));
 }
 
 class FloorTest : public testing::Test, protected StoreFixture {

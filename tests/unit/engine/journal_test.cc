@@ -47,7 +47,8 @@ class JournalTest : public testing::Test, protected StoreFixture {
     MemoryDevice device(disk);
     const store::Layout layout(superblock);
     store::IoScheduler scheduler(device);
-    store::Metadata metadata(layout, scheduler, {});
+    store::Metadata metadata(layout, scheduler,
+                             runtime.run(store::recover_state(device, layout)).value());
     store::BlockWriter writer(layout, scheduler, metadata);
     const auto write_blocks = [&](ExtentId extent, std::vector<Block> blocks) {
       ASSERT_TRUE(runtime.run(
