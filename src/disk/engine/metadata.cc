@@ -185,6 +185,7 @@ void Metadata::drop_extent(ExtentId extent) {
     });
   }
   index_.erase_extent(extent);
+  space_.set_quota(extent, 0);
   for (PendingPut& put : pending_puts_) {
     if (put.claim.key.extent != extent || put.is_dropped) continue;
     has_records = put.is_dropped = true;
@@ -305,6 +306,7 @@ JournalPosition Metadata::queue_put(const SlotClaim& claim) {
 
 void Metadata::apply_claim(const SlotClaim& claim) {
   const IndexEntry previous = index_.set_entry(claim.key, claim.entry);
+  space_.update_hold(claim.key.extent);
   if (previous.has_slot()) allocator_.free_slot(previous.slot);
   if (claim.is_charged) space_.release_charge();
 }
