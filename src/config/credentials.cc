@@ -3,8 +3,12 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <functional>
+#include <map>
+#include <ranges>
+#include <set>
 
+#include "config/atomic_directory.h"
+#include "config/certificate_directory.h"
 #include "config/text_file.h"
 #include "config/units.h"
 #include "map/names.h"
@@ -15,50 +19,71 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::string_view kAuthoritiesName = "authority";
-/// etcd admits every certificate of its authority, so it has one of its own.
-constexpr std::string_view kEtcdAuthorityName = "etcd";
-constexpr std::string_view kClusterAuthorityName = "cluster";
 /// The limit of a common name in X.509.
 constexpr size_t kMaximumIdentityNameLength = 64;
 /// Keeps a certificate below the 100 KiB that OpenSSL accepts in a handshake.
 constexpr size_t kMaximumVolumeCount = 256;
 constexpr size_t kMaximumCertificateSize = 1U << 20U;
 
-Result<void> rename_path(const fs::path& source, const fs::path& destination) {
-  std::error_code error;
-  fs::rename(source, destination, error);
-  if (!error) return {};
-  return make_system_error(ErrorCode::io_error, "cannot create " + destination.string(),
-                           error.value());
+std::string_view get_authority_name(std::string_view role) {
+  return role == kEtcdRole ? kEtcdAuthorityName : kClusterAuthorityName;
 }
 
-/// Lets `fill` write a temporary directory, which then becomes `directory`.
-Result<void> create_directory_atomically(const fs::path& directory,
-                                         const std::function<Result<void>(const fs::path&)>& fill) {
-  std::string temporary = directory.parent_path() / ".incomplete-XXXXXX";
-  if (::mkdtemp(temporary.data()) == nullptr) {
-    const int error_number = errno;
-    return make_system_error(ErrorCode::io_error, "cannot create " + directory.string(),
-                             error_number);
+fs::path get_record_path(const fs::path& certificate_directory,
+                         const CertificateSummary& certificate) {
+  return certificate_directory / kIssuedCertificatesName / certificate.name /
+         (certificate.serial + ".pem");
+}
+
+Result<void> record_certificate(const fs::path& certificate_directory,
+                                const fs::path& credential_directory) {
+  const fs::path source = get_credential_files(credential_directory).certificate;
+  const CertificateSummary certificate = EVAC_TRY(read_certificate(source)).summary;
+  EVAC_TRY(validate_name("identity", certificate.name, kMaximumIdentityNameLength));
+  const fs::path path = get_record_path(certificate_directory, certificate);
+  EVAC_TRY(create_private_directory(certificate_directory / kIssuedCertificatesName));
+  EVAC_TRY(create_private_directory(path.parent_path()));
+  return write_text_file(path, EVAC_TRY(read_text_file(source, kMaximumCertificateSize)));
+}
+
+Result<void> write_authority_file(const fs::path& certificate_directory,
+                                  std::string_view authority_name,
+                                  const fs::path& credential_directory) {
+  const auto read_authority = [&](std::string_view parent) {
+    return read_text_file(certificate_directory / parent / authority_name / "ca.crt",
+                          kMaximumCertificateSize);
+  };
+  std::string bundle = EVAC_TRY(read_authority(kAuthoritiesName));
+  if (std::error_code ignored_error;
+      fs::exists(certificate_directory / kOtherAuthoritiesName, ignored_error)) {
+    bundle += EVAC_TRY(read_authority(kOtherAuthoritiesName));
   }
-  Result<void> status = fill(temporary);
-  if (status) status = rename_path(temporary, directory);
-  std::error_code ignored_error;
-  if (!status) fs::remove_all(temporary, ignored_error);
-  return status;
+  return write_text_file(get_credential_files(credential_directory).authority_certificate, bundle);
 }
 
-Result<void> write_identity(const fs::path& authority_directory, const CertificateRequest& request,
+Result<void> write_identity(const fs::path& certificate_directory, std::string_view authority_name,
+                            const CertificateRequest& request,
                             const fs::path& credential_directory) {
   const TlsFiles issued =
-      EVAC_TRY(issue_certificate(authority_directory, request, credential_directory / "issued"));
+      EVAC_TRY(issue_certificate(certificate_directory / kAuthoritiesName / authority_name, request,
+                                 credential_directory / "issued"));
   const TlsFiles files = get_credential_files(credential_directory);
   EVAC_TRY(rename_path(issued.certificate, files.certificate));
   EVAC_TRY(rename_path(issued.private_key, files.private_key));
-  return write_text_file(
-      files.authority_certificate,
-      EVAC_TRY(read_text_file(issued.authority_certificate, kMaximumCertificateSize)));
+  return write_authority_file(certificate_directory, authority_name, credential_directory);
+}
+
+Result<void> write_credentials(const fs::path& certificate_directory, CertificateRequest request,
+                               const fs::path& output) {
+  const std::string& role = request.identity.role;
+  request.is_server = false;
+  if (role == kControllerRole) {
+    EVAC_TRY(write_identity(certificate_directory, kEtcdAuthorityName, request,
+                            output / kEtcdCredentialsName));
+  }
+  request.is_server = !is_user_role(role);
+  EVAC_TRY(write_identity(certificate_directory, get_authority_name(role), request, output));
+  return record_certificate(certificate_directory, output);
 }
 
 /// Checks that the role of `request` has the option exactly if it is one of `roles`.
@@ -77,7 +102,8 @@ TlsFiles get_credential_files(const fs::path& credential_directory) {
           credential_directory / "client-key.pem"};
 }
 
-Result<std::optional<TlsContext>> load_credentials(const fs::path& credential_directory) {
+Result<std::optional<TlsContext>> load_credentials(const fs::path& credential_directory,
+                                                   std::shared_ptr<CertificateRegistry> registry) {
   if (credential_directory.empty()) return std::nullopt;
   const TlsFiles files = get_credential_files(credential_directory);
   std::error_code error;
@@ -93,10 +119,10 @@ Result<std::optional<TlsContext>> load_credentials(const fs::path& credential_di
                       "the private key {} is readable by all users; restrict it with `chmod 600`",
                       files.private_key.string());
   }
-  TlsContext context = EVAC_TRY(TlsContext::load_files(files));
+  TlsContext context = EVAC_TRY(TlsContext::load_files(files, std::move(registry)));
   if (const Duration lifetime = context.get_remaining_lifetime(); lifetime < 0s) {
     return make_error(ErrorCode::invalid_argument,
-                      "the certificate {} expired {} ago; renew it with `evac certificates issue`",
+                      "the certificate {} expired {} ago; renew it with `evac certificates renew`",
                       files.certificate.string(), format_duration(-lifetime));
   }
   return context;
@@ -143,31 +169,102 @@ Result<void> issue_credentials(const fs::path& certificate_directory,
                                const CertificateRequest& request) {
   EVAC_TRY(validate_certificate_request(request));
   EVAC_TRY(create_private_directory(certificate_directory));
-  const fs::path authorities = certificate_directory / kAuthoritiesName;
   if (!has_authorities(certificate_directory)) {
-    EVAC_TRY(create_directory_atomically(authorities, [](const fs::path& output) -> Result<void> {
-      EVAC_TRY(create_certificate_authority(output / kClusterAuthorityName));
-      return create_certificate_authority(output / kEtcdAuthorityName);
-    }));
+    EVAC_TRY(
+        create_directory_atomically(certificate_directory / kAuthoritiesName, create_authorities));
   }
   const fs::path directory = certificate_directory / request.identity.name;
   if (std::error_code ignored_error; fs::exists(directory, ignored_error)) {
-    return make_error(ErrorCode::already_exists, "{} already exists; use another name",
+    return make_error(ErrorCode::already_exists,
+                      "{} already exists; use another name, or `evac certificates renew`",
                       directory.string());
   }
-  const std::string& role = request.identity.role;
-  return create_directory_atomically(directory, [&](const fs::path& output) -> Result<void> {
-    CertificateRequest adjusted = request;
-    adjusted.is_server = false;
-    if (role == kControllerRole) {
-      EVAC_TRY(write_identity(authorities / kEtcdAuthorityName, adjusted,
-                              output / kEtcdCredentialsName));
+  return create_directory_atomically(
+      directory, std::bind_front(write_credentials, certificate_directory, request));
+}
+
+Result<void> replace_credentials(const fs::path& certificate_directory,
+                                 const CertificateRequest& request) {
+  EVAC_TRY(validate_certificate_request(request));
+  const fs::path directory = certificate_directory / request.identity.name;
+  // Version 0.1 kept no record.
+  EVAC_TRY(record_certificate(certificate_directory, directory));
+  return replace_directory_atomically(
+      directory, std::bind_front(write_credentials, certificate_directory, request));
+}
+
+Result<void> renew_credentials(const fs::path& certificate_directory, const std::string& name,
+                               std::optional<Duration> lifetime) {
+  CertificateRequest request =
+      EVAC_TRY(read_certificate(get_credential_files(certificate_directory / name).certificate))
+          .request;
+  request.lifetime = lifetime.value_or(request.lifetime);
+  return replace_credentials(certificate_directory, request);
+}
+
+Result<void> update_trusted_authorities(const fs::path& certificate_directory,
+                                        const std::string& name) {
+  const fs::path directory = certificate_directory / name;
+  const std::string role =
+      EVAC_TRY(read_certificate(get_credential_files(directory).certificate)).summary.role;
+  if (role == kControllerRole) {
+    EVAC_TRY(write_authority_file(certificate_directory, kEtcdAuthorityName,
+                                  directory / kEtcdCredentialsName));
+  }
+  return write_authority_file(certificate_directory, get_authority_name(role), directory);
+}
+
+Result<std::vector<std::string>> list_credential_names(const fs::path& certificate_directory) {
+  if (!has_authorities(certificate_directory)) {
+    return make_error(ErrorCode::not_found, "{} holds no certificate authority",
+                      certificate_directory.string());
+  }
+  std::set<std::string> names;
+  std::error_code ignored_error;
+  for (const fs::path& directory : fs::directory_iterator(certificate_directory, ignored_error)) {
+    const fs::path path = get_credential_files(directory).certificate;
+    // A directory that was renamed holds superseded credentials.
+    if (fs::exists(path, ignored_error) &&
+        EVAC_TRY(read_certificate(path)).summary.name == directory.filename()) {
+      names.insert(directory.filename());
     }
-    adjusted.is_server = !is_user_role(role);
-    return write_identity(
-        authorities / (role == kEtcdRole ? kEtcdAuthorityName : kClusterAuthorityName), adjusted,
-        output);
-  });
+  }
+  return std::vector(names.begin(), names.end());
+}
+
+Result<std::vector<CertificateSummary>> list_issued_certificates(
+    const fs::path& certificate_directory, const std::string& name) {
+  EVAC_TRY(validate_name("identity", name, kMaximumIdentityNameLength));
+  std::error_code absence;
+  std::vector<fs::path> paths(
+      fs::directory_iterator(certificate_directory / kIssuedCertificatesName / name, absence), {});
+  paths.push_back(get_credential_files(certificate_directory / name).certificate);
+  std::map<std::string, CertificateSummary> by_serial;
+  for (const fs::path& path : paths) {
+    if (path.extension() != ".pem" || !fs::exists(path, absence)) continue;
+    const CertificateSummary certificate = EVAC_TRY(read_certificate(path)).summary;
+    by_serial[certificate.serial] = certificate;
+  }
+  const auto certificates = std::views::values(by_serial);
+  return std::vector(certificates.begin(), certificates.end());
+}
+
+bool is_from_current_authority(const fs::path& certificate_directory,
+                               const CertificateSummary& certificate) {
+  const auto is_current = [&](const fs::path& path, std::string_view authority_name) {
+    const Result<IssuedCertificate> issued = read_certificate(path);
+    return issued && issued->summary.serial == certificate.serial &&
+           is_issued_by(path, certificate_directory / kAuthoritiesName / authority_name);
+  };
+  const fs::path etcd_identity = certificate_directory / certificate.name / kEtcdCredentialsName;
+  return is_current(get_record_path(certificate_directory, certificate),
+                    get_authority_name(certificate.role)) ||
+         is_current(get_credential_files(etcd_identity).certificate, kEtcdAuthorityName);
+}
+
+Result<bool> has_current_authority(const fs::path& certificate_directory, const std::string& name) {
+  const fs::path path = get_credential_files(certificate_directory / name).certificate;
+  return is_from_current_authority(certificate_directory, EVAC_TRY(read_certificate(path)).summary);
 }
 
 }  // namespace evac

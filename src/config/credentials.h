@@ -16,7 +16,8 @@ TlsFiles get_credential_files(const std::filesystem::path& credential_directory)
 /// Returns nothing if `credential_directory` is empty. Refuses a key that all users can read, and
 /// an expired certificate.
 Result<std::optional<TlsContext>> load_credentials(
-    const std::filesystem::path& credential_directory);
+    const std::filesystem::path& credential_directory,
+    std::shared_ptr<CertificateRegistry> registry = nullptr);
 
 /// True for the roles that run commands, and false for those of servers.
 bool is_user_role(std::string_view role);
@@ -30,5 +31,27 @@ bool has_authorities(const std::filesystem::path& certificate_directory);
 /// authorities if they are missing. ErrorCode::already_exists if the name has been issued.
 Result<void> issue_credentials(const std::filesystem::path& certificate_directory,
                                const CertificateRequest& request);
+/// Like issue_credentials, for a name that has been issued. Keeps the other files of the directory.
+Result<void> replace_credentials(const std::filesystem::path& certificate_directory,
+                                 const CertificateRequest& request);
+/// Replaces the credentials of `name` by equal ones with a new key.
+Result<void> renew_credentials(const std::filesystem::path& certificate_directory,
+                               const std::string& name, std::optional<Duration> lifetime);
+/// Makes the credentials of `name` trust exactly the authorities of `certificate_directory`.
+Result<void> update_trusted_authorities(const std::filesystem::path& certificate_directory,
+                                        const std::string& name);
+
+/// Returns the sorted names of the credential directories.
+Result<std::vector<std::string>> list_credential_names(
+    const std::filesystem::path& certificate_directory);
+/// Returns the present and all earlier certificates of `name`, except for identities toward etcd.
+Result<std::vector<CertificateSummary>> list_issued_certificates(
+    const std::filesystem::path& certificate_directory, const std::string& name);
+/// True if the authority that now signs has issued `certificate`.
+bool is_from_current_authority(const std::filesystem::path& certificate_directory,
+                               const CertificateSummary& certificate);
+/// Likewise for the credentials of `name`.
+Result<bool> has_current_authority(const std::filesystem::path& certificate_directory,
+                                   const std::string& name);
 
 }  // namespace evac

@@ -8,6 +8,7 @@
 
 namespace evac {
 
+class CertificateRegistry;
 struct ConnectionThreadOptions;
 class StateDirectory;
 
@@ -21,6 +22,10 @@ struct ControllerOptions {
   std::string certificate_name;
   /// Without it, the controller passes the cluster keys on but does not store them.
   StateDirectory* state_directory = nullptr;
+  /// Null without TLS.
+  std::shared_ptr<CertificateRegistry> certificates;
+  /// The serial number of the controller's certificate; empty without TLS.
+  std::string certificate_serial;
 };
 
 /// Runs a controller. Listens at once and waits for the map store. Returns only on a fatal error.

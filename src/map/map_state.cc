@@ -56,7 +56,10 @@ Result<void> MapState::apply(const KeyValue& change, Revision revision) {
 
 Result<void> MapState::apply_record(const KeyValue& change) {
   if (change.key == kLeaderKey) return assign_record<LeaderRecord>(change, leader_);
-  if (change.key == kMaintenanceKey) return assign_record<MaintenanceRecord>(change, maintenance_);
+  if (change.key == kMaintenanceKey) {
+    changes_.has_maintenance_changed = true;
+    return assign_record<MaintenanceRecord>(change, maintenance_);
+  }
   if (change.key == kClusterKey) {
     EVAC_TRY(assign_record<ClusterRecord>(change, cluster_));
     if (!cluster_ || cluster_->required_features == 0) return {};

@@ -34,6 +34,7 @@ class MapState {
     /// Disks that are, or were, members of a changed extent.
     boost::unordered_flat_set<DiskId> disk_extents;
     bool affects_all_shards = false;
+    bool has_maintenance_changed = false;
   };
 
   MapState() = default;

@@ -59,7 +59,11 @@ bool is_permitted(std::string_view role, Method method) {
       return is_controller || is_operator || is_storage;
     case Method::list_extents:
     case Method::read_inventory:
+    case Method::measure_volumes:
+    case Method::check_reservation:
       return is_controller || is_operator;
+    case Method::list_volume_usage:
+      return is_volume_user || role == kScorerRole || role == kMonitorRole;
     case Method::set_disk_risk:
       return is_operator || role == kScorerRole;
     case Method::get_status:

@@ -14,7 +14,7 @@ VOLUME_METHODS = {
     "read_block", "write_block", "get_table", "open_volume", "attach_volume", "lookup_extents",
     "lookup_disks", "replace_replica", "report_latency", "list_volumes", "offer_entry",
     "await_read_start", "cancel_read", "repair_block", "release_volume", "mark_settled",
-    "report_sessions", "read_range", "write_range", "prefetch_blocks",
+    "report_sessions", "read_range", "write_range", "prefetch_blocks", "list_volume_usage",
 }
 WRITER_METHODS = {
     "write_block", "attach_volume", "replace_replica", "offer_entry", "release_volume",
@@ -25,10 +25,13 @@ SHARD_METHODS = {
     "check_identity", "exchange_keys", "record_disk_key", "raise_fence", "append_audit",
 }
 SERVER_METHODS = {"watch_revocations", "report_process"}
-CONTROLLER_METHODS = {"get_table", "synchronize", "list_extents", "read_inventory"}
+CONTROLLER_METHODS = {
+    "get_table", "synchronize", "list_extents", "read_inventory", "measure_volumes",
+    "check_reservation",
+}
 MONITOR_METHODS = {
     "get_status", "list_disks", "list_events", "list_maintenance", "list_processes",
-    "list_volume_statistics",
+    "list_volume_statistics", "list_volume_usage",
 }
 SCORER_METHODS = MONITOR_METHODS | {"set_disk_risk"}
 PERMITTED_METHODS = {

@@ -2,14 +2,14 @@
 
 #include <algorithm>
 #include <climits>
-#include <set>
 
+#include "config/atomic_directory.h"
 #include "config/text_file.h"
 
 namespace evac {
 namespace {
 
-/// Holds one file for each disk, named after its stored id and containing its path.
+/// Holds one file for each disk, which contains its path.
 constexpr std::string_view kDirectoryName = "added-disks";
 
 }  // namespace
@@ -24,15 +24,32 @@ Result<void> record_added_disk(const std::filesystem::path& data_directory, Uuid
   return write_text_file(data_directory / kDirectoryName / fmt::format("{}", disk), path);
 }
 
-Result<void> append_added_disks(const std::filesystem::path& data_directory,
-                                std::vector<DiskSpecification>& disks) {
+Result<void> record_first_disks(const std::filesystem::path& data_directory,
+                                const std::vector<std::string>& paths) {
+  EVAC_TRY(create_private_directory(data_directory));
+  return create_directory_atomically(
+      data_directory / kDirectoryName, [&](const std::filesystem::path& output) -> Result<void> {
+        for (size_t index = 0; index < paths.size(); ++index) {
+          EVAC_TRY(write_text_file(output / fmt::format("first-{}", index), paths[index]));
+        }
+        return {};
+      });
+}
+
+Result<std::set<std::string>> list_added_disks(const std::filesystem::path& data_directory) {
   std::set<std::string> paths;
   std::error_code absence;
   for (const auto& file :
        std::filesystem::directory_iterator(data_directory / kDirectoryName, absence)) {
     paths.insert(EVAC_TRY(read_text_file(file.path(), PATH_MAX)));
   }
-  for (const std::string& path : paths) {
+  return paths;
+}
+
+Result<void> append_added_disks(const std::filesystem::path& data_directory,
+                                std::vector<DiskSpecification>& disks) {
+  std::error_code absence;
+  for (const std::string& path : EVAC_TRY(list_added_disks(data_directory))) {
     if (!contains_disk_path(disks, path) && std::filesystem::exists(path, absence)) {
       disks.push_back({.path = path});
     }

@@ -12,6 +12,7 @@
 #include "config/credentials.h"
 #include "config/units.h"
 #include "net/socket_owner.h"
+#include "protocol/discovery_messages.h"
 
 namespace evac {
 namespace {
@@ -22,7 +23,6 @@ constexpr std::array kModelNames = {"none", "ssd", "hdd", "nearline"};
 constexpr uint32_t kMaximumDefaultShardCount = 4;
 constexpr uint64_t kMaximumExtentSize = 4 * kGiB;
 constexpr uint64_t kMaximumQueueDepth = 1024;
-constexpr uint64_t kMinimumDiskSize = 64 * kMiB;
 
 std::string add_to_port(const std::string& address, uint32_t increment) {
   HostPort parsed = *parse_address(address);
@@ -108,7 +108,7 @@ StorageConfig read_storage_config(ConfigTable& table, const RoleConfig& common) 
   shard.controllers = read_addresses(table, "controllers");
   config.data_directory = common.data_directory;
   shard.disks = read_disks(table, common.data_directory);
-  shard.shard_count = get_default_shard_count(shard.disks.size());
+  shard.shard_count = get_default_shard_count(shard.disks.empty() ? SIZE_MAX : shard.disks.size());
   table.read_optional("threads", shard.shard_count, make_integer_parser(1, kMaximumThreadCount));
   check_shard_ports(table, "listen", shard.listen_address, shard.shard_count);
   check_shard_ports(table, "advertise", shard.advertised_address, shard.shard_count);
@@ -259,6 +259,19 @@ Result<RoleConfig> load_role_config(const std::filesystem::path& path) {
   }
   EVAC_TRY(table.finish());
   return config;
+}
+
+Result<std::optional<TlsContext>> load_role_credentials(const RoleConfig& config) {
+  static_assert(kServerRoles.size() == std::variant_size_v<decltype(config.role)>);
+  std::optional<TlsContext> tls = EVAC_TRY(load_credentials(config.certificates));
+  if (!tls) return tls;
+  const PeerIdentity identity = tls->get_identity();
+  const std::string_view role = kServerRoles[config.role.index()];
+  if (identity.role == role && (role != kStorageRole || identity.name == config.name)) return tls;
+  return make_error(ErrorCode::invalid_argument,
+                    "certificates={} has role={} name={}, but this process needs those of `evac "
+                    "certificates issue {} {}`",
+                    config.certificates.string(), identity.role, identity.name, role, config.name);
 }
 
 uint32_t get_default_shard_count(size_t disk_count) {

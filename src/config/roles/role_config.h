@@ -12,11 +12,14 @@
 #include "disk/device/open_device.h"
 #include "etcd/launcher/etcd_member.h"
 #include "nbd/gateway.h"
+#include "protocol/access.h"
 #include "server/storage_shard.h"
 
 /// The files of `evac run`; see docs/configuration.md.
 namespace evac {
 
+/// In the order of the alternatives of RoleConfig::role.
+inline constexpr std::array kServerRoles = {kStorageRole, kControllerRole, kEtcdRole, kGatewayRole};
 inline constexpr uint32_t kMaximumThreadCount = 256;
 
 struct StorageConfig {
@@ -58,6 +61,8 @@ struct RoleConfig {
 };
 
 Result<RoleConfig> load_role_config(const std::filesystem::path& path);
+/// Refuses credentials that the peers of the process would reject.
+Result<std::optional<TlsContext>> load_role_credentials(const RoleConfig& config);
 
 /// The number of shards of a server that does not set `threads`.
 uint32_t get_default_shard_count(size_t disk_count);

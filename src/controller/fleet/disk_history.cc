@@ -21,7 +21,8 @@ void DiskHistory::record_tick(bool is_online, bool is_outlier, Duration grace_pe
 
   if (is_outlier) outlier_time_ = now;
   const bool was_outlier = now - kRecoveryTime < outlier_time_;
-  const bool was_absent = std::exchange(is_absent_, !is_online || was_outlier);
+  const bool was_absent =
+      std::exchange(is_absent_, (!is_online && !is_under_maintenance_) || was_outlier);
   if (is_absent_ && !was_absent) ++absence_count_;
   is_slow_ = was_outlier || absence_balance_ > grace_period;
 }

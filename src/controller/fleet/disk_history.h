@@ -13,6 +13,11 @@ class DiskHistory {
   /// Call it at every tick of the controller.
   void record_tick(bool is_online, bool is_outlier, Duration grace_period);
 
+  /// While this is set, time offline does not count as absence, so the grace period does not run.
+  void set_under_maintenance(bool is_under_maintenance) {
+    is_under_maintenance_ = is_under_maintenance;
+  }
+
   /// True if the disk has recently been an outlier, or keeps returning and has a balance above the
   /// grace period.
   bool is_slow() const { return is_slow_; }
@@ -26,6 +31,7 @@ class DiskHistory {
   uint32_t absence_count_ = 0;
   bool is_absent_ = false;
   bool is_slow_ = false;
+  bool is_under_maintenance_ = false;
 };
 
 }  // namespace evac

@@ -1,6 +1,7 @@
 #include "controller/fleet/disk_supervisor.h"
 
 #include "base/log.h"
+#include "controller/fleet/maintenance_windows.h"
 
 namespace evac {
 namespace {
@@ -45,6 +46,9 @@ class DiskSupervisor {
     const MapState& state = controller_.get_map();
     Transaction transaction;
     pending_log_events_.clear();
+    close_windows(state, "expired", transaction, [](const MaintenanceWindow& window) {
+      return get_wall_time() >= window.end_time;
+    });
     LoopSlicer slicer(kDisksPerRound);
     for (size_t index = 0; index < fleet_.get_disks().size(); ++index) {
       if (slicer.add_steps(1)) co_await yield_round();

@@ -48,6 +48,13 @@ void Fleet::apply_changes(const MapState::Changes& changes) {
   census_.apply_changes(state, changes, domains_);
   for (const DiskId id : changes.disk_records) update_record(*state.find_disk(id));
 
+  if (changes.has_maintenance_changed || changes.is_complete) {
+    for (FleetDisk& disk : disks_) {
+      disk.history.set_under_maintenance(
+          is_under_maintenance(state.get_maintenance(), disk.record));
+    }
+  }
+
   const auto wake_shard = [](const FleetDisk& disk) { disk.session->map_changed.notify_all(); };
   if (changes.affects_all_shards) std::ranges::for_each(disks_, wake_shard);
   for (const DiskId id : changes.disk_extents) wake_shard(get_disk(id));
@@ -71,6 +78,8 @@ void Fleet::update_record(const DiskRecord& record) {
     disk.report = {.usage = disk.report.usage, .degraded_extent_count = UINT32_MAX};
   }
   disk.record = record;
+  disk.history.set_under_maintenance(
+      is_under_maintenance(cache_.get_state().get_maintenance(), record));
   disk.server_number = domains_.get_location(record.id).server;
   ledger_.add_disk(record.id);
   disk.risk = assess_disk(record, get_risk_context(disk));
@@ -121,7 +130,7 @@ std::shared_ptr<ShardSession> Fleet::record_heartbeat(const HeartbeatRequest& re
     std::optional<HealthSample> health;
     if (!report.health) health = std::move(disk.report.health);
     disk.report = report;
-    ledger_.record_report(report.disk, report.usage.used_bytes);
+    ledger_.record_report(report.disk, report.usage.get_committed_bytes());
     if (!report.health) disk.report.health = std::move(health);
   }
   return session;

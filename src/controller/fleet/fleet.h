@@ -27,6 +27,12 @@ struct ShardSession {
 
 /// Everything that a controller knows about one disk.
 struct FleetDisk {
+  /// True if the disk's copy of `extent` may be unverified or hold a corrupt block.
+  bool is_degraded(ExtentId extent) const {
+    return report.degraded_extent_count > report.degraded_extents.size() ||
+           std::ranges::count(report.degraded_extents, extent) > 0;
+  }
+
   DiskRecord record;
   /// When the disk became offline or slow, less the balance of its earlier absences.
   TimePoint absence_start;

@@ -105,6 +105,21 @@ Result<void> validate_settings(const Settings& settings) {
   return {};
 }
 
+/// Otherwise an operator would pull the drive that has replaced a failed one.
+void clear_reused_slots(std::vector<DiskSummary>& disks) {
+  std::set<std::pair<std::string_view, std::string_view>> occupied_slots;
+  for (const DiskSummary& disk : disks) {
+    const DiskRecord& record = disk.record;
+    if (record.is_online() && !record.slot.empty())
+      occupied_slots.emplace(record.server, record.slot);
+  }
+  for (DiskSummary& disk : disks) {
+    DiskRecord& record = disk.record;
+    if (!record.is_online() && occupied_slots.contains({record.server, record.slot}))
+      record.slot.clear();
+  }
+}
+
 }  // namespace
 
 AdminService::AdminService(ControllerState& controller, RpcServer& server)
@@ -126,7 +141,9 @@ Task<Result<void>> AdminService::prepare_fleet_read() {
 
 Task<Result<ListDisksRequest::Response>> AdminService::list_disks(const ListDisksRequest& request) {
   EVAC_CO_TRY(co_await prepare_fleet_read());
-  co_return ListDisksRequest::Response{summarize_disks(controller_, request.removed_disks)};
+  ListDisksRequest::Response response{summarize_disks(controller_, request.removed_disks)};
+  clear_reused_slots(response.disks);
+  co_return response;
 }
 
 Task<Result<ClusterStatus>> AdminService::get_status(const GetStatusRequest& /*request*/,

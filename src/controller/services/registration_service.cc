@@ -59,6 +59,12 @@ Result<std::vector<DiskId>> add_registrations(const RegisterDisksRequest& reques
                        fmt::format("registered by server={} path={}", request.server, disk.path)));
     }
     record.uuid = *disk.uuid;
+    // A drive that does not answer has no label, and has not moved if its path is the same.
+    if (!disk.serial.empty() || !disk.slot.empty() || record.server != request.server ||
+        record.path != disk.path) {
+      record.slot = disk.slot;
+    }
+    if (!disk.serial.empty()) record.serial = disk.serial;
     record.server = request.server;
     record.rack = request.rack;
     record.path = disk.path;

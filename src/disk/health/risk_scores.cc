@@ -6,16 +6,14 @@
 #include <nlohmann/json.hpp>
 
 #include "config/units.h"
-#include "disk/health/csv_parser.h"
+#include "disk/health/csv_table.h"
 
 namespace evac {
 namespace {
 
 using nlohmann::json;
 using Scores = std::vector<ExternalRisk>;
-using Fields = std::span<const std::string>;
 
-constexpr std::string_view kByteOrderMark = "\uFEFF";
 /// Bounds the nesting and the memory of a parsed document.
 constexpr ptrdiff_t kMaximumBracketCount = 200'000;
 
@@ -67,49 +65,17 @@ Result<Scores> parse_json_scores(std::string_view text) {
   return scores;
 }
 
-/// Collects the rows below the first one that names both columns.
-struct CsvScoreCollector {
-  Result<void> add_row(Fields fields) {
-    if (column_count == 0) {
-      id_index = find_column(fields, "id");
-      risk_index = find_column(fields, "risk");
-      if (std::max(id_index, risk_index) < fields.size()) column_count = fields.size();
-      return {};
-    }
-    // An unquoted decimal comma adds a field, and would otherwise turn 0,9 into 0.
-    if (fields.size() != column_count) {
-      return make_error(ErrorCode::invalid_argument, "found {} fields, but the header has {}",
-                        fields.size(), column_count);
-    }
-    const DiskId disk = EVAC_TRY(parse_disk_id(boost::to_lower_copy(fields[id_index])));
-    std::string risk = fields[risk_index];
+Result<Scores> parse_csv_scores(std::string_view text) {
+  const std::array<CsvColumn, 2> columns = {{{{"id"}}, {{"risk"}}}};
+  Scores scores;
+  const auto add_score = [&](std::span<const std::string> fields) -> Result<void> {
+    const DiskId disk = EVAC_TRY(parse_disk_id(boost::to_lower_copy(fields[0])));
+    std::string risk = fields[1];
     std::ranges::replace(risk, ',', '.');
     scores.push_back({disk, EVAC_TRY(parse_risk(risk))});
     return {};
-  }
-
-  static size_t find_column(Fields fields, std::string_view name) {
-    const auto is_match = [&](const std::string& field) { return boost::iequals(field, name); };
-    return std::ranges::find_if(fields, is_match) - fields.begin();
-  }
-
-  /// Zero until the header has been found.
-  size_t column_count = 0;
-  size_t id_index = 0;
-  size_t risk_index = 0;
-  Scores scores;
-};
-
-Result<Scores> parse_csv_scores(std::string_view text) {
-  for (const char delimiter : {',', ';', '\t', '|'}) {
-    CsvScoreCollector collector;
-    CsvParser parser(delimiter, [&](Fields fields) { return collector.add_row(fields); });
-    Result<void> status = parser.parse_chunk(text);
-    if (status) status = parser.finish_input();
-    if (collector.column_count == 0) continue;
-    if (!status) return make_error(ErrorCode::invalid_argument, "{}", status.error().message);
-    return std::move(collector.scores);
-  }
+  };
+  if (EVAC_TRY(read_csv_table(text, columns, add_score))) return scores;
   return make_error(ErrorCode::invalid_argument,
                     "expected a JSON array, or UTF-8 CSV with the columns 'id' and 'risk'");
 }
@@ -126,7 +92,7 @@ Result<std::optional<double>> parse_risk_document(std::string_view text) {
 }
 
 Result<std::vector<ExternalRisk>> parse_risk_scores(std::string_view text) {
-  if (text.starts_with(kByteOrderMark)) text.remove_prefix(kByteOrderMark.size());
+  text = remove_byte_order_mark(text);
   const size_t start = text.find_first_not_of(" \t\r\n");
   const bool is_json =
       start != std::string_view::npos && (text[start] == '[' || text[start] == '{');

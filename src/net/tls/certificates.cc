@@ -1,5 +1,6 @@
 #include "net/tls/certificates.h"
 
+#include <arpa/inet.h>
 #include <fcntl.h>
 #include <openssl/pem.h>
 #include <openssl/rand.h>
@@ -9,12 +10,13 @@
 #include <algorithm>
 
 #include "base/file_descriptor.h"
-#include "net/tls/tls_support.h"
+#include "net/tls/tls_stream.h"
 
 namespace evac {
 namespace {
 
 using Bio = OpensslPointer<BIO, BIO_free>;
+using Certificate = OpensslPointer<X509, X509_free>;
 using Path = std::filesystem::path;
 
 constexpr Duration kAuthorityLifetime = 20 * 365 * 24h;
@@ -22,7 +24,7 @@ constexpr Duration kAuthorityLifetime = 20 * 365 * 24h;
 constexpr Duration kClockTolerance = 24h;
 
 struct Credentials {
-  OpensslPointer<X509, X509_free> certificate;
+  Certificate certificate;
   OpensslPointer<EVP_PKEY, EVP_PKEY_free> key;
 };
 
@@ -125,11 +127,36 @@ Result<void> write_credentials(const Credentials& credentials, const Path& stem)
   return status;
 }
 
-Result<Credentials> read_authority(const Path& directory) {
-  Credentials authority;
-  if (const Bio file(BIO_new_file((directory / "ca.crt").c_str(), "r")); file) {
-    authority.certificate.reset(PEM_read_bio_X509(file.get(), nullptr, nullptr, nullptr));
+/// Returns null on an error, which stays in OpenSSL's queue.
+Certificate load_certificate(const Path& path) {
+  const Bio file(BIO_new_file(path.c_str(), "r"));
+  return Certificate(file ? PEM_read_bio_X509(file.get(), nullptr, nullptr, nullptr) : nullptr);
+}
+
+std::vector<std::string> list_hosts(const X509& certificate) {
+  const OpensslPointer<GENERAL_NAMES, GENERAL_NAMES_free> names(static_cast<GENERAL_NAMES*>(
+      X509_get_ext_d2i(&certificate, NID_subject_alt_name, nullptr, nullptr)));
+  std::vector<std::string> hosts;
+  for (int index = 0; index < sk_GENERAL_NAME_num(names.get()); ++index) {
+    int type = 0;
+    const auto* value = static_cast<const ASN1_STRING*>(
+        GENERAL_NAME_get0_value(sk_GENERAL_NAME_value(names.get(), index), &type));
+    if (type != GEN_DNS && type != GEN_IPADD) continue;
+    const std::string bytes(reinterpret_cast<const char*>(ASN1_STRING_get0_data(value)),
+                            ASN1_STRING_length(value));
+    std::array<char, INET6_ADDRSTRLEN> text{};
+    if (type == GEN_DNS) {
+      hosts.push_back(bytes);
+    } else if (bytes.size() == sizeof(in_addr) || bytes.size() == sizeof(in6_addr)) {
+      const int family = bytes.size() == sizeof(in_addr) ? AF_INET : AF_INET6;
+      hosts.emplace_back(::inet_ntop(family, bytes.data(), text.data(), text.size()));
+    }
   }
+  return hosts;
+}
+
+Result<Credentials> read_authority(const Path& directory) {
+  Credentials authority{load_certificate(directory / "ca.crt")};
   if (const Bio file(BIO_new_file((directory / "ca.key").c_str(), "r")); file) {
     authority.key.reset(PEM_read_bio_PrivateKey(file.get(), nullptr, nullptr, nullptr));
   }
@@ -143,9 +170,39 @@ Result<Credentials> read_authority(const Path& directory) {
 
 }  // namespace
 
+Result<IssuedCertificate> read_certificate(const Path& path) {
+  const Certificate certificate = load_certificate(path);
+  if (!certificate) {
+    return make_openssl_error(ErrorCode::invalid_argument,
+                              "cannot read a certificate from " + path.string());
+  }
+  // A Duration overflows at 292 years.
+  constexpr int kMaximumDays = 200 * 365;
+  int days = 0;
+  int seconds = 0;
+  ASN1_TIME_diff(&days, &seconds, X509_get0_notBefore(certificate.get()),
+                 X509_get0_notAfter(certificate.get()));
+  return IssuedCertificate{
+      {read_identity(*certificate), list_hosts(*certificate),
+       std::clamp(days, 0, kMaximumDays) * 24h + seconds * 1s - kClockTolerance},
+      summarize_certificate(*certificate)};
+}
+
+bool is_issued_by(const Path& path, const Path& authority_directory) {
+  const Certificate certificate = load_certificate(path);
+  const Certificate authority = load_certificate(authority_directory / "ca.crt");
+  const bool is_issued = certificate && authority &&
+                         X509_verify(certificate.get(), X509_get0_pubkey(authority.get())) == 1;
+  ERR_clear_error();
+  return is_issued;
+}
+
 Result<void> create_certificate_authority(const Path& directory) {
-  const Credentials authority =
-      EVAC_TRY(create_credentials({"authority", "evacstore"}, kAuthorityLifetime));
+  // Some TLS libraries tell the authorities of a bundle apart only by their subjects.
+  uint32_t suffix = 0;
+  EVAC_CHECK(RAND_bytes(reinterpret_cast<unsigned char*>(&suffix), sizeof suffix) == 1);
+  const Credentials authority = EVAC_TRY(create_credentials(
+      {"authority", fmt::format("evacstore-{:08x}", suffix)}, kAuthorityLifetime));
   EVAC_TRY(sign_certificate(authority.certificate.get(), authority,
                             {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"},
                              {NID_key_usage, "critical,keyCertSign,cRLSign"}}));

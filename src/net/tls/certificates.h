@@ -4,6 +4,7 @@
 
 #include "base/time.h"
 #include "net/network.h"
+#include "net/tls/certificate_summary.h"
 #include "net/tls/tls_files.h"
 
 /// Creates ECDSA P-256 certificates. Keys have mode 0600, and new directories mode 0700. No file is
@@ -19,6 +20,18 @@ struct CertificateRequest {
   /// Whether the certificate also authenticates a server, and not only a client.
   bool is_server = true;
 };
+
+struct IssuedCertificate {
+  /// Would yield an equal certificate.
+  CertificateRequest request;
+  CertificateSummary summary;
+};
+
+/// Reads the first certificate of a PEM file.
+Result<IssuedCertificate> read_certificate(const std::filesystem::path& path);
+/// True if the authority in `authority_directory` has issued the certificate at `path`.
+bool is_issued_by(const std::filesystem::path& path,
+                  const std::filesystem::path& authority_directory);
 
 /// Writes a new authority, valid for 20 years, to `directory` as ca.crt and ca.key.
 Result<void> create_certificate_authority(const std::filesystem::path& directory);

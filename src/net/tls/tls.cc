@@ -6,7 +6,8 @@
 #include <deque>
 
 #include "base/log.h"
-#include "net/tls/gcm_provider.h"
+#include "net/tcp.h"
+#include "net/tls/certificate_registry.h"
 #include "net/tls/tls_stream.h"
 #include "runtime/semaphore.h"
 #include "runtime/task_scope.h"
@@ -17,6 +18,9 @@ namespace {
 constexpr Duration kHandshakeTimeout = 5s;
 /// Limit of the connections that are in their handshake or wait for `accept`.
 constexpr size_t kMaximumPendingConnections = 1024;
+/// A peer with an expired certificate reconnects more often than this.
+constexpr Duration kExpiredPeerRetention = 1min;
+constexpr Duration kRevocationWaitInterval = 5ms;
 
 class TlsListener final : public Listener {
  public:
@@ -67,25 +71,62 @@ Result<void> check_loaded(int status, std::string_view name, const std::filesyst
                             fmt::format("cannot use {}={}", name, path.string()));
 }
 
+/// OpenSSL calls this for each certificate of a chain, and for each fault that it finds.
+int verify_certificate(int is_valid, X509_STORE_CTX* store) {
+  if (X509_STORE_CTX_get_error_depth(store) != 0) return is_valid;
+  const auto* session = static_cast<const SSL*>(
+      X509_STORE_CTX_get_ex_data(store, SSL_get_ex_data_X509_STORE_CTX_idx()));
+  auto* registry =
+      static_cast<CertificateRegistry*>(SSL_CTX_get_app_data(SSL_get_SSL_CTX(session)));
+  // The signature is checked before the period of validity.
+  const bool is_expired = X509_STORE_CTX_get_error(store) == X509_V_ERR_CERT_HAS_EXPIRED;
+  if (is_valid != 1 && !is_expired) return is_valid;
+  CertificateSummary certificate = summarize_certificate(*X509_STORE_CTX_get0_cert(store));
+  if (registry->is_revoked(certificate.serial)) {
+    X509_STORE_CTX_set_error(store, X509_V_ERR_CERT_REVOKED);
+    return 0;
+  }
+  if (is_expired) {
+    registry->record_certificate(std::move(certificate),
+                                 std::chrono::steady_clock::now() + kExpiredPeerRetention);
+  }
+  return is_valid;
+}
+
+int get_socket(const Stream& stream) {
+  const auto* tcp = dynamic_cast<const TcpStream*>(&stream);
+  return tcp != nullptr ? tcp->get_socket().get() : -1;
+}
+
+Task<Result<void>> establish_connection(TlsStream& stream, int socket,
+                                        CertificateRegistry& registry) {
+  EVAC_CO_TRY(co_await stream.perform_handshake());
+  stream.keep_registration(EVAC_CO_TRY(
+      registry.register_connection(summarize_certificate(stream.get_peer_certificate()), socket)));
+  co_return {};
+}
+
 }  // namespace
 
-Result<TlsContext> TlsContext::load_files(const TlsFiles& files) {
+Result<TlsContext> TlsContext::load_files(const TlsFiles& files,
+                                          std::shared_ptr<CertificateRegistry> registry) {
   TlsContext result;
-  result.context_.reset(
-      SSL_CTX_new_ex(find_accelerated_gcm_context(), kAcceleratedGcmQuery, TLS_method()),
-      SSL_CTX_free);
+  result.registry_ = registry ? std::move(registry) : std::make_shared<CertificateRegistry>();
+  result.context_.reset(SSL_CTX_new(TLS_method()), SSL_CTX_free);
   SSL_CTX* context = result.context_.get();
   EVAC_CHECK(context != nullptr && SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1 &&
              SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384") ==
                  1);
-  // TLS 1.2 cannot update its keys, so it prefers the cipher without a limit on data. The
-  // accelerated AES-128-GCM does not implement its record format.
+  // TLS 1.2 cannot update its keys, so it prefers the cipher without a limit on data.
   EVAC_CHECK(SSL_CTX_set_cipher_list(context, "ECDHE+CHACHA20:ECDHE+AESGCM:!AES128") == 1);
+  TlsStream::prepare_context(*context);
   SSL_CTX_set_options(context,
                       SSL_OP_CIPHER_SERVER_PREFERENCE | SSL_OP_NO_RENEGOTIATION | SSL_OP_NO_TICKET);
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
   SSL_CTX_set_num_tickets(context, 0);
-  SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
+  SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT,
+                     verify_certificate);
+  SSL_CTX_set_app_data(context, result.registry_.get());
   const auto& [authority, certificate, key] = files;
   EVAC_TRY(check_loaded(SSL_CTX_load_verify_file(context, authority.c_str()),
                         "authority_certificate", authority));
@@ -94,7 +135,12 @@ Result<TlsContext> TlsContext::load_files(const TlsFiles& files) {
   EVAC_TRY(check_loaded(SSL_CTX_use_PrivateKey_file(context, key.c_str(), SSL_FILETYPE_PEM),
                         "private_key", key));
   EVAC_TRY(check_loaded(SSL_CTX_check_private_key(context), "private_key", key));
+  result.registry_->record_certificate(result.get_certificate(), TimePoint::max());
   return result;
+}
+
+CertificateSummary TlsContext::get_certificate() const {
+  return summarize_certificate(*SSL_CTX_get0_certificate(context_.get()));
 }
 
 PeerIdentity TlsContext::get_identity() const {
@@ -102,19 +148,14 @@ PeerIdentity TlsContext::get_identity() const {
 }
 
 Duration TlsContext::get_remaining_lifetime() const {
-  // A Duration overflows at 292 years, and a certificate can last until the year 9999.
-  constexpr int kMaximumDays = 200 * 365;
-  int days = 0;
-  int seconds = 0;
-  ASN1_TIME_diff(&days, &seconds, nullptr,
-                 X509_get0_notAfter(SSL_CTX_get0_certificate(context_.get())));
-  return std::clamp(days, -kMaximumDays, kMaximumDays) * 24h + seconds * 1s;
+  return get_certificate().expiry_time - std::chrono::system_clock::now();
 }
 
 Task<Result<std::unique_ptr<Stream>>> TlsContext::upgrade_client(
     std::unique_ptr<Stream> stream, std::vector<std::string> server_roles) const {
+  const int socket = get_socket(*stream);
   auto upgraded = std::make_unique<TlsStream>(std::move(stream), *context_, false);
-  EVAC_CO_TRY(co_await upgraded->perform_handshake());
+  EVAC_CO_TRY(co_await establish_connection(*upgraded, socket, *registry_));
   const PeerIdentity server = *upgraded->get_peer_identity();
   if (server_roles.empty() || std::ranges::count(server_roles, server.role) > 0) co_return upgraded;
   co_return make_error(ErrorCode::permission_denied, "TLS server name={} has role={}, expected {}",
@@ -123,9 +164,11 @@ Task<Result<std::unique_ptr<Stream>>> TlsContext::upgrade_client(
 
 Task<Result<std::unique_ptr<Stream>>> TlsContext::upgrade_server(std::unique_ptr<Stream> stream,
                                                                  bool accepts_tls_1_2) const {
+  while (registry_->is_awaiting_revocations()) co_await sleep_for(kRevocationWaitInterval);
+  const int socket = get_socket(*stream);
   auto upgraded = std::make_unique<TlsStream>(std::move(stream), *context_, true);
   if (accepts_tls_1_2) upgraded->accept_tls_1_2();
-  EVAC_CO_TRY(co_await upgraded->perform_handshake());
+  EVAC_CO_TRY(co_await establish_connection(*upgraded, socket, *registry_));
   co_return upgraded;
 }
 

@@ -4,6 +4,7 @@
 
 #include "base/time.h"
 #include "net/network.h"
+#include "net/tls/certificate_summary.h"
 #include "net/tls/tls_files.h"
 
 struct ssl_ctx_st;
@@ -13,14 +14,20 @@ struct ssl_ctx_st;
 /// After a write has been cancelled, all later writes to that stream fail.
 namespace evac {
 
+class CertificateRegistry;
+
 /// An endpoint's credentials. Cheap to copy, and threads may share it.
 class TlsContext {
  public:
-  static Result<TlsContext> load_files(const TlsFiles& files);
+  /// Without `registry`, the context gets one of its own.
+  static Result<TlsContext> load_files(const TlsFiles& files,
+                                       std::shared_ptr<CertificateRegistry> registry = nullptr);
 
   PeerIdentity get_identity() const;
   /// The time until the endpoint's certificate expires; negative if it has expired.
   Duration get_remaining_lifetime() const;
+  CertificateSummary get_certificate() const;
+  const std::shared_ptr<CertificateRegistry>& get_registry() const { return registry_; }
 
   /// Performs the client's handshake on `stream`. The server must have one of `server_roles`,
   /// unless that is empty. Has no timeout.
@@ -34,6 +41,7 @@ class TlsContext {
 
  private:
   std::shared_ptr<ssl_ctx_st> context_;
+  std::shared_ptr<CertificateRegistry> registry_;
 };
 
 /// Adds TLS to the streams of another network. A listener runs handshakes concurrently, with a

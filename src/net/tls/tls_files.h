@@ -9,7 +9,7 @@ inline constexpr const char* kEtcdRole = "etcd";
 
 /// The PEM files of one TLS endpoint.
 struct TlsFiles {
-  /// The only certificate authority that the endpoint trusts.
+  /// The only certificate authorities that the endpoint trusts: two during a rotation.
   std::filesystem::path authority_certificate;
   std::filesystem::path certificate;
   std::filesystem::path private_key;

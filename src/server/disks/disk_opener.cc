@@ -216,6 +216,11 @@ Task<bool> DiskOpener::has_recorded_disk_moved(std::string path, std::optional<U
   co_return false;
 }
 
+bool DiskOpener::is_path_vacated(const std::string& path) const {
+  return has_path(records_.removed_disks, path) && !has_path(records_.disks, path) &&
+         !foreign_disks_.contains(path);
+}
+
 std::optional<ForeignDisk> DiskOpener::find_foreign_disk(const std::string& path) const {
   const auto found = foreign_disks_.find(path);
   return found != foreign_disks_.end() ? std::optional(found->second) : std::nullopt;

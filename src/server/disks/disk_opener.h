@@ -34,6 +34,8 @@ class DiskOpener {
                                                       bool is_added);
   /// True if the map records another disk than `uuid` at `path`, which may be at another path now.
   Task<bool> has_recorded_disk_moved(std::string path, std::optional<Uuid> uuid);
+  /// True if the disk at `path` was removed, and no other one has been added there.
+  bool is_path_vacated(const std::string& path) const;
   /// Returns the other cluster whose disk was last found at `path`.
   std::optional<ForeignDisk> find_foreign_disk(const std::string& path) const;
   /// True if the device has not returned its superblock within kIdentificationTimeout.

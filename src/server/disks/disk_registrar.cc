@@ -1,6 +1,7 @@
 #include "server/disks/disk_registrar.h"
 
 #include "server/disks/controller_call.h"
+#include "server/disks/device_inspector.h"
 #include "server/replica/disk_maintenance.h"
 
 namespace evac {
@@ -39,6 +40,9 @@ DiskRegistrar::DiskRegistrar(ShardState& shard, RpcServer& server, ServerContext
   server.add_method(*this, &DiskRegistrar::add_disk);
   server.add_method(*this, &DiskRegistrar::probe_shard);
   server.add_method(eraser_, &DiskEraser::erase_disk);
+  if (context.inspector == nullptr) return;
+  server.add_handler<DiscoverDevicesRequest>(
+      [&context](const auto& request) { return context.inspector->discover_devices(request); });
 }
 
 Task<Result<void>> DiskRegistrar::start() {
@@ -79,7 +83,7 @@ Task<void> DiskRegistrar::run_attachment(DiskSpecification specification) {
   for (std::string last_error; !attached_paths_.contains(path);) {
     const Result<DiskId> id = co_await attach_disk(specification, /*is_added=*/false);
     if (id || id.error().code != ErrorCode::retry) starting_paths_.erase(path);
-    if (id) co_return;
+    if (id || (id.error().code == ErrorCode::not_found && opener_.is_path_vacated(path))) co_return;
     if (std::exchange(last_error, id.error().message) != id.error().message) {
       log_message(LogLevel::error, "cannot open disk: path={} cause={}", path, last_error);
     }
@@ -107,6 +111,7 @@ Task<Result<DiskId>> DiskRegistrar::attach_disk(DiskSpecification specification,
   const std::string& path = specification.path;
   const auto disk = std::make_shared<PendingDisk>(DiskRegistration{.path = path});
   Result<std::unique_ptr<BlockStore>> store;
+  DriveLabel label;
   {
     ++opening_count_;
     const ScopeExit end_opening([&] {
@@ -116,9 +121,13 @@ Task<Result<DiskId>> DiskRegistrar::attach_disk(DiskSpecification specification,
     TaskScope logging;
     logging.spawn(log_stalled_opening(path));
     store = co_await opener_.open_disk(specification, is_added);
+    if (store && context_.inspector != nullptr)
+      label = co_await context_.inspector->read_label(path);
   }
   if (store) {
     disk->registration = describe_disk(specification, **store);
+    disk->registration.serial = label.serial;
+    disk->registration.slot = label.slot;
     disk->store = std::move(*store);
     // If this instance ends before the answer arrives, the next one registers the disk.
     if (is_added) added_paths_.insert(path);

@@ -2,9 +2,9 @@
 
 #include "config/credentials.h"
 #include "config/text_file.h"
+#include "tools/cli/certificate_lifecycle.h"
 #include "tools/cli/commands.h"
 #include "tools/cli/output.h"
-#include "tools/local_cluster/cluster_layout.h"
 
 namespace evac {
 namespace {
@@ -15,16 +15,6 @@ struct IssueOptions {
   CertificateRequest request;
   std::string directory;
 };
-
-Result<fs::path> select_directory(Invocation& invocation, const IssueOptions& options) {
-  if (!options.directory.empty()) return options.directory;
-  if (!invocation.cluster_path.empty() && ClusterLayout::exists(invocation.cluster_path)) {
-    const ClusterLayout layout = EVAC_TRY(ClusterLayout::load(invocation.cluster_path));
-    if (layout.get_options().uses_tls) return layout.get_certificate_directory();
-  }
-  return invocation.make_usage_error(
-      "--directory is required, unless --cluster is a local cluster created with --tls");
-}
 
 /// Returns the configuration for a credential directory, if a cluster is selected. EVAC_CLUSTER
 /// can name a file that is written only after the first credentials exist.
@@ -47,7 +37,7 @@ Result<void> issue_identity(Invocation& invocation, const IssueOptions& options)
   if (const Result<void> validity = validate_certificate_request(options.request); !validity) {
     return invocation.make_usage_error(validity.error().message);
   }
-  const fs::path directory = EVAC_TRY(select_directory(invocation, options));
+  const fs::path directory = EVAC_TRY(select_certificate_directory(invocation, options.directory));
   const std::optional<ClientConfig> config =
       is_user_role(identity.role) ? EVAC_TRY(make_client_config(invocation)) : std::nullopt;
   const bool is_new_authority = !has_authorities(directory);
@@ -66,10 +56,23 @@ Result<void> issue_identity(Invocation& invocation, const IssueOptions& options)
 
 }  // namespace
 
+Result<fs::path> select_certificate_directory(Invocation& invocation,
+                                              const std::string& directory) {
+  if (!directory.empty()) return directory;
+  if (const auto config = parse_client_config(invocation.cluster_path);
+      !invocation.cluster_path.empty() && config && !config->certificates.empty()) {
+    const fs::path parent = (config->certificates / "..").lexically_normal();
+    if (has_authorities(parent)) return parent;
+  }
+  return invocation.make_usage_error(
+      "--directory is required, unless the credentials of --cluster lie beside their authority");
+}
+
 void register_certificates_commands(Command root) {
   const auto options = std::make_shared<IssueOptions>();
   CertificateRequest& request = options->request;
-  root.add_group("certificates", "Issue TLS credentials")
+  Command group = root.add_group("certificates", "Issue, renew and revoke TLS credentials");
+  group
       .add_command(
           "issue", "Create the credential directory DIR/NAME, and on first use the authority",
           {"evac certificates issue storage server-17 --directory pki",
@@ -84,8 +87,7 @@ void register_certificates_commands(Command root) {
           request.identity.role, parse_text)
       .add_option({"NAME", "", "For a server, the `name` in its configuration", Presence::required},
                   request.identity.name, parse_text)
-      .add_option({"--directory", "DIR", "Holds the authority (default: that of a local cluster)"},
-                  options->directory, parse_text)
+      .add_option(make_certificate_directory_option(), options->directory, parse_text)
       .add_list(
           {"--host", "HOST", "etcd, gateway and controller: the addresses by which peers reach it"},
           request.hosts)
@@ -93,6 +95,8 @@ void register_certificates_commands(Command root) {
                 request.identity.volumes)
       .add_option({"--lifetime", "DURATION", "Period of validity (default: 1825d)"},
                   request.lifetime, parse_positive_duration);
+  register_renewal_commands(group);
+  register_revocation_commands(group);
 }
 
 }  // namespace evac

@@ -1,6 +1,7 @@
 #include "tools/cli/disk_removal.h"
 
 #include "protocol/disk_messages.h"
+#include "tools/cli/disk_selection.h"
 #include "tools/cli/output.h"
 
 namespace evac {
@@ -81,6 +82,7 @@ Result<void> remove_disks(Invocation& invocation, ClusterSession& session,
   std::string text = fmt::format("Removed: {}", fmt::join(ids, " "));
   for (size_t index = 0; index < disks.size(); ++index) {
     const std::string id = fmt::format("{}", disks[index].record.id);
+    text += fmt::format("\nPull {}: {}", id, describe_location(disks[index].record));
     if (!results[index]) {
       document["data_remains"].push_back({{"id", id}, {"reason", results[index].error().message}});
       text +=

@@ -11,11 +11,14 @@
 #include "config/roles/role_config.h"
 #include "config/text_file.h"
 #include "controller/services/connection_threads.h"
+#include "controller/services/revocation_service.h"
 #include "controller/web/web_server.h"
 #include "etcd/client/etcd_store.h"
 #include "etcd/client/threaded_map_store.h"
 #include "protocol/access.h"
 #include "protocol/cluster_network.h"
+#include "protocol/revocation_follower.h"
+#include "server/disks/device_inspector.h"
 #include "tools/cli/commands.h"
 #include "tools/cli/output.h"
 
@@ -54,11 +57,14 @@ Error run_role(const TransportSecurity& security, StorageConfig config) {
   const Result<void> added = append_added_disks(config.data_directory, config.first_shard.disks);
   if (!added) return added.error();
   ClusterNetwork network(security, config.first_shard.controllers);
+  const RevocationFollower revocations(security, config.first_shard.controllers);
   const auto state_directory = open_state_directory(config.data_directory);
   ServerContext context{
       [&](const DiskSpecification& disk) { return open_device(config.get_device_options(disk)); },
       std::bind_front(open_store, std::cref(config)), *state_directory,
       DiskSurvey(config.first_shard.shard_count), EventLoop().get_random()()};
+  const DeviceInspector inspector(config.simulation_model.has_value());
+  context.inspector = &inspector;
   std::vector<std::jthread> threads;
   for (uint32_t index = 1; index < config.first_shard.shard_count; ++index) {
     threads.emplace_back([&, index] { run_shard(network, context, config, index); });
@@ -77,12 +83,19 @@ Error run_role(const TransportSecurity& security, ControllerConfig config) {
   use_huge_pages();
   const auto state_directory = open_state_directory(config.data_directory);
   config.options.state_directory = state_directory.get();
+  EventLoop loop;
   if (security.tls) {
     config.options.certificate_name = security.tls->get_identity().name;
+    config.options.certificate_serial = security.tls->get_certificate().serial;
+    config.options.certificates = security.tls->get_registry();
+    const Result<void> merged =
+        loop.run(merge_revocation_file(*state_directory, *config.options.certificates));
+    if (!merged) return merged.error();
     config.web.certificate_expiry_time =
         std::chrono::system_clock::now() + security.tls->get_remaining_lifetime();
   }
-  const auto etcd_credentials = load_credentials(config.etcd_certificates);
+  const auto etcd_credentials =
+      load_credentials(config.etcd_certificates, config.options.certificates);
   if (!etcd_credentials) return etcd_credentials.error();
   TcpNetwork tcp;
   std::optional<TlsNetwork> tls;
@@ -93,7 +106,6 @@ Error run_role(const TransportSecurity& security, ControllerConfig config) {
     const Result<void> started = web_server.emplace().start(network, config.web);
     if (!started) return started.error();
   }
-  EventLoop loop;
   const std::unique_ptr<MapStore> store = create_threaded_map_store([&] {
     return create_etcd_store(tls ? static_cast<Network&>(*tls) : tcp, config.etcd_addresses);
   });
@@ -107,22 +119,8 @@ Error run_role(const TransportSecurity& /*security*/, const EtcdMemberOptions& o
 }
 
 Error run_role(const TransportSecurity& security, const GatewayOptions& options) {
+  const RevocationFollower revocations(security, options.client.controllers);
   return run_gateway(security, options);
-}
-
-/// Refuses credentials that the peers of the process would reject.
-Result<std::optional<TlsContext>> load_role_credentials(const RoleConfig& config) {
-  constexpr std::array kRoleNames = {kStorageRole, kControllerRole, kEtcdRole, kGatewayRole};
-  static_assert(kRoleNames.size() == std::variant_size_v<decltype(config.role)>);
-  std::optional<TlsContext> tls = EVAC_TRY(load_credentials(config.certificates));
-  if (!tls) return tls;
-  const PeerIdentity identity = tls->get_identity();
-  const std::string_view role = kRoleNames[config.role.index()];
-  if (identity.role == role && (role != kStorageRole || identity.name == config.name)) return tls;
-  return make_error(ErrorCode::invalid_argument,
-                    "certificates={} has role={} name={}, but this process needs those of `evac "
-                    "certificates issue {} {}`",
-                    config.certificates.string(), identity.role, identity.name, role, config.name);
 }
 
 /// A file can be checked on another machine than the one that holds its credentials.

@@ -1,0 +1,23 @@
+#pragma once
+
+#include <filesystem>
+
+#include "base/result.h"
+
+/// The layout of a certificate directory.
+namespace evac {
+
+/// Holds the authorities that sign.
+inline constexpr std::string_view kAuthoritiesName = "authority";
+/// During a rotation, holds the authorities that are trusted but do not sign.
+inline constexpr std::string_view kOtherAuthoritiesName = ".other-authority";
+/// etcd admits every certificate of its authority, so it has one of its own.
+inline constexpr std::string_view kEtcdAuthorityName = "etcd";
+inline constexpr std::string_view kClusterAuthorityName = "cluster";
+/// Holds NAME/SERIAL.pem for each certificate, so that it can be revoked after its renewal.
+inline constexpr std::string_view kIssuedCertificatesName = ".issued";
+
+/// Creates the authorities of the cluster and of etcd in `directory`.
+Result<void> create_authorities(const std::filesystem::path& directory);
+
+}  // namespace evac

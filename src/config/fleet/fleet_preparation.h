@@ -1,0 +1,26 @@
+#pragma once
+
+#include <filesystem>
+#include <optional>
+
+#include "config/fleet/inventory.h"
+
+namespace evac {
+
+inline constexpr std::string_view kBundleDirectoryName = "bundles";
+inline constexpr std::string_view kFirstOperatorName = "admin";
+
+/// The first preparation of a certificate directory fixes these. Later ones need not repeat them.
+struct FleetOptions {
+  std::optional<uint64_t> extent_size;
+  /// Without it, each role uses its standard ports.
+  std::optional<uint64_t> base_port;
+};
+
+/// Issues the credentials that the machines and the first operator lack, writes a bundle for each
+/// machine, and updates the client configurations in `certificate_directory`. Returns the number
+/// of credentials that it has issued.
+Result<size_t> prepare_fleet(const std::filesystem::path& certificate_directory,
+                             const std::vector<Machine>& machines, FleetOptions options);
+
+}  // namespace evac

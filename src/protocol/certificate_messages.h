@@ -1,0 +1,61 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "net/tls/certificate_summary.h"
+#include "protocol/method.h"
+
+/// Requests about certificates, which controllers serve; see docs/security.md.
+namespace evac {
+
+inline constexpr Duration kRevocationPollInterval = 500ms;
+
+/// Storage servers and gateways send this to every controller, every kRevocationPollInterval.
+struct WatchRevocationsRequest {
+  static constexpr Method kMethod = Method::watch_revocations;
+  static constexpr size_t kPositionalFieldCount = 1;
+  struct Response {
+    static constexpr size_t kPositionalFieldCount = 2;
+
+    uint64_t digest = 0;
+    /// All revoked serial numbers; empty if `digest` is that of the request.
+    std::vector<std::string> serials;
+  };
+
+  /// That of the latest answer of this controller, which the sender enforces.
+  std::optional<uint64_t> digest;
+};
+
+struct RevokeCertificatesRequest {
+  static constexpr Method kMethod = Method::revoke_certificates;
+  static constexpr size_t kPositionalFieldCount = 3;
+  /// One map transaction holds their keys and events.
+  static constexpr size_t kMaximumCertificateCount = 60;
+  struct Response {
+    static constexpr size_t kPositionalFieldCount = 1;
+
+    /// The storage servers and gateways that have not confirmed the revocation yet.
+    std::vector<std::string> unconfirmed_names;
+  };
+
+  std::vector<CertificateSummary> certificates;
+  /// Also revokes the certificate of a controller, or of a server that is connected.
+  bool is_forced = false;
+  /// The serial number of the sender's certificate, which is never revoked.
+  std::string sender_serial;
+};
+
+struct ListCertificatesRequest {
+  static constexpr Method kMethod = Method::list_certificates;
+  static constexpr size_t kPositionalFieldCount = 0;
+  struct Response {
+    static constexpr size_t kPositionalFieldCount = 2;
+
+    /// See CertificateRegistry::list_certificates.
+    std::vector<CertificateSummary> used;
+    std::vector<CertificateSummary> revoked;
+  };
+};
+
+}  // namespace evac

@@ -1,0 +1,15 @@
+#pragma once
+
+#include "protocol/discovery_messages.h"
+#include "tools/cli/output.h"
+
+namespace evac {
+
+/// Adds `evac disk discover` and `evac disk add`.
+void register_addition_commands(Command disk_group);
+
+Json convert_to_json(const std::vector<DiscoveredDevice>& devices);
+/// Returns a table that says of each device whether it would be formatted.
+std::string format_devices(const std::vector<DiscoveredDevice>& devices);
+
+}  // namespace evac

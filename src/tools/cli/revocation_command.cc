@@ -1,0 +1,132 @@
+#include <fmt/ranges.h>
+
+#include <map>
+
+#include "config/credentials.h"
+#include "protocol/access.h"
+#include "protocol/certificate_messages.h"
+#include "tools/cli/certificate_lifecycle.h"
+#include "tools/cli/cluster_session.h"
+#include "tools/cli/output.h"
+
+namespace evac {
+namespace {
+
+struct RevokeOptions {
+  std::string name;
+  std::string certificate_path;
+  std::string directory;
+  bool keeps_current = false;
+  bool is_forced = false;
+};
+
+Json convert_to_json(const CertificateSummary& certificate) {
+  return {{"name", certificate.name},
+          {"role", certificate.role},
+          {"serial", certificate.serial},
+          {"expiry_time", format_utc_time(certificate.expiry_time)}};
+}
+
+Result<void> list_certificates(Invocation& invocation, ClusterSession& session) {
+  const auto response = EVAC_TRY(session.call_controller(ListCertificatesRequest{}));
+  std::map<std::pair<std::string, std::string>, std::pair<CertificateSummary, const char*>> sorted;
+  for (const CertificateSummary& certificate : response.used) {
+    sorted[{certificate.name, certificate.serial}] = {
+        certificate, certificate.expiry_time < get_wall_time() ? "expired" : "in use"};
+  }
+  for (const CertificateSummary& certificate : response.revoked) {
+    sorted[{certificate.name, certificate.serial}] = {certificate, "revoked"};
+  }
+  Json document = Json::array();
+  std::vector<TableRow> rows = {{"NAME", "ROLE", "SERIAL", "EXPIRES", "STATE"}};
+  for (const auto& [key, element] : sorted) {
+    const auto& [certificate, state] = element;
+    document.emplace_back(convert_to_json(certificate))["state"] = state;
+    rows.push_back({certificate.name, certificate.role, certificate.serial,
+                    format_utc_time(certificate.expiry_time), state});
+  }
+  print_result(invocation, document, format_table(rows));
+  return {};
+}
+
+Result<std::vector<CertificateSummary>> select_certificates(Invocation& invocation,
+                                                            const RevokeOptions& options) {
+  if (options.name.empty() == options.certificate_path.empty() ||
+      (options.name.empty() && options.keeps_current)) {
+    return invocation.make_usage_error(
+        "pass either NAME, optionally with --superseded, or --certificate");
+  }
+  if (options.name.empty())
+    return std::vector{EVAC_TRY(read_certificate(options.certificate_path)).summary};
+  const auto directory = EVAC_TRY(select_certificate_directory(invocation, options.directory));
+  auto certificates = EVAC_TRY(list_issued_certificates(directory, options.name));
+  std::string kept_serial;
+  if (options.keeps_current) {
+    const auto path = get_credential_files(directory / options.name).certificate;
+    kept_serial = EVAC_TRY(read_certificate(path)).summary.serial;
+  }
+  std::erase_if(certificates, [&](const CertificateSummary& certificate) {
+    return certificate.serial == kept_serial;
+  });
+  if (!certificates.empty()) return certificates;
+  return make_error(ErrorCode::not_found, "{} records no {}certificate with name={}",
+                    directory.string(), options.keeps_current ? "superseded " : "", options.name);
+}
+
+Result<void> revoke_certificates(Invocation& invocation, ClusterSession& session,
+                                 const RevokeOptions& options) {
+  const std::optional<TlsContext>& tls = session.get_config().security.tls;
+  if (!tls) return make_error(ErrorCode::invalid_argument, "the cluster does not use TLS");
+  const auto certificates = EVAC_TRY(select_certificates(invocation, options));
+  std::vector<std::string> unconfirmed_names;
+  for (std::span rest = certificates; !rest.empty();) {
+    const auto batch =
+        rest.first(std::min(rest.size(), RevokeCertificatesRequest::kMaximumCertificateCount));
+    rest = rest.subspan(batch.size());
+    const RevokeCertificatesRequest request{
+        {batch.begin(), batch.end()}, options.is_forced, tls->get_certificate().serial};
+    unconfirmed_names = EVAC_TRY(session.call_controller(request)).unconfirmed_names;
+  }
+  Json document = {{"revoked", Json::array()}, {"unconfirmed", unconfirmed_names}};
+  std::vector<std::string> lines;
+  for (const CertificateSummary& certificate : certificates) {
+    document["revoked"].push_back(convert_to_json(certificate));
+    lines.push_back(fmt::format("Revoked the certificate of {} {} with serial {}", certificate.role,
+                                certificate.name, certificate.serial));
+  }
+  if (!unconfirmed_names.empty()) {
+    lines.push_back(fmt::format("Stopped or unreachable, and informed when they return: {}",
+                                fmt::join(unconfirmed_names, " ")));
+  }
+  if (certificates.front().role == kControllerRole) {
+    lines.emplace_back("Its credentials for etcd stay valid until `evac certificates rotate`");
+  }
+  print_result(invocation, document, fmt::to_string(fmt::join(lines, "\n")));
+  return {};
+}
+
+}  // namespace
+
+void register_revocation_commands(Command certificates_group) {
+  const auto options = std::make_shared<RevokeOptions>();
+  certificates_group.add_command(
+      "list", "List the certificates that a controller sees in use, and the revoked ones",
+      {"evac certificates list"}, make_cluster_action(list_certificates));
+  certificates_group
+      .add_command("revoke",
+                   "Permanently end the connections of a certificate in the whole cluster",
+                   {"evac certificates revoke radiology --directory pki",
+                    "evac certificates revoke server-17 --superseded",
+                    "evac certificates revoke --certificate client-cert.pem"},
+                   make_cluster_action(revoke_certificates, options))
+      .add_option({"NAME", "", "Revoke every certificate that DIR has issued with this name"},
+                  options->name, parse_text)
+      .add_flag("--superseded", "Except for the one in DIR/NAME", options->keeps_current)
+      .add_option({"--certificate", "FILE", "Revoke the certificate in this PEM file"},
+                  options->certificate_path, parse_text)
+      .add_option(make_certificate_directory_option(), options->directory, parse_text)
+      .add_flag("--force", "Even that of a controller, or of a connected storage server or gateway",
+                options->is_forced);
+}
+
+}  // namespace evac
