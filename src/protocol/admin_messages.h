@@ -6,6 +6,7 @@
 
 #include "map/records.h"
 #include "protocol/method.h"
+#include "protocol/ownership_messages.h"
 #include "protocol/store_statistics.h"
 
 /// Requests from operators to controllers. Any controller serves them, and all are idempotent.
@@ -16,6 +17,7 @@ inline constexpr Duration kVolumeChangeTimeout = 2min;
 
 struct CreateVolumeRequest {
   static constexpr Method kMethod = Method::create_volume;
+  static constexpr size_t kPositionalFieldCount = 4;
   using Response = VolumeRecord;
 
   std::string name;
@@ -23,6 +25,10 @@ struct CreateVolumeRequest {
   bool is_shared = false;
   /// Random; equal in the retries of one request.
   Uuid creation_id;
+  /// Absent for the cluster's defaults. A width of 1 disables striping.
+  std::optional<uint32_t> stripe_width;
+  std::optional<uint32_t> stripe_unit_blocks;
+  bool is_reserved = false;
 };
 
 struct GrowVolumeRequest {
@@ -51,6 +57,10 @@ struct DiskSummary {
   static constexpr size_t kPositionalFieldCount = 9;
 
   bool is_stalled() const { return record.is_online() && service_time >= kDeviceDeadline; }
+  /// The map records no copy on the disk, and its server stores none.
+  bool is_safe_to_pull() const {
+    return extent_count == 0 && (state == DiskState::drained || state == DiskState::failed);
+  }
 
   DiskRecord record;
   DiskState state = DiskState::active;
@@ -104,12 +114,15 @@ struct ExternalRisk {
 /// Validates all scores before it changes any. After a transient error, some may have been set.
 struct SetDiskRiskRequest {
   static constexpr Method kMethod = Method::set_disk_risk;
+  static constexpr size_t kPositionalFieldCount = 1;
   using Response = EmptyResponse;
   /// A request for a whole fleet takes hundreds of commits.
   static constexpr Duration kTimeout = 60s;
 
   /// Each disk at most once.
   std::vector<ExternalRisk> scores;
+  /// For the audit log: the HTTP client that has pushed the scores.
+  ClientIdentity client;
 };
 
 /// Absent fields keep their value.
@@ -156,6 +169,9 @@ struct BatchStatus {
   uint64_t bytes_with_all_copies = 0;
 };
 
+/// The time that the client latencies of a ClusterStatus cover.
+inline constexpr Duration kLatencyWindow = 5s;
+
 struct ClusterStatus {
   static constexpr size_t kPositionalFieldCount = 16;
 
@@ -172,7 +188,7 @@ struct ClusterStatus {
   uint64_t moves_active = 0;
   uint64_t cutovers_total = 0;
   uint64_t blocks_moved_total = 0;
-  /// Client p99 over the last seconds; zero without traffic.
+  /// Client p99 over kLatencyWindow, with failed and waiting requests; zero without traffic.
   Duration read_p99{};
   Duration write_p99{};
   /// Name of the elected controller; empty if there is none.
@@ -184,6 +200,9 @@ struct ClusterStatus {
   std::vector<BatchStatus> batches;
   /// Where `blocked_bytes` is needed.
   std::vector<RackShortfall> rack_shortfalls;
+  /// Among the requests of `read_p99` and `write_p99`.
+  uint64_t failed_request_count = 0;
+  uint64_t waiting_request_count = 0;
 };
 
 struct GetStatusRequest {
