@@ -7,7 +7,7 @@ namespace {
 
 constexpr Duration kCensusInterval = 250ms;
 /// Above the longest delay between the retries of a registration.
-constexpr Duration kReportLifetime = 4s;
+constexpr Duration kShardReportLifetime = 4s;
 /// Every running shard sends a heartbeat in this time.
 constexpr Duration kConfirmationTimeout = 1500ms;
 constexpr int kSilentIntervalLimit = 4;
@@ -33,7 +33,7 @@ Task<void> RecoveryMonitor::run() {
 }
 
 void RecoveryMonitor::update_census() {
-  const TimePoint expiry_time = get_now() - kReportLifetime;
+  const TimePoint expiry_time = get_now() - kShardReportLifetime;
   std::erase_if(reports_, [&](const auto& report) { return report.second.time < expiry_time; });
   std::erase_if(waiting_disks_,
                 [&](const auto& disk) { return disk.second.report_time < expiry_time; });
