@@ -11,6 +11,7 @@
 #include "controller/services/ownership_service.h"
 #include "controller/services/recovery_service.h"
 #include "controller/services/registration_service.h"
+#include "controller/services/revocation_service.h"
 #include "controller/services/shard_service.h"
 #include "controller/services/trash_service.h"
 #include "protocol/access.h"
@@ -56,7 +57,8 @@ class Controller {
         trash_service_(state_, *server_),
         admin_service_(state_, *server_),
         loss_service_(state_, *server_),
-        recovery_service_(state_, *server_) {}
+        recovery_service_(state_, *server_),
+        revocation_service_(state_, *server_, options) {}
   /// The handlers' tasks refer to the services, so they end first.
   ~Controller() {
     threads_.reset();
@@ -113,6 +115,7 @@ class Controller {
   AdminService admin_service_;
   LossService loss_service_;
   RecoveryService recovery_service_;
+  RevocationService revocation_service_;
   std::optional<ConnectionThreads> threads_;
 };
 

@@ -41,6 +41,7 @@ inline constexpr std::array kCommandRegistrars = {
     register_volume_commands,
     register_health_commands,
     register_disk_commands,
+    register_maintenance_commands,
     register_status_commands,
     register_evacuation_commands,
     register_settings_commands,
@@ -50,6 +51,8 @@ inline constexpr std::array kCommandRegistrars = {
     register_sim_commands,
     register_certificates_commands,
     register_key_commands,
+    register_fleet_commands,
+    register_setup_command,
     register_run_command,
 };
 // clang-format on
