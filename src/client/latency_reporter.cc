@@ -4,21 +4,54 @@ namespace evac {
 namespace {
 
 constexpr Duration kReportInterval = 200ms;
+/// A request is stalled after this long, plus a second for each MiB. A failover is much shorter.
+constexpr Duration kStallTimeout = 10s;
 
 }  // namespace
 
-void LatencyReporter::record(LatencyHistogram& histogram, Duration latency) {
-  const TimePoint now = get_now();
-  if (now < pause_end_) return;
-  histogram.record(latency);
+void LatencyReporter::record_request(VolumeId volume, RequestKind kind, Duration latency,
+                                     std::optional<uint64_t> byte_count) {
+  (kind == RequestKind::read ? report_.reads : report_.writes).record(latency);
+  RequestReport& report = get_report(volume, kind);
+  report.latencies.record(latency);
+  report.byte_count += byte_count.value_or(0);
+  report.failure_count += byte_count ? 0 : 1;
+  schedule_report();
+}
+
+void LatencyReporter::schedule_report() {
   if (!std::exchange(is_report_scheduled_, true)) tasks_.spawn(send_report());
+}
+
+RequestReport& LatencyReporter::get_report(VolumeId volume, RequestKind kind) {
+  VolumeReport& report = volumes_[volume];
+  report.volume = volume;
+  return kind == RequestKind::read ? report.reads : report.writes;
+}
+
+ReportLatencyRequest LatencyReporter::take_report() {
+  const TimePoint now = get_now();
+  for (const PendingRequest& request : pending_requests_) {
+    const Duration age = now - request.start_time;
+    if (age < kReportInterval) break;
+    std::vector<Duration>& times = get_report(request.volume, request.kind).waiting_times;
+    if (times.size() < RequestReport::kMaximumWaitingCount) times.push_back(age);
+    const Duration transfer_time = from_seconds(static_cast<double>(request.byte_count) / kMiB);
+    if (age >= kStallTimeout + transfer_time) ++volumes_[request.volume].stalled_count;
+  }
+  for (auto& [id, volume] : std::exchange(volumes_, {})) {
+    report_.volumes.push_back(std::move(volume));
+  }
+  return std::exchange(report_, {});
 }
 
 Task<void> LatencyReporter::send_report() {
   co_await sleep_for(kReportInterval);
+  if (get_now() < pause_end_) co_await sleep_until(pause_end_);
+  const ReportLatencyRequest report = take_report();
   is_report_scheduled_ = false;
-  if (report_.reads.bucket_counts.empty() && report_.writes.bucket_counts.empty()) co_return;
-  const ReportLatencyRequest report = std::exchange(report_, {});
+  if (!pending_requests_.empty()) schedule_report();
+  if (report.volumes.empty()) co_return;
   std::vector<Task<Result<ReportLatencyRequest::Response>>> calls;
   for (RpcClient* connection : controllers_.get_connections()) {
     calls.push_back(connection->call(report));
@@ -29,7 +62,6 @@ Task<void> LatencyReporter::send_report() {
   }
   if (pause == Duration(0)) co_return;
   pause_end_ = get_now() + pause / 2 + Duration(get_random().draw_below(pause.count()));
-  report_ = {};
 }
 
 }  // namespace evac

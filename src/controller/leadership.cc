@@ -4,6 +4,7 @@
 #include "controller/fleet/disk_supervisor.h"
 #include "controller/fleet/format_upgrade.h"
 #include "controller/fleet/risk_supervisor.h"
+#include "controller/map/leader_activity.h"
 #include "controller/moves/move_scheduler.h"
 #include "controller/services/trash_service.h"
 
@@ -27,16 +28,6 @@ bool is_leader(const ControllerState& controller, const LeaderRecord& own) {
   return leader && leader->instance == own.instance;
 }
 
-/// Returns the revision of the leader's last renewal or cutover. A leader that is saturated with
-/// moves renews late, and its successor would have more to do.
-Revision get_last_activity(const MapState& state) {
-  Revision revision = state.make_condition(kLeaderKey).revision;
-  for (const auto& [key, totals] : state.get_totals()) {
-    revision = std::max(revision, state.make_condition(key).revision);
-  }
-  return revision;
-}
-
 Task<void> wait_for_vacancy(const ControllerState& controller, const LeaderRecord& own) {
   const FailureDetector& detector = controller.fleet.get_detector();
   Revision renewal = Revision::none;
@@ -46,7 +37,7 @@ Task<void> wait_for_vacancy(const ControllerState& controller, const LeaderRecor
     // A record with this controller's name is left from its previous process.
     const std::optional<LeaderRecord>& leader = controller.get_map().get_leader();
     if (!leader || leader->name == own.name) co_return;
-    const Revision latest = get_last_activity(controller.get_map());
+    const Revision latest = get_leader_activity(controller.get_map());
     const bool has_better_view =
         detector.hears_more_than_leader() || (leader->is_isolated && !detector.is_isolated());
     if (std::exchange(renewal, latest) != latest && !has_better_view) missed_count = 0;

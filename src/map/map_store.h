@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "base/time.h"
 #include "runtime/task.h"
 
 namespace evac {
@@ -30,6 +31,17 @@ struct Transaction {
   std::vector<Condition> conditions;
   /// Each key at most once; at least one of them must change something.
   std::vector<KeyValue> changes;
+};
+
+/// One of the servers of a MapStore.
+struct StoreMember {
+  bool is_healthy() const { return error.empty(); }
+
+  std::string address;
+  /// Why the member did not answer a linearizable read.
+  std::string error;
+  /// The alarms of the whole store, such as "NOSPACE". Each makes it refuse commits.
+  std::vector<std::string> alarms;
 };
 
 /// A linearizable key-value store with revisions: etcd in production. Every call completes within a
@@ -58,6 +70,9 @@ class MapStore {
   /// Visits every revision after `revision`, in order and without gaps, across failures of members.
   /// Returns only when the history is no longer available and a new snapshot is needed.
   virtual Task<Error> watch_changes(Revision revision, ChangeVisitor visitor) = 0;
+
+  /// Queries every member, for at most `timeout`. The order is the same in every call.
+  virtual Task<std::vector<StoreMember>> probe_members(Duration /*timeout*/) { co_return {}; }
 };
 
 }  // namespace evac

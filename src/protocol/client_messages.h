@@ -7,6 +7,7 @@
 #include "map/extent_entry.h"
 #include "map/records.h"
 #include "protocol/method.h"
+#include "protocol/ownership_messages.h"
 
 /// Requests from clients to controllers.
 namespace evac {
@@ -36,6 +37,8 @@ struct OpenVolumeRequest {
 
   std::string name;
   bool is_read_only = false;
+  /// For the audit log.
+  ClientIdentity client;
 };
 
 struct LookupExtentsRequest {
@@ -81,16 +84,43 @@ struct ReplaceReplicaRequest {
   bool is_unreachable = false;
 };
 
-/// Latencies of the block operations that one client completed since its last report.
+/// The reads or the writes of one volume.
+struct RequestReport {
+  static constexpr size_t kPositionalFieldCount = 4;
+  static constexpr size_t kMaximumWaitingCount = 1024;
+
+  /// The requests that have ended, successfully or not.
+  CoarseHistogram latencies;
+  uint64_t failure_count = 0;
+  /// Of the successful requests.
+  uint64_t byte_count = 0;
+  /// The ages of the requests that have been in progress for a whole report interval.
+  std::vector<Duration> waiting_times;
+};
+
+struct VolumeReport {
+  static constexpr size_t kPositionalFieldCount = 4;
+
+  VolumeId volume = VolumeId::none;
+  RequestReport reads;
+  RequestReport writes;
+  /// The waiting requests whose age no load explains.
+  uint32_t stalled_count = 0;
+};
+
+/// The requests that one client has completed since its last report, and those that still wait.
 struct ReportLatencyRequest {
   static constexpr Method kMethod = Method::report_latency;
+  static constexpr size_t kPositionalFieldCount = 2;
   struct Response {
-    /// The client records nothing for about this long, which samples a large number of clients.
+    /// The client delays its next report by about this long.
     Duration pause{};
   };
 
+  /// The requests of all volumes that have ended, successfully or not.
   LatencyHistogram reads;
   LatencyHistogram writes;
+  std::vector<VolumeReport> volumes;
 };
 
 struct ListVolumesRequest {

@@ -6,16 +6,13 @@ namespace evac {
 namespace {
 
 constexpr Duration kIntervalLength = 100ms;
-constexpr size_t kMaximumIntervals = 300;
+constexpr size_t kMaximumIntervals = kLatencyWindow / kIntervalLength + 1;
 constexpr double kTargetReportRate = 1000;
 /// The change of the pause in each second at twice, or none of, the target rate.
 constexpr Duration kPauseStep = 500ms;
 constexpr Duration kMaximumPause = 20s;
-
-void merge_latencies(ReportLatencyRequest& total, const ReportLatencyRequest& part) {
-  total.reads.merge(part.reads);
-  total.writes.merge(part.writes);
-}
+/// The time, beyond its pause, within which a running client sends its next report.
+constexpr Duration kReportTimeout = 2s;
 
 }  // namespace
 
@@ -26,24 +23,41 @@ void LatencyMonitor::adjust_pause(const Interval& ended) {
                       kMaximumPause);
 }
 
-Duration LatencyMonitor::record_report(const ReportLatencyRequest& report) {
+Duration LatencyMonitor::record_report(const ReportLatencyRequest& report,
+                                       uint64_t connection_number) {
   const TimePoint now = get_now();
   if (intervals_.empty() || now >= intervals_.back().start_time + kIntervalLength) {
     if (!intervals_.empty()) adjust_pause(intervals_.back());
     if (intervals_.size() == kMaximumIntervals) intervals_.pop_front();
     intervals_.push_back({now});
   }
-  merge_latencies(intervals_.back().latencies, report);
-  ++intervals_.back().report_count;
+  Interval& interval = intervals_.back();
+  interval.reads.merge(report.reads);
+  interval.writes.merge(report.writes);
+  ++interval.report_count;
+  for (const VolumeReport& volume : report.volumes) {
+    interval.failure_count += volume.reads.failure_count + volume.writes.failure_count;
+    traffic_.record_report(volume, connection_number, now + 2 * pause_ + kReportTimeout);
+  }
   return pause_;
 }
 
-ReportLatencyRequest LatencyMonitor::merge_reports(TimePoint start_time) const {
-  ReportLatencyRequest total;
+void LatencyMonitor::summarize_latencies(ClusterStatus& status) const {
+  LatencyHistogram reads;
+  LatencyHistogram writes;
   for (const Interval& interval : intervals_) {
-    if (interval.start_time >= start_time) merge_latencies(total, interval.latencies);
+    if (interval.start_time < get_now() - kLatencyWindow) continue;
+    reads.merge(interval.reads);
+    writes.merge(interval.writes);
+    status.failed_request_count += interval.failure_count;
   }
-  return total;
+  traffic_.visit_waiting_requests([&](VolumeId, const TrafficTable::WaitingRequests& waiting) {
+    for (const Duration age : waiting.reads) reads.record(age);
+    for (const Duration age : waiting.writes) writes.record(age);
+    status.waiting_request_count += waiting.reads.size() + waiting.writes.size();
+  });
+  status.read_p99 = reads.get_quantile(0.99);
+  status.write_p99 = writes.get_quantile(0.99);
 }
 
 }  // namespace evac

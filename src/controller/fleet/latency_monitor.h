@@ -2,7 +2,8 @@
 
 #include <deque>
 
-#include "protocol/client_messages.h"
+#include "controller/fleet/traffic_table.h"
+#include "protocol/admin_messages.h"
 
 namespace evac {
 
@@ -10,14 +11,20 @@ namespace evac {
 class LatencyMonitor {
  public:
   /// Returns the pause of each client that keeps the rate of reports within a limit.
-  Duration record_report(const ReportLatencyRequest& report);
-  /// Merges the reports received at or after `start_time`.
-  ReportLatencyRequest merge_reports(TimePoint start_time) const;
+  Duration record_report(const ReportLatencyRequest& report, uint64_t connection_number);
+  void forget_volume(VolumeId volume) { traffic_.forget_volume(volume); }
+
+  /// Sets the p99 values and the request counts of `status`. A waiting request counts once, with
+  /// its latest age.
+  void summarize_latencies(ClusterStatus& status) const;
+  const TrafficTable& get_traffic() const { return traffic_; }
 
  private:
   struct Interval {
     TimePoint start_time;
-    ReportLatencyRequest latencies;
+    LatencyHistogram reads;
+    LatencyHistogram writes;
+    uint64_t failure_count = 0;
     uint32_t report_count = 0;
   };
 
@@ -25,6 +32,7 @@ class LatencyMonitor {
 
   std::deque<Interval> intervals_;
   Duration pause_{};
+  TrafficTable traffic_;
 };
 
 }  // namespace evac

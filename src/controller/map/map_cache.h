@@ -36,6 +36,9 @@ class MapCache {
   bool is_fresh() const { return view_.is_fresh(); }
   TimePoint get_load_time() const { return load_time_; }
   Signal& get_change_signal() { return view_.get_change_signal(); }
+  Task<std::vector<StoreMember>> probe_members(Duration timeout = 2s) {
+    return store_.probe_members(timeout);
+  }
 
   /// Waits briefly until the state has reached `revision`; otherwise ErrorCode::retry.
   Task<Result<void>> wait_for_revision(Revision revision) {

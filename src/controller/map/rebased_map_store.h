@@ -36,6 +36,10 @@ class RebasedMapStore final : public MapStore {
         });
   }
 
+  Task<std::vector<StoreMember>> probe_members(Duration timeout) override {
+    return store_.probe_members(timeout);
+  }
+
  private:
   Revision add_base(Revision revision) const {
     return Revision{std::to_underlying(revision) + base_};

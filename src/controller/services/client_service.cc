@@ -8,7 +8,7 @@ namespace {
 /// Above what one client thread completes between two reports.
 constexpr uint64_t kMaximumReportedOperations = 1'000'000;
 
-Result<void> validate_histogram(const LatencyHistogram& histogram) {
+Result<void> validate_histogram(const auto& histogram) {
   uint64_t remaining_count = kMaximumReportedOperations;
   for (const uint64_t count : histogram.bucket_counts) {
     if (count > remaining_count) {
@@ -20,6 +20,14 @@ Result<void> validate_histogram(const LatencyHistogram& histogram) {
   return {};
 }
 
+Result<void> validate_requests(const RequestReport& report) {
+  if (report.waiting_times.size() <= RequestReport::kMaximumWaitingCount) {
+    return validate_histogram(report.latencies);
+  }
+  return make_error(ErrorCode::invalid_argument, "a latency report exceeds {} waiting requests",
+                    RequestReport::kMaximumWaitingCount);
+}
+
 }  // namespace
 
 ClientService::ClientService(ControllerState& controller, RpcServer& server)
@@ -29,6 +37,11 @@ ClientService::ClientService(ControllerState& controller, RpcServer& server)
   server.add_method(*this, &ClientService::replace_replica);
   server.add_method(*this, &ClientService::report_latency);
   server.add_method(*this, &ClientService::list_volumes);
+  controller.cache.add_listener([&controller](const MapState::Changes& changes) {
+    for (const VolumeId id : changes.volumes) {
+      if (controller.get_map().find_volume(id) == nullptr) controller.latency.forget_volume(id);
+    }
+  });
 }
 
 Task<Result<ReplaceReplicaRequest::Response>> ClientService::replace_replica(
@@ -47,10 +60,19 @@ Task<Result<ReplaceReplicaRequest::Response>> ClientService::replace_replica(
 }
 
 Task<Result<ReportLatencyRequest::Response>> ClientService::report_latency(
-    const ReportLatencyRequest& request) {
+    const ReportLatencyRequest& request, const RpcServer::Peer& peer) {
   EVAC_CO_TRY(validate_histogram(request.reads));
   EVAC_CO_TRY(validate_histogram(request.writes));
-  co_return ReportLatencyRequest::Response{controller_.latency.record_report(request)};
+  ReportLatencyRequest accepted{request.reads, request.writes};
+  for (const VolumeReport& report : request.volumes) {
+    const VolumeRecord* volume = controller_.get_map().find_volume(report.volume);
+    if (volume == nullptr || !check_volume_access(peer->identity, volume->name)) continue;
+    EVAC_CO_TRY(validate_requests(report.reads));
+    EVAC_CO_TRY(validate_requests(report.writes));
+    accepted.volumes.push_back(report);
+  }
+  co_return ReportLatencyRequest::Response{
+      controller_.latency.record_report(accepted, peer->connection_number)};
 }
 
 Task<Result<ListVolumesRequest::Response>> ClientService::list_volumes(

@@ -14,7 +14,8 @@ class ClientService {
  private:
   Task<Result<ReplaceReplicaRequest::Response>> replace_replica(
       const ReplaceReplicaRequest& request, const RpcServer::Peer& peer);
-  Task<Result<ReportLatencyRequest::Response>> report_latency(const ReportLatencyRequest& request);
+  Task<Result<ReportLatencyRequest::Response>> report_latency(const ReportLatencyRequest& request,
+                                                              const RpcServer::Peer& peer);
   Task<Result<ListVolumesRequest::Response>> list_volumes(const ListVolumesRequest& request,
                                                           const RpcServer::Peer& peer);
 

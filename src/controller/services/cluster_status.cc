@@ -9,7 +9,6 @@
 namespace evac {
 namespace {
 
-constexpr Duration kLatencyWindow = 5s;
 constexpr size_t kExtentsPerRound = 1024;
 
 DiskState get_disk_state(const Fleet& fleet, const FleetDisk& disk, size_t extent_count) {
@@ -78,6 +77,12 @@ Task<void> count_endangered_extents(const ControllerState& controller, ClusterSt
 
 }  // namespace
 
+Task<Result<void>> prepare_fleet_read(ControllerState& controller) {
+  EVAC_CO_TRY(co_await controller.prepare_read());
+  if (controller.fleet.has_all_heartbeats()) co_return {};
+  co_return make_error(ErrorCode::retry, "the controller has not heard from all servers yet");
+}
+
 Task<ClusterStatus> compute_status(const ControllerState& controller) {
   const MapState& state = controller.get_map();
   ClusterStatus status{.min_copies = kReplicaCount,
@@ -97,15 +102,9 @@ Task<ClusterStatus> compute_status(const ControllerState& controller) {
     status.blocked_reason = leader->blocked.reason;
     status.rack_shortfalls = leader->blocked.rack_shortfalls;
   }
-  const ReportLatencyRequest latencies =
-      controller.latency.merge_reports(get_now() - kLatencyWindow);
-  status.read_p99 = latencies.reads.get_quantile(0.99);
-  status.write_p99 = latencies.writes.get_quantile(0.99);
+  controller.latency.summarize_latencies(status);
   status.batches = summarize_batches(controller.fleet, state);
-  status.checks = run_health_checks(controller, status);
-  if (!status.checks.empty()) {
-    status.health = ClusterHealth{std::to_underlying(status.checks.front().severity)};
-  }
+  add_health_checks(status, run_health_checks(controller, status));
   co_return status;
 }
 

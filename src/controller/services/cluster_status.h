@@ -5,7 +5,11 @@
 
 namespace evac {
 
-/// Takes time in proportion to the disks and to the extents of the unhealthy ones.
+/// ControllerState::prepare_read, for a request that also needs the shards' heartbeats.
+Task<Result<void>> prepare_fleet_read(ControllerState& controller);
+
+/// Omits the checks of other processes, which the StatusService adds. Takes time in proportion to
+/// the disks and to the extents of the unhealthy ones.
 Task<ClusterStatus> compute_status(const ControllerState& controller);
 
 std::vector<DiskSummary> summarize_disks(const ControllerState& controller,

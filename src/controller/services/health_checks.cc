@@ -11,6 +11,10 @@ namespace {
 
 using Checks = std::vector<HealthCheck>;
 
+constexpr size_t kMaximumListedNames = 8;
+/// The time that a starting server has for its first run of smartctl.
+constexpr Duration kFirstTelemetryTimeout = 10s;
+
 void check_copies(const ClusterStatus& status, Checks& checks) {
   if (status.min_copies >= kReplicaCount) return;
   checks.push_back(
@@ -23,16 +27,17 @@ void check_copies(const ClusterStatus& status, Checks& checks) {
 
 void check_stalled_disks(const ControllerState& controller, Checks& checks) {
   const Fleet& fleet = controller.fleet;
-  std::vector<DiskId> disks;
+  std::vector<std::string> disks;
+  bool are_empty = true;
   for (const FleetDisk& disk : fleet.get_disks()) {
-    if (fleet.is_stalled(disk)) disks.push_back(disk.record.id);
+    if (!fleet.is_stalled(disk)) continue;
+    disks.push_back(fmt::format("{}", disk.record.id));
+    are_empty &= controller.get_map().get_disk_extents(disk.record.id).empty();
   }
   if (disks.empty()) return;
-  const bool are_empty = std::ranges::all_of(
-      disks, [&](DiskId disk) { return controller.get_map().get_disk_extents(disk).empty(); });
   checks.push_back(
       {"stalled_disks", are_empty ? CheckSeverity::info : CheckSeverity::degraded,
-       fmt::format("{} disks complete no I/O: {}", disks.size(), fmt::join(disks, " ")),
+       fmt::format("{} disks complete no I/O: {}", disks.size(), summarize_names(disks)),
        "Run `evac disk drain ID`, then `evac disk remove ID`. If the drain stays "
        "blocked, reset the drive; `evac disk fail ID` gives its data up."});
 }
@@ -68,6 +73,48 @@ void check_encryption(const MapState& map, Checks& checks) {
                     "and add it again."});
 }
 
+void check_telemetry(const Fleet& fleet, Checks& checks) {
+  std::vector<std::string> disks;
+  for (const FleetDisk& disk : fleet.get_disks()) {
+    const std::optional<HealthSample>& sample = disk.report.health;
+    if (sample && !sample->has_telemetry() && !disk.record.external_risk &&
+        !disk.record.is_flagged() && fleet.is_available(disk) &&
+        get_now() >= disk.registration_time + kFirstTelemetryTimeout) {
+      disks.push_back(fmt::format("{} on {}", disk.record.id, disk.record.server));
+    }
+  }
+  if (disks.empty()) return;
+  checks.push_back(
+      {"missing_telemetry", CheckSeverity::info,
+       fmt::format("{} disks report no SMART data, so their failure cannot be predicted: {}",
+                   disks.size(), summarize_names(disks)),
+       "Search the server's log for `disk health is unknown`. Install smartmontools, or push risk "
+       "scores for these disks."});
+}
+
+void check_stalled_clients(const ControllerState& controller, Checks& checks) {
+  std::vector<std::string> names;
+  uint64_t request_count = 0;
+  Duration longest_wait{};
+  VolumeId previous_id = VolumeId::none;
+  controller.latency.get_traffic().visit_waiting_requests(
+      [&](VolumeId id, const TrafficTable::WaitingRequests& waiting) {
+        const VolumeRecord* volume = controller.get_map().find_volume(id);
+        if (waiting.stalled_count == 0 || volume == nullptr) return;
+        if (std::exchange(previous_id, id) != id) names.push_back(volume->name);
+        request_count += waiting.stalled_count;
+        for (const Duration age : waiting.reads) longest_wait = std::max(longest_wait, age);
+        for (const Duration age : waiting.writes) longest_wait = std::max(longest_wait, age);
+      });
+  if (names.empty()) return;
+  checks.push_back(
+      {"stalled_clients", CheckSeverity::degraded,
+       fmt::format("{} requests have waited for up to {} s on the volumes {}", request_count,
+                   longest_wait / 1s, summarize_names(names)),
+       "Resolve the other checks. If there is none, test the network between the storage servers "
+       "and the clients in `evac volume show NAME`."});
+}
+
 }  // namespace
 
 Checks run_health_checks(const ControllerState& controller, const ClusterStatus& status) {
@@ -80,10 +127,25 @@ Checks run_health_checks(const ControllerState& controller, const ClusterStatus&
   check_format(controller.get_map(), checks);
   check_encryption(controller.get_map(), checks);
   add_recovery_checks(controller.get_map(), controller.recovery.get_census(), checks);
-  std::ranges::sort(checks, [](const HealthCheck& left, const HealthCheck& right) {
+  check_telemetry(controller.fleet, checks);
+  check_stalled_clients(controller, checks);
+  return checks;
+}
+
+void add_health_checks(ClusterStatus& status, Checks checks) {
+  std::ranges::move(checks, std::back_inserter(status.checks));
+  std::ranges::sort(status.checks, [](const HealthCheck& left, const HealthCheck& right) {
     return std::tie(right.severity, left.code) < std::tie(left.severity, right.code);
   });
-  return checks;
+  if (status.checks.empty()) return;
+  status.health = ClusterHealth{std::to_underlying(status.checks.front().severity)};
+}
+
+std::string summarize_names(const std::vector<std::string>& names) {
+  const std::span listed = std::span(names).first(std::min(names.size(), kMaximumListedNames));
+  std::string text = fmt::to_string(fmt::join(listed, ", "));
+  if (listed.size() == names.size()) return text;
+  return fmt::format("{} and {} more", text, names.size() - listed.size());
 }
 
 }  // namespace evac

@@ -5,8 +5,15 @@
 
 namespace evac {
 
-/// Returns the checks that apply, most severe first. `status` has all its counts.
+/// Returns the checks that apply to the disks, the map and the clients. `status` has all its
+/// counts.
 std::vector<HealthCheck> run_health_checks(const ControllerState& controller,
                                            const ClusterStatus& status);
+
+/// Adds `checks` to those of `status`, sorts them and updates its `health`.
+void add_health_checks(ClusterStatus& status, std::vector<HealthCheck> checks);
+
+/// Joins the first of `names`, and counts the rest.
+std::string summarize_names(const std::vector<std::string>& names);
 
 }  // namespace evac

@@ -45,6 +45,9 @@ Json convert_to_json(const DiskSummary& disk) {
           {"extent_count", disk.extent_count},
           {"model", record.model},
           {"path", record.path},
+          {"serial", record.serial.empty() ? Json() : Json(record.serial)},
+          {"slot", record.slot.empty() ? Json() : Json(record.slot)},
+          {"safe_to_pull", disk.is_safe_to_pull()},
           {"encrypted", record.is_encrypted()},
           {"address", record.address},
           {"slow", record.is_slow},
@@ -84,12 +87,7 @@ Json convert_to_json(const ClusterStatus& status) {
                        {"bytes_with_all_copies", batch.bytes_with_all_copies}});
   }
   Json checks = Json::array();
-  for (const HealthCheck& check : status.checks) {
-    checks.push_back({{"code", check.code},
-                      {"severity", get_severity_name(check.severity)},
-                      {"message", check.message},
-                      {"action", check.action}});
-  }
+  for (const HealthCheck& check : status.checks) checks.push_back(convert_to_json(check));
   return {{"health", get_health_name(status.health)},
           {"checks", checks},
           {"min_copies", status.min_copies},
@@ -107,8 +105,35 @@ Json convert_to_json(const ClusterStatus& status) {
           {"evacuation_paused", status.settings.is_evacuation_paused},
           {"read_p99_seconds", to_seconds(status.read_p99)},
           {"write_p99_seconds", to_seconds(status.write_p99)},
+          {"failed_request_count", status.failed_request_count},
+          {"waiting_request_count", status.waiting_request_count},
           {"leader", status.leader},
           {"revision", std::to_underlying(status.revision)}};
+}
+
+Json convert_to_json(const HealthCheck& check) {
+  return {{"code", check.code},
+          {"severity", get_severity_name(check.severity)},
+          {"message", check.message},
+          {"action", check.action}};
+}
+
+Json convert_to_json(const VolumeStatistics& volume) {
+  const auto convert_requests = [](const RequestStatistics& requests) -> Json {
+    return {{"requests_total", requests.request_count},
+            {"failures_total", requests.failure_count},
+            {"bytes_total", requests.byte_count},
+            {"requests_per_second", requests.requests_per_second},
+            {"bytes_per_second", requests.bytes_per_second},
+            {"p99_seconds", to_seconds(requests.p99)}};
+  };
+  return {{"name", volume.name},
+          {"size_bytes", volume.size_bytes},
+          {"used_bytes", volume.used_bytes},
+          {"reserved_bytes", volume.reserved_bytes},
+          {"stalled_requests", volume.stalled_count},
+          {"read", convert_requests(volume.reads)},
+          {"write", convert_requests(volume.writes)}};
 }
 
 Json convert_to_json(const EventRecord& event) {

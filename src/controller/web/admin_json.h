@@ -4,6 +4,7 @@
 #include <string>
 
 #include "protocol/admin_messages.h"
+#include "protocol/monitoring_messages.h"
 
 /// The JSON documents that the command line and the HTTP interface share; see docs/cli.md.
 namespace evac {
@@ -21,6 +22,8 @@ std::string_view get_severity_name(CheckSeverity severity);
 Json convert_to_json(const DiskSummary& disk);
 Json convert_to_json(std::span<const RackShortfall> shortfalls);
 Json convert_to_json(const ClusterStatus& status);
+Json convert_to_json(const HealthCheck& check);
 Json convert_to_json(const EventRecord& event);
+Json convert_to_json(const VolumeStatistics& volume);
 
 }  // namespace evac

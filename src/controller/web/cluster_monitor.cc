@@ -3,13 +3,15 @@
 namespace evac {
 namespace {
 
-/// Equal to the window of the controller's p99, so that the samples cover all requests.
-constexpr Duration kSamplingInterval = 5s;
+/// The samples thus cover all requests.
+constexpr Duration kSamplingInterval = kLatencyWindow;
 constexpr Duration kMinimumSnapshotLifetime = 1s;
 /// The controller's work for a snapshot grows with the number of disks, so its lifetime does too.
 constexpr Duration kLifetimePerDisk = 250us;
 constexpr Duration kCallTimeout = 3s;
 constexpr Duration kLatencyHistory = 15min;
+/// Bounds the metrics.
+constexpr uint32_t kMaximumVolumeCount = 10'000;
 
 }  // namespace
 
@@ -39,12 +41,16 @@ Task<ClusterMonitor::Snapshot> ClusterMonitor::fetch_snapshot() {
   snapshot->disks = EVAC_CO_TRY(co_await controller_.call(ListDisksRequest{}, kCallTimeout)).disks;
   snapshot->events =
       EVAC_CO_TRY(co_await controller_.call(ListEventsRequest{}, kCallTimeout)).events;
+  snapshot->volumes = EVAC_CO_TRY(
+      co_await controller_.call(ListVolumeStatisticsRequest{kMaximumVolumeCount}, kCallTimeout));
   snapshot->time = get_wall_time();
   latencies_.push_back({snapshot->time, snapshot->status.read_p99, snapshot->status.write_p99});
   while (std::chrono::abs(snapshot->time - latencies_.front().time) > kLatencyHistory) {
     latencies_.pop_front();
   }
   snapshot->latencies = latencies_;
+  baseline_.add_status(get_now(), snapshot->status);
+  snapshot->baseline = baseline_;
   estimator_.add_listing(get_now(), snapshot->disks);
   snapshot->drains = estimator_.compute_estimates();
   co_return snapshot;

@@ -4,7 +4,9 @@
 #include <memory>
 
 #include "controller/web/drain_estimator.h"
+#include "controller/web/latency_baseline.h"
 #include "protocol/controller_client.h"
+#include "protocol/monitoring_messages.h"
 #include "runtime/semaphore.h"
 
 namespace evac {
@@ -22,7 +24,9 @@ struct ClusterSnapshot {
   std::vector<DiskSummary> disks;
   /// Oldest first.
   std::vector<EventRecord> events;
+  ListVolumeStatisticsRequest::Response volumes;
   std::deque<LatencySample> latencies;
+  LatencyBaseline baseline;
   std::map<DiskId, DrainEstimate> drains;
 };
 
@@ -54,6 +58,7 @@ class ClusterMonitor {
   TimePoint fetch_start_time_;
   TimePoint change_time_;
   std::deque<LatencySample> latencies_;
+  LatencyBaseline baseline_;
   DrainEstimator estimator_;
 };
 

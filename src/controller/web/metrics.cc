@@ -85,6 +85,51 @@ void write_status(MetricWriter& writer, const ClusterStatus& status) {
   writer.start_metric("client_p99_seconds", "Client p99 over 5 s; 0 without traffic.")
       .add_sample(to_seconds(status.read_p99), {{"operation", "read"}})
       .add_sample(to_seconds(status.write_p99), {{"operation", "write"}});
+  write_value("client_waiting_requests", "Requests in progress for over 200 ms.",
+              status.waiting_request_count);
+  write_value("latency_ratio", "Limit of the client p99 during moves, relative to its baseline.",
+              status.settings.latency_ratio);
+}
+
+void write_baseline(MetricWriter& writer, const LatencyBaseline& baseline) {
+  writer.start_metric("client_baseline_p99_seconds", "Client p99 without moves; 0 if unknown.")
+      .add_sample(to_seconds(baseline.get_read_p99()), {{"operation", "read"}})
+      .add_sample(to_seconds(baseline.get_write_p99()), {{"operation", "write"}});
+}
+
+void write_volumes(MetricWriter& writer, const ListVolumeStatisticsRequest::Response& listing) {
+  writer.start_metric("volumes", "Volumes, without those in the trash.")
+      .add_sample(listing.volume_count);
+  const auto write_values = [&](std::string_view name, std::string_view help, auto field) {
+    writer.start_metric(name, help);
+    for (const VolumeStatistics& volume : listing.volumes) {
+      writer.add_sample(volume.*field, {{"volume", volume.name}});
+    }
+  };
+  write_values("volume_size_bytes", "Size.", &VolumeStatistics::size_bytes);
+  write_values("volume_used_bytes", "Space in use, before replication.",
+               &VolumeStatistics::used_bytes);
+  write_values("volume_reserved_bytes", "Reservation.", &VolumeStatistics::reserved_bytes);
+  write_values("volume_stalled_requests", "Requests that have waited for over 10 s.",
+               &VolumeStatistics::stalled_count);
+  const auto write_requests = [&](std::string_view name, std::string_view help, auto get_value) {
+    writer.start_metric(name, help);
+    for (const VolumeStatistics& volume : listing.volumes) {
+      writer
+          .add_sample(std::invoke(get_value, volume.reads),
+                      {{"volume", volume.name}, {"operation", "read"}})
+          .add_sample(std::invoke(get_value, volume.writes),
+                      {{"volume", volume.name}, {"operation", "write"}});
+    }
+  };
+  write_requests("volume_requests_total", "Requests since the controller started.",
+                 &RequestStatistics::request_count);
+  write_requests("volume_failures_total", "Failed requests since the controller started.",
+                 &RequestStatistics::failure_count);
+  write_requests("volume_transferred_bytes_total", "Data since the controller started.",
+                 &RequestStatistics::byte_count);
+  write_requests("volume_p99_seconds", "p99 over 10 to 20 s; 0 without traffic.",
+                 [](auto& requests) { return to_seconds(requests.p99); });
 }
 
 void write_fleet(MetricWriter& writer, const ClusterSnapshot& snapshot) {
@@ -119,6 +164,8 @@ void write_disks(MetricWriter& writer, std::span<const DiskSummary> disks) {
                           {"rack", record.rack},
                           {"model", record.model},
                           {"firmware", record.firmware},
+                          {"serial", record.serial},
+                          {"slot", record.slot},
                           {"state", get_state_name(disk.state)}});
   }
   const auto write_values = [&](std::string_view name, std::string_view help, auto get_value) {
@@ -137,6 +184,9 @@ void write_disks(MetricWriter& writer, std::span<const DiskSummary> disks) {
   write_values("disk_extents", "Extents with a copy on the disk.", &DiskSummary::extent_count);
   write_values("disk_service_time_seconds", "Recent service time of the device.",
                [](auto& disk) { return to_seconds(disk.service_time); });
+  write_values(
+      "disk_last_scrub_timestamp_seconds", "End of the last complete scrub; 0 if none.",
+      [](auto& disk) { return disk.last_scrub_time.value_or(WallTime()).time_since_epoch() / 1s; });
   write_values("disk_client_requests_total", "Client requests since the server started.",
                &DiskSummary::client_request_count);
   write_values("disk_read_errors_total", "Failed reads since the server started.",
@@ -165,6 +215,8 @@ std::string format_metrics(const WebOptions& options, const ClusterSnapshot* sna
                   {{"controller", controller_name}});
   if (snapshot != nullptr) {
     write_status(writer, snapshot->status);
+    write_baseline(writer, snapshot->baseline);
+    write_volumes(writer, snapshot->volumes);
     write_fleet(writer, *snapshot);
     write_disks(writer, snapshot->disks);
   }

@@ -6,6 +6,7 @@ namespace evac {
 namespace {
 
 constexpr size_t kRecentEventCount = 100;
+constexpr size_t kListedVolumeCount = 100;
 
 double to_unix_seconds(WallTime time) { return to_seconds(time.time_since_epoch()); }
 
@@ -38,10 +39,21 @@ Json list_disks(const ClusterSnapshot& snapshot) {
     row["firmware"] = record.firmware;
     row["state"] = get_state_name(disk.state);
     row["risk"] = std::floor(disk.risk.risk * 1000) / 1000;
+    if (disk.is_safe_to_pull())
+      row["safe_to_pull"] = {{"serial", record.serial}, {"slot", record.slot}};
     const auto drain = snapshot.drains.find(record.id);
     if (drain != snapshot.drains.end()) row["drain"] = convert_to_json(drain->second);
   }
   return disks;
+}
+
+Json list_busiest_volumes(const ClusterSnapshot& snapshot) {
+  Json volumes = Json::array();
+  for (const VolumeStatistics& volume : snapshot.volumes.volumes) {
+    if (volumes.size() == kListedVolumeCount) break;
+    volumes.push_back(convert_to_json(volume));
+  }
+  return volumes;
 }
 
 /// Counts only the disks that can receive data.
@@ -68,6 +80,12 @@ Json build_overview(std::string_view controller_name, const ClusterSnapshot& sna
           {"status", convert_to_json(snapshot.status)},
           {"drain", convert_to_json(sum_estimates(snapshot.drains))},
           {"latencies", std::move(latencies)},
+          {"baseline",
+           {{"read_p99_seconds", to_seconds(snapshot.baseline.get_read_p99())},
+            {"write_p99_seconds", to_seconds(snapshot.baseline.get_write_p99())}}},
+          {"latency_ratio", snapshot.status.settings.latency_ratio},
+          {"volume_count", snapshot.volumes.volume_count},
+          {"volumes", list_busiest_volumes(snapshot)},
           {"events", list_recent_events(snapshot, std::nullopt)},
           {"free_bytes_by_rack", sum_free_space_by_rack(snapshot)},
           {"disks", list_disks(snapshot)}};

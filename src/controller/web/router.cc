@@ -95,7 +95,8 @@ HttpResponse make_error_response(http::status status, std::string_view message) 
 }
 
 Task<HttpResponse> Router::handle_request(const WebRequest& request,
-                                          const std::optional<PeerIdentity>& identity) {
+                                          const std::optional<PeerIdentity>& identity,
+                                          std::string host) {
   const std::string_view target = request.target();
   const std::string_view path = target.substr(0, target.find('?'));
   const bool is_push = is_push_path(path);
@@ -117,8 +118,9 @@ Task<HttpResponse> Router::handle_request(const WebRequest& request,
     response.headers += fmt::format("Allow: {}\r\n", allowed);
     co_return response;
   }
+  const ClientIdentity client{identity ? identity->name : "", std::move(host)};
   Result<HttpResponse> response =
-      co_await (is_push ? serve_push(path, request.body()) : serve_read(path));
+      co_await (is_push ? serve_push(path, request.body(), client) : serve_read(path));
   co_return response ? std::move(*response) : convert_to_response(response.error());
 }
 
@@ -143,8 +145,9 @@ Task<Result<HttpResponse>> Router::serve_read(std::string_view path) {
   co_return make_error(ErrorCode::not_found, "unknown path '{}'", path);
 }
 
-Task<Result<HttpResponse>> Router::serve_push(std::string_view path, std::string_view body) {
-  const SetDiskRiskRequest request{EVAC_CO_TRY(parse_push(path, body))};
+Task<Result<HttpResponse>> Router::serve_push(std::string_view path, std::string_view body,
+                                              ClientIdentity client) {
+  const SetDiskRiskRequest request{EVAC_CO_TRY(parse_push(path, body)), std::move(client)};
   // The controller stops committing when this connection closes, so a push that has timed out
   // does not continue to overwrite later ones.
   RpcClientPool connections(network_);

@@ -19,11 +19,12 @@ class Router {
 
   /// `identity` is that of the TLS client; absent without TLS.
   Task<HttpResponse> handle_request(const WebRequest& request,
-                                    const std::optional<PeerIdentity>& identity);
+                                    const std::optional<PeerIdentity>& identity, std::string host);
 
  private:
   Task<Result<HttpResponse>> serve_read(std::string_view path);
-  Task<Result<HttpResponse>> serve_push(std::string_view path, std::string_view body);
+  Task<Result<HttpResponse>> serve_push(std::string_view path, std::string_view body,
+                                        ClientIdentity client);
 
   Network& network_;
   const WebOptions& options_;

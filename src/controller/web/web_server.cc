@@ -80,7 +80,8 @@ class WebServer::Service {
         co_await run_with_timeout(kReceiveTimeout, receive_request(*stream, reader));
     HttpResponse response;
     if (received) {
-      response = co_await router_.handle_request(reader.get_message(), stream->get_peer_identity());
+      response = co_await router_.handle_request(reader.get_message(), stream->get_peer_identity(),
+                                                 stream->get_peer_host());
     } else {
       response = describe_receive_error(reader, received.error());
     }

@@ -24,6 +24,8 @@ constexpr Duration kMinimumWatchLag = 150ms;
 constexpr Duration kMaximumWatchLag = 30s;
 constexpr Duration kWatchReconnectDelay = 20ms;
 
+HttpRequest make_linearizable_read() { return {"/v3/kv/range", R"({"key":"AA=="})"}; }
+
 std::string encode_map_key(const std::string& key) {
   return encode_base64(std::string(kMapKeyPrefix) + key);
 }
@@ -88,6 +90,30 @@ Task<Result<std::vector<KeyRange>>> visit_page(const Json& page, const KeyRange&
   co_return std::vector<KeyRange>();
 }
 
+Task<Result<std::vector<std::string>>> query_alarms(HttpClient& member) {
+  const Json status = EVAC_CO_TRY(co_await call_gateway(member, {"/v3/maintenance/status", "{}"}));
+  if (get_integer(status, "leader") == 0) {
+    co_return make_error(ErrorCode::unavailable, "the member runs, but has no Raft leader");
+  }
+  EVAC_CO_TRY(co_await call_gateway(member, make_linearizable_read()));
+  std::vector<std::string> alarms;
+  // An element has the form "memberID:1 alarm:NOSPACE", with varying spaces.
+  for (const Json& error : get_array(status, "errors")) {
+    for (const char* alarm : {"NOSPACE", "CORRUPT"}) {
+      if (error.is_string() && std::string_view(error.get_string()).contains(alarm)) {
+        alarms.emplace_back(alarm);
+      }
+    }
+  }
+  co_return alarms;
+}
+
+Task<StoreMember> probe_member(HttpClient& member, Duration timeout) {
+  auto alarms = co_await run_with_timeout(timeout, query_alarms(member));
+  if (!alarms) co_return StoreMember{member.get_address(), std::move(alarms).error().message};
+  co_return StoreMember{.address = member.get_address(), .alarms = *std::move(alarms)};
+}
+
 class EtcdStore final : public MapStore {
  public:
   EtcdStore(Network& network, std::vector<std::string> addresses)
@@ -103,8 +129,8 @@ class EtcdStore final : public MapStore {
 
   Task<Result<Revision>> get_revision() override {
     const Revision previous_revision = known_revision_;
-    const Revision revision = get_header_revision(EVAC_CO_TRY(
-        co_await client_.call(RequestKind::read, {"/v3/kv/range", R"({"key":"AA=="})"})));
+    const Revision revision = get_header_revision(
+        EVAC_CO_TRY(co_await client_.call(RequestKind::read, make_linearizable_read())));
     if (revision < previous_revision) known_revision_ = revision;  // etcd's data was replaced.
     observe_revision(revision);
     co_return revision;
@@ -132,6 +158,15 @@ class EtcdStore final : public MapStore {
                   error.message);
       co_await sleep_for(kWatchReconnectDelay);
     }
+  }
+
+  Task<std::vector<StoreMember>> probe_members(Duration timeout) override {
+    std::vector<Task<StoreMember>> probes;
+    probes.reserve(client_.get_member_count());
+    for (size_t index = 0; index < client_.get_member_count(); ++index) {
+      probes.push_back(probe_member(client_.get_member(index), timeout));
+    }
+    co_return co_await wait_for_all(std::move(probes));
   }
 
  private:

@@ -12,7 +12,6 @@ constexpr uint64_t kGrpcInvalidArgument = 3;
 constexpr uint64_t kGrpcOutOfRange = 11;
 
 ErrorCode get_error_code(const Json& body) {
-  if (get_text(body, "message").contains("database space exceeded")) return ErrorCode::no_space;
   const uint64_t code = get_integer(body, "code");
   if (code == kGrpcInvalidArgument) return ErrorCode::invalid_argument;
   return code == kGrpcOutOfRange ? ErrorCode::not_found : ErrorCode::unavailable;
@@ -42,6 +41,11 @@ Result<Json> parse_gateway_response(const HttpResponse& response) {
   if (body && !get_text(*body, kLauncherNoticeField).empty()) {
     return make_error(ErrorCode::retry, "{}", get_text(*body, kLauncherNoticeField));
   }
+  if (body && get_text(*body, "message").contains("database space exceeded")) {
+    return make_error(
+        ErrorCode::no_space,
+        "the map cannot change, because etcd has the alarm NOSPACE; see `evac status`");
+  }
   return make_error(body ? get_error_code(*body) : ErrorCode::unavailable, "status={} body={:.200}",
                     response.status, response.body);
 }
@@ -50,7 +54,7 @@ Task<Result<Json>> call_gateway(HttpClient& member, const HttpRequest& request) 
   const Result<HttpResponse> response = co_await member.fetch(request);
   Result<Json> body =
       response ? parse_gateway_response(*response) : std::unexpected(response.error());
-  if (body) co_return body;
+  if (body || body.error().code == ErrorCode::no_space) co_return body;
   co_return make_error(body.error().code, "etcd request={} address={}: {}", request.target,
                        member.get_address(), body.error().message);
 }

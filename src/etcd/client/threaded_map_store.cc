@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "runtime/event_loop_thread.h"
+#include "runtime/remote_runner.h"
 
 namespace evac {
 namespace {
@@ -16,15 +17,10 @@ struct Batch {
   Revision revision = Revision::none;
 };
 
-/// One call in progress. Each member belongs to one of the two threads.
-template <typename T>
-struct Call {
-  // The caller's thread.
+/// What the store's thread has sent for one call. Belongs to the caller's thread.
+struct BatchQueue {
   std::deque<Batch> batches;
-  std::optional<T> result;
-  Signal progressed;
-  // The store's thread.
-  TaskScope task;
+  Signal changed;
 };
 
 class ThreadedMapStore final : public MapStore {
@@ -34,86 +30,83 @@ class ThreadedMapStore final : public MapStore {
   }
   ThreadedMapStore(const ThreadedMapStore&) = delete;
   ~ThreadedMapStore() override {
-    thread_.post([this] { store_.reset(); });
+    thread_.post([this] {
+      calls_.reset();
+      store_.reset();
+    });
   }
 
   Task<Result<Revision>> commit(Transaction transaction) override {
-    return run_call<Result<Revision>>(
-        [this, transaction = std::move(transaction)](const BatchSender& /*send*/) mutable {
-          return store_->commit(std::move(transaction));
-        });
+    return runner_.run_task(store_->commit(std::move(transaction)));
   }
 
   Task<Result<Revision>> get_revision() override {
-    return run_call<Result<Revision>>(
-        [this](const BatchSender& /*send*/) { return store_->get_revision(); });
+    return runner_.run_task(store_->get_revision());
   }
 
   Task<Result<Revision>> load_snapshot(KeyVisitor visitor) override {
-    return run_call<Result<Revision>>(
-        [this](const BatchSender& send) {
-          return store_->load_snapshot(
-              [send](const KeyValue& key, Revision revision) { send({key}, revision); });
-        },
+    const auto queue = std::make_shared<BatchQueue>();
+    return visit_batches(
+        store_->load_snapshot([this, queue](const KeyValue& key, Revision revision) {
+          send_batch(queue, {{key}, revision});
+        }),
+        queue,
         [visitor = std::move(visitor)](const std::vector<KeyValue>& keys, Revision revision) {
           visitor(keys.front(), revision);
         });
   }
 
   Task<Error> watch_changes(Revision revision, ChangeVisitor visitor) override {
-    return run_call<Error>(
-        [this, revision](const BatchSender& send) { return store_->watch_changes(revision, send); },
-        std::move(visitor));
+    const auto queue = std::make_shared<BatchQueue>();
+    const auto send_changes = [this, queue](const std::vector<KeyValue>& keys, Revision committed) {
+      send_batch(queue, {keys, committed});
+    };
+    return visit_batches(store_->watch_changes(revision, send_changes), queue, std::move(visitor));
+  }
+
+  Task<std::vector<StoreMember>> probe_members(Duration timeout) override {
+    return runner_.run_task(store_->probe_members(timeout));
   }
 
  private:
-  using BatchSender = std::function<void(std::vector<KeyValue>, Revision)>;
-  template <typename T>
-  using Operation = std::move_only_function<Task<T>(const BatchSender&)>;
-
-  /// Runs `operation` on the store's thread, and passes what it sends to `visitor` on this thread.
-  template <typename T>
-  Task<T> run_call(Operation<T> operation, ChangeVisitor visitor = {}) {
-    const auto call = std::make_shared<Call<T>>();
-    thread_.post([this, call, operation = std::move(operation)]() mutable {
-      call->task.spawn(run_operation(call, std::move(operation)));
+  /// Runs on the store's thread. The batch arrives before the result of its call.
+  void send_batch(std::shared_ptr<BatchQueue> queue, Batch batch) {
+    caller_loop_.post([queue = std::move(queue), batch = std::move(batch)]() mutable {
+      queue->batches.push_back(std::move(batch));
+      queue->changed.notify_all();
     });
-    const ScopeExit cancel([&] { thread_.post([call] { call->task.cancel_all(); }); });
-    for (size_t key_count = 0; !call->result || !call->batches.empty();) {
-      if (call->batches.empty()) {
-        co_await call->progressed.wait();
+  }
+
+  /// Runs `call` on the store's thread, and passes what it sends to `visitor` on this thread.
+  template <typename T>
+  Task<T> visit_batches(Task<T> call, std::shared_ptr<BatchQueue> queue, ChangeVisitor visitor) {
+    std::optional<T> result;
+    const auto run_call = [&]() -> Task<void> {
+      result = co_await runner_.run_task(std::move(call));
+      queue->changed.notify_all();
+    };
+    TaskScope scope;
+    scope.spawn(run_call());
+    for (size_t key_count = 0; !result || !queue->batches.empty();) {
+      if (queue->batches.empty()) {
+        co_await queue->changed.wait();
       } else if (key_count >= kKeysPerRound) {
         key_count = 0;
         co_await yield_round();
       } else {
-        visitor(call->batches.front().keys, call->batches.front().revision);
-        key_count += call->batches.front().keys.size();
-        call->batches.pop_front();
+        visitor(queue->batches.front().keys, queue->batches.front().revision);
+        key_count += queue->batches.front().keys.size();
+        queue->batches.pop_front();
       }
     }
-    co_return std::move(*call->result);
-  }
-
-  /// The caller holds a reference to `call` until it has cancelled this task, so the task never
-  /// destroys its own scope.
-  template <typename T>
-  Task<void> run_operation(std::shared_ptr<Call<T>> call, Operation<T> operation) {
-    const BatchSender send = [&](std::vector<KeyValue> keys, Revision revision) {
-      caller_loop_.post([call, batch = Batch{std::move(keys), revision}]() mutable {
-        call->batches.push_back(std::move(batch));
-        call->progressed.notify_all();
-      });
-    };
-    T result = co_await operation(send);
-    caller_loop_.post([call, result = std::move(result)]() mutable {
-      call->result = std::move(result);
-      call->progressed.notify_all();
-    });
+    co_return std::move(*result);
   }
 
   EventLoop& caller_loop_ = EventLoop::get_current();
   std::unique_ptr<MapStore> store_;
+  std::shared_ptr<TaskScope> calls_ = std::make_shared<TaskScope>();
   EventLoopThread thread_;
+  RemoteRunner runner_{thread_.get_loop(), calls_};
 };
 
 }  // namespace

@@ -1,14 +1,19 @@
 #include "etcd/launcher/etcd_command.h"
 
 #include <arpa/inet.h>
+#include <fcntl.h>
 #include <fmt/format.h>
+#include <spawn.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <csignal>
+#include <regex>
 #include <set>
 #include <sstream>
 
+#include "base/file_descriptor.h"
 #include "net/network.h"
 
 namespace evac {
@@ -98,7 +103,53 @@ std::vector<std::string> build_arguments(const EtcdMemberOptions& options, bool 
   };
 }
 
-void append_tls_arguments(const TlsFiles& files, std::vector<std::string>& arguments) {
+std::vector<char*> list_environment() {
+  // etcd reads its flags from ETCD_* variables too, such as ETCD_FORCE_NEW_CLUSTER.
+  std::vector<char*> environment;
+  for (char** variable = environ; *variable != nullptr; ++variable) {
+    const std::string_view text = *variable;
+    const bool is_excluded = text.starts_with("ETCD_") && !text.starts_with("ETCD_UNSUPPORTED_");
+    if (!is_excluded) environment.push_back(*variable);
+  }
+  environment.push_back(nullptr);
+  return environment;
+}
+
+/// Returns the major and the minor version that `etcd --version` prints.
+Result<std::pair<int, int>> query_version(std::string binary) {
+  std::array<int, 2> ends{};
+  if (::pipe2(ends.data(), O_CLOEXEC) != 0) {
+    return make_system_error(ErrorCode::io_error, "cannot create a pipe", errno);
+  }
+  const FileDescriptor reader(ends[0]);
+  posix_spawn_file_actions_t actions;
+  ::posix_spawn_file_actions_init(&actions);
+  ::posix_spawn_file_actions_adddup2(&actions, ends[1], STDOUT_FILENO);
+  std::string option = "--version";
+  const std::array<char*, 3> arguments = {binary.data(), option.data(), nullptr};
+  pid_t child = 0;
+  const int error_number = ::posix_spawn(&child, binary.c_str(), &actions, nullptr,
+                                         arguments.data(), list_environment().data());
+  ::posix_spawn_file_actions_destroy(&actions);
+  ::close(ends[1]);
+  if (error_number != 0) {
+    return make_system_error(ErrorCode::io_error, "cannot execute " + binary, error_number);
+  }
+  ::waitpid(child, nullptr, 0);
+  std::string output(256, '\0');
+  output.resize(std::max<ssize_t>(::read(reader.get(), output.data(), output.size()), 0));
+  std::smatch match;
+  if (std::regex_search(output, match, std::regex(R"(etcd Version: (\d{1,4})\.(\d{1,4}))"))) {
+    return std::pair(std::stoi(match[1]), std::stoi(match[2]));
+  }
+  return make_error(ErrorCode::invalid_argument,
+                    "etcd_binary='{}' printed no etcd version for --version: output='{}'", binary,
+                    output);
+}
+
+Result<void> append_tls_arguments(const EtcdMemberOptions& options,
+                                  std::vector<std::string>& arguments) {
+  const TlsFiles& files = *options.tls;
   for (const std::string prefix : {"--", "--peer-"}) {
     arguments.push_back(prefix + "client-cert-auth=true");
     arguments.push_back(prefix + "trusted-ca-file=" + files.authority_certificate.string());
@@ -106,7 +157,11 @@ void append_tls_arguments(const TlsFiles& files, std::vector<std::string>& argum
     arguments.push_back(prefix + "key-file=" + files.private_key.string());
   }
   // The source address of a host with several interfaces can differ from its advertised one.
-  arguments.emplace_back("--experimental-peer-skip-client-san-verification=true");
+  // etcd 3.6 has both names of the flag, and 3.7 has no experimental flags.
+  const bool is_experimental = EVAC_TRY(query_version(options.etcd_binary)) < std::pair(3, 6);
+  arguments.push_back(fmt::format("--{}peer-skip-client-san-verification=true",
+                                  is_experimental ? "experimental-" : ""));
+  return {};
 }
 
 }  // namespace
@@ -133,22 +188,17 @@ std::string format_url(const EtcdMemberOptions& options, const std::string& addr
 
 Error execute_etcd(const EtcdMemberOptions& options, bool is_new_cluster) {
   std::vector<std::string> arguments = build_arguments(options, is_new_cluster);
-  if (options.tls) append_tls_arguments(*options.tls, arguments);
+  if (options.tls) {
+    const Result<void> appended = append_tls_arguments(options, arguments);
+    if (!appended) return appended.error();
+  }
   std::vector<char*> argument_pointers(arguments.size() + 1);
   std::ranges::transform(arguments, argument_pointers.begin(),
                          [](std::string& argument) { return argument.data(); });
-  // etcd reads its flags from ETCD_* variables too, such as ETCD_FORCE_NEW_CLUSTER.
-  std::vector<char*> environment;
-  for (char** variable = environ; *variable != nullptr; ++variable) {
-    const std::string_view text = *variable;
-    const bool is_excluded = text.starts_with("ETCD_") && !text.starts_with("ETCD_UNSUPPORTED_");
-    if (!is_excluded) environment.push_back(*variable);
-  }
-  environment.push_back(nullptr);
   sigset_t no_signals;
   sigemptyset(&no_signals);
   ::sigprocmask(SIG_SETMASK, &no_signals, nullptr);
-  ::execve(argument_pointers.front(), argument_pointers.data(), environment.data());
+  ::execve(argument_pointers.front(), argument_pointers.data(), list_environment().data());
   const int error_number = errno;
   return make_system_error(ErrorCode::io_error, "cannot execute " + options.etcd_binary,
                            error_number)

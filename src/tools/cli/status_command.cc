@@ -48,6 +48,21 @@ std::string format_batches(const std::vector<BatchStatus>& batches) {
   return format_table(rows);
 }
 
+std::string format_check(const HealthCheck& check) {
+  // The table replaces the control characters in names.
+  return '\n' +
+         format_table({{fmt::format("{} ({}): {}", check.code, get_severity_name(check.severity),
+                                    check.message)},
+                       {"  " + check.action}}) +
+         '\n';
+}
+
+std::string describe_requests(const ClusterStatus& status) {
+  if (status.waiting_request_count + status.failed_request_count == 0) return "";
+  return fmt::format("; {} requests are waiting and {} have failed", status.waiting_request_count,
+                     status.failed_request_count);
+}
+
 std::string format_status(const ClusterStatus& status, const std::vector<DiskSummary>& disks) {
   std::vector<TableRow> rows = {{"Health", std::string(get_health_name(status.health))},
                                 {"Minimum copies", fmt::to_string(status.min_copies)}};
@@ -60,23 +75,28 @@ std::string format_status(const ClusterStatus& status, const std::vector<DiskSum
   rows.push_back({"Moves", fmt::format("{} active; {} cutovers and {} moved so far",
                                        status.moves_active, status.cutovers_total,
                                        format_size(status.blocks_moved_total * kBlockSize))});
-  rows.push_back({"Client p99", describe_client_latency(status)});
+  rows.push_back({"Client p99", describe_client_latency(status) + describe_requests(status)});
   rows.push_back({"Leader", status.leader.empty() ? "none" : status.leader});
   std::string text = format_table(rows);
   if (!status.batches.empty()) text += "\n\n" + format_batches(status.batches) + '\n';
-  for (const HealthCheck& check : status.checks) {
-    text += fmt::format("\n{} ({}): {}\n  {}\n", check.code, get_severity_name(check.severity),
-                        check.message, check.action);
-  }
+  for (const HealthCheck& check : status.checks) text += format_check(check);
   return text;
+}
+
+bool is_restart_unsafe(const HealthCheck& check) {
+  // Renewing certificates takes restarts, and an etcd member's outage starts as `info`.
+  if (check.code == "certificate_expiring") return false;
+  return check.severity != CheckSeverity::info || check.code == "etcd_member_down";
 }
 
 Task<Result<void>> check_controller(RpcClient& controller) {
   const ClusterStatus status = EVAC_CO_TRY(co_await controller.call(GetStatusRequest{}));
   if (status.leader.empty()) co_return make_error(ErrorCode::retry, "it knows no leader");
-  if (status.health == ClusterHealth::ok) co_return {};
-  co_return make_error(ErrorCode::retry, "health={} min_copies={} extents_blocked={}",
-                       get_health_name(status.health), status.min_copies, status.extents_blocked);
+  const auto check = std::ranges::find_if(status.checks, is_restart_unsafe);
+  if (check == status.checks.end()) co_return {};
+  co_return make_error(ErrorCode::retry, "health={} min_copies={} extents_blocked={} check={}",
+                       get_health_name(status.health), status.min_copies, status.extents_blocked,
+                       check->code);
 }
 
 /// Succeeds if the cluster tolerates the next restart.
@@ -115,10 +135,48 @@ Result<void> wait_until_ready(ClusterSession& session, Duration timeout) {
   }
 }
 
+/// Asks each controller why it gives no status.
+HealthCheck diagnose_outage(ClusterSession& session) {
+  const std::vector<RpcClient*>& controllers = session.get_controllers().get_connections();
+  std::vector<Task<Result<ClusterStatus>>> calls;
+  calls.reserve(controllers.size());
+  for (RpcClient* controller : controllers) {
+    calls.push_back(run_with_timeout(kProbeTimeout, controller->call(GetStatusRequest{})));
+  }
+  std::vector<std::string> causes;
+  bool is_any_running = false;
+  for (const auto& status : session.get_loop().run(wait_for_all(std::move(calls)))) {
+    const RpcClient& controller = *controllers[causes.size()];
+    is_any_running |= !controller.is_down();
+    causes.push_back(fmt::format("{} ({})", controller.get_address(),
+                                 status ? "it has just answered" : status.error().message));
+  }
+  const std::string text = fmt::format(
+      "so no disk is drained or repaired and no volume is opened: {}", fmt::join(causes, ", "));
+  if (is_any_running) {
+    return {"controllers_not_ready", CheckSeverity::critical, "No controller is ready, " + text,
+            "Start the etcd members, and read the controllers' logs."};
+  }
+  return {"no_controller", CheckSeverity::critical, "No controller answers, " + text,
+          "Start the controllers, or correct `controllers` in the client configuration."};
+}
+
+void print_outage(const Invocation& invocation, const HealthCheck& check) {
+  Json document = convert_to_json(ClusterStatus{});
+  for (Json& unknown_value : document) unknown_value = nullptr;
+  document["health"] = get_health_name(ClusterHealth::critical);
+  document["checks"] = Json::array({convert_to_json(check)});
+  print_result(invocation, document, "Health  critical\n" + format_check(check));
+}
+
 Result<void> show_status(Invocation& invocation, ClusterSession& session,
                          const StatusOptions& options) {
   if (options.is_waiting) EVAC_TRY(wait_until_ready(session, options.timeout));
-  const ClusterStatus status = EVAC_TRY(session.call_controller(GetStatusRequest{}));
+  Result<ClusterStatus> response = session.call_controller(GetStatusRequest{});
+  if (!response && is_transient(response.error().code)) {
+    print_outage(invocation, diagnose_outage(session));
+  }
+  const ClusterStatus status = EVAC_TRY(std::move(response));
   std::string text;
   if (!invocation.is_json) text = format_status(status, EVAC_TRY(session.list_disks()));
   print_result(invocation, convert_to_json(status), text);
@@ -154,6 +212,8 @@ void register_status_commands(Command root) {
                    {"evac events", "evac events --disk disk-1 --json"},
                    make_cluster_action(list_events, disk))
       .add_option({"--disk", "ID", "Show only the events of this disk"}, *disk, parse_disk_id);
+  register_audit_command(root);
+  register_process_commands(root);
 }
 
 }  // namespace evac

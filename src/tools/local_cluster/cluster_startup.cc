@@ -84,15 +84,19 @@ Result<void> check_map(ClusterSession& session) {
   return {};
 }
 
-/// Restarted replicas count as degraded until they have compared versions with their peers.
+/// Restarted replicas count as degraded until they have compared versions with their peers, and
+/// the controllers take a moment to notice that the other processes have started.
 Result<void> wait_for_recovery(ClusterSession& session) {
   const TimePoint deadline = get_now() + kRecoveryTimeout;
   uint64_t lowest_count = UINT64_MAX;
   TimePoint improvement_time;
   while (true) {
     const ClusterStatus status = EVAC_TRY(session.call_controller(GetStatusRequest{}, 60s));
-    if (status.extents_degraded == 0 && !status.leader.empty()) return {};
-    if (status.extents_degraded < lowest_count) improvement_time = get_now();
+    const bool is_starting = std::ranges::any_of(status.checks, [](const HealthCheck& check) {
+      return check.code.ends_with("_down") || check.code == "no_leader";
+    });
+    if (status.extents_degraded == 0 && !status.leader.empty() && !is_starting) return {};
+    if (status.extents_degraded < lowest_count || is_starting) improvement_time = get_now();
     lowest_count = std::min(lowest_count, status.extents_degraded);
     if (get_now() > std::min(deadline, improvement_time + kStalledRecoveryTimeout)) return {};
     session.wait_for(kPollInterval);

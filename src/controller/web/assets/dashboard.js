@@ -10,6 +10,7 @@ const ELEVATED_RISK = 0.2;
 const HIGH_RISK = 0.5;
 const DENSE_DISK_COUNT = 600;
 const MAXIMUM_DRAIN_ROWS = 200;
+const LATENCY_FIELDS = {read: 'read_p99_seconds', write: 'write_p99_seconds'};
 const CATEGORY_LABELS = {
   low: 'low risk',
   elevated: `risk ≥ ${ELEVATED_RISK}`,
@@ -160,8 +161,45 @@ function renderStatus({status, drain, controller, time}) {
     `${formatSize(status.blocks_moved_total * BLOCK_SIZE)} in ${formatCount(status.cutovers_total)} cutovers`);
   renderTile('#blocked-moves', formatCount(status.extents_blocked), 'extents that cannot move',
     isBlocked ? 'critical' : 'ok');
-  renderTile('#latency', formatLatency(Math.max(status.read_p99_seconds, status.write_p99_seconds)),
-    `read ${formatLatency(status.read_p99_seconds)}, write ${formatLatency(status.write_p99_seconds)}`);
+}
+
+function renderLatency({status, baseline, latency_ratio: ratio}) {
+  const describeBoth = (values, factor = 1) => Object.entries(LATENCY_FIELDS)
+    .map(([name, field]) => `${name} ${formatLatency(factor * values[field])}`).join(', ');
+  const fields = Object.values(LATENCY_FIELDS);
+  const counts = Object.entries({waiting: status.waiting_request_count, failed: status.failed_request_count})
+    .filter(([, count]) => count > 0).map(([name, count]) => `; ${formatCount(count)} ${name}`);
+  const isOverLimit = status.moves_active > 0 &&
+    fields.some((field) => baseline[field] > 0 && status[field] > ratio * baseline[field]);
+  const isFailing = status.failed_request_count > 0 || status.checks.some(({code}) => code === 'stalled_clients');
+  renderTile('#latency', formatLatency(Math.max(...fields.map((field) => status[field]))),
+    describeBoth(status) + counts.join('') + (isOverLimit ? '; over the limit' : ''),
+    isFailing ? 'critical' : (isOverLimit ? 'high' : ''));
+  findElement('#baseline').textContent = fields.some((field) => baseline[field] > 0)
+    ? `Baseline: ${describeBoth(baseline)}. Limit during moves (${ratio}×): ${describeBoth(baseline, ratio)}.`
+    : 'No baseline yet: it needs traffic without moves.';
+}
+
+function renderVolumes({volumes, volume_count: count}) {
+  const formatRate = ({bytes_per_second: rate}) => rate > 0 ? `${formatSize(rate)}/s` : '–';
+  const createName = ({name, stalled_requests: stalledCount}) => createElement('span', '', `${name} `,
+    ...(stalledCount > 0 ? [createElement('span', 'badge critical', 'stalled')] : []));
+  findElement('#volumes .muted').textContent =
+    count > volumes.length ? `the ${volumes.length} busiest of ${formatCount(count)}` : formatCount(count);
+  renderIfChanged('#volumes tbody', volumes, () => volumes.map((volume) => createRow(
+    createName(volume), `${formatSize(volume.used_bytes)} of ${formatSize(volume.size_bytes)}`,
+    volume.reserved_bytes > 0 ? formatSize(volume.reserved_bytes) : '–',
+    formatRate(volume.read), formatRate(volume.write),
+    formatLatency(volume.read.p99_seconds), formatLatency(volume.write.p99_seconds))));
+}
+
+function renderPullableDisks(disks) {
+  const rows = disks.filter((disk) => disk.safe_to_pull)
+    .map(({id, rack, server, safe_to_pull: {serial, slot}}) =>
+      [id, `${rack} ${server}`, slot && `slot ${slot}`, serial]);
+  findElement('#pullable').hidden = rows.length === 0;
+  renderIfChanged('#pullable table', rows,
+    () => rows.map(([id, ...cells]) => createRow(createDiskButton(id, '', id), ...cells)));
 }
 
 // Returns [key, items] pairs in the natural order of the keys.
@@ -269,10 +307,10 @@ function createEventRows(events, hasDiskColumn) {
     event.message));
 }
 
-function renderChart(samples) {
+function renderChart({latencies: samples, baseline, latency_ratio: ratio}) {
   const [left, right, top, bottom] = [56, 476, 8, 148];
-  const series = {read: 'read_p99_seconds', write: 'write_p99_seconds'};
-  const peak = Math.max(1e-3, ...samples.map((sample) => Math.max(sample[series.read], sample[series.write])));
+  const peak = Math.max(1e-3, ...Object.values(LATENCY_FIELDS)
+    .flatMap((field) => [ratio * baseline[field], ...samples.map((sample) => sample[field])]));
   const magnitude = 10 ** Math.floor(Math.log10(peak));
   const maximum = magnitude * [1, 2, 4, 6, 8, 10].find((factor) => factor * magnitude >= peak * 0.999);
   const endTime = samples[samples.length - 1].time;
@@ -288,7 +326,11 @@ function renderChart(samples) {
   for (const [time, anchor] of [[startTime, 'start'], [(startTime + endTime) / 2, 'middle'], [endTime, 'end']]) {
     elements.push(createLabel(getX(time), bottom + 18, anchor, formatClock(new Date(time * 1000))));
   }
-  for (const [name, field] of Object.entries(series)) {
+  for (const [name, field] of Object.entries(LATENCY_FIELDS)) {
+    for (const [kind, factor] of baseline[field] > 0 ? [['baseline', 1], ['limit', ratio]] : []) {
+      const y = getY(factor * baseline[field]);
+      elements.push(createSvgElement('line', {class: `${name} ${kind}`, x1: left, x2: right, y1: y, y2: y}));
+    }
     // A sample without traffic is a gap in the line.
     const commands = samples.map((sample, index) => {
       if (sample[field] === 0) return '';
@@ -309,14 +351,17 @@ async function fetchJson(path) {
 
 function listProperties(disk) {
   return [
-    ['State', disk.state + (disk.slow ? ' (slow)' : '')],
+    ['State', disk.state + (disk.slow ? ' (slow)' : '') + (disk.safe_to_pull ? ', safe to pull' : '')],
     ['Risk', disk.risk.toFixed(3)],
     ['Server', `${disk.server} in ${disk.rack}`],
     ['Path', disk.path],
+    ['Slot', disk.slot || 'unknown'],
+    ['Serial number', disk.serial || 'unknown'],
     ['Model', `${disk.model}, firmware ${disk.firmware}`],
     ['Space', `${formatSize(disk.used_bytes)} of ${formatSize(disk.capacity_bytes)}`],
     ['Extents', formatCount(disk.extent_count)],
     ['Service time', formatLatency(disk.service_time_seconds)],
+    ['Last scrub', disk.last_scrub_time ? formatEventTime(disk.last_scrub_time) : 'none yet'],
     ['Errors', `${disk.read_errors} read, ${disk.write_errors} write, ${disk.checksum_errors} checksum`],
   ];
 }
@@ -354,7 +399,10 @@ function renderOverview(latestOverview) {
   renderDisks();
   renderBatches(overview.disks);
   renderDrains(overview);
-  renderChart(overview.latencies);
+  renderLatency(overview);
+  renderChart(overview);
+  renderVolumes(overview);
+  renderPullableDisks(overview.disks);
   renderIfChanged('#events', overview.events, (events) => createEventRows(events, true));
 }
 

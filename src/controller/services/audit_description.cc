@@ -1,0 +1,173 @@
+#include "controller/services/audit_description.h"
+
+#include <fmt/ranges.h>
+
+#include "config/units.h"
+#include "protocol/admin_messages.h"
+#include "protocol/client_messages.h"
+#include "protocol/key_messages.h"
+#include "protocol/loss_messages.h"
+#include "protocol/recovery_messages.h"
+#include "protocol/storage_messages.h"
+#include "protocol/trash_messages.h"
+
+namespace evac {
+namespace {
+
+/// Larger requests are recorded without their arguments.
+constexpr size_t kMaximumDecodedSize = kMiB;
+
+/// Has one overload for each request type.
+class Describer {
+ public:
+  using Description = RequestDescription;
+
+  explicit Describer(const MapState& state) : state_(state) {}
+
+  Description operator()(const OpenVolumeRequest& request) const {
+    return {"open", request.name, request.is_read_only ? "read-only" : "", request.client};
+  }
+  Description operator()(const AttachVolumeRequest& request) const {
+    return {"take ownership", get_name(request.volume),
+            request.held_generation != Generation::none ? "already held" : "", request.client};
+  }
+  Description operator()(const CreateVolumeRequest& request) const {
+    return {"volume create", request.name,
+            fmt::format("size={} shared={}", format_size(request.size_bytes), request.is_shared)};
+  }
+  Description operator()(const GrowVolumeRequest& request) const {
+    return {"volume grow", get_name(request.volume), "size=" + format_size(request.size_bytes)};
+  }
+  Description operator()(const DeleteVolumeRequest& request) const {
+    return {"volume delete", get_name(request.volume),
+            fmt::format("force={} purge={}", request.is_forced, request.is_purge)};
+  }
+  Description operator()(const FenceVolumeRequest& request) const {
+    return {"volume fence", get_name(request.volume), "owner=" + request.owner};
+  }
+  Description operator()(const UnfenceVolumeRequest& request) const {
+    return {"volume unfence", get_name(request.volume), "owner=" + request.owner};
+  }
+  Description operator()(const RestoreVolumeRequest& request) const {
+    return {"volume restore", get_name(request.volume), "name=" + request.name};
+  }
+  Description operator()(const PurgeVolumeRequest& request) const {
+    return {"volume purge", get_name(request.volume)};
+  }
+  Description operator()(const RenameVolumeRequest& request) const {
+    return {"volume rename", request.name, "new_name=" + request.new_name};
+  }
+  Description operator()(const AcceptLossRequest& request) const {
+    return {"volume accept-loss", get_name(request.volume),
+            fmt::format("extent_count={}", request.extent_indices.size())};
+  }
+  Description operator()(const ChangeDisksRequest& request) const {
+    constexpr std::array kActions = {"disk drain", "disk undrain", "disk remove", "disk fail"};
+    const size_t index = std::to_underlying(request.action);
+    return {index < kActions.size() ? kActions[index] : "disk", "",
+            fmt::format("{} disks: {}", request.disks.size(), fmt::join(request.disks, " "))};
+  }
+  Description operator()(const SetDiskRiskRequest& request) const {
+    std::string details = fmt::format("score_count={}", request.scores.size());
+    if (request.scores.size() == 1) {
+      const auto& [disk, risk] = request.scores.front();
+      details = fmt::format("{} risk={}", disk, risk ? fmt::to_string(*risk) : "none");
+    }
+    return {"disk set-risk", "", details, request.client};
+  }
+  Description operator()(const UpdateSettingsRequest& request) const {
+    std::vector<std::string> changes;
+    const auto add_change = [&](std::string_view name, const auto& value, auto format_value) {
+      if (value) changes.push_back(fmt::format("{}={}", name, format_value(*value)));
+    };
+    add_change("evacuation_paused", request.is_evacuation_paused, std::identity());
+    add_change("rebalancing", request.is_rebalancing_enabled, std::identity());
+    add_change("latency_ratio", request.latency_ratio, std::identity());
+    add_change("grace_period", request.grace_period, format_exact_duration);
+    add_change("scrub_period", request.scrub_period, format_exact_duration);
+    return {"settings set", "", fmt::to_string(fmt::join(changes, " "))};
+  }
+  Description operator()(const BackupMapRequest& /*request*/) const { return {"map backup"}; }
+  Description operator()(const RestoreMapRequest& /*request*/) const { return {"map restore"}; }
+  Description operator()(const ReconcileMapRequest& request) const {
+    return {"map reconcile", "",
+            fmt::format("incomplete={} accepted_volumes={}", request.allows_incomplete,
+                        fmt::join(request.accepted_volumes, ","))};
+  }
+  Description operator()(const RotateKeyRequest& /*request*/) const { return {"key rotate"}; }
+  Description operator()(const ForgetProcessRequest& request) const {
+    return {"process forget", "", request.name};
+  }
+  Description operator()(const AddDiskRequest& request) const {
+    return {"disk add", "", "path=" + request.path};
+  }
+  Description operator()(const AcceptSalvageRequest& request) const {
+    return {"disk accept-salvage", "", fmt::format("{}", request.header.disk)};
+  }
+  Description operator()(const InjectFaultsRequest& request) const {
+    return {"sim", "", fmt::format("{}", request.disk)};
+  }
+
+ private:
+  std::string get_name(VolumeId id) const {
+    const VolumeRecord* volume = state_.find_volume(id);
+    return volume != nullptr ? volume->name : fmt::format("(id {})", id);
+  }
+
+  const MapState& state_;
+};
+
+template <typename... Requests>
+RequestDescription describe_body(const MapState& state, Method method, std::string_view body) {
+  RequestDescription description{fmt::format("method {}", std::to_underlying(method))};
+  const auto describe_as = [&]<typename Request>() {
+    if (method != Request::kMethod) return;
+    const Result<Request> request = decode_value<Request>(body);
+    description = request ? Describer(state)(*request)
+                          : RequestDescription{Describer(state)(Request{}).action};
+  };
+  (describe_as.template operator()<Requests>(), ...);
+  return description;
+}
+
+}  // namespace
+
+std::optional<AuditClass> classify_method(Method method) {
+  switch (method) {
+    case Method::open_volume:
+    case Method::attach_volume:
+    case Method::set_disk_risk:
+      return AuditClass::access;
+    case Method::get_status:
+    case Method::list_audit:
+    case Method::list_certificates:
+    case Method::list_disks:
+    case Method::list_events:
+    case Method::list_keys:
+    case Method::list_lost_extents:
+    case Method::list_maintenance:
+    case Method::list_processes:
+    case Method::list_trash:
+    case Method::list_volume_statistics:
+    case Method::list_volume_usage:
+    case Method::plan_evacuation:
+    case Method::show_volume:
+      return std::nullopt;
+    default:
+      if (method < Method::create_volume) return std::nullopt;
+      return AuditClass::command;
+  }
+}
+
+RequestDescription describe_request(const MapState& state, Method method, std::string_view body) {
+  return describe_body<
+      OpenVolumeRequest, AttachVolumeRequest, CreateVolumeRequest, GrowVolumeRequest,
+      DeleteVolumeRequest, FenceVolumeRequest, UnfenceVolumeRequest, RestoreVolumeRequest,
+      PurgeVolumeRequest, RenameVolumeRequest, AcceptLossRequest, ChangeDisksRequest,
+      SetDiskRiskRequest, UpdateSettingsRequest, BackupMapRequest, RestoreMapRequest,
+      ReconcileMapRequest, RotateKeyRequest, ForgetProcessRequest, AddDiskRequest,
+      AcceptSalvageRequest, InjectFaultsRequest>(state, method,
+                                                 body.size() <= kMaximumDecodedSize ? body : "");
+}
+
+}  // namespace evac

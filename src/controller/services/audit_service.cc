@@ -1,0 +1,65 @@
+#include "controller/services/audit_service.h"
+
+#include "controller/services/audit_description.h"
+#include "controller/services/session_table.h"
+
+namespace evac {
+
+AuditService::AuditService(ControllerState& controller, RpcServer& server)
+    : controller_(controller), log_(controller.cache) {
+  server.add_method(*this, &AuditService::append_audit);
+  server.add_method(*this, &AuditService::list_audit);
+  server.set_interceptor(
+      [this](const Frame& frame, const RpcServer::Peer& peer, Task<Result<Encoder>> handling) {
+        const std::optional<AuditClass> audit_class = classify_method(Method{frame.method});
+        if (!audit_class) return handling;
+        return record_request(*audit_class, frame, peer, std::move(handling));
+      });
+}
+
+AuditRecord AuditService::make_record(const RpcPeer& peer, uint16_t method, std::string_view body,
+                                      const std::optional<ClientIdentity>& client) const {
+  RequestDescription description = describe_request(controller_.get_map(), Method{method}, body);
+  AuditRecord record{.time = get_wall_time(),
+                     .client = resolve_client_name(peer, client.value_or(description.client)),
+                     .via = resolve_client_name(peer),
+                     .action = std::move(description.action),
+                     .volume = std::move(description.volume),
+                     .details = std::move(description.details),
+                     .request_hash = std::hash<std::string_view>()(body) + method};
+  if (record.via == record.client) record.via.clear();
+  return record;
+}
+
+Task<Result<Encoder>> AuditService::record_request(AuditClass audit_class, const Frame& frame,
+                                                   const RpcServer::Peer& peer,
+                                                   Task<Result<Encoder>> handling) {
+  AuditRecord record = make_record(*peer, frame.method, frame.body);
+  Result<Encoder> response = co_await handling;
+  if (!response) {
+    const ErrorCode code = response.error().code;
+    // The client repeats such a request, and recording it would add to the overload.
+    if (audit_class == AuditClass::access && is_transient(code)) co_return response;
+    if (code == ErrorCode::permission_denied) audit_class = AuditClass::access;
+    record.error = response.error().message;
+  }
+  log_.append_record(audit_class, std::move(record));
+  if (response && audit_class == AuditClass::command) co_await log_.wait_for_commands();
+  co_return response;
+}
+
+Task<Result<EmptyResponse>> AuditService::append_audit(const AppendAuditRequest& request,
+                                                       const RpcServer::Peer& peer) {
+  AuditRecord record = make_record(*peer, request.method, request.body, request.client);
+  record.error = request.error;
+  log_.append_record(AuditClass::command, std::move(record));
+  co_return EmptyResponse{};
+}
+
+Task<Result<ListAuditRequest::Response>> AuditService::list_audit(
+    const ListAuditRequest& /*request*/) {
+  EVAC_CO_TRY(co_await controller_.prepare_read());
+  co_return log_.list_records();
+}
+
+}  // namespace evac

@@ -1,0 +1,34 @@
+#pragma once
+
+#include "controller/controller.h"
+#include "controller/controller_state.h"
+#include "controller/fleet/process_monitor.h"
+
+namespace evac {
+
+/// Serves the status of the cluster, its processes and its volumes.
+class StatusService {
+ public:
+  StatusService(ControllerState& controller, RpcServer& server, const ControllerOptions& options);
+
+ private:
+  Task<Result<ClusterStatus>> get_status(const GetStatusRequest& request,
+                                         const RpcServer::Peer& peer);
+  Task<Result<ControllerIdentity>> report_process(const ReportProcessRequest& request,
+                                                  const RpcServer::Peer& peer);
+  Task<Result<ListProcessesRequest::Response>> list_processes(const ListProcessesRequest& request);
+  Task<Result<EmptyResponse>> forget_process(const ForgetProcessRequest& request);
+  Task<Result<ListVolumeStatisticsRequest::Response>> list_volume_statistics(
+      const ListVolumeStatisticsRequest& request);
+  /// Those that this controller knows, and those of the other controllers.
+  std::vector<CertificateSummary> list_certificates() const;
+
+  ControllerState& controller_;
+  const ControllerOptions& options_;
+  ControllerIdentity identity_;
+  ProcessMonitor processes_;
+  Semaphore status_computation_{1};
+  TaskScope tasks_;
+};
+
+}  // namespace evac
