@@ -2,6 +2,7 @@
 
 #include "controller/leadership.h"
 #include "controller/services/admin_service.h"
+#include "controller/services/audit_service.h"
 #include "controller/services/client_service.h"
 #include "controller/services/connection_threads.h"
 #include "controller/services/fence_service.h"
@@ -13,6 +14,7 @@
 #include "controller/services/registration_service.h"
 #include "controller/services/revocation_service.h"
 #include "controller/services/shard_service.h"
+#include "controller/services/status_service.h"
 #include "controller/services/trash_service.h"
 #include "protocol/access.h"
 
@@ -58,7 +60,9 @@ class Controller {
         admin_service_(state_, *server_),
         loss_service_(state_, *server_),
         recovery_service_(state_, *server_),
-        revocation_service_(state_, *server_, options) {}
+        revocation_service_(state_, *server_, options),
+        status_service_(state_, *server_, options),
+        audit_service_(state_, *server_) {}
   /// The handlers' tasks refer to the services, so they end first.
   ~Controller() {
     threads_.reset();
@@ -116,6 +120,8 @@ class Controller {
   LossService loss_service_;
   RecoveryService recovery_service_;
   RevocationService revocation_service_;
+  StatusService status_service_;
+  AuditService audit_service_;
   std::optional<ConnectionThreads> threads_;
 };
 

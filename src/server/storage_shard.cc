@@ -1,6 +1,7 @@
 #include "server/storage_shard.h"
 
 #include "base/log.h"
+#include "server/audit_forwarder.h"
 #include "server/disks/disk_registrar.h"
 #include "server/inventory_service.h"
 #include "server/map_follower.h"
@@ -57,6 +58,7 @@ class ShardInstance {
   ReplicaService service_;
   MetadataService metadata_service_;
   DiskRegistrar registrar_;
+  AuditForwarder audit_{shard_.controllers, server_};
 };
 
 }  // namespace
