@@ -10,6 +10,12 @@
 /// The requests that recover from a lost or rolled-back map; see docs/map-recovery.md.
 namespace evac {
 
+/// A controller notices the loss of the map only once a server has reached it.
+inline constexpr std::string_view kEmptyMapMessage =
+    "the map lists no disks; start the storage servers, and run `evac map reconcile` if the map "
+    "was "
+    "lost";
+
 /// The records of the map without its extent entries, which would be outdated.
 struct MapBackup {
   ClusterRecord cluster;
@@ -59,7 +65,7 @@ struct ReconcileMapRequest {
   /// Proceeds without the missing disks even if extents are then unconfirmed.
   bool allows_incomplete = false;
   /// The unconfirmed extents of these volumes are served from whatever copies are left.
-  std::vector<std::string> accepted_volumes;
+  std::vector<VolumeId> accepted_volumes;
 };
 
 /// What one disk holds of an extent.

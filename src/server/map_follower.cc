@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "net/rpc/rpc_server.h"
+#include "server/volume_space.h"
 
 namespace evac {
 namespace {
@@ -111,6 +112,7 @@ void apply_map_update(ShardState& shard, const HeartbeatRequest::Response& updat
     disk.is_loaded = !disk.instruction.is_removed;
   }
   std::erase_if(shard.disks, [](const auto& disk) { return disk->instruction.is_removed; });
+  apply_reservations(shard, update);
   // A redirect names the locations of the new members, so that it works without a controller.
   for (const ExtentUpdate& extent : update.extents) {
     if (extent.entry && extent.entry->is_moving()) {

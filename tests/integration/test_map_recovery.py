@@ -80,6 +80,19 @@ def test_disks_alone_recover_moves_volumes_and_drains(cluster, is_rollback):
     assert cluster.run_json("fsck")["min_copies"] == 3
 
 
+def test_commands_name_a_lost_map_before_and_after_a_server_has_reached_it(cluster):
+    disk_id, servers = cluster.list_disk_ids()[0], cluster.list_process_names("storage")
+    cluster.kill_processes(*servers)
+    replace_map(cluster)
+    wait_until(lambda: cluster.run("status", expected_status=None).returncode == 0, "a status")
+    report = cluster.run_json("fsck", expected_status=1)
+    assert report["min_copies"] == 0 and "lists no disks" in report["errors"][0]
+    assert "map reconcile" in cluster.run("disk", "wait", disk_id, expected_status=1).stderr
+    start_processes(cluster, servers)
+    wait_for_check(cluster, "map_lost")
+    assert "map reconcile" in cluster.run("disk", "wait", disk_id, expected_status=1).stderr
+
+
 def test_extent_on_missing_disks_returns_errors_until_they_return(cluster):
     cluster.create_volume("scans", 8 * MIB)
     _, scans = write_random_data(cluster, "scans", 8 * MIB)

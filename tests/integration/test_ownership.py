@@ -90,6 +90,19 @@ def test_connection_through_another_gateway_keeps_ownership(cluster):
     write_block(connect_from(cluster, HOST_B, "scans"), b"B")
 
 
+def test_unreported_connection_keeps_ownership_after_restart_of_controllers(cluster):
+    cluster.create_volume("scans", "4MiB")
+    writer, idle = (connect_from(cluster, HOST_A, "scans", gateway) for gateway in (0, 1))
+    write_block(writer, b"A")
+    controllers = cluster.list_process_names("controller")
+    cluster.kill_processes(*controllers)
+    cluster.start_process(controllers[0])
+    writer.shutdown()
+    assert cluster.run_json("volume", "show", "scans")["owner"] == HOST_A
+    idle.shutdown()
+    wait_until(lambda: cluster.run_json("volume", "show", "scans")["owner"] is None)
+
+
 def test_fence_outlasts_restart_until_unfence(cluster):
     cluster.create_volume("scans", "4MiB")
     evicted = connect_from(cluster, HOST_A, "scans")

@@ -2,14 +2,25 @@
 
 #include "controller/map/map_cache.h"
 #include "controller/map/removal_guard.h"
+#include "map/volume_layout.h"
 
 namespace evac {
+namespace {
+
+uint64_t count_extents(const MapState& state, const VolumeRecord& volume) {
+  return VolumeLayout(*state.get_cluster(), volume).count_extents(volume.size_bytes);
+}
+
+}  // namespace
+
+bool has_all_entries(const MapState& state, const VolumeRecord& volume) {
+  return state.get_extent_count(volume.id) >= count_extents(state, volume);
+}
 
 Result<void> add_missing_entries(const MapState& state, const VolumeRecord& volume,
                                  Transaction& transaction,
                                  const std::function<Result<ExtentEntry>(ExtentId)>& make_entry) {
-  const uint64_t extent_count =
-      divide_rounding_up(volume.size_bytes, state.get_cluster()->get_extent_size());
+  const uint64_t extent_count = count_extents(state, volume);
   ExtentId extent{volume.id, state.get_extent_count(volume.id)};
   if (extent.index >= extent_count) return {};
   transaction.conditions.push_back(state.make_condition(make_volume_key(volume.id)));

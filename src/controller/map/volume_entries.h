@@ -9,6 +9,7 @@ namespace evac {
 /// Leaves room for one condition on the volume's record and one more guarded key.
 inline constexpr size_t kPagesPerTransaction = Transaction::kMaximumSize - 2;
 
+bool has_all_entries(const MapState& state, const VolumeRecord& volume);
 /// Adds to `transaction` as many as fit of the entries that `volume` lacks for its size.
 Result<void> add_missing_entries(const MapState& state, const VolumeRecord& volume,
                                  Transaction& transaction,

@@ -7,6 +7,12 @@ void add_volume_change(Transaction& transaction, const MapState& state,
   add_guarded_change(transaction, state, encode_record(make_volume_key(volume.id), volume));
 }
 
+Result<VolumeRecord> find_live_volume(const MapState& state, VolumeId id) {
+  const VolumeRecord* volume = state.find_volume(id);
+  if (volume != nullptr && volume->holds_name()) return *volume;
+  return make_error(ErrorCode::not_found, "volume={} was deleted", id);
+}
+
 Result<VolumeRecord> find_ready_volume(const MapState& state, VolumeId id) {
   EVAC_TRY(check_reconciled(*state.get_cluster()));
   const VolumeRecord* volume = state.find_volume(id);

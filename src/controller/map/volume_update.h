@@ -6,6 +6,8 @@ namespace evac {
 
 void add_volume_change(Transaction& transaction, const MapState& state, const VolumeRecord& volume);
 
+/// Returns ErrorCode::not_found unless the volume is ready or in creation.
+Result<VolumeRecord> find_live_volume(const MapState& state, VolumeId id);
 /// Returns ErrorCode::not_found unless the volume is ready.
 Result<VolumeRecord> find_ready_volume(const MapState& state, VolumeId id);
 

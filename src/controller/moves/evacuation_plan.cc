@@ -30,7 +30,7 @@ class Planner {
     MoveLedger& ledger = fleet_.get_ledger() = {};
     for (const FleetDisk& disk : fleet_.get_disks()) {
       ledger.add_disk(disk.record.id);
-      ledger.record_report(disk.record.id, disk.report.usage.used_bytes);
+      ledger.record_report(disk.record.id, disk.report.usage.get_committed_bytes());
     }
     renew_planned_budgets(fleet_);
     std::vector<ReplicaSet> sample = collect_extents();

@@ -46,7 +46,18 @@ Violations relax_after(Violations limits, Constraint constraint) {
 
 std::span<const DiskId> to_span(const DiskList& disks) { return {disks.data(), disks.size()}; }
 
+uint64_t get_planned_bytes(const NewExtentRequest* request, DiskId disk) {
+  if (request == nullptr || request->planned_bytes == nullptr) return 0;
+  const auto found = request->planned_bytes->find(disk);
+  return found != request->planned_bytes->end() ? found->second : 0;
+}
+
 }  // namespace
+
+Result<void> check_heartbeats(const Fleet& fleet) {
+  if (fleet.has_all_heartbeats()) return {};
+  return make_error(ErrorCode::retry, "the controller has not heard from all servers yet");
+}
 
 double get_fill_level(const Fleet& fleet, DiskId disk) {
   return static_cast<double>(fleet.get_ledger().get_committed_bytes(disk)) /
@@ -61,10 +72,13 @@ uint64_t get_free_bytes(const Fleet& fleet, DiskId disk, SpaceClass space_class)
 
 bool has_free_space(const Fleet& fleet, DiskId disk, uint64_t size_bytes, SpaceClass space_class) {
   const MoveLedger& ledger = fleet.get_ledger();
+  const StoreUsage& usage = fleet.get_disk(disk).report.usage;
+  // Repair may use the space that reserved volumes have not written.
+  const uint64_t limit_bytes = usage.limit_bytes[std::to_underlying(space_class)] +
+                               (space_class == SpaceClass::repair ? usage.held_bytes : 0);
   return (space_class != SpaceClass::planned_move ||
           size_bytes <= ledger.get_planned_budget(disk)) &&
-         ledger.get_committed_bytes(disk) + size_bytes <=
-             fleet.get_disk(disk).report.usage.limit_bytes[std::to_underlying(space_class)];
+         ledger.get_committed_bytes(disk) + size_bytes <= limit_bytes;
 }
 
 size_t renew_planned_budgets(Fleet& fleet) {
@@ -140,7 +154,9 @@ Violations Placement::count_violations(std::span<const DiskId> disks) const {
 std::optional<Violations> Placement::evaluate_target(const DiskList& chosen, DiskId target,
                                                      const Search& search) const {
   const bool is_member = contains_disk(search.members, target);
-  if (!is_member && !has_free_space(fleet_, target, search.size_bytes, search.space_class)) {
+  const uint64_t planned_bytes = get_planned_bytes(search.new_extent, target);
+  if (!is_member &&
+      !has_free_space(fleet_, target, planned_bytes + search.size_bytes, search.space_class)) {
     return std::nullopt;
   }
   const FleetDisk& disk = fleet_.get_disk(target);
@@ -162,12 +178,16 @@ std::optional<Violations> Placement::evaluate_target(const DiskList& chosen, Dis
     if (is_drained && search.space_class == SpaceClass::planned_move) return std::nullopt;
     violations[Constraint::drained_target] = is_drained ? 1 : 0;
     violations[Constraint::elevated_risk_target] = domains_.has_avoidable_risk(target) ? 1 : 0;
-    const uint64_t expected_bytes =
-        search.is_new_extent ? state_.get_cluster()->get_extent_size() : search.size_bytes;
-    for (const SpaceClass space_class : {SpaceClass::planned_move, SpaceClass::client}) {
+    const uint64_t expected_bytes = search.new_extent != nullptr
+                                        ? planned_bytes + state_.get_cluster()->get_extent_size()
+                                        : search.size_bytes;
+    const auto count_shortage = [&](SpaceClass space_class) {
       violations[Constraint::reserved_space] +=
           get_free_bytes(fleet_, target, space_class) < expected_bytes ? 1 : 0;
-    }
+    };
+    count_shortage(SpaceClass::planned_move);
+    count_shortage(SpaceClass::client);
+    if (usage.held_bytes > 0) count_shortage(SpaceClass::repair);
   }
   const bool is_within_limits =
       !search.limits ||
@@ -175,9 +195,10 @@ std::optional<Violations> Placement::evaluate_target(const DiskList& chosen, Dis
   return is_within_limits ? std::optional(violations) : std::nullopt;
 }
 
-/// The cost is the copies in progress and then a random number, which scatters the peers of each
-/// disk over the fleet. It gives disks shares in proportion to their capacity, doubled for those
-/// that are emptier than the mean. A stronger preference would make new disks a bottleneck.
+/// The cost is the copies in progress, or for a new extent those of its stripe group, and then a
+/// random number, which scatters the peers of each disk over the fleet. It gives disks shares in
+/// proportion to their capacity, doubled for those that are emptier than the mean. A stronger
+/// preference would make new disks a bottleneck.
 DiskId Placement::select_cheapest(std::span<const DiskId> candidates, const Search& search) const {
   const auto get_placed_count = [&](DiskId disk) {
     const auto placed = placed_counts_.find(disk);
@@ -196,12 +217,17 @@ DiskId Placement::select_cheapest(std::span<const DiskId> candidates, const Sear
   }
   const double mean_fill_level = std::accumulate(fill_levels.begin(), fill_levels.end(), 0.0) /
                                  static_cast<double>(candidates.size());
-  std::optional<std::tuple<bool, uint32_t, double, DiskId>> best;
+  std::optional<std::tuple<bool, std::pair<uint32_t, uint32_t>, double, DiskId>> best;
   for (size_t index = 0; index < candidates.size(); ++index) {
     const DiskId disk = candidates[index];
     const double weight = get_capacity(disk) * (fill_levels[index] < mean_fill_level ? 2 : 1);
-    const std::tuple cost(!contains_disk(search.members, disk),
-                          search.is_new_extent ? 0 : fleet_.get_ledger().get_copy_count(disk),
+    std::pair<uint32_t, uint32_t> load;
+    if (search.new_extent == nullptr) {
+      load.first = fleet_.get_ledger().get_copy_count(disk);
+    } else if (search.new_extent->spread != nullptr) {
+      load = search.new_extent->spread->count_excess(disk);
+    }
+    const std::tuple cost(!contains_disk(search.members, disk), load,
                           (get_placed_count(disk) + get_random().draw_fraction()) / weight, disk);
     best = std::min(cost, best.value_or(cost));
   }
@@ -227,7 +253,7 @@ std::optional<Placement::Choice> Placement::find_best_target(const DiskList& cho
       ++unavoidable[Constraint::shared_rack];
     }
     std::ranges::for_each(search.members, consider_disk);
-    const size_t sample_size = search.is_new_extent ? kNewExtentSampleSize : kSampleSize;
+    const size_t sample_size = search.new_extent != nullptr ? kNewExtentSampleSize : kSampleSize;
     for (size_t draw_count = 0; draw_count < kExhaustiveFleetSize &&
                                 (candidates.size() < sample_size || least > unavoidable);
          draw_count += sample_size) {
@@ -259,14 +285,21 @@ void Placement::add_best_targets(DiskList& chosen, const Search& search) const {
   }
 }
 
-Result<ReplicaSet> Placement::place_new_extent(const DiskList& holders) {
+Result<ReplicaSet> Placement::place_new_extent(const NewExtentRequest& request) {
   DiskList chosen;
-  for (const DiskId disk : holders) {
+  for (const DiskId disk : request.holders) {
     if (chosen.size() < kReplicaCount && !shares_server(chosen, disk)) chosen.push_back(disk);
   }
   const size_t holder_count = chosen.size();
-  const Search search{.is_new_extent = true};
+  const Search search{
+      .size_bytes = request.reserved_bytes,
+      .space_class = request.reserved_bytes > 0 ? SpaceClass::client : SpaceClass::repair,
+      .new_extent = &request};
   add_best_targets(chosen, search);
+  if (chosen.size() < kReplicaCount && request.reserved_bytes > 0) {
+    return make_error(ErrorCode::no_space, "an extent needs {} free bytes on {} servers; found {}",
+                      request.reserved_bytes, kReplicaCount, chosen.size());
+  }
   if (chosen.size() < kReplicaCount) {
     return make_error(ErrorCode::retry, "an extent needs working disks on {} servers; found {}",
                       kReplicaCount, chosen.size());

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "controller/fleet/fleet.h"
+#include "controller/moves/stripe_spread.h"
 
 namespace evac {
 
@@ -38,6 +39,21 @@ struct PlacementRequest {
   DiskId excluded_disk = DiskId::none;
 };
 
+using BytesByDisk = boost::unordered_flat_map<DiskId, uint64_t>;
+
+struct NewExtentRequest {
+  /// The extent takes as many of them as distinct servers allow.
+  DiskList holders;
+  /// The earlier extents of its stripe group, if it has one.
+  const StripeSpread* spread = nullptr;
+  /// The space that it needs on each disk below the clients' limit, and that which the volume's
+  /// earlier extents need, but their disks do not hold yet.
+  uint64_t reserved_bytes = 0;
+  const BytesByDisk* planned_bytes = nullptr;
+};
+
+/// Returns a retry hint while the controller does not know which disks are available.
+Result<void> check_heartbeats(const Fleet& fleet);
 /// Returns the share of the disk that is used or reserved.
 double get_fill_level(const Fleet& fleet, DiskId disk);
 /// Returns the bytes that are neither used nor reserved, up to the limit of `space_class`.
@@ -56,9 +72,8 @@ class Placement {
   Placement(const Fleet& fleet, const MapState& state)
       : fleet_(fleet), domains_(fleet.get_domains()), state_(state) {}
 
-  /// Returns the disks of a new extent, and counts it in the following choices. It takes as
-  /// many of `holders` as distinct servers allow.
-  Result<ReplicaSet> place_new_extent(const DiskList& holders = {});
+  /// Returns the disks of a new extent, and counts it in the following choices.
+  Result<ReplicaSet> place_new_extent(const NewExtentRequest& request = {});
   /// Counts a copy on `disk` in the following choices, before the map shows it.
   void count_placed_copy(DiskId disk) { ++placed_counts_[disk]; }
 
@@ -100,7 +115,7 @@ class Placement {
     std::optional<Violations> limits;
     /// Spreads copies out of a suspect batch even if the other disks are too few to take all moves.
     bool counts_wholly_suspect = false;
-    bool is_new_extent = false;
+    const NewExtentRequest* new_extent = nullptr;
   };
 
   struct Choice {

@@ -2,6 +2,7 @@
 
 #include "controller/admission.h"
 #include "controller/moves/placement.h"
+#include "map/volume_layout.h"
 
 namespace evac {
 namespace {
@@ -26,7 +27,7 @@ class Planner {
 
   uint32_t count_extents(const VolumeRecord& volume) const {
     return static_cast<uint32_t>(
-        divide_rounding_up(volume.size_bytes, plan_.cluster.get_extent_size()));
+        VolumeLayout(plan_.cluster, volume).count_extents(volume.size_bytes));
   }
 
   /// Returns nothing if the volume was purged or its creation was interrupted.
@@ -50,11 +51,16 @@ class Planner {
       if (!is_intact && data_extent_count == 0) return std::nullopt;
       volume.state = VolumeState::ready;
     }
-    if (!found.record) rename_volume(volume, "nothing records its name");
+    if (!found.record) rename_volume(volume, "nothing records its name or any stripes");
     if (data_extent_count > count_extents(volume)) {
-      volume.size_bytes = data_extent_count * plan_.cluster.get_extent_size();
+      const VolumeLayout layout(plan_.cluster, volume);
+      volume.size_bytes = divide_rounding_up(data_extent_count, layout.get_stripe_width()) *
+                          layout.get_group_blocks() * kBlockSize;
       notes_.push_back(fmt::format("volume '{}' now ends with its last written extent, at {} bytes",
                                    volume.name, volume.size_bytes));
+    }
+    if (volume.reserved_bytes > 0) {
+      volume.reserved_bytes = std::max(volume.reserved_bytes, volume.size_bytes);
     }
     // The latest writer may be unknown to the disks, so all of them are fenced.
     volume.generation = Generation{std::to_underlying(plan_.cluster.revision_base)};

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "controller/moves/placement.h"
+#include "map/volume_layout.h"
 
 namespace evac {
 namespace {
@@ -28,10 +29,25 @@ Result<ExtentEntry> replace_lost_members(const Fleet& fleet, const MapState& sta
   for (const DiskId disk : entry.get_members()) {
     if (!state.find_disk(disk)->is_lost()) survivors.push_back(disk);
   }
-  const Result<ReplicaSet> disks = Placement(fleet, state).place_new_extent(survivors);
+  const Result<ReplicaSet> disks = Placement(fleet, state).place_new_extent({.holders = survivors});
   if (!disks) return make_error(ErrorCode::no_space, "{}", disks.error().message);
   entry.next = *disks;
   return entry.cut_over();
+}
+
+std::string describe_loss(const MapState& state, ExtentId extent) {
+  const VolumeRecord& volume = *state.find_volume(extent.volume);
+  const VolumeLayout layout(*state.get_cluster(), volume);
+  std::string text =
+      fmt::format("an operator accepted the loss of volume='{}' offset={} length={}", volume.name,
+                  layout.get_block_number({extent.index, 0}) * kBlockSize,
+                  layout.get_unit_blocks() * kBlockSize);
+  if (layout.is_striped()) {
+    text += fmt::format(" stride={} count={}",
+                        layout.get_unit_blocks() * kBlockSize * layout.get_stripe_width(),
+                        layout.get_extent_blocks() / layout.get_unit_blocks());
+  }
+  return text;
 }
 
 }  // namespace
@@ -59,9 +75,7 @@ Task<Result<ListLostExtentsRequest::Response>> LossService::list_lost_extents(
 
 Task<Result<EmptyResponse>> LossService::accept_loss(const AcceptLossRequest& request,
                                                      const RpcServer::Peer& peer) {
-  if (!controller_.fleet.has_all_heartbeats()) {
-    co_return make_error(ErrorCode::retry, "the controller has not heard from all servers yet");
-  }
+  EVAC_CO_TRY(check_heartbeats(controller_.fleet));
   for (const uint32_t index : request.extent_indices) {
     const ExtentId extent{request.volume, index};
     EVAC_CO_TRY(co_await controller_.update_map(
@@ -78,13 +92,8 @@ Task<Result<EmptyResponse>> LossService::accept_loss(const AcceptLossRequest& re
               transaction.conditions.push_back(state.make_condition(make_disk_key(disk)));
             }
           }
-          const uint64_t extent_size = state.get_cluster()->get_extent_size();
           transaction.changes.push_back(
-              encode_event("lost", DiskId::none,
-                           fmt::format("an operator accepted the loss of volume='{}' offset={} "
-                                       "length={}",
-                                       state.find_volume(request.volume)->name, index * extent_size,
-                                       extent_size)));
+              encode_event("lost", DiskId::none, describe_loss(state, extent)));
           return {};
         }));
   }
@@ -97,7 +106,11 @@ void check_lost_extents(const MapState& state, std::vector<HealthCheck>& checks)
     if (!disk.is_lost()) continue;
     for (const ExtentId extent : state.get_disk_extents(id)) {
       if (!is_lost(state, *state.find_entry(extent))) continue;
-      volume_names.insert(state.find_volume(extent.volume)->name);
+      const VolumeRecord& volume = *state.find_volume(extent.volume);
+      if (volume.state == VolumeState::deleting) continue;
+      volume_names.insert(volume.holds_name()
+                              ? volume.name
+                              : fmt::format("{} (in the trash, --id {})", volume.name, volume.id));
     }
   }
   if (volume_names.empty()) return;

@@ -1,6 +1,7 @@
 #include "controller/services/ownership_service.h"
 
 #include "controller/map/volume_update.h"
+#include "map/volume_layout.h"
 #include "protocol/access.h"
 
 namespace evac {
@@ -8,6 +9,8 @@ namespace {
 
 constexpr Duration kTickInterval = 500ms;
 constexpr Duration kReleaseCheckInterval = 50ms;
+/// Every client that reaches a new controller has sent it a report within this time.
+constexpr Duration kFirstReportTimeout = kSessionReportInterval + 250ms;
 constexpr Duration kGenerationPropagationTimeout = 500ms;
 /// The time in which a controller that hears from an owner withdraws a challenge.
 constexpr Duration kChallengeTimeout = 1s;
@@ -34,6 +37,10 @@ OwnershipService::OwnershipService(ControllerState& controller, RpcServer& serve
   server.add_method(*this, &OwnershipService::mark_settled);
   server.add_method(*this, &OwnershipService::report_sessions);
   controller.cache.add_listener([this](const MapState::Changes& changes) {
+    if (!start_time_) {
+      start_time_ = get_now();
+      last_volume_at_start_ = controller_.get_map().get_last_volume_id();
+    }
     for (const VolumeId id : changes.volumes) observe_volume(id);
   });
 }
@@ -161,7 +168,9 @@ Task<Result<EmptyResponse>> OwnershipService::release_volume(const ReleaseVolume
         if (!is_owner || !is_release_pending(volume)) return {};
         pending = volume;
         instances = sessions_.find_owner_instances(volume, request);
-        if (instances.empty()) release_ownership(volume, volume.generation);
+        if (!instances.empty()) return {};
+        EVAC_TRY(check_reports_complete(volume.id));
+        release_ownership(volume, volume.generation);
         return {};
       }));
   if (!instances.empty()) {
@@ -183,6 +192,7 @@ Task<void> OwnershipService::recheck_release(VolumeRecord pending, ReleaseVolume
     instances = sessions_.find_owner_instances(pending, request);
   }
   const auto complete_release = [&](VolumeRecord& volume, Transaction&) -> Result<void> {
+    EVAC_TRY(check_reports_complete(volume.id));
     if (sessions_.find_owner_instances(pending, request).empty()) {
       release_ownership(volume, pending.generation);
     }
@@ -203,7 +213,8 @@ Task<Result<EmptyResponse>> OwnershipService::mark_settled(const MarkSettledRequ
         EVAC_TRY(check_volume_access(peer->identity, volume.name));
         const ClusterRecord& cluster = *controller_.get_map().get_cluster();
         if (cluster.is_upgraded() && volume.generation == request.generation &&
-            volume.size_bytes <= request.extent_count * cluster.get_extent_size()) {
+            VolumeLayout(cluster, volume).count_extents(volume.size_bytes) <=
+                request.extent_count) {
           volume.settled_generation = request.generation;
         }
         return {};
@@ -228,6 +239,11 @@ Task<Result<ReportSessionsRequest::Response>> OwnershipService::report_sessions(
                                     : SessionStatus{.is_deleted = true});
   }
   co_return response;
+}
+
+Result<void> OwnershipService::check_reports_complete(VolumeId id) const {
+  if (id > last_volume_at_start_ || get_now() > *start_time_ + kFirstReportTimeout) return {};
+  return make_error(ErrorCode::retry, "the controller has not heard from all clients yet");
 }
 
 bool OwnershipService::is_owner_silent(VolumeId id) const {

@@ -34,6 +34,10 @@ class OwnershipService {
   Task<void> recheck_release(VolumeRecord pending, ReleaseVolumeRequest request,
                              std::set<Uuid> instances);
 
+  /// Returns a retry hint while a connection that is older than this controller may not have been
+  /// reported to it. The client then asks another controller.
+  Result<void> check_reports_complete(VolumeId id) const;
+
   bool is_owner_silent(VolumeId id) const;
   /// Evicts the owner of `observed`, unless another controller has heard from it.
   Task<Result<void>> displace_owner(VolumeRecord observed, std::string client);
@@ -42,6 +46,9 @@ class OwnershipService {
 
   ControllerState& controller_;
   SessionTable sessions_;
+  /// When this controller first had the map, and the last volume at that time.
+  std::optional<TimePoint> start_time_;
+  VolumeId last_volume_at_start_ = VolumeId::none;
   /// The requests that commit to etcd. The timeout is below the delay after which a client also
   /// asks another controller.
   AdmissionQueue volume_requests_{16, 80ms};

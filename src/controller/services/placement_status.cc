@@ -1,25 +1,14 @@
 #include "controller/services/placement_status.h"
 
-#include <fmt/ranges.h>
-
 #include "config/units.h"
 #include "controller/fleet/disk_risk.h"
 #include "controller/moves/placement.h"
+#include "controller/services/health_checks.h"
 
 namespace evac {
 namespace {
 
 using Checks = std::vector<HealthCheck>;
-
-constexpr size_t kMaximumListedNames = 8;
-
-std::string join_names(const std::vector<std::string>& names) {
-  const std::span listed = std::span(names).first(std::min(names.size(), kMaximumListedNames));
-  std::string text = fmt::to_string(fmt::join(listed, ", "));
-  if (listed.size() < names.size())
-    text += fmt::format(" and {} more", names.size() - listed.size());
-  return text;
-}
 
 std::string list_disks(const Fleet& fleet, auto predicate) {
   std::vector<std::string> names;
@@ -27,7 +16,7 @@ std::string list_disks(const Fleet& fleet, auto predicate) {
     if (!disk.record.is_lost() && predicate(disk))
       names.push_back(fmt::format("{}", disk.record.id));
   }
-  return join_names(names);
+  return summarize_names(names);
 }
 
 std::string describe_batch(std::string_view model, std::string_view firmware) {
@@ -45,7 +34,7 @@ void check_blocked_extents(const ClusterStatus& status, Checks& checks) {
       {"extents_blocked", CheckSeverity::degraded,
        fmt::format("{} extents cannot move: {}", status.extents_blocked, status.blocked_reason),
        additions.empty() ? "Remove that cause; the moves are retried by themselves."
-                         : fmt::format("Add disks: {}.", join_names(additions))});
+                         : fmt::format("Add disks: {}.", summarize_names(additions))});
 }
 
 void check_racks(const Fleet& fleet, const MapState& state, Checks& checks) {
@@ -77,13 +66,14 @@ void check_batches(const Fleet& fleet, const ClusterStatus& status, Checks& chec
     if (batch.copy_limit > 1) dominant.push_back(text);
   }
   if (!suspects.empty()) {
-    checks.push_back({"suspect_batch", CheckSeverity::info,
-                      "Unusually many disks were flagged or have failed in " + join_names(suspects),
-                      "Ask the vendor about the firmware, and replace disks with another batch."});
+    checks.push_back(
+        {"suspect_batch", CheckSeverity::info,
+         "Unusually many disks were flagged or have failed in " + summarize_names(suspects),
+         "Ask the vendor about the firmware, and replace disks with another batch."});
   }
   if (!dominant.empty()) {
     checks.push_back({"uniform_fleet", CheckSeverity::info,
-                      "Over a third of the capacity is in " + join_names(dominant),
+                      "Over a third of the capacity is in " + summarize_names(dominant),
                       "Buy other models, so that no batch holds two copies of an extent."});
   }
   if (const uint64_t count = fleet.get_census().count_over_limit(fleet.get_domains()); count > 0) {
@@ -124,7 +114,7 @@ void check_disks(const Fleet& fleet, const MapState& state, Checks& checks) {
   if (!addresses.empty()) {
     checks.push_back({"server_unreachable", CheckSeverity::degraded,
                       "Servers send heartbeats, but moves cannot reach them: " +
-                          join_names({addresses.begin(), addresses.end()}),
+                          summarize_names({addresses.begin(), addresses.end()}),
                       "Check their firewalls and advertised addresses."});
   }
 }
@@ -152,6 +142,27 @@ void check_free_space(const Fleet& fleet, const MapState& state, Checks& checks)
                     "Add disks to servers in three racks, or delete or trim data."});
 }
 
+void check_reservations(const Fleet& fleet, Checks& checks) {
+  size_t disk_count = 0;
+  uint64_t missing_bytes = 0;
+  for (const FleetDisk& disk : fleet.get_disks()) {
+    const StoreUsage& usage = disk.report.usage;
+    const uint64_t limit_bytes = usage.limit_bytes[std::to_underlying(SpaceClass::repair)];
+    if (usage.held_bytes == 0 || disk.record.is_lost() ||
+        usage.get_committed_bytes() <= limit_bytes) {
+      continue;
+    }
+    ++disk_count;
+    missing_bytes += usage.get_committed_bytes() - limit_bytes;
+  }
+  if (disk_count == 0) return;
+  checks.push_back({"reservation_at_risk", CheckSeverity::critical,
+                    fmt::format("Reserved volumes lack {} on {} disks, so their "
+                                "writes of new blocks can fail",
+                                format_size(missing_bytes), disk_count),
+                    "Replace the failed disks, add disks, or delete or trim data."});
+}
+
 void check_drain_space(const Fleet& fleet, Checks& checks) {
   const FailureDomains& domains = fleet.get_domains();
   // What each batch holds, and the free space that it would take out of service.
@@ -162,7 +173,8 @@ void check_drain_space(const Fleet& fleet, Checks& checks) {
     const DiskId id = disk.record.id;
     const uint64_t room =
         disk.record.is_flagged() ? 0 : get_free_bytes(fleet, id, SpaceClass::planned_move);
-    required_bytes[domains.get_location(id).batch] += disk.report.usage.used_bytes + room;
+    required_bytes[domains.get_location(id).batch] +=
+        disk.report.usage.get_committed_bytes() + room;
     free_bytes += room;
   }
   const auto largest = std::ranges::max_element(required_bytes);
@@ -213,6 +225,7 @@ void check_placement(const Fleet& fleet, const MapState& state, const ClusterSta
   check_batches(fleet, status, checks);
   check_disks(fleet, state, checks);
   check_free_space(fleet, state, checks);
+  check_reservations(fleet, checks);
   check_drain_space(fleet, checks);
 }
 

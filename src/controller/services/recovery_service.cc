@@ -226,20 +226,9 @@ Task<Result<void>> RecoveryService::rebuild_map(bool allows_incomplete,
   co_return co_await commit_rebuild(controller_.cache, std::move(plan), cluster_revision);
 }
 
-Task<Result<void>> RecoveryService::complete_map(const std::vector<std::string>& accepted_names) {
+Task<Result<void>> RecoveryService::complete_map(const std::vector<VolumeId>& accepted_ids) {
   const MapState& state = controller_.get_map();
-  std::set<VolumeId> accepted_volumes;
-  for (const std::string& name : accepted_names) {
-    // The name of a volume in the trash counts only if no other volume has it.
-    const VolumeRecord* volume = state.find_volume(name);
-    for (const auto& [id, record] : state.get_volumes()) {
-      if (volume == nullptr && record.name == name) volume = &record;
-    }
-    if (volume == nullptr) {
-      co_return make_error(ErrorCode::not_found, "volume '{}' does not exist", name);
-    }
-    accepted_volumes.insert(volume->id);
-  }
+  const std::set accepted_volumes(accepted_ids.begin(), accepted_ids.end());
   if (state.get_unconfirmed_extents().empty() &&
       controller_.recovery.get_census().unknown_extent_count == 0) {
     co_return {};

@@ -35,7 +35,7 @@ class RecoveryService {
   Task<Result<void>> rebuild_map(bool allows_incomplete, const RpcServer::Peer& peer);
   Result<void> check_missing_disks(const MapEvidence& evidence, const MapPlan& plan,
                                    TimePoint arrival_time);
-  Task<Result<void>> complete_map(const std::vector<std::string>& accepted_names);
+  Task<Result<void>> complete_map(const std::vector<VolumeId>& accepted_ids);
 
   ControllerState& controller_;
   Semaphore reconciliation_{1};

@@ -1,8 +1,10 @@
 #include "controller/services/volume_service.h"
 
+#include "config/units.h"
 #include "controller/map/volume_entries.h"
 #include "controller/map/volume_update.h"
-#include "controller/moves/placement.h"
+#include "controller/moves/volume_placement.h"
+#include "controller/services/volume_reservation.h"
 #include "map/names.h"
 
 namespace evac {
@@ -23,7 +25,8 @@ Result<void> validate_size(const MapState& state, const VolumeRecord& volume, ui
                       size_bytes, unit);
   }
   const uint64_t extent_size = state.get_cluster()->get_extent_size();
-  const uint64_t extent_count = divide_rounding_up(size_bytes, extent_size);
+  const uint64_t extent_count =
+      VolumeLayout(*state.get_cluster(), volume).count_extents(size_bytes);
   if (extent_count > kMaximumVolumeExtents) {
     return make_error(ErrorCode::invalid_argument,
                       "size={} exceeds the limit of {} extents of extent_size={} per volume",
@@ -37,10 +40,19 @@ Result<void> validate_size(const MapState& state, const VolumeRecord& volume, ui
   return {};
 }
 
-Result<VolumeRecord> find_live_volume(const MapState& state, VolumeId id) {
-  const VolumeRecord* volume = state.find_volume(id);
-  if (volume != nullptr && volume->holds_name()) return *volume;
-  return make_error(ErrorCode::not_found, "volume={} was deleted", id);
+/// True if `request` asks for the volume whose creation `existing` has begun.
+bool is_resumable(const VolumeRecord& existing, const CreateVolumeRequest& request) {
+  const uint32_t width = std::max(existing.stripe_width, 1U);
+  return existing.state == VolumeState::creating && existing.size_bytes == request.size_bytes &&
+         existing.is_shared == request.is_shared && request.stripe_width.value_or(width) == width &&
+         (width == 1 || request.stripe_unit_blocks.value_or(existing.stripe_unit_blocks) ==
+                            existing.stripe_unit_blocks) &&
+         (request.is_reserved || existing.reserved_bytes == 0);
+}
+
+void add_abandonment(Transaction& transaction, const MapState& state, VolumeRecord volume) {
+  volume.state = VolumeState::deleting;
+  add_volume_change(transaction, state, volume);
 }
 
 }  // namespace
@@ -49,14 +61,13 @@ VolumeService::VolumeService(ControllerState& controller, RpcServer& server)
     : controller_(controller) {
   server.add_method(*this, &VolumeService::create_volume);
   server.add_method(*this, &VolumeService::grow_volume);
+  server.add_method(*this, &VolumeService::reserve_volume);
 }
 
 Task<Result<VolumeRecord>> VolumeService::create_volume(const CreateVolumeRequest& request,
                                                         const RpcServer::Peer& peer) {
   EVAC_CO_TRY(validate_name("volume", request.name, kMaximumVolumeNameLength));
-  if (!controller_.fleet.has_all_heartbeats()) {
-    co_return make_error(ErrorCode::retry, "the controller has not heard from all servers yet");
-  }
+  EVAC_CO_TRY(check_heartbeats(controller_.fleet));
   VolumeId id = VolumeId::none;
   Semaphore::Permit permit = co_await id_allocation_.acquire();
   EVAC_CO_TRY(co_await controller_.update_map(
@@ -68,12 +79,9 @@ Task<Result<VolumeRecord>> VolumeService::create_volume(const CreateVolumeReques
         }
         if (const VolumeRecord* existing = state.find_volume(request.name)) {
           id = existing->id;
-          // An interrupted creation is continued by any request for the same volume.
-          const bool is_resumable = existing->state == VolumeState::creating &&
-                                    existing->size_bytes == request.size_bytes &&
-                                    existing->is_shared == request.is_shared;
           if (existing->creation_id == request.creation_id) return {};
-          if (!is_resumable) {
+          // An interrupted creation is continued by any request for the same volume.
+          if (!is_resumable(*existing, request)) {
             return make_error(ErrorCode::already_exists, "volume '{}' already exists",
                               request.name);
           }
@@ -83,20 +91,37 @@ Task<Result<VolumeRecord>> VolumeService::create_volume(const CreateVolumeReques
           return {};
         }
         id = VolumeId{std::to_underlying(state.get_last_volume_id()) + 1};
-        const VolumeRecord volume{.id = id,
-                                  .name = request.name,
-                                  .size_bytes = request.size_bytes,
-                                  .is_shared = request.is_shared,
-                                  .creation_id = request.creation_id};
+        VolumeRecord volume{.id = id,
+                            .name = request.name,
+                            .size_bytes = request.size_bytes,
+                            .is_shared = request.is_shared,
+                            .creation_id = request.creation_id};
+        EVAC_TRY(choose_stripes(state, request.stripe_width, request.stripe_unit_blocks, volume));
         EVAC_TRY(validate_size(state, volume, request.size_bytes));
         EVAC_TRY(Placement(controller_.fleet, state).place_new_extent());
+        if (request.is_reserved) {
+          EVAC_TRY(check_upgraded(*state.get_cluster(), "a reservation"));
+          EVAC_TRY(check_total_space(controller_.fleet, volume, request.size_bytes));
+        }
         add_guarded_change(transaction, state, encode_record(kVolumeCounterKey, id));
         add_volume_change(transaction, state, volume);
         return {};
       }));
   permit.reset();
-  VolumeRecord volume = EVAC_CO_TRY(co_await extend_volume(id, request.size_bytes, peer));
-  if (volume.creation_id == request.creation_id) co_return volume;
+  Result<VolumeRecord> volume =
+      co_await extend_volume(id, request.size_bytes, request.is_reserved, peer);
+  if (!volume && volume.error().code == ErrorCode::no_space) {
+    // Frees the name at once. After a failure, collect_garbage does it.
+    std::ignore = co_await controller_.update_map(
+        peer, [&](const MapState& state, Transaction& transaction) -> Result<void> {
+          const VolumeRecord stored = EVAC_TRY(find_live_volume(state, id));
+          if (stored.state == VolumeState::creating && stored.creation_id == request.creation_id) {
+            add_abandonment(transaction, state, stored);
+          }
+          return {};
+        });
+  }
+  if (!volume || volume->creation_id == request.creation_id) co_return volume;
   co_return make_error(ErrorCode::already_exists, "volume '{}' already exists", request.name);
 }
 
@@ -111,30 +136,87 @@ Task<Result<VolumeRecord>> VolumeService::grow_volume(const GrowVolumeRequest& r
                          "volume '{}' cannot shrink from size={} to size={}", volume.name,
                          volume.size_bytes, request.size_bytes);
   }
-  co_return co_await extend_volume(request.volume, request.size_bytes, peer);
+  if (volume.reserved_bytes > 0 && request.size_bytes > volume.reserved_bytes) {
+    EVAC_CO_TRY(check_heartbeats(controller_.fleet));
+    EVAC_CO_TRY(
+        check_total_space(controller_.fleet, volume, request.size_bytes - volume.reserved_bytes));
+  }
+  co_return co_await extend_volume(request.volume, request.size_bytes, false, peer);
 }
 
-/// Creates the missing entries, and only then publishes the size.
+Task<Result<VolumeRecord>> VolumeService::reserve_volume(const ReserveVolumeRequest& request,
+                                                         const RpcServer::Peer& peer) {
+  EVAC_CO_TRY(co_await controller_.cache.catch_up());
+  const MapState& state = controller_.get_map();
+  const VolumeRecord volume = EVAC_CO_TRY(find_ready_volume(state, request.volume));
+  if (request.is_reserved) {
+    EVAC_CO_TRY(check_upgraded(*state.get_cluster(), "a reservation"));
+    EVAC_CO_TRY(check_heartbeats(controller_.fleet));
+    EVAC_CO_TRY(co_await raise_reservation(controller_, peer, volume.id, volume.size_bytes));
+  } else {
+    EVAC_CO_TRY(co_await controller_.update_map(
+        peer, [&](const MapState& latest, Transaction& transaction) -> Result<void> {
+          VolumeRecord record = EVAC_TRY(find_ready_volume(latest, request.volume));
+          if (std::exchange(record.reserved_bytes, 0) > 0)
+            add_volume_change(transaction, latest, record);
+          return {};
+        }));
+  }
+  co_return find_ready_volume(controller_.get_map(), request.volume);
+}
+
+/// Creates the missing entries, reserves their space, and only then publishes the size.
 Task<Result<VolumeRecord>> VolumeService::extend_volume(VolumeId id, uint64_t size_bytes,
+                                                        bool is_reserved,
                                                         const RpcServer::Peer& peer) {
+  const auto needs_reservation = [&](const VolumeRecord& volume) {
+    return (is_reserved || volume.reserved_bytes > 0) && volume.reserved_bytes < size_bytes;
+  };
   while (true) {
     const VolumeRecord stored = EVAC_CO_TRY(find_live_volume(controller_.get_map(), id));
-    if (stored.state == VolumeState::ready && stored.size_bytes >= size_bytes) co_return stored;
+    size_bytes = std::max(size_bytes, stored.size_bytes);
+    if (stored.state == VolumeState::ready && stored.size_bytes == size_bytes &&
+        !needs_reservation(stored)) {
+      co_return stored;
+    }
+    EVAC_CO_TRY(co_await create_entries(stored, size_bytes, needs_reservation(stored), peer));
+    if (needs_reservation(stored)) {
+      EVAC_CO_TRY(co_await raise_reservation(controller_, peer, id, size_bytes));
+    }
     EVAC_CO_TRY(co_await controller_.update_map(
         peer, [&](const MapState& state, Transaction& transaction) -> Result<void> {
           VolumeRecord volume = EVAC_TRY(find_live_volume(state, id));
           volume.size_bytes = std::max(volume.size_bytes, size_bytes);
-          Placement placement(controller_.fleet, state);
-          EVAC_TRY(
-              add_missing_entries(state, volume, transaction, [&](ExtentId) -> Result<ExtentEntry> {
-                return ExtentEntry{Epoch::first, EVAC_TRY(placement.place_new_extent())};
-              }));
-          if (!transaction.changes.empty()) return {};
+          if (needs_reservation(volume) || !has_all_entries(state, volume)) return {};
           volume.state = VolumeState::ready;
           add_volume_change(transaction, state, volume);
           return {};
         }));
   }
+}
+
+Task<Result<void>> VolumeService::create_entries(VolumeRecord volume, uint64_t size_bytes,
+                                                 bool is_reserved, const RpcServer::Peer& peer) {
+  volume.size_bytes = size_bytes;
+  VolumePlacement placement(controller_.fleet, controller_.get_map(), volume,
+                            is_reserved ? volume.size_bytes : 0);
+  const auto make_entry = [&](ExtentId extent) -> Result<ExtentEntry> {
+    const Result<ReplicaSet> disks = placement.place_extent(extent.index);
+    if (!disks && disks.error().code == ErrorCode::no_space) {
+      return make_error(ErrorCode::no_space, "no space to reserve {} for volume '{}': {}",
+                        format_size(volume.size_bytes), volume.name, disks.error().message);
+    }
+    return ExtentEntry{Epoch::first, EVAC_TRY(disks)};
+  };
+  while (!has_all_entries(controller_.get_map(), volume)) {
+    EVAC_CO_TRY(co_await controller_.update_map(
+        peer, [&](const MapState& state, Transaction& transaction) -> Result<void> {
+          EVAC_TRY(find_live_volume(state, volume.id));
+          placement.start_transaction(state);
+          return add_missing_entries(state, volume, transaction, make_entry);
+        }));
+  }
+  co_return {};
 }
 
 Task<void> VolumeService::collect_garbage() {
@@ -153,9 +235,7 @@ Task<void> VolumeService::collect_garbage() {
           previous != previous_creations.end() && previous->second.first == extent_count;
       creations[id] = {extent_count, is_stuck ? previous->second.second + 1 : 0};
       if (creations[id].second >= kAbandonedIntervals && abandonment.changes.empty()) {
-        VolumeRecord abandoned = volume;
-        abandoned.state = VolumeState::deleting;
-        add_volume_change(abandonment, state, abandoned);
+        add_abandonment(abandonment, state, volume);
       }
     }
     // A failure here is retried in the next interval.

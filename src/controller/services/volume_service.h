@@ -2,10 +2,11 @@
 
 #include "controller/controller_state.h"
 #include "protocol/admin_messages.h"
+#include "protocol/space_messages.h"
 
 namespace evac {
 
-/// Creates and grows volumes. Each takes several transactions; the volume record names
+/// Creates, grows and reserves volumes. Each takes several transactions; the volume record names
 /// the operation in progress, so any controller can complete it.
 class VolumeService {
  public:
@@ -19,9 +20,13 @@ class VolumeService {
                                            const RpcServer::Peer& peer);
   Task<Result<VolumeRecord>> grow_volume(const GrowVolumeRequest& request,
                                          const RpcServer::Peer& peer);
+  Task<Result<VolumeRecord>> reserve_volume(const ReserveVolumeRequest& request,
+                                            const RpcServer::Peer& peer);
 
-  Task<Result<VolumeRecord>> extend_volume(VolumeId id, uint64_t size_bytes,
+  Task<Result<VolumeRecord>> extend_volume(VolumeId id, uint64_t size_bytes, bool is_reserved,
                                            const RpcServer::Peer& peer);
+  Task<Result<void>> create_entries(VolumeRecord volume, uint64_t size_bytes, bool is_reserved,
+                                    const RpcServer::Peer& peer);
 
   ControllerState& controller_;
   /// Creations take ids from one counter, so all but one of the concurrent commits would conflict.

@@ -23,6 +23,8 @@ class SpaceAccount {
   Result<std::unique_ptr<BlockStore::Reservation>> reserve_blocks(ExtentId extent,
                                                                   uint32_t block_count,
                                                                   SpaceClass space_class);
+  /// True while a copy of `extent` to this disk is in progress.
+  bool has_reservation(ExtentId extent) const { return ledger_->remaining_counts.contains(extent); }
   /// Holds space for one new block until release_charge, from a reservation if `extent` has one.
   Result<void> charge_block(ExtentId extent, SpaceClass space_class);
   void release_charge() { --charged_count_; }

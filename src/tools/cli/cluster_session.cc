@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "protocol/recovery_messages.h"
 #include "tools/local_cluster/process_control.h"
 
 namespace evac {
@@ -22,6 +23,19 @@ std::string describe_stopped_processes(const std::filesystem::path& cluster_path
       stopped_count, layout->get_processes().size());
 }
 
+/// A map that was lost or rolled back lacks disks that exist.
+std::unexpected<Error> explain_missing_disk(ClusterSession& session, DiskId id, bool is_map_empty) {
+  if (is_map_empty) return make_error(ErrorCode::retry, "cannot find {}: {}", id, kEmptyMapMessage);
+  const ClusterStatus status =
+      session.call_controller(GetStatusRequest{}).value_or(ClusterStatus());
+  for (const HealthCheck& check : status.checks) {
+    if (check.code != "map_lost" && check.code != "map_recovering") continue;
+    return make_error(ErrorCode::retry, "cannot find {}: {}. {}", id, check.message, check.action);
+  }
+  return make_error(ErrorCode::not_found, "{} does not exist or was removed; see `evac disk list`",
+                    id);
+}
+
 }  // namespace
 
 void ClusterSession::wait_for(Duration duration) { loop_.run(sleep_as_task(duration)); }
@@ -40,8 +54,7 @@ Result<std::vector<DiskSummary>> ClusterSession::find_disks(const std::vector<st
     const auto disk = std::ranges::lower_bound(
         all_disks, id, {}, [](const DiskSummary& summary) { return summary.record.id; });
     if (disk == all_disks.end() || disk->record.id != id) {
-      return make_error(ErrorCode::not_found,
-                        "{} does not exist or was removed; see `evac disk list`", id);
+      return explain_missing_disk(*this, id, all_disks.empty());
     }
     if (seen_ids.insert(id).second) disks.push_back(*disk);
   }

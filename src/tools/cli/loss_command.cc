@@ -10,6 +10,7 @@ namespace {
 
 struct LossOptions {
   std::string name;
+  std::optional<uint64_t> id;
   bool is_dry_run = false;
 };
 
@@ -21,14 +22,27 @@ void print_ranges(const Invocation& invocation, const std::vector<ByteRange>& ra
     rows.push_back({fmt::to_string(offset), fmt::to_string(length)});
   }
   print_result(invocation, document,
-               ranges.empty() ? "No extent is lost. A disk counts as lost only once it is `failed`."
+               ranges.empty() ? "No data is lost. A disk counts as lost only once it is `failed`."
                               : format_table(rows));
+}
+
+/// The name of a volume in the trash counts only if no other volume has it, or with --id.
+Result<VolumeRecord> select_volume(ClusterSession& session,
+                                   const ListVolumesRequest::Response& listing,
+                                   const LossOptions& options) {
+  Result<VolumeRecord> live = find_volume(listing, options.name);
+  if (!listing.cluster.is_upgraded() ||
+      (live && (!options.id || options.id == std::to_underlying(live->id)))) {
+    return live;
+  }
+  Result<VolumeRecord> trashed = fetch_trashed_volume(session, options.name, options.id);
+  return !trashed && trashed.error().code == ErrorCode::not_found && !live ? live : trashed;
 }
 
 Result<void> accept_loss(Invocation& invocation, ClusterSession& session,
                          const LossOptions& options) {
   const auto listing = EVAC_TRY(session.call_controller(ListVolumesRequest{}));
-  const VolumeRecord volume = EVAC_TRY(find_volume(listing, options.name));
+  const VolumeRecord volume = EVAC_TRY(select_volume(session, listing, options));
   const auto lost = EVAC_TRY(session.call_controller(ListLostExtentsRequest{volume.id}));
   std::vector<uint32_t> indices = lost.extent_indices;
   std::ranges::copy(lost.unconfirmed_indices, std::back_inserter(indices));
@@ -42,7 +56,7 @@ Result<void> accept_loss(Invocation& invocation, ClusterSession& session,
                                    kVolumeChangeTimeout));
   if (!lost.unconfirmed_indices.empty()) {
     EVAC_TRY(session.call_controller(
-        ReconcileMapRequest{.allows_incomplete = true, .accepted_volumes = {volume.name}},
+        ReconcileMapRequest{.allows_incomplete = true, .accepted_volumes = {volume.id}},
         kVolumeChangeTimeout));
   }
   fmt::print(stderr, "These ranges of volume '{}' now hold zeros or older data. Restore them.\n",
@@ -61,6 +75,7 @@ void register_loss_command(Command volume_group) {
           {"evac volume accept-loss scans --dry-run", "evac volume accept-loss scans --json"},
           make_cluster_action(accept_loss, options))
       .add_option({"NAME", "", "Name of the volume", Presence::required}, options->name, parse_text)
+      .add_option(make_volume_id_option(), options->id, make_integer_parser(1, UINT32_MAX))
       .add_flag("--dry-run", "Only list the ranges", options->is_dry_run);
 }
 

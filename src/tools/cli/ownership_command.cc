@@ -29,15 +29,12 @@ Result<void> show_volume(Invocation& invocation, ClusterSession& session,
   const ShowVolumeRequest request{EVAC_TRY(fetch_volume(session, options.name)).id};
   const auto response = EVAC_TRY(session.call_controller(request, kRequestTimeout));
   const VolumeRecord& volume = response.volume;
-  Json document = {{"name", volume.name},
-                   {"id", std::to_underlying(volume.id)},
-                   {"shared", volume.is_shared},
-                   {"size_bytes", volume.size_bytes},
-                   {"used_bytes", response.used_bytes},
+  Json document = convert_to_json(volume);
+  document.update({{"used_bytes", response.used_bytes},
                    {"unreachable_extents", response.unreachable_extent_count},
                    {"owner", convert_name_to_json(volume.owner)},
                    {"fenced_owners", volume.fenced_owners},
-                   {"connections", Json::array()}};
+                   {"connections", Json::array()}});
   std::string used = format_size(response.used_bytes);
   if (response.unreachable_extent_count > 0) {
     used += fmt::format(", without {} unreachable extents", response.unreachable_extent_count);
@@ -45,6 +42,8 @@ Result<void> show_volume(Invocation& invocation, ClusterSession& session,
   std::vector<TableRow> rows = {{"Name", volume.name},
                                 {"Size", format_size(volume.size_bytes)},
                                 {"Used", used},
+                                {"Reserved", volume.reserved_bytes > 0 ? "yes" : "no"},
+                                {"Stripes", describe_stripes(volume)},
                                 {"Shared", volume.is_shared ? "yes" : "no"},
                                 {"Owner", volume.has_owner() ? volume.owner : "none"}};
   for (const std::string& owner : volume.fenced_owners) rows.push_back({"Fenced", owner});
@@ -96,7 +95,6 @@ Result<void> unfence_volume(Invocation& invocation, ClusterSession& session,
 }  // namespace
 
 void register_ownership_commands(Command volume_group) {
-  register_volume_extents_command(volume_group);
   const auto options = std::make_shared<OwnershipOptions>();
   const auto add_command = [&](const std::string& name, const std::string& description,
                                const std::string& example, auto function) {

@@ -16,23 +16,6 @@ struct TrashOptions {
   bool is_purge = false;
 };
 
-Result<VolumeRecord> fetch_trashed_volume(ClusterSession& session, const TrashOptions& options) {
-  std::vector<VolumeRecord> volumes = EVAC_TRY(session.call_controller(ListTrashRequest{}));
-  std::erase_if(volumes, [&](const VolumeRecord& volume) {
-    return volume.name != options.name ||
-           (options.id && options.id != std::to_underlying(volume.id));
-  });
-  if (volumes.size() == 1) return volumes.front();
-  if (volumes.empty()) {
-    return make_error(ErrorCode::not_found,
-                      "volume '{}' is not in the trash; see `evac volume trash`", options.name);
-  }
-  return make_error(
-      ErrorCode::invalid_argument,
-      "the trash has {} volumes named '{}'; choose one with --id from `evac volume trash`",
-      volumes.size(), options.name);
-}
-
 Result<void> delete_volume(Invocation& invocation, ClusterSession& session,
                            const TrashOptions& options) {
   const auto listing = EVAC_TRY(session.call_controller(ListVolumesRequest{}));
@@ -51,7 +34,7 @@ Result<void> delete_volume(Invocation& invocation, ClusterSession& session,
 
 Result<void> restore_volume(Invocation& invocation, ClusterSession& session,
                             const TrashOptions& options) {
-  VolumeRecord volume = EVAC_TRY(fetch_trashed_volume(session, options));
+  VolumeRecord volume = EVAC_TRY(fetch_trashed_volume(session, options.name, options.id));
   if (!options.new_name.empty()) volume.name = options.new_name;
   const auto response = session.call_controller(RestoreVolumeRequest{volume.id, volume.name});
   if (!response && response.error().code == ErrorCode::already_exists) {
@@ -65,7 +48,7 @@ Result<void> restore_volume(Invocation& invocation, ClusterSession& session,
 
 Result<void> purge_volume(Invocation& invocation, ClusterSession& session,
                           const TrashOptions& options) {
-  const VolumeRecord volume = EVAC_TRY(fetch_trashed_volume(session, options));
+  const VolumeRecord volume = EVAC_TRY(fetch_trashed_volume(session, options.name, options.id));
   EVAC_TRY(session.call_controller(PurgeVolumeRequest{volume.id}, kVolumeChangeTimeout));
   print_result(invocation, convert_to_json(volume), fmt::format("Purged volume {}", volume.name));
   return {};
@@ -83,12 +66,15 @@ Result<void> rename_volume(Invocation& invocation, ClusterSession& session,
 
 Result<void> list_trash(Invocation& invocation, ClusterSession& session) {
   Json document = Json::array();
-  std::vector<TableRow> rows = {{"NAME", "ID", "SIZE", "PURGED IN"}};
-  for (const VolumeRecord& volume : EVAC_TRY(session.call_controller(ListTrashRequest{}))) {
-    document.emplace_back(convert_to_json(volume))["remaining_seconds"] =
+  std::vector<TableRow> rows = {{"NAME", "ID", "SIZE", "USED", "PURGED IN"}};
+  const auto volumes = EVAC_TRY(session.call_controller(ListTrashRequest{}));
+  const VolumeUsageTable usage = fetch_usage(session);
+  for (const VolumeRecord& volume : volumes) {
+    document.emplace_back(convert_to_json(volume, usage))["remaining_seconds"] =
         volume.trash_time_left / 1s;
     rows.push_back({volume.name, fmt::to_string(std::to_underlying(volume.id)),
-                    format_size(volume.size_bytes), format_exact_duration(volume.trash_time_left)});
+                    format_size(volume.size_bytes), format_used_size(volume, usage),
+                    format_exact_duration(volume.trash_time_left)});
   }
   print_result(invocation, document, format_table(rows));
   return {};
@@ -105,7 +91,7 @@ void register_trash_commands(Command volume_group) {
         .add_option({"NAME", "", "Name of the volume", Presence::required}, options->name,
                     parse_text);
   };
-  const OptionSpecification id{"--id", "ID", "Chooses among deleted volumes of the same name"};
+  const OptionSpecification id = make_volume_id_option();
 
   add_command("rename", "Rename a volume that has no owner", "evac volume rename scans scans-2026",
               rename_volume)

@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include "map/volume_layout.h"
 #include "nbd/export_catalog.h"
 #include "protocol/client_messages.h"
 #include "tools/cli/cluster_session.h"
@@ -15,18 +16,39 @@ struct VolumeOptions {
   std::string name;
   uint64_t size_bytes = 0;
   bool is_shared = false;
+  bool is_reserved = false;
+  std::optional<uint32_t> stripe_width;
+  std::optional<uint32_t> stripe_unit_blocks;
   bool is_read_only = false;
   uint64_t gateway_index = 0;
   uint64_t block_index = 0;
   NbdProgram program = NbdProgram::libnbd;
 };
 
+Result<uint32_t> parse_stripe_unit(std::string_view text) {
+  const uint64_t size_bytes = EVAC_TRY(parse_size(text));
+  if (std::has_single_bit(size_bytes) && size_bytes >= kBlockSize &&
+      std::in_range<uint32_t>(size_bytes / kBlockSize)) {
+    return static_cast<uint32_t>(size_bytes / kBlockSize);
+  }
+  return make_error(ErrorCode::invalid_argument,
+                    "'{}' is not a power of two between 64KiB and the extent size", text);
+}
+
 Result<void> create_volume(Invocation& invocation, ClusterSession& session,
                            const VolumeOptions& options) {
   // Reports an unreachable cluster after the short default timeout.
-  EVAC_TRY(session.call_controller(ListVolumesRequest{}));
-  const CreateVolumeRequest request{options.name, options.size_bytes, options.is_shared,
-                                    get_random().draw_uuid()};
+  const ClusterRecord cluster = EVAC_TRY(session.call_controller(ListVolumesRequest{})).cluster;
+  // A controller of format 1 would not receive these options.
+  if (options.stripe_width > 1) EVAC_TRY(check_upgraded(cluster, "striping"));
+  if (options.is_reserved) EVAC_TRY(check_upgraded(cluster, "a reservation"));
+  const CreateVolumeRequest request{.name = options.name,
+                                    .size_bytes = options.size_bytes,
+                                    .is_shared = options.is_shared,
+                                    .creation_id = get_random().draw_uuid(),
+                                    .stripe_width = options.stripe_width,
+                                    .stripe_unit_blocks = options.stripe_unit_blocks,
+                                    .is_reserved = options.is_reserved};
   const VolumeRecord volume = EVAC_TRY(session.call_controller(request, kVolumeChangeTimeout));
   print_result(invocation, convert_to_json(volume),
                fmt::format("Created volume {} of {}", volume.name, format_size(volume.size_bytes)));
@@ -36,10 +58,13 @@ Result<void> create_volume(Invocation& invocation, ClusterSession& session,
 Result<void> list_volumes(Invocation& invocation, ClusterSession& session) {
   const auto listing = EVAC_TRY(session.call_controller(ListVolumesRequest{}));
   Json document = Json::array();
-  std::vector<TableRow> rows = {{"NAME", "SIZE", "SHARED"}};
+  const VolumeUsageTable usage =
+      listing.cluster.is_upgraded() ? fetch_usage(session) : VolumeUsageTable();
+  std::vector<TableRow> rows = {{"NAME", "SIZE", "USED", "RESERVED", "SHARED"}};
   for (const VolumeRecord& volume : listing.volumes) {
-    document.push_back(convert_to_json(volume));
-    rows.push_back({volume.name, format_size(volume.size_bytes), volume.is_shared ? "yes" : "no"});
+    document.push_back(convert_to_json(volume, usage));
+    rows.push_back({volume.name, format_size(volume.size_bytes), format_used_size(volume, usage),
+                    volume.reserved_bytes > 0 ? "yes" : "no", volume.is_shared ? "yes" : "no"});
   }
   print_result(invocation, document, format_table(rows));
   return {};
@@ -81,12 +106,6 @@ Result<void> print_volume_uri(Invocation& invocation, ClusterSession& session,
   return {};
 }
 
-std::vector<std::string> format_disks(const ReplicaSet& disks) {
-  std::vector<std::string> ids;
-  for (const DiskId disk : disks) ids.push_back(fmt::format("{}", disk));
-  return ids;
-}
-
 Result<void> locate_block(Invocation& invocation, ClusterSession& session,
                           const VolumeOptions& options) {
   const auto listing = EVAC_TRY(session.call_controller(ListVolumesRequest{}));
@@ -97,8 +116,8 @@ Result<void> locate_block(Invocation& invocation, ClusterSession& session,
                       "--block {} is out of range: volume '{}' has {} blocks of 64 KiB",
                       options.block_index, volume.name, block_count);
   }
-  const auto extent_index =
-      static_cast<uint32_t>(options.block_index / listing.cluster.extent_blocks);
+  const uint32_t extent_index =
+      VolumeLayout(listing.cluster, volume).locate_block(options.block_index).extent_index;
   const auto lookup = EVAC_TRY(session.call_controller(
       LookupExtentsRequest{{volume.id, extent_index}, 1, listing.revision}));
   if (lookup.entries.empty()) {
@@ -136,12 +155,21 @@ void register_volume_commands(Command root) {
 
   add_command(
       "create", "Create a thin volume that reads as zeros",
-      {"evac volume create scans --size 10GiB", "evac volume create index --size 1GiB --shared"},
+      {"evac volume create scans --size 10GiB", "evac volume create index --size 1GiB --shared",
+       "evac volume create hospital-7 --size 4TiB --reserve"},
       create_volume)
       .add_option(size, options->size_bytes, parse_size)
       .add_flag("--shared", "Let several gateways write at once, in whole 64 KiB blocks",
-                options->is_shared);
-  group.add_command("list", "List the volumes", {"evac volume list --json"},
+                options->is_shared)
+      .add_flag("--reserve", "Hold space for the whole volume, which no other volume can take",
+                options->is_reserved)
+      .add_option({"--stripe-width", "COUNT",
+                   "Extents over which consecutive data is spread; 1 disables striping (default: "
+                   "16, or fewer in a small volume or cluster)"},
+                  options->stripe_width, make_integer_parser(1, UINT32_MAX))
+      .add_option({"--stripe-unit", "SIZE", "Consecutive data in one extent (default: 1MiB)"},
+                  options->stripe_unit_blocks, parse_stripe_unit);
+  group.add_command("list", "List the volumes and their used space", {"evac volume list --json"},
                     make_cluster_action(list_volumes));
   add_command("grow", "Enlarge a volume; clients see the size when they reconnect",
               {"evac volume grow scans --size 20GiB"}, grow_volume)
@@ -158,6 +186,9 @@ void register_volume_commands(Command root) {
                    "The form for libnbd (default), qemu (its tools), qemu-system or fio"},
                   options->program,
                   make_enumeration_parser<NbdProgram>({"libnbd", "qemu", "fio", "qemu-system"}));
+  register_reservation_commands(group);
+  register_statistics_command(group);
+  register_volume_extents_command(group);
   register_ownership_commands(group);
   register_attach_commands(group);
   register_trash_commands(group);

@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include "map/volume_layout.h"
 #include "tools/cli/commands.h"
 #include "tools/cli/output.h"
 #include "tools/cli/volume_lookup.h"
@@ -7,27 +8,24 @@
 namespace evac {
 namespace {
 
-std::vector<std::string> format_disk_ids(const ReplicaSet& disks) {
-  std::vector<std::string> ids;
-  for (const DiskId disk : disks) ids.push_back(fmt::format("{}", disk));
-  return ids;
-}
-
 Result<void> list_extents(Invocation& invocation, ClusterSession& session,
                           const std::string& name) {
   const auto listing = EVAC_TRY(session.call_controller(ListVolumesRequest{}));
-  LookupExtentsRequest request{{EVAC_TRY(find_volume(listing, name)).id, 0},
-                               LookupExtentsRequest::kMaximumCount,
-                               listing.revision};
+  const VolumeRecord volume = EVAC_TRY(find_volume(listing, name));
+  // A growth that was refused or interrupted can have left further entries.
+  const uint64_t extent_count =
+      VolumeLayout(listing.cluster, volume).count_extents(volume.size_bytes);
+  LookupExtentsRequest request{{volume.id, 0}, 0, listing.revision};
   Json document = Json::array();
   std::vector<TableRow> rows = {{"EXTENT", "DISKS", "MOVING TO"}};
-  for (bool has_more = true; has_more;) {
+  for (bool has_more = true; has_more && request.first.index < extent_count;) {
+    request.count =
+        std::min<uint64_t>(LookupExtentsRequest::kMaximumCount, extent_count - request.first.index);
     const auto lookup = EVAC_TRY(session.call_controller(request));
     has_more = lookup.entries.size() == request.count;
     for (const ExtentEntry& entry : lookup.entries) {
-      document.push_back(
-          {{"disks", format_disk_ids(entry.current)}, {"moving", entry.is_moving()}});
-      if (entry.next) document.back()["next_disks"] = format_disk_ids(*entry.next);
+      document.push_back({{"disks", format_disks(entry.current)}, {"moving", entry.is_moving()}});
+      if (entry.next) document.back()["next_disks"] = format_disks(*entry.next);
       rows.push_back({fmt::to_string(request.first.index++),
                       fmt::format("{}", fmt::join(entry.current, " ")),
                       entry.next ? fmt::format("{}", fmt::join(*entry.next, " ")) : ""});

@@ -1,5 +1,7 @@
 #include "tools/cli/volume_lookup.h"
 
+#include "protocol/trash_messages.h"
+
 namespace evac {
 
 Result<VolumeRecord> find_volume(const ListVolumesRequest::Response& listing,
@@ -14,11 +16,73 @@ Result<VolumeRecord> fetch_volume(ClusterSession& session, const std::string& na
   return find_volume(EVAC_TRY(session.call_controller(ListVolumesRequest{})), name);
 }
 
+Result<VolumeRecord> fetch_trashed_volume(ClusterSession& session, const std::string& name,
+                                          std::optional<uint64_t> id) {
+  std::vector<VolumeRecord> volumes = EVAC_TRY(session.call_controller(ListTrashRequest{}));
+  std::erase_if(volumes, [&](const VolumeRecord& volume) {
+    return volume.name != name || (id && id != std::to_underlying(volume.id));
+  });
+  if (volumes.size() == 1) return volumes.front();
+  if (volumes.empty()) {
+    return make_error(ErrorCode::not_found,
+                      "volume '{}' is not in the trash; see `evac volume trash`", name);
+  }
+  return make_error(
+      ErrorCode::invalid_argument,
+      "the trash has {} volumes named '{}'; choose one with --id from `evac volume trash`",
+      volumes.size(), name);
+}
+
+VolumeUsageTable fetch_usage(ClusterSession& session) {
+  const auto rows = session.call_controller(ListVolumeUsageRequest{}, 3s);
+  if (!rows) {
+    fmt::print(stderr, "evac: warning: cannot measure the used space: {}\n", rows.error().message);
+    return {};
+  }
+  VolumeUsageTable table;
+  for (const auto& [id, usage] : *rows) table[id] = usage;
+  return table;
+}
+
 Json convert_to_json(const VolumeRecord& volume) {
-  return {{"name", volume.name},
-          {"id", std::to_underlying(volume.id)},
-          {"size_bytes", volume.size_bytes},
-          {"shared", volume.is_shared}};
+  const bool is_striped = volume.stripe_width > 1;
+  return {
+      {"name", volume.name},
+      {"id", std::to_underlying(volume.id)},
+      {"size_bytes", volume.size_bytes},
+      {"reserved_bytes", volume.reserved_bytes},
+      {"shared", volume.is_shared},
+      {"stripe_width", is_striped ? volume.stripe_width : 1},
+      {"stripe_unit_bytes", is_striped ? Json(volume.stripe_unit_blocks * kBlockSize) : Json()}};
+}
+
+Json convert_to_json(const VolumeRecord& volume, const VolumeUsageTable& usage) {
+  Json document = convert_to_json(volume);
+  const auto found = usage.find(volume.id);
+  const bool is_known = found != usage.end();
+  document["used_bytes"] = is_known ? Json(found->second.used_bytes) : Json();
+  document["unreachable_extents"] =
+      is_known ? Json(found->second.unreachable_extent_count) : Json();
+  return document;
+}
+
+std::string format_used_size(const VolumeRecord& volume, const VolumeUsageTable& usage) {
+  const auto found = usage.find(volume.id);
+  if (found == usage.end()) return "unknown";
+  return (found->second.unreachable_extent_count > 0 ? "at least " : "") +
+         format_size(found->second.used_bytes);
+}
+
+std::string describe_stripes(const VolumeRecord& volume) {
+  if (volume.stripe_width <= 1) return "none";
+  return fmt::format("{} x {}", volume.stripe_width,
+                     format_size(volume.stripe_unit_blocks * kBlockSize));
+}
+
+std::vector<std::string> format_disks(const ReplicaSet& disks) {
+  std::vector<std::string> ids;
+  for (const DiskId disk : disks) ids.push_back(fmt::format("{}", disk));
+  return ids;
 }
 
 }  // namespace evac

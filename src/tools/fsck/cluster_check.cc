@@ -2,7 +2,9 @@
 
 #include <boost/unordered/unordered_flat_set.hpp>
 
+#include "map/volume_layout.h"
 #include "protocol/admin_messages.h"
+#include "protocol/recovery_messages.h"
 #include "protocol/table_set.h"
 #include "protocol/trash_messages.h"
 #include "runtime/semaphore.h"
@@ -43,16 +45,13 @@ class ClusterChecker {
       listing.volumes.insert(listing.volumes.end(), trash.begin(), trash.end());
     }
     const auto disks = EVAC_CO_TRY(co_await controllers_.call(ListDisksRequest{})).disks;
-    // A controller notices the loss of the map only once a server has reached it.
     if (disks.empty()) {
-      add_error(
-          "the map lists no disks; start the storage servers, and run `evac map reconcile` if the "
-          "map was lost");
+      add_error(std::string(kEmptyMapMessage));
       report_.min_copies = 0;
     }
-    extent_blocks_ = listing.cluster.extent_blocks;
+    cluster_ = listing.cluster;
     concurrency_ = std::clamp(std::min(kConcurrentExtentsPerDisk * disks.size(),
-                                       kMaximumConcurrentBlocks / extent_blocks_),
+                                       kMaximumConcurrentBlocks / cluster_.extent_blocks),
                               kMinimumConcurrency, kMaximumConcurrency);
     EVAC_CO_TRY(co_await check_volumes(listing));
     EVAC_CO_TRY(co_await run_concurrently(disks.size(), concurrency_, [&](size_t index) {
@@ -105,8 +104,7 @@ class ClusterChecker {
     Semaphore permits(concurrency_);
     TaskScope checks;
     for (const VolumeRecord& volume : listing.volumes) {
-      const uint64_t extent_count =
-          divide_rounding_up(volume.size_bytes, extent_blocks_ * kBlockSize);
+      const uint64_t extent_count = VolumeLayout(cluster_, volume).count_extents(volume.size_bytes);
       constexpr uint32_t kCount = LookupExtentsRequest::kMaximumCount;
       for (uint32_t first = 0; status && first < extent_count;) {
         const auto entries =
@@ -139,7 +137,7 @@ class ClusterChecker {
 
   Task<TableSet> collect_tables(ReplicaRound& round, DiskList disks) const {
     TableSet tables;
-    tables.request_tables(round, disks, {.block_count = extent_blocks_});
+    tables.request_tables(round, disks, {.block_count = cluster_.extent_blocks});
     // Waits for all, even after a redirect, because the callbacks refer to `tables`.
     while (!round.get_pending_disks().empty()) co_await round.wait_for_progress();
     co_return tables;
@@ -216,7 +214,7 @@ class ClusterChecker {
 
   void report_extent(const VolumeRecord& volume, ExtentId extent, const ReplicaRound& round,
                      const TableSet& before, const TableSet& after, const Damage& damage) {
-    const uint64_t first_block = uint64_t{extent.index} * extent_blocks_;
+    const VolumeLayout layout(cluster_, volume);
     for (const ReplicaRound::Failure& failure : round.get_failures()) {
       add_error(fmt::format("volume '{}' extent={}: the copy on {} cannot be read: {}", volume.name,
                             extent.index, failure.disk, failure.error.message));
@@ -224,7 +222,7 @@ class ClusterChecker {
     for (const auto& [disk, indices] : damage) {
       for (const uint32_t index : indices) {
         add_error(fmt::format("volume '{}' block={}: the copy on {} is corrupt", volume.name,
-                              first_block + index, disk));
+                              layout.get_block_number({extent.index, index}), disk));
       }
     }
     size_t min_copies = after.get_tables().size();
@@ -235,7 +233,7 @@ class ClusterChecker {
       min_copies = std::min(min_copies, copy_count);
       if (round.get_failures().empty() && count_copies(after, {}, index, version) < kReplicaCount) {
         add_error(fmt::format("volume '{}' block={}: version={} has only {} copies", volume.name,
-                              first_block + index, version, copy_count));
+                              layout.get_block_number({extent.index, index}), version, copy_count));
       }
     }
     report_.min_copies = std::min<uint32_t>(report_.min_copies, min_copies);
@@ -296,7 +294,7 @@ class ClusterChecker {
   ControllerClient& controllers_;
   RpcClientPool& connections_;
   DiskDirectory directory_;
-  uint32_t extent_blocks_ = 0;
+  ClusterRecord cluster_;
   size_t concurrency_ = 0;
   size_t error_count_ = 0;
   boost::unordered_flat_set<std::pair<DiskId, ExtentId>> recorded_;

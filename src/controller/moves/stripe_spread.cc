@@ -1,0 +1,49 @@
+#include "controller/moves/stripe_spread.h"
+
+namespace evac {
+namespace {
+
+template <typename Map>
+typename Map::mapped_type get_or_zero(const Map& map, typename Map::key_type key) {
+  const auto found = map.find(key);
+  return found != map.end() ? found->second : 0;
+}
+
+}  // namespace
+
+StripeSpread::StripeSpread(const Fleet& fleet, uint32_t stripe_width)
+    : fleet_(fleet), group_copy_count_(kReplicaCount * stripe_width) {
+  for (const FleetDisk& disk : fleet.get_disks()) {
+    if (!fleet.is_writable(disk) || disk.record.is_flagged()) continue;
+    total_capacity_bytes_ += disk.record.capacity_bytes;
+    server_capacities_[get_server(disk.record.id)] += disk.record.capacity_bytes;
+  }
+}
+
+void StripeSpread::start_group() {
+  disk_counts_.clear();
+  server_counts_.clear();
+}
+
+void StripeSpread::count_copies(const ReplicaSet& disks) {
+  for (const DiskId disk : disks) {
+    ++disk_counts_[disk];
+    ++server_counts_[get_server(disk)];
+  }
+}
+
+std::pair<uint32_t, uint32_t> StripeSpread::count_excess(DiskId disk) const {
+  const auto count_above_share = [&](uint32_t copy_count, uint64_t capacity_bytes) -> uint32_t {
+    if (copy_count == 0) return 0;
+    const uint64_t share = divide_rounding_up(group_copy_count_ * capacity_bytes,
+                                              std::max<uint64_t>(total_capacity_bytes_, 1));
+    return copy_count + 1 - std::min<uint64_t>(copy_count + 1, share);
+  };
+  const uint32_t server = get_server(disk);
+  return {count_above_share(get_or_zero(disk_counts_, disk),
+                            fleet_.get_disk(disk).record.capacity_bytes),
+          count_above_share(get_or_zero(server_counts_, server),
+                            get_or_zero(server_capacities_, server))};
+}
+
+}  // namespace evac

@@ -1,0 +1,29 @@
+#pragma once
+
+#include "controller/fleet/fleet.h"
+
+namespace evac {
+
+/// Counts the copies of one stripe group on each disk and server, against their shares of the
+/// capacity. Placement thus uses distinct disks and servers while there are enough of them.
+class StripeSpread {
+ public:
+  StripeSpread(const Fleet& fleet, uint32_t stripe_width);
+
+  void start_group();
+  void count_copies(const ReplicaSet& disks);
+  /// Returns by how many copies one more would exceed the share of `disk`, and that of its server.
+  std::pair<uint32_t, uint32_t> count_excess(DiskId disk) const;
+
+ private:
+  uint32_t get_server(DiskId disk) const { return fleet_.get_domains().get_location(disk).server; }
+
+  const Fleet& fleet_;
+  uint64_t group_copy_count_;
+  uint64_t total_capacity_bytes_ = 0;
+  boost::unordered_flat_map<uint32_t, uint64_t> server_capacities_;
+  boost::unordered_flat_map<DiskId, uint32_t> disk_counts_;
+  boost::unordered_flat_map<uint32_t, uint32_t> server_counts_;
+};
+
+}  // namespace evac

@@ -1,0 +1,93 @@
+#include "controller/moves/volume_placement.h"
+
+#include "protocol/space_messages.h"
+
+namespace evac {
+namespace {
+
+/// See journal/volume-layout.md.
+constexpr uint32_t kDefaultStripeWidth = 1;
+constexpr uint32_t kDefaultStripeUnitBlocks = kMiB / kBlockSize;
+constexpr uint32_t kMaximumStripeWidth = 256;
+
+uint32_t choose_default_width(const MapState& state, const VolumeRecord& volume) {
+  // Units of a whole extent are the unstriped layout.
+  if (!state.is_upgraded() || volume.stripe_unit_blocks == state.get_cluster()->extent_blocks) {
+    return 1;
+  }
+  const uint64_t unit_count =
+      divide_rounding_up(volume.size_bytes, volume.stripe_unit_blocks * kBlockSize);
+  // More extents than disks would add only seeks.
+  const uint64_t disk_count = std::ranges::count_if(
+      state.get_disks(), [](const auto& disk) { return !disk.second.is_lost(); });
+  return std::min<uint64_t>({kDefaultStripeWidth, unit_count, disk_count});
+}
+
+}  // namespace
+
+Result<void> choose_stripes(const MapState& state, std::optional<uint32_t> width,
+                            std::optional<uint32_t> unit_blocks, VolumeRecord& volume) {
+  const ClusterRecord& cluster = *state.get_cluster();
+  if (width && (*width == 0 || *width > kMaximumStripeWidth)) {
+    return make_error(ErrorCode::invalid_argument, "stripe_width={} is not between 1 and {}",
+                      *width, kMaximumStripeWidth);
+  }
+  if (unit_blocks && (!std::has_single_bit(*unit_blocks) || *unit_blocks > cluster.extent_blocks)) {
+    return make_error(ErrorCode::invalid_argument,
+                      "stripe_unit={} is not a power of two between {} and extent_size={}",
+                      *unit_blocks * kBlockSize, kBlockSize, cluster.get_extent_size());
+  }
+  volume.stripe_unit_blocks =
+      unit_blocks.value_or(std::min(kDefaultStripeUnitBlocks, cluster.extent_blocks));
+  volume.stripe_width = width.value_or(choose_default_width(state, volume));
+  if (volume.stripe_width > 1) return check_upgraded(cluster, "striping");
+  volume.stripe_width = 0;
+  volume.stripe_unit_blocks = 0;
+  return {};
+}
+
+VolumePlacement::VolumePlacement(const Fleet& fleet, const MapState& state,
+                                 const VolumeRecord& volume, uint64_t reserved_bytes)
+    : fleet_(fleet),
+      id_(volume.id),
+      layout_(*state.get_cluster(), volume),
+      previous_reserved_bytes_(volume.reserved_bytes),
+      reserved_bytes_(std::max(reserved_bytes, volume.reserved_bytes)) {
+  if (layout_.is_striped()) spread_.emplace(fleet, layout_.get_stripe_width());
+}
+
+void VolumePlacement::start_transaction(const MapState& state) {
+  const uint32_t extent_count = state.get_extent_count(id_);
+  for (; reserved_bytes_ > 0 && committed_count_ < extent_count; ++committed_count_) {
+    for (const DiskId disk : state.find_entry({id_, committed_count_})->get_write_set()) {
+      committed_bytes_[disk] += get_added_bytes(committed_count_);
+    }
+  }
+  planned_bytes_ = committed_bytes_;
+  placement_.emplace(fleet_, state);
+  if (!spread_) return;
+  spread_->start_group();
+  for (uint32_t index = layout_.get_group_start(extent_count); index < extent_count; ++index) {
+    spread_->count_copies(state.find_entry({id_, index})->get_write_set());
+  }
+}
+
+Result<ReplicaSet> VolumePlacement::place_extent(uint32_t index) {
+  if (spread_ && index == layout_.get_group_start(index)) spread_->start_group();
+  const uint64_t added_bytes = get_added_bytes(index);
+  const ReplicaSet disks =
+      EVAC_TRY(placement_->place_new_extent({.spread = spread_ ? &*spread_ : nullptr,
+                                             .reserved_bytes = added_bytes,
+                                             .planned_bytes = &planned_bytes_}));
+  if (spread_) spread_->count_copies(disks);
+  if (added_bytes == 0) return disks;
+  for (const DiskId disk : disks) planned_bytes_[disk] += added_bytes;
+  return disks;
+}
+
+uint64_t VolumePlacement::get_added_bytes(uint32_t index) const {
+  return kBlockSize * (layout_.count_extent_blocks(index, reserved_bytes_) -
+                       layout_.count_extent_blocks(index, previous_reserved_bytes_));
+}
+
+}  // namespace evac

@@ -1,0 +1,41 @@
+#pragma once
+
+#include "controller/moves/placement.h"
+#include "map/volume_layout.h"
+
+namespace evac {
+
+/// Sets the stripes of a new volume. An absent value is the default for its size and cluster.
+Result<void> choose_stripes(const MapState& state, std::optional<uint32_t> width,
+                            std::optional<uint32_t> unit_blocks, VolumeRecord& volume);
+
+/// Places the extents that one volume lacks, in ascending order and in several transactions.
+class VolumePlacement {
+ public:
+  /// The disks must have the space to raise the volume's reservation to `reserved_bytes`.
+  VolumePlacement(const Fleet& fleet, const MapState& state, const VolumeRecord& volume,
+                  uint64_t reserved_bytes);
+
+  /// Forgets the choices that `state` does not hold.
+  void start_transaction(const MapState& state);
+  Result<ReplicaSet> place_extent(uint32_t index);
+
+ private:
+  /// Returns what the reservation of an extent grows by.
+  uint64_t get_added_bytes(uint32_t index) const;
+
+  const Fleet& fleet_;
+  VolumeId id_;
+  VolumeLayout layout_;
+  uint64_t previous_reserved_bytes_;
+  uint64_t reserved_bytes_;
+  std::optional<StripeSpread> spread_;
+  /// What the first `committed_count_` extents add to each disk's holds.
+  BytesByDisk committed_bytes_;
+  uint32_t committed_count_ = 0;
+  /// These include the present transaction.
+  BytesByDisk planned_bytes_;
+  std::optional<Placement> placement_;
+};
+
+}  // namespace evac

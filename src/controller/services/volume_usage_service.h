@@ -1,0 +1,27 @@
+#pragma once
+
+#include "controller/controller_state.h"
+#include "protocol/space_messages.h"
+
+namespace evac {
+
+/// Measures the used space of all volumes, with one request for each shard.
+class VolumeUsageService {
+ public:
+  VolumeUsageService(ControllerState& controller, RpcServer& server);
+
+  /// Callers share a measurement for a time that grows with the fleet, which bounds its cost.
+  Task<std::shared_ptr<const VolumeUsageTable>> measure_volumes();
+
+ private:
+  Task<Result<ListVolumeUsageRequest::Response>> list_volume_usage(
+      const ListVolumeUsageRequest& request, const RpcServer::Peer& peer);
+
+  ControllerState& controller_;
+  Semaphore measurement_{1};
+  std::shared_ptr<const VolumeUsageTable> table_;
+  /// `table_` serves the calls that began until then.
+  TimePoint expiration_time_;
+};
+
+}  // namespace evac
