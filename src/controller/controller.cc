@@ -16,6 +16,7 @@
 #include "controller/services/shard_service.h"
 #include "controller/services/status_service.h"
 #include "controller/services/trash_service.h"
+#include "controller/services/volume_usage_service.h"
 #include "protocol/access.h"
 
 namespace evac {
@@ -61,6 +62,7 @@ class Controller {
         loss_service_(state_, *server_),
         recovery_service_(state_, *server_),
         revocation_service_(state_, *server_, options),
+        volume_usage_service_(state_, *server_),
         status_service_(state_, *server_, options),
         audit_service_(state_, *server_) {}
   /// The handlers' tasks refer to the services, so they end first.
@@ -120,6 +122,7 @@ class Controller {
   LossService loss_service_;
   RecoveryService recovery_service_;
   RevocationService revocation_service_;
+  VolumeUsageService volume_usage_service_;
   StatusService status_service_;
   AuditService audit_service_;
   std::optional<ConnectionThreads> threads_;

@@ -1,5 +1,7 @@
 #include "controller/controller_state.h"
 
+#include "map/volume_layout.h"
+
 namespace evac {
 namespace {
 
@@ -31,6 +33,11 @@ Result<ObservedEntry> ControllerState::observe_entry(ExtentId extent) const {
 
 Task<Result<uint64_t>> ControllerState::query_extent_size(ExtentId extent,
                                                           const ObservedEntry& observed) {
+  const VolumeRecord* volume = get_map().find_volume(extent.volume);
+  const uint32_t reserved_count =
+      volume == nullptr ? 0
+                        : VolumeLayout(*get_map().get_cluster(), *volume)
+                              .count_extent_blocks(extent.index, volume->reserved_bytes);
   ReplicaSet members = observed.entry.current;
   std::ranges::sort(members, {}, [&](DiskId id) {
     const FleetDisk& disk = fleet.get_disk(id);
@@ -39,7 +46,8 @@ Task<Result<uint64_t>> ControllerState::query_extent_size(ExtentId extent,
   Error last_error;
   for (const DiskId disk : members) {
     auto response = co_await call_replica(disk, extent, observed, GetTableRequest{});
-    if (response) co_return uint64_t{response->summary.data_block_count} * kBlockSize;
+    if (response)
+      co_return uint64_t{std::max(response->summary.data_block_count, reserved_count)} * kBlockSize;
     last_error = std::move(response).error();
   }
   co_return std::unexpected(last_error);

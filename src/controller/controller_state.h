@@ -49,7 +49,8 @@ struct ControllerState {
   Result<void> check_reconciled() const;
   /// Returns ErrorCode::not_found if the extent does not exist or is unconfirmed.
   Result<ObservedEntry> observe_entry(ExtentId extent) const;
-  /// Asks a member of `current` how much data the extent holds.
+  /// Returns the space that a new member needs: the data of a member of `current`, or the extent's
+  /// reservation.
   Task<Result<uint64_t>> query_extent_size(ExtentId extent, const ObservedEntry& observed);
   /// MapCache::update on behalf of `peer`. Nothing is committed once the peer has disconnected,
   /// because it has then sent the request to another controller, and may have undone it since.

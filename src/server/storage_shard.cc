@@ -7,6 +7,7 @@
 #include "server/map_follower.h"
 #include "server/replica/metadata_service.h"
 #include "server/replica/replica_service.h"
+#include "server/volume_space.h"
 
 namespace evac {
 namespace {
@@ -28,6 +29,7 @@ class ShardInstance {
   /// Succeeds when the shard has to register again.
   Task<Result<void>> run() {
     add_inventory_service(shard_, server_);
+    add_volume_space_service(shard_, server_);
     server_.start(EVAC_CO_TRY(network_.listen(options_.listen_address)));
     EVAC_CO_TRY(co_await registrar_.start());
 
