@@ -11,6 +11,8 @@ from harness.cluster import MIB
 from harness.programs import run_program
 from volume_data import assert_contents, assert_three_copies, create_filled_volume
 
+EMPTY_PARTITION_TABLE = bytes(510) + b"\x55\xaa"
+
 pytestmark = pytest.mark.skipif(
     not os.access("/dev/loop-control", os.W_OK), reason="this user cannot create loop devices"
 )
@@ -85,3 +87,27 @@ def test_device_that_was_absent_at_the_start_is_added_again(create_device, start
     (tmp_path / "unplugged").rename(path)
     assert add_disk(cluster, path).stdout.strip() == disk_id
     cluster.wait_for_disk_state(disk_id, "active")
+
+
+def test_discovery_adds_only_blank_devices(create_device, start_cluster, tmp_path):
+    cluster = start_cluster(servers=3, disks_per_server=1, racks=3)
+    names = ["blank", "file-system", "partition-table", "swap", "last-byte", "claimed"]
+    paths = [create_device(name) for name in names]
+    run_program("mkfs.ext4", "-q", paths[1])
+    paths[2].write_bytes(EMPTY_PARTITION_TABLE)
+    run_program("mkswap", paths[3])
+    with paths[4].open("r+b") as device:
+        device.seek(64 * MIB - 1)
+        device.write(b"x")
+    contents = [path.read_bytes() for path in paths[1:]]
+    arguments = ["--server", "storage-0", "--device", *paths, paths[0].resolve()]
+    # A mounted file system, LVM and MD all claim their devices like this.
+    with open(os.open(paths[5], os.O_RDONLY | os.O_EXCL)):
+        refusals = [row["refusal"] for row in cluster.run_json("disk", "discover", *arguments)]
+        assert len(cluster.run_json("disk", "add", "--discover", *arguments)["ids"]) == 1
+    assert refusals == [
+        None, "has a signature of type=ext4", "has a signature of type=dos",
+        "has a signature of type=swap", "has data in its first or last MiB", "in use",
+        f"the same drive as {paths[0].resolve()}",
+    ]
+    assert [path.read_bytes() for path in paths[1:]] == contents

@@ -128,34 +128,19 @@ AdminService::AdminService(ControllerState& controller, RpcServer& server)
   server.add_method(*this, &AdminService::change_disks);
   server.add_method(*this, &AdminService::set_disk_risk);
   server.add_method(*this, &AdminService::update_settings);
-  server.add_method(*this, &AdminService::get_status);
   server.add_method(*this, &AdminService::plan_evacuation);
   server.add_method(*this, &AdminService::list_events);
 }
 
-Task<Result<void>> AdminService::prepare_fleet_read() {
-  EVAC_CO_TRY(co_await controller_.prepare_read());
-  if (controller_.fleet.has_all_heartbeats()) co_return {};
-  co_return make_error(ErrorCode::retry, "the controller has not heard from all servers yet");
-}
-
 Task<Result<ListDisksRequest::Response>> AdminService::list_disks(const ListDisksRequest& request) {
-  EVAC_CO_TRY(co_await prepare_fleet_read());
+  EVAC_CO_TRY(co_await prepare_fleet_read(controller_));
   ListDisksRequest::Response response{summarize_disks(controller_, request.removed_disks)};
   clear_reused_slots(response.disks);
   co_return response;
 }
 
-Task<Result<ClusterStatus>> AdminService::get_status(const GetStatusRequest& /*request*/,
-                                                     const RpcServer::Peer& peer) {
-  EVAC_CO_TRY(co_await prepare_fleet_read());
-  const Semaphore::Permit permit = co_await status_computation_.acquire();
-  if (!peer->is_connected) co_return make_error(ErrorCode::unavailable, "the sender disconnected");
-  co_return co_await compute_status(controller_);
-}
-
 Task<Result<EvacuationPlan>> AdminService::plan_evacuation(const PlanEvacuationRequest& request) {
-  EVAC_CO_TRY(co_await prepare_fleet_read());
+  EVAC_CO_TRY(co_await prepare_fleet_read(controller_));
   EVAC_CO_TRY(controller_.check_reconciled());
   for (const DiskId id : request.disks) {
     if (EVAC_CO_TRY(find_disk(controller_.get_map(), id)).is_lost()) {

@@ -5,7 +5,7 @@
 
 namespace evac {
 
-/// Serves the operators' requests about disks, settings and status.
+/// Serves the operators' requests about disks, settings and events.
 class AdminService {
  public:
   AdminService(ControllerState& controller, RpcServer& server);
@@ -18,15 +18,10 @@ class AdminService {
   Task<Result<Settings>> update_settings(const UpdateSettingsRequest& request,
                                          const RpcServer::Peer& peer);
   Task<Result<EvacuationPlan>> plan_evacuation(const PlanEvacuationRequest& request);
-  Task<Result<ClusterStatus>> get_status(const GetStatusRequest& request,
-                                         const RpcServer::Peer& peer);
   Task<Result<ListEventsRequest::Response>> list_events(const ListEventsRequest& request);
 
  private:
-  Task<Result<void>> prepare_fleet_read();
-
   ControllerState& controller_;
-  Semaphore status_computation_{1};
 };
 
 }  // namespace evac

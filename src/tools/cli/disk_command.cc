@@ -1,21 +1,21 @@
-#include <map>
-
 #include "config/text_file.h"
 #include "disk/health/risk.h"
 #include "disk/health/risk_scores.h"
 #include "protocol/storage_messages.h"
 #include "tools/cli/cluster_session.h"
 #include "tools/cli/commands.h"
+#include "tools/cli/disk_addition.h"
 #include "tools/cli/disk_removal.h"
+#include "tools/cli/disk_selection.h"
 #include "tools/cli/drain_progress.h"
 #include "tools/cli/output.h"
-#include "tools/local_cluster/cluster_layout.h"
 
 namespace evac {
 namespace {
 
 struct DiskOptions {
   std::vector<std::string> ids;
+  DiskFilter filter;
   std::string id;
   bool is_waiting = false;
   std::optional<double> risk;
@@ -24,18 +24,11 @@ struct DiskOptions {
 
 /// An absent filter selects every disk.
 struct ListOptions {
-  std::optional<std::string> server;
-  std::optional<std::string> rack;
-  std::optional<std::string> firmware;
+  DiskFilter filter;
   std::optional<DiskState> state;
   bool is_plaintext_only = false;
+  bool is_safe_to_pull_only = false;
   bool is_id_only = false;
-};
-
-struct AddOptions {
-  std::string server;
-  std::string address;
-  AddDiskRequest request;
 };
 
 std::string describe_state(const DiskSummary& disk) {
@@ -44,30 +37,31 @@ std::string describe_state(const DiskSummary& disk) {
                      disk.is_stalled() ? " (stalled)" : condition);
 }
 
-/// Model and firmware are empty for a disk that has never had telemetry.
-std::string describe_property(const std::string& value) {
-  return value.empty() ? "unknown" : value;
-}
-
 std::string describe_encryption(const DiskRecord& record) {
   return record.is_encrypted() ? "encrypted" : "plaintext";
 }
 
 bool is_selected(const DiskSummary& disk, const ListOptions& options) {
-  const auto is_match = [](const auto& filter, const auto& value) {
-    return !filter || *filter == value;
-  };
-  return is_match(options.server, disk.record.server) && is_match(options.rack, disk.record.rack) &&
-         is_match(options.firmware, describe_property(disk.record.firmware)) &&
-         is_match(options.state, disk.state) &&
+  return options.filter.matches(disk.record) && options.state.value_or(disk.state) == disk.state &&
+         (!options.is_safe_to_pull_only || disk.is_safe_to_pull()) &&
          !(options.is_plaintext_only && disk.record.is_encrypted());
+}
+
+/// A lost or rolled-back map does not know which disks hold data.
+Result<void> check_map_complete(ClusterSession& session) {
+  for (const HealthCheck& check : EVAC_TRY(session.call_controller(GetStatusRequest{})).checks) {
+    if (!check.code.starts_with("map_") || check.severity == CheckSeverity::info) continue;
+    return make_error(ErrorCode::conflict, "no disk is safe to pull: {}", check.message);
+  }
+  return {};
 }
 
 Result<void> list_disks(Invocation& invocation, ClusterSession& session,
                         const ListOptions& options) {
+  if (options.is_safe_to_pull_only) EVAC_TRY(check_map_complete(session));
   Json document = Json::array();
   std::vector<TableRow> rows = {{"ID", "SERVER", "RACK", "FIRMWARE", "STATE", "RISK", "EXTENTS",
-                                 "USED", "CAPACITY", "ENCRYPTION"}};
+                                 "USED", "CAPACITY", "ENCRYPTION", "SERIAL", "SLOT"}};
   for (const DiskSummary& disk : EVAC_TRY(session.list_disks())) {
     if (!is_selected(disk, options)) continue;
     const DiskRecord& record = disk.record;
@@ -76,7 +70,8 @@ Result<void> list_disks(Invocation& invocation, ClusterSession& session,
                     describe_property(record.firmware), describe_state(disk),
                     fmt::format("{:.3f}", disk.risk.risk), fmt::to_string(disk.extent_count),
                     format_size(disk.used_bytes), format_size(record.capacity_bytes),
-                    describe_encryption(record)});
+                    describe_encryption(record), describe_property(record.serial),
+                    record.slot.empty() ? "-" : record.slot});
   }
   if (options.is_id_only && !invocation.is_json) {
     for (const TableRow& row : std::span(rows).subspan(1)) fmt::print("{}\n", row.front());
@@ -95,6 +90,9 @@ Result<void> show_disk(Invocation& invocation, ClusterSession& session,
       {"State", describe_state(disk)},
       {"Server", fmt::format("{} in {}, at {}", record.server, record.rack, record.address)},
       {"Path", record.path},
+      {"Serial number", describe_property(record.serial)},
+      {"Slot", describe_property(record.slot)},
+      {"Safe to pull", disk.is_safe_to_pull() ? "yes, after `evac disk remove`" : "no"},
       {"Encryption", describe_encryption(record)},
       {"Model", fmt::format("{}, firmware {}", describe_property(record.model),
                             describe_property(record.firmware))},
@@ -214,98 +212,36 @@ Result<void> import_risk_scores(Invocation& invocation, ClusterSession& session,
   return {};
 }
 
-/// Fills in the defaults of a local cluster, and returns the addresses of the server's shards.
-Result<std::vector<std::string>> apply_local_defaults(const std::filesystem::path& directory,
-                                                      AddOptions& options) {
-  const ClusterLayout layout = EVAC_TRY(ClusterLayout::load(directory));
-  const LocalProcess server = EVAC_TRY(layout.find_process(options.server, "storage"));
-  AddDiskRequest& request = options.request;
-  if (request.size_bytes == 0) request.size_bytes = layout.get_options().disk_size;
-  if (request.path.empty()) {
-    request.path = server.get_data_directory() /
-                   fmt::format("added-{:08x}.img", static_cast<uint32_t>(get_random()()));
-  }
-  request.path = std::filesystem::absolute(request.path).lexically_normal();
-  return server.addresses;
-}
-
-/// Returns the shard with the fewest working disks, of `addresses` and those that the map knows.
-Result<std::string> select_shard(ClusterSession& session, const std::string& server,
-                                 const std::vector<std::string>& addresses) {
-  std::map<std::string, size_t> disk_counts;
-  for (const std::string& address : addresses) disk_counts[address] = 0;
-  for (const DiskSummary& disk : EVAC_TRY(session.list_disks())) {
-    if (disk.record.server != server) continue;
-    disk_counts[disk.record.address] += disk.record.is_lost() ? 0 : 1;
-  }
-  if (disk_counts.empty()) {
-    return make_error(ErrorCode::not_found,
-                      "the map records no disk of server '{}': check the name with `evac disk "
-                      "list`, or pass --address for a server without disks",
-                      server);
-  }
-  return std::ranges::min_element(disk_counts, {}, [](const auto& entry) { return entry.second; })
-      ->first;
-}
-
-Result<void> add_disk(Invocation& invocation, ClusterSession& session, AddOptions& options) {
-  std::vector<std::string> addresses;
-  if (ClusterLayout::exists(invocation.cluster_path)) {
-    addresses = EVAC_TRY(apply_local_defaults(invocation.cluster_path, options));
-  } else if (!options.request.path.starts_with('/')) {
+/// Returns an action that calls `function` with the ids that the user has given or selected.
+Action make_selection_action(auto function, const std::shared_ptr<DiskOptions>& options) {
+  const auto select_and_call = [=](Invocation& invocation,
+                                   ClusterSession& session) -> Result<void> {
+    if (options->ids.empty()) options->ids = EVAC_TRY(select_disk_ids(session, options->filter));
+    return function(invocation, session, *options);
+  };
+  return [=](Invocation& invocation) -> Result<void> {
+    if (options->ids.empty() != options->filter.is_empty())
+      return make_cluster_action(select_and_call)(invocation);
     return invocation.make_usage_error(
-        fmt::format("--path must be an absolute path on server {}, not '{}'", options.server,
-                    options.request.path));
-  }
-  if (options.address.empty()) {
-    options.address = EVAC_TRY(select_shard(session, options.server, addresses));
-  }
-  const auto response =
-      session.get_loop().run(session.call_shard(options.address, options.request));
-  if (!response) {
-    return make_error(response.error().code, "cannot add {} to server {}: {}", options.request.path,
-                      options.server, response.error().message);
-  }
-  const std::string id = fmt::format("{}", response->disk);
-  print_result(invocation, {{"id", id}}, id);
-  return {};
+        "pass either ID, or --server, --rack, --model, --firmware or --serial");
+  };
 }
 
 void register_list_command(Command group) {
   const auto options = std::make_shared<ListOptions>();
-  group
-      .add_command("list", "List the disks",
-                   {"evac disk list", "evac disk list --state draining --json",
-                    "evac disk drain $(evac disk list --server storage-0 --ids)"},
-                   make_cluster_action(list_disks, options))
-      .add_option({"--server", "NAME", "Only the disks of this server"}, options->server,
-                  parse_text)
-      .add_option({"--rack", "NAME", "Only the disks in this rack"}, options->rack, parse_text)
-      .add_option({"--firmware", "VERSION", "Only the disks with this firmware"}, options->firmware,
-                  parse_text)
+  Command command = group.add_command("list", "List the disks",
+                                      {"evac disk list", "evac disk list --state draining --json",
+                                       "evac disk remove $(evac disk list --safe-to-pull --ids)"},
+                                      make_cluster_action(list_disks, options));
+  add_filter_options(command, options->filter)
       .add_option({"--state", "STATE", "Only active, draining, drained, offline or failed disks"},
                   options->state,
                   make_enumeration_parser<DiskState>(
                       {"active", "draining", "drained", "offline", "failed"}))
       .add_flag("--plaintext", "Only the disks that are not encrypted", options->is_plaintext_only)
+      .add_flag("--safe-to-pull", "Only drained disks, and failed ones whose repair is complete",
+                options->is_safe_to_pull_only)
       .add_flag("--ids", "Print only the ids, one to a line", options->is_id_only);
-}
-
-void register_add_command(Command group) {
-  const auto options = std::make_shared<AddOptions>();
-  group
-      .add_command("add", "Add an empty disk to a running server and print its id",
-                   {"evac disk add --server storage-0",
-                    "evac disk add --server storage-0 --path /dev/disk/by-id/ata-ST4000_Z301"},
-                   make_cluster_action(add_disk, options))
-      .add_option({"--server", "NAME", "Name of the storage server", Presence::required},
-                  options->server, parse_text)
-      .add_option({"--path", "PATH", "File or block device; optional on a local cluster"},
-                  options->request.path, parse_text)
-      .add_option({"--size", "SIZE", "Size of the file to create if PATH does not exist"},
-                  options->request.size_bytes, parse_disk_size)
-      .add_option({"--address", "HOST:PORT", "Address of a server that has no disk in the map"},
-                  options->address, parse_address_text);
 }
 
 }  // namespace
@@ -318,6 +254,16 @@ void register_disk_commands(Command root) {
     return group.add_command(name, description, {example}, make_cluster_action(function, options))
         .add_list(make_disk_list_option(), options->ids);
   };
+  const auto add_selection_command = [&](const std::string& name, const std::string& description,
+                                         auto function) {
+    Command command = group.add_command(name, description,
+                                        {fmt::format("evac disk {} disk-1 disk-2", name),
+                                         fmt::format("evac disk {} --server storage-0", name)},
+                                        make_selection_action(function, options));
+    command.add_list({"ID", "", "Disk ids from `evac disk list`, unless options select the disks"},
+                     options->ids);
+    return add_filter_options(command, options->filter);
+  };
   const OptionSpecification id{"ID", "", "Disk id from `evac disk list`", Presence::required};
 
   register_list_command(group);
@@ -325,14 +271,12 @@ void register_disk_commands(Command root) {
       .add_command("show", "Show one disk and explain its risk score", {"evac disk show disk-1"},
                    make_cluster_action(show_disk, options))
       .add_option(id, options->id, parse_text);
-  add_list_command("drain", "Move every copy off the disks", "evac disk drain disk-1 disk-2 --wait",
-                   drain_disks)
+  add_selection_command("drain", "Move every copy off the disks", drain_disks)
       .add_flag("--wait", "Show progress until all of the disks are drained", options->is_waiting);
-  add_list_command("wait", "Show the progress of running drains without ordering one",
-                   "evac disk wait disk-1", wait_for_disks);
-  add_list_command("undrain", "Cancel a drain and return the disks to service",
-                   "evac disk undrain disk-1", undrain_disks);
-  register_add_command(group);
+  add_selection_command("wait", "Show the progress of running drains without ordering one",
+                        wait_for_disks);
+  add_selection_command("undrain", "Cancel a drain and return the disks to service", undrain_disks);
+  register_addition_commands(group);
   add_list_command("remove", "Unregister drained or failed disks, and erase drained plaintext ones",
                    "evac disk remove disk-1",
                    [](Invocation& invocation, ClusterSession& session, const DiskOptions& values) {

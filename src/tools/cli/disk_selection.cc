@@ -34,14 +34,8 @@ Command& add_filter_options(Command& command, DiskFilter& filter) {
                   parse_text);
 }
 
-Result<std::vector<std::string>> select_disk_ids(Invocation& invocation, ClusterSession& session,
-                                                 const std::vector<std::string>& ids,
+Result<std::vector<std::string>> select_disk_ids(ClusterSession& session,
                                                  const DiskFilter& filter) {
-  if (ids.empty() == filter.is_empty()) {
-    return invocation.make_usage_error(
-        "pass either disk ids, or --server, --rack, --model, --firmware or --serial");
-  }
-  if (!ids.empty()) return ids;
   std::vector<std::string> selected;
   for (const DiskSummary& disk : EVAC_TRY(session.list_disks())) {
     if (disk.state != DiskState::failed && filter.matches(disk.record)) {

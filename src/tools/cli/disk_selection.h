@@ -18,11 +18,8 @@ struct DiskFilter {
 
 Command& add_filter_options(Command& command, DiskFilter& filter);
 
-/// Returns `ids`, or the ids of the disks that `filter` selects and that have not failed. Exactly
-/// one of both must be given, and must select a disk.
-Result<std::vector<std::string>> select_disk_ids(Invocation& invocation, ClusterSession& session,
-                                                 const std::vector<std::string>& ids,
-                                                 const DiskFilter& filter);
+/// Returns the ids of the disks that `filter` selects and that have not failed; at least one.
+Result<std::vector<std::string>> select_disk_ids(ClusterSession& session, const DiskFilter& filter);
 
 /// Returns "unknown" for an empty model, firmware or serial number.
 std::string describe_property(const std::string& value);

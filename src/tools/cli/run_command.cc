@@ -17,6 +17,7 @@
 #include "etcd/client/threaded_map_store.h"
 #include "protocol/access.h"
 #include "protocol/cluster_network.h"
+#include "protocol/process_reporter.h"
 #include "protocol/revocation_follower.h"
 #include "server/disks/device_inspector.h"
 #include "tools/cli/commands.h"
@@ -53,11 +54,13 @@ Task<Result<std::unique_ptr<BlockStore>>> open_store(const StorageConfig& config
   exit_with_error(error.message);
 }
 
-Error run_role(const TransportSecurity& security, StorageConfig config) {
+Error run_role(const TransportSecurity& security, const std::string& name, StorageConfig config) {
   const Result<void> added = append_added_disks(config.data_directory, config.first_shard.disks);
   if (!added) return added.error();
   ClusterNetwork network(security, config.first_shard.controllers);
   const RevocationFollower revocations(security, config.first_shard.controllers);
+  const ProcessReporter reporter(network, config.first_shard.controllers, name,
+                                 /*is_gateway=*/false);
   const auto state_directory = open_state_directory(config.data_directory);
   ServerContext context{
       [&](const DiskSpecification& disk) { return open_device(config.get_device_options(disk)); },
@@ -79,7 +82,8 @@ void use_huge_pages() {
 #endif
 }
 
-Error run_role(const TransportSecurity& security, ControllerConfig config) {
+Error run_role(const TransportSecurity& security, const std::string& /*name*/,
+               ControllerConfig config) {
   use_huge_pages();
   const auto state_directory = open_state_directory(config.data_directory);
   config.options.state_directory = state_directory.get();
@@ -114,11 +118,15 @@ Error run_role(const TransportSecurity& security, ControllerConfig config) {
   return loop.run(run_controller(network, *store, config.options, &threads));
 }
 
-Error run_role(const TransportSecurity& /*security*/, const EtcdMemberOptions& options) {
+Error run_role(const TransportSecurity& /*security*/, const std::string& /*name*/,
+               const EtcdMemberOptions& options) {
   return run_etcd_member(options);
 }
 
-Error run_role(const TransportSecurity& security, const GatewayOptions& options) {
+Error run_role(const TransportSecurity& security, const std::string& name,
+               const GatewayOptions& options) {
+  ClusterNetwork network(security, options.client.controllers);
+  const ProcessReporter reporter(network, options.client.controllers, name, /*is_gateway=*/true);
   const RevocationFollower revocations(security, options.client.controllers);
   return run_gateway(security, options);
 }
@@ -146,8 +154,8 @@ Result<void> run_process(Invocation& invocation, const RunOptions& options) {
   ::umask(S_IRWXG | S_IRWXO);
   if (!security.tls && !config.is_network_trusted) security.admission = Admission::same_user;
   EVAC_TRY(create_private_directory(config.data_directory));
-  const Error error =
-      std::visit([&](const auto& role) { return run_role(security, role); }, config.role);
+  const Error error = std::visit(
+      [&](const auto& role) { return run_role(security, config.name, role); }, config.role);
   exit_with_error(error.message);
 }
 

@@ -1,0 +1,198 @@
+#include "controller/fleet/stop_assessment.h"
+
+#include <array>
+
+#include "controller/services/health_checks.h"
+#include "net/resolver.h"
+
+namespace evac {
+namespace {
+
+using Assessment = StartMaintenanceRequest::Response;
+using Names = std::set<std::string>;
+
+constexpr size_t kExtentsPerRound = 1024;
+
+/// What a list of targets covers.
+struct Outage {
+  boost::unordered_flat_set<DiskId> disks;
+  Names servers;
+  Names racks;
+  Names hosts;
+};
+
+Outage expand_targets(const MapState& state, const std::vector<MaintenanceTarget>& targets) {
+  Outage outage;
+  for (const MaintenanceTarget& target : targets) {
+    if (target.scope == MaintenanceScope::host) outage.hosts.insert(target.name);
+    for (const auto& [id, disk] : state.get_disks()) {
+      if (disk.is_lost() || !covers_disk(target, disk)) continue;
+      outage.disks.insert(id);
+      outage.servers.insert(disk.server);
+      outage.racks.insert(disk.rack);
+      outage.hosts.emplace(get_host(disk.address));
+    }
+  }
+  return outage;
+}
+
+std::string format_names(const Names& names) {
+  return summarize_names({names.begin(), names.end()});
+}
+
+Task<void> assess_copies(const ControllerState& controller, const Outage& requested,
+                         const Outage& outage, Assessment& assessment) {
+  const Fleet& fleet = controller.fleet;
+  ExtentSet short_extents;
+  ExtentSet flagged_extents;
+  Names other_servers;
+  const auto assess_copy_set = [&](ExtentId extent, const ReplicaSet& disks) {
+    DiskList remaining;
+    for (const DiskId id : disks) {
+      const FleetDisk& disk = fleet.get_disk(id);
+      if (!outage.disks.contains(id) && fleet.is_writable(disk) && !disk.is_degraded(extent)) {
+        remaining.push_back(id);
+      }
+    }
+    const auto is_flagged = [&](DiskId id) { return fleet.get_disk(id).record.is_flagged(); };
+    if (remaining.size() >= kMajority) {
+      if (std::ranges::all_of(remaining, is_flagged)) flagged_extents.insert(extent);
+      return;
+    }
+    short_extents.insert(extent);
+    for (const DiskId id : disks) {
+      if (!contains_disk(remaining, id)) other_servers.insert(fleet.get_disk(id).record.server);
+    }
+  };
+  LoopSlicer slicer(kExtentsPerRound);
+  for (const DiskId disk : requested.disks) {
+    const ExtentSet& extents = controller.get_map().get_disk_extents(disk);
+    controller.get_map().visit_entries(extents, [&](ExtentId extent, const ExtentEntry* entry) {
+      for (const ReplicaSet& disks : entry->get_copy_sets()) {
+        if (contains_disk(disks, disk)) assess_copy_set(extent, disks);
+      }
+    });
+    if (slicer.add_steps(extents.size())) co_await yield_round();
+  }
+  if (!short_extents.empty()) {
+    assessment.hazards.push_back(
+        fmt::format("{} extents would have fewer than {} copies; their other copies are offline, "
+                    "slow, catching up or under maintenance, on the servers {}",
+                    short_extents.size(), kMajority, format_names(other_servers)));
+  }
+  if (!flagged_extents.empty()) {
+    assessment.hazards.push_back(
+        fmt::format("{} extents would have copies only on flagged disks; wait for their drain",
+                    flagged_extents.size()));
+  }
+}
+
+void assess_placement(const Fleet& fleet, const Outage& outage, Assessment& assessment) {
+  // Extents are created and moved until the servers stop, and only racks keep their copies apart.
+  if (outage.racks.size() > 1 || (outage.servers.size() > 1 &&
+                                  fleet.get_domains().get_expected_rack_count() < kReplicaCount)) {
+    assessment.hazards.push_back(
+        fmt::format("the servers {} would be under maintenance together, and one extent can have "
+                    "copies on several of them; see `evac maintenance list`",
+                    format_names(outage.servers)));
+  }
+  std::set<uint32_t> writable_servers;
+  for (const FleetDisk& disk : fleet.get_disks()) {
+    if (fleet.is_writable(disk) && !outage.disks.contains(disk.record.id)) {
+      writable_servers.insert(disk.server_number);
+    }
+  }
+  if (writable_servers.size() >= kReplicaCount) return;
+  assessment.hazards.push_back(
+      fmt::format("writes would wait, because they need {} servers and only {} would remain",
+                  kReplicaCount, writable_servers.size()));
+}
+
+/// Returns `hosts` and their numeric addresses, because configurations can mix both forms.
+Task<Names> resolve_hosts(Names hosts) {
+  Names forms = hosts;
+  for (const std::string& host : hosts) {
+    const AddressList list =
+        (co_await look_up_address(format_address({host, 1}))).value_or(nullptr);
+    for (const addrinfo* entry = list.get(); entry != nullptr; entry = entry->ai_next) {
+      std::array<char, NI_MAXHOST> text{};
+      if (::getnameinfo(entry->ai_addr, entry->ai_addrlen, text.data(), text.size(), nullptr, 0,
+                        NI_NUMERICHOST) == 0) {
+        forms.insert(text.data());
+      }
+    }
+  }
+  co_return forms;
+}
+
+struct ProcessGroup {
+  std::string_view kind;
+  /// Whether the process at each address works.
+  std::map<std::string, bool> states;
+  size_t required_count = 0;
+};
+
+Task<void> assess_group(const ProcessGroup& group, const Names& requested_hosts,
+                        const Names& stopped_hosts, Assessment& assessment) {
+  size_t remaining_count = 0;
+  bool is_affected = false;
+  Names other_addresses;
+  for (const auto& [address, is_working] : group.states) {
+    const Names forms = co_await resolve_hosts({std::string(get_host(address))});
+    const auto is_on = [&](const Names& hosts) {
+      return std::ranges::find_first_of(forms, hosts) != forms.end();
+    };
+    if (is_on(requested_hosts)) {
+      assessment.processes.push_back(fmt::format("{} at {}", group.kind, address));
+      is_affected |= is_working;
+    } else if (is_working && !is_on(stopped_hosts)) {
+      ++remaining_count;
+    } else {
+      other_addresses.insert(address);
+    }
+  }
+  if (!is_affected || remaining_count >= group.required_count) co_return;
+  assessment.hazards.push_back(fmt::format(
+      "{} {}s would remain, and the map needs {}{}{}", remaining_count, group.kind,
+      group.required_count, other_addresses.empty() ? "" : "; down or under maintenance: ",
+      format_names(other_addresses)));
+}
+
+Task<void> assess_map_service(ControllerState& controller, const StartMaintenanceRequest& request,
+                              const Outage& requested, const Outage& outage,
+                              Assessment& assessment) {
+  ProcessGroup members{"etcd member"};
+  Names member_hosts;
+  for (const StoreMember& member : co_await controller.cache.probe_members()) {
+    members.states[member.address] = member.error.empty();
+    member_hosts.emplace(get_host(member.address));
+  }
+  // On a cluster of one machine, a server is only a process.
+  if (member_hosts.size() <= 1) co_return;
+  members.required_count = members.states.size() / 2 + 1;
+  ProcessGroup controllers{.kind = "controller", .required_count = 1};
+  for (const std::string& address : request.controllers) controllers.states[address] = true;
+  const Names requested_hosts = co_await resolve_hosts(requested.hosts);
+  const Names stopped_hosts = co_await resolve_hosts(outage.hosts);
+  co_await assess_group(members, requested_hosts, stopped_hosts, assessment);
+  co_await assess_group(controllers, requested_hosts, stopped_hosts, assessment);
+}
+
+}  // namespace
+
+Task<Assessment> assess_stop(ControllerState& controller, const StartMaintenanceRequest& request) {
+  std::vector<MaintenanceTarget> all_targets = request.targets;
+  for (const MaintenanceWindow& window : controller.get_map().get_maintenance().windows) {
+    all_targets.push_back(window.target);
+  }
+  const Outage requested = expand_targets(controller.get_map(), request.targets);
+  const Outage outage = expand_targets(controller.get_map(), all_targets);
+  Assessment assessment{.disk_count = static_cast<uint32_t>(requested.disks.size())};
+  co_await assess_map_service(controller, request, requested, outage, assessment);
+  if (requested.disks.empty()) co_return assessment;
+  co_await assess_copies(controller, requested, outage, assessment);
+  assess_placement(controller.fleet, outage, assessment);
+  co_return assessment;
+}
+
+}  // namespace evac

@@ -1,0 +1,114 @@
+"""`evac fleet` and `evac setup`, without a running cluster."""
+
+import json
+
+import pytest
+
+from harness.programs import run_evac
+from installed_fleet import MACHINE_ROLES, create_blank_file, format_inventory
+
+INVENTORY = format_inventory(MACHINE_ROLES)
+
+
+def show_inventory(tmp_path, text, **options):
+    (tmp_path / "inventory.csv").write_bytes(text if isinstance(text, bytes) else text.encode())
+    return run_evac("fleet", "show", tmp_path / "inventory.csv", "--json", **options)
+
+
+def prepare_fleet(tmp_path, text, *arguments, **options):
+    (tmp_path / "inventory.csv").write_text(text)
+    return run_evac("fleet", "prepare", tmp_path / "inventory.csv", "--directory", tmp_path / "pki",
+                    "--json", *arguments, **options)
+
+
+def set_up_machine(tmp_path, machine, *arguments, **options):
+    bundle = tmp_path / f"pki/bundles/{machine}.json"
+    return run_evac("setup", bundle, "--root", tmp_path / "root", "--json", *arguments, **options)
+
+
+@pytest.mark.parametrize("text", [
+    "\ufeff" + INVENTORY.replace("\n", "\r\n"),
+    "Machines of the archive\n\n" + INVENTORY.replace(",", ";") + ";;;\n",
+    INVENTORY.replace(",", " \t ").replace("etcd controller", "Etcd, Controller"),
+    INVENTORY.replace("name,address,rack,roles", "Host name,IP Address,RACK,Role,Notes"),
+    INVENTORY.replace("rack-4,storage", "rack-4"),
+], ids=["windows", "title", "tabs", "titles", "short-row"])
+def test_inventory_is_read_as_users_save_it(tmp_path, text):
+    expected = json.loads(show_inventory(tmp_path, INVENTORY).stdout)
+    assert expected[3] == {
+        "name": "server-4", "address": "127.0.0.14", "rack": "rack-4", "roles": ["storage"],
+    }
+    assert json.loads(show_inventory(tmp_path, text).stdout) == expected
+
+
+@pytest.mark.parametrize("text, message", [
+    (INVENTORY.replace("rack-4", "Rack 03"), "row 5: the racks 'rack-3' and 'Rack 03'"),
+    (INVENTORY.replace("rack-4", ""), "row 5: the rack '' of 'server-4'"),
+    (INVENTORY.replace("server-4", "Server-3"), "row 5: the name Server-3"),
+    (INVENTORY.replace("server-4", "server-1-etcd"), "row 5: the name server-1-etcd"),
+    (INVENTORY.replace("server-4", "../x"), "row 5: invalid machine name"),
+    (INVENTORY.replace("127.0.0.14", "127.0.0.13"), "row 5: the address 127.0.0.13"),
+    (INVENTORY.replace("127.0.0.14", "127.0.0.014"), "row 5: address '127.0.0.014'"),
+    (INVENTORY.replace("storage etcd", "storage,etcd"), "row 2: found 5 fields"),
+    (INVENTORY.replace("gateway", "gatway"), "row 6: role 'gatway'"),
+    (INVENTORY.replace(" etcd", "", 1), "exactly 3 machines with the role etcd"),
+    (INVENTORY.encode("utf-16"), "expected UTF-8 CSV"),
+], ids=lambda value: "" if len(value) > len(INVENTORY) / 2 else value)
+def test_ambiguous_inventory_is_refused(tmp_path, text, message):
+    assert message in show_inventory(tmp_path, text, expected_status=1).stderr
+
+
+def test_second_preparation_issues_only_what_has_changed(tmp_path):
+    result = prepare_fleet(tmp_path, INVENTORY, "--extent-size", "4MiB")
+    assert json.loads(result.stdout)["issued_count"] == 13
+    bundle = (tmp_path / "pki/bundles/server-1.json").read_text()
+    changed = INVENTORY.replace("server-4", "server-7").replace("127.0.0.15", "127.0.0.19")
+    assert json.loads(prepare_fleet(tmp_path, changed).stdout)["issued_count"] == 2
+    assert (tmp_path / "pki/bundles/server-1.json").read_text() == bundle
+    assert not (tmp_path / "pki/bundles/server-4.json").exists()
+    assert "127.0.0.19:10809" in (tmp_path / "pki/admin/client.toml").read_text()
+    result = prepare_fleet(tmp_path, changed.replace("127.0.0.11", "127.0.0.18"), expected_status=1)
+    assert "cannot change its etcd members" in result.stderr
+    assert all(path.stat().st_mode & 0o077 == 0 for path in (tmp_path / "pki/bundles").iterdir())
+
+
+def test_setup_previews_and_then_selects_only_blank_devices(tmp_path):
+    prepare_fleet(tmp_path, INVENTORY)
+    blank, used = (create_blank_file(tmp_path / name) for name in ("blank", "used"))
+    with used.open("r+b") as file:
+        file.write(b"data")
+    preview = json.loads(set_up_machine(tmp_path, "server-1", "--device", blank, used).stdout)
+    assert [device["is_blank"] for device in preview["devices"]] == [True, False]
+    assert not (tmp_path / "root").exists()
+
+    set_up_machine(tmp_path, "server-1", "--device", blank, used, "--yes")
+    records = tmp_path / "root/var/lib/evacstore/storage/added-disks"
+    assert [path.read_text() for path in records.iterdir()] == [str(blank)]
+    for role in ("storage", "etcd", "controller"):
+        run_evac("run", "--check", tmp_path / f"root/etc/evacstore/{role}.toml")
+
+    # A renewal keeps the user's settings, and formats nothing.
+    configuration = tmp_path / "root/etc/evacstore/storage.toml"
+    configuration.write_text(configuration.read_text() + "threads = 2\n")
+    run_evac("certificates", "renew", "server-1", "--directory", tmp_path / "pki")
+    prepare_fleet(tmp_path, INVENTORY)
+    later = create_blank_file(tmp_path / "later")
+    result = json.loads(set_up_machine(tmp_path, "server-1", "--device", later, "--yes").stdout)
+    assert (result["changed_roles"], result["devices"]) == (["storage"], [])
+    assert configuration.read_text().endswith("threads = 2\n")
+
+
+def test_setup_refuses_a_wrong_bundle_and_keeps_foreign_files(tmp_path):
+    prepare_fleet(tmp_path, INVENTORY)
+    set_up_machine(tmp_path, "spare-5", "--yes")
+    configuration = tmp_path / "root/etc/evacstore/gateway.toml"
+    installed = configuration.read_text()
+    result = set_up_machine(tmp_path, "spare-6", "--yes", expected_status=1)
+    assert "has name=spare-5-gateway" in result.stderr and configuration.read_text() == installed
+    configuration.write_text("# Written by hand\n")
+    result = set_up_machine(tmp_path, "spare-5", "--yes", expected_status=1)
+    assert "was not written by `evac setup`" in result.stderr
+    bundle = tmp_path / "pki/bundles/spare-5.json"
+    bundle.write_text(bundle.read_text().partition("PRIVATE KEY-----\\n")[0] + "SECRET")
+    result = set_up_machine(tmp_path, "spare-5", "--yes", expected_status=1)
+    assert "expected a complete bundle" in result.stderr and "SECRET" not in result.stderr
