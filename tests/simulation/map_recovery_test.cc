@@ -169,7 +169,7 @@ TEST_F(MapRecoveryTest, AcceptedLossZeroesOnlyExtentsWithoutCopyInThatVolume) {
     }
     stop_members({id, 0});
     replace_map();
-    EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{true, {"scans"}}));
+    EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{true, {id}}));
 
     const ValueCounts scans = EVAC_CO_TRY(co_await count_values("scans"));
     EXPECT_EQ(scans, (ValueCounts{{0, lost_count}, {1, kExtentCount - lost_count}}));
