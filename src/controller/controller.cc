@@ -9,6 +9,7 @@
 #include "controller/services/floor_service.h"
 #include "controller/services/key_service.h"
 #include "controller/services/loss_service.h"
+#include "controller/services/maintenance_service.h"
 #include "controller/services/ownership_service.h"
 #include "controller/services/recovery_service.h"
 #include "controller/services/registration_service.h"
@@ -62,6 +63,7 @@ class Controller {
         loss_service_(state_, *server_),
         recovery_service_(state_, *server_),
         revocation_service_(state_, *server_, options),
+        maintenance_service_(state_, *server_),
         volume_usage_service_(state_, *server_),
         status_service_(state_, *server_, options),
         audit_service_(state_, *server_) {}
@@ -122,6 +124,7 @@ class Controller {
   LossService loss_service_;
   RecoveryService recovery_service_;
   RevocationService revocation_service_;
+  MaintenanceService maintenance_service_;
   VolumeUsageService volume_usage_service_;
   StatusService status_service_;
   AuditService audit_service_;

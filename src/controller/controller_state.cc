@@ -38,6 +38,12 @@ Task<Result<uint64_t>> ControllerState::query_extent_size(ExtentId extent,
       volume == nullptr ? 0
                         : VolumeLayout(*get_map().get_cluster(), *volume)
                               .count_extent_blocks(extent.index, volume->reserved_bytes);
+  const uint64_t stored_size = EVAC_CO_TRY(co_await query_stored_size(extent, observed));
+  co_return std::max(stored_size, uint64_t{reserved_count} * kBlockSize);
+}
+
+Task<Result<uint64_t>> ControllerState::query_stored_size(ExtentId extent,
+                                                          const ObservedEntry& observed) {
   ReplicaSet members = observed.entry.current;
   std::ranges::sort(members, {}, [&](DiskId id) {
     const FleetDisk& disk = fleet.get_disk(id);
@@ -46,8 +52,7 @@ Task<Result<uint64_t>> ControllerState::query_extent_size(ExtentId extent,
   Error last_error;
   for (const DiskId disk : members) {
     auto response = co_await call_replica(disk, extent, observed, GetTableRequest{});
-    if (response)
-      co_return uint64_t{std::max(response->summary.data_block_count, reserved_count)} * kBlockSize;
+    if (response) co_return uint64_t{response->summary.data_block_count} * kBlockSize;
     last_error = std::move(response).error();
   }
   co_return std::unexpected(last_error);

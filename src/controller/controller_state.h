@@ -52,6 +52,8 @@ struct ControllerState {
   /// Returns the space that a new member needs: the data of a member of `current`, or the extent's
   /// reservation.
   Task<Result<uint64_t>> query_extent_size(ExtentId extent, const ObservedEntry& observed);
+  /// Asks a member of `current` how much data the extent holds.
+  Task<Result<uint64_t>> query_stored_size(ExtentId extent, const ObservedEntry& observed);
   /// MapCache::update on behalf of `peer`. Nothing is committed once the peer has disconnected,
   /// because it has then sent the request to another controller, and may have undone it since.
   Task<Result<Revision>> update_map(const RpcServer::Peer& peer, MapCache::Builder builder);
