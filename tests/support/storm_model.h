@@ -18,6 +18,11 @@ struct StormModelOptions {
   double latency_ratio = 1.25;
   IoPriority priority = IoPriority::evacuation;
   Duration duration = 300s;
+  uint32_t volume_count = 40;
+  /// If not 0, a further volume keeps eight reads of this size queued on every disk.
+  uint32_t saturating_slots = 0;
+  /// Only one pair of disks copies.
+  bool has_single_copy = false;
 };
 
 struct StormFigures {
@@ -43,9 +48,14 @@ class StormModel {
     tasks_.spawn(run_clients());
     for (size_t index = 0; index < kDiskCount; ++index) {
       tasks_.spawn(run_commits(disks_[index]));
-      if (!has_copies) continue;
+      for (int count = 0; options_.saturating_slots > 0 && count < 8; ++count) {
+        tasks_.spawn(saturate_disk(disks_[index]));
+      }
+      if (!has_copies || (options_.has_single_copy && index > 0)) continue;
       for (const size_t distance : {1, 7, 11, 18}) {
-        tasks_.spawn(run_copy(disks_[(index + distance) % kDiskCount], disks_[index]));
+        tasks_.spawn(
+            run_copy(disks_[(index + (options_.has_single_copy ? 1 : distance)) % kDiskCount],
+                     disks_[index]));
       }
     }
     runtime_.run_for(options_.duration);
@@ -54,8 +64,8 @@ class StormModel {
     const auto get_p99_ms = [](const std::vector<Duration>& sorted) {
       return to_seconds(sorted[sorted.size() * 99 / 100]) * 1e3;
     };
-    return {static_cast<double>(copied_block_count_ * kBlockSize) / kDiskCount /
-                to_seconds(options_.duration),
+    return {static_cast<double>(copied_block_count_ * kBlockSize) /
+                (options_.has_single_copy ? 1 : kDiskCount) / to_seconds(options_.duration),
             get_p99_ms(read_latencies_), get_p99_ms(write_latencies_),
             to_seconds(std::max(read_latencies_.back(), write_latencies_.back())) * 1e3};
   }
@@ -107,19 +117,29 @@ class StormModel {
         Disk* disk = &disks_[arrivals.draw_below(kDiskCount)];
         if (std::ranges::count(replicas, disk) == 0) replicas.push_back(disk);
       }
-      tasks_.spawn(arrivals.draw_bool(250.0 / 330) ? read_tied(replicas)
-                                                   : write_replicas(replicas));
+      const auto volume = static_cast<VolumeId>(2 + arrivals.draw_below(options_.volume_count));
+      tasks_.spawn(arrivals.draw_bool(250.0 / 330) ? read_tied(replicas, volume)
+                                                   : write_replicas(replicas, volume));
     }
   }
 
-  Task<void> read_tied(std::vector<Disk*> replicas) {
+  Task<void> saturate_disk(Disk& disk) {
+    for (;;) {
+      store::IoStream stream(disk.scheduler, IoPriority::client, store::IoKind::read, VolumeId{1});
+      co_await stream.acquire();
+      EVAC_CHECK(co_await stream.read(draw_offset(), get_slots(options_.saturating_slots)));
+    }
+  }
+
+  Task<void> read_tied(std::vector<Disk*> replicas, VolumeId volume) {
     const TimePoint start_time = get_now();
     std::array<bool, 3> has_started{};
     bool is_complete = false;
     Signal started;
     const auto read_replica = [&](size_t index) -> Task<void> {
       co_await sleep_for(static_cast<int64_t>(index) * kTieDelay);
-      store::IoStream stream(replicas[index]->scheduler, IoPriority::client);
+      store::IoStream stream(replicas[index]->scheduler, IoPriority::client, store::IoKind::read,
+                             volume);
       co_await stream.acquire();
       has_started[index] = true;
       started.notify_all();
@@ -136,10 +156,11 @@ class StormModel {
     for (TaskScope& read : reads) co_await read.join();
   }
 
-  Task<void> write_replicas(std::vector<Disk*> replicas) {
+  Task<void> write_replicas(std::vector<Disk*> replicas, VolumeId volume) {
     const TimePoint start_time = get_now();
     EVAC_CHECK(co_await run_concurrently(3, 3, [&](size_t index) -> Task<Result<void>> {
-      store::IoStream stream(replicas[index]->scheduler, IoPriority::client, store::IoKind::write);
+      store::IoStream stream(replicas[index]->scheduler, IoPriority::client, store::IoKind::write,
+                             volume);
       co_await stream.acquire();
       co_return co_await stream.write(draw_offset(), {get_slots(1)});
     }));
@@ -167,8 +188,7 @@ class StormModel {
     uint64_t offset = draw_offset();
     for (uint32_t remaining_count = kBatchBlocks; remaining_count > 0;) {
       co_await stream.acquire();
-      const uint32_t count =
-          std::min(remaining_count, disk.scheduler.get_piece_slots(options_.priority));
+      const uint32_t count = std::min(remaining_count, stream.get_chunk_slots());
       EVAC_CHECK(co_await (kind == store::IoKind::read
                                ? stream.read(offset, get_slots(count))
                                : stream.write_volatile(offset, {get_slots(count)})));

@@ -13,6 +13,12 @@ constexpr uint32_t kRelocationErrorCount = 3;
 constexpr Duration kSlotWaitInterval = 1ms;
 /// A smaller batch ends its copy, whose cutover should not wait for a shared flush.
 constexpr size_t kMinimumSharedFlushBlocks = 128;
+/// A rewrite and the seek back to the copy then take a third of the time that other clients leave.
+constexpr Duration kRewriteInterval = 125ms;
+/// Rewrites that are not delayed, so that a block that is only popular is not affected.
+constexpr int64_t kRewriteBurstCount = 4;
+/// A copy that gets only its minimum share of a disk sends its next batch within this time.
+constexpr Duration kCopyIdleTimeout = 10s;
 
 }  // namespace
 
@@ -107,7 +113,31 @@ void BlockWriter::stop_merging(const Request& request) {
   }
 }
 
+TimePoint BlockWriter::compute_start_time(const Request& request) {
+  const TimePoint now = get_now();
+  const auto is_idle = [&](const auto& element) {
+    return now > element.second.last_batch_time + kCopyIdleTimeout;
+  };
+  if (scheduler_.is_rotational() && request.blocks.size() >= kMinimumSharedFlushBlocks &&
+      request.is_volatile()) {
+    std::erase_if(copied_extents_, is_idle);
+    copied_extents_[request.extent].last_batch_time = now;
+  }
+  if (request.priority != IoPriority::client || request.blocks.size() != 1) return now;
+  const auto found = copied_extents_.find(request.extent);
+  if (found == copied_extents_.end() || is_idle(*found)) return now;
+  CopiedExtent& extent = found->second;
+  const uint32_t index = request.blocks[0].index;
+  if (std::exchange(extent.block_index, index) != index) return now;
+  extent.rewrite_time =
+      std::max(extent.rewrite_time, now - kRewriteBurstCount * kRewriteInterval) + kRewriteInterval;
+  return extent.rewrite_time;
+}
+
 Task<void> BlockWriter::run_request(std::shared_ptr<Request> request) {
+  if (const TimePoint start_time = compute_start_time(*request); start_time > get_now()) {
+    co_await sleep_until(start_time);
+  }
   JournalWriter& journal = metadata_.get_journal();
   Result<void> result = co_await write_and_flush(*request);
   if (!journal.is_durable(request->position)) {
@@ -123,7 +153,7 @@ Task<void> BlockWriter::run_request(std::shared_ptr<Request> request) {
 }
 
 Task<Result<void>> BlockWriter::write_and_flush(Request& request) {
-  IoStream stream(scheduler_, request.priority, IoKind::write);
+  IoStream stream(scheduler_, request.priority, IoKind::write, request.extent.volume);
   for (uint32_t attempt = 1;; ++attempt) {
     const Result<void> written = co_await write_all_blocks(request, stream);
     stop_merging(request);
@@ -155,7 +185,7 @@ Task<Result<void>> BlockWriter::write_all_blocks(Request& request, IoStream& str
     if (skip_if_superseded(request)) continue;
     const bool is_backlogged = journal.is_backlogged();
     if (!is_backlogged) {
-      Result<void> result = co_await write_next_piece(request, stream);
+      Result<void> result = co_await write_next_chunk(request, stream);
       if (result) continue;
       if (result.error().code != ErrorCode::retry) co_return result;
     }
@@ -171,7 +201,7 @@ Task<Result<void>> BlockWriter::write_all_blocks(Request& request, IoStream& str
   co_return {};
 }
 
-Task<Result<void>> BlockWriter::write_next_piece(Request& request, IoStream& stream) {
+Task<Result<void>> BlockWriter::write_next_chunk(Request& request, IoStream& stream) {
   if (request.blocks[request.next_block].data.empty()) co_return write_zero_block(request);
   // Slots are chosen only now, so that queued writes merge and hold no slots.
   co_await stream.acquire();
@@ -179,7 +209,8 @@ Task<Result<void>> BlockWriter::write_next_piece(Request& request, IoStream& str
   if (request.result) co_return {};
   const size_t first_block = request.next_block;
   std::vector<Buffer> buffers;
-  const std::vector<SlotClaim> claims = EVAC_CO_TRY(claim_piece(request, buffers));
+  const std::vector<SlotClaim> claims =
+      EVAC_CO_TRY(claim_chunk(request, stream.get_chunk_slots(), buffers));
   if (claims.empty()) co_return {};
   const uint64_t offset = layout_.get_slot_offset(claims[0].entry.slot);
   if (request.unflushed_claims.empty()) request.cache_epoch = scheduler_.get_cache_epoch();
@@ -240,13 +271,12 @@ bool BlockWriter::skip_if_superseded(Request& request) const {
   return true;
 }
 
-Result<std::vector<SlotClaim>> BlockWriter::claim_piece(Request& request,
+Result<std::vector<SlotClaim>> BlockWriter::claim_chunk(Request& request, uint32_t chunk_slots,
                                                         std::vector<Buffer>& buffers) {
   Placement placement = request.blocks.size() == 1 ? Placement::single : Placement::batch;
   if (request.consecutive_error_count >= kRelocationErrorCount) placement = Placement::random;
-  const uint32_t piece_slots = scheduler_.get_piece_slots(request.priority);
   std::vector<SlotClaim> claims;
-  while (request.next_block < request.blocks.size() && claims.size() < piece_slots) {
+  while (request.next_block < request.blocks.size() && claims.size() < chunk_slots) {
     if (skip_if_superseded(request)) continue;
     const Block& block = request.blocks[request.next_block];
     if (block.data.empty()) break;

@@ -53,6 +53,15 @@ class BlockWriter {
     Signal completed;
   };
 
+  /// An extent that a copy is filling.
+  struct CopiedExtent {
+    TimePoint last_batch_time;
+    /// Of the last client write.
+    uint32_t block_index = 0;
+    /// The earliest time for the next rewrite of that block.
+    TimePoint rewrite_time;
+  };
+
   Task<Result<void>> submit_request(std::shared_ptr<Request> request,
                                     std::function<void()> on_written = {});
   Result<void> validate_blocks(std::span<const Block> blocks) const;
@@ -61,12 +70,17 @@ class BlockWriter {
   std::shared_ptr<Request> merge_request(const std::shared_ptr<Request>& request);
   void stop_merging(const Request& request);
 
+  /// Limits the rewrites of one block while its extent is being copied to a hard disk. They would
+  /// leave its source and its target only the time for seeks. The writes that arrive meanwhile
+  /// merge, here or in the client, so the delay builds no backlog.
+  TimePoint compute_start_time(const Request& request);
+
   Task<void> run_request(std::shared_ptr<Request> request);
   Task<Result<void>> write_and_flush(Request& request);
   Task<Result<void>> write_all_blocks(Request& request, IoStream& stream);
   /// Advances by a zero block or by one device request. Fails with ErrorCode::retry if other writes
   /// must complete first.
-  Task<Result<void>> write_next_piece(Request& request, IoStream& stream);
+  Task<Result<void>> write_next_chunk(Request& request, IoStream& stream);
   /// Completes `claims` if `is_durable` and the request has not failed, and abandons them
   /// otherwise.
   void end_claims(Request& request, std::span<const SlotClaim> claims, bool is_durable);
@@ -75,7 +89,8 @@ class BlockWriter {
   Result<void> write_zero_block(Request& request);
   bool skip_if_superseded(Request& request) const;
   /// Claims adjacent slots for the next data blocks, and appends their pages to `buffers`.
-  Result<std::vector<SlotClaim>> claim_piece(Request& request, std::vector<Buffer>& buffers);
+  Result<std::vector<SlotClaim>> claim_chunk(Request& request, uint32_t chunk_slots,
+                                             std::vector<Buffer>& buffers);
 
   const Layout& layout_;
   IoScheduler& scheduler_;
@@ -84,6 +99,7 @@ class BlockWriter {
   IntrusiveList<Request> requests_;
   /// The single-block requests that have not reached the device.
   boost::unordered_flat_map<BlockKey, std::shared_ptr<Request>> mergeable_requests_;
+  std::map<ExtentId, CopiedExtent> copied_extents_;
   TaskScope tasks_;
 };
 

@@ -11,16 +11,17 @@ namespace {
 
 /// The transfer of one slot at 150 MB/s, which a current hard disk reaches on most of its tracks.
 constexpr Duration kRotationalSlotTime = 464us;
-/// A sequential piece pays no seek, so smaller pieces cost only wake-ups. They gain no latency.
-constexpr Duration kMinimumPieceTime = 4 * kRotationalSlotTime;
-/// While the disk serves clients, each of whose writes can wait for a piece up to four times.
-constexpr uint32_t kSolidStatePieceSlots = 2;
-constexpr uint32_t kLargePieceSlots = 16;
+/// A sequential chunk pays no seek, so smaller chunks cost only wake-ups. They gain no latency.
+constexpr Duration kMinimumChunkTime = 4 * kRotationalSlotTime;
+/// While the disk serves clients, each of whose writes can wait for a chunk up to four times.
+constexpr uint32_t kSolidStateChunkSlots = 2;
+constexpr uint32_t kLargeChunkSlots = 16;
 constexpr uint32_t kSolidStateBackgroundDepth = 4;
 /// A disk counts as serving clients for this long after a client request.
 constexpr Duration kClientActivityTimeout = 200ms;
-/// The longest that clients keep all background streams waiting.
-constexpr Duration kRotationalFloorInterval = 200ms;
+/// The time by which background streams fall behind their share before they precede clients. It
+/// exceeds the busy periods of an ordinary load, also if that is the load of a single volume.
+constexpr Duration kRotationalFloorInterval = 200ms + ClientQueue<IoStream>::kMaximumLead;
 constexpr Duration kSolidStateFloorInterval = 20ms;
 /// The longest that higher background priorities keep a lower one waiting.
 constexpr Duration kStarvationInterval = 1s;
@@ -28,17 +29,25 @@ constexpr Duration kStarvationInterval = 1s;
 constexpr Duration kScrubStarvationInterval = 10s;
 /// Amortizes the seek of a starved stream on a rotational disk.
 constexpr Duration kStarvedTurn = 16ms;
-/// Turns that are forced on clients grow to this many kStarvedTurn while the disk never becomes
-/// idle, which is a fifth of its time. A long first turn would prolong the busy periods of an
-/// ordinary load.
-constexpr int64_t kMaximumForcedTurnCount = 3;
-constexpr int kCriticalQueueIndex = 2;
-/// The wait of clients for an IoPriority::critical copy, which makes its seeks negligible.
+/// Copies transfer data for at least this share of a hard disk's time. With its seeks, that fits
+/// beside an open-loop load of 88%.
+constexpr double kMinimumCopyShare = 0.05;
+/// Just below what one critical copy gets at half load without delaying writes further.
+constexpr double kMinimumCriticalShare = 0.42;
+/// For this long, copies that have had more than their share do not claim it.
+constexpr Duration kMaximumCopyLead = 5s;
+/// The time for which copies that are behind their share precede clients: about three seeks.
+constexpr Duration kTurn = 32ms;
+constexpr size_t kCriticalQueueIndex = 1;
+/// The wait of reads for an IoPriority::critical copy, which makes its seeks negligible.
 constexpr Duration kMaximumClientWait = 200ms;
+/// Longer latencies come from a deep queue or a stall, and would inflate the wait of other clients.
+constexpr int64_t kMaximumLatencyInServiceTimes = 5;
 /// A commit that no client awaits yields to clients for this many waits of a write.
 constexpr int64_t kCommitWaitFactor = 4;
-/// Bounds the cost of a decision in a deep queue. The later clients have later deadlines.
-constexpr size_t kExaminedClientCount = 8;
+/// Bounds the cost of a decision in a volume's deep queue, whose later streams have later
+/// deadlines.
+constexpr size_t kExaminedStreamCount = 8;
 /// What copies cost even if no client is kept waiting, because a request cannot be interrupted. For
 /// a lower latency ratio, planned copies pause for a part of each period.
 constexpr double kUnpausedLatencyRatio = 1.2;
@@ -49,6 +58,10 @@ constexpr Duration kResetTimeout = 5s;
 constexpr int64_t kServiceTimeSampleCount = 8;
 /// An older average says little about the device, so the next sample replaces half of it.
 constexpr Duration kServiceTimeLifetime = 1s;
+
+Duration get_transfer_time(uint64_t size) {
+  return static_cast<int64_t>(size / kSlotSize) * kRotationalSlotTime;
+}
 
 }  // namespace
 
@@ -65,9 +78,7 @@ Task<void> IoStream::acquire() {
     // The request that has just completed can be followed by a journal commit in this round, which
     // must not wait for a background seek.
     co_await yield_round();
-    if (scheduler_.has_waiting_client() && get_now() >= scheduler_.forced_turn_end_time_) {
-      scheduler_.enqueue_stream(*this);
-    }
+    if (scheduler_.select_client_stream(true).stream != nullptr) scheduler_.enqueue_stream(*this);
   }
 }
 
@@ -76,6 +87,8 @@ void IoStream::release() {
   scheduler_.remove_stream(*this);
   scheduler_.dispatch_streams();
 }
+
+uint32_t IoStream::get_chunk_slots() const { return scheduler_.get_piece_slots(priority_); }
 
 Task<Result<void>> IoStream::read(uint64_t offset, Buffer destination) {
   const uint64_t size = destination.size();
@@ -95,8 +108,7 @@ Task<Result<void>> IoStream::write(uint64_t offset, std::vector<Buffer> buffers)
 
 Task<Result<void>> IoStream::write_volatile(uint64_t offset, std::vector<Buffer> buffers) {
   const uint64_t size = get_total_size(buffers);
-  const TimePoint stored_time =
-      get_now() + static_cast<int64_t>(size / kSlotSize) * kRotationalSlotTime;
+  const TimePoint stored_time = get_now() + get_transfer_time(size);
   Result<void> result = co_await run_request(
       offset, size, scheduler_.device_.write_volatile(offset, std::move(buffers)));
   if (!result) ++scheduler_.faults_.write_errors;
@@ -115,10 +127,9 @@ Task<void> IoStream::flush() {
 }
 
 size_t IoStream::get_queue_index() const {
-  if (!is_background()) return 0;
-  if (kind_ == IoKind::flush) return 1;
-  return priority_ == IoPriority::critical ? kCriticalQueueIndex
-                                           : 2 + std::to_underlying(priority_);
+  if (kind_ == IoKind::flush) return 0;
+  return kCriticalQueueIndex +
+         (priority_ == IoPriority::critical ? 0 : std::to_underlying(priority_));
 }
 
 Task<Result<void>> IoStream::run_request(uint64_t offset, uint64_t size,
@@ -127,7 +138,7 @@ Task<Result<void>> IoStream::run_request(uint64_t offset, uint64_t size,
   end_offset_ = offset + size;
   Result<void> result = co_await transfer;
   request.record_completion();
-  scheduler_.record_latency(*this, request.start_time);
+  scheduler_.charge_request(*this, request.start_time, size);
   co_return result;
 }
 
@@ -141,7 +152,7 @@ IoScheduler::Request::Request(IoScheduler& scheduler, uint64_t offset, uint64_t 
 void IoScheduler::Request::record_completion() const {
   // The average describes a random request of one slot, so that a disk that copies and a disk that
   // only serves clients are comparable.
-  if (size_ == 0 || (scheduler_.is_rotational() && is_sequential_)) return;
+  if (size_ == 0 || (scheduler_.is_rotational() && (is_sequential_ || size_ > kSlotSize))) return;
   const TimePoint now = get_now();
   Duration sample = now - start_time;
   if (!scheduler_.is_rotational()) {
@@ -155,13 +166,13 @@ void IoScheduler::Request::record_completion() const {
 
 IoScheduler::IoScheduler(Device& device) : device_(device) {}
 
-uint32_t IoScheduler::get_piece_slots(IoPriority priority) const {
-  if (priority == IoPriority::client || !is_background_limited()) return kLargePieceSlots;
-  if (!is_rotational()) return kSolidStatePieceSlots;
+uint32_t IoScheduler::get_piece_slots(IoPriority priority) {
+  if (priority == IoPriority::client || !is_background_limited()) return kLargeChunkSlots;
+  if (!is_rotational()) return kSolidStateChunkSlots;
   // A client that arrives during the seek back to a stream should not wait for a transfer too.
   if (is_seek_pending_) return 1;
   const int64_t slot_count = get_remaining_time(priority) / kRotationalSlotTime;
-  return static_cast<uint32_t>(std::clamp<int64_t>(slot_count, 1, kLargePieceSlots));
+  return static_cast<uint32_t>(std::clamp<int64_t>(slot_count, 1, kLargeChunkSlots));
 }
 
 bool IoScheduler::is_background_limited() const { return is_rotational() || is_serving_clients(); }
@@ -178,16 +189,49 @@ void IoScheduler::check_for_reset() {
   if (get_now() - requests_.front().start_time >= kResetTimeout) ++cache_epoch_;
 }
 
-void IoScheduler::record_latency(const IoStream& stream, TimePoint start_time) {
+void IoScheduler::charge_request(const IoStream& stream, TimePoint start_time, uint64_t size) {
+  const TimePoint now = get_now();
   if (stream.is_background()) {
-    last_background_time_ = get_now();
-  } else if (is_rotational() && stream.kind_ != IoKind::journal_commit) {
-    budget_.record_request(stream.kind_ == IoKind::read, stream.enqueue_time_, start_time);
+    TimePoint& virtual_time = get_share(stream.priority_).virtual_time;
+    const double share =
+        stream.priority_ == IoPriority::critical ? kMinimumCriticalShare : kMinimumCopyShare;
+    // Seeks are not charged, or a client that leaves only time for a seek would stop the copy.
+    const Duration charge = from_seconds(to_seconds(get_transfer_time(size)) / share);
+    virtual_time = is_rotational()
+                       ? std::clamp(virtual_time + charge, now - kRotationalFloorInterval,
+                                    now + kMaximumCopyLead)
+                       : now;
+    return;
+  }
+  if (stream.kind_ == IoKind::journal_commit) return;
+  if (is_rotational() || !clients_.is_empty()) {
+    clients_.charge_volume(stream.volume_,
+                           (now - start_time) / device_.get_properties().queue_depth);
+  }
+  if (!is_rotational()) return;
+  budget_.record_device_time(now - start_time);
+  if (size <= kSlotSize) {
+    budget_.record_latency(
+        stream.kind_ == IoKind::read,
+        std::min(now - stream.enqueue_time_, kMaximumLatencyInServiceTimes * service_time_));
   }
 }
 
+TimePoint IoScheduler::get_due_time(const Queue& queue) {
+  const IoStream& stream = queue.streams.front();
+  const TimePoint virtual_time = stream.kind_ == IoKind::flush
+                                     ? queue.waiting_since
+                                     : get_share(stream.priority_).virtual_time;
+  return virtual_time + (is_rotational() ? kRotationalFloorInterval : kSolidStateFloorInterval);
+}
+
+bool IoScheduler::yields_to_turn(const IoStream& client, TimePoint virtual_time) const {
+  const TimePoint now = get_now();
+  return now < turn_.end_time && (std::max(virtual_time, now) >= turn_.due_time ||
+                                  (turn_.is_critical && client.kind_ == IoKind::read));
+}
+
 Duration IoScheduler::get_client_wait(IoPriority priority, IoKind kind) const {
-  if (priority == IoPriority::critical) return kMaximumClientWait;
   if (priority == IoPriority::scrub) return 0s;
   if (kind == IoKind::journal_commit && commit_waiter_count_ > 0) return 0s;
   const Duration wait = budget_.get_wait(kind == IoKind::read, latency_ratio_);
@@ -195,13 +239,16 @@ Duration IoScheduler::get_client_wait(IoPriority priority, IoKind kind) const {
                   kMaximumClientWait);
 }
 
-Duration IoScheduler::get_remaining_time(IoPriority priority) const {
+Duration IoScheduler::get_remaining_time(IoPriority priority) {
   const TimePoint now = get_now();
-  TimePoint deadline = now + std::max(get_client_wait(priority, IoKind::read), kMinimumPieceTime);
-  for (const IoStream& client : queues_[0].streams | std::views::take(kExaminedClientCount)) {
-    deadline = std::min(deadline, client.enqueue_time_ + get_client_wait(priority, client.kind_));
-  }
-  return std::max(deadline, forced_turn_end_time_) - now;
+  TimePoint deadline = now + std::max(get_client_wait(priority, IoKind::read), kMinimumChunkTime);
+  clients_.visit_candidates(kExaminedStreamCount, [&](IoStream& client, TimePoint virtual_time) {
+    const TimePoint wait_end = client.enqueue_time_ + get_client_wait(priority, client.kind_);
+    deadline =
+        std::min(deadline, yields_to_turn(client, virtual_time) ? std::max(wait_end, turn_.end_time)
+                                                                : wait_end);
+  });
+  return deadline - now;
 }
 
 Duration IoScheduler::get_remaining_pause(IoPriority priority) {
@@ -217,28 +264,31 @@ Duration IoScheduler::get_remaining_pause(IoPriority priority) {
   return elapsed_time <= active_share * kPausePeriod ? 0s : kPausePeriod - elapsed_time;
 }
 
-bool IoScheduler::can_continue(const IoStream& stream) const {
+bool IoScheduler::can_continue(const IoStream& stream) {
   if (!stream.is_background() || !is_rotational()) return false;
-  if (!has_waiting_client()) return get_now() < turn_end_time_;
+  if (clients_.is_empty()) return get_now() < starved_turn_end_time_;
   return get_remaining_time(stream.priority_) >= kRotationalSlotTime;
 }
 
 void IoScheduler::enqueue_stream(IoStream& stream) {
-  Queue& queue = queues_[stream.get_queue_index()];
+  const TimePoint now = get_now();
   const bool is_continuing = stream.state_ == IoStream::State::granted;
   if (is_continuing) remove_stream(stream);
-  if (!stream.is_background()) {
-    ++client_stream_count_;
-    if (stream.kind_ != IoKind::journal_commit)
-      client_activity_end_ = get_now() + kClientActivityTimeout;
-  } else if (queue.streams.empty()) {
-    queue.waiting_since = get_now();
-  }
   stream.state_ = IoStream::State::queued;
-  stream.enqueue_time_ = get_now();
-  // A client batch takes turns with the other clients.
-  const bool has_precedence = is_continuing && stream.is_background();
-  queue.streams.insert(has_precedence ? queue.streams.begin() : queue.streams.end(), stream);
+  stream.enqueue_time_ = now;
+  if (stream.is_background()) {
+    Share& share = get_share(stream.priority_);
+    if (share.stream_count++ == 0 && !is_continuing) {
+      share.virtual_time = std::max(share.virtual_time, now);
+    }
+    Queue& queue = queues_[stream.get_queue_index()];
+    if (queue.streams.empty()) queue.waiting_since = now;
+    queue.streams.insert(is_continuing ? queue.streams.begin() : queue.streams.end(), stream);
+  } else {
+    ++client_stream_count_;
+    if (stream.kind_ != IoKind::journal_commit) client_activity_end_ = now + kClientActivityTimeout;
+    clients_.insert_stream(stream, stream.volume_, is_continuing);
+  }
   dispatch_streams();
 }
 
@@ -246,17 +296,26 @@ void IoScheduler::remove_stream(IoStream& stream) {
   if (stream.state_ == IoStream::State::granted) {
     --granted_count_;
     if (stream.is_background()) --granted_background_count_;
+  } else {
+    dequeue_stream(stream);
   }
-  if (!stream.is_background()) --client_stream_count_;
-  stream.unlink();
+  --(stream.is_background() ? get_share(stream.priority_).stream_count : client_stream_count_);
   stream.state_ = IoStream::State::idle;
+}
+
+void IoScheduler::dequeue_stream(IoStream& stream) {
+  if (stream.is_background()) {
+    stream.unlink();
+  } else {
+    clients_.erase_stream(stream, stream.volume_);
+  }
 }
 
 void IoScheduler::dispatch_streams() {
   while (granted_count_ < device_.get_properties().queue_depth) {
     IoStream* stream = select_stream();
     if (stream == nullptr) return;
-    stream->unlink();
+    dequeue_stream(*stream);
     stream->state_ = IoStream::State::granted;
     ++granted_count_;
     if (stream->is_background()) ++granted_background_count_;
@@ -267,25 +326,20 @@ void IoScheduler::dispatch_streams() {
 IoStream* IoScheduler::select_stream() {
   // A hard disk would seek between a background stream and the clients, whatever its queue depth.
   if (is_rotational() && granted_background_count_ > 0) return nullptr;
-  IoStream* const client = has_waiting_client() ? &select_client_stream() : nullptr;
   const auto is_waiting = [](const Queue& queue) { return !queue.streams.empty(); };
-  auto* const highest = std::find_if(queues_.begin() + 1, queues_.end(), is_waiting);
+  auto* const highest = std::ranges::find_if(queues_, is_waiting);
   if (highest == queues_.end() ||
       granted_background_count_ >= (is_background_limited() ? 1 : kSolidStateBackgroundDepth)) {
-    return client;
+    return select_client_stream(false).stream;
   }
 
   const TimePoint now = get_now();
-  const Duration floor_interval =
-      is_rotational() ? kRotationalFloorInterval : kSolidStateFloorInterval;
-  const TimePoint waiting_since = std::max(highest->waiting_since, last_background_time_);
-  const bool has_clients = client != nullptr || (is_rotational() && granted_count_ > 0);
   // Small critical copies and their flushes share a turn. Otherwise each would wait for its own.
-  if (has_clients && now < critical_turn_end_time_ &&
-      highest - queues_.begin() <= kCriticalQueueIndex) {
-    return &select_background_stream(*highest);
-  }
-  if (has_clients && now - waiting_since < floor_interval) return client;
+  if (turn_.is_critical && highest > &queues_[kCriticalQueueIndex]) turn_.end_time = {};
+  const Candidate client = select_client_stream(true);
+  const TimePoint due_time = get_due_time(*highest);
+  const bool has_clients = client.stream != nullptr || (is_rotational() && granted_count_ > 0);
+  if (has_clients && (is_rotational() ? client.virtual_time : now) < due_time) return client.stream;
 
   auto* const starved = std::find_if(highest + 1, queues_.end(), [&](const Queue& queue) {
     const bool is_scrub = is_rotational() && &queue == &queues_.back();
@@ -293,26 +347,32 @@ IoStream* IoScheduler::select_stream() {
            now - queue.waiting_since >= (is_scrub ? kScrubStarvationInterval : kStarvationInterval);
   });
   Queue& queue = starved == queues_.end() ? *highest : *starved;
-  forced_turn_count_ = has_clients ? std::min(forced_turn_count_ + 1, kMaximumForcedTurnCount) : 0;
-  const Duration forced_turn =
-      std::max(forced_turn_count_ * kStarvedTurn,
-               get_client_wait(queue.streams.front().priority_, IoKind::read));
-  forced_turn_end_time_ = has_clients ? now + forced_turn : now;
-  turn_end_time_ = &queue != highest ? now + kStarvedTurn : forced_turn_end_time_;
-  if (&queue == &queues_[kCriticalQueueIndex]) critical_turn_end_time_ = forced_turn_end_time_;
+  if (&queue != highest) starved_turn_end_time_ = now + kStarvedTurn;
+  const bool is_critical = &queue == &queues_[kCriticalQueueIndex];
+  if ((is_rotational() || is_critical) && (has_clients || now >= turn_.end_time)) {
+    turn_ = {now + (is_critical ? kMaximumClientWait : kTurn), due_time, is_critical};
+  }
   queue.waiting_since = now;
   IoStream& stream = select_background_stream(queue);
   is_seek_pending_ = stream.end_offset_ != head_offset_;
   return &stream;
 }
 
-IoStream& IoScheduler::select_client_stream() {
-  if (!is_rotational()) return queues_[0].streams.front();
-  // A read that inherited the longer wait of a write would exceed its own.
-  return *std::ranges::min_element(
-      queues_[0].streams | std::views::take(kExaminedClientCount), {}, [&](const IoStream& client) {
-        return client.enqueue_time_ + get_client_wait(IoPriority::evacuation, client.kind_);
-      });
+IoScheduler::Candidate IoScheduler::select_client_stream(bool skips_yielding_clients) {
+  Candidate selected;
+  std::pair earliest(TimePoint::max(), TimePoint::max());
+  const auto examine_client = [&](IoStream& client, TimePoint virtual_time) {
+    if (skips_yielding_clients && yields_to_turn(client, virtual_time)) return;
+    TimePoint deadline = client.enqueue_time_;
+    // A read that inherited the longer wait of a write would exceed its own.
+    if (is_rotational()) deadline += get_client_wait(IoPriority::evacuation, client.kind_);
+    const std::pair order(std::max(deadline, virtual_time), deadline);
+    if (order >= earliest) return;
+    earliest = order;
+    selected = {&client, std::max(virtual_time, get_now())};
+  };
+  clients_.visit_candidates(is_rotational() ? kExaminedStreamCount : 1, examine_client);
+  return selected;
 }
 
 IoStream& IoScheduler::select_background_stream(Queue& queue) const {

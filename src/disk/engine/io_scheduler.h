@@ -3,6 +3,7 @@
 #include <array>
 
 #include "disk/engine/block_store.h"
+#include "disk/engine/client_queue.h"
 #include "disk/engine/wait_budget.h"
 #include "map/records.h"
 #include "runtime/signal.h"
@@ -18,8 +19,10 @@ enum class IoKind : uint8_t { read, write, journal_commit, flush };
 /// resumes before the others of its priority and kind, so sequential transfers do not interleave.
 class IoStream : public ListHook {
  public:
-  IoStream(IoScheduler& scheduler, IoPriority priority, IoKind kind = IoKind::read)
-      : scheduler_(scheduler), priority_(priority), kind_(kind) {}
+  /// The device time of a client stream is charged to `volume`.
+  IoStream(IoScheduler& scheduler, IoPriority priority, IoKind kind = IoKind::read,
+           VolumeId volume = VolumeId::none)
+      : scheduler_(scheduler), priority_(priority), kind_(kind), volume_(volume) {}
   /// A journal commit has the priority of a client. It does not count as client activity, because
   /// copies cause commits too.
   IoStream(IoScheduler& scheduler, JournalCommitTag /*tag*/)
@@ -31,6 +34,8 @@ class IoStream : public ListHook {
   Task<void> acquire();
   /// The next acquire() queues behind the waiting streams.
   void release();
+  /// The number of slots that the next request of a batch transfers. Call it after acquire().
+  uint32_t get_chunk_slots() const;
 
   Task<Result<void>> read(uint64_t offset, Buffer destination);
   Task<Result<void>> write(uint64_t offset, std::vector<Buffer> buffers);
@@ -49,6 +54,7 @@ class IoStream : public ListHook {
   IoScheduler& scheduler_;
   IoPriority priority_;
   IoKind kind_;
+  VolumeId volume_;
   State state_ = State::idle;
   TimePoint enqueue_time_;
   /// The end of the last request.
@@ -56,9 +62,11 @@ class IoStream : public ListHook {
   Signal granted_;
 };
 
-/// Orders the requests to one device by IoPriority, with a floor share for starved classes. On a
-/// hard disk, a running copy keeps clients waiting within a WaitBudget, because each interruption
-/// costs it a seek. See journal/nearline-storm.md for the measurements behind the constants.
+/// Orders the requests to one device by IoPriority, and those of clients by a ClientQueue. Copies
+/// have a virtual time like a volume, which gives them a minimum share at the expense of the
+/// busiest volumes. On a hard disk, a running copy keeps clients waiting within a WaitBudget,
+/// because each interruption costs it a seek. See journal/nearline-storm.md and
+/// journal/disk-fairness.md for the measurements behind the constants.
 class IoScheduler {
  public:
   explicit IoScheduler(Device& device);
@@ -67,7 +75,7 @@ class IoScheduler {
   bool is_rotational() const { return device_.get_properties().is_rotational; }
   bool is_serving_clients() const { return get_now() < client_activity_end_; }
   /// The number of slots that one request of a batch transfers.
-  uint32_t get_piece_slots(IoPriority priority) const;
+  uint32_t get_piece_slots(IoPriority priority);
   /// The end of the last request.
   uint64_t get_head_offset() const { return head_offset_; }
   /// Changes whenever the drive can have lost its cache. A volatile write is durable if the epoch
@@ -81,13 +89,35 @@ class IoScheduler {
 
  private:
   friend IoStream;
-  /// One for each IoPriority, and one for flushes.
-  static constexpr size_t kQueueCount = 8;
+  /// One for each background IoPriority, and one for flushes.
+  static constexpr size_t kQueueCount = 7;
 
   struct Queue {
     IntrusiveList<IoStream> streams;
     /// The later of the last grant and the time at which the queue became non-empty.
     TimePoint waiting_since;
+  };
+
+  /// The minimum share of a class of background streams.
+  struct Share {
+    /// Queued or granted.
+    uint32_t stream_count = 0;
+    TimePoint virtual_time;
+  };
+
+  /// A period in which some clients yield to background streams.
+  struct Turn {
+    TimePoint end_time;
+    /// Clients whose virtual time is later yield.
+    TimePoint due_time;
+    /// Reads yield too, because another replica can take them.
+    bool is_critical = false;
+  };
+
+  struct Candidate {
+    IoStream* stream = nullptr;
+    /// That of its volume, and at least the present time.
+    TimePoint virtual_time = get_now();
   };
 
   /// A request that the device is executing.
@@ -105,40 +135,45 @@ class IoScheduler {
     bool is_sequential_;
   };
 
-  bool has_waiting_client() const { return !queues_[0].streams.empty(); }
   /// True if background requests are small and sent one at a time, to bound the wait of clients.
   bool is_background_limited() const;
   void check_for_reset();
-  void record_latency(const IoStream& stream, TimePoint start_time);
+  void charge_request(const IoStream& stream, TimePoint start_time, uint64_t size);
+  Share& get_share(IoPriority priority) {
+    return shares_[priority == IoPriority::critical ? 1 : 0];
+  }
+  /// The virtual time of clients from which `queue` precedes them.
+  TimePoint get_due_time(const Queue& queue);
+  bool yields_to_turn(const IoStream& client, TimePoint virtual_time) const;
   /// The time for which a running stream of `priority` may keep a client stream of `kind` waiting.
   Duration get_client_wait(IoPriority priority, IoKind kind) const;
   /// The time for which a running stream of `priority` may use the disk without reconsidering.
-  Duration get_remaining_time(IoPriority priority) const;
+  Duration get_remaining_time(IoPriority priority);
   Duration get_remaining_pause(IoPriority priority);
   /// True if the granted `stream` may send another request without queueing.
-  bool can_continue(const IoStream& stream) const;
+  bool can_continue(const IoStream& stream);
   void enqueue_stream(IoStream& stream);
   void remove_stream(IoStream& stream);
+  void dequeue_stream(IoStream& stream);
   void dispatch_streams();
   IoStream* select_stream();
-  /// Returns the client with the earliest deadline. Precondition: has_waiting_client().
-  IoStream& select_client_stream();
+  /// Returns the client with the earliest deadline, if there is one.
+  Candidate select_client_stream(bool skips_yielding_clients);
   IoStream& select_background_stream(Queue& queue) const;
 
   Device& device_;
   TimePoint client_activity_end_;
+  ClientQueue<IoStream> clients_;
   std::array<Queue, kQueueCount> queues_;
+  /// Of ordinary and of critical background streams.
+  std::array<Share, 2> shares_;
   uint32_t granted_count_ = 0;
   uint32_t granted_background_count_ = 0;
   uint32_t client_stream_count_ = 0;
   int32_t commit_waiter_count_ = 0;
-  TimePoint last_background_time_;
-  /// Until then, a stream that was starved keeps its grant against other background streams, and
-  /// against clients.
-  TimePoint turn_end_time_;
-  TimePoint forced_turn_end_time_;
-  TimePoint critical_turn_end_time_;
-  int64_t forced_turn_count_ = 0;
+  Turn turn_;
+  /// Until then, a stream that was starved keeps its grant against other background streams.
+  TimePoint starved_turn_end_time_;
   double latency_ratio_ = Settings().latency_ratio;
   std::optional<Duration> pause_phase_;
   WaitBudget budget_;

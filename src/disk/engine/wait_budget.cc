@@ -35,13 +35,12 @@ void WaitBudget::LatencyWindow::add_sample(Duration latency) {
   p90_latency = *tail;
 }
 
-void WaitBudget::record_request(bool is_read, TimePoint enqueue_time, TimePoint start_time) {
+void WaitBudget::record_device_time(Duration device_time) {
   const TimePoint now = get_now();
-  (is_read ? reads_ : writes_).add_sample(now - enqueue_time);
   const double window_seconds = to_seconds(kUtilizationWindow);
   utilization_ *=
       std::exp(-to_seconds(now - std::exchange(last_request_time_, now)) / window_seconds);
-  utilization_ += to_seconds(now - start_time) / window_seconds;
+  utilization_ += to_seconds(device_time) / window_seconds;
 }
 
 Duration WaitBudget::get_wait(bool is_read, double latency_ratio) const {

@@ -10,8 +10,11 @@ namespace evac::store {
 /// their recent requests. See journal/nearline-storm.md.
 class WaitBudget {
  public:
-  /// Records a client request that has just completed.
-  void record_request(bool is_read, TimePoint enqueue_time, TimePoint start_time);
+  /// Each records a client request that has just completed.
+  void record_device_time(Duration device_time);
+  void record_latency(bool is_read, Duration latency) {
+    (is_read ? reads_ : writes_).add_sample(latency);
+  }
   Duration get_wait(bool is_read, double latency_ratio) const;
 
  private:

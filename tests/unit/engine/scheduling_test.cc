@@ -74,7 +74,33 @@ TEST_F(StoreSchedulingTest, MergesQueuedWritesToHotBlock) {
   EXPECT_LT(longest_latency, 40ms);
 }
 
-TEST_F(StoreSchedulingTest, ClientWaitsForAtMostOneBackgroundPiece) {
+TEST_F(StoreSchedulingTest, HotBlockLeavesTheDiskToItsExtentsCopy) {
+  const ExtentId extent = make_extent(kExtentCount);
+  const auto measure_copy = [&] {
+    const TimePoint start_time = get_now();
+    for (uint32_t count = 0; count < 16; ++count) {
+      EXPECT_TRUE(runtime.run(store->write_blocks(extent, make_data_blocks(1, 255, ++counter_),
+                                                  IoPriority::evacuation, SpaceClass::repair)));
+    }
+    return get_now() - start_time;
+  };
+  Duration longest_latency{};
+  const auto rewrite_block = [&]() -> Task<void> {
+    for (;; co_await sleep_for(300us)) {
+      const TimePoint start_time = get_now();
+      EXPECT_TRUE(co_await store->write_block(extent, make_data_block(0, ++counter_),
+                                              IoPriority::client, SpaceClass::client));
+      longest_latency = std::max(longest_latency, get_now() - start_time);
+    }
+  };
+  const Duration usual_time = measure_copy();
+  TaskScope scope;
+  scope.spawn(rewrite_block());
+  EXPECT_LT(measure_copy(), 2 * usual_time);
+  EXPECT_LT(longest_latency, 250ms);
+}
+
+TEST_F(StoreSchedulingTest, ClientWaitsForAtMostOneBackgroundChunk) {
   uint64_t background_count = 0;
   TaskScope scope;
   scope.spawn(read_repeatedly(IoPriority::evacuation, 64, background_count));
@@ -122,7 +148,8 @@ TEST(StormSchedulingTest, CopiesKeepClientP99WithinLatencyRatio) {
   };
   for (auto [options, minimum_bytes_per_second] :
        {Case{{}, 15e6}, Case{{.load_factor = 0.4}, 28e6}, Case{{.load_factor = 1.3}, 7e6},
-        Case{{.model = DiskModel::hdd}, 24e6}, Case{{.latency_ratio = 1.1}, 3e6}}) {
+        Case{{.model = DiskModel::hdd}, 24e6}, Case{{.latency_ratio = 1.1}, 3e6},
+        Case{{.load_factor = 1.3, .volume_count = 1}, 7e6}}) {
     SCOPED_TRACE(minimum_bytes_per_second);
     options.duration = 60s;
     const StormFigures before = StormModel(options).measure_phase(false);
@@ -138,6 +165,31 @@ TEST(StormSchedulingTest, CriticalCopyPreemptsClientsForBoundedTime) {
       StormModel({.priority = IoPriority::critical, .duration = 30s}).measure_phase(true);
   EXPECT_GE(figures.copy_bytes_per_second, 25e6);
   EXPECT_LT(figures.maximum_ms, 500);
+}
+
+TEST(StormSchedulingTest, SingleCriticalCopyKeepsClientP99WithinLatencyRatio) {
+  const StormModelOptions options{
+      .priority = IoPriority::critical, .duration = 30s, .has_single_copy = true};
+  const StormFigures before = StormModel(options).measure_phase(false);
+  const StormFigures during = StormModel(options).measure_phase(true);
+  EXPECT_GE(during.copy_bytes_per_second, 58e6);
+  EXPECT_LE(during.read_p99_ms, 1.25 * before.read_p99_ms);
+  EXPECT_LE(during.write_p99_ms, 1.25 * before.write_p99_ms);
+}
+
+TEST(StormSchedulingTest, SaturatingVolumeYieldsToQuietVolumesAndToTheMinimumCopyShare) {
+  const StormFigures alone = StormModel({.duration = 30s}).measure_phase(false);
+  for (const uint32_t slot_count : {1, 16}) {
+    SCOPED_TRACE(slot_count);
+    const StormModelOptions options{.duration = 30s, .saturating_slots = slot_count};
+    const StormFigures before = StormModel(options).measure_phase(false);
+    EXPECT_LE(before.read_p99_ms, 2 * alone.read_p99_ms);
+    EXPECT_LE(before.write_p99_ms, 2 * alone.write_p99_ms);
+    const StormFigures during = StormModel(options).measure_phase(true);
+    EXPECT_GE(during.copy_bytes_per_second, 3e6);
+    EXPECT_LE(during.read_p99_ms, 1.25 * before.read_p99_ms);
+    EXPECT_LE(during.write_p99_ms, 1.25 * before.write_p99_ms);
+  }
 }
 
 TEST(SolidStateSchedulingTest, OnlyClientRequestsReduceBackgroundRequestSize) {
