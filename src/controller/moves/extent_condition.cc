@@ -20,12 +20,6 @@ constexpr uint8_t kSharedRackSafety = 2 * kHealthySafety + 1;
 constexpr uint8_t kCompletionRank = kHealthySafety + 1;
 static_assert(kCompletionRank + 1 + kReplicaCount * kHealthySafety < Urgency::kRankCount);
 
-bool is_degraded(const FleetDisk& disk, ExtentId extent) {
-  const DiskReport& report = disk.report;
-  return report.degraded_extent_count > report.degraded_extents.size() ||
-         std::ranges::find(report.degraded_extents, extent) != report.degraded_extents.end();
-}
-
 template <typename Predicate>
 uint32_t count_disks(const Fleet& fleet, const ReplicaSet& disks, Predicate predicate) {
   return std::ranges::count_if(disks, [&](DiskId disk) { return predicate(fleet.get_disk(disk)); });
@@ -95,7 +89,7 @@ std::optional<MoveKind> find_repair_kind(const Fleet& fleet, const Settings& set
     if (!disk.record.is_online()) return false;
     // A suspect disk that stalls on a running server is probably dying.
     if (is_flagged(disk) || is_absent(disk)) return is_flagged(disk) || is_suspect(fleet, disk);
-    return is_degraded(disk, extent) && now >= disk.registration_time + kVerificationTime;
+    return disk.is_degraded(extent) && now >= disk.registration_time + kVerificationTime;
   };
   if (has_disk(is_overdue)) return MoveKind::repair;
   // Nothing can be copied yet. After a power loss, the first servers to return would otherwise
@@ -122,7 +116,7 @@ bool is_client_transition(const ExtentEntry& entry) {
 
 uint32_t count_copies(const Fleet& fleet, ExtentId extent, const ExtentEntry& entry) {
   return count_in_worst_set(fleet, entry, [&](const FleetDisk& disk) {
-    return fleet.is_readable(disk) && !is_degraded(disk, extent);
+    return fleet.is_readable(disk) && !disk.is_degraded(extent);
   });
 }
 

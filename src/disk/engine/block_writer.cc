@@ -13,14 +13,29 @@ constexpr uint32_t kRelocationErrorCount = 3;
 constexpr Duration kSlotWaitInterval = 1ms;
 /// A smaller batch ends its copy, whose cutover should not wait for a shared flush.
 constexpr size_t kMinimumSharedFlushBlocks = 128;
-/// A rewrite and the seek back to the copy then take a third of the time that other clients leave.
-constexpr Duration kRewriteInterval = 125ms;
-/// Rewrites that are not delayed, so that a block that is only popular is not affected.
-constexpr int64_t kRewriteBurstCount = 4;
-/// A copy that gets only its minimum share of a disk sends its next batch within this time.
-constexpr Duration kCopyIdleTimeout = 10s;
+/// The bound of a disk's copy buffers.
+constexpr uint64_t kMaximumSlabBytes = 64 * kMiB;
+/// A small disk is drained too soon to need them.
+constexpr uint64_t kDiskBytesPerSlabByte = 256;
+constexpr Duration kSlabInterval = 50ms;
 
 }  // namespace
+
+BlockWriter::BlockWriter(const Layout& layout, IoScheduler& scheduler, Metadata& metadata)
+    : layout_(layout),
+      scheduler_(scheduler),
+      metadata_(metadata),
+      flusher_(scheduler, metadata.get_journal()) {
+  if (scheduler.is_rotational()) tasks_.spawn(reserve_slabs());
+}
+
+Task<void> BlockWriter::reserve_slabs() {
+  const uint64_t size = std::min(layout_.size_bytes / kDiskBytesPerSlabByte, kMaximumSlabBytes);
+  while (slab_reservations_.size() < size / BatchAllocator::kSlabSize) {
+    co_await sleep_for(kSlabInterval);
+    slab_reservations_.emplace_back();
+  }
+}
 
 Task<Result<void>> BlockWriter::write_blocks(ExtentId extent, std::vector<Block> blocks,
                                              IoPriority priority, SpaceClass space_class,
@@ -113,31 +128,7 @@ void BlockWriter::stop_merging(const Request& request) {
   }
 }
 
-TimePoint BlockWriter::compute_start_time(const Request& request) {
-  const TimePoint now = get_now();
-  const auto is_idle = [&](const auto& element) {
-    return now > element.second.last_batch_time + kCopyIdleTimeout;
-  };
-  if (scheduler_.is_rotational() && request.blocks.size() >= kMinimumSharedFlushBlocks &&
-      request.is_volatile()) {
-    std::erase_if(copied_extents_, is_idle);
-    copied_extents_[request.extent].last_batch_time = now;
-  }
-  if (request.priority != IoPriority::client || request.blocks.size() != 1) return now;
-  const auto found = copied_extents_.find(request.extent);
-  if (found == copied_extents_.end() || is_idle(*found)) return now;
-  CopiedExtent& extent = found->second;
-  const uint32_t index = request.blocks[0].index;
-  if (std::exchange(extent.block_index, index) != index) return now;
-  extent.rewrite_time =
-      std::max(extent.rewrite_time, now - kRewriteBurstCount * kRewriteInterval) + kRewriteInterval;
-  return extent.rewrite_time;
-}
-
 Task<void> BlockWriter::run_request(std::shared_ptr<Request> request) {
-  if (const TimePoint start_time = compute_start_time(*request); start_time > get_now()) {
-    co_await sleep_until(start_time);
-  }
   JournalWriter& journal = metadata_.get_journal();
   Result<void> result = co_await write_and_flush(*request);
   if (!journal.is_durable(request->position)) {

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <list>
+
+#include "base/batch_allocator.h"
 #include "disk/engine/cache_flusher.h"
 #include "disk/engine/metadata.h"
 
@@ -13,11 +16,7 @@ namespace evac::store {
 /// other write and free no slot.
 class BlockWriter {
  public:
-  BlockWriter(const Layout& layout, IoScheduler& scheduler, Metadata& metadata)
-      : layout_(layout),
-        scheduler_(scheduler),
-        metadata_(metadata),
-        flusher_(scheduler, metadata.get_journal()) {}
+  BlockWriter(const Layout& layout, IoScheduler& scheduler, Metadata& metadata);
 
   /// Implements BlockStore::write_blocks.
   Task<Result<void>> write_blocks(ExtentId extent, std::vector<Block> blocks, IoPriority priority,
@@ -53,15 +52,6 @@ class BlockWriter {
     Signal completed;
   };
 
-  /// An extent that a copy is filling.
-  struct CopiedExtent {
-    TimePoint last_batch_time;
-    /// Of the last client write.
-    uint32_t block_index = 0;
-    /// The earliest time for the next rewrite of that block.
-    TimePoint rewrite_time;
-  };
-
   Task<Result<void>> submit_request(std::shared_ptr<Request> request,
                                     std::function<void()> on_written = {});
   Result<void> validate_blocks(std::span<const Block> blocks) const;
@@ -70,11 +60,8 @@ class BlockWriter {
   std::shared_ptr<Request> merge_request(const std::shared_ptr<Request>& request);
   void stop_merging(const Request& request);
 
-  /// Limits the rewrites of one block while its extent is being copied to a hard disk. They would
-  /// leave its source and its target only the time for seeks. The writes that arrive meanwhile
-  /// merge, here or in the client, so the delay builds no backlog.
-  TimePoint compute_start_time(const Request& request);
-
+  /// Makes the buffers of this disk's copies resident, in steps that clients do not notice.
+  Task<void> reserve_slabs();
   Task<void> run_request(std::shared_ptr<Request> request);
   Task<Result<void>> write_and_flush(Request& request);
   Task<Result<void>> write_all_blocks(Request& request, IoStream& stream);
@@ -99,7 +86,7 @@ class BlockWriter {
   IntrusiveList<Request> requests_;
   /// The single-block requests that have not reached the device.
   boost::unordered_flat_map<BlockKey, std::shared_ptr<Request>> mergeable_requests_;
-  std::map<ExtentId, CopiedExtent> copied_extents_;
+  std::list<BatchAllocator::SlabReservation> slab_reservations_;
   TaskScope tasks_;
 };
 

@@ -23,15 +23,16 @@ constexpr Duration kClientActivityTimeout = 200ms;
 /// exceeds the busy periods of an ordinary load, also if that is the load of a single volume.
 constexpr Duration kRotationalFloorInterval = 200ms + ClientQueue<IoStream>::kMaximumLead;
 constexpr Duration kSolidStateFloorInterval = 20ms;
-/// The longest that higher background priorities keep a lower one waiting.
-constexpr Duration kStarvationInterval = 1s;
+/// The longest that higher background priorities keep a lower one waiting. On a saturated hard
+/// disk, that is one turn in four.
+constexpr Duration kStarvationInterval = 3s;
 /// On a loaded hard disk, one turn of the scrubber a second would cost copies 4% of their rate.
 constexpr Duration kScrubStarvationInterval = 10s;
 /// Amortizes the seek of a starved stream on a rotational disk.
 constexpr Duration kStarvedTurn = 16ms;
 /// Copies transfer data for at least this share of a hard disk's time. With its seeks, that fits
 /// beside an open-loop load of 88%.
-constexpr double kMinimumCopyShare = 0.05;
+constexpr double kMinimumCopyShare = 0.04;
 /// Just below what one critical copy gets at half load without delaying writes further.
 constexpr double kMinimumCriticalShare = 0.42;
 /// For this long, copies that have had more than their share do not claim it.
@@ -84,6 +85,9 @@ Task<void> IoStream::acquire() {
 
 void IoStream::release() {
   if (state_ == State::idle) return;
+  // A less urgent stream does not inherit the turn.
+  if (is_background() && state_ == State::granted && !scheduler_.turn_.is_critical)
+    scheduler_.turn_ = {};
   scheduler_.remove_stream(*this);
   scheduler_.dispatch_streams();
 }
