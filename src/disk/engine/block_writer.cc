@@ -13,6 +13,10 @@ constexpr uint32_t kRelocationErrorCount = 3;
 constexpr Duration kSlotWaitInterval = 1ms;
 /// A smaller batch ends its copy, whose cutover should not wait for a shared flush.
 constexpr size_t kMinimumSharedFlushBlocks = 128;
+/// A rewrite and the seek back to the copy then take a third of the time that other clients leave.
+constexpr Duration kRewriteInterval = 125ms;
+/// Rewrites that are not delayed, so that a block that is only popular is not affected.
+constexpr int64_t kRewriteBurstCount = 4;
 /// The bound of a disk's copy buffers.
 constexpr uint64_t kMaximumSlabBytes = 64 * kMiB;
 /// A small disk is drained too soon to need them.
@@ -128,7 +132,27 @@ void BlockWriter::stop_merging(const Request& request) {
   }
 }
 
+TimePoint BlockWriter::compute_start_time(const Request& request) {
+  const SpaceAccount& space = metadata_.get_space();
+  if (!scheduler_.is_rotational() || request.priority != IoPriority::client ||
+      request.blocks.size() != 1 || !space.has_reservation(request.extent)) {
+    return {};
+  }
+  std::erase_if(last_writes_,
+                [&](const auto& element) { return !space.has_reservation(element.first); });
+  LastWrite& last = last_writes_[request.extent];
+  const uint32_t index = request.blocks[0].index;
+  if (std::exchange(last.block_index, index) != index) return {};
+  last.rewrite_time =
+      std::max(last.rewrite_time, get_now() - kRewriteBurstCount * kRewriteInterval) +
+      kRewriteInterval;
+  return last.rewrite_time;
+}
+
 Task<void> BlockWriter::run_request(std::shared_ptr<Request> request) {
+  if (const TimePoint start_time = compute_start_time(*request); start_time > get_now()) {
+    co_await sleep_until(start_time);
+  }
   JournalWriter& journal = metadata_.get_journal();
   Result<void> result = co_await write_and_flush(*request);
   if (!journal.is_durable(request->position)) {

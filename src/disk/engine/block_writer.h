@@ -52,6 +52,13 @@ class BlockWriter {
     Signal completed;
   };
 
+  /// The last client write to an extent that is being copied.
+  struct LastWrite {
+    uint32_t block_index = 0;
+    /// The earliest time for the next rewrite of that block.
+    TimePoint rewrite_time;
+  };
+
   Task<Result<void>> submit_request(std::shared_ptr<Request> request,
                                     std::function<void()> on_written = {});
   Result<void> validate_blocks(std::span<const Block> blocks) const;
@@ -59,6 +66,11 @@ class BlockWriter {
   /// `request`, which later ones can then merge into.
   std::shared_ptr<Request> merge_request(const std::shared_ptr<Request>& request);
   void stop_merging(const Request& request);
+
+  /// Limits the rewrites of one block while its extent is being copied to a hard disk. They would
+  /// leave the source and the target only the time for seeks. The writes that arrive meanwhile
+  /// merge, here or in the client, so the delay builds no backlog.
+  TimePoint compute_start_time(const Request& request);
 
   /// Makes the buffers of this disk's copies resident, in steps that clients do not notice.
   Task<void> reserve_slabs();
@@ -86,6 +98,7 @@ class BlockWriter {
   IntrusiveList<Request> requests_;
   /// The single-block requests that have not reached the device.
   boost::unordered_flat_map<BlockKey, std::shared_ptr<Request>> mergeable_requests_;
+  std::map<ExtentId, LastWrite> last_writes_;
   std::list<BatchAllocator::SlabReservation> slab_reservations_;
   TaskScope tasks_;
 };

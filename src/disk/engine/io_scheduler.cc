@@ -23,9 +23,10 @@ constexpr Duration kClientActivityTimeout = 200ms;
 /// exceeds the busy periods of an ordinary load, also if that is the load of a single volume.
 constexpr Duration kRotationalFloorInterval = 200ms + ClientQueue<IoStream>::kMaximumLead;
 constexpr Duration kSolidStateFloorInterval = 20ms;
-/// The longest that higher background priorities keep a lower one waiting. On a saturated hard
-/// disk, that is one turn in four.
-constexpr Duration kStarvationInterval = 3s;
+/// A background priority that higher ones have kept waiting for this long is starved. On a
+/// saturated disk, where turns are rare, it must also have been passed over several times.
+constexpr Duration kStarvationInterval = 1s;
+constexpr uint32_t kStarvationGrantCount = 3;
 /// On a loaded hard disk, one turn of the scrubber a second would cost copies 4% of their rate.
 constexpr Duration kScrubStarvationInterval = 10s;
 /// Amortizes the seek of a starved stream on a rotational disk.
@@ -347,11 +348,12 @@ IoStream* IoScheduler::select_stream() {
 
   auto* const starved = std::find_if(highest + 1, queues_.end(), [&](const Queue& queue) {
     const bool is_scrub = is_rotational() && &queue == &queues_.back();
-    return is_waiting(queue) &&
+    return is_waiting(queue) && grants_since_starved_turn_ >= kStarvationGrantCount &&
            now - queue.waiting_since >= (is_scrub ? kScrubStarvationInterval : kStarvationInterval);
   });
   Queue& queue = starved == queues_.end() ? *highest : *starved;
   if (&queue != highest) starved_turn_end_time_ = now + kStarvedTurn;
+  grants_since_starved_turn_ = &queue == highest ? grants_since_starved_turn_ + 1 : 0;
   const bool is_critical = &queue == &queues_[kCriticalQueueIndex];
   if ((is_rotational() || is_critical) && (has_clients || now >= turn_.end_time)) {
     turn_ = {now + (is_critical ? kMaximumClientWait : kTurn), due_time, is_critical};

@@ -174,6 +174,7 @@ class IoScheduler {
   Turn turn_;
   /// Until then, a stream that was starved keeps its grant against other background streams.
   TimePoint starved_turn_end_time_;
+  uint64_t grants_since_starved_turn_ = 0;
   double latency_ratio_ = Settings().latency_ratio;
   std::optional<Duration> pause_phase_;
   WaitBudget budget_;

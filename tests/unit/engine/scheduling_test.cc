@@ -74,6 +74,37 @@ TEST_F(StoreSchedulingTest, MergesQueuedWritesToHotBlock) {
   EXPECT_LT(longest_latency, 40ms);
 }
 
+TEST_F(StoreSchedulingTest, HotBlockLeavesTheDiskToItsExtentsCopy) {
+  const ExtentId extent = make_extent(kExtentCount);
+  const auto count_transferred_blocks = [&] {
+    uint64_t block_count = 0;
+    TaskScope copy;
+    copy.spawn(read_repeatedly(IoPriority::evacuation, 64, block_count));
+    runtime.run_for(5s);
+    return block_count;
+  };
+  Duration longest_latency{};
+  const auto rewrite_block = [&]() -> Task<void> {
+    for (;; co_await sleep_for(300us)) {
+      const TimePoint start_time = get_now();
+      EXPECT_TRUE(co_await store->write_block(extent, make_data_block(0, ++counter_),
+                                              IoPriority::client, SpaceClass::client));
+      longest_latency = std::max(longest_latency, get_now() - start_time);
+    }
+  };
+  const uint64_t usual_count = count_transferred_blocks();
+  auto reservation = store->reserve_space(extent, kExtentBlocks, SpaceClass::repair).value();
+  TaskScope scope;
+  scope.spawn(rewrite_block());
+  EXPECT_GT(count_transferred_blocks(), usual_count / 2);
+  EXPECT_LT(longest_latency, 250ms);
+
+  reservation.reset();
+  const uint64_t initial_counter = counter_;
+  runtime.run_for(1s);
+  EXPECT_GT(counter_ - initial_counter, 50);
+}
+
 TEST_F(StoreSchedulingTest, ClientWaitsForAtMostOneBackgroundChunk) {
   uint64_t background_count = 0;
   TaskScope scope;
