@@ -1,5 +1,6 @@
 #include "keys/cipher.h"
 
+#include <gcrypt.h>
 #include <openssl/err.h>
 #include <openssl/evp.h>
 #include <openssl/sha.h>
@@ -13,6 +14,7 @@ namespace evac {
 namespace {
 
 using Direction = PageCipher::Direction;
+using CipherContext = std::unique_ptr<EVP_CIPHER_CTX, void (*)(EVP_CIPHER_CTX*)>;
 
 /// The integrity check value that key wrap adds.
 constexpr size_t kWrapOverhead = 8;
@@ -33,6 +35,16 @@ bool transform_bytes(const CipherContext& context, const void* source, size_t si
   return EVP_CipherUpdate(context.get(), static_cast<uint8_t*>(destination), &output_size,
                           to_input(source), static_cast<int>(size)) == 1 &&
          output_size > 0;
+}
+
+gcry_cipher_hd_t create_xts_handle(std::string_view disk_key) {
+  // The check initializes the library.
+  static const bool kIsInitialized = gcry_check_version(nullptr) != nullptr;
+  gcry_cipher_hd_t handle = nullptr;
+  EVAC_CHECK(kIsInitialized && disk_key.size() == kDiskKeySize &&
+             gcry_cipher_open(&handle, GCRY_CIPHER_AES128, GCRY_CIPHER_MODE_XTS, 0) == 0 &&
+             gcry_cipher_setkey(handle, disk_key.data(), disk_key.size()) == 0);
+  return handle;
 }
 
 }  // namespace
@@ -66,15 +78,15 @@ Result<std::string> unwrap_key(std::string_view cluster_key, std::string_view wr
 }
 
 PageCipher::PageCipher(std::string_view disk_key, Direction direction)
-    : context_(create_context(EVP_aes_128_xts(), disk_key, direction)) {}
+    : handle_(create_xts_handle(disk_key), gcry_cipher_close), direction_(direction) {}
 
 void PageCipher::transform_page(uint64_t page_index, const std::byte* source,
                                 std::byte* destination) {
-  constexpr int kSameDirection = -1;
   const std::array<uint64_t, 2> tweak{page_index, 0};
-  EVAC_CHECK(EVP_CipherInit_ex2(context_.get(), nullptr, nullptr, to_input(tweak.data()),
-                                kSameDirection, nullptr) == 1);
-  EVAC_CHECK(transform_bytes(context_, source, kPageSize, destination));
+  const auto transform =
+      direction_ == Direction::encrypt ? gcry_cipher_encrypt : gcry_cipher_decrypt;
+  EVAC_CHECK(gcry_cipher_setiv(handle_.get(), tweak.data(), sizeof tweak) == 0 &&
+             transform(handle_.get(), destination, kPageSize, source, kPageSize) == 0);
 }
 
 }  // namespace evac

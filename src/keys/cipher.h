@@ -1,14 +1,14 @@
 #pragma once
 
-#include <openssl/types.h>
-
 #include <memory>
 #include <span>
 #include <string>
 
 #include "base/ids.h"
 
-/// The cryptography of disk encryption, all of it OpenSSL's; see docs/encryption.md.
+struct gcry_cipher_handle;
+
+/// The cryptography of disk encryption; see docs/encryption.md.
 namespace evac {
 
 inline constexpr size_t kClusterKeySize = 32;
@@ -23,9 +23,8 @@ std::string wrap_key(std::string_view cluster_key, std::string_view disk_key);
 /// Returns ErrorCode::permission_denied unless `cluster_key` has wrapped `wrapped_key`.
 Result<std::string> unwrap_key(std::string_view cluster_key, std::string_view wrapped_key);
 
-using CipherContext = std::unique_ptr<EVP_CIPHER_CTX, void (*)(EVP_CIPHER_CTX*)>;
-
-/// AES-128-XTS, with a page as the data unit and its index as the tweak.
+/// AES-128-XTS, with a page as the data unit and its index as the tweak. It is libgcrypt's, because
+/// that of OpenSSL 3.0 does not use the VAES instructions.
 class PageCipher {
  public:
   enum class Direction : uint8_t { decrypt = 0, encrypt = 1 };
@@ -36,7 +35,8 @@ class PageCipher {
   void transform_page(uint64_t page_index, const std::byte* source, std::byte* destination);
 
  private:
-  CipherContext context_;
+  std::unique_ptr<gcry_cipher_handle, void (*)(gcry_cipher_handle*)> handle_;
+  Direction direction_;
 };
 
 }  // namespace evac

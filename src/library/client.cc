@@ -7,6 +7,7 @@
 #include "protocol/admin_messages.h"
 #include "protocol/client_messages.h"
 #include "protocol/trash_messages.h"
+#include "runtime/worker_pool.h"
 
 namespace evacstore {
 namespace {
@@ -75,13 +76,13 @@ void submit_request(Executor& executor, ResultTask<void> request, Completion com
 
 ResultTask<void> read_into(VolumePointer volume, uint64_t offset,
                            std::span<std::byte> destination) {
-  const auto pieces = EVAC_CO_TRY(co_await volume->read_in_place(offset, destination));
-  for (const evac::Buffer& piece : pieces) {
-    EVAC_CHECK(piece.size() <= destination.size());
-    if (piece.data() != destination.data()) {
-      std::ranges::copy(piece.get_span(), destination.begin());
+  const auto chunks = EVAC_CO_TRY(co_await volume->read_in_place(offset, destination));
+  for (const evac::Buffer& chunk : chunks) {
+    EVAC_CHECK(chunk.size() <= destination.size());
+    if (chunk.data() != destination.data()) {
+      std::ranges::copy(chunk.get_span(), destination.begin());
     }
-    destination = destination.subspan(piece.size());
+    destination = destination.subspan(chunk.size());
   }
   co_return {};
 }
@@ -89,7 +90,9 @@ ResultTask<void> read_into(VolumePointer volume, uint64_t offset,
 /// Copies the data, because a lagging replica's connection can reference it after completion.
 ResultTask<void> write_from(VolumePointer volume, uint64_t offset,
                             std::span<const std::byte> source) {
-  co_return co_await volume->write(offset, evac::Buffer::copy_from(source));
+  evac::Buffer data = evac::Buffer::allocate(source.size());
+  co_await evac::run_on_worker(source.size(), [&] { std::ranges::copy(source, data.data()); });
+  co_return co_await volume->write(offset, std::move(data));
 }
 
 ResultTask<void> zero_range(VolumePointer volume, uint64_t offset, uint64_t length) {
@@ -103,18 +106,17 @@ ResultTask<void> close_volume(evac::Volume& volume) {
   co_return {};
 }
 
-ResultTask<std::vector<evac::VolumeRecord>> fetch_volumes(Executor& executor) {
+using VolumeListing = evac::ListVolumesRequest::Response;
+
+ResultTask<VolumeListing> fetch_volumes(Executor& executor) {
   evac::ControllerClient& controllers = executor.get_client().get_controllers();
-  co_return EVAC_CO_TRY(
-      co_await controllers.call(evac::ListVolumesRequest{}, executor.get_io_timeout()))
-      .volumes;
+  co_return co_await controllers.call(evac::ListVolumesRequest{}, executor.get_io_timeout());
 }
 
-ResultTask<evac::VolumeId> fetch_volume_id(Executor& executor, std::string name) {
-  const auto volumes = EVAC_CO_TRY(co_await fetch_volumes(executor));
-  const auto volume = std::ranges::find(volumes, name, &evac::VolumeRecord::name);
-  if (volume != volumes.end()) co_return volume->id;
-  co_return make_error(ErrorCode::not_found, "volume '{}' does not exist", name);
+evac::Result<evac::VolumeId> find_volume_id(const VolumeListing& listing, const std::string& name) {
+  const auto volume = std::ranges::find(listing.volumes, name, &evac::VolumeRecord::name);
+  if (volume != listing.volumes.end()) return volume->id;
+  return make_error(ErrorCode::not_found, "volume '{}' does not exist", name);
 }
 
 template <typename Request>
@@ -124,10 +126,9 @@ ResultTask<void> change_volume(Executor& executor, Request request) {
   co_return {};
 }
 
-ResultTask<void> move_to_trash(Executor& executor, evac::VolumeId id) {
-  evac::ControllerClient& controllers = executor.get_client().get_controllers();
-  const auto listing =
-      EVAC_CO_TRY(co_await controllers.call(evac::ListVolumesRequest{}, executor.get_io_timeout()));
+ResultTask<void> move_to_trash(Executor& executor, std::string name) {
+  const VolumeListing listing = EVAC_CO_TRY(co_await fetch_volumes(executor));
+  const evac::VolumeId id = EVAC_CO_TRY(find_volume_id(listing, name));
   EVAC_CO_TRY(evac::check_trash_support(listing.cluster));
   co_return co_await change_volume(executor, evac::DeleteVolumeRequest{id});
 }
@@ -216,21 +217,22 @@ Result<void> Client::create_volume(const std::string& name, uint64_t size_bytes,
 
 Result<std::vector<VolumeInfo>> Client::list_volumes() const {
   std::vector<VolumeInfo> volumes;
-  for (const auto& record : EVAC_TRY(run_request(*executor_, fetch_volumes(*executor_)))) {
+  const VolumeListing listing = EVAC_TRY(run_request(*executor_, fetch_volumes(*executor_)));
+  for (const auto& record : listing.volumes) {
     volumes.push_back({record.name, record.size_bytes, record.is_shared});
   }
   return volumes;
 }
 
 Result<void> Client::grow_volume(const std::string& name, uint64_t size_bytes) const {
-  const auto id = EVAC_TRY(run_request(*executor_, fetch_volume_id(*executor_, name)));
+  const VolumeListing listing = EVAC_TRY(run_request(*executor_, fetch_volumes(*executor_)));
+  const evac::VolumeId id = EVAC_TRY(to_public_result(find_volume_id(listing, name)));
   return run_request(*executor_,
                      change_volume(*executor_, evac::GrowVolumeRequest{id, size_bytes}));
 }
 
 Result<void> Client::delete_volume(const std::string& name) const {
-  const auto id = EVAC_TRY(run_request(*executor_, fetch_volume_id(*executor_, name)));
-  return run_request(*executor_, move_to_trash(*executor_, id));
+  return run_request(*executor_, move_to_trash(*executor_, name));
 }
 
 Result<Volume> Client::open_volume(const std::string& name) const {

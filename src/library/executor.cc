@@ -68,12 +68,16 @@ Executor::Executor(const evac::VolumeClientOptions& options,
     : fork_count_(get_fork_count()),
       io_timeout_(options.io_timeout),
       network_(security, options.controllers) {
+  const auto create_client = [&] {
+    // The connections to the controllers exist already, and so are never closed.
+    client_.emplace(network_, options).get_connections().limit_connections();
+  };
   if (is_polled) {
     polled_loop_.emplace();
-    client_.emplace(network_, options);
+    create_client();
     polled_loop_->deactivate();
   } else {
-    thread_.emplace().call([&] { client_.emplace(network_, options); });
+    thread_.emplace().call(create_client);
   }
 }
 

@@ -62,6 +62,7 @@ void StreamWriter::consume_bytes(size_t size) {
     size -= queue_.front().size();
   }
   if (size > 0) queue_.front() = queue_.front().slice(size, queue_.front().size() - size);
+  if (on_sent_) on_sent_();
   sent_.notify_all();
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 
 #include "base/buffer.h"
 #include "net/network.h"
@@ -11,7 +12,9 @@ namespace evac {
 /// Queues output and sends everything queued in one scheduler round with one system call.
 class StreamWriter {
  public:
-  explicit StreamWriter(Stream& stream) : stream_(stream) {}
+  /// `on_sent` is called whenever bytes have left the queue, and may append more.
+  explicit StreamWriter(Stream& stream, std::function<void()> on_sent = {})
+      : stream_(stream), on_sent_(std::move(on_sent)) {}
 
   /// Queues a copy of `bytes`.
   void append_copy(std::span<const std::byte> bytes);
@@ -29,6 +32,7 @@ class StreamWriter {
   void consume_bytes(size_t size);
 
   Stream& stream_;
+  std::function<void()> on_sent_;
   std::deque<Buffer> queue_;
   /// Memory for copied bytes; the first `arena_used_` bytes have been queued.
   Buffer arena_;

@@ -102,6 +102,8 @@ class TcpListener final : public Listener {
 
 TcpStream::TcpStream(FileDescriptor socket) : socket_(std::move(socket)) {
   set_option(socket_, IPPROTO_TCP, TCP_NODELAY, 1);
+  // Further output waits in the process, where that of a quiet volume can overtake it.
+  set_option(socket_, IPPROTO_TCP, TCP_NOTSENT_LOWAT, 256 * kKiB);
   // Releases the connections of peers that lost power.
   set_option(socket_, SOL_SOCKET, SO_KEEPALIVE, 1);
   set_option(socket_, IPPROTO_TCP, TCP_KEEPIDLE, 120);

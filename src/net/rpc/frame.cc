@@ -18,7 +18,7 @@ struct FrameHeader {
   uint32_t body_checksum;
   uint32_t header_checksum;
 };
-static_assert(sizeof(FrameHeader) == 32);
+static_assert(sizeof(FrameHeader) == kFrameHeaderSize);
 
 uint32_t compute_header_checksum(const FrameHeader& header) {
   return compute_crc32c(
@@ -76,14 +76,19 @@ Task<Result<Frame>> read_frame(StreamReader& reader, PayloadAllocator allocate_p
   co_return frame;
 }
 
+size_t get_payload_size(const Encoder& message) {
+  size_t size = 0;
+  for (const Buffer& buffer : message.payload) size += buffer.size();
+  return size;
+}
+
 Result<void> check_message_size(const Encoder& message) {
-  size_t payload_size = 0;
-  for (const Buffer& buffer : message.payload) payload_size += buffer.size();
-  return check_frame_size(message.body.size() + message.tagged_fields.size(), payload_size);
+  return check_frame_size(message.body.size() + message.tagged_fields.size(),
+                          get_payload_size(message));
 }
 
 void write_frame(StreamWriter& writer, FrameKind kind, uint16_t method, uint64_t call_id,
-                 Encoder message, uint8_t version) {
+                 Encoder&& message, uint8_t version) {
   if (version > kFirstWireFormatVersion) message.body += message.tagged_fields;
   FrameHeader header{.magic = kMagic,
                      .version = version,
@@ -91,8 +96,8 @@ void write_frame(StreamWriter& writer, FrameKind kind, uint16_t method, uint64_t
                      .method = method,
                      .call_id = call_id,
                      .body_size = static_cast<uint32_t>(message.body.size()),
+                     .payload_size = static_cast<uint32_t>(get_payload_size(message)),
                      .body_checksum = compute_crc32c(to_bytes(message.body))};
-  for (const Buffer& buffer : message.payload) header.payload_size += buffer.size();
   header.header_checksum = compute_header_checksum(header);
   writer.append_copy(std::as_bytes(std::span(&header, 1)));
   writer.append_copy(to_bytes(message.body));

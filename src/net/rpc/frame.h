@@ -12,6 +12,7 @@ namespace evac {
 inline constexpr uint8_t kWireFormatVersion = 2;
 /// The version without tagged fields.
 inline constexpr uint8_t kFirstWireFormatVersion = 1;
+inline constexpr size_t kFrameHeaderSize = 32;
 inline constexpr size_t kMaximumBodySize = 64 * kMiB;
 inline constexpr size_t kMaximumPayloadSize = 16 * kMiB;
 /// A request with this method carries the Uuid of the cluster for which all later requests of the
@@ -19,6 +20,14 @@ inline constexpr size_t kMaximumPayloadSize = 16 * kMiB;
 inline constexpr uint16_t kBindClusterMethod = UINT16_MAX - 1;
 /// A request with this method gets an empty response as soon as it has been read.
 inline constexpr uint16_t kPingMethod = UINT16_MAX - 8;
+/// The body of a request with this method is a ForwardingPrefix and the body of another request.
+inline constexpr uint16_t kForwardMethod = UINT16_MAX - 9;
+
+struct ForwardingPrefix {
+  /// The position of the addressee in the RpcServerGroup of the receiver.
+  uint16_t server_index = 0;
+  uint16_t method = 0;
+};
 
 enum class FrameKind : uint8_t {
   request = 1,
@@ -37,14 +46,21 @@ struct Frame {
   /// Block data, page-aligned by default. The blocks' own checksums cover it; the frame's does not.
   Buffer payload;
   uint8_t version = kWireFormatVersion;
+  /// Set once a request has been decoded; see get_request_volume.
+  VolumeId volume = VolumeId::none;
 };
 
 /// The body of a server's first keepalive, which is empty if the server knows only format 1.
 struct Greeting {
+  static constexpr size_t kPositionalFieldCount = 2;
+
   /// The highest version that the server knows.
   uint8_t version = kFirstWireFormatVersion;
   /// A client that does not know one of these bits must not use the server. None is defined.
   uint64_t required_features = 0;
+  /// The server's position in its RpcServerGroup, and the size of that group.
+  uint16_t server_index = 0;
+  uint16_t server_count = 0;
 };
 
 /// Returns `size` bytes of memory for the payload of a frame with `call_id`.
@@ -53,12 +69,13 @@ using PayloadAllocator = std::function<Buffer(uint64_t call_id, size_t size)>;
 /// Reads and validates one frame. A malformed frame is ErrorCode::invalid_argument.
 Task<Result<Frame>> read_frame(StreamReader& reader, PayloadAllocator allocate_payload = {});
 
+size_t get_payload_size(const Encoder& message);
 /// Fails with ErrorCode::invalid_argument if the receiver would refuse `message` for its size.
 Result<void> check_message_size(const Encoder& message);
 
 /// Format 1 omits the tagged fields of `message`.
 void write_frame(StreamWriter& writer, FrameKind kind, uint16_t method, uint64_t call_id,
-                 Encoder message, uint8_t version = kWireFormatVersion);
+                 Encoder&& message, uint8_t version = kWireFormatVersion);
 
 template <typename T>
 Encoder encode_message(const T& message) {
@@ -66,6 +83,13 @@ Encoder encode_message(const T& message) {
   encoder.body.reserve(96);
   encoder.encode(message);
   return encoder;
+}
+
+/// Returns the volume in whose share of a connection `request` and its response are sent.
+template <typename Request>
+VolumeId get_request_volume(const Request& request) {
+  if constexpr (requires { request.header.extent.volume; }) return request.header.extent.volume;
+  return VolumeId::none;
 }
 
 }  // namespace evac

@@ -17,6 +17,8 @@ constexpr Duration kDelayedConnectTimeout = 3s;
 constexpr Duration kReconnectDelay = 25ms;
 /// A failure that no attempt has confirmed for this long says nothing about the server.
 constexpr Duration kFailureLifetime = 1s;
+/// Bounds the clients that one greeting can create.
+constexpr size_t kMaximumGroupSize = 256;
 
 }  // namespace
 
@@ -26,22 +28,46 @@ RpcClient::RpcClient(Network& network, std::string address, std::shared_ptr<Peer
       peers_(std::move(peers)),
       peer_(peers_->get_peer(address_)) {}
 
+RpcClient* RpcClient::Group::find_carrier() const {
+  return carrier != nullptr && !carrier->connection_.is_empty() && !carrier->down_since_ ? carrier
+                                                                                         : nullptr;
+}
+
+RpcClient* RpcClient::find_other_carrier() const {
+  if (!group_ || group_->carrier == this || !limited_pool_->limiter_->has_reached_limit()) {
+    return nullptr;
+  }
+  return group_->find_carrier();
+}
+
 Task<Result<Frame>> RpcClient::exchange_frames(uint16_t method, Encoder request,
-                                               std::span<std::byte> destination) {
+                                               std::span<std::byte> destination, VolumeId volume) {
+  RpcClient* const carrier = find_other_carrier();
+  if (carrier == nullptr) return run_call(method, std::move(request), destination, volume);
+  const ForwardingPrefix prefix{group_index_, method};
+  request.body.insert(0, to_text(std::as_bytes(std::span(&prefix, 1))));
+  return carrier->run_call(kForwardMethod, std::move(request), destination, volume);
+}
+
+Task<Result<Frame>> RpcClient::run_call(uint16_t method, Encoder request,
+                                        std::span<std::byte> destination, VolumeId volume) {
   EVAC_CO_TRY(check_message_size(request));
   request_reconnect();
-  if (is_down()) co_return std::unexpected(last_error_);
+  if (down_since_) co_return std::unexpected(last_error_);
 
   PendingCall call;
   call.call_id = ++last_call_id_;
   call.method = method;
+  call.volume = volume;
   call.unsent_request = std::move(request);
   call.destination = destination;
   pending_calls_.push_back(call);
   calls_by_id_.emplace(call.call_id, &call);
+  update_idle_state();
   const ScopeExit deregister([&] {
     calls_by_id_.erase(call.call_id);
     if (receiving_call_id_ == call.call_id) reader_->release_destination();
+    update_idle_state();
   });
   if (writer_ != nullptr) send_request(call);
   co_await call.completed.wait();
@@ -55,11 +81,51 @@ void RpcClient::request_reconnect() {
     delay_ = {};
   }
   connection_.spawn(run_connection());
+  volunteer_as_carrier();
+}
+
+void RpcClient::volunteer_as_carrier() {
+  if (group_ && group_->find_carrier() == nullptr) group_->carrier = this;
+}
+
+void RpcClient::join_group(const Greeting& greeting) {
+  std::vector<RpcClient*> members{this};
+  Result<HostPort> member = parse_address(address_);
+  if (member && greeting.server_index < greeting.server_count &&
+      greeting.server_count <= kMaximumGroupSize) {
+    members.clear();
+    for (member->port -= greeting.server_index; members.size() < greeting.server_count;
+         ++member->port) {
+      RpcClient& client = members.size() == greeting.server_index
+                              ? *this
+                              : limited_pool_->get_client(format_address(*member));
+      members.push_back(&client);
+    }
+  }
+  if (!group_ || group_->members != members) {
+    const auto group = std::make_shared<Group>(std::move(members));
+    for (size_t index = 0; index < group->members.size(); ++index) {
+      RpcClient& client = *group->members[index];
+      if (client.limited_pool_ == nullptr) continue;
+      if (client.group_) client.group_->carrier = nullptr;
+      client.group_ = group;
+      client.group_index_ = index;
+    }
+  }
+  volunteer_as_carrier();
+}
+
+void RpcClient::update_idle_state() {
+  if (limited_pool_ == nullptr) return;
+  idle_connection_.unlink();
+  if (writer_ != nullptr && calls_by_id_.empty()) {
+    limited_pool_->limiter_->mark_idle(idle_connection_);
+  }
 }
 
 void RpcClient::send_request(PendingCall& call) {
-  write_frame(*writer_, FrameKind::request, call.method, call.call_id,
-              *std::exchange(call.unsent_request, std::nullopt), version_);
+  writer_->add_frame({FrameKind::request, call.method, call.call_id, std::move(call.unsent_request),
+                      version_, call.volume});
   is_answer_due_ = true;
   request_sent_.notify_all();
 }
@@ -71,13 +137,15 @@ void RpcClient::bind_cluster(Uuid cluster_id) {
 
 void RpcClient::send_notification(uint16_t method, Encoder message) {
   // An older server answers with an error, which matches no call.
-  write_frame(*writer_, FrameKind::request, method, UINT64_MAX, std::move(message), version_);
+  writer_->add_frame({FrameKind::request, method, UINT64_MAX, std::move(message), version_});
 }
 
 Task<void> RpcClient::run_connection() {
+  ConnectionLimiter::Permit permit;
+  if (limited_pool_ != nullptr) permit = co_await limited_pool_->limiter_->acquire_permit();
   // An overloaded host may never complete a TLS handshake within kConnectTimeout. No call waits for
   // the connection while the server is down.
-  const bool is_delayed = peers_->is_locally_delayed() || (is_down() && has_connect_timed_out_);
+  const bool is_delayed = peers_->is_locally_delayed() || (down_since_ && has_connect_timed_out_);
   ping_age_ = Duration(0);
   TaskScope measurement;
   if (peers_->are_pings_enabled()) measurement.spawn(measure_delay());
@@ -95,12 +163,13 @@ Task<void> RpcClient::run_connection() {
 
 Task<Error> RpcClient::exchange_until_failure(Stream& stream) {
   StreamReader reader(stream);
-  StreamWriter writer(stream);
+  FrameQueue writer(stream);
   reader_ = &reader;
   const ScopeExit disconnect([&] {
     reader_ = nullptr;
     writer_ = nullptr;
     receiving_call_id_ = 0;
+    update_idle_state();
   });
   is_answer_due_ = true;  // The server greets with a keepalive.
 
@@ -111,7 +180,7 @@ Task<Error> RpcClient::exchange_until_failure(Stream& stream) {
   co_return co_await wait_for_first(std::move(tasks));
 }
 
-Result<void> RpcClient::start_sending(const Frame& first_frame, StreamWriter& writer) {
+Result<void> RpcClient::start_sending(const Frame& first_frame, FrameQueue& writer) {
   Greeting greeting;
   if (!first_frame.body.empty()) greeting = EVAC_TRY(decode_value<Greeting>(first_frame.body));
   if (greeting.required_features != 0) {
@@ -124,11 +193,18 @@ Result<void> RpcClient::start_sending(const Frame& first_frame, StreamWriter& wr
   ping_age_.reset();
   delay_ = {};
   if (cluster_id_) bind_cluster(*cluster_id_);
-  for (PendingCall& call : pending_calls_) send_request(call);
+  if (limited_pool_ != nullptr) join_group(greeting);
+  for (PendingCall& call : pending_calls_) {
+    if (call.method == kForwardMethod && greeting.server_count == 0) {
+      return make_error(ErrorCode::unavailable, "the server no longer forwards requests");
+    }
+    send_request(call);
+  }
+  update_idle_state();
   return {};
 }
 
-Task<Error> RpcClient::receive_frames(StreamReader& reader, StreamWriter& writer) {
+Task<Error> RpcClient::receive_frames(StreamReader& reader, FrameQueue& writer) {
   while (true) {
     Result<Frame> frame = co_await read_frame(
         reader, [this](uint64_t call_id, size_t size) { return allocate_payload(call_id, size); });
@@ -186,7 +262,7 @@ Task<Error> RpcClient::detect_silence(const StreamReader& reader) {
 /// shows a link that carries too little.
 Task<void> RpcClient::measure_delay() {
   const auto is_active = [&] {
-    return ping_age_ || is_answer_due_ || !pending_calls_.empty() || is_late();
+    return ping_age_ || is_answer_due_ || !pending_calls_.empty() || delay_ >= kMinimumLateDelay;
   };
   while (true) {
     if (!is_active()) co_await request_sent_.wait();
@@ -196,7 +272,7 @@ Task<void> RpcClient::measure_delay() {
       delay_ = std::max(delay_, *ping_age_);
     } else if (is_active()) {
       ping_age_ = Duration(0);
-      write_frame(*writer_, FrameKind::request, kPingMethod, kPingCallId, {}, version_);
+      writer_->add_frame({FrameKind::request, kPingMethod, kPingCallId, {}, version_});
       request_sent_.notify_all();
     }
     peer_.record_delay(ping_age_.value_or(Duration(0)));
@@ -215,6 +291,13 @@ RpcClient& RpcClientPool::get_client(const std::string& address) {
   if (client) return *client;
   client = std::make_unique<RpcClient>(network_, address, peers_);
   if (cluster_id_) client->bind_cluster(*cluster_id_);
+  if (limiter_) {
+    client->limited_pool_ = this;
+    client->idle_connection_.close = [&closed = *client] {
+      closed.connection_.cancel_all();
+      closed.delay_ = {};
+    };
+  }
   return *client;
 }
 

@@ -2,7 +2,8 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
-#include "net/rpc/frame.h"
+#include "net/rpc/connection_limiter.h"
+#include "net/rpc/frame_queue.h"
 #include "net/rpc/peer_monitor.h"
 #include "runtime/task_scope.h"
 
@@ -10,6 +11,8 @@ namespace evac {
 
 /// Period of server keepalives and of the client's check for them.
 inline constexpr Duration kKeepaliveInterval = 100ms;
+
+class RpcClientPool;
 
 /// A multiplexed, self-reconnecting connection to one server.
 ///
@@ -30,12 +33,14 @@ class RpcClient {
   Task<Result<typename Request::Response>> call(const Request& request,
                                                 std::span<std::byte> destination = {}) {
     return receive_response<typename Request::Response>(std::to_underlying(Request::kMethod),
-                                                        encode_message(request), destination);
+                                                        encode_message(request), destination,
+                                                        get_request_volume(request));
   }
 
   /// Sends an encoded request and returns the response frame.
   Task<Result<Frame>> exchange_frames(uint16_t method, Encoder request,
-                                      std::span<std::byte> destination = {});
+                                      std::span<std::byte> destination = {},
+                                      VolumeId volume = VolumeId::none);
 
   /// Makes a server of another cluster refuse all later calls, also after a reconnection. Disk and
   /// volume ids are unique only within a cluster, and another one can take over the address.
@@ -43,13 +48,14 @@ class RpcClient {
 
   const std::string& get_address() const { return address_; }
   /// The wire format of the latest connection; 0 before the first one.
-  uint8_t get_version() const { return version_; }
+  uint8_t get_version() const { return get_carrier().version_; }
   /// True from a failure of the connection until the server answers again.
-  bool is_down() const { return down_since_.has_value(); }
+  bool is_down() const { return get_carrier().down_since_.has_value(); }
   /// The time that a message spends in the network and in the queues of both ends, but not in a
   /// handler: the round trip of a ping, or the time since the connection failed.
   Duration get_delay() const {
-    return is_down() ? std::max(delay_, get_now() - *down_since_) : delay_;
+    const RpcClient& carrier = get_carrier();
+    return std::max(carrier.delay_, is_down() ? get_now() - *down_since_ : Duration(0));
   }
   bool is_late() const { return get_delay() >= kMinimumLateDelay; }
   const PeerMonitor::Peer& get_peer() const { return peer_; }
@@ -57,11 +63,23 @@ class RpcClient {
   void request_reconnect();
 
  private:
+  friend class RpcClientPool;
+
+  /// The clients of the servers of one RpcServerGroup.
+  struct Group {
+    /// Returns null unless `carrier` is connected or connecting.
+    RpcClient* find_carrier() const;
+
+    std::vector<RpcClient*> members;
+    RpcClient* carrier = nullptr;
+  };
+
   struct PendingCall : ListHook {
     uint64_t call_id = 0;
     uint16_t method = 0;
+    VolumeId volume = VolumeId::none;
     /// Holds the request until the connection is established.
-    std::optional<Encoder> unsent_request;
+    Encoder unsent_request;
     std::span<std::byte> destination;
     std::optional<Result<Frame>> response;
     Signal completed;
@@ -69,15 +87,28 @@ class RpcClient {
 
   template <typename Response>
   Task<Result<Response>> receive_response(uint16_t method, Encoder request,
-                                          std::span<std::byte> destination) {
-    Frame frame = EVAC_CO_TRY(co_await exchange_frames(method, std::move(request), destination));
+                                          std::span<std::byte> destination, VolumeId volume) {
+    Frame frame =
+        EVAC_CO_TRY(co_await exchange_frames(method, std::move(request), destination, volume));
     co_return decode_value<Response>(frame.body, std::move(frame.payload));
   }
 
+  /// Returns the client whose connection carries the calls of this one.
+  const RpcClient& get_carrier() const {
+    const RpcClient* carrier = find_other_carrier();
+    return carrier != nullptr ? *carrier : *this;
+  }
+  RpcClient* find_other_carrier() const;
+  Task<Result<Frame>> run_call(uint16_t method, Encoder request, std::span<std::byte> destination,
+                               VolumeId volume);
+  void join_group(const Greeting& greeting);
+  void volunteer_as_carrier();
+  void update_idle_state();
+
   Task<void> run_connection();
   Task<Error> exchange_until_failure(Stream& stream);
-  Task<Error> receive_frames(StreamReader& reader, StreamWriter& writer);
-  Result<void> start_sending(const Frame& first_frame, StreamWriter& writer);
+  Task<Error> receive_frames(StreamReader& reader, FrameQueue& writer);
+  Result<void> start_sending(const Frame& first_frame, FrameQueue& writer);
   Task<Error> detect_silence(const StreamReader& reader);
   Task<void> measure_delay();
   Buffer allocate_payload(uint64_t call_id, size_t size);
@@ -86,6 +117,11 @@ class RpcClient {
   void fail_calls(const Error& error);
 
   Network& network_;
+  /// Set if the pool limits its connections.
+  RpcClientPool* limited_pool_ = nullptr;
+  ConnectionLimiter::IdleConnection idle_connection_;
+  std::shared_ptr<Group> group_;
+  uint16_t group_index_ = 0;
   std::string address_;
   std::shared_ptr<PeerMonitor> peers_;
   PeerMonitor::Peer& peer_;
@@ -93,7 +129,7 @@ class RpcClient {
   /// Set while a connection is established.
   StreamReader* reader_ = nullptr;
   /// Set once the server has also sent its Greeting.
-  StreamWriter* writer_ = nullptr;
+  FrameQueue* writer_ = nullptr;
   uint8_t version_ = 0;
   /// The call into whose destination `reader_` is receiving, or 0.
   uint64_t receiving_call_id_ = 0;
@@ -123,11 +159,17 @@ class RpcClientPool {
   /// Applies RpcClient::bind_cluster to the clients that the pool creates from now on.
   void bind_new_clients(Uuid cluster_id) { cluster_id_ = cluster_id; }
   const std::optional<Uuid>& get_cluster_id() const { return cluster_id_; }
+  /// Puts the clients that the pool creates from now on under a ConnectionLimiter. Once they have
+  /// reached its limit, the servers of each RpcServerGroup share one connection.
+  void limit_connections() { limiter_.emplace(); }
 
  private:
+  friend class RpcClient;
+
   Network& network_;
   std::shared_ptr<PeerMonitor> peers_ = std::make_shared<PeerMonitor>();
   std::optional<Uuid> cluster_id_;
+  std::optional<ConnectionLimiter> limiter_;
   boost::unordered_flat_map<std::string, std::unique_ptr<RpcClient>> clients_;
 };
 

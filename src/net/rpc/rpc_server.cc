@@ -23,16 +23,18 @@ struct RpcServer::Connection : RpcPeer {
     host = stream->get_peer_host();
   }
 
-  void send_frame(FrameKind kind, uint16_t method, uint64_t call_id, Encoder message) {
+  void send_frame(FrameKind kind, uint16_t method, uint64_t call_id, Encoder&& message,
+                  VolumeId volume = VolumeId::none) {
     if (!is_connected) return;
-    write_frame(writer, kind, method, call_id, std::move(message), version);
+    writer.add_frame({kind, method, call_id, std::move(message), version, volume});
     ++sent_frame_count;
   }
 
   Task<void> send_output() { co_await writer.run(); }
 
-  Task<void> send_keepalives() {
-    send_frame(FrameKind::keepalive, 0, 0, encode_message(Greeting{kWireFormatVersion}));
+  Task<void> send_keepalives(Greeting greeting) {
+    // The greeting has its tagged fields in every format.
+    send_frame(FrameKind::keepalive, 0, 0, {.body = encode_value(greeting)});
     for (uint64_t received_bytes = 0;;) {
       // An idle connection costs no timer.
       if (active_requests == 0 && received_bytes == reader.get_received_bytes()) {
@@ -56,16 +58,77 @@ struct RpcServer::Connection : RpcPeer {
 
   std::unique_ptr<Stream> stream;
   StreamReader reader;
-  StreamWriter writer;
+  FrameQueue writer;
   std::optional<Uuid> cluster_id;
   size_t active_requests = 0;
   size_t active_bytes = 0;
   size_t low_priority_count = 0;
+  /// The number of servers whose limits the connection has.
+  size_t server_count = 1;
   bool is_bulk = false;
   uint64_t sent_frame_count = 0;
   Signal request_received;
   Signal request_completed;
 };
+
+/// A request that counts as active on its connection.
+struct RpcServer::AcceptedRequest {
+  /// Call it once, on the thread of the connection.
+  void send_response(Result<Encoder>& response, VolumeId volume) const {
+    connection->send_frame(response ? FrameKind::response : FrameKind::error, method, call_id,
+                           response ? std::move(*response) : encode_message(response.error()),
+                           volume);
+    --connection->active_requests;
+    connection->active_bytes -= size;
+    connection->request_completed.notify_all();
+  }
+
+  std::shared_ptr<Connection> connection;
+  uint16_t method = 0;
+  uint64_t call_id = 0;
+  size_t size = 0;
+  /// A copy, which other threads may read.
+  std::optional<Uuid> cluster_id;
+};
+
+/// Passes its response to the thread of the connection when it is destroyed, so that a request is
+/// also answered if its addressee is absent or stops.
+class RpcServer::ForwardedRequest {
+ public:
+  ForwardedRequest(AcceptedRequest request, RpcServerGroup& group, size_t origin_index)
+      : request_(std::move(request)), group_(group), origin_index_(origin_index) {}
+  ForwardedRequest(const ForwardedRequest&) = delete;
+  ~ForwardedRequest() {
+    if (!response_) response_ = make_error(ErrorCode::unavailable, "the shard is not running");
+    group_.post_function(origin_index_, [request = std::move(request_), volume = volume_,
+                                         response = *std::move(response_)](RpcServer*) mutable {
+      request.send_response(response, volume);
+    });
+  }
+
+  const AcceptedRequest& get_request() const { return request_; }
+  void set_response(Result<Encoder> response, VolumeId volume) {
+    response_ = std::move(response);
+    volume_ = volume;
+  }
+
+ private:
+  AcceptedRequest request_;
+  RpcServerGroup& group_;
+  size_t origin_index_;
+  std::optional<Result<Encoder>> response_;
+  VolumeId volume_ = VolumeId::none;
+};
+
+RpcServer::~RpcServer() {
+  if (group_ != nullptr) group_->set_server(group_index_, nullptr);
+}
+
+void RpcServer::join_group(RpcServerGroup& group, size_t index) {
+  group_ = &group;
+  group_index_ = index;
+  group.set_server(index, this);
+}
 
 bool RpcServer::has_old_peers() { return old_peer_count > 0; }
 
@@ -90,12 +153,17 @@ Task<void> RpcServer::serve_connection(std::shared_ptr<Connection> connection) {
   });
   TaskScope senders;
   senders.spawn(connection->send_output());
-  senders.spawn(connection->send_keepalives());
+  senders.spawn(connection->send_keepalives(
+      {.version = kWireFormatVersion,
+       .server_index = group_index_,
+       .server_count = static_cast<uint16_t>(group_ != nullptr ? group_->get_server_count() : 0)}));
+  const auto is_full = [&] {
+    const size_t factor = get_limit_factor_() * connection->server_count;
+    return connection->active_requests >= factor * kMaximumActiveRequests ||
+           connection->active_bytes >= factor * kMaximumBufferedBytes;
+  };
   while (true) {
-    while (connection->active_requests >= get_limit_factor_() * kMaximumActiveRequests ||
-           connection->active_bytes >= get_limit_factor_() * kMaximumBufferedBytes) {
-      co_await connection->request_completed.wait();
-    }
+    while (is_full()) co_await connection->request_completed.wait();
     if (connection->writer.get_queued_bytes() > kMaximumBufferedBytes) {
       co_await connection->writer.wait_until_at_most(kMaximumBufferedBytes);
     }
@@ -130,43 +198,63 @@ Task<void> RpcServer::serve_connection(std::shared_ptr<Connection> connection) {
       connection->stream->mark_as_bulk();
     }
     ++connection->active_requests;
-    connection->active_bytes += frame->body.size() + frame->payload.size();
+    AcceptedRequest request{connection, frame->method, frame->call_id,
+                            frame->body.size() + frame->payload.size(), connection->cluster_id};
+    connection->active_bytes += request.size;
     connection->request_received.notify_all();
     if (low_priority_methods_.contains(frame->method) &&
         ++connection->low_priority_count % kRequestsPerTurn == 0) {
       const Semaphore::Permit turn = co_await turns_.acquire();
       co_await yield_round();
     }
-    tasks_.spawn(serve_request(connection, std::move(*frame)));
+    if (frame->method == kForwardMethod && group_ != nullptr &&
+        frame->body.size() >= sizeof(ForwardingPrefix)) {
+      forward_request(std::move(request), std::move(*frame));
+    } else {
+      tasks_.spawn(serve_request(std::move(request), std::move(*frame)));
+    }
   }
 }
 
-Task<void> RpcServer::serve_request(std::shared_ptr<Connection> connection, Frame frame) {
-  const size_t size = frame.body.size() + frame.payload.size();
-  Result<Encoder> response;
-  if (const Result<void> match = check_cluster(*connection)) {
-    response = co_await dispatch_request(frame, connection);
-  } else {
-    response = std::unexpected(match.error());
-  }
-  connection->send_frame(response ? FrameKind::response : FrameKind::error, frame.method,
-                         frame.call_id,
-                         response ? std::move(*response) : encode_message(response.error()));
-  --connection->active_requests;
-  connection->active_bytes -= size;
-  connection->request_completed.notify_all();
+Task<void> RpcServer::serve_request(AcceptedRequest request, Frame frame) {
+  const Result<void> match = check_cluster(request);
+  Result<Encoder> response =
+      match ? co_await dispatch_request(frame, request.connection) : std::unexpected(match.error());
+  request.send_response(response, frame.volume);
 }
 
-Result<void> RpcServer::check_cluster(const Connection& connection) const {
+void RpcServer::forward_request(AcceptedRequest request, Frame frame) {
+  ForwardingPrefix prefix;
+  std::memcpy(&prefix, frame.body.data(), sizeof prefix);
+  frame.body.erase(0, sizeof prefix);
+  frame.method = prefix.method;
+  request.connection->server_count = group_->get_server_count();
+  auto forwarded = std::make_unique<ForwardedRequest>(std::move(request), *group_, group_index_);
+  group_->post_function(prefix.server_index, [forwarded = std::move(forwarded),
+                                              frame = std::move(frame)](RpcServer* server) mutable {
+    server->tasks_.spawn(server->serve_forwarded_request(std::move(forwarded), std::move(frame)));
+  });
+}
+
+Task<void> RpcServer::serve_forwarded_request(std::unique_ptr<ForwardedRequest> request,
+                                              Frame frame) {
+  const AcceptedRequest& accepted = request->get_request();
+  const Result<void> match = check_cluster(accepted);
+  Result<Encoder> response = match ? co_await dispatch_request(frame, accepted.connection)
+                                   : std::unexpected(match.error());
+  request->set_response(std::move(response), frame.volume);
+}
+
+Result<void> RpcServer::check_cluster(const AcceptedRequest& request) const {
   if (!get_cluster_) return {};
   const auto [own_id, is_upgraded] = get_cluster_();
-  if (is_upgraded && connection.version < kWireFormatVersion) {
+  if (is_upgraded && request.connection->version < kWireFormatVersion) {
     return make_error(
         ErrorCode::permission_denied,
         "the cluster uses wire format version={}; upgrade this program to evacstore 0.2 or later",
         kWireFormatVersion);
   }
-  if (connection.cluster_id.value_or(own_id) == own_id) return {};
+  if (request.cluster_id.value_or(own_id) == own_id) return {};
   if (own_id == Uuid{}) {
     return make_error(ErrorCode::unavailable, "the server has not loaded the map; is etcd up?");
   }
@@ -174,7 +262,7 @@ Result<void> RpcServer::check_cluster(const Connection& connection) const {
   return make_error(ErrorCode::unavailable,
                     "the server belongs to cluster_id={}, not to {}; restart the client if the "
                     "cluster was replaced",
-                    own_id, *connection.cluster_id);
+                    own_id, *request.cluster_id);
 }
 
 Task<Result<Encoder>> RpcServer::dispatch_request(Frame& frame, const Peer& peer) {

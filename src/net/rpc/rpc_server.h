@@ -6,6 +6,7 @@
 #include <functional>
 
 #include "net/rpc/frame.h"
+#include "net/rpc/rpc_server_group.h"
 #include "runtime/semaphore.h"
 #include "runtime/task_scope.h"
 
@@ -38,6 +39,10 @@ class RpcServer {
  public:
   using Peer = std::shared_ptr<const RpcPeer>;
 
+  RpcServer() = default;
+  RpcServer(const RpcServer&) = delete;
+  ~RpcServer();
+
   /// `handler` is callable as `Task<Result<Request::Response>>(const Request&)`, optionally with a
   /// second parameter `const Peer&`. The arguments outlive the task.
   template <typename Request, typename Handler>
@@ -49,6 +54,7 @@ class RpcServer {
         co_return make_error(ErrorCode::invalid_argument, "request with method={}: {}",
                              frame.method, request.error().message);
       }
+      frame.volume = get_request_volume(*request);
       if constexpr (std::is_invocable_v<Handler, const Request&, const Peer&>) {
         co_return encode_message(EVAC_CO_TRY(co_await handler(*request, peer)));
       } else {
@@ -103,6 +109,9 @@ class RpcServer {
   /// progress.
   void set_limit_factor(std::function<size_t()> source) { get_limit_factor_ = std::move(source); }
 
+  /// Makes this server the one at `index` of `group`, which must outlive it and its thread.
+  void join_group(RpcServerGroup& group, size_t index);
+
   /// Starts accepting connections. Register the handlers first.
   void start(std::unique_ptr<Listener> listener);
   /// Authorizes and handles one request, which another server may have received.
@@ -110,12 +119,16 @@ class RpcServer {
 
  private:
   struct Connection;
+  struct AcceptedRequest;
+  class ForwardedRequest;
 
   Task<void> accept_connections(std::unique_ptr<Listener> listener);
   Task<void> serve_connection(std::shared_ptr<Connection> connection);
-  Task<void> serve_request(std::shared_ptr<Connection> connection, Frame frame);
+  Task<void> serve_request(AcceptedRequest request, Frame frame);
+  void forward_request(AcceptedRequest request, Frame frame);
+  Task<void> serve_forwarded_request(std::unique_ptr<ForwardedRequest> request, Frame frame);
   Task<Result<Encoder>> handle_request(Frame& frame, const Peer& peer);
-  Result<void> check_cluster(const Connection& connection) const;
+  Result<void> check_cluster(const AcceptedRequest& request) const;
 
   boost::unordered_flat_map<uint16_t, FrameHandler> handlers_;
   FrameHandler default_handler_;
@@ -126,6 +139,8 @@ class RpcServer {
   std::optional<uint16_t> bulk_method_;
   Semaphore turns_{8};
   std::function<size_t()> get_limit_factor_ = [] { return 1; };
+  RpcServerGroup* group_ = nullptr;
+  uint16_t group_index_ = 0;
   TaskScope tasks_;
 };
 

@@ -76,7 +76,7 @@ TEST_F(TlsTest, UpgradesAConnectedStreamAndDetectsAnInvalidRecord) {
   const std::string other_address = find_free_address();
   const auto listener = tcp.listen(other_address).value();
   std::unique_ptr<Stream> client = loop.run(tcp.connect(other_address)).value();
-  Stream& raw_client = *client;
+  const int client_socket = dynamic_cast<TcpStream&>(*client).get_socket().get();
   const TlsContext context = load_context({{"gateway", "a"}});
   std::vector<Task<Result<std::unique_ptr<Stream>>>> handshakes;
   handshakes.push_back(context.upgrade_client(std::move(client), {"gateway"}));
@@ -85,7 +85,8 @@ TEST_F(TlsTest, UpgradesAConnectedStreamAndDetectsAnInvalidRecord) {
 
   ASSERT_TRUE(loop.run(write_all(*streams[0].value(), to_bytes("hello"))));
   const std::string invalid_record = std::string("\x17\x03\x03\x00\x20", 5) + std::string(32, 'x');
-  ASSERT_TRUE(loop.run(write_all(raw_client, to_bytes(invalid_record))));
+  ASSERT_EQ(::write(client_socket, invalid_record.data(), invalid_record.size()),
+            invalid_record.size());
   StreamReader reader(*streams[1].value());
   std::array<std::byte, 5> received{};
   EXPECT_TRUE(loop.run(reader.read_exact(received)));
