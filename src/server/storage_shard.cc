@@ -1,6 +1,7 @@
 #include "server/storage_shard.h"
 
 #include "base/log.h"
+#include "net/rpc/rpc_server_group.h"
 #include "server/audit_forwarder.h"
 #include "server/disks/disk_registrar.h"
 #include "server/inventory_service.h"
@@ -24,7 +25,10 @@ class ShardInstance {
         shard_(network, options.controllers),
         service_(shard_, server_),
         metadata_service_(shard_, server_),
-        registrar_(shard_, server_, context, options, added_paths) {}
+        registrar_(shard_, server_, context, options, added_paths) {
+    if (context.server_group != nullptr)
+      server_.join_group(*context.server_group, options.shard_index);
+  }
 
   /// Succeeds when the shard has to register again.
   Task<Result<void>> run() {
