@@ -74,6 +74,8 @@ struct DiskSummary {
   ObservedFaults faults;
   Duration service_time{};
   std::optional<WallTime> last_scrub_time;
+  /// Reserved for volumes, and not yet written.
+  uint64_t held_bytes = 0;
 };
 
 struct ListDisksRequest {

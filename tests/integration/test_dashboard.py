@@ -23,6 +23,8 @@ CHROMIUM_FLAGS = [
 ]
 MARKUP = '<img src="x"><b>&amp;'
 DISK_COUNT = 12000
+PHONE_METRICS = {"width": 390, "height": 844, "deviceScaleFactor": 1, "mobile": False}
+OLD_TIME = "2020-01-01T00:00:00Z"
 
 
 @pytest.fixture(scope="module")
@@ -83,6 +85,9 @@ def test_page_follows_a_drain(browser, start_cluster):
     wait_until(has_write_latency, "a line of the write p99")
     wait_for_text(browser, "#health", "ok")
     wait_for_text(browser, "#racks", MARKUP)
+    wait_for_count(browser, "#chart line.write.limit", 1)
+    wait_for_text(browser, "#baseline", "Limit during moves (1.25×): read –, write ")
+    wait_for_text(browser, "#volumes tbody", "4 MiB of 4 MiB")
 
     (disk_id,) = cluster.list_disk_ids("storage-0")
     cluster.run("disk", "set-risk", disk_id, 0.9)
@@ -96,12 +101,14 @@ def test_page_follows_a_drain(browser, start_cluster):
     click_disk(browser, disk_id)
     wait_for_text(browser, "#reasons", "external score 0.90")
     wait_for_text(browser, "#properties", f"storage-0 in {MARKUP}")
+    wait_for_text(browser, "#properties", "Last scrub")
     assert count_elements(browser, "img, b") == 0
 
     cluster.run("disk", "add", "--server", "storage-0")
     wait_for_count(browser, "#racks .drained", 1)
     wait_for_text(browser, "#drains", "100%")
     wait_for_text(browser, "#events", "drained")
+    wait_for_text(browser, "#pullable", disk_id)
     wait_for_count(browser, "#blocked[hidden]", 1)
 
     cluster.pause_processes("controller-0")
@@ -134,14 +141,20 @@ def create_large_overview(overview):
         "disks": disks,
         "drain": drain | {"total_extents": 4800000, "remaining_extents": 1200000},
         "status": overview["status"] | {"extents_blocked": 5, "blocked_reason": MARKUP},
-        "events": [overview["events"][0] | {"message": MARKUP}] * 100,
+        "events": [overview["events"][0] | {"time": OLD_TIME, "message": MARKUP}] * 100,
+        "baseline": {"read_p99_seconds": 0.02, "write_p99_seconds": 0.04},
+        "volume_count": 5000,
+        "volumes": [overview["volumes"][0] | {"name": MARKUP, "stalled_requests": 1}] * 100,
     }
 
 
 @pytest.fixture
 def large_cluster_mock(start_cluster):
     """Serves a controller's page with the mutable document `overview`."""
-    interface = HttpInterface(start_cluster(servers=3, disks_per_server=1, racks=3))
+    cluster = start_cluster(servers=3, disks_per_server=1, racks=3)
+    cluster.create_volume("data", "1MiB")
+    interface = HttpInterface(cluster)
+    wait_until(lambda: interface.wait_for_overview(disk_count=3)["volumes"], "a volume")
     overview = create_large_overview(interface.wait_for_overview(disk_count=3))
 
     class MockHandler(BaseHTTPRequestHandler):
@@ -170,10 +183,15 @@ def test_page_shows_12000_disks(browser, large_cluster_mock):
     wait_for_text(browser, "#drains tr", "1 h 30 min")
     wait_for_text(browser, "#blocked", MARKUP)
     wait_for_text(browser, "#events", MARKUP)
+    wait_for_text(browser, "#volumes", "the 100 busiest of 5,000")
+    wait_for_text(browser, "#volumes tbody", f"{MARKUP} stalled")
+    wait_for_text(browser, "#baseline", "(1.25×): read 25 ms, write 50 ms")
     assert count_elements(browser, "img, b") == 0
 
     browser.execute_script("document.querySelector('#drains button').focus()")
     overview["drain"]["remaining_seconds"] = 60
+    overview["status"] |= {"moves_active": 1, "read_p99_seconds": 0.03, "waiting_request_count": 7}
+    wait_for_text(browser, "#latency", "read 30 ms, write –; 7 waiting; over the limit")
     wait_for_text(browser, "#drains tr", "1 min 0 s")
     assert browser.switch_to.active_element.text == "disk-1"
 
@@ -188,3 +206,10 @@ def test_page_shows_12000_disks(browser, large_cluster_mock):
 
     browser.find_element(By.ID, "filter").send_keys("RACK-42 draining")
     wait_for_count(browser, "#racks .disk", 12)
+
+    browser.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", PHONE_METRICS)
+    get_width = "return document.querySelector(arguments[0]).scrollWidth"
+    page_width = browser.execute_script(get_width, "html")
+    message_width = browser.execute_script(get_width, "#events td:last-child")
+    browser.execute_cdp_cmd("Emulation.clearDeviceMetricsOverride", {})
+    assert 250 < message_width < page_width <= PHONE_METRICS["width"]

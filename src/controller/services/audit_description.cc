@@ -4,10 +4,13 @@
 
 #include "config/units.h"
 #include "protocol/admin_messages.h"
+#include "protocol/certificate_messages.h"
 #include "protocol/client_messages.h"
 #include "protocol/key_messages.h"
 #include "protocol/loss_messages.h"
+#include "protocol/maintenance_messages.h"
 #include "protocol/recovery_messages.h"
+#include "protocol/space_messages.h"
 #include "protocol/storage_messages.h"
 #include "protocol/trash_messages.h"
 
@@ -16,6 +19,12 @@ namespace {
 
 /// Larger requests are recorded without their arguments.
 constexpr size_t kMaximumDecodedSize = kMiB;
+
+std::string describe_targets(const std::vector<MaintenanceTarget>& targets) {
+  std::vector<std::string> texts(targets.size());
+  std::ranges::transform(targets, texts.begin(), describe_target);
+  return fmt::to_string(fmt::join(texts, " "));
+}
 
 /// Has one overload for each request type.
 class Describer {
@@ -57,6 +66,24 @@ class Describer {
   Description operator()(const RenameVolumeRequest& request) const {
     return {"volume rename", request.name, "new_name=" + request.new_name};
   }
+  Description operator()(const ReserveVolumeRequest& request) const {
+    return {request.is_reserved ? "volume reserve" : "volume unreserve", get_name(request.volume)};
+  }
+  Description operator()(const StartMaintenanceRequest& request) const {
+    return {request.is_check_only ? "maintenance check" : "maintenance start", "",
+            fmt::format("{} duration={} force={}", describe_targets(request.targets),
+                        format_exact_duration(request.duration), request.is_forced)};
+  }
+  Description operator()(const EndMaintenanceRequest& request) const {
+    return {"maintenance end", "", describe_targets(request.targets)};
+  }
+  Description operator()(const RevokeCertificatesRequest& request) const {
+    std::string details = fmt::format("force={}", request.is_forced);
+    for (const CertificateSummary& certificate : request.certificates) {
+      details += fmt::format(" name={} serial={}", certificate.name, certificate.serial);
+    }
+    return {"certificates revoke", "", details};
+  }
   Description operator()(const AcceptLossRequest& request) const {
     return {"volume accept-loss", get_name(request.volume),
             fmt::format("extent_count={}", request.extent_indices.size())};
@@ -91,7 +118,7 @@ class Describer {
   Description operator()(const RestoreMapRequest& /*request*/) const { return {"map restore"}; }
   Description operator()(const ReconcileMapRequest& request) const {
     return {"map reconcile", "",
-            fmt::format("incomplete={} accepted_volumes={}", request.allows_incomplete,
+            fmt::format("incomplete={} accepted_volume_ids={}", request.allows_incomplete,
                         fmt::join(request.accepted_volumes, ","))};
   }
   Description operator()(const RotateKeyRequest& /*request*/) const { return {"key rotate"}; }
@@ -163,7 +190,8 @@ RequestDescription describe_request(const MapState& state, Method method, std::s
   return describe_body<
       OpenVolumeRequest, AttachVolumeRequest, CreateVolumeRequest, GrowVolumeRequest,
       DeleteVolumeRequest, FenceVolumeRequest, UnfenceVolumeRequest, RestoreVolumeRequest,
-      PurgeVolumeRequest, RenameVolumeRequest, AcceptLossRequest, ChangeDisksRequest,
+      PurgeVolumeRequest, RenameVolumeRequest, ReserveVolumeRequest, StartMaintenanceRequest,
+      EndMaintenanceRequest, RevokeCertificatesRequest, AcceptLossRequest, ChangeDisksRequest,
       SetDiskRiskRequest, UpdateSettingsRequest, BackupMapRequest, RestoreMapRequest,
       ReconcileMapRequest, RotateKeyRequest, ForgetProcessRequest, AddDiskRequest,
       AcceptSalvageRequest, InjectFaultsRequest>(state, method,

@@ -128,7 +128,8 @@ std::vector<DiskSummary> summarize_disks(const ControllerState& controller,
          .client_request_count = disk.report.client_request_count,
          .faults = disk.report.statistics.faults,
          .service_time = disk.report.statistics.service_time,
-         .last_scrub_time = disk.report.last_scrub_time});
+         .last_scrub_time = disk.report.last_scrub_time,
+         .held_bytes = state == DiskState::failed ? 0 : disk.report.usage.held_bytes});
   }
   return summaries;
 }

@@ -69,10 +69,13 @@ Task<Result<EmptyResponse>> StatusService::forget_process(const ForgetProcessReq
 Task<Result<ListVolumeStatisticsRequest::Response>> StatusService::list_volume_statistics(
     const ListVolumeStatisticsRequest& request) {
   EVAC_CO_TRY(co_await controller_.prepare_read());
+  auto usage = std::make_shared<const VolumeUsageTable>();
+  if (usage_ != nullptr) usage = co_await usage_->measure_volumes();
   std::vector<VolumeStatistics> volumes;
   for (const auto& [id, record] : controller_.get_map().get_volumes()) {
     if (record.state != VolumeState::ready) continue;
-    volumes.push_back({record.name, record.size_bytes, 0, record.reserved_bytes});
+    volumes.push_back({record.name, record.size_bytes,
+                       usage->contains(id) ? usage->at(id).used_bytes : 0, record.reserved_bytes});
     controller_.latency.get_traffic().summarize_volume(id, volumes.back());
   }
   const auto get_rank = [](const VolumeStatistics& volume) {

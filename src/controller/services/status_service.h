@@ -3,6 +3,7 @@
 #include "controller/controller.h"
 #include "controller/controller_state.h"
 #include "controller/fleet/process_monitor.h"
+#include "controller/services/volume_usage_service.h"
 
 namespace evac {
 
@@ -10,6 +11,11 @@ namespace evac {
 class StatusService {
  public:
   StatusService(ControllerState& controller, RpcServer& server, const ControllerOptions& options);
+  StatusService(ControllerState& controller, RpcServer& server, const ControllerOptions& options,
+                VolumeUsageService& usage)
+      : StatusService(controller, server, options) {
+    usage_ = &usage;
+  }
 
  private:
   Task<Result<ClusterStatus>> get_status(const GetStatusRequest& request,
@@ -25,6 +31,7 @@ class StatusService {
 
   ControllerState& controller_;
   const ControllerOptions& options_;
+  VolumeUsageService* usage_ = nullptr;
   ControllerIdentity identity_;
   ProcessMonitor processes_;
   Semaphore status_computation_{1};

@@ -41,6 +41,7 @@ Json convert_to_json(const DiskSummary& disk) {
           {"state", get_state_name(disk.state)},
           {"risk", disk.risk.risk},
           {"used_bytes", disk.used_bytes},
+          {"held_bytes", disk.held_bytes},
           {"capacity_bytes", record.capacity_bytes},
           {"extent_count", disk.extent_count},
           {"model", record.model},

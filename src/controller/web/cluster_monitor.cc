@@ -37,12 +37,21 @@ Task<ClusterMonitor::Snapshot> ClusterMonitor::get_snapshot() {
 
 Task<ClusterMonitor::Snapshot> ClusterMonitor::fetch_snapshot() {
   const auto snapshot = std::make_shared<ClusterSnapshot>();
-  snapshot->status = EVAC_CO_TRY(co_await controller_.call(GetStatusRequest{}, kCallTimeout));
-  snapshot->disks = EVAC_CO_TRY(co_await controller_.call(ListDisksRequest{}, kCallTimeout)).disks;
-  snapshot->events =
-      EVAC_CO_TRY(co_await controller_.call(ListEventsRequest{}, kCallTimeout)).events;
-  snapshot->volumes = EVAC_CO_TRY(
-      co_await controller_.call(ListVolumeStatisticsRequest{kMaximumVolumeCount}, kCallTimeout));
+  const auto fetch_part = [&](auto request, auto& response) -> Task<Result<void>> {
+    response = EVAC_CO_TRY(co_await controller_.call(request, kCallTimeout));
+    co_return {};
+  };
+  ListDisksRequest::Response disks;
+  ListEventsRequest::Response events;
+  // Each of these waits briefly for etcd if that has failed.
+  std::vector<Task<Result<void>>> calls;
+  calls.push_back(fetch_part(GetStatusRequest{}, snapshot->status));
+  calls.push_back(fetch_part(ListDisksRequest{}, disks));
+  calls.push_back(fetch_part(ListEventsRequest{}, events));
+  calls.push_back(fetch_part(ListVolumeStatisticsRequest{kMaximumVolumeCount}, snapshot->volumes));
+  for (const Result<void>& result : co_await wait_for_all(std::move(calls))) EVAC_CO_TRY(result);
+  snapshot->disks = std::move(disks.disks);
+  snapshot->events = std::move(events.events);
   snapshot->time = get_wall_time();
   latencies_.push_back({snapshot->time, snapshot->status.read_p99, snapshot->status.write_p99});
   while (std::chrono::abs(snapshot->time - latencies_.front().time) > kLatencyHistory) {

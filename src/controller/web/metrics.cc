@@ -140,14 +140,18 @@ void write_fleet(MetricWriter& writer, const ClusterSnapshot& snapshot) {
                       {{"state", get_state_name(state)}});
   }
   uint64_t used_bytes = 0;
+  uint64_t held_bytes = 0;
   uint64_t capacity_bytes = 0;
   for (const DiskSummary& disk : snapshot.disks) {
     used_bytes += disk.used_bytes;
+    held_bytes += disk.held_bytes;
     if (disk.state != DiskState::failed && !disk.record.is_flagged()) {
       capacity_bytes += disk.record.capacity_bytes;
     }
   }
   writer.start_metric("used_bytes", "Space that all copies use.").add_sample(used_bytes);
+  writer.start_metric("held_bytes", "Space that reservations hold beyond that.")
+      .add_sample(held_bytes);
   writer
       .start_metric("capacity_bytes", "Capacity of the disks that are neither flagged nor failed.")
       .add_sample(capacity_bytes);

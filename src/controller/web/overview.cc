@@ -61,7 +61,9 @@ std::map<std::string, uint64_t> sum_free_space_by_rack(const ClusterSnapshot& sn
   std::map<std::string, uint64_t> free_bytes;
   for (const DiskSummary& disk : snapshot.disks) {
     if (disk.state != DiskState::active) continue;
-    free_bytes[disk.record.rack] += disk.record.capacity_bytes - disk.used_bytes;
+    const uint64_t capacity_bytes = disk.record.capacity_bytes;
+    free_bytes[disk.record.rack] +=
+        capacity_bytes - std::min(capacity_bytes, disk.used_bytes + disk.held_bytes);
   }
   return free_bytes;
 }

@@ -230,6 +230,28 @@ TEST_F(EtcdMemberTest, BootstrapsRejoinsAndRestartsWithMutualTls) {
   store.reset();
 }
 
+TEST_F(EtcdMemberTest, PassesTheFlagsOfTheInstalledVersion) {
+  const std::filesystem::path authority = directory.get_path() / "authority";
+  ASSERT_TRUE(create_certificate_authority(authority));
+  common_options.tls =
+      issue_certificate(authority, {{kEtcdRole, "name"}, {"127.0.0.1"}}, authority / "etcd")
+          .value();
+  common_options.etcd_binary = directory.get_path() / "fake-etcd";
+  const auto list_arguments = [&](size_t index, std::string_view version) {
+    std::ofstream(common_options.etcd_binary)
+        << "#!/bin/sh\necho 'etcd Version: " << version << "'\necho \"$@\" >&2\n";
+    std::filesystem::permissions(common_options.etcd_binary, std::filesystem::perms::owner_all);
+    start_unguarded_member(index);
+    wait_until([&] { return has_exited(index); });
+    return read_log(index);
+  };
+  EXPECT_THAT(list_arguments(0, "3.5.21"), HasSubstr(" --experimental-peer-skip-client-san"));
+  const std::string arguments = list_arguments(1, "3.7.4");
+  EXPECT_THAT(arguments, HasSubstr(" --peer-skip-client-san-verification"));
+  EXPECT_THAT(arguments, testing::Not(HasSubstr("--experimental")));
+  EXPECT_THAT(list_arguments(2, "unknown"), HasSubstr("printed no etcd version"));
+}
+
 TEST_F(EtcdMemberTest, KeepsDataDirectoryOfAnotherCluster) {
   start_cluster();
   kill_cluster();
