@@ -11,7 +11,7 @@ groups:
           summary: "Available copies of some block: {{ $value }}. Bring the offline servers back."
 
       - alert: EvacstoreCopiesDegraded
-        expr: min by (job) (evac_min_copies) == 2
+        expr: min by (job) (evac_min_copies) == 2 unless on (job) evac_health_check{code="maintenance"}
         for: 30m
         labels: {severity: warning}
         annotations:
@@ -25,7 +25,9 @@ groups:
           summary: "{{ $value }} extents cannot move. `evac status` gives the reason."
 
       - alert: EvacstoreCheckCritical
-        expr: max by (job, code) (evac_health_check{severity="critical", code!="missing_copies"})
+        expr: >
+          max by (job, code)
+          (evac_health_check{severity="critical", code!~"missing_copies|no_leader"})
         for: 30s
         labels: {severity: critical}
         annotations:

@@ -4,6 +4,7 @@
 
 #include "controller/recovery/recovery_checks.h"
 #include "controller/services/loss_service.h"
+#include "controller/services/maintenance_service.h"
 #include "controller/services/placement_status.h"
 
 namespace evac {
@@ -127,6 +128,7 @@ Checks run_health_checks(const ControllerState& controller, const ClusterStatus&
   check_format(controller.get_map(), checks);
   check_encryption(controller.get_map(), checks);
   add_recovery_checks(controller.get_map(), controller.recovery.get_census(), checks);
+  check_maintenance(controller.get_map(), checks);
   check_telemetry(controller.fleet, checks);
   check_stalled_clients(controller, checks);
   return checks;
