@@ -40,7 +40,7 @@ struct RevokeCertificatesRequest {
   };
 
   std::vector<CertificateSummary> certificates;
-  /// Also revokes the certificate of a controller, or of a server that is connected.
+  /// Also revokes a certificate that a controller, storage server or gateway may be using.
   bool is_forced = false;
   /// The serial number of the sender's certificate, which is never revoked.
   std::string sender_serial;

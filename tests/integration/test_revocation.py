@@ -8,6 +8,7 @@ import pytest
 
 from harness.cluster import BLOCK_SIZE, MIB
 from harness.polling import wait_until
+from data_directories import empty_data_directory
 from recorded_load import record_load
 from role_methods import METHODS
 from rpc_connection import INVALID_ARGUMENT, RpcConnection, create_tls_context
@@ -68,7 +69,7 @@ def test_revocation_ends_connections_and_outlasts_restarts(cluster, tmp_path):
         with pytest.raises(nbd.Error):
             handle.pwrite(b"b" * BLOCK_SIZE, 0)
         for connection in connections:
-            with pytest.raises((ConnectionError, OSError)) as error:
+            with pytest.raises(OSError) as error:
                 connection.receive_status()
             assert not isinstance(error.value, TimeoutError)
         cluster.start_process("storage-1")
@@ -91,19 +92,33 @@ def test_revocation_ends_connections_and_outlasts_restarts(cluster, tmp_path):
     with pytest.raises(OSError):
         connect_rpc(cluster, "controller-0", leaked)
 
+    # Without that too, the disks know it.
+    cluster.stop_all()
+    for name in cluster.list_process_names("etcd") + cluster.list_process_names("controller"):
+        empty_data_directory(cluster, name)
+    for name in cluster.list_process_names():
+        cluster.start_process(name)
+    wait_until(lambda: cluster.run("map", "reconcile", expected_status=None).returncode == 0)
+    wait_until(lambda: "revoked" in cluster.run("certificates", "list").stdout, "the revocation")
+    cluster.run("certificates", "revoke", "alice", "--superseded")
+    assert_refused_everywhere(cluster, leaked)
+
 
 def test_operator_cannot_lock_the_cluster_out(cluster):
+    cluster.kill_processes("storage-1")
     for arguments, message in [
         ("operator --force", "cannot revoke the certificate that it uses"),
-        ("storage-0", "would cut off the storage name=storage-0"),
-        ("gateway-0", "would cut off the gateway name=gateway-0"),
-        ("controller-0", "would cut off the controller"),
+        ("storage-0", "could cut off the storage name=storage-0"),
+        ("storage-1", "could cut off the storage name=storage-1"),
+        ("gateway-0", "could cut off the gateway name=gateway-0"),
+        ("controller-0", "could cut off the controller"),
         ("etcd-0 --force", "etcd does not check revocations"),
         ("nobody", "records no certificate"),
     ]:
         result = cluster.run("certificates", "revoke", *arguments.split(), expected_status=1)
         assert message in result.stderr
     assert "revoked" not in cluster.run("certificates", "list").stdout
+    cluster.start_process("storage-1")
 
     operators = [issue_credentials(cluster, "operator", name) for name in ("first", "second")]
 

@@ -48,6 +48,22 @@ Result<void> validate_request(const RevokeCertificatesRequest& request) {
   return {};
 }
 
+bool has_working_disk(const MapState& state, const std::string& server) {
+  return !std::ranges::all_of(state.list_server_disks(server), &DiskRecord::is_lost);
+}
+
+/// True unless `used` shows that no server depends on `certificate`. Controllers do not see each
+/// other's certificates, nor that of a stopped server.
+bool may_be_needed(const MapState& state, const CertificateSummary& certificate,
+                   const std::vector<CertificateSummary>& used) {
+  if (certificate.role == kControllerRole) return true;
+  if (certificate.role != kStorageRole && certificate.role != kGatewayRole) return false;
+  if (std::ranges::binary_search(used, certificate.serial, {}, &CertificateSummary::serial))
+    return true;
+  return has_working_disk(state, certificate.name) &&
+         std::ranges::count(used, certificate.name, &CertificateSummary::name) == 0;
+}
+
 }  // namespace
 
 Task<Result<void>> merge_revocation_file(StateDirectory& directory, CertificateRegistry& registry) {
@@ -121,18 +137,15 @@ Result<void> RevocationService::check_lockout(const RevokeCertificatesRequest& r
   const std::vector<CertificateSummary> used = options_.certificates->list_certificates();
   for (const CertificateSummary& certificate : request.certificates) {
     if (revoked_.contains(certificate.serial)) continue;
-    const bool is_used =
-        std::ranges::binary_search(used, certificate.serial, {}, &CertificateSummary::serial);
     if (certificate.serial == request.sender_serial) {
       return make_error(ErrorCode::conflict,
                         "name={} cannot revoke the certificate that it uses; run the command with "
                         "the certificate of another operator",
                         peer.identity->name);
     }
-    const bool is_server = certificate.role == kStorageRole || certificate.role == kGatewayRole;
-    if (!request.is_forced && (certificate.role == kControllerRole || (is_server && is_used))) {
+    if (!request.is_forced && may_be_needed(controller_.get_map(), certificate, used)) {
       return make_error(ErrorCode::conflict,
-                        "revoking serial={} would cut off the {} name={}; renew its certificate "
+                        "revoking serial={} could cut off the {} name={}; renew its certificate "
                         "and restart it first, or pass --force",
                         certificate.serial, certificate.role, certificate.name);
     }
@@ -182,9 +195,13 @@ Task<Result<RevokeCertificatesRequest::Response>> RevocationService::revoke_cert
         }
         return {};
       }));
+  // A restarted controller has not heard from every server yet.
+  for (const auto& [id, disk] : controller_.get_map().get_disks()) {
+    if (!disk.is_lost()) followers_.try_emplace(disk.server, Follower{.request_time = get_now()});
+  }
+  // A server that this request cuts off cannot confirm it.
   for (const CertificateSummary& certificate : request.certificates) {
-    // A server that still has a valid certificate registers again with its next request.
-    followers_.erase(certificate.name);
+    if (request.is_forced) followers_.erase(certificate.name);
   }
   co_await follower_changed_.wait_until(get_now() + kConfirmationTimeout,
                                         [&] { return list_unconfirmed_names().empty(); });

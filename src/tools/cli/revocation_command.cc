@@ -125,7 +125,7 @@ void register_revocation_commands(Command certificates_group) {
       .add_option({"--certificate", "FILE", "Revoke the certificate in this PEM file"},
                   options->certificate_path, parse_text)
       .add_option(make_certificate_directory_option(), options->directory, parse_text)
-      .add_flag("--force", "Even that of a controller, or of a connected storage server or gateway",
+      .add_flag("--force", "Even one that a controller, storage server or gateway may be using",
                 options->is_forced);
 }
 

@@ -15,6 +15,7 @@
 #include "controller/web/web_server.h"
 #include "etcd/client/etcd_store.h"
 #include "etcd/client/threaded_map_store.h"
+#include "net/rpc/rpc_server_group.h"
 #include "protocol/access.h"
 #include "protocol/cluster_network.h"
 #include "protocol/process_reporter.h"
@@ -68,6 +69,8 @@ Error run_role(const TransportSecurity& security, const std::string& name, Stora
       DiskSurvey(config.first_shard.shard_count), EventLoop().get_random()()};
   const DeviceInspector inspector(config.simulation_model.has_value());
   context.inspector = &inspector;
+  RpcServerGroup server_group(config.first_shard.shard_count);
+  context.server_group = &server_group;
   std::vector<std::jthread> threads;
   for (uint32_t index = 1; index < config.first_shard.shard_count; ++index) {
     threads.emplace_back([&, index] { run_shard(network, context, config, index); });

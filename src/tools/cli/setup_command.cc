@@ -1,5 +1,6 @@
 #include <fmt/ranges.h>
 #include <spawn.h>
+#include <sys/stat.h>
 #include <sys/wait.h>
 
 #include <thread>
@@ -119,6 +120,8 @@ Result<void> set_up_machine(Invocation& invocation, const SetupOptions& options)
                     std::ranges::count(changed_roles, role) > 0 ? "write" : "unchanged"));
   }
   std::vector<std::string> outdated_roles;
+  // The user of the units must be able to enter the parents of their private directories.
+  ::umask(S_IWGRP | S_IWOTH);
   if (options.is_confirmed) EVAC_TRY(setup.install_files(devices));
   if (options.is_confirmed && root == "/") {
     outdated_roles = EVAC_TRY(start_units(*bundle, changed_roles, options.restarts_units));
