@@ -65,7 +65,7 @@ class Controller {
         revocation_service_(state_, *server_, options),
         maintenance_service_(state_, *server_),
         volume_usage_service_(state_, *server_),
-        status_service_(state_, *server_, options),
+        status_service_(state_, *server_, options, volume_usage_service_),
         audit_service_(state_, *server_) {}
   /// The handlers' tasks refer to the services, so they end first.
   ~Controller() {
