@@ -1,15 +1,20 @@
 #pragma once
 
+#include <map>
+
 #include "net/rpc/peer_monitor.h"
-#include "runtime/semaphore.h"
+#include "runtime/signal.h"
 
 namespace evac {
 
-/// Limits the attempts that a client has in flight. Further requests wait here instead of in the
+/// Limits the blocks that a client has in flight. Further attempts wait here instead of in the
 /// network, where they would delay keepalives and the traffic of other clients.
 ///
 /// The limit grows while attempts are fast, returns to kBaseLimit while they are slow, and falls
 /// below that only while the link is congested. See journal/client-overload.md.
+///
+/// Volumes are served in turn. One alone can use the whole limit, and several a quarter more. Each
+/// may hold at most four times what is left of that, so a volume with few requests finds room.
 class AttemptLimiter {
  public:
   static constexpr size_t kMinimumLimit = 8;
@@ -17,26 +22,58 @@ class AttemptLimiter {
   /// A higher limit gained no throughput.
   static constexpr size_t kMaximumLimit = 256;
 
+  class Share;
+  struct Releaser {
+    void operator()(Share* share) const;
+    size_t block_count;
+  };
+  using Permit = std::unique_ptr<Share, Releaser>;
+
+  /// The attempts of one volume. It must outlive their permits.
+  class Share : public ListHook {
+   public:
+    explicit Share(AttemptLimiter& limiter) : limiter_(limiter) {}
+    Share(const Share&) = delete;
+
+    /// Serves the oldest operation first, so that a retry does not wait for a backlog once more.
+    Task<Permit> acquire_permit(size_t block_count, TimePoint operation_start);
+    /// Call it for a successful attempt, before its permit is released.
+    void record_latency(size_t block_count, Duration latency) {
+      limiter_.record_latency(block_count, latency);
+    }
+
+   private:
+    friend AttemptLimiter;
+    struct Request {
+      /// 0 once the request is granted.
+      size_t block_count = 0;
+      Permit permit;
+      Signal granted;
+    };
+
+    bool can_grant(size_t block_count) const;
+    Permit grant_permit(size_t block_count);
+
+    AttemptLimiter& limiter_;
+    size_t used_count_ = 0;
+    std::multimap<TimePoint, Request*> requests_;
+  };
+
   explicit AttemptLimiter(PeerMonitor& peers) : peers_(peers) {}
 
-  /// Serves the oldest operation first, so that a retry does not wait for a backlog once more.
-  Task<Semaphore::Permit> acquire_permit(TimePoint operation_start) {
-    const bool is_free = waiters_.empty() && permits_.get_used_count() < get_limit();
-    return is_free ? permits_.acquire() : wait_for_permit(operation_start);
-  }
-  /// Call it for a successful attempt, before its permit is released.
-  void record_latency(Duration latency);
   /// Returns the recent peak of the mean latency, counted only while many attempts are in flight.
   Duration get_saturated_latency() const { return saturation_.get_peak_delay().value_or(0s); }
   size_t get_limit() const { return static_cast<size_t>(limit_); }
 
  private:
-  Task<Semaphore::Permit> wait_for_permit(TimePoint operation_start);
+  void record_latency(size_t block_count, Duration latency);
+  bool has_room() const;
+  void grant_waiting_requests();
 
   PeerMonitor& peers_;
-  /// An operation joins the queue of `permits_` once it is the first here.
-  std::multimap<TimePoint, Signal> waiters_;
-  Semaphore permits_{kBaseLimit};
+  size_t used_count_ = 0;
+  /// The shares that have requests, least recently served first.
+  IntrusiveList<Share> waiting_shares_;
   Duration saturated_latency_{};
   /// A connection that stalls takes all permits, which makes the last other attempts fast.
   PeerMonitor::Peer saturation_;

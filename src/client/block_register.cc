@@ -1,18 +1,23 @@
 #include "client/block_register.h"
 
+#include "client/range_request.h"
 #include "client/read_attempt.h"
 #include "client/replica_comparison.h"
 
 namespace evac {
 namespace {
 
-Task<Result<Version>> attempt_version_query(ReplicaRound& round, uint32_t index) {
+Task<Result<Version>> attempt_version_query(ReplicaRound& round, uint32_t index,
+                                            uint32_t block_count) {
   Quorum quorum(round.get_entry());
   for (const DiskId disk : round.get_entry().get_active_members()) {
-    round.send(disk, ReadBlockRequest{.index = index, .is_version_only = true},
-               [&quorum, disk](const ReadBlockRequest::Response& response) {
-                 quorum.record_answer(make_answer(disk, response.status, response.block.version));
-               });
+    send_range_read(round, disk, {{}, index, true, BlockRange::cover_blocks(block_count)},
+                    [&quorum, disk](const ReadRangeRequest::Response& response) {
+                      Version highest;
+                      for (const BlockAnswer& answer : response.answers)
+                        highest = std::max(highest, answer.block.version);
+                      quorum.record_answer(make_answer(disk, response.status, highest));
+                    });
   }
   while (!round.get_pending_disks().empty() && !round.get_redirect()) {
     co_await round.wait_for_progress();
@@ -38,26 +43,64 @@ Task<Result<void>> BlockRegister::preload_map(uint64_t size_bytes, Revision revi
   return cache_.preload(layout_.count_extents(size_bytes), revision);
 }
 
-Task<Result<Block>> BlockRegister::read(uint64_t block_number, Generation generation,
-                                        BlockRange range, std::span<std::byte> destination) {
-  BlockOperation operation = start_operation(block_number, generation, false);
+ByteRange BlockRegister::find_run(ByteRange bytes) const {
+  const uint64_t first_block_number = bytes.offset / kBlockSize;
+  const uint32_t maximum_count = context_.is_cluster_upgraded ? kMaximumRangeBlocks : 1;
+  // Runs end at the multiples of their maximum size, as the chunks of ReadAhead do.
+  const ExtentRange run = layout_.find_run(first_block_number, maximum_count);
+  const uint32_t block_count =
+      std::min(run.block_count, maximum_count - run.first_index % maximum_count);
+  return {bytes.offset,
+          std::min(bytes.length, (first_block_number + block_count) * kBlockSize - bytes.offset)};
+}
+
+Task<Result<std::vector<Block>>> BlockRegister::read_separately(uint64_t first_block_number,
+                                                                Generation generation,
+                                                                BlockRange range) {
+  std::vector<Block> blocks(range.count_blocks());
+  EVAC_CO_TRY(co_await run_concurrently(
+      blocks.size(), blocks.size(), [&](size_t position) -> Task<Result<void>> {
+        blocks[position] = EVAC_CO_TRY(
+            co_await read(first_block_number + position, generation, range.get_part(position)))[0];
+        co_return {};
+      }));
+  co_return blocks;
+}
+
+Task<Result<std::vector<Block>>> BlockRegister::read(uint64_t first_block_number,
+                                                     Generation generation, BlockRange range,
+                                                     std::span<std::byte> destination) {
+  BlockOperation operation = start_operation(first_block_number, generation, false);
+  operation.weight = range.count_blocks();
   const TimePoint start_time = operation.update_time;
-  Result<Block> result = co_await retrier_.retry_attempts<Block>(
-      operation, [&](ReplicaRound& round) -> Task<Result<Block>> {
+  const DiskId prefetching_disk =
+      read_ahead_.find_prefetching_disk(operation.extent.index, operation.index);
+  Result<std::vector<Block>> result = co_await retrier_.retry_attempts<std::vector<Block>>(
+      operation, [&](ReplicaRound& round) -> Task<Result<std::vector<Block>>> {
         co_return co_await ReadAttempt(round, context_.selector, operation.index, range)
-            .run(destination);
+            .run(destination, prefetching_disk);
       });
-  // The write-back was refused.
-  if (!result && (result.error().code == ErrorCode::fenced ||
-                  result.error().code == ErrorCode::permission_denied)) {
-    result = co_await retrier_.retry_attempts<Block>(operation, [&](ReplicaRound& round) {
-      return attempt_repairing_read(round, context_.directory, operation.index);
-    });
+  // A refusal is that of a write-back.
+  const bool needs_repair = result ? result->empty()
+                                   : (result.error().code == ErrorCode::fenced ||
+                                      result.error().code == ErrorCode::permission_denied);
+  if (needs_repair && range.count_blocks() > 1) {
+    co_return co_await read_separately(first_block_number, generation, range);
   }
-  Block block = EVAC_CO_TRY(std::move(result));
+  if (needs_repair) {
+    const Block block =
+        EVAC_CO_TRY(co_await retrier_.retry_attempts<Block>(operation, [&](ReplicaRound& round) {
+          return attempt_repairing_read(round, context_.directory, operation.index);
+        }));
+    result = std::vector{block};
+  }
+  std::vector<Block> blocks = EVAC_CO_TRY(std::move(result));
   context_.latency.record_read(get_now() - start_time);
-  if (block.data.size() > range.length) block.data = block.data.slice(range.offset, range.length);
-  co_return block;
+  for (uint32_t position = 0; Block & block : blocks) {
+    const BlockRange part = range.get_part(position++);
+    if (block.data.size() > part.length) block.data = block.data.slice(part.offset, part.length);
+  }
+  co_return blocks;
 }
 
 Task<Result<Block>> BlockRegister::find_highest_block(uint64_t block_number, Generation generation,
@@ -76,10 +119,11 @@ Task<Result<Block>> BlockRegister::find_highest_block(uint64_t block_number, Gen
   co_return block;
 }
 
-Task<Result<Version>> BlockRegister::query_version(uint64_t block_number) {
-  BlockOperation operation = start_operation(block_number, Generation::none, false);
+Task<Result<Version>> BlockRegister::query_version(uint64_t first_block_number,
+                                                   uint32_t block_count) {
+  BlockOperation operation = start_operation(first_block_number, Generation::none, false);
   co_return co_await retrier_.retry_attempts<Version>(operation, [&](ReplicaRound& round) {
-    return attempt_version_query(round, operation.index);
+    return attempt_version_query(round, operation.index, block_count);
   });
 }
 
@@ -119,16 +163,22 @@ Task<Result<HoleMap>> BlockRegister::find_holes(ExtentRange range, Generation ge
   });
 }
 
-Task<Result<void>> BlockRegister::write(uint64_t block_number, Version version, Buffer data,
-                                        Generation generation) {
+Task<Result<void>> BlockRegister::write(uint64_t first_block_number, uint32_t block_count,
+                                        Version version, Buffer data, Generation generation) {
   const bool is_shared = Generation{version.major} != generation;
   BlockOperation operation =
-      start_operation(block_number, is_shared ? Generation::none : generation, true);
+      start_operation(first_block_number, is_shared ? Generation::none : generation, true);
   const TimePoint start_time = operation.update_time;
-  const uint32_t checksum = data.empty() ? 0 : compute_crc32c(data.get_span());
-  const WriteBlockRequest request{
-      .block = {operation.index, version, checksum, std::move(data)},
-      .shared_generation = is_shared ? std::optional(generation) : std::nullopt};
+  if (!data.empty()) operation.weight = block_count;
+  WriteRangeRequest request{.shared_generation =
+                                is_shared ? std::optional(generation) : std::nullopt};
+  request.blocks.reserve(block_count);
+  for (uint32_t position = 0; position < block_count; ++position) {
+    Block& block = request.blocks.emplace_back(operation.index + position, version);
+    if (data.empty()) continue;
+    block.data = data.slice(position * kBlockSize, kBlockSize);
+    block.checksum = compute_crc32c(block.data.get_span());
+  }
   EVAC_CO_TRY(co_await retrier_.retry_attempts<void>(
       operation, [&](ReplicaRound& round) { return attempt_write(operation, round, request); }));
   context_.latency.record_write(get_now() - start_time);
@@ -136,12 +186,13 @@ Task<Result<void>> BlockRegister::write(uint64_t block_number, Version version, 
 }
 
 Task<Result<void>> BlockRegister::attempt_write(BlockOperation& operation, ReplicaRound& round,
-                                                const WriteBlockRequest& request) {
-  const Block& block = request.block;
+                                                const WriteRangeRequest& request) {
+  // A replica acknowledges all blocks or none, so their quorums are equal.
+  const Block& block = request.blocks.front();
   const ExtentEntry& entry = round.get_entry();
   Quorum quorum(entry);
   for (const DiskId disk : retrier_.choose_recipients(entry)) {
-    round.send(disk, request, [&, disk](const WriteBlockRequest::Response& response) {
+    send_range_write(round, disk, request, [&, disk](const WriteBlockRequest::Response& response) {
       context_.selector.record_status(disk, response.status);
       quorum.record_answer(make_answer(disk, response.status, block.version));
     });

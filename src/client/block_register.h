@@ -2,7 +2,8 @@
 
 #include "client/hole_query.h"
 #include "client/operation_retrier.h"
-#include "map/volume_layout.h"
+#include "client/read_ahead.h"
+#include "protocol/range_messages.h"
 
 namespace evac {
 
@@ -15,7 +16,8 @@ class BlockRegister {
         volume_(volume),
         layout_(layout),
         cache_(context, volume),
-        retrier_(context, cache_, layout) {}
+        retrier_(context, cache_, layout),
+        read_ahead_(context, cache_, volume, layout) {}
 
   Task<Result<void>> preload_map(uint64_t size_bytes, Revision revision);
   VolumeId get_volume() const { return volume_; }
@@ -25,15 +27,20 @@ class BlockRegister {
     return layout_.get_block_number({range.extent_index, range.first_index + offset});
   }
 
-  /// The data is the bytes of `range`, or empty for zeros. The bytes can be a view of
-  /// `destination`, whose contents are otherwise unspecified.
-  Task<Result<Block>> read(uint64_t block_number, Generation generation, BlockRange range = {},
-                           std::span<std::byte> destination = {});
+  ReadAhead& get_read_ahead() { return read_ahead_; }
+  /// Returns the longest prefix of `bytes` that one operation can cover.
+  ByteRange find_run(ByteRange bytes) const;
+
+  /// Reads a run. The data of each block is its part of `range`, or empty for zeros. It can be a
+  /// view of `destination`, whose contents are otherwise unspecified.
+  Task<Result<std::vector<Block>>> read(uint64_t first_block_number, Generation generation,
+                                        BlockRange range = {},
+                                        std::span<std::byte> destination = {});
   /// Returns `block`, which a read has returned, or the highest unacknowledged write of at most
   /// `generation` above it. Like a write, it needs every member of the write set.
   Task<Result<Block>> find_highest_block(uint64_t block_number, Generation generation, Block block);
-  /// Returns a version that is at least that of every completed operation on the block.
-  Task<Result<Version>> query_version(uint64_t block_number);
+  /// Returns a version that is at least that of every completed operation on a run's blocks.
+  Task<Result<Version>> query_version(uint64_t first_block_number, uint32_t block_count = 1);
   /// Returns the block's version if no write below `generation` can replace it any more.
   Task<Result<std::optional<Version>>> query_final_version(uint64_t block_number,
                                                            Generation generation);
@@ -41,22 +48,25 @@ class BlockRegister {
   /// ErrorCode::retry while the extent moves, or a replica is unreachable or unverified.
   Task<Result<std::vector<uint64_t>>> find_divergent_blocks(uint32_t extent_index,
                                                             Generation generation);
-  /// `data` is kBlockSize bytes, or empty for zeros. The volume is shared unless `version` is of
-  /// `generation`.
-  Task<Result<void>> write(uint64_t block_number, Version version, Buffer data,
-                           Generation generation);
+  /// Writes a run. `data` is `block_count` blocks, or empty for zeros. The volume is shared unless
+  /// `version` is of `generation`. After a failure, any of the blocks can have `version`.
+  Task<Result<void>> write(uint64_t first_block_number, uint32_t block_count, Version version,
+                           Buffer data, Generation generation);
   Task<Result<HoleMap>> find_holes(ExtentRange range, Generation generation);
 
  private:
   BlockOperation start_operation(uint64_t block_number, Generation generation, bool is_write) const;
+  Task<Result<std::vector<Block>>> read_separately(uint64_t first_block_number,
+                                                   Generation generation, BlockRange range);
   Task<Result<void>> attempt_write(BlockOperation& operation, ReplicaRound& round,
-                                   const WriteBlockRequest& request);
+                                   const WriteRangeRequest& request);
 
   ClientContext& context_;
   VolumeId volume_;
   VolumeLayout layout_;
   ExtentCache cache_;
   OperationRetrier retrier_;
+  ReadAhead read_ahead_;
 };
 
 }  // namespace evac

@@ -21,6 +21,8 @@ struct ClientContext {
   }
 
   Duration io_timeout;
+  /// Every server knows the requests of protocol/range_messages.h.
+  bool is_cluster_upgraded = false;
   RpcClientPool connections;
   ControllerClient controllers;
   DiskDirectory directory;

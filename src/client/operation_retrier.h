@@ -18,6 +18,8 @@ struct BlockOperation {
 
   ExtentId extent;
   uint32_t index = 0;
+  /// What an attempt counts toward the AttemptLimiter: the blocks that it transfers, at least one.
+  uint32_t weight = 1;
   Generation generation = Generation::none;
   bool is_write = false;
   TimePoint update_time;
@@ -77,6 +79,8 @@ class OperationRetrier {
   ClientContext& context_;
   ExtentCache& cache_;
   VolumeLayout layout_;
+  AttemptLimiter::Share read_attempts_{context_.read_attempts};
+  AttemptLimiter::Share write_attempts_{context_.write_attempts};
   RetryGate gate_;
 };
 
@@ -84,12 +88,11 @@ template <typename T, typename Attempt>
 Task<Result<T>> OperationRetrier::retry_attempts(BlockOperation& operation, Attempt attempt) {
   while (true) {
     if (!cache_.find_entry(operation.extent.index)) EVAC_CO_TRY(co_await load_entry(operation));
-    AttemptLimiter& attempts =
-        operation.is_write ? context_.write_attempts : context_.read_attempts;
+    AttemptLimiter::Share& attempts = operation.is_write ? write_attempts_ : read_attempts_;
     operation.update_elapsed();
     const Duration previous_elapsed = operation.elapsed;
-    Semaphore::Permit permit =
-        co_await attempts.acquire_permit(operation.update_time - operation.elapsed);
+    AttemptLimiter::Permit permit = co_await attempts.acquire_permit(
+        operation.weight, operation.update_time - operation.elapsed);
     // The wait for the permit is no evidence against a replica.
     operation.update_elapsed();
     operation.blocking_start += operation.elapsed - previous_elapsed;
@@ -99,7 +102,7 @@ Task<Result<T>> OperationRetrier::retry_attempts(BlockOperation& operation, Atte
     const TimePoint start_time = operation.update_time;
     Result<T> result = co_await attempt(*round);
     if (result) {
-      attempts.record_latency(get_now() - start_time);
+      attempts.record_latency(operation.weight, get_now() - start_time);
       co_return result;
     }
     FailedRound failed = summarize_round(*round);

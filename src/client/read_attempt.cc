@@ -1,8 +1,22 @@
 #include "client/read_attempt.h"
 
-#include "client/replica_comparison.h"
+#include "client/range_request.h"
 
 namespace evac {
+namespace {
+
+/// The transfer of this many further blocks takes about as long as a read of one.
+constexpr uint32_t kBlocksPerReadTime = 8;
+
+}  // namespace
+
+ReadAttempt::ReadAttempt(ReplicaRound& round, ReplicaSelector& selector, uint32_t first_index,
+                         BlockRange range)
+    : round_(round),
+      selector_(selector),
+      first_index_(first_index),
+      range_(range),
+      blocks_(range.count_blocks(), BlockRead{Quorum(round.get_entry())}) {}
 
 ReadAttempt::~ReadAttempt() {
   for (const DiskId disk : content_requested_) selector_.end_read(disk);
@@ -11,17 +25,24 @@ ReadAttempt::~ReadAttempt() {
   }
 }
 
-Task<Result<Block>> ReadAttempt::run(std::span<std::byte> destination) {
+Task<Result<std::vector<Block>>> ReadAttempt::run(std::span<std::byte> destination,
+                                                  DiskId prefetching_disk) {
   const ExtentEntry& entry = round_.get_entry();
-  ranking_ = selector_.rank_disks({entry.current.begin(), entry.current.end()});
+  ranking_ = selector_.rank_disks({entry.current.begin(), entry.current.end()}, prefetching_disk);
+  const bool is_prefetched = ranking_[0] == prefetching_disk;
+  // A prefetched range can have to wait for a whole chunk.
+  const size_t block_count =
+      is_prefetched ? PrefetchBlocksRequest::kMaximumBlocks / 2 : blocks_.size();
+  const auto time_factor = static_cast<int64_t>(1 + block_count / kBlocksPerReadTime);
+  const auto get_hedge_delay = [&] { return time_factor * selector_.get_hedge_delay(); };
   // Only this request gets `destination`, so that no other response can overwrite checked data.
-  if (selector_.can_tie(ranking_[0])) {
+  if (!is_prefetched && selector_.can_tie(ranking_[0])) {
     tie_.emplace(selector_.get_directory(), selector_.get_tie_stagger());
     request_tied_content(ranking_[0], destination);
   } else {
-    request_block(ranking_[0], false, destination);
+    request_range(ranking_[0], false, destination);
   }
-  request_block(ranking_[1], true);
+  request_range(ranking_[1], true);
   if (entry.is_moving()) {
     for (const DiskId disk : *entry.next) {
       if (!contains_disk(ranking_, disk)) ranking_.push_back(disk);
@@ -30,17 +51,17 @@ Task<Result<Block>> ReadAttempt::run(std::span<std::byte> destination) {
   }
 
   const TimePoint start_time = get_now();
-  TimePoint hedge_time = start_time + selector_.get_hedge_delay();
+  TimePoint hedge_time = start_time + get_hedge_delay();
   bool had_answer = false;
   while (!round_.get_pending_disks().empty()) {
     const TimePoint deadline = std::min(hedge_time, get_tie_time());
     const bool is_overdue = !co_await round_.wait_for_progress(deadline) && deadline == hedge_time;
-    if (has_usable_content() && quorum_.is_visible(content_->version)) {
-      if (content_->version < quorum_.get_settling_version()) {
-        co_return co_await attempt_repairing_read(round_, selector_.get_directory(), index_);
+    if (std::ranges::all_of(blocks_, &BlockRead::is_complete)) {
+      if (!is_prefetched) {
+        selector_.record_read_latency((get_now() - start_time) / time_factor,
+                                      round_.get_pending_disks());
       }
-      selector_.record_read_latency(get_now() - start_time, round_.get_pending_disks());
-      co_return std::move(*content_);
+      co_return take_contents();
     }
     if (round_.get_redirect()) break;
     if (has_answer_ && !std::exchange(had_answer, true)) {
@@ -57,25 +78,44 @@ Task<Result<Block>> ReadAttempt::run(std::span<std::byte> destination) {
       request_reconnected_versions();
     }
     const bool is_stalled = is_overdue || is_waiting_only_for_silent_disks();
-    if (is_stalled) hedge_time = get_now() + selector_.get_hedge_delay();
+    if (is_stalled) hedge_time = get_now() + get_hedge_delay();
     continue_attempt(is_stalled);
   }
-  if (quorum_.has_lowest_read_floor() && !has_usable_content() && round_.get_failures().empty() &&
-      !round_.get_redirect() && round_.get_pending_disks().empty()) {
-    co_return make_error(ErrorCode::corrupt, "no replica has an intact copy of version={}",
-                         *floor_);
+  co_return std::unexpected(describe_failure());
+}
+
+std::vector<Block> ReadAttempt::take_contents() {
+  std::vector<Block> contents;
+  contents.reserve(blocks_.size());
+  for (BlockRead& block : blocks_) {
+    if (block.content->version < block.quorum.get_settling_version()) return {};
+    contents.push_back(std::move(*block.content));
   }
-  co_return std::unexpected(round_.describe_failure());
+  return contents;
+}
+
+Error ReadAttempt::describe_failure() const {
+  if (round_.get_failures().empty() && !round_.get_redirect() &&
+      round_.get_pending_disks().empty()) {
+    for (const BlockRead& block : blocks_) {
+      if (!block.quorum.has_lowest_read_floor() || block.has_usable_content()) continue;
+      return {ErrorCode::corrupt,
+              fmt::format("no replica has an intact copy of version={}", *block.floor)};
+    }
+  }
+  return round_.describe_failure();
 }
 
 void ReadAttempt::continue_attempt(bool is_overdue) {
   const bool is_idle = round_.get_pending_disks().empty();
   if (is_idle || is_overdue || !round_.get_failures().empty()) request_remaining_versions();
-  if (has_usable_content()) {
+  if (std::ranges::all_of(blocks_, &BlockRead::has_usable_content)) {
     if (is_overdue || round_.get_pending_disks().empty()) write_back();
     return;
   }
-  const bool needs_content = !content_ || floor_.has_value();
+  const bool needs_content = std::ranges::any_of(blocks_, [](const BlockRead& block) {
+    return !block.has_usable_content() && (!block.content || block.floor);
+  });
   // While no replica has answered, a second copy of the data would only load the client's link.
   const bool is_hedging = is_overdue && has_answer_;
   if (needs_content && (is_hedging || !is_content_pending())) request_other_content();
@@ -86,8 +126,9 @@ void ReadAttempt::continue_attempt(bool is_overdue) {
 /// link.
 bool ReadAttempt::is_waiting_only_for_silent_disks() const {
   const DiskList& pending = round_.get_pending_disks();
-  return content_ && !pending.empty() && std::ranges::all_of(pending, [&](DiskId disk) {
-           return contains_disk(overdue_, disk) && quorum_.find_answer(disk) == nullptr;
+  const BlockRead& block = blocks_.front();
+  return block.content && !pending.empty() && std::ranges::all_of(pending, [&](DiskId disk) {
+           return contains_disk(overdue_, disk) && block.quorum.find_answer(disk) == nullptr;
          });
 }
 
@@ -98,7 +139,7 @@ bool ReadAttempt::is_content_pending() const {
 }
 
 void ReadAttempt::request_tied_content(DiskId disk, std::span<std::byte> destination) {
-  request_block(disk, false, destination, tie_->get_id());
+  request_range(disk, false, destination, tie_->get_id());
   tie_->add_member(disk);
 }
 
@@ -111,19 +152,17 @@ void ReadAttempt::extend_tie() {
   request_tied_content(*next);
 }
 
-void ReadAttempt::request_block(DiskId disk, bool is_version_only, std::span<std::byte> destination,
+void ReadAttempt::request_range(DiskId disk, bool is_version_only, std::span<std::byte> destination,
                                 uint64_t tie_id) {
   version_requested_.push_back(disk);
   if (!is_version_only) {
     content_requested_.push_back(disk);
     selector_.begin_read(disk);
   }
-  round_.send(
-      disk,
-      ReadBlockRequest{
-          .index = index_, .is_version_only = is_version_only, .range = range_, .tie_id = tie_id},
-      [this, disk, is_version_only, length = range_.length](ReadBlockRequest::Response& response) {
-        const bool is_content_awaited = !is_version_only && length == range_.length;
+  send_range_read(
+      round_, disk, {{}, first_index_, is_version_only, range_, tie_id},
+      [this, disk, is_version_only, range = range_](ReadRangeRequest::Response& response) {
+        const bool is_content_awaited = !is_version_only && range == range_;
         if (is_content_awaited && response.is_cancelled) {
           // The replica that started can be outdated or hang, so this one may be asked again.
           content_requested_.erase(std::ranges::find(content_requested_, disk));
@@ -131,32 +170,36 @@ void ReadAttempt::request_block(DiskId disk, bool is_version_only, std::span<std
         } else if (is_content_awaited) {
           content_answered_.push_back(disk);
         }
-        response.has_content &= is_content_awaited;
+        for (BlockAnswer& answer : response.answers) answer.has_content &= is_content_awaited;
         accept_response(disk, response);
       },
       destination);
 }
 
-void ReadAttempt::accept_response(DiskId disk, ReadBlockRequest::Response& response) {
-  Block& block = response.block;
+void ReadAttempt::accept_response(DiskId disk, ReadRangeRequest::Response& response) {
   has_answer_ = true;
   selector_.record_status(disk, response.status);
   selector_.record_disk_kind(disk, response.is_rotational);
-  quorum_.record_answer(make_answer(disk, response.status, block.version));
-  if (const std::optional<Version> floor = quorum_.get_read_floor()) {
-    floor_ = std::min(*floor, floor_.value_or(*floor));
-  }
-  // Keeping usable content bounds the attempt while the block is being rewritten.
-  const bool is_better = !content_ || (block.version > content_->version && !has_usable_content());
-  if (response.has_content && is_better && block.index == index_ &&
-      is_intact(block, range_.length)) {
-    content_ = std::move(block);
+  for (uint32_t position = 0; position < blocks_.size(); ++position) {
+    BlockRead& read = blocks_[position];
+    auto& [has_content, block] = response.answers[position];
+    read.quorum.record_answer(make_answer(disk, response.status, block.version));
+    if (const std::optional<Version> floor = read.quorum.get_read_floor()) {
+      read.floor = std::min(*floor, read.floor.value_or(*floor));
+    }
+    // Keeping usable content bounds the attempt while the block is being rewritten.
+    const bool is_better =
+        !read.content || (block.version > read.content->version && !read.has_usable_content());
+    if (has_content && is_better && block.index == first_index_ + position &&
+        is_intact(block, range_.get_part(position).length)) {
+      read.content = std::move(block);
+    }
   }
 }
 
 void ReadAttempt::request_remaining_versions() {
   for (const DiskId disk : ranking_) {
-    if (!contains_disk(version_requested_, disk)) request_block(disk, true);
+    if (!contains_disk(version_requested_, disk)) request_range(disk, true);
   }
 }
 
@@ -167,27 +210,30 @@ void ReadAttempt::request_reconnected_versions() {
     if (failure != nullptr && failure->error.code == ErrorCode::unavailable &&
         !contains_disk(reconnected_, disk) && !selector_.check_down(disk)) {
       reconnected_.push_back(disk);
-      request_block(disk, true);
+      request_range(disk, true);
     }
   }
 }
 
 bool ReadAttempt::can_supply_content(DiskId disk) const {
-  const ReplicaResponse* answer = quorum_.find_answer(disk);
-  const bool is_outdated = answer != nullptr && floor_ && answer->version < *floor_;
+  const bool is_outdated = std::ranges::all_of(blocks_, [&](const BlockRead& block) {
+    const ReplicaResponse* answer = block.quorum.find_answer(disk);
+    return block.has_usable_content() ||
+           (answer != nullptr && block.floor && answer->version < *block.floor);
+  });
   return !is_outdated && !contains_disk(content_requested_, disk) &&
          round_.find_failure(disk) == nullptr;
 }
 
 void ReadAttempt::request_other_content() {
   for (const DiskId disk : ranking_) {
-    if (can_supply_content(disk)) return request_block(disk, false);
+    if (can_supply_content(disk)) return request_range(disk, false);
   }
 }
 
-void ReadAttempt::request_whole_block() {
-  range_ = {};
-  content_.reset();
+void ReadAttempt::request_whole_blocks() {
+  range_ = BlockRange::cover_blocks(range_.count_blocks());
+  for (BlockRead& block : blocks_) block.content.reset();
   for (const DiskId disk : std::exchange(content_requested_, {})) selector_.end_read(disk);
   // The disks that have answered come first, because the others may hang.
   std::ranges::partition(
@@ -197,18 +243,23 @@ void ReadAttempt::request_whole_block() {
 }
 
 void ReadAttempt::write_back() {
-  if (!range_.is_whole()) return request_whole_block();
+  if (!range_.is_whole()) return request_whole_blocks();
   if (std::exchange(has_written_back_, true)) return;
-  // A connection can reference the data after the read has given the destination back.
-  content_->data = Buffer::copy_from(content_->data.get_span());
-  for (const DiskId disk : ranking_) {
-    if (quorum_.is_holder(disk, content_->version)) continue;
-    round_.send(disk, WriteBlockRequest{.block = *content_, .is_write_back = true},
-                [this, disk, version = content_->version](WriteBlockRequest::Response& response) {
-                  // The replica may hold a higher version, so this answer must not lower the floor.
-                  response.status.is_verified = false;
-                  quorum_.record_answer(make_answer(disk, response.status, version));
-                });
+  for (BlockRead& block : blocks_) {
+    if (block.is_complete()) continue;
+    Block& content = *block.content;
+    // A connection can reference the data after the read has given the destination back.
+    content.data = Buffer::copy_from(content.data.get_span());
+    for (const DiskId disk : ranking_) {
+      if (block.quorum.is_holder(disk, content.version)) continue;
+      round_.send(disk, WriteBlockRequest{.block = content, .is_write_back = true},
+                  [&block, disk, version = content.version](WriteBlockRequest::Response& response) {
+                    // The replica may hold a higher version, so this answer must not lower the
+                    // floor.
+                    response.status.is_verified = false;
+                    block.quorum.record_answer(make_answer(disk, response.status, version));
+                  });
+    }
   }
 }
 

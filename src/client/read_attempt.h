@@ -2,52 +2,62 @@
 
 #include "client/read_tie.h"
 #include "client/replica_selector.h"
+#include "protocol/range_messages.h"
 #include "protocol/replica_round.h"
 
 namespace evac {
 
-/// One attempt to read a block at one epoch; see "Read" in docs/protocol.md.
+/// One attempt to read consecutive blocks at one epoch; see "Read" in docs/protocol.md. Each
+/// request is for all of them, and each block has its own quorum.
 class ReadAttempt {
  public:
   /// The round must not deliver responses after this object is destroyed.
-  ReadAttempt(ReplicaRound& round, ReplicaSelector& selector, uint32_t index, BlockRange range)
-      : round_(round),
-        selector_(selector),
-        index_(index),
-        range_(range),
-        quorum_(round.get_entry()) {}
+  ReadAttempt(ReplicaRound& round, ReplicaSelector& selector, uint32_t first_index,
+              BlockRange range);
   ReadAttempt(const ReadAttempt&) = delete;
   ~ReadAttempt();
 
-  /// The data is the requested range, the whole block, or empty for zeros.
-  /// ErrorCode::corrupt if all of `current` are verified and no member could supply the data.
+  /// The data of each block is its part of the range, the whole block, or empty for zeros. The
+  /// result is empty if a block needs attempt_repairing_read.
+  /// ErrorCode::corrupt if all of `current` are verified and no member could supply a block.
   /// The data can be a view of `destination`, which is written until the round is destroyed.
-  Task<Result<Block>> run(std::span<std::byte> destination);
+  Task<Result<std::vector<Block>>> run(std::span<std::byte> destination, DiskId prefetching_disk);
 
  private:
-  bool has_usable_content() const { return floor_ && content_ && content_->version >= *floor_; }
+  struct BlockRead {
+    bool has_usable_content() const { return floor && content && content->version >= *floor; }
+    bool is_complete() const { return has_usable_content() && quorum.is_visible(content->version); }
+
+    Quorum quorum;
+    /// The lowest floor seen so far, since every one of them is valid.
+    std::optional<Version> floor;
+    std::optional<Block> content;
+  };
+
+  std::vector<Block> take_contents();
+  Error describe_failure() const;
   bool is_waiting_only_for_silent_disks() const;
   bool is_content_pending() const;
   bool can_supply_content(DiskId disk) const;
-  void request_block(DiskId disk, bool is_version_only, std::span<std::byte> destination = {},
+  void request_range(DiskId disk, bool is_version_only, std::span<std::byte> destination = {},
                      uint64_t tie_id = 0);
   void request_tied_content(DiskId disk, std::span<std::byte> destination = {});
   TimePoint get_tie_time() const { return tie_ ? tie_->get_next_member_time() : TimePoint::max(); }
   void extend_tie();
-  void accept_response(DiskId disk, ReadBlockRequest::Response& response);
+  void accept_response(DiskId disk, ReadRangeRequest::Response& response);
   void request_remaining_versions();
   void request_reconnected_versions();
   void request_other_content();
-  void request_whole_block();
+  void request_whole_blocks();
   void write_back();
   void continue_attempt(bool is_overdue);
 
   ReplicaRound& round_;
   ReplicaSelector& selector_;
-  uint32_t index_;
-  /// Becomes the whole block if that has to be written back.
+  uint32_t first_index_;
+  /// Becomes the whole blocks if one has to be written back.
   BlockRange range_;
-  Quorum quorum_;
+  std::vector<BlockRead> blocks_;
   /// `current`, best first, followed by the other members of `next`.
   DiskList ranking_;
   DiskList version_requested_;
@@ -58,9 +68,6 @@ class ReadAttempt {
   DiskList overdue_;
   bool has_answer_ = false;
   bool has_written_back_ = false;
-  /// The lowest floor seen so far, since every one of them is valid.
-  std::optional<Version> floor_;
-  std::optional<Block> content_;
   std::optional<ReadTie> tie_;
 };
 

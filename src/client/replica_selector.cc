@@ -24,7 +24,7 @@ constexpr Duration kMinimumStagger = 1ms;
 
 }  // namespace
 
-double ReplicaSelector::estimate_cost(DiskId disk, TimePoint now) {
+double ReplicaSelector::estimate_cost(DiskId disk, TimePoint now, bool is_prefetching) {
   const Load& load = loads_[disk];
   double cost = load.pending_reads + get_random().draw_fraction();
   if (now < load.status_time + kQueueLengthLifetime) cost += load.queue_length;
@@ -32,6 +32,7 @@ double ReplicaSelector::estimate_cost(DiskId disk, TimePoint now) {
     cost += kUnhealthyCost;
   }
   if (now < load.penalty_end) cost += kPenaltyCost;
+  if (is_prefetching && !load.is_slow) cost = -1;
   const RpcClient* connection = directory_.find_connection(disk);
   if (connection == nullptr || connection->is_late()) cost += kPenaltyCost;
   if (check_down(disk)) cost += kDownCost;
@@ -45,10 +46,12 @@ bool ReplicaSelector::check_down(DiskId disk) {
   return connection->is_down();
 }
 
-DiskList ReplicaSelector::rank_disks(DiskList disks) {
+DiskList ReplicaSelector::rank_disks(DiskList disks, DiskId prefetching_disk) {
   const TimePoint now = get_now();
   boost::container::small_vector<std::pair<double, DiskId>, 6> ranking;
-  for (const DiskId disk : disks) ranking.emplace_back(estimate_cost(disk, now), disk);
+  for (const DiskId disk : disks) {
+    ranking.emplace_back(estimate_cost(disk, now, disk == prefetching_disk), disk);
+  }
   std::ranges::sort(ranking);
   for (size_t index = 0; index < disks.size(); ++index) disks[index] = ranking[index].second;
   return disks;
@@ -58,8 +61,8 @@ bool ReplicaSelector::can_tie(DiskId disk) {
   const Load& load = loads_[disk];
   // A slow disk is idle, so it would start first and finish last.
   const bool is_slow = load.is_slow && get_now() < load.status_time + kHealthLifetime;
-  return load.is_rotational.value_or(was_last_disk_rotational_) && !is_slow &&
-         load.pending_reads < kMaximumTiedDepth && estimate_cost(disk, get_now()) < kPenaltyCost;
+  return is_rotational(disk) && !is_slow && load.pending_reads < kMaximumTiedDepth &&
+         estimate_cost(disk, get_now()) < kPenaltyCost;
 }
 
 void ReplicaSelector::record_disk_kind(DiskId disk, bool is_rotational) {

@@ -7,10 +7,16 @@ namespace evac {
 /// Ranks replicas for reads by their health and load. It affects only latency.
 class ReplicaSelector {
  public:
+  struct ReadEnder {
+    void operator()(ReplicaSelector* selector) const { selector->end_read(disk); }
+    DiskId disk;
+  };
+  using PendingRead = std::unique_ptr<ReplicaSelector, ReadEnder>;
+
   explicit ReplicaSelector(DiskDirectory& directory) : directory_(directory) {}
 
-  /// Returns `disks`, best first.
-  DiskList rank_disks(DiskList disks);
+  /// Returns `disks`, best first. `prefetching_disk` is the best unless it is slow or unreachable.
+  DiskList rank_disks(DiskList disks, DiskId prefetching_disk = DiskId::none);
 
   /// Returns true, and starts a reconnection, if the connection to `disk` is down.
   bool check_down(DiskId disk);
@@ -18,6 +24,9 @@ class ReplicaSelector {
   DiskDirectory& get_directory() { return directory_; }
   /// True if a read that is queued on `disk` should be tied to requests to other replicas.
   bool can_tie(DiskId disk);
+  bool is_rotational(DiskId disk) {
+    return loads_[disk].is_rotational.value_or(was_last_disk_rotational_);
+  }
   void record_disk_kind(DiskId disk, bool is_rotational);
   /// Records the time to the first answer of a read, which needs no disk.
   void record_round_trip(Duration round_trip);
@@ -27,6 +36,11 @@ class ReplicaSelector {
   /// Counts a data read until `end_read`.
   void begin_read(DiskId disk) { ++loads_[disk].pending_reads; }
   void end_read(DiskId disk) { --loads_[disk].pending_reads; }
+  /// Counts a data read for as long as the result exists.
+  PendingRead count_read(DiskId disk) {
+    begin_read(disk);
+    return {this, {disk}};
+  }
   void record_status(DiskId disk, const ReplicaStatus& status);
   /// True if the last answer of `disk` said that the map records it as slow.
   bool is_slow(DiskId disk) { return loads_[disk].is_slow; }
@@ -51,7 +65,7 @@ class ReplicaSelector {
     TimePoint penalty_end;
   };
 
-  double estimate_cost(DiskId disk, TimePoint now);
+  double estimate_cost(DiskId disk, TimePoint now, bool is_prefetching = false);
 
   DiskDirectory& directory_;
   boost::unordered_flat_map<DiskId, Load> loads_;

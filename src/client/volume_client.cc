@@ -42,6 +42,7 @@ struct VolumeClient::State {
   }
 
   void update_volume(const OpenVolumeRequest::Response& response) {
+    context.is_cluster_upgraded |= response.cluster.is_upgraded();
     const VolumeRecord& record = response.volume;
     OpenedVolume& volume = volumes[record.id];
     if (!volume.blocks) {
@@ -92,6 +93,7 @@ struct VolumeClient::State {
                     const ReportSessionsRequest::Response& response) {
     const auto found = volumes.find(id);
     if (found == volumes.end() || response.revision < found->second.revision) return;
+    context.is_cluster_upgraded |= response.is_upgraded;
     OpenedVolume& volume = found->second;
     if (status.is_deleted) {
       // A volume can return from the trash, and must not get a second session for one client then.

@@ -3,7 +3,7 @@
 namespace evac {
 namespace {
 
-constexpr size_t kBlocksInParallel = 64;
+constexpr size_t kRunsInParallel = 64;
 constexpr size_t kExtentsInParallel = 16;
 constexpr size_t kMaximumExtentsPerAllocationQuery = 256;
 
@@ -20,9 +20,8 @@ ByteRange clip_to_block(ByteRange bytes, uint64_t block_number) {
   return {start, std::min(bytes.offset + bytes.length, (block_number + 1) * kBlockSize) - start};
 }
 
-VolumeWriter::Patch make_patch(ByteRange part, Buffer data) {
-  return {static_cast<uint32_t>(part.offset % kBlockSize), static_cast<uint32_t>(part.length),
-          std::move(data)};
+BlockRange make_block_range(ByteRange run) {
+  return {static_cast<uint32_t>(run.offset % kBlockSize), static_cast<uint32_t>(run.length)};
 }
 
 }  // namespace
@@ -63,27 +62,48 @@ Result<void> VolumeHandle::validate_write(uint64_t offset, uint64_t length) cons
   return validate_range(offset, length);
 }
 
-Task<Result<std::vector<Buffer>>> VolumeHandle::read_pieces(uint64_t offset, size_t length,
-                                                            std::span<std::byte> destination) {
+void VolumeHandle::append_runs(ByteRange bytes, bool is_write, RunList& runs) const {
+  while (bytes.length > 0) {
+    ByteRange run = blocks_.find_run(bytes);
+    // A partial write of a block is an operation of its own.
+    if (is_write && (run.offset % kBlockSize != 0 || run.length < kBlockSize)) {
+      run = clip_to_block(run, get_first_block(run));
+    } else if (is_write) {
+      run.length -= run.length % kBlockSize;
+    }
+    runs.push_back(run);
+    bytes = {bytes.offset + run.length, bytes.length - run.length};
+  }
+}
+
+Task<Result<std::vector<Buffer>>> VolumeHandle::read_runs(uint64_t offset, size_t length,
+                                                          std::span<std::byte> destination) {
   EVAC_CO_TRY(validate_range(offset, length));
   const ByteRange bytes{offset, length};
+  blocks_.get_read_ahead().record_request(bytes, get_size());
+  RunList runs;
+  append_runs(bytes, false, runs);
   std::vector<Buffer> buffers(count_blocks(bytes));
   EVAC_CO_TRY(co_await run_concurrently(
-      buffers.size(), kBlocksInParallel, [&](size_t index) -> Task<Result<void>> {
-        const uint64_t block_number = get_first_block(bytes) + index;
-        const ByteRange piece = clip_to_block(bytes, block_number);
-        const BlockRange part{static_cast<uint32_t>(piece.offset % kBlockSize),
-                              static_cast<uint32_t>(piece.length)};
-        const auto piece_destination =
-            destination.empty() ? destination
-                                : destination.subspan(piece.offset - offset, piece.length);
-        Buffer data;
+      runs.size(), kRunsInParallel, [&](size_t index) -> Task<Result<void>> {
+        const ByteRange run = runs[index];
+        const BlockRange range = make_block_range(run);
+        const auto run_destination = destination.empty()
+                                         ? destination
+                                         : destination.subspan(run.offset - offset, run.length);
+        std::vector<Block> blocks;
         // A read that overlaps a takeover is repeated, so that the new owner has settled it.
         for (std::shared_ptr<VolumeSettler> settler; settler != session_->get_settler();) {
           settler = session_->get_settler();
-          data = EVAC_CO_TRY(co_await settler->read(block_number, part, piece_destination)).data;
+          blocks =
+              EVAC_CO_TRY(co_await settler->read(get_first_block(run), range, run_destination));
         }
-        buffers[index] = data.empty() ? get_zero_block().slice(0, part.length) : std::move(data);
+        for (uint32_t position = 0; position < blocks.size(); ++position) {
+          Buffer& data = blocks[position].data;
+          buffers[get_first_block(run) - get_first_block(bytes) + position] =
+              data.empty() ? get_zero_block().slice(0, range.get_part(position).length)
+                           : std::move(data);
+        }
         co_return {};
       }));
   co_return buffers;
@@ -104,16 +124,24 @@ Task<Result<void>> VolumeHandle::run_write(uint64_t offset, uint64_t length,
   co_return co_await execute_writes();
 }
 
+Task<Result<void>> VolumeHandle::write_runs(RunList runs, Buffer data) {
+  co_return co_await run_concurrently(runs.size(), kRunsInParallel, [&](size_t index) {
+    const ByteRange run = runs[index];
+    const BlockRange range = make_block_range(run);
+    return connection_->writer->write(
+        get_first_block(run),
+        {range.offset, range.length,
+         data.empty() ? data : data.slice(run.offset - runs[0].offset, run.length)},
+        gate_);
+  });
+}
+
 Task<Result<void>> VolumeHandle::write(uint64_t offset, Buffer data) {
   const ByteRange bytes{offset, data.size()};
   return run_write(offset, bytes.length, [this, bytes, data = std::move(data)] {
-    return run_concurrently(count_blocks(bytes), kBlocksInParallel, [&](size_t index) {
-      const uint64_t block_number = get_first_block(bytes) + index;
-      const ByteRange part = clip_to_block(bytes, block_number);
-      return connection_->writer->write(
-          block_number, make_patch(part, data.slice(part.offset - bytes.offset, part.length)),
-          gate_);
-    });
+    RunList runs;
+    append_runs(bytes, true, runs);
+    return write_runs(std::move(runs), data);
   });
 }
 
@@ -132,13 +160,18 @@ Task<Result<void>> VolumeHandle::zero_extent_range(ExtentRange range, ByteRange 
   VolumeWriter& writer = *connection_->writer;
   // Skipping holes keeps the discard of a whole thin volume from storing a version for each block.
   const std::vector<bool> is_zeroed = EVAC_CO_TRY(co_await writer.find_zeroed_blocks(range));
-  co_return co_await run_concurrently(
-      range.block_count, kBlocksInParallel, [&](size_t index) -> Task<Result<void>> {
-        if (is_zeroed[index]) co_return {};
-        const uint64_t block_number = blocks_.get_block_number(range, index);
-        co_return co_await writer.write(block_number,
-                                        make_patch(clip_to_block(bytes, block_number), {}), gate_);
-      });
+  RunList runs;
+  ByteRange contiguous;
+  for (uint32_t index = 0; index < range.block_count; ++index) {
+    if (is_zeroed[index]) continue;
+    const ByteRange part = clip_to_block(bytes, blocks_.get_block_number(range, index));
+    if (part.offset != contiguous.offset + contiguous.length) {
+      append_runs(std::exchange(contiguous, {part.offset, 0}), true, runs);
+    }
+    contiguous.length += part.length;
+  }
+  append_runs(contiguous, true, runs);
+  co_return co_await write_runs(std::move(runs), {});
 }
 
 Task<Result<std::vector<AllocationRange>>> VolumeHandle::get_allocation(uint64_t offset,

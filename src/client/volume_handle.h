@@ -5,7 +5,7 @@
 
 namespace evac {
 
-/// Implements Volume by splitting byte ranges into blocks.
+/// Implements Volume by splitting byte ranges into runs of blocks.
 class VolumeHandle final : public Volume {
  public:
   /// `generation` is the one that opening the volume allocated.
@@ -28,11 +28,11 @@ class VolumeHandle final : public Volume {
   Task<void> close() override;
 
   Task<Result<std::vector<Buffer>>> read(uint64_t offset, size_t length) override {
-    return read_pieces(offset, length, {});
+    return read_runs(offset, length, {});
   }
   Task<Result<std::vector<Buffer>>> read_in_place(uint64_t offset,
                                                   std::span<std::byte> destination) override {
-    return read_pieces(offset, destination.size(), destination);
+    return read_runs(offset, destination.size(), destination);
   }
   Task<Result<void>> write(uint64_t offset, Buffer data) override;
   Task<Result<void>> write_zeroes(uint64_t offset, uint64_t length) override;
@@ -40,9 +40,14 @@ class VolumeHandle final : public Volume {
                                                             uint64_t length) override;
 
  private:
+  using RunList = boost::container::small_vector<ByteRange, 4>;
+
+  void append_runs(ByteRange bytes, bool is_write, RunList& runs) const;
+  /// `data` is the bytes of `runs`, which are then contiguous, or empty for zeros.
+  Task<Result<void>> write_runs(RunList runs, Buffer data);
   /// `destination` is empty or has `length` bytes.
-  Task<Result<std::vector<Buffer>>> read_pieces(uint64_t offset, size_t length,
-                                                std::span<std::byte> destination);
+  Task<Result<std::vector<Buffer>>> read_runs(uint64_t offset, size_t length,
+                                              std::span<std::byte> destination);
   Result<void> validate_range(uint64_t offset, uint64_t length) const;
   Result<void> validate_write(uint64_t offset, uint64_t length) const;
   /// Runs `execute_writes()` once the connection has a writer.

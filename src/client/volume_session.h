@@ -1,6 +1,7 @@
 #pragma once
 
 #include "client/volume_writer.h"
+#include "runtime/semaphore.h"
 
 namespace evac {
 

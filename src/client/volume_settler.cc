@@ -45,11 +45,14 @@ bool VolumeSettler::is_settled(uint64_t block_number) const {
          !locked_blocks_.contains(block_number);
 }
 
-Task<Result<Block>> VolumeSettler::read(uint64_t block_number, BlockRange range,
-                                        std::span<std::byte> destination) {
-  return role_ == Role::reader || is_settled(block_number)
-             ? blocks_->read(block_number, generation_, range, destination)
-             : read_unsettled_block(block_number, range, destination);
+Task<Result<std::vector<Block>>> VolumeSettler::read(uint64_t first_block_number, BlockRange range,
+                                                     std::span<std::byte> destination) {
+  for (uint32_t position = 0; role_ != Role::reader && position < range.count_blocks();
+       ++position) {
+    if (!is_settled(first_block_number + position))
+      return read_unsettled_blocks(first_block_number, range, destination);
+  }
+  return blocks_->read(first_block_number, generation_, range, destination);
 }
 
 Task<Result<HoleMap>> VolumeSettler::find_holes(ExtentRange range) {
@@ -65,9 +68,21 @@ Task<Result<HoleMap>> VolumeSettler::find_holes(ExtentRange range) {
   co_return holes;
 }
 
-Task<Result<Block>> VolumeSettler::read_unsettled_block(uint64_t block_number, BlockRange range,
-                                                        std::span<std::byte> destination) {
-  Block block = EVAC_CO_TRY(co_await blocks_->read(block_number, generation_, range, destination));
+Task<Result<std::vector<Block>>> VolumeSettler::read_unsettled_blocks(
+    uint64_t first_block_number, BlockRange range, std::span<std::byte> destination) {
+  std::vector<Block> blocks =
+      EVAC_CO_TRY(co_await blocks_->read(first_block_number, generation_, range, destination));
+  EVAC_CO_TRY(co_await run_concurrently(
+      blocks.size(), kBlocksInParallel, [&](size_t position) -> Task<Result<void>> {
+        blocks[position] = EVAC_CO_TRY(co_await settle_read(
+            first_block_number + position, range.get_part(position), blocks[position]));
+        co_return {};
+      }));
+  co_return blocks;
+}
+
+Task<Result<Block>> VolumeSettler::settle_read(uint64_t block_number, BlockRange range,
+                                               Block block) {
   if (Generation{block.version.major} >= generation_) co_return block;
 
   co_await lock_block(block_number);
@@ -87,13 +102,13 @@ Task<Result<Block>> VolumeSettler::read_unsettled_block(uint64_t block_number, B
 }
 
 Task<Result<Block>> VolumeSettler::rewrite_block(uint64_t block_number) {
-  const Block block = EVAC_CO_TRY(co_await blocks_->read(block_number, generation_));
+  const Block block = EVAC_CO_TRY(co_await blocks_->read(block_number, generation_))[0];
   if (role_ == Role::owner && Generation{block.version.major} < generation_) {
     // Every attempt has the same version, which precedes all writes, so it needs the same contents.
     EVAC_CO_TRY(check_unchanged(block_number, identify_contents(block)));
     provisional_reads_.emplace(block_number, identify_contents(block));
     const Result<void> result = co_await run_with_timeout(
-        kRewriteTimeout, blocks_->write(block_number, {std::to_underlying(generation_), 0},
+        kRewriteTimeout, blocks_->write(block_number, 1, {std::to_underlying(generation_), 0},
                                         block.data, generation_));
     if (!result && result.error().code != ErrorCode::fenced) co_return block;
     if (!result) role_ = Role::reader;

@@ -43,8 +43,8 @@ class VolumeSettler {
   ProvisionalReads resign();
 
   /// Has the contract of BlockRegister::read.
-  Task<Result<Block>> read(uint64_t block_number, BlockRange range = {},
-                           std::span<std::byte> destination = {});
+  Task<Result<std::vector<Block>>> read(uint64_t first_block_number, BlockRange range = {},
+                                        std::span<std::byte> destination = {});
   /// Like BlockRegister::find_holes, without the holes that a former writer can still fill.
   Task<Result<HoleMap>> find_holes(ExtentRange range);
   /// True if only a write of this generation can change the block.
@@ -55,8 +55,12 @@ class VolumeSettler {
 
  private:
   bool is_extent_settled(uint64_t block_number) const;
-  Task<Result<Block>> read_unsettled_block(uint64_t block_number, BlockRange range,
-                                           std::span<std::byte> destination);
+  Task<Result<std::vector<Block>>> read_unsettled_blocks(uint64_t first_block_number,
+                                                         BlockRange range,
+                                                         std::span<std::byte> destination);
+  /// Returns `block`, which a read of `range` has returned, or the contents with which it is
+  /// settled.
+  Task<Result<Block>> settle_read(uint64_t block_number, BlockRange range, Block block);
   /// Stores the block's contents under this generation, and returns them. Precondition: the block
   /// is locked.
   Task<Result<Block>> rewrite_block(uint64_t block_number);

@@ -1,5 +1,7 @@
 #include "client/volume_writer.h"
 
+#include <ranges>
+
 namespace evac {
 namespace {
 
@@ -12,7 +14,12 @@ constexpr size_t kMaximumFailedContents = 256;
 /// Each further attempt needs a write fence that has overtaken the previous one.
 constexpr size_t kMaximumVersionAttempts = 8;
 
-bool covers_block(const VolumeWriter::Patch& patch) { return patch.length == kBlockSize; }
+bool covers_block(const VolumeWriter::Patch& patch) { return patch.length >= kBlockSize; }
+
+/// `data` is whole blocks, or empty for zeros.
+Buffer get_block_data(const Buffer& data, uint32_t position) {
+  return data.empty() ? data : data.slice(position * kBlockSize, kBlockSize);
+}
 
 }  // namespace
 
@@ -24,7 +31,7 @@ VolumeWriter::VolumeWriter(std::shared_ptr<VolumeSettler> settler, bool is_share
       client_id_(get_random()()) {}
 
 Task<Result<void>> VolumeWriter::write(uint64_t block_number, Patch patch, const WriteGate& gate) {
-  return is_shared_ ? write_shared_block(block_number, std::move(patch.data), gate)
+  return is_shared_ ? write_shared_blocks(block_number, std::move(patch), gate)
                     : queue_patch(block_number, std::move(patch), gate);
 }
 
@@ -52,9 +59,10 @@ Task<void> VolumeWriter::wait_until_idle() {
   while (!queues_.empty()) co_await queues_emptied_.wait();
 }
 
-Task<Result<void>> VolumeWriter::write_shared_block(uint64_t block_number, Buffer data,
-                                                    const WriteGate& gate) {
-  const Version highest = EVAC_CO_TRY(co_await blocks_.query_version(block_number));
+Task<Result<void>> VolumeWriter::write_shared_blocks(uint64_t block_number, Patch patch,
+                                                     const WriteGate& gate) {
+  const Version highest =
+      EVAC_CO_TRY(co_await blocks_.query_version(block_number, patch.count_blocks()));
   const auto wall_time =
       static_cast<uint64_t>(std::max<int64_t>(get_wall_time().time_since_epoch().count(), 0));
   hybrid_clock_ = std::max({hybrid_clock_ + 1, highest.major + 1, wall_time});
@@ -62,7 +70,8 @@ Task<Result<void>> VolumeWriter::write_shared_block(uint64_t block_number, Buffe
   // A version chosen after the connection has closed could exceed that of its client's later write.
   if (gate) co_await gate();
   EVAC_CO_TRY(status_);
-  const Result<void> result = co_await blocks_.write(block_number, version, data, generation_);
+  const Result<void> result =
+      co_await blocks_.write(block_number, patch.count_blocks(), version, patch.data, generation_);
   if (!result && result.error().code == ErrorCode::fenced) status_ = result;
   // The version that a write fence has overtaken can have been read and overwritten already.
   if (!result && result.error().code == ErrorCode::conflict) {
@@ -75,52 +84,97 @@ Task<Result<void>> VolumeWriter::queue_patch(uint64_t block_number, Patch patch,
                                              const WriteGate& gate) {
   if (gate) co_await gate();
   EVAC_CO_TRY(status_);
-  const auto [queue, is_idle] = queues_.try_emplace(block_number);
-  if (!queue->second) queue->second = std::make_shared<Batch>();
-  const std::shared_ptr<Batch> batch = queue->second;
-  if (covers_block(patch)) batch->patches.clear();
-  batch->patches.push_back(std::move(patch));
-  if (is_idle) block_tasks_.spawn(drain_block(block_number));
-  co_await batch->completed.wait();
-  co_return batch->result;
+  const uint32_t block_count = patch.count_blocks();
+  boost::container::small_vector<std::shared_ptr<Batch>, 1> batches;
+  if (block_count == 1) {
+    batches.push_back(join_batch(block_number, std::move(patch)));
+  } else if (std::shared_ptr<Batch> run = start_run(block_number, patch)) {
+    batches.push_back(std::move(run));
+  } else {
+    for (uint32_t position = 0; position < block_count; ++position) {
+      batches.push_back(join_batch(block_number + position,
+                                   {0, kBlockSize, get_block_data(patch.data, position)}));
+    }
+  }
+  Result<void> result;
+  for (const std::shared_ptr<Batch>& batch : batches) {
+    if (!batch->result) co_await batch->completed.wait();
+    if (result) result = *batch->result;
+  }
+  co_return result;
 }
 
-Task<void> VolumeWriter::drain_block(uint64_t block_number) {
-  while (const std::shared_ptr<Batch> batch = std::move(queues_[block_number])) {
-    batch->result = status_;
-    if (status_) batch->result = co_await save_batch(block_number, *batch);
-    batch->patches.clear();
-    if (!batch->result && batch->result.error().code == ErrorCode::fenced) status_ = batch->result;
-    batch->completed.notify_all();
+std::shared_ptr<VolumeWriter::Batch> VolumeWriter::join_batch(uint64_t block_number, Patch patch) {
+  const auto [queue, is_idle] = queues_.try_emplace(block_number);
+  if (!queue->second) queue->second = std::make_shared<Batch>();
+  const std::shared_ptr<Batch>& batch = queue->second;
+  if (covers_block(patch)) batch->patches.clear();
+  batch->patches.push_back(std::move(patch));
+  if (is_idle) block_tasks_.spawn(run_batch(block_number, nullptr));
+  return batch;
+}
+
+std::shared_ptr<VolumeWriter::Batch> VolumeWriter::start_run(uint64_t first_block_number,
+                                                             const Patch& patch) {
+  const auto block_numbers =
+      std::views::iota(first_block_number, first_block_number + patch.count_blocks());
+  if (std::ranges::any_of(block_numbers, [&](uint64_t number) { return queues_.contains(number); }))
+    return nullptr;
+  for (const uint64_t block_number : block_numbers) queues_.try_emplace(block_number);
+  auto batch = std::make_shared<Batch>();
+  batch->patches.push_back(patch);
+  block_tasks_.spawn(run_batch(first_block_number, batch));
+  return batch;
+}
+
+Task<void> VolumeWriter::run_batch(uint64_t first_block_number, std::shared_ptr<Batch> batch) {
+  if (!batch) batch = std::move(queues_[first_block_number]);
+  const uint64_t end_block_number = first_block_number + batch->patches.front().count_blocks();
+  Result<void> result = status_;
+  if (status_) result = co_await save_batch(first_block_number, *batch);
+  batch->patches.clear();
+  if (!result && result.error().code == ErrorCode::fenced) status_ = result;
+  batch->result = std::move(result);
+  batch->completed.notify_all();
+  for (uint64_t block_number = first_block_number; block_number < end_block_number;
+       ++block_number) {
+    if (queues_[block_number]) {
+      block_tasks_.spawn(run_batch(block_number, nullptr));
+    } else {
+      queues_.erase(block_number);
+    }
   }
-  queues_.erase(block_number);
   if (queues_.empty()) queues_emptied_.notify_all();
 }
 
 Task<Result<void>> VolumeWriter::save_batch(uint64_t block_number, const Batch& batch) {
+  const uint32_t block_count = batch.patches.front().count_blocks();
   Buffer data = EVAC_CO_TRY(co_await merge_patches(block_number, batch));
-  const Result<void> result = co_await write_above_fence(block_number, data);
-  if (!failed_blocks_.empty()) {
-    failed_blocks_.erase(block_number);
-    failed_contents_.erase(block_number);
-  }
-  if (!result) {
-    failed_blocks_.insert(block_number);
+  const Result<void> result = co_await write_above_fence(block_number, block_count, data);
+  for (uint32_t position = 0; position < block_count; ++position) {
+    const uint64_t number = block_number + position;
+    take_saved_block(number);
+    if (failed_blocks_.erase(number) > 0) failed_contents_.erase(number);
+    if (result) continue;
+    failed_blocks_.insert(number);
     if (failed_contents_.size() < kMaximumFailedContents) {
       // The caller's buffer is copied, so that the caller can reuse it.
-      failed_contents_[block_number] = data.empty() ? Buffer() : Buffer::copy_from(data.get_span());
+      failed_contents_[number] = Buffer::copy_from(get_block_data(data, position).get_span());
     }
-  } else if (!covers_block(batch.patches.front())) {
+  }
+  if (result && !covers_block(batch.patches.front())) {
     if (saved_blocks_.size() == kMaximumSavedBlocks) saved_blocks_.erase(saved_blocks_.begin());
     saved_blocks_.push_back({block_number, std::move(data)});
   }
   co_return result;
 }
 
-Task<Result<void>> VolumeWriter::write_above_fence(uint64_t block_number, Buffer data) {
+Task<Result<void>> VolumeWriter::write_above_fence(uint64_t first_block_number,
+                                                   uint32_t block_count, Buffer data) {
   for (size_t attempt = 1;; ++attempt) {
     const Version version{std::to_underlying(generation_), ++write_count_};
-    const Result<void> result = co_await blocks_.write(block_number, version, data, generation_);
+    const Result<void> result =
+        co_await blocks_.write(first_block_number, block_count, version, data, generation_);
     if (result || result.error().code != ErrorCode::conflict) co_return result;
     if (attempt == kMaximumVersionAttempts) {
       co_return make_error(ErrorCode::io_error, "{}", result.error().message);
@@ -133,7 +187,7 @@ Task<Result<Buffer>> VolumeWriter::read_base(uint64_t block_number) {
   if (const auto failed = failed_contents_.find(block_number); failed != failed_contents_.end()) {
     co_return failed->second;
   }
-  Block block = EVAC_CO_TRY(co_await settler_->read(block_number));
+  Block block = EVAC_CO_TRY(co_await settler_->read(block_number))[0];
   // A lagging replica would accept these contents at a version that precedes their write.
   if (Generation{block.version.major} > generation_) {
     co_return make_error(ErrorCode::fenced,
@@ -157,13 +211,12 @@ std::optional<Buffer> VolumeWriter::take_saved_block(uint64_t block_number) {
 
 Task<Result<Buffer>> VolumeWriter::merge_patches(uint64_t block_number, const Batch& batch) {
   std::span<const Patch> patches(batch.patches.data(), batch.patches.size());
-  std::optional<Buffer> saved = take_saved_block(block_number);
   Buffer base;
   if (covers_block(patches.front())) {
     base = patches.front().data;
     patches = patches.subspan(1);
     if (patches.empty()) co_return base;
-  } else if (saved) {
+  } else if (std::optional<Buffer> saved = take_saved_block(block_number)) {
     base = std::move(*saved);
   } else {
     base = EVAC_CO_TRY(co_await read_base(block_number));

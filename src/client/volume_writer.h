@@ -11,8 +11,10 @@ namespace evac {
 /// writes to each block in order, merging those that queue behind one in progress.
 class VolumeWriter {
  public:
-  /// A change to part or all of one block.
+  /// A change to a part of one block, or to all of the blocks of a run.
   struct Patch {
+    uint32_t count_blocks() const { return BlockRange{offset, length}.count_blocks(); }
+
     uint32_t offset = 0;
     uint32_t length = 0;
     /// `length` bytes, or empty for zeros.
@@ -40,7 +42,7 @@ class VolumeWriter {
   /// Patches that are saved under one version.
   struct Batch {
     boost::container::small_vector<Patch, 1> patches;
-    Result<void> result;
+    std::optional<Result<void>> result;
     Signal completed;
   };
 
@@ -50,12 +52,18 @@ class VolumeWriter {
     Buffer data;
   };
 
-  Task<Result<void>> write_shared_block(uint64_t block_number, Buffer data, const WriteGate& gate);
+  Task<Result<void>> write_shared_blocks(uint64_t block_number, Patch patch, const WriteGate& gate);
   Task<Result<void>> queue_patch(uint64_t block_number, Patch patch, const WriteGate& gate);
-  Task<void> drain_block(uint64_t block_number);
+  /// Adds `patch` to the batch that the block saves next, and returns that.
+  std::shared_ptr<Batch> join_batch(uint64_t block_number, Patch patch);
+  /// Saves a run as one batch. Returns null unless all of its blocks are idle.
+  std::shared_ptr<Batch> start_run(uint64_t first_block_number, const Patch& patch);
+  /// Saves `batch`, or without one the block's next batch, and then starts those that follow it.
+  Task<void> run_batch(uint64_t first_block_number, std::shared_ptr<Batch> batch);
   Task<Result<void>> save_batch(uint64_t block_number, const Batch& batch);
   /// Takes a new version if the extent's write fence overtakes the write.
-  Task<Result<void>> write_above_fence(uint64_t block_number, Buffer data);
+  Task<Result<void>> write_above_fence(uint64_t first_block_number, uint32_t block_count,
+                                       Buffer data);
   /// Returns the contents to which a partial write applies; see "Partial writes" in
   /// docs/protocol.md.
   Task<Result<Buffer>> read_base(uint64_t block_number);

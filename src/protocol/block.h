@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "base/buffer.h"
 #include "base/checksum.h"
 #include "base/ids.h"
@@ -17,9 +19,27 @@ struct Block {
   Buffer data;
 };
 
-/// A range of bytes within a block.
+/// A range of bytes that starts within a block, and can extend into the following ones.
 struct BlockRange {
-  bool is_whole() const { return length == kBlockSize; }
+  static BlockRange cover_blocks(uint32_t block_count) {
+    return {0, static_cast<uint32_t>(block_count * kBlockSize)};
+  }
+
+  bool operator==(const BlockRange&) const = default;
+
+  bool is_whole() const { return offset == 0 && length % kBlockSize == 0; }
+  uint32_t count_blocks() const {
+    return static_cast<uint32_t>(divide_rounding_up(uint64_t{offset} + length, kBlockSize));
+  }
+  /// Returns how many bytes of the range precede its block at `position`.
+  uint32_t count_bytes_before(uint32_t position) const {
+    return position == 0 ? 0 : std::min<uint32_t>(position * kBlockSize - offset, length);
+  }
+  /// Returns the part of the range that lies in its block at `position`.
+  BlockRange get_part(uint32_t position) const {
+    return {position == 0 ? offset : 0,
+            count_bytes_before(position + 1) - count_bytes_before(position)};
+  }
 
   uint32_t offset = 0;
   uint32_t length = kBlockSize;

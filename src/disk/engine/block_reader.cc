@@ -199,7 +199,8 @@ std::optional<Block> BlockReader::verify_slot(BlockKey key, IndexEntry entry, co
 }
 
 Task<std::vector<Block>> BlockReader::read_blocks(ExtentId extent, std::vector<uint32_t> indices,
-                                                  IoPriority priority) {
+                                                  IoPriority priority,
+                                                  std::function<void()> on_start) {
   std::vector<std::optional<Block>> results(indices.size());
   std::vector<Target> targets;
   for (size_t position = 0; position < indices.size(); ++position) {
@@ -209,7 +210,7 @@ Task<std::vector<Block>> BlockReader::read_blocks(ExtentId extent, std::vector<u
     }
   }
   std::ranges::sort(targets, {}, [](const Target& target) { return target.entry.slot; });
-  co_await read_targets(targets, priority);
+  if (!targets.empty()) co_await read_targets(targets, priority, std::move(on_start));
 
   std::vector<Block> blocks;
   blocks.reserve(indices.size());
@@ -252,10 +253,12 @@ BlockReader::Piece BlockReader::plan_piece(std::span<const Target> targets,
   return piece;
 }
 
-Task<void> BlockReader::read_targets(std::span<const Target> targets, IoPriority priority) {
+Task<void> BlockReader::read_targets(std::span<const Target> targets, IoPriority priority,
+                                     std::function<void()> on_start) {
   IoStream stream(scheduler_, priority);
   for (bool has_waited = false; !metadata_.get_journal().has_failed();) {
     if (!targets.empty()) co_await stream.acquire();
+    if (on_start) std::exchange(on_start, {})();
     while (!targets.empty() && is_suspect(targets[0].entry.slot)) targets = targets.subspan(1);
     if (targets.empty()) co_return;
     const Piece piece = plan_piece(targets, priority);

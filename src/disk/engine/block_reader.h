@@ -17,7 +17,7 @@ class BlockReader {
                                  std::function<void()> on_start = {});
   /// Implements BlockStore::read_blocks. The result has the order of `indices`.
   Task<std::vector<Block>> read_blocks(ExtentId extent, std::vector<uint32_t> indices,
-                                       IoPriority priority);
+                                       IoPriority priority, std::function<void()> on_start);
   /// Implements BlockStore::get_read_error_duration.
   std::optional<Duration> get_read_error_duration(BlockKey key) const;
   /// The failed requests that only located or repeated a bad sector, which counts as one error.
@@ -59,7 +59,8 @@ class BlockReader {
   /// Plans the next request for `targets`, which are sorted by slot. The first is not suspect.
   Piece plan_piece(std::span<const Target> targets, IoPriority priority) const;
   /// Makes one attempt at each target.
-  Task<void> read_targets(std::span<const Target> targets, IoPriority priority);
+  Task<void> read_targets(std::span<const Target> targets, IoPriority priority,
+                          std::function<void()> on_start);
 
   const Layout& layout_;
   IoScheduler& scheduler_;

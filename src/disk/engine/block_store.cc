@@ -65,8 +65,9 @@ class DiskStore final : public BlockStore {
     return reader_.read_block({extent, index}, priority, std::move(on_start));
   }
   Task<std::vector<Block>> read_blocks(ExtentId extent, std::vector<uint32_t> indices,
-                                       IoPriority priority) override {
-    return reader_.read_blocks(extent, std::move(indices), priority);
+                                       IoPriority priority,
+                                       std::function<void()> on_start) override {
+    return reader_.read_blocks(extent, std::move(indices), priority, std::move(on_start));
   }
   std::optional<Duration> get_read_error_duration(ExtentId extent, uint32_t index) const override {
     return reader_.get_read_error_duration({extent, index});

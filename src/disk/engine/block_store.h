@@ -68,7 +68,8 @@ class BlockStore {
                                          std::function<void()> on_start = {}) = 0;
   /// Like read_block for each index, with few large device requests. Omits unreadable blocks.
   virtual Task<std::vector<Block>> read_blocks(ExtentId extent, std::vector<uint32_t> indices,
-                                               IoPriority priority) = 0;
+                                               IoPriority priority,
+                                               std::function<void()> on_start = {}) = 0;
   /// For a block that is BlockState::corrupt although the disk has never returned the same wrong
   /// bytes twice, returns the time from its first failed read to its latest one.
   virtual std::optional<Duration> get_read_error_duration(ExtentId extent,

@@ -22,9 +22,10 @@ Result<void> validate_priority(IoPriority priority) {
 }
 
 Result<void> validate_range(BlockRange range) {
-  if (range.length > 0 && uint64_t{range.offset} + range.length <= kBlockSize) return {};
-  return make_error(ErrorCode::invalid_argument, "offset={} length={} is not within a block",
-                    range.offset, range.length);
+  if (range.length > 0 && range.offset < kBlockSize) return {};
+  return make_error(ErrorCode::invalid_argument,
+                    "offset={} length={} is no range that starts within a block", range.offset,
+                    range.length);
 }
 
 /// The store has verified the whole block, so the new checksum only has to cover the transfer.
@@ -55,6 +56,9 @@ ReplicaService::ReplicaService(ShardState& shard, RpcServer& server)
       [this] { return ServedCluster{shard_.cluster.id, shard_.cluster.is_upgraded()}; });
   disk_requests_.add_method(*this, &ReplicaService::read_block);
   disk_requests_.add_method(*this, &ReplicaService::write_block);
+  disk_requests_.add_method(*this, &ReplicaService::read_range);
+  disk_requests_.add_method(*this, &ReplicaService::write_range);
+  disk_requests_.add_method(*this, &ReplicaService::prefetch_blocks);
   disk_requests_.add_method(*this, &ReplicaService::repair_block);
   server.add_method(*this, &ReplicaService::offer_entry);
   server.add_method(tied_reads_, &TiedReads::await_start);
@@ -82,6 +86,15 @@ Result<void> ReplicaService::validate_index(uint32_t index) const {
   if (index < shard_.cluster.extent_blocks) return {};
   return make_error(ErrorCode::invalid_argument, "block index={} is not below extent_blocks={}",
                     index, shard_.cluster.extent_blocks);
+}
+
+Result<void> ReplicaService::validate_blocks(uint32_t first_index, size_t block_count,
+                                             uint32_t maximum_count) const {
+  EVAC_TRY(validate_index(first_index));
+  maximum_count = std::min(maximum_count, shard_.cluster.extent_blocks - first_index);
+  if (block_count > 0 && block_count <= maximum_count) return {};
+  return make_error(ErrorCode::invalid_argument, "block_count={} at index={} is not in 1..{}",
+                    block_count, first_index, maximum_count);
 }
 
 Task<Result<ReplicaService::Target>> ReplicaService::admit_request(const ReplicaHeader& header,
@@ -139,17 +152,30 @@ ReplicaStatus ReplicaService::make_status(const Target& target) const {
 
 Task<Result<ReadBlockRequest::Response>> ReplicaService::read_block(const ReadBlockRequest& request,
                                                                     const RpcServer::Peer& peer) {
+  EVAC_CO_TRY(validate_blocks(0, request.range.count_blocks(), 1));
+  auto range = EVAC_CO_TRY(co_await read_range(
+      {request.header, request.index, request.is_version_only, request.range, request.tie_id},
+      peer));
+  range.answers.resize(1);
+  co_return ReadBlockRequest::Response{std::move(range.status), range.answers[0].has_content,
+                                       std::move(range.answers[0].block), range.is_cancelled,
+                                       range.is_rotational};
+}
+
+Task<Result<ReadRangeRequest::Response>> ReplicaService::read_range(const ReadRangeRequest& request,
+                                                                    const RpcServer::Peer& peer) {
   TiedReads::Read read(tied_reads_, {peer->connection_number, request.tie_id});
   const Target target = EVAC_CO_TRY(co_await admit_request(request.header, peer.get()));
-  EVAC_CO_TRY(validate_index(request.index));
   EVAC_CO_TRY(validate_range(request.range));
+  const uint32_t block_count = request.range.count_blocks();
+  EVAC_CO_TRY(validate_blocks(request.index, block_count, kMaximumRangeBlocks));
   // Others can read the former writer's last writes, so the base of a partial write includes them.
   while (!target.is_stale() && target.replica->has_fenced_write(request.header.generation)) {
     EVAC_CO_TRY(target.disk->monitor.check_admission());
     co_await target.replica->write_completed.wait();
     EVAC_CO_TRY(find_serving_disk(request.header.disk));
   }
-  ReadBlockRequest::Response response{make_status(target)};
+  ReadRangeRequest::Response response{make_status(target)};
   if (target.is_stale()) co_return response;
 
   BlockStore& store = *target.disk->store;
@@ -159,9 +185,11 @@ Task<Result<ReadBlockRequest::Response>> ReplicaService::read_block(const ReadBl
   if (target.disk->expedite_verification(extent) && !request.is_version_only) {
     co_return make_error(ErrorCode::unavailable, "the replica is not verified yet");
   }
+  std::vector<Block> blocks;
   if (!request.is_version_only) {
     EVAC_CO_TRY(target.disk->monitor.check_admission());
-    Result<Block> block = co_await read.read_block(store, extent, request.index);
+    blocks = co_await read.run_read(read_ahead_.read_blocks(
+        *target.disk, extent, request.index, request.range, read.make_start_callback()));
     response.is_cancelled = read.is_cancelled();
     if (!response.is_cancelled) ++target.disk->client_request_count;
     EVAC_CO_TRY(find_serving_disk(request.header.disk));
@@ -170,32 +198,73 @@ Task<Result<ReadBlockRequest::Response>> ReplicaService::read_block(const ReadBl
     response.status = make_status(target);
     response.status.is_verified &= was_verified;
     if (target.is_stale()) co_return response;
-    response.has_content = block.has_value();
-    if (block) response.block = slice_block(std::move(*block), request.range);
-    if (!block && !response.is_cancelled) target.disk->degraded.notify_all();
+    if (blocks.size() < block_count && !response.is_cancelled) target.disk->degraded.notify_all();
   }
-  if (!response.has_content) {
-    response.block = {request.index, store.get_block_info(extent, request.index).version};
+  response.answers.resize(block_count);
+  for (Block& block : blocks) {
+    const uint32_t position = block.index - request.index;
+    response.answers[position] = {true,
+                                  slice_block(std::move(block), request.range.get_part(position))};
+  }
+  for (uint32_t index = request.index; BlockAnswer & answer : response.answers) {
+    if (!answer.has_content) answer.block = {index, store.get_block_info(extent, index).version};
+    ++index;
   }
   co_return response;
 }
 
+Task<Result<PrefetchBlocksRequest::Response>> ReplicaService::prefetch_blocks(
+    const PrefetchBlocksRequest& request, const RpcServer::Peer& peer) {
+  const Target target = EVAC_CO_TRY(co_await admit_request(request.header, peer.get()));
+  EVAC_CO_TRY(validate_blocks(request.first_index, request.block_count,
+                              PrefetchBlocksRequest::kMaximumBlocks));
+  if (!target.is_stale() && target.replica->is_verified) {
+    EVAC_CO_TRY(target.disk->monitor.check_admission());
+    ++target.disk->client_request_count;
+    co_await read_ahead_.prefetch_blocks(*target.disk, target.extent, request.first_index,
+                                         request.block_count);
+  }
+  co_return PrefetchBlocksRequest::Response{make_status(target)};
+}
+
 Task<Result<WriteBlockRequest::Response>> ReplicaService::write_block(
     const WriteBlockRequest& request, const RpcServer::Peer& peer) {
-  const Target target = EVAC_CO_TRY(co_await admit_request(request.header, peer.get()));
-  EVAC_CO_TRY(validate_index(request.block.index));
+  return write_blocks({&request, 1}, *peer);
+}
+
+Task<Result<WriteRangeRequest::Response>> ReplicaService::write_range(
+    const WriteRangeRequest& request, const RpcServer::Peer& peer) {
+  EVAC_CO_TRY(validate_blocks(0, request.blocks.size(), kMaximumRangeBlocks));
+  std::vector<WriteBlockRequest> writes;
+  writes.reserve(request.blocks.size());
+  for (const Block& block : request.blocks) {
+    if (!writes.empty() && block.index != writes.back().block.index + 1) {
+      co_return make_error(ErrorCode::invalid_argument, "block index={} does not follow index={}",
+                           block.index, writes.back().block.index);
+    }
+    writes.push_back({request.header, block, false, request.shared_generation});
+  }
+  co_return co_await write_blocks(writes, *peer);
+}
+
+Task<Result<WriteBlockRequest::Response>> ReplicaService::write_blocks(
+    std::span<const WriteBlockRequest> writes, const RpcPeer& peer) {
+  const Target target = EVAC_CO_TRY(co_await admit_request(writes[0].header, &peer));
+  EVAC_CO_TRY(validate_blocks(writes[0].block.index, writes.size(), kMaximumRangeBlocks));
   if (target.is_stale()) co_return WriteBlockRequest::Response{make_status(target)};
-  const WriteRules rules{shard_, *target.disk, *target.replica, request};
-  EVAC_CO_TRY(rules.check_admission());
-  if (!is_intact(request.block)) {
-    co_return make_error(ErrorCode::retry, "block of size={} does not match checksum={:#x}",
-                         request.block.data.size(), request.block.checksum);
+  for (const WriteBlockRequest& request : writes) {
+    const WriteRules rules{shard_, *target.disk, *target.replica, request};
+    EVAC_CO_TRY(rules.check_admission());
+    if (!is_intact(request.block)) {
+      co_return make_error(ErrorCode::retry, "block of size={} does not match checksum={:#x}",
+                           request.block.data.size(), request.block.checksum);
+    }
+    // A reader of wire format 1 knows no RepairBlockRequest.
+    if (request.is_write_back && peer.version > kFirstWireFormatVersion) {
+      EVAC_CO_TRY(rules.check_write_back());
+    }
   }
-  // A reader of wire format 1 knows no RepairBlockRequest.
-  if (request.is_write_back && peer->version > kFirstWireFormatVersion) {
-    EVAC_CO_TRY(rules.check_write_back());
-  }
-  co_return co_await store_block(target, request);
+  co_return co_await store_blocks(target, writes);
 }
 
 Task<Result<RepairBlockRequest::Response>> ReplicaService::repair_block(
@@ -218,11 +287,13 @@ Task<Result<RepairBlockRequest::Response>> ReplicaService::repair_block(
     co_return make_error(ErrorCode::unavailable, "{} cannot supply version={}", request.source,
                          request.version);
   }
-  co_return co_await store_block(target, {request.header, fetched.blocks[0], true});
+  const WriteBlockRequest write{request.header, fetched.blocks[0], true};
+  co_return co_await store_blocks(target, {&write, 1});
 }
 
-Task<Result<WriteBlockRequest::Response>> ReplicaService::store_block(
-    const Target& target, const WriteBlockRequest& request) {
+Task<Result<WriteBlockRequest::Response>> ReplicaService::store_blocks(
+    const Target& target, std::span<const WriteBlockRequest> writes) {
+  const WriteBlockRequest& request = writes.front();
   EVAC_CO_TRY(target.disk->monitor.check_admission());
   Replica& replica = *target.replica;
   Replica::AdmittedWrite admitted;
@@ -236,8 +307,11 @@ Task<Result<WriteBlockRequest::Response>> ReplicaService::store_block(
   // take, or a move would make overwrites fail.
   const bool is_limited =
       !request.is_write_back && contains_disk(replica.entry.current, target.disk->id);
-  const Result<void> result = co_await target.disk->store->write_block(
-      request.header.extent, request.block, IoPriority::client,
+  std::vector<Block> blocks;
+  blocks.reserve(writes.size());
+  for (const WriteBlockRequest& write : writes) blocks.push_back(write.block);
+  const Result<void> result = co_await target.disk->store->write_blocks(
+      request.header.extent, std::move(blocks), IoPriority::client,
       is_limited ? SpaceClass::client : SpaceClass::repair);
 
   // A write that completes after a later fence counts, because tables wait for it.
@@ -247,7 +321,9 @@ Task<Result<WriteBlockRequest::Response>> ReplicaService::store_block(
   }
   EVAC_CO_TRY(find_serving_disk(request.header.disk));
   EVAC_CO_TRY(result);
-  EVAC_CO_TRY(WriteRules{shard_, *target.disk, replica, request}.check_completion());
+  for (const WriteBlockRequest& write : writes) {
+    EVAC_CO_TRY(WriteRules{shard_, *target.disk, replica, write}.check_completion());
+  }
   co_return WriteBlockRequest::Response{make_current_status(target)};
 }
 

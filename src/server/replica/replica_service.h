@@ -1,6 +1,8 @@
 #pragma once
 
+#include "protocol/range_messages.h"
 #include "server/replica/disk_request_runner.h"
+#include "server/replica/read_ahead_cache.h"
 #include "server/replica/tied_reads.h"
 
 namespace evac {
@@ -25,8 +27,13 @@ class ReplicaService {
   Task<Result<Target>> admit_request(const ReplicaHeader& header, const RpcPeer* peer = nullptr);
   Result<std::shared_ptr<HostedDisk>> find_serving_disk(DiskId id) const;
   Result<void> validate_index(uint32_t index) const;
-  Task<Result<WriteBlockRequest::Response>> store_block(const Target& target,
-                                                        const WriteBlockRequest& request);
+  Result<void> validate_blocks(uint32_t first_index, size_t block_count,
+                               uint32_t maximum_count) const;
+  /// `writes` differ only in their blocks, which have consecutive indices.
+  Task<Result<WriteBlockRequest::Response>> write_blocks(std::span<const WriteBlockRequest> writes,
+                                                         const RpcPeer& peer);
+  Task<Result<WriteBlockRequest::Response>> store_blocks(const Target& target,
+                                                         std::span<const WriteBlockRequest> writes);
   ReplicaStatus make_status(const Target& target) const;
   ReplicaStatus make_current_status(const Target& target) const;
 
@@ -34,6 +41,12 @@ class ReplicaService {
                                                       const RpcServer::Peer& peer);
   Task<Result<WriteBlockRequest::Response>> write_block(const WriteBlockRequest& request,
                                                         const RpcServer::Peer& peer);
+  Task<Result<ReadRangeRequest::Response>> read_range(const ReadRangeRequest& request,
+                                                      const RpcServer::Peer& peer);
+  Task<Result<WriteRangeRequest::Response>> write_range(const WriteRangeRequest& request,
+                                                        const RpcServer::Peer& peer);
+  Task<Result<PrefetchBlocksRequest::Response>> prefetch_blocks(
+      const PrefetchBlocksRequest& request, const RpcServer::Peer& peer);
   Task<Result<RepairBlockRequest::Response>> repair_block(const RepairBlockRequest& request,
                                                           const RpcServer::Peer& peer);
   Task<Result<OfferEntryRequest::Response>> offer_entry(const OfferEntryRequest& request,
@@ -50,6 +63,7 @@ class ReplicaService {
   ShardState& shard_;
   uint64_t write_sequence_ = 0;
   TiedReads tied_reads_;
+  ReadAheadCache read_ahead_{shard_};
   DiskRequestRunner disk_requests_;
 };
 

@@ -6,24 +6,17 @@ TiedReads::Read::Read(TiedReads& reads, Key key) : key_(std::move(key)) {
   if (key_.second != 0) reads.reads_.insert(*this);
 }
 
-Task<Result<Block>> TiedReads::Read::read_block(BlockStore& store, ExtentId extent,
-                                                uint32_t index) {
-  return is_linked() ? read_unless_cancelled(store, extent, index)
-                     : store.read_block(extent, index, IoPriority::client);
+std::function<void()> TiedReads::Read::make_start_callback() {
+  if (!is_linked()) return {};
+  return [this] { leave_queue(State::running); };
 }
 
-Task<Result<Block>> TiedReads::Read::read_unless_cancelled(BlockStore& store, ExtentId extent,
-                                                           uint32_t index) {
-  std::optional<Result<Block>> result;
-  if (!is_cancelled()) {
-    const auto on_start = [this] { leave_queue(State::running); };
-    task_.spawn(internal::store_result(
-        store.read_block(extent, index, IoPriority::client, on_start), result));
-  }
+Task<std::vector<Block>> TiedReads::Read::read_unless_cancelled(Task<std::vector<Block>> read) {
+  std::optional<std::vector<Block>> blocks;
+  if (!is_cancelled()) task_.spawn(internal::store_result(std::move(read), blocks));
   const ScopeExit cancel([&] { task_.cancel_all(); });
   co_await task_.join();
-  if (result) co_return std::move(*result);
-  co_return make_error(ErrorCode::retry, "the read with tie_id={} was cancelled", key_.second);
+  co_return std::move(blocks).value_or(std::vector<Block>());
 }
 
 void TiedReads::Read::leave_queue(State state) {

@@ -1,6 +1,5 @@
 #pragma once
 
-#include "disk/engine/block_store.h"
 #include "net/rpc/rpc_server.h"
 #include "protocol/tie_messages.h"
 
@@ -19,15 +18,19 @@ class TiedReads {
     Read(const Read&) = delete;
     ~Read() { dequeued_.notify_all(); }
 
-    /// Like BlockStore::read_block, but fails if the read is cancelled.
-    Task<Result<Block>> read_block(BlockStore& store, ExtentId extent, uint32_t index);
+    /// Returns the `on_start` of the store's read.
+    std::function<void()> make_start_callback();
+    /// Returns the result of `read`, or no block if it is cancelled.
+    Task<std::vector<Block>> run_read(Task<std::vector<Block>> read) {
+      return is_linked() ? read_unless_cancelled(std::move(read)) : std::move(read);
+    }
     bool is_cancelled() const { return state_ == State::cancelled; }
 
    private:
     friend TiedReads;
     enum class State : uint8_t { queued, running, cancelled };
 
-    Task<Result<Block>> read_unless_cancelled(BlockStore& store, ExtentId extent, uint32_t index);
+    Task<std::vector<Block>> read_unless_cancelled(Task<std::vector<Block>> read);
     void leave_queue(State state);
 
     Key key_;

@@ -65,9 +65,10 @@ class ObservedStore final : public BlockStore {
   }
 
   Task<std::vector<Block>> read_blocks(ExtentId extent, std::vector<uint32_t> indices,
-                                       IoPriority priority) override {
-    std::vector<Block> blocks =
-        co_await observe_request(extent, inner_->read_blocks(extent, std::move(indices), priority));
+                                       IoPriority priority,
+                                       std::function<void()> on_start) override {
+    std::vector<Block> blocks = co_await observe_request(
+        extent, inner_->read_blocks(extent, std::move(indices), priority, std::move(on_start)));
     for (const Block& block : blocks) observer_.observe_read(extent, block);
     co_return blocks;
   }

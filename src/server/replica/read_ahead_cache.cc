@@ -1,0 +1,99 @@
+#include "server/replica/read_ahead_cache.h"
+
+namespace evac {
+namespace {
+
+/// A more recent block is probably about to be read, so evicting it for another gains nothing.
+constexpr Duration kMinimumRetention = 500ms;
+
+}  // namespace
+
+bool ReadAheadCache::make_room() {
+  while (entries_.size() >= kBlocksPerDisk * shard_.disks.size()) {
+    if (loaded_entries_.empty() ||
+        get_now() < loaded_entries_.front().load_time + kMinimumRetention) {
+      return false;
+    }
+    entries_.erase(Key(loaded_entries_.front().key));
+  }
+  return true;
+}
+
+Task<void> ReadAheadCache::prefetch_blocks(HostedDisk& disk, ExtentId extent, uint32_t first_index,
+                                           uint32_t block_count) {
+  const auto loaded = std::make_shared<Signal>();
+  std::vector<uint32_t> indices;
+  for (uint32_t index = first_index; index < first_index + block_count; ++index) {
+    const Key key{disk.id, extent, index};
+    const BlockInfo stored = disk.store->get_block_info(extent, index);
+    if (const auto found = entries_.find(key); found != entries_.end()) {
+      if (found->second.loaded || found->second.block.version == stored.version) continue;
+      entries_.erase(found);
+    }
+    if (stored.state != BlockState::data) continue;
+    if (!make_room()) break;
+    Entry& entry = entries_[key];
+    entry.key = key;
+    entry.loaded = loaded;
+    indices.push_back(index);
+  }
+  const ScopeExit end_loading([&] {
+    for (const uint32_t index : indices) {
+      const auto found = entries_.find({disk.id, extent, index});
+      if (found->second.loaded) entries_.erase(found);
+    }
+    loaded->notify_all();
+  });
+  for (Block& block : co_await disk.store->read_blocks(extent, indices, IoPriority::client)) {
+    // A view would keep the whole device request in memory, which the budget does not count.
+    block.data = Buffer::copy_from(block.data.get_span());
+    Entry& entry = entries_.at({disk.id, extent, block.index});
+    entry.block = std::move(block);
+    entry.loaded = nullptr;
+    entry.load_time = get_now();
+    loaded_entries_.push_back(entry);
+  }
+}
+
+Task<std::vector<Block>> ReadAheadCache::read_blocks(HostedDisk& disk, ExtentId extent,
+                                                     uint32_t first_index, BlockRange range,
+                                                     std::function<void()> on_start) {
+  BlockStore& store = *disk.store;
+  std::vector<Block> blocks;
+  std::vector<uint32_t> missing_indices;
+  for (uint32_t position = 0; position < range.count_blocks(); ++position) {
+    const uint32_t index = first_index + position;
+    auto found = entries_.find({disk.id, extent, index});
+    if (found != entries_.end() && found->second.loaded) {
+      const std::shared_ptr<Signal> loaded = found->second.loaded;
+      co_await loaded->wait();
+      found = entries_.find({disk.id, extent, index});
+    }
+    if (found == entries_.end() || found->second.loaded) {
+      missing_indices.push_back(index);
+      continue;
+    }
+    const BlockInfo stored = store.get_block_info(extent, index);
+    const bool is_current = stored.version == found->second.block.version;
+    if (is_current) {
+      blocks.push_back(found->second.block);
+    } else {
+      missing_indices.push_back(index);
+    }
+    const BlockRange part = range.get_part(position);
+    if (!is_current || part.offset + part.length == kBlockSize) entries_.erase(found);
+  }
+
+  if (missing_indices.size() == 1) {
+    Result<Block> block = co_await store.read_block(extent, missing_indices[0], IoPriority::client,
+                                                    std::move(on_start));
+    if (block) blocks.push_back(*std::move(block));
+  } else if (!missing_indices.empty()) {
+    std::ranges::move(co_await store.read_blocks(extent, std::move(missing_indices),
+                                                 IoPriority::client, std::move(on_start)),
+                      std::back_inserter(blocks));
+  }
+  co_return blocks;
+}
+
+}  // namespace evac
