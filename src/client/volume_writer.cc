@@ -52,6 +52,9 @@ Task<Result<std::vector<bool>>> VolumeWriter::find_zeroed_blocks(ExtentRange ran
     is_zeroed[index] =
         is_zeroed[index] && holes.is_hole[index] && is_saved && !has_open_write(index);
   }
+  // A fence needs only one member of the write set, which a write reaches and a read quorum can
+  // miss.
+  if (!holes.has_all_answers) is_zeroed[0] = false;
   co_return is_zeroed;
 }
 

@@ -12,8 +12,15 @@ void OwnershipMonitor::observe_commit() {
   }
 }
 
-void OwnershipMonitor::record_open(Connection& connection) const {
+void OwnershipMonitor::record_open(Connection& connection, const VolumeRecord& record) const {
   connection.open_index = states_.at(connection.volume).size() - 1;
+  connection.observed_generation = record.generation;
+  const auto excludes_host = [&](const VolumeRecord& volume) {
+    return (volume.has_owner() && volume.owner != connection.host) ||
+           std::ranges::count(volume.fenced_owners, connection.host) > 0;
+  };
+  const VolumeRecord* latest = map_.find_volume(connection.volume);
+  connection.is_excluded = excludes_host(record) || (latest != nullptr && excludes_host(*latest));
 }
 
 void OwnershipMonitor::record_fence(VolumeId volume, Generation generation) {
@@ -24,7 +31,9 @@ void OwnershipMonitor::record_fence(VolumeId volume, Generation generation) {
 }
 
 bool OwnershipMonitor::can_be_refused(const Connection& connection) const {
-  return states_.at(connection.volume).size() > 1;
+  const Generation latest = states_.at(connection.volume).back().generation;
+  if (connection.generation != Generation::none) return latest > connection.generation;
+  return connection.is_excluded || latest > connection.observed_generation;
 }
 
 void OwnershipMonitor::check_operation(Connection& connection, BlockAddress address,

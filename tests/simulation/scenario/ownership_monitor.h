@@ -18,6 +18,10 @@ class OwnershipMonitor {
     std::string host;
     /// The index of the volume's state when the open completed.
     size_t open_index = 0;
+    /// The generation that the open has seen.
+    Generation observed_generation = Generation::none;
+    /// At the open, the host was fenced or another one was the owner.
+    bool is_excluded = false;
     /// The generation with which the connection has written, and since when.
     Generation generation = Generation::none;
     Duration owner_time = Duration::max();
@@ -29,7 +33,8 @@ class OwnershipMonitor {
       : simulator_(simulator), map_(map), copies_(copies) {}
 
   void observe_commit();
-  void record_open(Connection& connection) const;
+  /// `record` is what the open has returned, which is outdated if it reached no controller.
+  void record_open(Connection& connection, const VolumeRecord& record) const;
   /// `volume fence` has succeeded for the connections of `generation`.
   void record_fence(VolumeId volume, Generation generation);
 

@@ -47,6 +47,10 @@ struct ScenarioPlan {
   Duration burst_period{};
   double write_probability = 0;
   double trim_probability = 0;
+  /// That a request covers several blocks.
+  double range_probability = 0;
+  /// That a worker reads a volume sequentially, which starts the read-ahead of hard disks.
+  double scan_probability = 0;
   double cancel_probability = 0;
   Duration io_timeout{};
 

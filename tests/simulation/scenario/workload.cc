@@ -1,6 +1,6 @@
 #include "simulation/scenario/workload.h"
 
-#include "map/volume_layout.h"
+#include "client/volume_handle.h"
 #include "protocol/client_messages.h"
 
 namespace evac::simulation {
@@ -105,7 +105,8 @@ Task<Result<void>> Workload::transfer_ownership(VolumeClient& client, VolumeId i
 Task<Result<void>> Workload::open_session(VolumeClient& client, Session& session) {
   session.handle = EVAC_CO_TRY(
       co_await client.open_volume(session.volume.record.name, {{.host = session.connection.host}}));
-  ownership_.record_open(session.connection);
+  ownership_.record_open(session.connection,
+                         dynamic_cast<VolumeHandle&>(*session.handle).get_record());
   session.attachment.open_end = simulator_.get_elapsed();
   co_return {};
 }
@@ -121,6 +122,10 @@ Task<void> Workload::run_worker(const std::shared_ptr<Session>& latest_session,
     if (is_stopping_) co_return;
     // NOLINTNEXTLINE(performance-unnecessary-copy-initialization): it is replaced while suspended.
     const std::shared_ptr<Session> session = latest_session;
+    if (random.draw_bool(plan_.scan_probability)) {
+      co_await scan_volume(*session);
+      continue;
+    }
     const bool may_write =
         !session->is_closed && (volume.record.is_shared || volume.writer_index == client_index ||
                                 (session->has_written && !session->is_fenced));
@@ -133,6 +138,18 @@ Task<void> Workload::run_worker(const std::shared_ptr<Session>& latest_session,
   }
 }
 
+Task<void> Workload::scan_volume(Session& session) {
+  Random& random = simulator_.get_random();
+  const size_t block_count = session.volume.histories.size();
+  // A scan that ends early leaves prefetched blocks behind, which writes then make outdated.
+  const size_t end_block = block_count - random.draw_below(1 + block_count / 2);
+  const size_t step = 1 + random.draw_below(3);
+  for (size_t block = 0; block < end_block && !is_stopping_; block += step) {
+    const Request request{.first_block = block, .block_count = std::min(step, end_block - block)};
+    if (!co_await execute_request(session, request)) co_return;
+  }
+}
+
 Workload::Request Workload::draw_request(const TestVolume& volume, bool is_write) {
   Random& random = simulator_.get_random();
   const size_t block_count = volume.histories.size();
@@ -140,8 +157,9 @@ Workload::Request Workload::draw_request(const TestVolume& volume, bool is_write
                   .is_trim = is_write && random.draw_bool(plan_.trim_probability)};
   request.first_block = random.draw_below(1 + random.draw_below(block_count));
   request.is_hole_query = !is_write && random.draw_bool(0.1);
-  if (!request.is_hole_query && random.draw_bool(0.1)) {
-    request.block_count = std::min(2 + random.draw_below(2), block_count - request.first_block);
+  if (!request.is_hole_query && random.draw_bool(plan_.range_probability)) {
+    const size_t further_count = random.draw_below(random.draw_bool(0.2) ? block_count : 2);
+    request.block_count = std::min(2 + further_count, block_count - request.first_block);
   }
   if (!(is_write && volume.record.is_shared) && random.draw_bool(0.3)) {
     request.first_segment = random.draw_below(kSegmentCount);

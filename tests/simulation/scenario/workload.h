@@ -56,6 +56,7 @@ class Workload {
   Task<Result<void>> transfer_ownership(VolumeClient& client, VolumeId id, std::string host);
   Task<Result<void>> open_session(VolumeClient& client, Session& session);
   Task<void> run_worker(const std::shared_ptr<Session>& latest_session, size_t client_index);
+  Task<void> scan_volume(Session& session);
   Request draw_request(const TestVolume& volume, bool is_write);
   Task<Result<void>> execute_request(Session& session, Request request);
   BlockAddress get_address(const TestVolume& volume, size_t block) const;
