@@ -5,20 +5,15 @@
 namespace evac {
 namespace {
 
-uint64_t tune(const char* name, uint64_t value) {
-  const char* text = getenv(name);
-  return text ? atoi(text) : value;
-}
-
 /// Random requests, even on a small volume, practically never form a stream of this size.
 constexpr uint64_t kMinimumStreamBytes = 512 * kKiB;
 constexpr uint64_t kMinimumStreamRequests = 3;
 constexpr Duration kStreamTimeout = 10s;
 /// The window is at most this multiple of what the stream has read, which bounds the waste.
-const uint64_t kWindowFactor = tune("RA_FACTOR", 4);
-const uint64_t kMaximumWindowBlocks = tune("RA_WINDOW", 96) * kMiB / kBlockSize;
-const uint64_t kMaximumChunkBlocks = tune("RA_CHUNK", 64);
-const uint64_t kChunksPerExtent = tune("RA_CPE", 2);
+constexpr uint64_t kWindowFactor = 4;
+constexpr uint64_t kMaximumWindowBlocks = 96 * kMiB / kBlockSize;
+constexpr uint64_t kMaximumChunkBlocks = PrefetchBlocksRequest::kMaximumBlocks;
+constexpr uint64_t kChunksPerExtent = 2;
 /// Covers the window, and the requests in progress behind it.
 constexpr size_t kMaximumChunkCount = 256;
 
