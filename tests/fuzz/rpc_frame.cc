@@ -5,6 +5,7 @@
 #include "protocol/client_messages.h"
 #include "protocol/copy_messages.h"
 #include "protocol/ownership_messages.h"
+#include "protocol/range_messages.h"
 #include "protocol/shard_messages.h"
 #include "protocol/storage_messages.h"
 #include "runtime/event_loop.h"
@@ -55,7 +56,8 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
                     ReadBlockRequest, WriteBlockRequest, GetTableRequest, FetchBlocksRequest,
                     SynchronizeRequest, CheckExtentRequest, ListExtentsRequest, AddDiskRequest,
                     ProbeShardRequest, InjectFaultsRequest, ReportSessionsRequest,
-                    ReleaseVolumeRequest>;
+                    ReleaseVolumeRequest, ReadRangeRequest, WriteRangeRequest,
+                    PrefetchBlocksRequest>;
   while (const Result<Frame> frame = loop.run(read_frame(reader))) {
     check_body(frame->body, frame->payload);
   }

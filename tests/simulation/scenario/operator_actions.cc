@@ -17,7 +17,9 @@ Task<Result<void>> OperatorActions::create_volume(bool is_shared) {
   const CreateVolumeRequest request{.name = fmt::format("volume-{}", ++volume_count_),
                                     .size_bytes = testbed_.plan.volume_block_count * kBlockSize,
                                     .is_shared = is_shared,
-                                    .creation_id = simulator_.get_random().draw_uuid()};
+                                    .creation_id = simulator_.get_random().draw_uuid(),
+                                    .stripe_width = testbed_.plan.stripe_width,
+                                    .stripe_unit_blocks = testbed_.plan.stripe_unit_blocks};
   testbed_.workload.add_volume(EVAC_CO_TRY(co_await controllers_.call(request)));
   co_return {};
 }

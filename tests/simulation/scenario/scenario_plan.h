@@ -41,6 +41,8 @@ struct ScenarioPlan {
   size_t client_count = 0;
   size_t workers_per_volume = 0;
   uint32_t volume_block_count = 0;
+  uint32_t stripe_width = 1;
+  uint32_t stripe_unit_blocks = 1;
   /// Size of a volume that is written once at the start, to bring the disks close to full.
   uint32_t filler_block_count = 0;
   /// Clients start their requests close to the multiples of this period, so that they collide.
