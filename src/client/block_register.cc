@@ -72,7 +72,6 @@ Task<Result<std::vector<Block>>> BlockRegister::read(uint64_t first_block_number
                                                      std::span<std::byte> destination) {
   BlockOperation operation = start_operation(first_block_number, generation, false);
   operation.weight = range.count_blocks();
-  const TimePoint start_time = operation.update_time;
   const DiskId prefetching_disk =
       read_ahead_.find_prefetching_disk(operation.extent.index, operation.index);
   Result<std::vector<Block>> result = co_await retrier_.retry_attempts<std::vector<Block>>(
@@ -95,7 +94,6 @@ Task<Result<std::vector<Block>>> BlockRegister::read(uint64_t first_block_number
     result = std::vector{block};
   }
   std::vector<Block> blocks = EVAC_CO_TRY(std::move(result));
-  context_.latency.record_read(get_now() - start_time);
   for (uint32_t position = 0; Block & block : blocks) {
     const BlockRange part = range.get_part(position++);
     if (block.data.size() > part.length) block.data = block.data.slice(part.offset, part.length);
@@ -168,7 +166,6 @@ Task<Result<void>> BlockRegister::write(uint64_t first_block_number, uint32_t bl
   const bool is_shared = Generation{version.major} != generation;
   BlockOperation operation =
       start_operation(first_block_number, is_shared ? Generation::none : generation, true);
-  const TimePoint start_time = operation.update_time;
   if (!data.empty()) operation.weight = block_count;
   WriteRangeRequest request{.shared_generation =
                                 is_shared ? std::optional(generation) : std::nullopt};
@@ -181,7 +178,6 @@ Task<Result<void>> BlockRegister::write(uint64_t first_block_number, uint32_t bl
   }
   EVAC_CO_TRY(co_await retrier_.retry_attempts<void>(
       operation, [&](ReplicaRound& round) { return attempt_write(operation, round, request); }));
-  context_.latency.record_write(get_now() - start_time);
   co_return {};
 }
 

@@ -154,10 +154,17 @@ Task<Result<std::shared_ptr<Volume>>> VolumeClient::open_volume(std::string name
         if (key.client != options.client) co_await session->wait_for_release();
       }
     }
-    co_return co_await get_controllers().call(OpenVolumeRequest{name, options.is_read_only},
-                                              is_known ? kReopenTimeout : kOpenTimeout);
+    co_return co_await get_controllers().call(
+        OpenVolumeRequest{name, options.is_read_only, options.client},
+        is_known ? kReopenTimeout : kOpenTimeout);
   };
-  const auto response = co_await request_volume();
+  auto response = co_await request_volume();
+  if (!response && response.error().code == ErrorCode::no_space) {
+    // A full etcd allocates no generation. Reads need none, and the first write asks again.
+    response = co_await get_controllers().call(OpenVolumeRequest{name, true, options.client},
+                                               kOpenTimeout);
+    if (response) response->is_read_only = false;
+  }
   if (response) {
     EVAC_CO_TRY(state_->bind_cluster(response->cluster.id));
     if (!VolumeLayout::is_valid(response->cluster, response->volume)) {

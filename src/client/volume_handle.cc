@@ -138,11 +138,12 @@ Task<Result<void>> VolumeHandle::write_runs(RunList runs, Buffer data) {
 
 Task<Result<void>> VolumeHandle::write(uint64_t offset, Buffer data) {
   const ByteRange bytes{offset, data.size()};
-  return run_write(offset, bytes.length, [this, bytes, data = std::move(data)] {
-    RunList runs;
-    append_runs(bytes, true, runs);
-    return write_runs(std::move(runs), data);
-  });
+  return measure_request(RequestKind::write, bytes.length,
+                         run_write(offset, bytes.length, [this, bytes, data = std::move(data)] {
+                           RunList runs;
+                           append_runs(bytes, true, runs);
+                           return write_runs(std::move(runs), data);
+                         }));
 }
 
 Task<Result<void>> VolumeHandle::write_zeroes(uint64_t offset, uint64_t length) {

@@ -28,11 +28,12 @@ class VolumeHandle final : public Volume {
   Task<void> close() override;
 
   Task<Result<std::vector<Buffer>>> read(uint64_t offset, size_t length) override {
-    return read_runs(offset, length, {});
+    return measure_request(RequestKind::read, length, read_runs(offset, length, {}));
   }
   Task<Result<std::vector<Buffer>>> read_in_place(uint64_t offset,
                                                   std::span<std::byte> destination) override {
-    return read_runs(offset, destination.size(), destination);
+    return measure_request(RequestKind::read, destination.size(),
+                           read_runs(offset, destination.size(), destination));
   }
   Task<Result<void>> write(uint64_t offset, Buffer data) override;
   Task<Result<void>> write_zeroes(uint64_t offset, uint64_t length) override;
@@ -42,6 +43,11 @@ class VolumeHandle final : public Volume {
  private:
   using RunList = boost::container::small_vector<ByteRange, 4>;
 
+  template <typename T>
+  Task<Result<T>> measure_request(RequestKind kind, size_t length, Task<Result<T>> request) {
+    return session_->get_latency_reporter().measure_request(record_.id, kind, length,
+                                                            std::move(request));
+  }
   void append_runs(ByteRange bytes, bool is_write, RunList& runs) const;
   /// `data` is the bytes of `runs`, which are then contiguous, or empty for zeros.
   Task<Result<void>> write_runs(RunList runs, Buffer data);

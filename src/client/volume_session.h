@@ -39,6 +39,7 @@ class VolumeSession {
   void record_write() { is_interrupted_ = false; }
 
   bool is_read_only() const { return options_.is_read_only; }
+  LatencyReporter& get_latency_reporter() const { return context_.latency; }
   BlockRegister& get_blocks() const { return *blocks_; }
   /// Replaced when the generation changes.
   const std::shared_ptr<VolumeSettler>& get_settler() const { return settler_; }
