@@ -186,7 +186,9 @@ DiskList OperationRetrier::choose_recipients(const ExtentEntry& entry) {
   const ReplicaSet& write_set = entry.get_write_set();
   DiskList recipients;
   for (const DiskId disk : write_set) {
-    if (context_.selector.check_down(disk)) recipients.push_back(disk);
+    if (context_.selector.check_down(disk) || context_.selector.is_refusing(disk)) {
+      recipients.push_back(disk);
+    }
   }
   // The attempt fails at once, so the other members are spared the data.
   if (!recipients.empty()) {
@@ -252,6 +254,10 @@ Task<Result<void>> OperationRetrier::wait_for_write_set(BlockOperation& operatio
     }
   }
 
+  for (const ReplicaRound::Failure& failure : round.get_failures()) {
+    if (failure.error.code == ErrorCode::unavailable)
+      context_.selector.record_refusal(failure.disk);
+  }
   Error error = round.describe_failure();
   if (const auto* disk = std::ranges::find_if(write_set, has_failed); disk != write_set.end()) {
     record_blocking_disk(operation, *disk, round.find_failure(*disk)->error);

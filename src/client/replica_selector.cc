@@ -85,6 +85,11 @@ void ReplicaSelector::record_status(DiskId disk, const ReplicaStatus& status) {
   load.status_time = get_now();
 }
 
+bool ReplicaSelector::is_refusing(DiskId disk) {
+  const Load& load = loads_[disk];
+  return load.refusal_time > load.status_time && get_now() < load.refusal_time + kPenaltyDuration;
+}
+
 void ReplicaSelector::penalize_disk(DiskId disk) {
   loads_[disk].penalty_end = get_now() + kPenaltyDuration;
 }

@@ -44,6 +44,10 @@ class ReplicaSelector {
   void record_status(DiskId disk, const ReplicaStatus& status);
   /// True if the last answer of `disk` said that the map records it as slow.
   bool is_slow(DiskId disk) { return loads_[disk].is_slow; }
+  /// Records that the server of `disk` answers, but does not serve it, as while the disk opens.
+  void record_refusal(DiskId disk) { loads_[disk].refusal_time = get_now(); }
+  /// True after a recent refusal, until the disk's next answer.
+  bool is_refusing(DiskId disk);
   /// Avoids for a while a disk that failed or was overtaken by a hedged request.
   void penalize_disk(DiskId disk);
 
@@ -63,6 +67,7 @@ class ReplicaSelector {
     /// When a read that had waited for this disk in vain last counted toward the mean.
     TimePoint outlier_time;
     TimePoint penalty_end;
+    TimePoint refusal_time;
   };
 
   double estimate_cost(DiskId disk, TimePoint now, bool is_prefetching = false);
