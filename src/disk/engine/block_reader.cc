@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/batch_allocator.h"
 #include "disk/engine/slot.h"
 #include "disk/engine/startup_io.h"
 
@@ -78,7 +79,7 @@ Task<Result<Block>> BlockReader::read_block(BlockKey key, IoPriority priority,
                          "block index={} is not below extent_blocks={}", key.index,
                          layout_.extent_blocks);
   }
-  IoStream stream(scheduler_, priority);
+  IoStream stream(scheduler_, priority, IoKind::read, key.extent.volume);
   const auto report_start = [&] {
     if (on_start) std::exchange(on_start, {})();
   };
@@ -224,67 +225,68 @@ Task<std::vector<Block>> BlockReader::read_blocks(ExtentId extent, std::vector<u
   co_return blocks;
 }
 
-BlockReader::Piece BlockReader::plan_piece(std::span<const Target> targets,
-                                           IoPriority priority) const {
+BlockReader::Chunk BlockReader::plan_chunk(std::span<const Target> targets,
+                                           uint32_t chunk_slots) const {
   const bool is_rotational = scheduler_.is_rotational();
   const uint32_t hole_slots = is_rotational ? kRotationalHoleSlots : kSolidStateHoleSlots;
-  uint32_t piece_slots = scheduler_.get_piece_slots(priority);
-  Piece piece{.first_slot = targets[0].entry.slot};
+  Chunk chunk{.first_slot = targets[0].entry.slot};
   // Wraps around to a large number if the head is beyond the target.
   const uint64_t distance =
-      layout_.get_slot_offset(piece.first_slot) - scheduler_.get_head_offset();
+      layout_.get_slot_offset(chunk.first_slot) - scheduler_.get_head_offset();
   if (is_rotational && distance % kSlotSize == 0 &&
-      distance / kSlotSize <= std::min(hole_slots, piece.first_slot)) {
-    for (uint64_t count = distance / kSlotSize; count > 0 && !is_suspect(piece.first_slot - 1);
+      distance / kSlotSize <= std::min(hole_slots, chunk.first_slot)) {
+    for (uint64_t count = distance / kSlotSize; count > 0 && !is_suspect(chunk.first_slot - 1);
          --count) {
-      --piece.first_slot;
+      --chunk.first_slot;
     }
   }
-  for (uint32_t index = 0; index < piece_slots; ++index) {
-    if (is_suspect(piece.first_slot + index)) piece_slots = index;
+  for (uint32_t index = 0; index < chunk_slots; ++index) {
+    if (is_suspect(chunk.first_slot + index)) chunk_slots = index;
   }
   for (const Target& target : targets) {
-    const uint32_t slot_index = target.entry.slot - piece.first_slot;
-    if (slot_index >= piece_slots || slot_index > piece.slot_count + hole_slots) break;
-    piece.slot_count = slot_index + 1;
-    ++piece.target_count;
+    const uint32_t slot_index = target.entry.slot - chunk.first_slot;
+    if (slot_index >= chunk_slots || slot_index > chunk.slot_count + hole_slots) break;
+    chunk.slot_count = slot_index + 1;
+    ++chunk.target_count;
   }
-  if (piece.target_count == 0) piece.slot_count = piece_slots;
-  return piece;
+  if (chunk.target_count == 0) chunk.slot_count = chunk_slots;
+  return chunk;
 }
 
 Task<void> BlockReader::read_targets(std::span<const Target> targets, IoPriority priority,
                                      std::function<void()> on_start) {
-  IoStream stream(scheduler_, priority);
+  IoStream stream(scheduler_, priority, IoKind::read, targets[0].key.extent.volume);
+  // A client's blocks can wait in a connection, where each would pin a whole slab.
+  BatchAllocator allocator(priority == IoPriority::client ? 0 : targets.size() * kSlotSize);
   for (bool has_waited = false; !metadata_.get_journal().has_failed();) {
     if (!targets.empty()) co_await stream.acquire();
     if (on_start) std::exchange(on_start, {})();
     while (!targets.empty() && is_suspect(targets[0].entry.slot)) targets = targets.subspan(1);
     if (targets.empty()) co_return;
-    const Piece piece = plan_piece(targets, priority);
+    const Chunk chunk = plan_chunk(targets, stream.get_chunk_slots());
     PendingRead* const other =
-        has_waited ? nullptr : find_pending_read(piece.first_slot, piece.slot_count);
+        has_waited ? nullptr : find_pending_read(chunk.first_slot, chunk.slot_count);
     has_waited = other != nullptr;
     if (has_waited) {
       stream.release();
-      co_await other->wait_for_slot(piece.first_slot);
+      co_await other->wait_for_slot(chunk.first_slot);
       continue;
     }
-    PendingRead pending(pending_reads_, piece.first_slot, piece.slot_count);
-    const Buffer bytes = Buffer::allocate(piece.slot_count * kSlotSize);
+    PendingRead pending(pending_reads_, chunk.first_slot, chunk.slot_count);
+    const Buffer bytes = allocator.allocate_buffer(chunk.slot_count * kSlotSize);
     const TimePoint start_time = get_now();
-    if (co_await stream.read(layout_.get_slot_offset(piece.first_slot), bytes)) {
+    if (co_await stream.read(layout_.get_slot_offset(chunk.first_slot), bytes)) {
       pending.share_bytes(bytes);
-      for (const Target& target : targets.first(piece.target_count)) {
+      for (const Target& target : targets.first(chunk.target_count)) {
         const Buffer slot =
-            bytes.slice((target.entry.slot - piece.first_slot) * kSlotSize, kSlotSize);
+            bytes.slice((target.entry.slot - chunk.first_slot) * kSlotSize, kSlotSize);
         *target.result = verify_slot(target.key, target.entry, slot);
       }
     } else {
-      mark_suspect(piece.first_slot, piece.slot_count);
+      mark_suspect(chunk.first_slot, chunk.slot_count);
       if (get_now() - start_time >= kSlowFailureTime) ++repeated_error_count_;
     }
-    targets = targets.subspan(piece.target_count);
+    targets = targets.subspan(chunk.target_count);
   }
 }
 

@@ -35,10 +35,10 @@ class BlockReader {
     IndexEntry entry;
     std::optional<Block>* result = nullptr;
   };
-  struct Piece {
+  struct Chunk {
     uint32_t first_slot = 0;
     uint32_t slot_count = 0;
-    /// Can be 0 for a piece that only crosses a hole.
+    /// Can be 0 for a chunk that only crosses a hole.
     size_t target_count = 0;
   };
 
@@ -57,8 +57,8 @@ class BlockReader {
   /// Returns the block if `slot` holds `entry`, and counts a checksum error if it should.
   std::optional<Block> verify_slot(BlockKey key, IndexEntry entry, const Buffer& slot);
   /// Plans the next request for `targets`, which are sorted by slot. The first is not suspect.
-  Piece plan_piece(std::span<const Target> targets, IoPriority priority) const;
-  /// Makes one attempt at each target.
+  Chunk plan_chunk(std::span<const Target> targets, uint32_t chunk_slots) const;
+  /// Makes one attempt at each target, of which there is at least one.
   Task<void> read_targets(std::span<const Target> targets, IoPriority priority,
                           std::function<void()> on_start);
 
