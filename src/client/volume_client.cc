@@ -140,13 +140,17 @@ uint64_t VolumeClient::get_latest_size(VolumeId id) const {
   return found != state_->volumes.end() ? found->second.record.size_bytes : 0;
 }
 
+bool VolumeClient::is_volume_known(const std::string& name) const {
+  return state_->volume_ids.contains(name);
+}
+
 ControllerClient& VolumeClient::get_controllers() { return state_->context.controllers; }
 
 RpcClientPool& VolumeClient::get_connections() { return state_->context.connections; }
 
 Task<Result<std::shared_ptr<Volume>>> VolumeClient::open_volume(std::string name,
                                                                 OpenOptions options) {
-  const bool is_known = state_->volume_ids.contains(name);
+  const bool is_known = is_volume_known(name);
   const auto request_volume = [&]() -> Task<Result<OpenVolumeRequest::Response>> {
     // A connection that saw the former owner would have to be opened again.
     if (const auto id = state_->volume_ids.find(name); id != state_->volume_ids.end()) {

@@ -36,6 +36,9 @@ class VolumeClient {
   /// Returns the size that a controller last reported for an open volume; 0 if it was deleted.
   uint64_t get_latest_size(VolumeId id) const;
 
+  /// True if the volume was opened under `name`, and has not been deleted or renamed since.
+  bool is_volume_known(const std::string& name) const;
+
   /// For the requests of protocol/admin_messages.h and protocol/client_messages.h.
   ControllerClient& get_controllers();
   RpcClientPool& get_connections();
