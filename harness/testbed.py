@@ -17,6 +17,8 @@ from harness.cluster import MIB, JsonObject
 from harness.programs import format_flags
 
 SERVER_COUNT = 6
+# Exceeds the port range of a cluster with six servers.
+PORT_STEP = 150
 
 Figures = dict[str, float]
 # The series that alternate, and for each the figures of one run.
@@ -95,9 +97,10 @@ def run_load(cluster: BenchCluster, testbed: Testbed, **flags: object) -> JsonOb
     return dict(cluster.run_json("bench", "--quiet", "--prefilled", *arguments))
 
 
-def prefill_volumes(cluster: BenchCluster, volume_count: int, volume_mib: int) -> JsonObject:
-    flags = format_flags(volume_count=volume_count, volume_size=volume_mib * MIB)
-    return dict(cluster.run_json("bench", "--quiet", "--mode=prefill", *flags))
+def prefill_volumes(cluster: BenchCluster, volume_count: int, volume_mib: int,
+                    **flags: object) -> JsonObject:
+    arguments = format_flags(volume_count=volume_count, volume_size=volume_mib * MIB, **flags)
+    return dict(cluster.run_json("bench", "--quiet", "--mode=prefill", *arguments))
 
 
 @contextlib.contextmanager

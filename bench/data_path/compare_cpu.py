@@ -10,8 +10,8 @@ from dataclasses import replace
 from pathlib import Path
 
 from harness.bench_cluster import BenchCluster
-from harness.testbed import (Runs, Testbed, add_testbed_arguments, list_pids, make_testbed,
-                             open_filled_cluster, print_runs)
+from harness.testbed import (PORT_STEP, Runs, Testbed, add_testbed_arguments, list_pids,
+                             make_testbed, open_filled_cluster, print_runs)
 from compare import make_evac_target, open_ceph
 from fio_load import MIX, WRITE, FioTarget, run_fio
 
@@ -19,8 +19,6 @@ from fio_load import MIX, WRITE, FioTarget, run_fio
 # queue of any other job after `io_size` bytes.
 WORKLOADS = {"mix": MIX, "read": ["--rw=randrw", "--rwmixread=100"], "write": WRITE}
 SINGLE_PASS = ["--io_size=1024G"]
-# Exceeds the port range of a cluster with six servers.
-PORT_STEP = 150
 
 
 def make_verified_target(target: FioTarget, testbed: Testbed, request_kib: int) -> FioTarget:

@@ -4,6 +4,7 @@ import sys
 
 import pytest
 
+from conftest import open_cluster
 from harness.programs import EVAC_BINARY, run_program
 
 PROLOGUE = """
@@ -15,8 +16,8 @@ def open_client(timeout_ms=0):
     return library.evac_open_client(sys.argv[2].encode(), flags, timeout_ms, ctypes.byref(client))
 def open_volume(name):
     return library.evac_open_volume(client, name, ctypes.byref(volume))
-def create_volume(name):
-    return library.evac_create_volume(client, name, ctypes.c_uint64(1 << 20), False)
+def create_volume(name, size=1 << 20):
+    return library.evac_create_volume(client, name, ctypes.c_uint64(size), False)
 """
 
 pytestmark = pytest.mark.parametrize("flags", [0, 1], ids=["threaded", "polled"])
@@ -73,4 +74,37 @@ assert open_client(timeout_ms=300) == 0
 for call in (open_volume, create_volume):
     assert call(b"scans") != 0
     assert b"timeout=0.3s" in library.evac_get_error_message(), library.evac_get_error_message()
+""")
+
+
+@pytest.fixture(scope="module")
+def cluster_with_24_shards(tmp_path_factory):
+    with open_cluster(tmp_path_factory.mktemp("shards"), disks_per_server=4, threads=4,
+                      extent_size="64KiB", tls=True) as cluster:
+        yield cluster
+
+
+# The limits allow connections to all 6 servers, and to 4.
+@pytest.mark.parametrize("limit", [28, 24])
+def test_leaves_half_of_the_file_descriptors(cluster_with_24_shards, flags, limit):
+    run_script(cluster_with_24_shards.directory, flags, f"limit = {limit}\n" + """
+def list_descriptors():
+    paths = (f"/proc/self/fd/{number}" for number in range(limit))
+    return {(path, os.readlink(path)) for path in paths if os.path.lexists(path)}
+def transfer_blocks():
+    data, copy = os.urandom(size), ctypes.create_string_buffer(size)
+    assert library.evac_write(volume, ctypes.c_uint64(0), data, ctypes.c_size_t(size)) == 0
+    assert library.evac_read(volume, ctypes.c_uint64(0), copy, ctypes.c_size_t(size)) == 0
+    assert copy.raw == data
+resource.setrlimit(resource.RLIMIT_NOFILE, (limit, limit))
+while len(list_descriptors()) <= limit // 2:
+    os.dup(1)
+name, size = f"limit-{limit}-{sys.argv[3]}".encode(), 8 << 20
+assert (open_client(), create_volume(name, size), open_volume(name)) == (0, 0, 0)
+for _ in range(3):
+    transfer_blocks()
+    assert len(list_descriptors()) < limit
+descriptors = list_descriptors()
+transfer_blocks()
+assert (list_descriptors() == descriptors) == (limit == 28)
 """)
