@@ -54,7 +54,7 @@ Task<Result<std::vector<bool>>> VolumeWriter::find_zeroed_blocks(ExtentRange ran
   }
   // A fence needs only one member of the write set, which a write reaches and a read quorum can
   // miss.
-  if (!holes.has_all_answers) is_zeroed[0] = false;
+  if (!holes.has_all_answers && std::ranges::count(is_zeroed, false) == 0) is_zeroed[0] = false;
   co_return is_zeroed;
 }
 
