@@ -5,10 +5,10 @@
 
 #include "base/file_descriptor.h"
 #include "config/config_table.h"
+#include "config/numeric_hosts.h"
 #include "config/roles/added_disks.h"
 #include "config/roles/role_config.h"
 #include "config/text_file.h"
-#include "net/resolver.h"
 #include "runtime/signal.h"
 
 namespace evac {
@@ -17,11 +17,18 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kServiceUser = "evacstore";
+/// What Debian's installer writes into /etc/hosts for the name of a machine.
+constexpr std::string_view kOwnNameAddress = "127.0.1.1";
 constexpr std::string_view kEndMarker =
     "# `evac setup` rewrites the lines above this one, and keeps those below it.\n";
 
 Result<void> check_local_host(const Bundle& bundle) {
   const AddressList list = EVAC_TRY(resolve_address(format_address({bundle.host, 1}), 0));
+  if (bundle.host != kOwnNameAddress && list_numeric_hosts(list).front() == kOwnNameAddress) {
+    return make_error(ErrorCode::invalid_argument,
+                      "{} resolves to {}, which other machines cannot reach; correct /etc/hosts",
+                      bundle.host, kOwnNameAddress);
+  }
   for (const addrinfo* entry = list.get(); entry != nullptr; entry = entry->ai_next) {
     sockaddr_storage address{};
     std::memcpy(&address, entry->ai_addr, entry->ai_addrlen);

@@ -1,9 +1,7 @@
 #include "controller/fleet/stop_assessment.h"
 
-#include <array>
-
+#include "config/numeric_hosts.h"
 #include "controller/services/health_checks.h"
-#include "net/resolver.h"
 
 namespace evac {
 namespace {
@@ -112,17 +110,33 @@ void assess_placement(const Fleet& fleet, const Outage& outage, Assessment& asse
 Task<Names> resolve_hosts(Names hosts) {
   Names forms = hosts;
   for (const std::string& host : hosts) {
-    const AddressList list =
-        (co_await look_up_address(format_address({host, 1}))).value_or(nullptr);
-    for (const addrinfo* entry = list.get(); entry != nullptr; entry = entry->ai_next) {
-      std::array<char, NI_MAXHOST> text{};
-      if (::getnameinfo(entry->ai_addr, entry->ai_addrlen, text.data(), text.size(), nullptr, 0,
-                        NI_NUMERICHOST) == 0) {
-        forms.insert(text.data());
-      }
-    }
+    const std::vector<std::string> numeric_hosts =
+        list_numeric_hosts((co_await look_up_address(format_address({host, 1}))).value_or(nullptr));
+    forms.insert(numeric_hosts.begin(), numeric_hosts.end());
   }
   co_return forms;
+}
+
+/// A window covers only the disks whose address spells the host as its target does.
+Task<void> assess_host_spellings(const MapState& state, const StartMaintenanceRequest& request,
+                                 const Outage& requested, Assessment& assessment) {
+  Names hosts;
+  for (const MaintenanceTarget& target : request.targets) {
+    if (target.scope == MaintenanceScope::host) hosts.insert(target.name);
+  }
+  if (hosts.empty()) co_return;
+  std::map<std::string, std::string> servers_by_host;
+  for (const auto& [id, disk] : state.get_disks()) {
+    const std::string host(get_host(disk.address));
+    if (!disk.is_lost() && !requested.hosts.contains(host)) servers_by_host[host] = disk.server;
+  }
+  hosts = co_await resolve_hosts(hosts);
+  for (const auto& [host, server] : servers_by_host) {
+    const Names forms = co_await resolve_hosts({host});
+    if (std::ranges::find_first_of(forms, hosts) == forms.end()) continue;
+    assessment.hazards.push_back(fmt::format(
+        "the machine also runs the storage server at {}; pass --server {}", host, server));
+  }
 }
 
 struct ProcessGroup {
@@ -189,6 +203,7 @@ Task<Assessment> assess_stop(ControllerState& controller, const StartMaintenance
   const Outage outage = expand_targets(controller.get_map(), all_targets);
   Assessment assessment{.disk_count = static_cast<uint32_t>(requested.disks.size())};
   co_await assess_map_service(controller, request, requested, outage, assessment);
+  co_await assess_host_spellings(controller.get_map(), request, requested, assessment);
   if (requested.disks.empty()) co_return assessment;
   co_await assess_copies(controller, requested, outage, assessment);
   assess_placement(controller.fleet, outage, assessment);

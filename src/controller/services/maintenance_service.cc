@@ -63,7 +63,7 @@ Task<Result<StartMaintenanceRequest::Response>> MaintenanceService::start_mainte
   EVAC_CO_TRY(validate_request(controller_.get_map(), request));
   const Revision assessed_revision = controller_.get_map().make_condition(kMaintenanceKey).revision;
   StartMaintenanceRequest::Response response = co_await assess_stop(controller_, request);
-  if (response.disk_count == 0 && response.processes.empty()) {
+  if (response.disk_count == 0 && response.processes.empty() && response.hazards.empty()) {
     co_return make_error(ErrorCode::not_found, "no working disk, etcd member or controller has {}",
                          describe_target(request.targets.front()));
   }

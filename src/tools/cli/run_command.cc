@@ -7,6 +7,7 @@
 #endif
 
 #include "config/credentials.h"
+#include "config/numeric_hosts.h"
 #include "config/roles/added_disks.h"
 #include "config/roles/role_config.h"
 #include "config/text_file.h"
@@ -122,7 +123,17 @@ Error run_role(const TransportSecurity& security, const std::string& /*name*/,
 }
 
 Error run_role(const TransportSecurity& /*security*/, const std::string& /*name*/,
-               const EtcdMemberOptions& options) {
+               EtcdMemberOptions options) {
+  const auto self = std::ranges::find(options.members, options.name, &EtcdMemberAddresses::name);
+  // etcd binds only IP addresses.
+  for (auto [listen_address, own_address] :
+       {std::tie(options.listen_client_address, self->client_address),
+        std::tie(options.listen_peer_address, self->peer_address)}) {
+    const auto numeric =
+        resolve_to_numeric_address(listen_address.empty() ? own_address : listen_address);
+    if (!numeric) return numeric.error();
+    listen_address = *numeric;
+  }
   return run_etcd_member(options);
 }
 
