@@ -16,11 +16,11 @@ def run_comparison(arguments: argparse.Namespace, testbed: Testbed) -> Runs:
     with contextlib.ExitStack() as stack:
         clusters = {}
         for index, binary in enumerate(arguments.binaries):
-            variant = replace(testbed, binary=binary,
+            variant = replace(testbed, binary=binary.resolve(),
                               base_port=testbed.base_port + index * PORT_STEP)
             flags = {"tls": True} if arguments.tls else {}
             # A version without the option does not encrypt its disks.
-            usage = run_program(binary, "cluster", "up", "--help").stdout
+            usage = run_program(variant.binary, "cluster", "up", "--help").stdout
             if arguments.plaintext_disks and "--plaintext-disks" in usage:
                 flags["plaintext_disks"] = True
             clusters[binary] = stack.enter_context(open_empty_cluster(variant, "tmpfs", **flags))

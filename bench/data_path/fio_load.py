@@ -30,7 +30,7 @@ class FioTarget:
 
 def run_fio(target: FioTarget, options: list[str], job_count: int, queue_depth: int,
             seconds: int) -> dict[str, float]:
-    """Returns the operations a second, the CPU time of each, and the median latency."""
+    """Returns the operations a second, the CPU time of each, and two latency percentiles."""
     command = ["fio", "--output-format=json", "--thread", *target.engine_options, "--bs=64k",
                "--norandommap", "--randrepeat=0", "--group_reporting", "--unified_rw_reporting=1",
                "--lat_percentiles=1", "--time_based", f"--runtime={seconds}",
@@ -44,4 +44,5 @@ def run_fio(target: FioTarget, options: list[str], job_count: int, queue_depth: 
     # The nbd engine prints a line before the report.
     result: JsonObject = json.loads(output[output.index(b"{"):])["jobs"][0]["mixed"]
     return {"ops": result["iops"], "cpu_us": cpu_seconds * 1e6 / result["total_ios"],
-            "p50_us": result["lat_ns"]["percentile"]["50.000000"] / 1000}
+            **{f"p{rank}_us": result["lat_ns"]["percentile"][f"{rank}.000000"] / 1000
+               for rank in (50, 99)}}

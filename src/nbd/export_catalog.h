@@ -20,6 +20,8 @@ class ExportCatalog {
   /// Has the contract of VolumeClient::open_volume.
   virtual Task<Result<std::shared_ptr<Volume>>> open_volume(std::string name,
                                                             OpenOptions options) = 0;
+  /// False once a volume that was opened under `name` has been deleted or renamed.
+  virtual bool is_volume_known(const std::string& /*name*/) const { return true; }
 };
 
 }  // namespace evac::nbd

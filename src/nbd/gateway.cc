@@ -34,6 +34,10 @@ class ClusterCatalog final : public nbd::ExportCatalog {
     co_return co_await client_.open_volume(std::move(name), std::move(options));
   }
 
+  bool is_volume_known(const std::string& name) const override {
+    return client_.is_volume_known(name);
+  }
+
  private:
   VolumeClient client_;
 };

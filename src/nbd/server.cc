@@ -12,6 +12,8 @@
 namespace evac::nbd {
 namespace {
 
+constexpr Duration kForgetInterval = 5s;
+
 /// Linux's NBD driver resends a request on another connection after 30 s. Its first copy must not
 /// be accepted after that, so a connection whose peer is unreachable ends within half that time.
 void limit_peer_silence(const FileDescriptor& socket) {
@@ -66,7 +68,10 @@ class Server::Worker {
  public:
   Worker(Server& server, size_t index, const CatalogFactory& create_catalog)
       : server_(server), index_(index) {
-    thread_.call([&] { catalog_ = create_catalog(); });
+    thread_.call([&] {
+ catalog_ = create_catalog();
+ tasks_.spawn(forget_deleted_volumes());
+ });
   }
 
   Result<void> listen(const std::string& address, const TransportSecurity& security) {
@@ -101,6 +106,14 @@ class Server::Worker {
       connection->socket.attach();
       tasks_.spawn(serve_connection(std::move(connection)));
     });
+  }
+
+  Task<void> forget_deleted_volumes() {
+    while (true) {
+      co_await sleep_for(kForgetInterval);
+      server_.assignment_.forget_names(
+          index_, [&](const std::string& name) { return catalog_->is_volume_known(name); });
+    }
   }
 
   Task<void> serve_connection(std::unique_ptr<Connection> connection) {

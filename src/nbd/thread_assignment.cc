@@ -34,4 +34,13 @@ void ThreadAssignment::Reference::set_persistent(bool is_persistent) {
   assignment_.entries_.at(name_).is_persistent = is_persistent;
 }
 
+void ThreadAssignment::forget_names(size_t thread_index,
+                                    const std::function<bool(const std::string&)>& is_known) {
+  const std::scoped_lock lock(mutex_);
+  loads_[thread_index].name_count -= std::erase_if(entries_, [&](const auto& element) {
+    const auto& [name, entry] = element;
+    return entry.thread_index == thread_index && entry.reference_count == 0 && !is_known(name);
+  });
+}
+
 }  // namespace evac::nbd

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -32,6 +33,9 @@ class ThreadAssignment {
   };
 
   explicit ThreadAssignment(size_t thread_count) : loads_(thread_count) {}
+
+  /// Erases the names of one thread that have no reference and are not `is_known`.
+  void forget_names(size_t thread_index, const std::function<bool(const std::string&)>& is_known);
 
  private:
   struct Entry {

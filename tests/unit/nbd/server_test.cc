@@ -189,5 +189,21 @@ TEST(ThreadAssignmentTest, SpreadsNamesAndKeepsOnlyPersistentOnes) {
   EXPECT_EQ(Reference(assignment, "missing").get_thread_index(), 1);
 }
 
+TEST(ThreadAssignmentTest, ForgetsOnlyTheUnusedNamesThatTheirThreadDoesNotKnow) {
+  using Reference = ThreadAssignment::Reference;
+  ThreadAssignment assignment(2);
+  for (const char* name : {"a", "known", "b", "connected", "c", "deleted", "d", "also deleted"}) {
+    Reference(assignment, name).set_persistent(true);
+  }
+  std::optional<Reference> connected(std::in_place, assignment, "connected");
+  assignment.forget_names(1, [](const std::string& name) { return name == "known"; });
+  connected.reset();
+  for (const auto& [name, thread_index] : {std::pair("e", 1), {"f", 1}, {"g", 0}}) {
+    Reference reference(assignment, name);
+    reference.set_persistent(true);
+    EXPECT_EQ(reference.get_thread_index(), thread_index);
+  }
+}
+
 }  // namespace
 }  // namespace evac::nbd

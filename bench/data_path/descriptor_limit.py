@@ -1,0 +1,48 @@
+#!/usr/bin/env -S PYTHONPATH=.:${PYTHONPATH} /usr/bin/python3
+"""Measures what the library's connection limit costs, with TLS and uniform traffic to 60 servers
+of four shards; see docs/library.md."""
+
+import argparse
+import resource
+from dataclasses import replace
+
+from harness.testbed import (Runs, Testbed, add_testbed_arguments, make_testbed, open_empty_cluster,
+                             prefill_volumes, print_runs)
+from compare import make_evac_target
+from fio_load import run_fio
+
+SERVER_COUNT = 60
+# By the connections that RLIMIT_NOFILE allows. The last is the share that 1,024 descriptors allow
+# at 600 servers.
+DESCRIPTOR_LIMITS = {"per_shard": 1024, "per_server": 136, "for_5_of_6_servers": 116}
+UNIFORM_MIX = ["--rw=randrw", "--rwmixread=76"]
+# One hospital's share of Zavora's load.
+FIXED_RATE = ["--rate_iops=280,90", "--rate_process=poisson"]
+
+
+def run_comparison(run_count: int, testbed: Testbed) -> Runs:
+    with open_empty_cluster(testbed, "tmpfs", servers=SERVER_COUNT, threads=4, tls=True,
+                            extent_size="64KiB") as cluster:
+        prefill_volumes(cluster, 1, testbed.volume_mib)
+        target = make_evac_target(cluster, testbed)
+        _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+        for _ in range(run_count):
+            for name, limit in DESCRIPTOR_LIMITS.items():
+                resource.setrlimit(resource.RLIMIT_NOFILE, (limit, hard_limit))
+                yield f"saturated.{name}", run_fio(target, UNIFORM_MIX, 1, testbed.queue_depth,
+                                                   testbed.seconds)
+                yield f"fixed_rate.{name}", run_fio(target, UNIFORM_MIX + FIXED_RATE, 1, 1,
+                                                    testbed.seconds)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--runs", type=int, default=3, help="default: %(default)s")
+    add_testbed_arguments(parser)
+    parser.set_defaults(server_mib=128, volume_mib=256)
+    arguments = parser.parse_args()
+    print_runs(run_comparison(arguments.runs, replace(make_testbed(arguments), disks_per_server=4)))
+
+
+if __name__ == "__main__":
+    main()
