@@ -19,6 +19,8 @@ tests:
     interval: 1m
     input_series:
       - {series: 'evac_min_copies{job="evacstore",instance="a"}', values: 3x39 2x40}
+      - {series: 'evac_min_copies{job="evacstore-2",instance="b"}', values: 2x80}
+      - {series: 'evac_health_check{job="evacstore-2",code="maintenance"}', values: 1x80}
     alert_rule_test:
       - {eval_time: 69m, alertname: EvacstoreCopiesDegraded}
       - eval_time: 71m

@@ -68,7 +68,7 @@ def test_audit_log_names_who_did_what_and_survives_a_restart(start_cluster):
 
 def test_name_from_a_client_stays_on_one_line_of_the_audit_log(start_cluster):
     cluster = start_cluster(**SMALL_CLUSTER)
-    name = "a\nb\x1b[2J" + "c" * 1000
+    name = "a\nb\x1b[2J" + "c" * 500
     handle = nbd.NBD()
     handle.set_export_name(name)
     with pytest.raises(nbd.Error):

@@ -84,7 +84,7 @@ def test_status_explains_an_outage_of_etcd_or_of_all_controllers(start_cluster):
     cluster = start_cluster(**SMALL_CLUSTER, gateways=1)
     cluster.pause_processes("etcd-1", "etcd-2")
     checks = wait_for_problems(cluster, etcd_no_quorum="critical", no_leader="critical")
-    assert "has no Raft leader" in checks["etcd_no_quorum"]["message"]
+    assert "it runs, but reaches no quorum" in checks["etcd_no_quorum"]["message"]
 
     cluster.kill_processes(*cluster.list_process_names("controller"))
     status = cluster.run_json("status", expected_status=1)

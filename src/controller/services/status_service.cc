@@ -8,9 +8,10 @@
 namespace evac {
 
 StatusService::StatusService(ControllerState& controller, RpcServer& server,
-                             const ControllerOptions& options)
+                             const ControllerOptions& options, VolumeUsageService& usage)
     : controller_(controller),
       options_(options),
+      usage_(usage),
       identity_{options.name},
       processes_(controller.cache) {
   server.add_method(*this, &StatusService::get_status);
@@ -69,8 +70,7 @@ Task<Result<EmptyResponse>> StatusService::forget_process(const ForgetProcessReq
 Task<Result<ListVolumeStatisticsRequest::Response>> StatusService::list_volume_statistics(
     const ListVolumeStatisticsRequest& request) {
   EVAC_CO_TRY(co_await controller_.prepare_read());
-  auto usage = std::make_shared<const VolumeUsageTable>();
-  if (usage_ != nullptr) usage = co_await usage_->measure_volumes();
+  const std::shared_ptr<const VolumeUsageTable> usage = co_await usage_.measure_volumes();
   std::vector<VolumeStatistics> volumes;
   for (const auto& [id, record] : controller_.get_map().get_volumes()) {
     if (record.state != VolumeState::ready) continue;

@@ -10,12 +10,8 @@ namespace evac {
 /// Serves the status of the cluster, its processes and its volumes.
 class StatusService {
  public:
-  StatusService(ControllerState& controller, RpcServer& server, const ControllerOptions& options);
   StatusService(ControllerState& controller, RpcServer& server, const ControllerOptions& options,
-                VolumeUsageService& usage)
-      : StatusService(controller, server, options) {
-    usage_ = &usage;
-  }
+                VolumeUsageService& usage);
 
  private:
   Task<Result<ClusterStatus>> get_status(const GetStatusRequest& request,
@@ -31,7 +27,7 @@ class StatusService {
 
   ControllerState& controller_;
   const ControllerOptions& options_;
-  VolumeUsageService* usage_ = nullptr;
+  VolumeUsageService& usage_;
   ControllerIdentity identity_;
   ProcessMonitor processes_;
   Semaphore status_computation_{1};

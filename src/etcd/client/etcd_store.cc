@@ -90,12 +90,7 @@ Task<Result<std::vector<KeyRange>>> visit_page(const Json& page, const KeyRange&
   co_return std::vector<KeyRange>();
 }
 
-Task<Result<std::vector<std::string>>> query_alarms(HttpClient& member) {
-  const Json status = EVAC_CO_TRY(co_await call_gateway(member, {"/v3/maintenance/status", "{}"}));
-  if (get_integer(status, "leader") == 0) {
-    co_return make_error(ErrorCode::unavailable, "the member runs, but has no Raft leader");
-  }
-  EVAC_CO_TRY(co_await call_gateway(member, make_linearizable_read()));
+std::vector<std::string> list_alarms(const Json& status) {
   std::vector<std::string> alarms;
   // An element has the form "memberID:1 alarm:NOSPACE", with varying spaces.
   for (const Json& error : get_array(status, "errors")) {
@@ -105,13 +100,21 @@ Task<Result<std::vector<std::string>>> query_alarms(HttpClient& member) {
       }
     }
   }
-  co_return alarms;
+  return alarms;
 }
 
 Task<StoreMember> probe_member(HttpClient& member, Duration timeout) {
-  auto alarms = co_await run_with_timeout(timeout, query_alarms(member));
-  if (!alarms) co_return StoreMember{member.get_address(), std::move(alarms).error().message};
-  co_return StoreMember{.address = member.get_address(), .alarms = *std::move(alarms)};
+  const TimePoint deadline = get_now() + timeout;
+  const Result<HttpResponse> response =
+      co_await run_with_timeout(timeout, member.fetch({"/v3/maintenance/status", "{}"}));
+  if (!response) co_return StoreMember{member.get_address(), response.error().message};
+  const Result<Json> status = parse_gateway_response(*response);
+  if (!status) co_return StoreMember{member.get_address(), status.error().message};
+  const bool has_quorum = get_integer(*status, "leader") != 0 &&
+                          co_await run_with_timeout(deadline - get_now(),
+                                                    call_gateway(member, make_linearizable_read()));
+  co_return StoreMember{member.get_address(), has_quorum ? "" : "it runs, but reaches no quorum",
+                        list_alarms(*status)};
 }
 
 class EtcdStore final : public MapStore {
