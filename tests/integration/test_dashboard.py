@@ -96,6 +96,7 @@ def test_page_follows_a_drain(browser, start_cluster):
     wait_for_text(browser, "#blocked", cluster.get_status()["blocked_reason"])
     wait_for_text(browser, "#remaining", "0% done, 4 extents left")
     wait_for_text(browser, "#remaining strong", "blocked")
+    wait_for_text(browser, "#drains", "blocked")
     wait_for_text(browser, "#batches", f"firmware {cluster.get_disk(disk_id)['firmware']}")
     wait_for_text(browser, "#racks", f"{MARKUP} · 0 B free")
     click_disk(browser, disk_id)
@@ -117,6 +118,8 @@ def test_page_follows_a_drain(browser, start_cluster):
     wait_for_count(browser, "#error[hidden]", 1)
     cluster.kill_processes("storage-1")
     wait_for_text(browser, "#checks", "fewer than 3 copies")
+    cluster.kill_processes("storage-2")
+    wait_for_count(browser, "#exposure.high", 1)
     cluster.kill_processes("controller-0")
     wait_for_text(browser, "#error", "Cannot update")
     wait_for_text(browser, "#health", "unknown")
@@ -140,7 +143,9 @@ def create_large_overview(overview):
     return overview | {
         "disks": disks,
         "drain": drain | {"total_extents": 4800000, "remaining_extents": 1200000},
-        "status": overview["status"] | {"extents_blocked": 5, "blocked_reason": MARKUP},
+        "status": overview["status"] | {"extents_blocked": 5, "blocked_reason": MARKUP,
+                                        "blocked_bytes": MIB, "moves_active": 1,
+                                        "rack_shortfalls": [{"rack": "rack-7", "bytes": MIB}]},
         "events": [overview["events"][0] | {"time": OLD_TIME, "message": MARKUP}] * 100,
         "baseline": {"read_p99_seconds": 0.02, "write_p99_seconds": 0.04},
         "volume_count": 5000,
@@ -181,7 +186,7 @@ def test_page_shows_12000_disks(browser, large_cluster_mock):
     assert count_elements(browser, "#drains tr") == 200
     wait_for_text(browser, "#drain-count", "1,200 running")
     wait_for_text(browser, "#drains tr", "1 h 30 min")
-    wait_for_text(browser, "#blocked", MARKUP)
+    wait_for_text(browser, "#blocked", f"{MARKUP}. Capacity to add: 1 MiB in rack-7.")
     wait_for_text(browser, "#events", MARKUP)
     wait_for_text(browser, "#volumes", "the 100 busiest of 5,000")
     wait_for_text(browser, "#volumes tbody", f"{MARKUP} stalled")
@@ -190,7 +195,7 @@ def test_page_shows_12000_disks(browser, large_cluster_mock):
 
     browser.execute_script("document.querySelector('#drains button').focus()")
     overview["drain"]["remaining_seconds"] = 60
-    overview["status"] |= {"moves_active": 1, "read_p99_seconds": 0.03, "waiting_request_count": 7}
+    overview["status"] |= {"read_p99_seconds": 0.03, "waiting_request_count": 7}
     wait_for_text(browser, "#latency", "read 30 ms, write –; 7 waiting; over the limit")
     wait_for_text(browser, "#drains tr", "1 min 0 s")
     assert browser.switch_to.active_element.text == "disk-1"

@@ -136,9 +136,10 @@ def test_certificates_are_named_before_and_after_they_expire(start_cluster):
         cluster.start_process(name)
 
     def is_named_by_controller_0(code, severity, name):
-        overview = json.loads(interface.get_text("/api/v1/overview"))
+        response = interface.send_request("GET", "/api/v1/overview")
+        checks = response.parse_json()["status"]["checks"] if response.status == 200 else []
         return any((check["code"], check["severity"]) == (code, severity)
-                   and name in check["message"] for check in overview["status"]["checks"])
+                   and name in check["message"] for check in checks)
 
     operator = cluster.directory / "certificates/operator"
     interface = HttpInterface(cluster, context=create_tls_context(operator, operator))
@@ -153,8 +154,12 @@ def test_certificates_are_named_before_and_after_they_expire(start_cluster):
     renew_certificate("storage-0", "5s")
     wait_until(lambda: is_named_by_controller_0("certificate_expired", "critical", "storage-0"),
                "the expiry of a connected server")
+    cluster.kill_processes("controller-0")
+    cluster.start_process("controller-0")
+    wait_until(lambda: is_named_by_controller_0("certificate_expired", "critical", "storage-0"),
+               "the expiry of a refused server")
     renew_certificate("storage-0", "365d")
-    wait_for_problems(cluster, certificate_expiring="degraded")
+    cluster.run("status", "--wait", "--timeout", "30s")
 
 
 def test_disk_without_smart_data_is_named_until_it_has_a_pushed_score(start_cluster):

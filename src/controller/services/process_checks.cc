@@ -115,6 +115,15 @@ std::string describe_certificates(std::span<const CertificateSummary> certificat
 }  // namespace
 
 Checks run_certificate_checks(std::vector<CertificateSummary> certificates) {
+  // A rejected certificate stays listed for a while after its server has returned with a new one.
+  std::map<std::string, WallTime> latest_times;
+  for (const auto& [serial, role, name, expiry_time] : certificates) {
+    if (role == kStorageRole) latest_times[name] = std::max(latest_times[name], expiry_time);
+  }
+  std::erase_if(certificates, [&](const CertificateSummary& certificate) {
+    return certificate.role == kStorageRole &&
+           certificate.expiry_time < latest_times[certificate.name];
+  });
   std::ranges::sort(certificates, {}, [](const CertificateSummary& certificate) {
     return std::tie(certificate.expiry_time, certificate.name);
   });

@@ -102,9 +102,15 @@ function getCompletedPercent(drain) {
   return Math.floor(100 * (1 - drain.remaining_extents / drain.total_extents));
 }
 
-function describeRemainingTime(drain, isPaused) {
+// Returns why no drain progresses, or an empty text. A pause does not stop a repair.
+function getStopCause(status, isRepair = false) {
+  if (status.extents_blocked > 0 && status.moves_active === 0) return 'blocked';
+  return status.evacuation_paused && !isRepair ? 'paused' : '';
+}
+
+function describeRemainingTime(drain, stopCause) {
   if (drain.remaining_extents === 0) return 'done';
-  if (isPaused) return 'paused';
+  if (stopCause) return stopCause;
   return drain.remaining_seconds === null ? 'waiting' : formatDuration(drain.remaining_seconds);
 }
 
@@ -136,7 +142,9 @@ function renderStatus({status, drain, controller, time}) {
   findElement('#source').textContent =
     `Leader ${status.leader || 'none'} · from ${controller} at ${formatClock(new Date(time * 1000))}`;
   const isBlocked = status.extents_blocked > 0;
-  const capacity = status.blocked_bytes ? ` Capacity to add: ${formatSize(status.blocked_bytes)}.` : '';
+  const additions = status.rack_shortfalls.map(({rack, bytes}) => `${formatSize(bytes)} in ${rack}`);
+  const capacity = status.blocked_bytes
+    ? ` Capacity to add: ${additions.join(', ') || formatSize(status.blocked_bytes)}.` : '';
   renderBanner('#blocked', isBlocked ? `Moves are blocked: ${status.blocked_reason}.${capacity}` : '');
   // The banner above has more detail about blocked extents.
   const checks = status.checks.filter((check) => check.code !== 'extents_blocked');
@@ -153,8 +161,7 @@ function renderStatus({status, drain, controller, time}) {
   if (drain.remaining_extents === 0) {
     renderTile('#remaining', '–', 'no drain is running');
   } else {
-    const isStopped = isBlocked && status.moves_active === 0;
-    renderTile('#remaining', isStopped ? 'blocked' : describeRemainingTime(drain, status.evacuation_paused),
+    renderTile('#remaining', describeRemainingTime(drain, getStopCause(status)),
       `${getCompletedPercent(drain)}% done, ${formatCount(drain.remaining_extents)} extents left`);
   }
   renderTile('#moves', formatCount(status.moves_active),
@@ -275,7 +282,7 @@ function renderBatches(disks) {
 }
 
 // A queued disk speeds up when the others complete, so `totalSeconds` bounds its estimate.
-function createDrainRow(disk, isPaused, totalSeconds) {
+function createDrainRow(disk, status, totalSeconds) {
   const seconds = disk.drain.remaining_seconds;
   const drain = {...disk.drain, remaining_seconds: seconds === null ? null : Math.min(seconds, totalSeconds)};
   const percent = getCompletedPercent(disk.drain);
@@ -283,7 +290,7 @@ function createDrainRow(disk, isPaused, totalSeconds) {
   bar.style.setProperty('--completed', `${percent}%`);
   return createRow(createDiskButton(disk.id, '', disk.id),
     createMutedText(isInRepair(disk) ? 'repair' : `risk ${disk.risk.toFixed(2)}`), bar,
-    `${percent}%`, createMutedText(describeRemainingTime(drain, isPaused && !isInRepair(disk))));
+    `${percent}%`, createMutedText(describeRemainingTime(drain, getStopCause(status, isInRepair(disk)))));
 }
 
 function renderDrains({disks, status, drain}) {
@@ -295,8 +302,8 @@ function renderDrains({disks, status, drain}) {
   findElement('#drain-count').textContent =
     `${formatCount(running.length)} running, ${formatCount(completed.length)} done${omission}`;
   const shown = [...running, ...completed].slice(0, MAXIMUM_DRAIN_ROWS);
-  renderIfChanged('#drains', [shown, status.evacuation_paused, drain],
-    () => shown.map((disk) => createDrainRow(disk, status.evacuation_paused, drain.remaining_seconds)));
+  renderIfChanged('#drains', [shown, getStopCause(status), drain],
+    () => shown.map((disk) => createDrainRow(disk, status, drain.remaining_seconds)));
 }
 
 function createEventRows(events, hasDiskColumn) {
