@@ -36,7 +36,8 @@ def test_volume_is_created_grown_and_deleted(module_cluster):
     module_cluster.run("volume", "create", "status", "--size", "1MiB", "--shared")
     grown = module_cluster.run_json("volume", "grow", "status", "--size", "3MiB")
     assert (grown["size_bytes"], grown["shared"]) == (3 * MIB, True)
-    assert grown in module_cluster.run_json("volume", "list")
+    usage = {"used_bytes": 0, "unreachable_extents": 0}
+    assert grown | usage in module_cluster.run_json("volume", "list")
     assert module_cluster.connect("status").get_size() == 3 * MIB
     assert len(set(module_cluster.locate_block("status", 47)["disks"])) == 3
     for arguments in ["locate status --block 48", "uri status --gateway 2",

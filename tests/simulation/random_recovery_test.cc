@@ -63,8 +63,11 @@ class RandomRecoveryTest : public RecoveryFixture, public testing::WithParamInte
 
   Task<Result<void>> create_volume(std::string name) {
     log_step("creating " + name);
-    volumes_[name] = {EVAC_CO_TRY(co_await call_controller(CreateVolumeRequest{
-        name, (1 + draw_below(32)) * kBlockSize, draw_bool(0.3), get_random().draw_uuid()}))};
+    // A reused name changes its layout, so a record of the wrong volume would show in the data.
+    const uint32_t stripe_width = 1 + (GetParam() + creation_count_++) % 3;
+    volumes_[name] = {EVAC_CO_TRY(co_await call_controller(
+        CreateVolumeRequest{name, (1 + draw_below(32)) * kBlockSize, draw_bool(0.3),
+                            get_random().draw_uuid(), stripe_width, 1}))};
     co_return co_await write_blocks(name);
   }
 
@@ -272,7 +275,8 @@ class RandomRecoveryTest : public RecoveryFixture, public testing::WithParamInte
     for (const auto& [id, volume] : before.get_volumes()) {
       ASSERT_NE(after.find_volume(id), nullptr) << volume.name;
       const auto get_fields = [](const VolumeRecord& record) {
-        return std::tuple(record.name, record.size_bytes, record.is_shared, record.state);
+        return std::tuple(record.name, record.size_bytes, record.is_shared, record.state,
+                          record.stripe_width, record.stripe_unit_blocks);
       };
       EXPECT_EQ(get_fields(*after.find_volume(id)), get_fields(volume));
     }
@@ -291,6 +295,7 @@ class RandomRecoveryTest : public RecoveryFixture, public testing::WithParamInte
   std::vector<MapBackup> backups_;
   std::set<size_t> stopped_servers_;
   std::set<DiskId> drained_disks_;
+  uint64_t creation_count_ = 0;
   uint64_t write_count_ = 0;
 };
 

@@ -68,7 +68,8 @@ class ScriptedClusterTest : public ScriptedTest {
 
   static Task<Result<VolumeRecord>> create_volume(VolumeClient& client, std::string name,
                                                   uint64_t size_bytes = kExtentSize) {
-    return client.get_controllers().call(CreateVolumeRequest{std::move(name), size_bytes});
+    return client.get_controllers().call(
+        CreateVolumeRequest{.name = std::move(name), .size_bytes = size_bytes, .stripe_width = 1});
   }
 
   Machine& get_server(DiskId disk) {

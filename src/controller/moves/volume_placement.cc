@@ -6,7 +6,7 @@ namespace evac {
 namespace {
 
 /// See journal/volume-layout.md.
-constexpr uint32_t kDefaultStripeWidth = 1;
+constexpr uint32_t kDefaultStripeWidth = 16;
 constexpr uint32_t kDefaultStripeUnitBlocks = kMiB / kBlockSize;
 constexpr uint32_t kMaximumStripeWidth = 256;
 
