@@ -3,6 +3,8 @@
 from pathlib import Path
 
 from harness.cluster import MIB
+from harness.polling import wait_until
+from data_directories import restore_snapshot, save_snapshot
 from installed_fleet import create_blank_file
 from volume_data import assert_contents, assert_three_copies, create_filled_volume
 
@@ -64,3 +66,26 @@ def test_disks_are_drained_by_server_rack_or_firmware(cluster):
     cluster.run("disk", "drain", "--server", "absent", expected_status=1)
     cluster.run("disk", "drain", expected_status=2)
     cluster.run("disk", "drain", "disk-1", "--rack", "rack-0", expected_status=2)
+
+
+def test_no_disk_is_safe_to_pull_by_a_rolled_back_map(cluster):
+    create_filled_volume(cluster, "volume", 4 * MIB)
+    cluster.run("disk", "drain", "disk-1", "--wait")
+    etcd_names = cluster.list_process_names("etcd")
+    for name in etcd_names:
+        save_snapshot(cluster, name)
+    cluster.run("disk", "undrain", "disk-1")
+    create_filled_volume(cluster, "later", 8 * MIB)
+    names = etcd_names + cluster.list_process_names("controller")
+    cluster.kill_processes(*names)
+    for name in etcd_names:
+        restore_snapshot(cluster, name)
+    for name in names:
+        cluster.start_process(name)
+
+    def is_refused():
+        result = cluster.run("disk", "list", "--safe-to-pull", "--ids", expected_status=None)
+        assert result.stdout == ""
+        return "no disk is safe to pull" in result.stderr
+
+    wait_until(is_refused, "the detection of the rollback")

@@ -109,6 +109,9 @@ def test_setup_refuses_a_wrong_bundle_and_keeps_foreign_files(tmp_path):
     result = set_up_machine(tmp_path, "spare-5", "--yes", expected_status=1)
     assert "was not written by `evac setup`" in result.stderr
     bundle = tmp_path / "pki/bundles/spare-5.json"
+    bundle.write_text(bundle.read_text().replace("127.0.0.15", "192.0.2.1"))
+    result = set_up_machine(tmp_path, "spare-5", "--yes", expected_status=1)
+    assert "not an address of this machine" in result.stderr
     bundle.write_text(bundle.read_text().partition("PRIVATE KEY-----\\n")[0] + "SECRET")
     result = set_up_machine(tmp_path, "spare-5", "--yes", expected_status=1)
     assert "expected a complete bundle" in result.stderr and "SECRET" not in result.stderr

@@ -105,7 +105,8 @@ Result<void> validate_settings(const Settings& settings) {
   return {};
 }
 
-/// Otherwise an operator would pull the drive that has replaced a failed one.
+}  // namespace
+
 void clear_reused_slots(std::vector<DiskSummary>& disks) {
   std::set<std::pair<std::string_view, std::string_view>> occupied_slots;
   for (const DiskSummary& disk : disks) {
@@ -119,8 +120,6 @@ void clear_reused_slots(std::vector<DiskSummary>& disks) {
       record.slot.clear();
   }
 }
-
-}  // namespace
 
 AdminService::AdminService(ControllerState& controller, RpcServer& server)
     : controller_(controller) {

@@ -61,7 +61,7 @@ Result<fs::path> select_certificate_directory(Invocation& invocation,
   if (!directory.empty()) return directory;
   if (const auto config = parse_client_config(invocation.cluster_path);
       !invocation.cluster_path.empty() && config && !config->certificates.empty()) {
-    const fs::path parent = (config->certificates / "..").lexically_normal();
+    fs::path parent = (config->certificates / "..").lexically_normal();
     if (has_authorities(parent)) return parent;
   }
   return invocation.make_usage_error(

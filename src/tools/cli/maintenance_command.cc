@@ -24,6 +24,7 @@ struct MaintenanceOptions {
 Result<std::vector<MaintenanceTarget>> list_targets(Invocation& invocation,
                                                     const MaintenanceOptions& options) {
   std::vector<MaintenanceTarget> targets;
+  targets.reserve(options.servers.size() + options.racks.size() + options.hosts.size());
   for (const auto& name : options.servers) targets.push_back({MaintenanceScope::server, name});
   for (const auto& name : options.racks) targets.push_back({MaintenanceScope::rack, name});
   for (const auto& name : options.hosts) targets.push_back({MaintenanceScope::host, name});

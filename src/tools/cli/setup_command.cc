@@ -80,9 +80,8 @@ Result<std::vector<DiscoveredDevice>> select_devices(const MachineSetup& setup,
     }
     return {};
   }
-  std::vector<std::string> paths;
-  for (const std::string& path : options.devices)
-    paths.push_back(fs::absolute(path).lexically_normal());
+  std::vector<std::string> paths = options.devices;
+  for (std::string& path : paths) path = fs::absolute(path).lexically_normal();
   std::vector<DiscoveredDevice> devices = EVAC_TRY(discover_devices(paths));
   if (std::ranges::none_of(devices, &DiscoveredDevice::is_blank)) {
     fmt::print(stderr,
