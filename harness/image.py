@@ -1,14 +1,18 @@
 """A stopped cluster with aged data, from which each scenario starts."""
 
 import json
+import math
 import re
 import shutil
 import subprocess
-from dataclasses import dataclass
+from dataclasses import astuple, dataclass
 from pathlib import Path
 
+import numpy as np
+from numpy.typing import NDArray
+
 from harness.bench_cluster import BenchCluster
-from harness.cluster import BLOCK_SIZE, GIB, JsonObject
+from harness.cluster import BLOCK_SIZE, GIB, MIB, JsonObject
 
 DISKS_PER_SERVER = 5
 DISKS_PER_VOLUME = 3
@@ -17,6 +21,9 @@ STORM_DIVISOR = 30
 WORKING_SET_STRIDE = 128
 # One block in this many is rewritten after the fill.
 REWRITE_STRIDE = 17
+# The defaults of `evac volume create`.
+STRIPE_WIDTH = 16
+STRIPE_UNIT = MIB
 
 
 @dataclass(frozen=True)
@@ -25,6 +32,36 @@ class Shape:
     disk_gib: int
     extent_size: int
     base_port: int
+    # None for 1/30 of the disks.
+    flagged_count: int | None = None
+
+    def get_extent_count(self) -> int:
+        """Of each volume."""
+        return self.disk_gib * GIB // self.extent_size
+
+    def get_stripe_width(self) -> int:
+        """Is narrower than the default if the extents would not fill whole stripe groups."""
+        return math.gcd(self.get_extent_count(), STRIPE_WIDTH)
+
+    def get_extent_indices(self, offsets: NDArray[np.int_]) -> NDArray[np.int_]:
+        width = self.get_stripe_width()
+        return offsets // (width * self.extent_size) * width + offsets // STRIPE_UNIT % width
+
+    def list_ranges(self, extent_index: int, block_stride: int) -> list[JsonObject]:
+        """Returns the ranges of `evac bench` for one block in `block_stride` of an extent."""
+        width = self.get_stripe_width()
+        group_index, column_index = divmod(extent_index, width)
+        group_size = width * self.extent_size
+        period = math.lcm(block_stride * BLOCK_SIZE, STRIPE_UNIT)
+        offsets = [
+            (offset // STRIPE_UNIT * width + column_index) * STRIPE_UNIT + offset % STRIPE_UNIT
+            for offset in range(0, min(period, self.extent_size), block_stride * BLOCK_SIZE)
+        ]
+        return [
+            {"offset": group_index * group_size + offset, "length": group_size - offset,
+             "stride": min(period * width, group_size)}
+            for offset in offsets
+        ]
 
     def get_volume_count(self) -> int:
         return self.disk_count // DISKS_PER_VOLUME
@@ -44,7 +81,7 @@ def select_flagged_disks(cluster: BenchCluster, shape: Shape) -> list[str]:
             key for path, key in ids_by_path.items()
             if path.match(f"storage-{index}/*/slot-{index % DISKS_PER_SERVER}.img")
         )
-        for index in range(max(shape.disk_count // STORM_DIVISOR, 1))
+        for index in range(shape.flagged_count or max(shape.disk_count // STORM_DIVISOR, 1))
     ]
 
 
@@ -56,26 +93,26 @@ def write_ranges(path: Path, ranges: list[list[JsonObject]]) -> Path:
 
 def fill_volumes(cluster: BenchCluster, shape: Shape) -> None:
     """Fills the extents of the flagged disks in a scattered order, and then the working set."""
-    volume_count, volume_size = shape.get_volume_count(), shape.disk_gib * GIB
+    volume_count = shape.get_volume_count()
     for index in range(volume_count):
-        cluster.run_json("volume", "create", f"bench-{index}", size=f"{shape.disk_gib}GiB")
+        cluster.run_json(
+            "volume", "create", f"bench-{index}", size=f"{shape.disk_gib}GiB",
+            stripe_width=shape.get_stripe_width(),
+        )
     flagged_ids = set(select_flagged_disks(cluster, shape))
-    flagged: list[list[JsonObject]] = [
-        [
-            {"offset": index * shape.extent_size, "length": shape.extent_size}
-            for index, extent in enumerate(extents) if flagged_ids & set(extent["disks"])
-        ]
-        for extents in list_extents(cluster, shape)
-    ]
-    rewritten = [
-        [extent | {"stride": REWRITE_STRIDE * BLOCK_SIZE} for extent in extents]
-        for extents in flagged
-    ]
-    working_set = {"offset": 0, "length": volume_size, "stride": WORKING_SET_STRIDE * BLOCK_SIZE}
-    for name, ranges in (
-        ("flagged", flagged), ("rewritten", rewritten),
-        ("working-set", [[working_set]] * volume_count),
+    volumes = list_extents(cluster, shape)
+    for name, block_stride, is_for_all in (
+        ("flagged", 1, False), ("rewritten", REWRITE_STRIDE, False),
+        ("working-set", WORKING_SET_STRIDE, True),
     ):
+        ranges = [
+            [
+                block_range for index, extent in enumerate(extents)
+                if is_for_all or flagged_ids & set(extent["disks"])
+                for block_range in shape.list_ranges(index, block_stride)
+            ]
+            for extents in volumes
+        ]
         cluster.run_json(
             "bench", mode="prefill", scatter=True, quiet=True, volume_count=volume_count,
             ranges=write_ranges(cluster.directory / f"{name}.json", ranges), queue_depth=32,
@@ -89,7 +126,7 @@ def copy_directory(source: Path, destination: Path) -> None:
 
 def prepare_image(cluster: BenchCluster, shape: Shape, parent_directory: Path) -> Path:
     """Returns the directory of the image, which is created if it is missing."""
-    name = f"{shape.disk_count}-{shape.disk_gib}-{shape.extent_size}-{shape.base_port}"
+    name = "-".join(map(str, astuple(shape)))
     image_directory = parent_directory / name
     if image_directory.exists():
         return image_directory

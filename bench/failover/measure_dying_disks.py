@@ -19,6 +19,7 @@ from harness.polling import wait_until
 from harness.request_trace import Mask, RequestTrace
 
 OPERATIONS_PER_DISK = 27.5
+FLAGGED_COUNT = 6
 WARMUP_SECONDS = 5
 ONSET_SECONDS = 2
 # In the last one, the two hung disks share an extent.
@@ -86,7 +87,7 @@ def measure_storm(cluster: BenchCluster, shape: Shape, storm: str, seconds: floa
     hung_counts = np.array(count_copies(volumes, hung_ids))
 
     def get_longest_ms(is_selected_extent: Mask) -> list[float]:
-        mask = is_selected_extent[trace.volume_indices, trace.offsets // shape.extent_size]
+        mask = is_selected_extent[trace.volume_indices, shape.get_extent_indices(trace.offsets)]
         return trace.get_percentiles(mask & (trace.times >= start_time), 100)
 
     window = trace.select_interval(onset_time + ONSET_SECONDS, start_time + seconds)
@@ -114,13 +115,17 @@ def main() -> None:
     add("--directory", type=Path, default=Path("/dev/shm/evac-dying-disks"),
         help="keeps the filled cluster for the next run")
     add("--base-port", type=int, default=7400, help="first of 500 ports")
+    add("--disk-count", type=int, default=180, help="a multiple of 30")
     add("--disk-gib", type=int, default=8, help="data on each flagged disk")
     add("--extent-mib", type=int, default=1024, help="extent size")
     add("--seconds", type=float, default=30, help="end of the window of p99")
     add("--runs", type=int, default=3, help="of each storm")
     add("--storms", nargs="+", choices=STORMS, default=STORMS, help="storms to run")
     arguments = parser.parse_args()
-    shape = Shape(180, arguments.disk_gib, arguments.extent_mib * MIB, arguments.base_port)
+    shape = Shape(
+        arguments.disk_count, arguments.disk_gib, arguments.extent_mib * MIB, arguments.base_port,
+        FLAGGED_COUNT,
+    )
     cluster = BenchCluster(arguments.binary, arguments.directory / "running")
     image_directory = prepare_image(cluster, shape, arguments.directory)
     for storm in arguments.storms * arguments.runs:

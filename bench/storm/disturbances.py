@@ -41,7 +41,7 @@ def create_noisy_volume(cluster: BenchCluster, drain: Drain) -> JsonObject:
     """Returns the flags of a load on a volume whose copies are on a tenth of the disks."""
     extent_count = max(drain.shape.disk_count // 10 // 3, 1)
     size = f"{extent_count * drain.shape.extent_size // 1024}KiB"
-    cluster.run_json("volume", "create", "noisy", size=size)
+    cluster.run_json("volume", "create", "noisy", size=size, stripe_width=1)
     cluster.run_json("bench", volume="noisy", mode="prefill", quiet=True)
     return {"volume": "noisy", "prefilled": True, "pattern": "uniform"}
 
@@ -78,7 +78,8 @@ def run_hot_block(cluster: BenchCluster, drain: Drain, figures: JsonObject) -> I
     """Rewrites one block of a flagged disk, and compares its extent's move with the other moves."""
     for index in itertools.count():
         name = f"hot-{index}"
-        cluster.run_json("volume", "create", name, size=f"{drain.shape.extent_size // 1024}KiB")
+        size = f"{drain.shape.extent_size // 1024}KiB"
+        cluster.run_json("volume", "create", name, size=size, stripe_width=1)
         disk_ids = cluster.run_json("volume", "locate", name, block=0)["disks"]
         if len(set(disk_ids) & set(drain.flagged_ids)) == 1:
             break

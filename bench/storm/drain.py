@@ -85,7 +85,7 @@ class Drain:
             ])
             margin = MAP_SAMPLE_SECONDS / 2
             mask = trace.select_interval(sample_time - margin, sample_time + margin)
-            extent_indices = trace.offsets[mask] // self.shape.extent_size
+            extent_indices = self.shape.get_extent_indices(trace.offsets[mask])
             selected = states[trace.volume_indices[mask], extent_indices]
             is_moving[mask], is_on_target[mask] = selected.T
         return is_moving, is_on_target
