@@ -13,6 +13,8 @@ from harness.request_trace import RequestTrace
 WARM_UP_SECONDS = 15
 BASELINE_SECONDS = 15
 MOVE_SECONDS = 60
+# After the last move, while clients still hold outdated entries.
+STALE_SECONDS = 3
 CLIENT_RATE = 2000
 
 
@@ -74,6 +76,7 @@ def run_block_moves(cluster: BenchCluster, base_port: int) -> JsonObject:
             paused_load.send_signal(signal.SIGCONT)
             drain_servers(cluster, start_time + MOVE_SECONDS, fails_disk=True)
             end_time = time.time()
+            time.sleep(STALE_SECONDS + 0.5)
             status = cluster.get_status()
         for flags in (active, paused):
             cluster.run_json("bench", mode="verify", quiet=True, **flags)
@@ -81,6 +84,7 @@ def run_block_moves(cluster: BenchCluster, base_port: int) -> JsonObject:
     trace = RequestTrace(trace_path)
     baseline = trace.select_interval(start_time - BASELINE_SECONDS, start_time - 0.5)
     during = trace.select_interval(start_time, end_time)
+    stale = trace.select_interval(end_time + 0.5, end_time + 0.5 + STALE_SECONDS)
     return {
         "figures": {
             "moves_per_minute": round(60 * status["cutovers_total"] / (end_time - start_time)),
@@ -89,6 +93,7 @@ def run_block_moves(cluster: BenchCluster, base_port: int) -> JsonObject:
             "p99_ms": trace.get_percentiles(during, 99),
             "p99_ratio": trace.get_ratios(during, baseline),
             "p50_ratio": trace.get_ratios(during, baseline, 50),
+            "stale_p99_ratio": trace.get_ratios(stale, baseline),
         },
         "minimums": {"moves_per_minute": 250_000, "min_copies": 3},
         "maximums": {"p99_ratio": 1.25},

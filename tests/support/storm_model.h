@@ -74,7 +74,8 @@ class StormModel {
   static constexpr size_t kDiskCount = 30;
   static constexpr uint32_t kBatchBlocks = 256;
   static constexpr Duration kTieDelay = 1ms;
-  static constexpr Duration kCancellationDelay = 200us;
+  /// Gives the 8% of duplicate reads that real processes have in a storm.
+  static constexpr Duration kCancellationDelay = 500us;
 
   struct NullDevice final : Device {
     static Task<Result<void>> complete_request() { co_return {}; }

@@ -43,10 +43,11 @@ constexpr Duration kTurn = 32ms;
 constexpr size_t kCriticalQueueIndex = 1;
 /// The wait of reads for an IoPriority::critical copy, which makes its seeks negligible.
 constexpr Duration kMaximumClientWait = 200ms;
-/// Longer latencies come from a deep queue or a stall, and would inflate the wait of other clients.
-constexpr int64_t kMaximumLatencyInServiceTimes = 5;
-/// A commit that no client awaits yields to clients for this many waits of a write.
-constexpr int64_t kCommitWaitFactor = 4;
+/// The handicaps in service times. A seek back to a copy raises the p99 of reads more than that of
+/// writes, which the larger value beside copies evens out.
+constexpr double kWriteHandicap = 0.5;
+constexpr double kWriteHandicapBesideCopies = 0.7;
+constexpr double kUnawaitedCommitHandicap = 4;
 /// Bounds the cost of a decision in a volume's deep queue, whose later streams have later
 /// deadlines.
 constexpr size_t kExaminedStreamCount = 8;
@@ -93,7 +94,7 @@ void IoStream::release() {
   scheduler_.dispatch_streams();
 }
 
-uint32_t IoStream::get_chunk_slots() const { return scheduler_.get_piece_slots(priority_); }
+uint32_t IoStream::get_chunk_slots() const { return scheduler_.get_chunk_slots(priority_); }
 
 Task<Result<void>> IoStream::read(uint64_t offset, Buffer destination) {
   const uint64_t size = destination.size();
@@ -171,7 +172,7 @@ void IoScheduler::Request::record_completion() const {
 
 IoScheduler::IoScheduler(Device& device) : device_(device) {}
 
-uint32_t IoScheduler::get_piece_slots(IoPriority priority) {
+uint32_t IoScheduler::get_chunk_slots(IoPriority priority) {
   if (priority == IoPriority::client || !is_background_limited()) return kLargeChunkSlots;
   if (!is_rotational()) return kSolidStateChunkSlots;
   // A client that arrives during the seek back to a stream should not wait for a transfer too.
@@ -209,17 +210,9 @@ void IoScheduler::charge_request(const IoStream& stream, TimePoint start_time, u
     return;
   }
   if (stream.kind_ == IoKind::journal_commit) return;
-  if (is_rotational() || !clients_.is_empty()) {
-    clients_.charge_volume(stream.volume_,
-                           (now - start_time) / device_.get_properties().queue_depth);
-  }
-  if (!is_rotational()) return;
-  budget_.record_device_time(now - start_time);
-  if (size <= kSlotSize) {
-    budget_.record_latency(
-        stream.kind_ == IoKind::read,
-        std::min(now - stream.enqueue_time_, kMaximumLatencyInServiceTimes * service_time_));
-  }
+  const Duration device_time = (now - start_time) / device_.get_properties().queue_depth;
+  if (is_rotational() || !clients_.is_empty()) clients_.charge_volume(stream.volume_, device_time);
+  if (is_rotational()) budget_.record_device_time(device_time);
 }
 
 TimePoint IoScheduler::get_due_time(const Queue& queue) {
@@ -239,19 +232,32 @@ bool IoScheduler::yields_to_turn(const IoStream& client, TimePoint virtual_time)
 Duration IoScheduler::get_client_wait(IoPriority priority, IoKind kind) const {
   if (priority == IoPriority::scrub) return 0s;
   if (kind == IoKind::journal_commit && commit_waiter_count_ > 0) return 0s;
-  const Duration wait = budget_.get_wait(kind == IoKind::read, latency_ratio_);
-  return std::min(kind == IoKind::journal_commit ? kCommitWaitFactor * wait : wait,
+  return std::min(budget_.get_wait(kind == IoKind::read, service_time_, latency_ratio_),
                   kMaximumClientWait);
+}
+
+Duration IoScheduler::get_queueing_handicap(IoKind kind) const {
+  if (!is_rotational() || kind == IoKind::read) return 0s;
+  double handicap = shares_[0].stream_count > 0 ? kWriteHandicapBesideCopies : kWriteHandicap;
+  if (kind == IoKind::journal_commit)
+    handicap = commit_waiter_count_ > 0 ? 0 : kUnawaitedCommitHandicap;
+  return from_seconds(handicap * to_seconds(service_time_));
 }
 
 Duration IoScheduler::get_remaining_time(IoPriority priority) {
   const TimePoint now = get_now();
   TimePoint deadline = now + std::max(get_client_wait(priority, IoKind::read), kMinimumChunkTime);
+  size_t waiting_count = 0;
   clients_.visit_candidates(kExaminedStreamCount, [&](IoStream& client, TimePoint virtual_time) {
-    const TimePoint wait_end = client.enqueue_time_ + get_client_wait(priority, client.kind_);
-    deadline =
-        std::min(deadline, yields_to_turn(client, virtual_time) ? std::max(wait_end, turn_.end_time)
-                                                                : wait_end);
+    TimePoint wait_end = client.enqueue_time_ + get_client_wait(priority, client.kind_);
+    if (yields_to_turn(client, virtual_time)) {
+      wait_end = std::max(wait_end, turn_.end_time);
+    } else if (client.kind_ != IoKind::journal_commit) {
+      // A second client ends the wait: the two share one seek back, and its latency would also
+      // include the service of the first.
+      wait_end = std::min(wait_end, ++waiting_count == 1 ? now + kMinimumChunkTime : now);
+    }
+    deadline = std::min(deadline, wait_end);
   });
   return deadline - now;
 }
@@ -369,9 +375,7 @@ IoScheduler::Candidate IoScheduler::select_client_stream(bool skips_yielding_cli
   std::pair earliest(TimePoint::max(), TimePoint::max());
   const auto examine_client = [&](IoStream& client, TimePoint virtual_time) {
     if (skips_yielding_clients && yields_to_turn(client, virtual_time)) return;
-    TimePoint deadline = client.enqueue_time_;
-    // A read that inherited the longer wait of a write would exceed its own.
-    if (is_rotational()) deadline += get_client_wait(IoPriority::evacuation, client.kind_);
+    const TimePoint deadline = client.enqueue_time_ + get_queueing_handicap(client.kind_);
     const std::pair order(std::max(deadline, virtual_time), deadline);
     if (order >= earliest) return;
     earliest = order;

@@ -74,8 +74,6 @@ class IoScheduler {
   Device& get_device() const { return device_; }
   bool is_rotational() const { return device_.get_properties().is_rotational; }
   bool is_serving_clients() const { return get_now() < client_activity_end_; }
-  /// The number of slots that one request of a batch transfers.
-  uint32_t get_piece_slots(IoPriority priority);
   /// The end of the last request.
   uint64_t get_head_offset() const { return head_offset_; }
   /// Changes whenever the drive can have lost its cache. A volatile write is durable if the epoch
@@ -137,6 +135,7 @@ class IoScheduler {
 
   /// True if background requests are small and sent one at a time, to bound the wait of clients.
   bool is_background_limited() const;
+  uint32_t get_chunk_slots(IoPriority priority);
   void check_for_reset();
   void charge_request(const IoStream& stream, TimePoint start_time, uint64_t size);
   Share& get_share(IoPriority priority) {
@@ -147,6 +146,8 @@ class IoScheduler {
   bool yields_to_turn(const IoStream& client, TimePoint virtual_time) const;
   /// The time for which a running stream of `priority` may keep a client stream of `kind` waiting.
   Duration get_client_wait(IoPriority priority, IoKind kind) const;
+  /// A client stream of `kind` is overtaken by the reads that arrive within this time.
+  Duration get_queueing_handicap(IoKind kind) const;
   /// The time for which a running stream of `priority` may use the disk without reconsidering.
   Duration get_remaining_time(IoPriority priority);
   Duration get_remaining_pause(IoPriority priority);

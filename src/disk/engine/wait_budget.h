@@ -1,33 +1,20 @@
 #pragma once
 
-#include <vector>
-
 #include "base/time.h"
 
 namespace evac::store {
 
-/// The time for which a running copy may keep the clients of a hard disk waiting, derived from
-/// their recent requests. See journal/nearline-storm.md.
+/// The time for which a running copy may keep a single client of a hard disk waiting. It is
+/// proportional to the queueing delay that clients cause each other, because that delay sets their
+/// p99 without copies. See journal/nearline-storm.md.
 class WaitBudget {
  public:
-  /// Each records a client request that has just completed.
+  /// Records a client request that has just completed.
   void record_device_time(Duration device_time);
-  void record_latency(bool is_read, Duration latency) {
-    (is_read ? reads_ : writes_).add_sample(latency);
-  }
-  Duration get_wait(bool is_read, double latency_ratio) const;
+  /// `service_time` is that of a random request.
+  Duration get_wait(bool is_read, Duration service_time, double latency_ratio) const;
 
  private:
-  struct LatencyWindow {
-    void add_sample(Duration latency);
-
-    std::vector<Duration> latencies;
-    size_t sample_count = 0;
-    Duration p90_latency{};
-  };
-
-  LatencyWindow reads_;
-  LatencyWindow writes_;
   /// The share of the disk's recent time that clients took.
   double utilization_ = 0;
   TimePoint last_request_time_;
