@@ -103,7 +103,8 @@ constexpr bool is_more_urgent(IoPriority first, IoPriority second) {
   return second != IoPriority::critical && (first == IoPriority::critical || first < second);
 }
 
-/// Selects the fill level up to which new blocks are admitted.
-enum class SpaceClass : uint8_t { planned_move = 0, client = 1, repair = 2 };
+/// Selects the fill level up to which new blocks are admitted. `lost_copy` has that of `repair`,
+/// and is the only class that can take the space held for reserved volumes.
+enum class SpaceClass : uint8_t { planned_move = 0, client = 1, repair = 2, lost_copy = 3 };
 
 }  // namespace evac

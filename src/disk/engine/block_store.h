@@ -94,8 +94,8 @@ class BlockStore {
                                               SpaceClass space_class) = 0;
   virtual Result<std::unique_ptr<Reservation>> reserve_space(ExtentId extent, uint32_t block_count,
                                                              SpaceClass space_class) = 0;
-  /// Holds space for `extent` to reach `block_count` data blocks, which only SpaceClass::repair can
-  /// take from it. It lasts until the next call, drop_extent or the destruction of the store.
+  /// Holds space for `extent` to reach `block_count` data blocks, which only SpaceClass::lost_copy
+  /// can take from it. It lasts until the next call, drop_extent or the destruction of the store.
   virtual void set_quota(ExtentId extent, uint32_t block_count) = 0;
 
   /// Atomically erases the trim records up to `floor`, after which every block without a record
