@@ -141,7 +141,7 @@ struct ShardDisks {
     timer.spawn(measure_stalls());
     EVAC_CHECK(co_await run_concurrently(
         disk_count, disk_count, [&](size_t /*index*/) { return open_disk(path, size_bytes); }));
-    co_await sleep_for(2ms);
+    co_await sleep_for(20ms);
   }
 
   Task<Result<void>> open_disk(std::string path, uint64_t size_bytes) {
@@ -158,7 +158,7 @@ struct ShardDisks {
 
   Task<void> measure_stalls() {
     while (true) {
-      const TimePoint wake_time = get_now() + 1ms;
+      const TimePoint wake_time = get_now() + 10ms;
       co_await sleep_until(wake_time);
       longest_stall = std::max(longest_stall, get_now() - wake_time);
     }

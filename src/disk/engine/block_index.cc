@@ -55,11 +55,9 @@ const EntryGroup* ExtentIndex::find_group(uint32_t number) const {
   return it == groups_.end() ? nullptr : &it->second;
 }
 
-void ExtentIndex::add_group(uint32_t number, EntryGroup group) {
-  group.visit_entries(0, [&](uint32_t offset, IndexEntry entry) {
-    count_change(number * EntryGroup::kSize + offset, {}, entry);
-    return true;
-  });
+void ExtentIndex::add_group(uint32_t number, EntryGroup group, uint64_t digest) {
+  digest_ += digest;
+  data_block_count_ += std::popcount(group.get_written_bits());
   find_or_add_group(number)->second = std::move(group);
 }
 
@@ -128,7 +126,27 @@ bool BlockIndex::has_entries(ExtentId extent, uint32_t number, uint64_t written_
   return group != nullptr && (written_bits & ~group->get_written_bits()) == 0;
 }
 
-void BlockIndex::merge_group(ExtentId extent, uint32_t number, EntryGroup group) {
+void BlockIndex::set_entries(std::span<const std::pair<BlockKey, IndexEntry>> entries) {
+  // An entry is three dependent cache misses away, so each loop loads one level for all of them.
+  std::vector<const ExtentIndex*> extents;
+  extents.reserve(entries.size());
+  for (const auto& [key, entry] : entries)
+    __builtin_prefetch(extents.emplace_back(find_extent(key.extent)));
+  const auto visit_extents = [&](auto visit) {
+    for (size_t position = 0; position < entries.size(); ++position) {
+      if (extents[position] != nullptr)
+        visit(*extents[position], entries[position].first.index / EntryGroup::kSize);
+    }
+  };
+  visit_extents([](const ExtentIndex& extent, uint32_t number) { extent.prefetch_group(number); });
+  visit_extents([](const ExtentIndex& extent, uint32_t number) {
+    if (const EntryGroup* group = extent.find_group(number)) group->prefetch_entries();
+  });
+  for (const auto& [key, entry] : entries) set_entry(key, entry);
+}
+
+bool BlockIndex::merge_group(ExtentId extent, uint32_t number, EntryGroup group,
+                             uint32_t slot_count) {
   const uint32_t start = number * EntryGroup::kSize;
   const ExtentIndex* entries = find_extent(extent);
   if (const EntryGroup* existing = entries == nullptr ? nullptr : entries->find_group(number)) {
@@ -137,15 +155,23 @@ void BlockIndex::merge_group(ExtentId extent, uint32_t number, EntryGroup group)
       group.set_entry(offset, set_entry({extent, start + offset}, {}));
     }
   }
-  // These are subject to the floor or need a corrupt mark.
-  std::vector<std::pair<uint32_t, IndexEntry>> slotless_entries;
-  group.visit_entries(0, [&](uint32_t offset, IndexEntry entry) {
-    count_change(start + offset, {}, entry);
-    if (!entry.has_slot()) slotless_entries.emplace_back(start + offset, entry);
+  uint64_t digest = 0;
+  uint64_t size = 0;
+  if (group.visit_entries(0, [&](uint32_t offset, IndexEntry entry) {
+        digest += hash_block(start + offset, entry.version);
+        size += get_entry_snapshot_size(start + offset, entry);
+        return entry.slot < slot_count && entry.version != Version{};
+      })) {
+    data_block_count_ += std::popcount(group.get_written_bits());
+    snapshot_size_ += size;
+    find_or_add_extent(extent).add_group(number, std::move(group), digest);
     return true;
+  }
+  // An entry without a slot is subject to the floor, or needs a corrupt mark.
+  return group.visit_entries(0, [&](uint32_t offset, IndexEntry entry) {
+    set_entry({extent, start + offset}, entry);
+    return (entry.slot < slot_count || !entry.has_slot()) && entry.version != Version{};
   });
-  find_or_add_extent(extent).add_group(number, std::move(group));
-  for (const auto& [index, entry] : slotless_entries) set_entry({extent, index}, entry);
 }
 
 std::optional<PackedGroup> BlockIndex::pack_group(BlockKey key) const {

@@ -30,8 +30,13 @@ class ExtentIndex {
   /// An `entry` of version 0 erases. Returns the previous entry.
   IndexEntry set_entry(uint32_t index, IndexEntry entry);
   const EntryGroup* find_group(uint32_t number) const;
-  /// Precondition: the extent has no group `number`.
-  void add_group(uint32_t number, EntryGroup group);
+  /// Starts to load the memory that find_group(`number`) reads.
+  void prefetch_group(uint32_t number) const {
+    if (number < groups_.size()) __builtin_prefetch(&*groups_.nth(number));
+  }
+  /// Precondition: the extent has no group `number`, and every entry of `group` has a slot.
+  /// `digest` is the sum of their hashes.
+  void add_group(uint32_t number, EntryGroup group, uint64_t digest);
   uint64_t get_digest() const { return digest_; }
   uint32_t get_data_block_count() const { return data_block_count_; }
   uint32_t get_trim_record_count() const { return trim_record_count_; }
@@ -83,10 +88,13 @@ class BlockIndex {
   /// Returns the previous entry, which has version 0 if there was none. The block is corrupt
   /// afterward only if its slot is kLostSlot.
   IndexEntry set_entry(BlockKey key, IndexEntry entry);
+  /// Like set_entry for each element, in order.
+  void set_entries(std::span<const std::pair<BlockKey, IndexEntry>> entries);
   /// True if group `number` of `extent` has an entry for each of `written_bits`.
   bool has_entries(ExtentId extent, uint32_t number, uint64_t written_bits) const;
-  /// Adds those entries of `group` whose blocks have none.
-  void merge_group(ExtentId extent, uint32_t number, EntryGroup group);
+  /// Adds those entries of `group` whose blocks have none. Returns false, and leaves the index
+  /// unusable, if one has version 0 or a slot from `slot_count` on.
+  bool merge_group(ExtentId extent, uint32_t number, EntryGroup group, uint32_t slot_count);
   /// Returns the group of `key`, unless its entries take less of a snapshot one by one.
   std::optional<PackedGroup> pack_group(BlockKey key) const;
   void erase_extent(ExtentId extent);

@@ -162,7 +162,7 @@ void EntryGroup::pack_entries(std::span<const IndexEntry> entries) {
   Table table;
   const Frame plain_frame = frame;
   for (const Field field : {major_field, minor_field}) {
-    if (used_bits[field] <= UINT8_MAX) continue;
+    if (used_bits[field] <= UINT8_MAX || !table.empty()) continue;
     const Table candidate = make_table(std::span(distances[field]).first(entries.size()));
     if (candidate.empty()) continue;
     Frame indexed_frame = plain_frame;
@@ -180,15 +180,20 @@ void EntryGroup::pack_entries(std::span<const IndexEntry> entries) {
     }
   }
 
+  for (size_t position = 0; !table.empty() && position < entries.size(); ++position) {
+    uint64_t& value = distances[frame.table_field][position];
+    value = std::ranges::find(table, value) - table.begin();
+  }
+
   bytes_ =
       std::make_unique<std::byte[]>(get_allocation_size(frame.get_packed_size(entries.size())));
   std::memcpy(bytes_.get(), &frame, sizeof frame);
   std::memcpy(bytes_.get() + sizeof frame, table.data(), table.size() * sizeof(uint64_t));
   const Codec codec(bytes_.get());
-  for (size_t position = 0; const IndexEntry& entry : entries) {
-    const std::optional<Fields> fields = codec.encode_entry(entry);
-    EVAC_CHECK(fields);
-    codec.store_fields(position++, *fields);
+  for (size_t position = 0; position < entries.size(); ++position) {
+    codec.store_fields(position,
+                       {distances[major_field][position], distances[minor_field][position],
+                        distances[slot_field][position]});
   }
 }
 

@@ -55,6 +55,12 @@ class EntryGroup {
                ? Codec(bytes_.get()).load_entry(get_position(offset))
                : IndexEntry{};
   }
+  /// Starts to load a group of the usual size into the cache.
+  void prefetch_entries() const {
+    for (size_t offset = 0; offset < kSize * sizeof(uint64_t); offset += 64) {
+      __builtin_prefetch(std::bit_cast<void*>(std::bit_cast<uintptr_t>(bytes_.get()) + offset));
+    }
+  }
   /// An `entry` of version 0 erases. Returns the previous entry.
   IndexEntry set_entry(uint32_t offset, IndexEntry entry);
 

@@ -6,6 +6,7 @@
 #include "disk/engine/journal_page.h"
 #include "disk/engine/startup_io.h"
 #include "runtime/task_scope.h"
+#include "runtime/worker_pool.h"
 
 namespace evac::store {
 namespace {
@@ -14,7 +15,7 @@ constexpr uint32_t kChunkPages = 256;
 /// Pages after the end of the journal that are searched for proof that it continued.
 constexpr uint32_t kDamageSearchPages = 1024;
 
-/// Keeps the disk busy while the thread replays the chunks of its other disks.
+/// Keeps the disk busy while a chunk is replayed.
 constexpr uint32_t kReadAheadChunks = 4;
 
 /// A chunk that is being read.
@@ -52,6 +53,8 @@ class JournalReader {
   Task<Result<void>> replay_needed_halves(std::optional<FirstPage> older, FirstPage newer);
   Task<Result<void>> replay_both_halves(FirstPage older, FirstPage newer);
   Task<Result<void>> replay_half(FirstPage first_page);
+  /// Applies the pages of `chunk`, which starts at the tail. Returns false at the journal's end.
+  Task<Result<bool>> replay_chunk(const std::vector<Buffer>& chunk);
   /// Reads both copies of the page at the tail. Returns nothing at the end of the journal.
   Task<Result<std::optional<StoredPage>>> read_next_page();
   bool continues_journal(const std::optional<StoredPage>& page) const;
@@ -164,31 +167,45 @@ Task<Result<void>> JournalReader::replay_half(FirstPage first_page) {
   tail.previous_checksum = first_page.header.previous_checksum;
   // The first half of a new disk starts from the empty state and needs no snapshot.
   if (tail.sequence != 0) tail.snapshot_cursor = SnapshotCursor{};
-  std::vector<Buffer> chunk;
   std::deque<ChunkRead> reads;
   uint32_t read_end_index = 0;
   while (tail.page_index < layout_.half_page_count) {
-    const uint32_t chunk_index = tail.page_index % kChunkPages;
-    if (chunk_index == 0) {
-      // Most journals end within their first chunk.
-      const size_t read_count = tail.page_index == 0 ? 1 : kReadAheadChunks;
-      for (; reads.size() < read_count && read_end_index < layout_.half_page_count;
-           read_end_index += kChunkPages) {
-        ChunkRead& read = reads.emplace_back();
-        read.task.spawn(internal::store_result(
-            read_chunk(tail.half, 0, read_end_index, layout_.half_page_count), read.pages));
-      }
-      co_await reads.front().task.join();
-      chunk = EVAC_CO_TRY(std::move(reads.front().pages).value());
-      reads.pop_front();
+    // Most journals end within their first chunk.
+    const size_t read_count = tail.page_index == 0 ? 1 : kReadAheadChunks;
+    for (; reads.size() < read_count && read_end_index < layout_.half_page_count;
+         read_end_index += kChunkPages) {
+      ChunkRead& read = reads.emplace_back();
+      read.task.spawn(internal::store_result(
+          read_chunk(tail.half, 0, read_end_index, layout_.half_page_count), read.pages));
     }
-    std::optional<StoredPage> page;
-    if (!chunk.empty()) page = parse_journal_page(layout_.uuid, chunk[chunk_index]);
-    if (!continues_journal(page)) page = EVAC_CO_TRY(co_await read_next_page());
-    if (!page) break;
-    EVAC_CO_TRY(apply_page(*page));
+    co_await reads.front().task.join();
+    const std::vector<Buffer> chunk = EVAC_CO_TRY(std::move(reads.front().pages).value());
+    reads.pop_front();
+    if (!EVAC_CO_TRY(co_await replay_chunk(chunk))) break;
   }
   co_return {};
+}
+
+Task<Result<bool>> JournalReader::replay_chunk(const std::vector<Buffer>& chunk) {
+  const JournalTail& tail = state_.tail;
+  const uint32_t first_index = tail.page_index;
+  const uint32_t end_index = std::min(first_index + kChunkPages, layout_.half_page_count);
+  while (tail.page_index < end_index) {
+    Result<void> result;
+    co_await run_on_worker(chunk.size() * kPageSize, [&] {
+      while (result && tail.page_index - first_index < chunk.size()) {
+        const auto page = parse_journal_page(layout_.uuid, chunk[tail.page_index - first_index]);
+        if (!continues_journal(page)) break;
+        result = apply_page(*page);
+      }
+    });
+    EVAC_CO_TRY(std::move(result));
+    if (tail.page_index == end_index) break;
+    const std::optional<StoredPage> page = EVAC_CO_TRY(co_await read_next_page());
+    if (!page) co_return false;
+    EVAC_CO_TRY(apply_page(*page));
+  }
+  co_return true;
 }
 
 Task<Result<std::optional<StoredPage>>> JournalReader::read_next_page() {
@@ -215,8 +232,7 @@ bool JournalReader::continues_journal(const std::optional<StoredPage>& page) con
 }
 
 Result<void> JournalReader::apply_page(const StoredPage& page) {
-  EVAC_TRY(page.visit_records(
-      [&](const JournalRecord& record) { return state_.apply_record(layout_, record); }));
+  EVAC_TRY(state_.apply_records(layout_, page));
   if (page.header.sequence == page.header.commit_sequence || state_.tail.page_index == 0) {
     last_commit_pages_.clear();
   }

@@ -24,28 +24,36 @@ Result<void> apply_group(JournalState& state, const Layout& layout, const Journa
   }
   std::optional<EntryGroup> group =
       EntryGroup::unpack_group(*record.group, record.type == RecordType::snapshot_byte_group);
-  if (!group || !group->visit_entries(0, [&](uint32_t offset, IndexEntry entry) {
-        return is_valid_entry(layout, start + offset, entry);
-      })) {
+  if (!group || start + std::bit_width(group->get_written_bits()) > layout.extent_blocks ||
+      !state.index.merge_group(record.extent, record.group->number, *std::move(group),
+                               layout.slot_count)) {
     return make_record_error(layout, record);
   }
-  state.index.merge_group(record.extent, record.group->number, *std::move(group));
   return {};
 }
 
-Result<void> apply_entries(JournalState& state, const Layout& layout, const JournalRecord& record) {
+using Puts = std::vector<std::pair<BlockKey, IndexEntry>>;
+
+/// Consecutive put records are applied together, so that their cache misses overlap.
+Result<void> collect_puts(const Layout& layout, const JournalRecord& record, Puts& puts) {
   for (const JournalEntry& stored : record.entries) {
-    const BlockKey key{record.extent, stored.index};
-    const IndexEntry entry = stored.decode();
-    if (!is_valid_entry(layout, key.index, entry)) return make_record_error(layout, record);
-    if (record.type == RecordType::put ||
-        !state.index.has_entries(key.extent, key.index / EntryGroup::kSize,
+    if (!is_valid_entry(layout, stored.index, stored.decode()))
+      return make_record_error(layout, record);
+    puts.emplace_back(BlockKey{record.extent, stored.index}, stored.decode());
+  }
+  return {};
+}
+
+Result<void> apply_snapshot_entries(JournalState& state, const Layout& layout,
+                                    const JournalRecord& record) {
+  Puts puts;
+  EVAC_TRY(collect_puts(layout, record, puts));
+  for (const auto& [key, entry] : puts) {
+    if (!state.index.has_entries(key.extent, key.index / EntryGroup::kSize,
                                  uint64_t{1} << key.index % EntryGroup::kSize)) {
       state.index.set_entry(key, entry);
     }
-  }
-  if (record.type == RecordType::snapshot && !record.entries.empty()) {
-    state.tail.snapshot_cursor = {{}, {}, {record.extent, record.entries.back().index + 1}};
+    state.tail.snapshot_cursor = {{}, {}, {key.extent, key.index + 1}};
   }
   return {};
 }
@@ -76,6 +84,53 @@ void apply_chunk(JournalState& state, RecordType type, const ValueChunk& chunk) 
   value.reset();
 }
 
+Result<void> apply_record(JournalState& state, const Layout& layout, const JournalRecord& record) {
+  switch (record.type) {
+    case RecordType::put:
+      return {};  // See collect_puts.
+    case RecordType::snapshot:
+      return apply_snapshot_entries(state, layout, record);
+    case RecordType::snapshot_byte_group:
+    case RecordType::snapshot_group:
+      return apply_group(state, layout, record);
+    case RecordType::drop:
+      state.index.erase_extent(record.extent);
+      [[fallthrough]];
+    case RecordType::generation:
+      state.arm_generation = record.arm_generation;
+      return {};
+    case RecordType::arm:
+      for (const uint32_t slot : record.slots) {
+        if (slot >= layout.slot_count) return make_record_error(layout, record);
+        state.armed_slots.insert(slot);
+      }
+      return {};
+    case RecordType::disarm:
+      for (const uint32_t slot : record.slots) state.armed_slots.erase(slot);
+      return {};
+    case RecordType::snapshot_end:
+      state.tail.snapshot_cursor.reset();
+      state.tail.snapshot_page_count = state.tail.page_index + 1;
+      return {};
+    case RecordType::value:
+    case RecordType::snapshot_value:
+      if (!record.chunk) return make_record_error(layout, record);
+      apply_chunk(state, record.type, *record.chunk);
+      return {};
+    case RecordType::floor:
+    case RecordType::snapshot_floor:
+      apply_floors(state, record);
+      return {};
+    case RecordType::erase_value:
+      if (!record.chunk) return make_record_error(layout, record);
+      state.records.erase(record.chunk->key);
+      return {};
+  }
+  return make_error(ErrorCode::invalid_argument,
+                    "the journal has a record of type={}, which only a newer program reads",
+                    std::to_underlying(record.type));
+}
+
 }  // namespace
 
 std::vector<uint32_t> JournalState::list_armed_slots() const {
@@ -84,50 +139,18 @@ std::vector<uint32_t> JournalState::list_armed_slots() const {
   return slots;
 }
 
-Result<void> JournalState::apply_record(const Layout& layout, const JournalRecord& record) {
-  switch (record.type) {
-    case RecordType::put:
-    case RecordType::snapshot:
-      return apply_entries(*this, layout, record);
-    case RecordType::snapshot_byte_group:
-    case RecordType::snapshot_group:
-      return apply_group(*this, layout, record);
-    case RecordType::drop:
-      index.erase_extent(record.extent);
-      [[fallthrough]];
-    case RecordType::generation:
-      arm_generation = record.arm_generation;
-      return {};
-    case RecordType::arm:
-      for (const uint32_t slot : record.slots) {
-        if (slot >= layout.slot_count) return make_record_error(layout, record);
-        armed_slots.insert(slot);
-      }
-      return {};
-    case RecordType::disarm:
-      for (const uint32_t slot : record.slots) armed_slots.erase(slot);
-      return {};
-    case RecordType::snapshot_end:
-      tail.snapshot_cursor.reset();
-      tail.snapshot_page_count = tail.page_index + 1;
-      return {};
-    case RecordType::value:
-    case RecordType::snapshot_value:
-      if (!record.chunk) return make_record_error(layout, record);
-      apply_chunk(*this, record.type, *record.chunk);
-      return {};
-    case RecordType::floor:
-    case RecordType::snapshot_floor:
-      apply_floors(*this, record);
-      return {};
-    case RecordType::erase_value:
-      if (!record.chunk) return make_record_error(layout, record);
-      records.erase(record.chunk->key);
-      return {};
-  }
-  return make_error(ErrorCode::invalid_argument,
-                    "the journal has a record of type={}, which only a newer program reads",
-                    std::to_underlying(record.type));
+Result<void> JournalState::apply_records(const Layout& layout, const StoredPage& page) {
+  Puts puts;
+  EVAC_TRY(page.visit_records([&](const JournalRecord& record) {
+    if (record.type == RecordType::put) return collect_puts(layout, record, puts);
+    if (record.type != RecordType::arm && record.type != RecordType::disarm) {
+      index.set_entries(puts);
+      puts.clear();
+    }
+    return apply_record(*this, layout, record);
+  }));
+  index.set_entries(puts);
+  return {};
 }
 
 }  // namespace evac::store

@@ -2,16 +2,15 @@
 
 #include <boost/unordered/unordered_flat_set.hpp>
 
-#include "disk/engine/journal_format.h"
-#include "disk/engine/layout.h"
+#include "disk/engine/journal_page.h"
 
 namespace evac::store {
 
 /// The state that the journal of a disk describes.
 struct JournalState {
-  /// Fails with ErrorCode::corrupt if `record` contradicts `layout`, and with
+  /// Fails with ErrorCode::corrupt if a record contradicts `layout`, and with
   /// ErrorCode::invalid_argument if a newer program wrote it.
-  Result<void> apply_record(const Layout& layout, const JournalRecord& record);
+  Result<void> apply_records(const Layout& layout, const StoredPage& page);
   /// In ascending order.
   std::vector<uint32_t> list_armed_slots() const;
 

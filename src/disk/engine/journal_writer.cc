@@ -231,7 +231,7 @@ void JournalWriter::erase_older_half() {
 void JournalWriter::rotate_if_due() {
   if (tail_.snapshot_cursor || !is_durable(snapshot_end_position_)) return;
   // The second limit applies once the index has shrunk.
-  const uint64_t useful_pages = std::min(uint64_t{tail_.snapshot_page_count} * 3 / 2,
+  const uint64_t useful_pages = std::min(uint64_t{tail_.snapshot_page_count} * 5 / 4,
                                          2 * source_.get_snapshot_size() / kRecordCapacity);
   const uint64_t page_limit =
       std::min<uint64_t>(std::max(useful_pages, kMinimumRotationPages), layout_.half_page_count);

@@ -4,11 +4,16 @@
 #include "disk/engine/slot.h"
 #include "disk/engine/startup_io.h"
 #include "runtime/task_scope.h"
+#include "runtime/worker_pool.h"
 
 namespace evac::store {
 namespace {
 
 constexpr uint32_t kMaximumScanConcurrency = 16;
+/// A few milliseconds, which is how long a cancellation blocks its thread.
+constexpr uint64_t kBlocksPerJob = 500'000;
+
+using UnjournaledWrites = std::map<BlockKey, IndexEntry>;
 
 bool is_unjournaled_write(const SlotHeader& header, const Layout& layout,
                           const RecoveredState& state) {
@@ -16,10 +21,11 @@ bool is_unjournaled_write(const SlotHeader& header, const Layout& layout,
          header.version > state.index.get_entry(header.key).version;
 }
 
-/// Adds the block in `slot` to the index if it is complete and newer. A slot that fails its
-/// checksum is a torn write, which was never acknowledged.
-Task<Result<void>> scan_armed_slot(Device& device, const Layout& layout, RecoveredState& state,
-                                   uint32_t slot) {
+/// Adds the block in `slot` to `writes` if it is complete and newer. A slot that fails its checksum
+/// is a torn write, which was never acknowledged.
+Task<Result<void>> scan_armed_slot(Device& device, const Layout& layout,
+                                   const RecoveredState& state, uint32_t slot,
+                                   UnjournaledWrites& writes) {
   std::optional<SlotHeader> header;
   bool is_new = false;
   const auto is_conclusive = [&](const Buffer& bytes) {
@@ -37,11 +43,27 @@ Task<Result<void>> scan_armed_slot(Device& device, const Layout& layout, Recover
     // At worst one block reverts to its previous version, which synchronization repairs.
     log_message(LogLevel::warning, "skipping an unreadable armed slot: disk_uuid={} slot={}",
                 layout.uuid, slot);
-  } else if (is_new) {
-    state.index.set_entry(header->key, {header->version, slot});
-    state.unjournaled_blocks.push_back(header->key);
+  } else if (is_new && header->version > writes[header->key].version) {
+    writes[header->key] = {header->version, slot};
   }
   co_return {};
+}
+
+/// Returns false if a slot of `writes` belongs to another block, which leaves the allocator
+/// invalid.
+bool apply_writes(RecoveredState& state, const UnjournaledWrites& writes) {
+  SlotAllocator& allocator = state.allocator.value();
+  for (const auto& [key, entry] : writes) {
+    const IndexEntry previous = state.index.set_entry(key, entry);
+    state.unjournaled_blocks.push_back(key);
+    if (previous.has_slot() && !allocator.is_free(previous.slot))
+      allocator.free_slot(previous.slot);
+  }
+  for (const auto& [key, entry] : writes) {
+    if (!allocator.is_free(entry.slot)) return false;
+    allocator.take_slot(entry.slot);
+  }
+  return true;
 }
 
 std::multimap<uint32_t, BlockKey> list_slot_users(const BlockIndex& index,
@@ -58,8 +80,8 @@ std::multimap<uint32_t, BlockKey> list_slot_users(const BlockIndex& index,
 
 /// If the armed copy of a block was damaged, its journal entry can name a slot that another block
 /// has reused since.
-Task<void> resolve_slot_conflicts(Device& device, const Layout& layout, RecoveredState& state,
-                                  const std::set<uint32_t>& shared_slots) {
+Task<void> resolve_slot_conflicts(Device& device, const Layout& layout, RecoveredState& state) {
+  const std::set<uint32_t> shared_slots = co_await restore_allocator(layout, state);
   const auto is_valid = [&](const Buffer& page) {
     return parse_slot_header(layout.uuid, page).has_value();
   };
@@ -75,6 +97,7 @@ Task<void> resolve_slot_conflicts(Device& device, const Layout& layout, Recovere
     state.index.set_entry(key, {state.index.get_entry(key).version, kLostSlot});
     state.unjournaled_blocks.push_back(key);
   }
+  EVAC_CHECK((co_await restore_allocator(layout, state)).empty());
 }
 
 }  // namespace
@@ -82,10 +105,14 @@ Task<void> resolve_slot_conflicts(Device& device, const Layout& layout, Recovere
 Task<std::set<uint32_t>> restore_allocator(const Layout& layout, RecoveredState& state) {
   SlotAllocator& allocator = state.allocator.emplace(layout);
   std::set<uint32_t> shared_slots;
-  for (const auto& [extent, entries] : state.index.get_extents()) {
-    allocator.restore_extent(extent, entries, shared_slots);
-    // The other disks of this thread can already be serving.
-    co_await yield_round();
+  const auto& extents = state.index.get_extents();
+  for (auto it = extents.begin(); it != extents.end();) {
+    co_await run_on_worker(state.index.get_snapshot_size(), [&] {
+      for (uint64_t count = 0; it != extents.end() && count < kBlocksPerJob; ++it) {
+        allocator.restore_extent(it->first, it->second, shared_slots);
+        count += it->second.get_data_block_count();
+      }
+    });
   }
   co_return shared_slots;
 }
@@ -94,12 +121,17 @@ Task<Result<RecoveredState>> recover_state(Device& device, const Layout& layout)
   StartupDevice startup_device(device);
   RecoveredState state{EVAC_CO_TRY(co_await replay_journal(startup_device, layout))};
   const std::vector<uint32_t> slots = state.list_armed_slots();
+  // The scan waits for the disk and the allocator for a core, and neither changes the index.
+  std::optional<std::set<uint32_t>> shared_slots;
+  TaskScope restoration;
+  restoration.spawn(internal::store_result(restore_allocator(layout, state), shared_slots));
+  UnjournaledWrites writes;
   EVAC_CO_TRY(co_await run_concurrently(
       slots.size(), std::min(device.get_properties().queue_depth, kMaximumScanConcurrency),
-      [&](size_t index) { return scan_armed_slot(device, layout, state, slots[index]); }));
-  if (const auto shared_slots = co_await restore_allocator(layout, state); !shared_slots.empty()) {
-    co_await resolve_slot_conflicts(device, layout, state, shared_slots);
-    EVAC_CHECK((co_await restore_allocator(layout, state)).empty());
+      [&](size_t index) { return scan_armed_slot(device, layout, state, slots[index], writes); }));
+  co_await restoration.join();
+  if (!apply_writes(state, writes) || !shared_slots.value().empty()) {
+    co_await resolve_slot_conflicts(device, layout, state);
   }
   co_return state;
 }

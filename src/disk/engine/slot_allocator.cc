@@ -52,17 +52,31 @@ void SlotAllocator::restore_extent(ExtentId extent, const ExtentIndex& entries,
   // The Boyer-Moore majority vote finds the zone that holds most of the extent.
   uint32_t home = 0;
   int64_t vote_count = 0;
+  uint32_t zone = 0;
+  uint32_t taken_count = 0;
+  const auto count_taken_slots = [&] {
+    if (taken_count == 0) return;
+    zones_[zone].free_count -= taken_count;
+    free_count_ -= taken_count;
+    empty_zones_.reset(zone);
+    vote_count += home == zone ? int64_t{taken_count} : -int64_t{taken_count};
+    if (vote_count < 0) std::tie(home, vote_count) = std::pair(zone, -vote_count);
+    taken_count = 0;
+  };
   entries.visit_entries(0, [&](uint32_t /*index*/, IndexEntry entry) {
     if (!entry.has_slot()) return true;
-    if (is_free(entry.slot)) {
-      take_slot(entry.slot);
+    if (entry.slot - zone * zone_size_ >= zone_size_) {
+      count_taken_slots();
+      zone = get_zone(entry.slot);
+    }
+    if (free_slots_.test_set(entry.slot, false)) {
+      ++taken_count;
     } else {
       shared_slots.insert(entry.slot);
     }
-    if (vote_count == 0) home = get_zone(entry.slot);
-    vote_count += home == get_zone(entry.slot) ? 1 : -1;
     return true;
   });
+  count_taken_slots();
   if (zones_.size() > 1 && entries.get_data_block_count() > 0) home_zones_[extent] = home;
 }
 
