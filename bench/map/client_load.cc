@@ -91,7 +91,9 @@ Task<void> time_lookup(Client& client, ExtentId extent, TimePoint start_time,
   const auto response = co_await look_up_entries(client, extent, 1, kLookupTimeout);
   --client.pending_count;
   recording.record_result(start_time, response);
-  client.latency.record_read(from_seconds(0.008 + 0.02 * get_random().draw_fraction()));
+  client.latency.record_request(extent.volume, RequestKind::read,
+                                from_seconds(0.008 + 0.02 * get_random().draw_fraction()),
+                                kBlockSize);
 }
 
 /// Sends what VolumeClient::open_volume and a first write send, with the same timeouts.
