@@ -1,34 +1,42 @@
 #!/usr/bin/env bash
-# Usage: tools/boot_guest.sh EMPTY_DIRECTORY
+# Usage: tools/boot_guest.sh EMPTY_DIRECTORY [QEMU_ARGUMENT...]
 # Boots an emulated machine with Debian's kernel, which has the NBD driver, and runs a root shell on
-# standard input and output. The guest sees this machine's files read-only, and its loopback ports.
+# standard input and output, as process 1. The guest sees this machine's loopback ports and files. Its
+# changes to the files stay in its memory.
 set -euo pipefail
 root=$(realpath "$1")/root
 cd "$(dirname "$0")/.."
 readonly directory=$PWD/build-guest
 
+mkdir -p "$directory"
+exec {lock}<"$directory"
+flock "$lock"
 if [[ ! -f $directory/vmlinuz ]]; then
-  rm -rf "$directory"
-  mkdir "$directory"
+  rm -rf "${directory:?}"/*
   package=$(apt-cache depends linux-image-amd64 | awk '/Depends:/ {print $2}')
   (cd "$directory" && apt-get -o APT::Sandbox::User="$(id -un)" download "$package")
   dpkg-deb --extract "$directory"/*.deb "$directory/kernel"
   /sbin/depmod --basedir "$directory/kernel" "${package#linux-image-}"
   cp "$directory"/kernel/boot/vmlinuz-* "$directory/vmlinuz"
 fi
+exec {lock}<&-
 
-mkdir -p "$root/host"
+mkdir -p "$root"/{lower,changes,host}
 cp /bin/busybox "$root"
 {
   echo '#!/busybox sh'
   /sbin/modprobe --dirname "$directory/kernel" --set-version "$(ls "$directory/kernel/lib/modules")" \
-    --show-depends --all virtio_pci virtio_net 9pnet_virtio 9p crc32c_generic nbd ext4 xfs |
+    --show-depends --all virtio_pci virtio_net virtio_blk 9pnet_virtio 9p overlay crc32c_generic \
+    nbd ext4 xfs |
     awk '$1 == "insmod" && !seen[$2]++ {print $2}' | while read -r module; do
     cp "$module" "$root"
     echo "/busybox insmod ${module##*/}"
   done
   cat <<END
-/busybox mount -t 9p -o ro,trans=virtio,cache=loose,msize=512000 host /host
+/busybox mount -t 9p -o ro,trans=virtio,cache=loose,msize=512000 host /lower
+/busybox mount -t tmpfs tmpfs /changes
+/busybox mkdir /changes/upper /changes/work
+/busybox mount -t overlay -o lowerdir=/lower,upperdir=/changes/upper,workdir=/changes/work overlay /host
 /busybox mount -t proc proc /host/proc
 /busybox mount -t sysfs sysfs /host/sys
 /busybox mount -t devtmpfs devtmpfs /host/dev
@@ -38,8 +46,8 @@ echo 1 >/host/proc/sys/net/ipv4/conf/all/route_localnet
 /busybox ip link set eth0 up
 /busybox stty -echo -icanon
 echo "guest is ready"
-PS1= PS2= PATH=/usr/sbin:/usr/bin:/sbin:/bin /busybox chroot /host /bin/bash --norc --noediting
-/busybox poweroff -f
+export PS1= PS2= PATH=/usr/sbin:/usr/bin:/sbin:/bin
+exec /busybox switch_root /host /bin/bash --norc --noediting
 END
 } >"$root/init"
 chmod +x "$root/init"
@@ -48,4 +56,5 @@ chmod +x "$root/init"
 exec qemu-system-x86_64 -cpu Westmere -smp 2 -m 1G -display none -serial stdio -no-reboot \
   -nic user,model=virtio-net-pci,net=127.0.0.0/24,host=127.0.0.1,ipv6=off \
   -virtfs local,path=/,mount_tag=host,security_model=none,readonly=on,multidevs=remap \
-  -kernel "$directory/vmlinuz" -initrd "$root.cpio" -append 'console=ttyS0 loglevel=1 panic=-1'
+  -kernel "$directory/vmlinuz" -initrd "$root.cpio" -append 'console=ttyS0 loglevel=1 panic=-1' \
+  "${@:2}"

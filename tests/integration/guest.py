@@ -6,9 +6,17 @@ import threading
 from collections.abc import Iterator
 from pathlib import Path
 
-from harness.programs import REPOSITORY_ROOT
+from harness.programs import EVAC_BINARY, REPOSITORY_ROOT
 
 GUEST_TIMEOUT = 900
+SHELL_UNIT = """[Unit]
+DefaultDependencies=no
+[Service]
+Environment=PS1= PS2=
+ExecStart=/bin/sh -c 'stty -echo -icanon; echo guest is ready; exec bash --norc --noediting'
+StandardInput=tty
+TTYPath=/dev/ttyS0
+"""
 
 
 class Guest:
@@ -26,22 +34,50 @@ class Guest:
                 return output.strip(), after
         raise AssertionError(f"the guest ended before {marker=}: {output}")
 
-    def run(self, command: str, expected_status: int = 0) -> str:
-        self._process.stdin.write(f"{{ {command}\n}} </dev/null; echo exit_status=$?\n")
+    def _send_line(self, line: str) -> None:
+        self._process.stdin.write(line + "\n")
         self._process.stdin.flush()
+
+    def write_file(self, path: str, text: str) -> None:
+        self.run(f"mkdir -p {Path(path).parent} && cat >{path} <<'END'\n{text}\nEND")
+
+    def start_systemd(self) -> None:
+        """Makes systemd process 1. It boots with the units in /etc/systemd/system of the guest."""
+        self.write_file("/etc/systemd/system/shell.service", SHELL_UNIT)
+        # A getty would take the terminal, and tmpfiles would hide the test's files in /tmp.
+        self.run("systemctl add-wants -q multi-user.target shell.service && rm -f /.dockerenv && "
+                 "systemctl mask -q getty.target systemd-tmpfiles-setup.service timers.target")
+        self._send_line("exec /lib/systemd/systemd --unit multi-user.target --show-status=no")
+        self._read_until("guest is ready")
+
+    def power_off(self) -> None:
+        """Shuts systemd down, and waits until the machine has stopped."""
+        self._send_line("systemctl poweroff")
+        self._read_until("Power down")
+
+    def run(self, command: str, expected_status: int = 0) -> str:
+        # systemd can turn the terminal's echo on, which the quotes keep from matching a marker.
+        self._send_line(f"{{ echo output_'start'; {command}\n}} </dev/null; echo exit_'status'=$?")
+        self._read_until("output_start")
         output, status = self._read_until("exit_status=")
         assert int(status) == expected_status, f"{command=}: {output}"
         return output
 
 
 @contextlib.contextmanager
-def boot_guest(directory: Path) -> Iterator[Guest]:
-    with subprocess.Popen([REPOSITORY_ROOT / "tools/boot_guest.sh", directory], text=True,
+def boot_guest(directory: Path, *qemu_arguments: str) -> Iterator[Guest]:
+    directory.mkdir()
+    command = [str(REPOSITORY_ROOT / "tools/boot_guest.sh"), str(directory), *qemu_arguments]
+    with subprocess.Popen(command, text=True, errors="replace",
                           stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
         watchdog = threading.Timer(GUEST_TIMEOUT, process.kill)
         watchdog.start()
         try:
-            yield Guest(process)
+            guest = Guest(process)
+            # No service of this machine may start in the guest.
+            guest.run("mount -t tmpfs tmpfs /etc/systemd/system && "
+                      f"cp {EVAC_BINARY} /usr/bin/evac")
+            yield guest
         finally:
             watchdog.cancel()
             process.kill()

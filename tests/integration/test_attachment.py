@@ -1,13 +1,17 @@
-"""`evac volume attach` under a real kernel, with file systems and a database on top."""
+"""`evac volume attach` under a real kernel, with file systems and a database on top.
+
+EVAC_OUTAGE_SECONDS=120 lengthens the outage, and `-s` prints the stall after each killed process.
+"""
 
 import os
 import time
 
 import pytest
 
-from harness.polling import wait_until
-from harness.programs import EVAC_BINARY
 from guest import boot_guest
+from harness import programs
+from harness.polling import wait_until
+from upgrade_steps import PREVIOUS_BINARY, is_mixed, restart_process
 
 # Above the 30 s after which the block layer times a request out.
 OUTAGE_SECONDS = float(os.environ.get("EVAC_OUTAGE_SECONDS", "40"))
@@ -21,10 +25,13 @@ done
 
 
 @pytest.fixture
-def attached_host(start_cluster, tmp_path):
-    cluster = start_cluster(tls=True, disk_size="256MiB")
-    with boot_guest(tmp_path) as guest:
-        guest.run(f"export EVAC_CLUSTER={cluster.directory} PATH=$PATH:{EVAC_BINARY.parent}")
+def attached_host(start_cluster, tmp_path, monkeypatch):
+    with monkeypatch.context() as patch:
+        if PREVIOUS_BINARY.exists():
+            patch.setattr(programs, "EVAC_BINARY", PREVIOUS_BINARY)
+        cluster = start_cluster(tls=True, disk_size="256MiB", gateways=1)
+    with boot_guest(tmp_path / "guest") as guest:
+        guest.run(f"export EVAC_CLUSTER={cluster.directory}")
         yield cluster, guest
 
 
@@ -38,7 +45,38 @@ def wait_for_commits(guest):
         wait_until(lambda: count_commits(guest, name) >= expected_count, f"commits on {name}", 120)
 
 
-def test_databases_survive_drains_restarts_and_an_outage(attached_host):
+def get_serving_pid(guest, name):
+    pids = guest.run(f"sed -n 's/.*serving device.* pid=//p' /run/evacstore/{name}.log")
+    return int(pids.split()[-1])
+
+
+def upgrade_cluster_and_attachments(cluster, guest):
+    for role in ("etcd", "controller", "storage", "gateway"):
+        for name in cluster.list_process_names(role):
+            restart_process(cluster, name)
+        wait_for_commits(guest)
+    guest.run(f"cp {programs.EVAC_BINARY} /usr/bin/evac.new && mv /usr/bin/evac.new /usr/bin/evac")
+    for name in FILE_SYSTEMS:
+        program_command = f"readlink /proc/{get_serving_pid(guest, name)}/exe"
+        assert guest.run(program_command) == "/usr/bin/evac (deleted)"
+        guest.run(f"evac volume attach {name} --restart")
+    wait_for_commits(guest)
+    for name in FILE_SYSTEMS:
+        assert guest.run(f"readlink /proc/{get_serving_pid(guest, name)}/exe") == "/usr/bin/evac"
+    wait_until(lambda: not is_mixed(cluster), "the switch to the new format")
+
+
+def kill_during_request(guest, name):
+    """Kills the serving process while the kernel waits for its reply to a read."""
+    pid = get_serving_pid(guest, name)
+    guest.run(f"kill -STOP {pid}; dd if=/run/evacstore/volumes/{name} of=/dev/null count=1 "
+              "iflag=direct status=none & reader=$!; sleep 0.3")
+    start_time = time.monotonic()
+    guest.run(f"kill -KILL {pid} && wait $reader")
+    print(f"{name}: stall={time.monotonic() - start_time:.1f}s")
+
+
+def test_databases_survive_an_upgrade_a_storm_kills_and_an_outage(attached_host):
     cluster, guest = attached_host
     assert "does not exist" in guest.run("evac volume attach absent", expected_status=1)
     for name in FILE_SYSTEMS:
@@ -52,11 +90,16 @@ def test_databases_survive_drains_restarts_and_an_outage(attached_host):
                   f"({DATABASE_WRITER} touch /run/{name}.done) &)")
     wait_for_commits(guest)
     assert "in use" in guest.run("evac volume detach ext4", expected_status=1)
+    assert "already serves" in guest.run("evac volume attach ext4 --foreground", expected_status=1)
+    assert guest.run("cat /sys/block/nbd0/queue/io_timeout") == "2000"
 
-    flagged_disks = cluster.locate_block("ext4", 0)["disks"]
-    cluster.run("sim", "degrade", *flagged_disks)
+    upgrade_cluster_and_attachments(cluster, guest)
+
+    dead_disk, *flagged_disks = cluster.locate_block("ext4", 0)["disks"]
+    cluster.run("sim", "degrade", dead_disk, *flagged_disks)
+    cluster.run("sim", "fail", dead_disk)
     for name in FILE_SYSTEMS:
-        guest.run(f"kill -9 $(sed -n 's/.* pid=//p' /run/evacstore/{name}.log)")
+        kill_during_request(guest, name)
     wait_for_commits(guest)
     cluster.stop_all()
     time.sleep(OUTAGE_SECONDS)

@@ -74,6 +74,10 @@ Task<Result<void>> serve_attachment(VolumeClient& client, const std::string& vol
     device_index = EVAC_CO_TRY(create_device(configuration, kernel_end));
   }
   kernel_end = FileDescriptor();
+  if (const Result<void> shortened = shorten_resend_interval(*device_index); !shortened) {
+    log_message(LogLevel::warning, "a restart of this process will stall requests: cause={}",
+                shortened.error().message);
+  }
   const std::string device_path = make_device_path(*device_index);
   if (::symlink(device_path.c_str(), make_link_path(volume_name).c_str()) != 0 && errno != EEXIST) {
     co_return make_system_error(ErrorCode::io_error,

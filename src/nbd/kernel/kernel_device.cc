@@ -16,6 +16,9 @@ namespace {
 
 constexpr uint64_t kSectorSize = 512;
 constexpr Duration kReconnectTimeout = 365 * 24h;
+/// The kernel resends a request of a lost connection only when the request's timer expires. Each
+/// expiry on a live connection costs a line in its log.
+constexpr Duration kResendInterval = 2s;
 
 int store_index(nl_msg* reply, void* index) {
   if (nlattr* attribute = nlmsg_find_attr(nlmsg_hdr(reply), GENL_HDRLEN, NBD_ATTR_INDEX)) {
@@ -98,6 +101,13 @@ Result<void> reconfigure_device(uint32_t index, const DeviceConfiguration& confi
     add_configuration(message, configuration, socket);
   }));
   return {};
+}
+
+Result<void> shorten_resend_interval(uint32_t index) {
+  // NBD_ATTR_TIMEOUT would also close a live connection at each expiry.
+  const std::string path = fmt::format("/sys/block/nbd{}/queue/io_timeout", index);
+  if (std::ofstream(path) << kResendInterval / 1ms << std::flush) return {};
+  return make_system_error(ErrorCode::io_error, "write " + path, errno);
 }
 
 Result<void> disconnect_device(uint32_t index) {

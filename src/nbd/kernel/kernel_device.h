@@ -28,6 +28,8 @@ Result<uint32_t> create_device(const DeviceConfiguration& configuration,
 /// Updates the size, and replaces the lost connection with `socket` if that is valid.
 Result<void> reconfigure_device(uint32_t index, const DeviceConfiguration& configuration,
                                 const FileDescriptor& socket = FileDescriptor());
+/// Lowers from 30 s the time until the kernel sends a request of a lost connection to the next one.
+Result<void> shorten_resend_interval(uint32_t index);
 Result<void> disconnect_device(uint32_t index);
 
 }  // namespace evac::nbd

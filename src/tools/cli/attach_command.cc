@@ -3,6 +3,7 @@
 #include <sys/prctl.h>
 #include <sys/wait.h>
 
+#include <csignal>
 #include <fstream>
 #include <thread>
 
@@ -21,13 +22,14 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr Duration kPollInterval = 20ms;
-constexpr Duration kRestartDelay = 500ms;
+constexpr Duration kRestartDelay = 200ms;
 constexpr Duration kExitTimeout = 30s;
 
 struct AttachOptions {
   std::string name;
   bool is_read_only = false;
   bool is_foreground = false;
+  bool is_restart = false;
   bool is_forced = false;
 };
 
@@ -57,7 +59,18 @@ Result<FileDescriptor> open_lock_file(const std::string& name) {
 
 bool try_lock(const FileDescriptor& file) { return ::flock(file.get(), LOCK_EX | LOCK_NB) == 0; }
 
-Result<void> serve_device(const ClientConfig& config, const AttachOptions& options) {
+/// The serving process also holds a record lock, which tells its pid. Returns 0 if there is none.
+pid_t find_serving_process(const FileDescriptor& lock_file) {
+  struct flock lock{.l_type = F_WRLCK};
+  return ::fcntl(lock_file.get(), F_GETLK, &lock) == 0 && lock.l_type != F_UNLCK ? lock.l_pid : 0;
+}
+
+Result<void> serve_device(const ClientConfig& config, const AttachOptions& options,
+                          const FileDescriptor& lock_file) {
+  if (struct flock lock{.l_type = F_WRLCK}; ::fcntl(lock_file.get(), F_SETLK, &lock) != 0) {
+    return make_error(ErrorCode::conflict, "pid={} already serves volume '{}'",
+                      find_serving_process(lock_file), options.name);
+  }
   configure_log("attachment", LogLevel::info);
   // The kernel needs this process to free memory, so it must neither wait for that nor be killed.
   ::prctl(PR_SET_IO_FLUSHER, 1UL, 0UL, 0UL, 0UL);
@@ -121,10 +134,25 @@ Result<uint32_t> find_device_index(const std::string& name) {
   return make_error(ErrorCode::not_found, "volume '{}' is not attached to this host", name);
 }
 
+/// Returns once the supervisor has started another process, or has turned out to be gone.
+Result<void> end_serving_process(const std::string& name, const FileDescriptor& lock_file) {
+  EVAC_TRY(find_device_index(name));
+  const pid_t old_pid = find_serving_process(lock_file);
+  if (old_pid > 0) ::kill(old_pid, SIGTERM);
+  for (Duration waited{}; waited < kExitTimeout; waited += kPollInterval) {
+    const pid_t pid = find_serving_process(lock_file);
+    if ((pid != 0 && pid != old_pid) || try_lock(lock_file)) return {};
+    std::this_thread::sleep_for(kPollInterval);
+  }
+  return make_error(ErrorCode::timeout, "no new process serves volume '{}'; see {}", name,
+                    make_state_path(name, "log").string());
+}
+
 Result<void> attach_volume(Invocation& invocation, const AttachOptions& options) {
   const ClientConfig config = EVAC_TRY(invocation.load_client_config());
   const FileDescriptor lock_file = EVAC_TRY(open_lock_file(options.name));
-  if (options.is_foreground) return serve_device(config, options);
+  if (options.is_foreground) return serve_device(config, options, lock_file);
+  if (options.is_restart) EVAC_TRY(end_serving_process(options.name, lock_file));
   if (try_lock(lock_file)) {
     EVAC_TRY(start_supervisor(fs::absolute(EVAC_TRY(invocation.get_cluster_path())), options,
                               lock_file));
@@ -178,6 +206,9 @@ void register_attach_commands(Command volume_group) {
           [options](Invocation& invocation) { return attach_volume(invocation, *options); })
       .add_option(name, options->name, parse_text)
       .add_flag("--read-only", "Create a read-only device", options->is_read_only)
+      .add_flag("--restart",
+                "Serve the existing device with the installed program, after an upgrade",
+                options->is_restart)
       .add_flag("--foreground", "Serve the device in this process, which nothing restarts",
                 options->is_foreground);
   volume_group

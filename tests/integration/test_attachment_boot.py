@@ -1,0 +1,64 @@
+"""The unit and the fstab line of docs/mounting.md, under systemd in a guest."""
+
+import re
+
+from guest import boot_guest
+from harness.polling import wait_until
+from harness.programs import REPOSITORY_ROOT, run_program
+
+UNIT_PATH = REPOSITORY_ROOT / "packaging/systemd/evacstore-attach@.service"
+# The network is down before this unit starts and after it stops. 127.0.0.1 lies behind eth0.
+NETWORK_UNIT = """[Unit]
+Wants=network.target
+Before=network.target network-online.target
+[Service]
+Type=oneshot
+RemainAfterExit=yes
+ExecStart=/bin/busybox ip address flush dev lo
+ExecStart=/bin/busybox ip link set eth0 up
+ExecStop=/bin/busybox ip link set eth0 down
+"""
+
+
+def read_fstab_line():
+    manual = (REPOSITORY_ROOT / "docs/mounting.md").read_text()
+    return re.search(r"/run/evacstore/volumes/scans /srv/scans .*", manual)[0]
+
+
+def wait_for_state(guest, unit, state):
+    wait_until(lambda: guest.run(f"systemctl show --value -p SubState {unit} | cat") == state,
+               f"{unit=} in {state=}", 120)
+
+
+def test_mounts_once_the_cluster_returns_and_unmounts_before_the_network_stops(
+        start_cluster, tmp_path):
+    cluster = start_cluster(tls=True, servers=3, racks=3, gateways=1)
+    uri = cluster.create_volume("scans", "16MiB")
+    image = tmp_path / "image"
+    run_program("/sbin/mkfs.ext4", "-q", image, "16M")
+    run_program("nbdcopy", image, uri)
+    with boot_guest(tmp_path / "guest") as guest:
+        guest.write_file("/etc/fstab", read_fstab_line())
+        guest.write_file("/etc/systemd/system/link.service", NETWORK_UNIT)
+        guest.run(f"cp {UNIT_PATH} /etc/systemd/system && busybox ip link set eth0 down && "
+                  "systemctl add-wants -q network-online.target link.service && "
+                  "systemctl enable -q remote-fs.target evacstore-attach@scans")
+        cluster.stop_all()
+        guest.start_systemd()
+        # The first attempt fails for lack of a configuration, and the next waits for the cluster.
+        wait_for_state(guest, "evacstore-attach@scans", "auto-restart")
+        guest.write_file("/etc/evacstore/attach-scans.conf", f"EVAC_CLUSTER={cluster.directory}")
+        wait_for_state(guest, "evacstore-attach@scans", "start")
+        wait_for_state(guest, "multi-user.target", "active")
+        cluster.start_all()
+        wait_for_state(guest, "srv-scans.mount", "mounted")
+
+        guest.run("echo first >/srv/scans/file && systemctl reload evacstore-attach@scans && sync")
+        assert guest.run("grep -c 'serving device' /run/evacstore/scans.log") == "2"
+        guest.run("echo second >>/srv/scans/file")
+        guest.power_off()
+
+    assert cluster.run_json("volume", "show", "scans")["owner"] is None
+    run_program("nbdcopy", uri, image)
+    assert "needs_recovery" not in run_program("/sbin/dumpe2fs", "-h", image).stdout
+    assert run_program("/sbin/debugfs", "-R", "cat file", image).stdout == "first\nsecond\n"
