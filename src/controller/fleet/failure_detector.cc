@@ -6,6 +6,9 @@
 namespace evac {
 namespace {
 
+/// A shard that has this controller's address connects sooner after either of them has started.
+constexpr Duration kFirstContactTimeout = 700ms;
+
 struct ModelTimes {
   std::vector<Duration> service_times;
   Duration slow_threshold{};
@@ -35,6 +38,7 @@ void FailureDetector::record_tick(const Fleet& fleet, std::deque<FleetDisk>& dis
                                   Duration grace_period) {
   const auto models = compute_slow_thresholds(fleet);
   online_count_ = unheard_count_ = heard_offline_count_ = 0;
+  has_unknown_shard_ = false;
   for (FleetDisk& disk : disks) {
     if (disk.record.is_lost()) continue;
     const bool is_online = disk.record.is_online();
@@ -42,6 +46,8 @@ void FailureDetector::record_tick(const Fleet& fleet, std::deque<FleetDisk>& dis
     online_count_ += is_online ? 1 : 0;
     unheard_count_ += is_online && !is_heard ? 1 : 0;
     heard_offline_count_ += !is_online && is_heard ? 1 : 0;
+    has_unknown_shard_ |=
+        is_online && !disk.session->peer && fleet.get_silence(disk) >= kFirstContactTimeout;
     disk.slow_threshold = models.at(disk.record.model).slow_threshold;
     disk.history.record_tick(is_online, fleet.is_outlier(disk), grace_period);
     disk.absence_start = get_now() - disk.history.get_absence_balance();

@@ -17,8 +17,9 @@ class FailureDetector {
 
   /// True if the map records a disk as online whose shard this controller does not hear.
   bool has_unheard_disks() const { return unheard_count_ > 0; }
-  /// True if that holds for most online disks, so that this controller is probably cut off.
-  bool is_isolated() const { return 2 * unheard_count_ > online_count_; }
+  /// True if that holds for most online disks, so that this controller is probably cut off, or if a
+  /// shard has never contacted it, and probably lacks its address.
+  bool is_isolated() const { return 2 * unheard_count_ > online_count_ || has_unknown_shard_; }
   /// True if this controller hears more disks than the leader has recorded as online.
   bool hears_more_than_leader() const { return heard_offline_count_ > unheard_count_; }
 
@@ -26,6 +27,7 @@ class FailureDetector {
   size_t online_count_ = 0;
   size_t unheard_count_ = 0;
   size_t heard_offline_count_ = 0;
+  bool has_unknown_shard_ = false;
 };
 
 }  // namespace evac
