@@ -1,5 +1,7 @@
 #include "controller/moves/reachability_monitor.h"
 
+#include "controller/moves/placement.h"
+
 namespace evac {
 namespace {
 
@@ -8,10 +10,24 @@ constexpr Duration kProbeInterval = 500ms;
 constexpr uint32_t kProbeFailureLimit = 2;
 /// By this many failures of a move, which take 3 s or more, a failed source has been detected.
 constexpr uint32_t kCopyFailureLimit = 7;
-/// Only a copy shows that an excluded shard works again, so one is tried at this interval.
+/// Only a copy shows that an excluded shard or rack works again, so one is tried at this interval.
 constexpr Duration kExclusionPeriod = 60s;
 
 }  // namespace
+
+bool is_leaving_unreachable_rack(const ControllerState& controller, const ExtentEntry& entry) {
+  if (!entry.is_moving() || entry.evicted.empty()) return false;
+  const Fleet& fleet = controller.fleet;
+  const auto is_usable = [&](DiskId id) {
+    return controller.get_map().find_disk(id) != nullptr && fleet.is_writable(fleet.get_disk(id)) &&
+           has_free_space(fleet, id, kBlockSize, SpaceClass::planned_move);
+  };
+  const Placement placement(fleet, controller.get_map());
+  return placement.count_violations(*entry.next)[Constraint::shared_rack] > 0 &&
+         std::ranges::all_of(*entry.next, is_usable) &&
+         std::ranges::all_of(entry.evicted, is_usable) &&
+         fleet.get_domains().get_expected_rack_count() == kReplicaCount;
+}
 
 void ReachabilityMonitor::report_failure(ExtentId extent, const Error& error,
                                          uint32_t failure_count) {
@@ -40,6 +56,15 @@ void ReachabilityMonitor::report_failure(ExtentId extent, const Error& error,
       exclusion_ends_[address] = get_now() + kExclusionPeriod;
     }
   }
+}
+
+bool ReachabilityMonitor::admit_move(ExtentId extent, MoveKind kind) {
+  const ExtentEntry& entry = *controller_.get_map().find_entry(extent);
+  if (is_leaving_unreachable_rack(controller_, entry)) {
+    rack_exclusion_end_ = get_now() + kExclusionPeriod;
+  }
+  return kind != MoveKind::rack_restoration || entry.is_moving() ||
+         get_now() >= rack_exclusion_end_;
 }
 
 Task<void> ReachabilityMonitor::probe_shard(DiskId disk, std::string address) {

@@ -1,16 +1,25 @@
 #pragma once
 
 #include "controller/controller_state.h"
+#include "controller/moves/extent_condition.h"
 
 namespace evac {
 
-/// Finds the shards that send heartbeats but cannot take part in a copy, as behind a firewall.
+/// True if a client has given up usable disks for a write set with two copies in one rack, which
+/// only an unreachable rack causes. A better placement would return the extent to that rack.
+bool is_leaving_unreachable_rack(const ControllerState& controller, const ExtentEntry& entry);
+
+/// Finds the shards that send heartbeats but cannot take part in a copy, as behind a firewall, and
+/// the racks that clients cannot reach.
 class ReachabilityMonitor {
  public:
   explicit ReachabilityMonitor(ControllerState& controller) : controller_(controller) {}
 
   /// Examines the write set of `extent`, whose move has failed `failure_count` times in a row.
   void report_failure(ExtentId extent, const Error& error, uint32_t failure_count);
+  /// Returns false for a move that would return `extent` to a rack that clients have just had to
+  /// leave. Call it before the start of every move, whose entry can show such an eviction.
+  bool admit_move(ExtentId extent, MoveKind kind);
   /// In ascending order.
   std::vector<DiskId> list_unreachable_disks() const;
 
@@ -22,6 +31,7 @@ class ReachabilityMonitor {
   std::map<std::string, uint32_t> probe_failure_counts_;
   /// By address: until when a shard that answers probes, but cannot reach its sources, is avoided.
   std::map<std::string, TimePoint> exclusion_ends_;
+  TimePoint rack_exclusion_end_;
   TaskScope probes_;
 };
 
