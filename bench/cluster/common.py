@@ -22,10 +22,14 @@ def get_cluster() -> Cluster:
 
 
 def select_flagged_disks() -> list[str]:
-    """Returns the same disks on every machine and at every call."""
-    disks = get_cluster().list_disks()
-    ids = sorted(disk["id"] for disk in disks if disk["server"] != LOST_SERVER)
-    return random.Random(0).sample(ids, max(len(disks) // STORM_DIVISOR, 1))
+    """Returns the same disks on every machine: one each of storage-2, storage-3 and so on."""
+    disks = sorted(get_cluster().list_disks(), key=lambda disk: str(disk["path"]))
+    servers = sorted({disk["server"] for disk in disks}, key=lambda name: (len(name), name))[2:]
+    generator = random.Random(0)
+    return [
+        generator.choice([disk["id"] for disk in disks if disk["server"] == server])
+        for server in servers[:max(len(disks) // STORM_DIVISOR, 1)]
+    ]
 
 
 def summarize_latencies(values_ms: list[int]) -> JsonObject:

@@ -5,8 +5,9 @@
 operations on one more volume through the gateway. The exit status is 1 if any check fails.
 SIGTERM ends a phase with its reports.
 
-The volumes are thin. Only the clients' working set, which is spread over all extents, and the
-extents that storm.py will move hold data.
+The volumes are thin, with extents of 1 GiB. `create` creates them, `fill` writes the extents that
+storm.py will move, and `prefill` writes the clients' working set, which is spread over all extents.
+Storage servers can take part in `fill`, which needs no gateway.
 """
 
 import argparse
@@ -18,12 +19,15 @@ import sys
 from pathlib import Path
 
 from common import LOST_SERVER, READ_SHARE, get_cluster, select_flagged_disks
-from harness.cluster import BLOCK_SIZE
+from harness.cluster import BLOCK_SIZE, GIB, MIB, JsonObject
 
 HISTORY_BLOCK_COUNT = 512
 HISTORY_CLIENT_COUNT = 4
 PHASES = ("prefill", "mixed", "verify", "overload")
-WORKING_SET_STRIDE = 256 * BLOCK_SIZE
+# A prime, so that the working set covers all extents of a stripe group.
+WORKING_SET_STRIDE = 257 * BLOCK_SIZE
+FILL_REQUEST_SIZE = MIB
+VOLUME_PREFIX = "load"
 TESTS_DIRECTORY = Path(__file__).resolve().parents[2] / "tests"
 
 
@@ -32,8 +36,9 @@ def parse_arguments() -> argparse.Namespace:
         description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
     )
     add = parser.add_argument
-    add("phase", choices=PHASES)
-    add("--index", type=int, required=True, help="among the client machines, from 0")
+    add("phase", choices=("create", "fill", *PHASES))
+    add("--index", type=int, required=True, help="among the machines that run the phase, from 0")
+    add("--machine-count", type=int, default=1, help="of the phase fill")
     add("--output-directory", type=Path, required=True, help="for the reports")
     add("--state-directory", type=Path, required=True, help="for the histories and bench's state")
     add("--rate", type=int, default=1100, help="operations a second; the reference is 550 a server")
@@ -47,45 +52,69 @@ def parse_arguments() -> argparse.Namespace:
     return parser.parse_args()
 
 
-def create_volumes(arguments: argparse.Namespace) -> None:
-    """Also writes the ranges of the working set and of all data to the state directory."""
-    flagged_ids = set(select_flagged_disks())
-    lost_ids = set(get_cluster().list_disk_ids(LOST_SERVER))
-    volume_size = arguments.volume_gib << 30
-    ranges: dict[str, dict[str, list[dict[str, int]]]] = {"working-set": {}, "data": {}}
-    for volume in (f"load{arguments.index}-{index}" for index in range(arguments.volume_count)):
-        get_cluster().run("volume", "create", volume, f"--size={arguments.volume_gib}GiB")
-        extents = get_cluster().run_json("volume", "extents", volume)
-        extent_size = volume_size // len(extents)
-        stride = {"stride": WORKING_SET_STRIDE}
-        ranges["working-set"][volume] = [{"offset": 0, "length": volume_size} | stride]
-        parts = []
-        for index, extent in enumerate(extents):
-            size = max(arguments.drained_mib * bool(flagged_ids & set(extent["disks"])),
-                       arguments.lost_mib * bool(lost_ids & set(extent["disks"]))) << 20
-            size = min(size - size % WORKING_SET_STRIDE, extent_size)
-            parts += [{"offset": index * extent_size, "length": size},
-                      {"offset": index * extent_size + size, "length": extent_size - size} | stride]
-        ranges["data"][volume] = [part for part in parts if part["length"]]
-    for name, volumes in ranges.items():
-        text = json.dumps({"format": "evac-bench-ranges-1", "volumes": volumes})
-        (arguments.state_directory / f"{name}.json").write_text(text)
+def list_own_volumes(arguments: argparse.Namespace) -> list[str]:
+    return [f"{VOLUME_PREFIX}{arguments.index}-{index}" for index in range(arguments.volume_count)]
+
+
+def write_ranges(path: Path, volumes: dict[str, list[JsonObject]]) -> Path:
+    path.write_text(json.dumps({"format": "evac-bench-ranges-1", "volumes": volumes}))
+    return path
+
+
+def list_extent_ranges(name: str, mib_by_disk: dict[str, int]) -> list[JsonObject]:
+    """Returns the start of each extent, as many MiB as the highest figure of its disks."""
+    volume = get_cluster().run_json("volume", "show", name)
+    extents = get_cluster().run_json("volume", "extents", name)
+    width = volume["stripe_width"]
+    assert volume["stripe_unit_bytes"] in (None, FILL_REQUEST_SIZE), volume
+    assert volume["size_bytes"] == len(extents) * GIB, volume
+    ranges = []
+    for index, extent in enumerate(extents):
+        if unit_count := max(mib_by_disk.get(disk, 0) for disk in extent["disks"]):
+            ranges.append({
+                "offset": (index - index % width) * GIB + index % width * FILL_REQUEST_SIZE,
+                "length": ((unit_count - 1) * width + 1) * FILL_REQUEST_SIZE,
+                "stride": width * FILL_REQUEST_SIZE,
+            })
+    return ranges
+
+
+def fill_moving_extents(arguments: argparse.Namespace) -> None:
+    cluster = get_cluster()
+    mib_by_disk = dict.fromkeys(cluster.list_disk_ids(LOST_SERVER), arguments.lost_mib)
+    mib_by_disk |= dict.fromkeys(select_flagged_disks(), arguments.drained_mib)
+    names = sorted(volume["name"] for volume in cluster.run_json("volume", "list"))
+    names = [name for name in names if name.startswith(VOLUME_PREFIX)]
+    volumes = {
+        name: ranges for name in names[arguments.index::arguments.machine_count]
+        if (ranges := list_extent_ranges(name, mib_by_disk))
+    }
+    if volumes:
+        cluster.run(
+            "bench", "--quiet", "--mode=prefill", f"--request-size={FILL_REQUEST_SIZE}",
+            f"--queue-depth={max(4 // len(volumes), 1)}", f"--threads={arguments.thread_count}",
+            f"--ranges={write_ranges(arguments.state_directory / 'data.json', volumes)}",
+            "--volume", *volumes,
+        )
 
 
 def start_bench(arguments: argparse.Namespace) -> subprocess.Popen[bytes]:
     phase_flags = {
-        "prefill": ["--mode=prefill", "--queue-depth=32"],
+        "prefill": ["--mode=prefill", "--queue-depth=8"],
         "mixed": [f"--rate={arguments.rate}"],
         "overload": ["--pattern=uniform", "--queue-depth=256"],
-        "verify": ["--mode=verify", "--queue-depth=32"],
+        "verify": ["--mode=verify", "--queue-depth=8"],
     }[arguments.phase]
     is_timed = arguments.phase in ("mixed", "overload")
     if is_timed:
         phase_flags += [f"--duration={arguments.duration}s", f"--read-share={READ_SHARE}"]
+    working_set = {"offset": 0, "length": arguments.volume_gib * GIB, "stride": WORKING_SET_STRIDE}
+    path = write_ranges(arguments.state_directory / "working-set.json",
+                        dict.fromkeys(list_own_volumes(arguments), [working_set]))
     return subprocess.Popen([
-        "evac", "bench", "--quiet", "--json", *phase_flags,
-        f"--volume-prefix=load{arguments.index}", f"--volume-count={arguments.volume_count}",
-        f"--ranges={arguments.state_directory}/{'working-set' if is_timed else 'data'}.json",
+        "evac", "bench", "--quiet", "--json", *phase_flags, f"--ranges={path}",
+        f"--volume-prefix={VOLUME_PREFIX}{arguments.index}",
+        f"--volume-count={arguments.volume_count}",
         f"--threads={arguments.thread_count}", f"--state={arguments.state_directory}/bench.state",
     ], stdout=subprocess.PIPE)
 
@@ -131,8 +160,13 @@ def check_history(arguments: argparse.Namespace) -> bool:
 
 def run_phase() -> bool:
     arguments = parse_arguments()
-    if arguments.phase == "prefill":
-        create_volumes(arguments)
+    if arguments.phase == "create":
+        for volume in list_own_volumes(arguments):
+            get_cluster().run("volume", "create", volume, f"--size={arguments.volume_gib}GiB")
+        return True
+    if arguments.phase == "fill":
+        fill_moving_extents(arguments)
+        return True
     recorders = [] if arguments.no_history else [start_recorder(arguments)]
     bench = start_bench(arguments)
 

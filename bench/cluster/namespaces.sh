@@ -96,6 +96,8 @@ for ((index = 0; index < server_count; ++index)); do
 done
 timeout 90 sh -c "until [ \$(evac disk list --ids | wc -w) = $((20 * server_count)) ]; do sleep 1; done"
 evac sim timing off >&2
-run_load prefill --drained-mib 320 --lost-mib 32
+run_load create
+run_load fill --drained-mib 320 --lost-mib 32
+run_load prefill
 evac sim timing on >&2
 eval "$3"

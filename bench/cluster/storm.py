@@ -2,6 +2,7 @@
 """Runs the operator's steps of a storm. Each one starts a window of report.py.
 
 baseline   changes nothing
+continue   changes nothing, and only ends the previous window
 drain      drains one disk in 30
 fail-disk  kills the fullest draining disk
 loss       changes nothing; stop the lost server by other means
@@ -17,7 +18,7 @@ from pathlib import Path
 
 from common import LOST_SERVER, append_record, get_cluster, select_flagged_disks
 
-STEPS = ("baseline", "drain", "fail-disk", "loss", "repair", "cancel")
+STEPS = ("baseline", "continue", "drain", "fail-disk", "loss", "repair", "cancel")
 # Listing 12,000 disks is itself a load on a controller.
 SAMPLE_INTERVAL = 2
 
@@ -61,9 +62,10 @@ def run_steps() -> None:
     parser.add_argument("--output-directory", type=Path, required=True)
     arguments = parser.parse_args()
     start_time = time.strftime("%FT%TZ", time.gmtime())
+    end_time = time.time()
     for index, (step, seconds) in enumerate(arguments.steps):
         window = f"{index}-{step}"
-        end_time = time.time() + seconds
+        end_time += seconds
         record_sample(arguments.output_directory, window)
         start_step(step)
         while (remaining_seconds := end_time - time.time()) > 0:
