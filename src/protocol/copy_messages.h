@@ -27,6 +27,8 @@ struct FetchBlocksRequest {
   IoPriority priority = IoPriority::evacuation;
   /// Unless 0, the source stages the data under this id, which is unique within the connection.
   uint64_t batch_id = 0;
+  /// Unless 0, another target probably copies the same blocks, and this one still lacks this many.
+  uint32_t shared_remaining_count = 0;
 };
 
 /// Returns a range of a staged batch from memory, so that its round trip contains no disk time.
@@ -48,9 +50,16 @@ inline constexpr Duration kRetainInterval = 1s;
 /// Frees the batches of the connection that are not listed.
 struct RetainBatchesRequest {
   static constexpr Method kMethod = Method::retain_batches;
-  using Response = EmptyResponse;
+  static constexpr size_t kPositionalFieldCount = 1;
+  struct Response {
+    static constexpr size_t kPositionalFieldCount = 0;
+
+    Duration probe_time{};
+  };
 
   std::vector<uint64_t> batch_ids;
+  /// Of the sender's ProbeClock, as in the response.
+  Duration probe_time{};
 };
 
 }  // namespace evac

@@ -14,15 +14,15 @@ class CopyPriorityTest : public ScriptedClusterTest {
       : ScriptedClusterTest(
             {.disk_size = 256 * kMiB, .disk_model = DiskModel::hdd, .extent_blocks = 16}) {}
 
-  /// On these links, a drain of two disks takes at least 4 s.
-  Task<Result<std::shared_ptr<Volume>>> fill_volume_and_cap_links(VolumeClient& client) {
+  Task<Result<std::shared_ptr<Volume>>> fill_volume_and_cap_links(VolumeClient& client,
+                                                                  double bytes_per_second = 8e6) {
     EVAC_CO_TRY(co_await create_volume(client, "volume", kVolumeSize));
     const auto volume = EVAC_CO_TRY(co_await client.open_volume("volume"));
     for (uint64_t offset = 0; offset < kVolumeSize; offset += kBlockSize) {
       EVAC_CO_TRY(co_await volume->write(offset, make_block(1)));
     }
     for (const Machine& server : cluster.get_servers()) {
-      fabric.limit_bandwidth(server.get_host(), 8e6);
+      fabric.limit_bandwidth(server.get_host(), bytes_per_second);
     }
     co_return volume;
   }
@@ -47,10 +47,19 @@ class CopyPriorityTest : public ScriptedClusterTest {
   Duration longest_read{};
 };
 
-TEST_F(CopyPriorityTest, RunningMoveOvertakesOthersWhenItsExtentBecomesExposed) {
+struct OvertakingCase {
+  double link_bytes_per_second;
+  Duration time_limit;
+};
+
+class OvertakingTest : public CopyPriorityTest,
+                       public testing::WithParamInterface<OvertakingCase> {};
+
+TEST_P(OvertakingTest, RunningMoveOvertakesOthersWhenItsExtentBecomesExposed) {
   run_client([&](VolumeClient& client) -> Task<Result<void>> {
     ControllerClient& controllers = client.get_controllers();
-    const auto volume = EVAC_CO_TRY(co_await fill_volume_and_cap_links(client));
+    const auto volume =
+        EVAC_CO_TRY(co_await fill_volume_and_cap_links(client, GetParam().link_bytes_per_second));
     TaskScope load;
     load.spawn(read_repeatedly(volume));
     co_await sleep_for(kStartTime);
@@ -62,11 +71,17 @@ TEST_F(CopyPriorityTest, RunningMoveOvertakesOthersWhenItsExtentBecomesExposed) 
     EXPECT_GE(count_shared_extents(first, second), 10);
 
     EVAC_CO_TRY(co_await controllers.call(ChangeDisksRequest{DiskAction::drain, {second}}));
+    const TimePoint start_time = get_now();
     while (count_shared_extents(first, second) > 0) co_await sleep_for(10ms);
+    EXPECT_LE((get_now() - start_time) / 1ms, GetParam().time_limit / 1ms);
     EXPECT_GE(map.get_disk_extents(first).size(), 20);
     co_return {};
   });
 }
+
+// The busiest source supplies 12 MiB of exposed extents, which take the slower link 1.6 s.
+INSTANTIATE_TEST_SUITE_P(Links, OvertakingTest,
+                         testing::Values(OvertakingCase{8e6, 5s}, OvertakingCase{40e6, 1s}));
 
 TEST_F(CopyPriorityTest, RepairOnFullLinksStallsNoReadAndLosesNoHeartbeat) {
   run_client([&](VolumeClient& client) -> Task<Result<void>> {
@@ -84,7 +99,7 @@ TEST_F(CopyPriorityTest, RepairOnFullLinksStallsNoReadAndLosesNoHeartbeat) {
       for (const auto& [id, disk] : map.get_disks()) EXPECT_EQ(disk.is_online(), id != lost);
     }
     // The five links need 1.7 s for the repair, and the disk and a link 17 ms for a read.
-    EXPECT_LT(get_now() - start_time, 8s);
+    EXPECT_LT(get_now() - start_time, 6s);
     EXPECT_LT(longest_read, 100ms);
     co_return {};
   });

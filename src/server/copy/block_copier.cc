@@ -1,15 +1,20 @@
 #include "server/copy/block_copier.h"
 
+#include "map/quorum.h"
+
 namespace evac {
 namespace {
 
 /// A controller that still wants the copy repeats its request at once.
 constexpr Duration kAbandonTimeout = kSynchronizePollInterval;
-/// On a slow link, what has arrived is written after this time. That bounds the progress which an
-/// interruption loses, and the time for which a pause or a more urgent copy waits.
-constexpr Duration kMaximumPullTime = 2s;
+/// A batch is as large as the link transfers in this time. A larger one would only occupy the
+/// source's disk and buffers, and a smaller one adds seeks and flushes.
+constexpr Duration kPullTime = 2s;
+/// If the link has become slower, what has arrived is written after this time. That bounds the
+/// progress which an interruption loses, and the time for which a pause waits.
+constexpr Duration kMaximumPullTime = 2 * kPullTime;
 /// A copy that yields a slow link to more urgent ones keeps a sixteenth of its share.
-constexpr Duration kMaximumYieldTime = 15 * kMaximumPullTime;
+constexpr Duration kMaximumYieldTime = 15 * kPullTime;
 /// A source of wire format 1 sends a batch whole, outside the window.
 constexpr size_t kUnstagedBatchBlocks = 16;
 
@@ -30,9 +35,14 @@ Task<Result<void>> BlockCopier::copy_blocks(DiskId source, std::vector<uint32_t>
 }
 
 SpaceClass BlockCopier::get_space_class() const {
-  const bool is_new_member = !contains_disk(observed_.entry.current, disk_.id);
-  return (is_planned() || job_.keeps_reserve) && is_new_member ? SpaceClass::planned_move
-                                                               : SpaceClass::repair;
+  return (is_planned() || job_.keeps_reserve) && is_new_member() ? SpaceClass::planned_move
+                                                                 : SpaceClass::repair;
+}
+
+bool BlockCopier::shares_source() const {
+  const ExtentEntry& entry = observed_.entry;
+  return job_.priority == IoPriority::critical && is_new_member() &&
+         !share_majority(entry.current, entry.get_write_set());
 }
 
 Result<void> BlockCopier::check_continuation() const {
@@ -60,13 +70,16 @@ Task<Result<void>> BlockCopier::copy_batch(DiskId source, std::span<const uint32
   const RpcClient* route = shard_.directory.find_connection(source);
   EVAC_CHECK(route != nullptr);
   const bool can_stage = route->get_version() > kFirstWireFormatVersion;
-  const std::span requested = indices.first(
-      std::min(indices.size(), can_stage ? BufferBudget::kBatchBlocks : kUnstagedBatchBlocks));
-  RemoteBatch batch(shard_.copy_target.get_link(route->get_address(), shard_.cluster.id));
+  const std::span requested =
+      indices.first(std::min(indices.size(), can_stage ? batch_blocks_ : kUnstagedBatchBlocks));
+  RemoteBatch batch(shard_.copy_target.get_link(route->get_address(), shard_.cluster.id,
+                                                shard_.copy_source.get_probe_clock()));
   const Result<size_t> staged_count =
       co_await batch.stage_blocks({{source, extent_, observed_.entry.epoch, observed_.revision},
                                    {requested.begin(), requested.end()},
-                                   job_.priority});
+                                   job_.priority,
+                                   /*batch_id=*/0,
+                                   shares_source() ? static_cast<uint32_t>(indices.size()) : 0});
   if (!staged_count) co_return blame_source(staged_count.error());
   const std::span all_indices = std::exchange(indices, indices.subspan(*staged_count));
 
@@ -77,14 +90,17 @@ Task<Result<void>> BlockCopier::copy_batch(DiskId source, std::span<const uint32
         job_.priority, batch.get_remaining_count());
     EVAC_CO_TRY(check_continuation());
     disk_.last_copy_time = get_now();
-    const TimePoint deadline = get_now() + kMaximumPullTime;
+    const TimePoint start_time = get_now();
     const auto pull = shard_.copy_target.count_pull(job_.priority);
     Result<std::vector<Block>> blocks = co_await batch.pull_blocks(
-        {BufferBudget::get_block_count(lease), deadline, job_.priority,
+        {BufferBudget::get_block_count(lease), start_time + kMaximumPullTime, job_.priority,
          DelayLimit(shard_.settings.latency_ratio, is_rotational, job_.priority)});
     if (!blocks) co_return blame_source(blocks.error());
+    const Duration pull_time = get_now() - start_time;
+    adjust_batch_size(blocks->size(), pull_time);
     writes_.spawn(write_part(std::move(*blocks), std::move(lease)));
-    is_yielding_ = get_now() >= deadline && shard_.copy_target.has_more_urgent_pull(job_.priority);
+    is_yielding_ =
+        pull_time >= kPullTime / 2 && shard_.copy_target.has_more_urgent_pull(job_.priority);
     if (is_yielding_ && batch.get_remaining_count() > 0) {
       // The rest is given up, because the urgent copies also need the buffers of the source.
       indices = all_indices.subspan(std::ranges::find(all_indices, batch.get_next_index()) -
@@ -93,6 +109,14 @@ Task<Result<void>> BlockCopier::copy_batch(DiskId source, std::span<const uint32
     }
   }
   co_return {};
+}
+
+void BlockCopier::adjust_batch_size(size_t pulled_count, Duration pull_time) {
+  const auto sustainable_count = static_cast<size_t>(static_cast<int64_t>(pulled_count) *
+                                                     kPullTime / std::max(pull_time, Duration(1)));
+  batch_blocks_ = std::clamp(std::min(sustainable_count, 2 * batch_blocks_),
+                             CopyTarget::kMinimumBatchBlocks, BufferBudget::kBatchBlocks);
+  shard_.copy_target.set_first_batch_blocks(batch_blocks_);
 }
 
 Task<void> BlockCopier::write_part(std::vector<Block> blocks, BufferBudget::Lease lease) {

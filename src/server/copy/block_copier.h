@@ -20,12 +20,16 @@ class BlockCopier {
   Task<Result<void>> copy_blocks(DiskId source, std::vector<uint32_t> indices);
   Task<Result<void>> store_blocks(std::vector<Block> blocks);
   SpaceClass get_space_class() const;
+  bool is_new_member() const { return !contains_disk(observed_.entry.current, disk_.id); }
 
  private:
   bool is_planned() const { return is_more_urgent(IoPriority::repair, job_.priority); }
+  /// True if another new member needs the same blocks, and writes wait for both.
+  bool shares_source() const;
   Result<void> check_continuation() const;
   /// Removes a prefix from `indices`, and returns when its writes have started.
   Task<Result<void>> copy_batch(DiskId source, std::span<const uint32_t>& indices);
+  void adjust_batch_size(size_t pulled_count, Duration pull_time);
   Task<void> write_part(std::vector<Block> blocks, BufferBudget::Lease lease);
 
   ShardState& shard_;
@@ -34,6 +38,7 @@ class BlockCopier {
   const ObservedEntry& observed_;
   SynchronizationJob& job_;
   /// The last batch shared a slow link with a more urgent copy.
+  size_t batch_blocks_ = shard_.copy_target.get_first_batch_blocks();
   bool is_yielding_ = false;
   /// The first error of `writes_`.
   Result<void> write_status_;

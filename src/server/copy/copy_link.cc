@@ -6,11 +6,13 @@ namespace {
 /// Bridges the gaps between the moves of a drain. After a longer one the window is outdated, and a
 /// shard of a large cluster would keep thousands of connections.
 constexpr Duration kLinkIdleTimeout = 5s;
+/// Ten times the CPU time that the start of a copy of 1 GiB takes.
+constexpr Duration kStartInterval = 250ms;
 
 }  // namespace
 
-CopyLink::CopyLink(Network& network, std::string address, Uuid cluster_id)
-    : connection_(network, std::move(address)) {
+CopyLink::CopyLink(Network& network, std::string address, Uuid cluster_id, ProbeClock& clock)
+    : connection_(network, std::move(address)), clock_(clock) {
   connection_.bind_cluster(cluster_id);
 }
 
@@ -37,19 +39,25 @@ Task<void> CopyLink::report_open_batches() {
     if (!has_abandoned_batch_) co_await batch_abandoned_.wait_for(kRetainInterval);
     if (!std::exchange(has_abandoned_batch_, false) && open_batch_ids_.empty()) co_return;
     // A failure closes the connection, whose batches the source then frees.
-    std::ignore = co_await connection_.call(
-        RetainBatchesRequest{{open_batch_ids_.begin(), open_batch_ids_.end()}});
+    const auto response = co_await connection_.call(
+        RetainBatchesRequest{{open_batch_ids_.begin(), open_batch_ids_.end()}, clock_.get_time()});
+    if (response) clock_.record_peer_time(response->probe_time);
   }
 }
 
-CopyLink& CopyTarget::get_link(const std::string& address, Uuid cluster_id) {
+CopyLink& CopyTarget::get_link(const std::string& address, Uuid cluster_id, ProbeClock& clock) {
   if (expiry_.is_empty()) expiry_.spawn(close_idle_links());
-  return links_.try_emplace(address, network_, address, cluster_id).first->second;
+  return links_.try_emplace(address, network_, address, cluster_id, clock).first->second;
 }
 
 bool CopyTarget::has_more_urgent_pull(IoPriority priority) const {
   return std::ranges::any_of(std::span(pull_counts_).first(get_copy_rank(priority)),
                              [](size_t count) { return count > 0; });
+}
+
+Task<void> CopyTarget::wait_for_start() {
+  while (get_now() < next_start_time_) co_await sleep_until(next_start_time_);
+  next_start_time_ = get_now() + kStartInterval;
 }
 
 Task<void> CopyTarget::close_idle_links() {
@@ -58,6 +66,7 @@ Task<void> CopyTarget::close_idle_links() {
     std::erase_if(links_,
                   [](const auto& link) { return link.second.get_idle_time() >= kLinkIdleTimeout; });
   }
+  first_batch_blocks_ = kMinimumBatchBlocks;
 }
 
 }  // namespace evac

@@ -14,7 +14,7 @@ namespace evac {
 /// waits behind their data.
 class CopyLink {
  public:
-  CopyLink(Network& network, std::string address, Uuid cluster_id);
+  CopyLink(Network& network, std::string address, Uuid cluster_id, ProbeClock& clock);
 
   RpcClient& get_connection() { return connection_; }
   CopyWindow& get_window() { return window_; }
@@ -29,7 +29,8 @@ class CopyLink {
   Task<void> report_open_batches();
 
   RpcClient connection_;
-  CopyWindow window_;
+  ProbeClock& clock_;
+  CopyWindow window_{clock_};
   uint64_t last_batch_id_ = 0;
   std::set<uint64_t> open_batch_ids_;
   TimePoint last_close_time_ = get_now();
@@ -41,11 +42,18 @@ class CopyLink {
 /// What the copies to the disks of one shard share.
 class CopyTarget {
  public:
+  /// 1 MiB takes a hard disk as long as the seek to it.
+  static constexpr size_t kMinimumBatchBlocks = 16;
+
   explicit CopyTarget(Network& network) : network_(network) {}
 
   /// The link stays valid until the caller suspends, and then for as long as it has an open batch.
-  CopyLink& get_link(const std::string& address, Uuid cluster_id);
+  CopyLink& get_link(const std::string& address, Uuid cluster_id, ProbeClock& clock);
   BufferBudget& get_buffers(DiskId disk) { return budgets_[disk]; }
+  /// A copy starts with the batch size of the latest one, or with the minimum on an idle shard. The
+  /// moves of a storm thus do not fill all buffers, and occupy all disks, in its first second.
+  size_t get_first_batch_blocks() const { return first_batch_blocks_; }
+  void set_first_batch_blocks(size_t block_count) { first_batch_blocks_ = block_count; }
   /// Counts a pull of `priority` for the lifetime of the result.
   auto count_pull(IoPriority priority) {
     ++pull_counts_[get_copy_rank(priority)];
@@ -58,6 +66,8 @@ class CopyTarget {
     return pulls_ended_.wait_until(deadline,
                                    [this, priority] { return !has_more_urgent_pull(priority); });
   }
+  /// Spaces the starts of large copies, so that their handshakes and tables do not fill the thread.
+  Task<void> wait_for_start();
   /// Large version tables pass no window, so the synchronizations take turns to request them.
   Task<Semaphore::Permit> acquire_table_turn() { return table_turns_.acquire(); }
 
@@ -68,6 +78,8 @@ class CopyTarget {
   std::map<DiskId, BufferBudget> budgets_;
   std::map<std::string, CopyLink> links_;
   std::array<size_t, kCopyPriorities.size()> pull_counts_{};
+  size_t first_batch_blocks_ = kMinimumBatchBlocks;
+  TimePoint next_start_time_;
   Signal pulls_ended_;
   Semaphore table_turns_{1};
   TaskScope expiry_;

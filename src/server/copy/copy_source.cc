@@ -19,16 +19,16 @@ Task<Result<FetchBlocksRequest::Response>> CopySource::stage_batch(
   const BatchKey key{peer->connection_number, request.batch_id};
   batches_[key] = {peer, get_now() + kBatchTimeout};
   if (expiry_.is_empty()) expiry_.spawn(erase_abandoned_batches());
-  BufferBudget::Lease lease = co_await budgets_[request.header.disk].acquire_lease(
-      request.priority, request.indices.size());
-  if (!batches_.contains(key)) co_return make_missing_batch_error(request.batch_id);
-
-  std::vector<uint32_t> indices = request.indices;
-  indices.resize(std::min(indices.size(), BufferBudget::get_block_count(lease)));
+  BufferBudget& budget = budgets_[request.header.disk];
+  const auto is_abandoned = [&] { return !batches_.contains(key); };
+  SourceBatch batch =
+      co_await (request.shared_remaining_count == 0
+                    ? read_source_batch(request, budget, store, is_abandoned)
+                    : scans_[{request.header.disk, request.header.extent}].read_batch(
+                          peer->connection_number, request, budget, store));
   FetchBlocksRequest::Response response;
-  response.deferred_count = request.indices.size() - indices.size();
-  response.blocks =
-      co_await store.read_blocks(request.header.extent, std::move(indices), request.priority);
+  response.deferred_count = request.indices.size() - batch.index_count;
+  response.blocks = std::move(batch.blocks);
   const auto found = batches_.find(key);
   if (found == batches_.end()) co_return make_missing_batch_error(request.batch_id);
 
@@ -38,7 +38,7 @@ Task<Result<FetchBlocksRequest::Response>> CopySource::stage_batch(
     staged.push_back(std::exchange(response.blocks[position].data, {}));
     response.staged_positions.push_back(position);
   }
-  found->second.lease = std::move(lease);
+  found->second.lease = std::move(batch.lease);
   found->second.blocks = std::move(staged);
   if (response.staged_positions.empty()) batches_.erase(found);
   co_return response;
@@ -65,20 +65,22 @@ Task<Result<PullChunkRequest::Response>> CopySource::pull_chunk(const PullChunkR
   co_return response;
 }
 
-Task<Result<EmptyResponse>> CopySource::retain_batches(const RetainBatchesRequest& request,
-                                                       const RpcServer::Peer& peer) {
+Task<Result<RetainBatchesRequest::Response>> CopySource::retain_batches(
+    const RetainBatchesRequest& request, const RpcServer::Peer& peer) {
   auto batch = batches_.lower_bound({peer->connection_number, 0});
   while (batch != batches_.end() && batch->first.first == peer->connection_number) {
     batch->second.expiry_time = get_now() + kBatchTimeout;
     const bool is_retained = std::ranges::count(request.batch_ids, batch->first.second) > 0;
     batch = is_retained ? std::next(batch) : batches_.erase(batch);
   }
-  co_return EmptyResponse{};
+  probe_clock_.record_peer_time(request.probe_time);
+  co_return RetainBatchesRequest::Response{probe_clock_.get_time()};
 }
 
 Task<void> CopySource::erase_abandoned_batches() {
-  while (!batches_.empty()) {
+  while (!batches_.empty() || !scans_.empty()) {
     co_await sleep_for(kKeepaliveInterval);
+    std::erase_if(scans_, [](const auto& scan) { return scan.second.is_idle(); });
     std::erase_if(batches_, [](const auto& element) {
       return !element.second.peer->is_connected || get_now() > element.second.expiry_time;
     });

@@ -2,10 +2,9 @@
 
 #include <map>
 
-#include "disk/engine/block_store.h"
 #include "net/rpc/rpc_server.h"
-#include "protocol/copy_messages.h"
-#include "server/copy/buffer_budget.h"
+#include "server/copy/probe_clock.h"
+#include "server/copy/shared_scan.h"
 
 namespace evac {
 
@@ -20,14 +19,16 @@ class CopySource {
                                                          BlockStore& store);
   Task<Result<PullChunkRequest::Response>> pull_chunk(const PullChunkRequest& request,
                                                       const RpcServer::Peer& peer);
-  Task<Result<EmptyResponse>> retain_batches(const RetainBatchesRequest& request,
-                                             const RpcServer::Peer& peer);
+  Task<Result<RetainBatchesRequest::Response>> retain_batches(const RetainBatchesRequest& request,
+                                                              const RpcServer::Peer& peer);
+  /// The shard also uses it as a target.
+  ProbeClock& get_probe_clock() { return probe_clock_; }
 
  private:
   struct Batch {
     RpcServer::Peer peer;
     TimePoint expiry_time;
-    BufferBudget::Lease lease;
+    std::shared_ptr<BufferBudget::Lease> lease;
     std::vector<Buffer> blocks;
     size_t pulled_bytes = 0;
   };
@@ -38,6 +39,8 @@ class CopySource {
 
   std::map<DiskId, BufferBudget> budgets_;
   std::map<BatchKey, Batch> batches_;
+  std::map<std::pair<DiskId, ExtentId>, SharedScan> scans_;
+  ProbeClock probe_clock_;
   TaskScope expiry_;
 };
 

@@ -27,8 +27,8 @@ constexpr uint64_t kMinimumShareDivisor = 16;
 constexpr Duration kBaseInterval = 1min;
 
 /// A new connection would take the queue of the older ones for the length of its path, and add its
-/// own. So all connections of a cluster let the queues empty at the same wall time, and meanwhile
-/// pull only probes. The phase outlasts a queue and the error of NTP, and costs 2.5% of a link.
+/// own. So all connections of a cluster let the queues empty at the same ProbeClock time, and
+/// meanwhile pull only probes. The phase outlasts a queue, and costs 2.5% of a link.
 constexpr Duration kProbePhase = 50ms;
 constexpr Duration kProbePeriod = 2s;
 constexpr Duration kProbeInterval = kProbePhase / 10;
@@ -44,8 +44,8 @@ constexpr Duration kRotationalTime = 4ms;
 constexpr Duration kSolidStateTime = 1ms;
 /// The mean round trip counts this many times, because a client's p99 includes its variation.
 constexpr double kPathWeight = 1.5;
-/// Bounds the delay where the probes are misleading, because clocks differ or clients fill the
-/// link: a client's p99 is at most this many disk times.
+/// Bounds the delay where the probes are misleading, because clients fill the link: a
+/// client's p99 is at most this many disk times.
 constexpr int kMaximumDiskTimes = 8;
 /// For each of kCopyPriorities. A more urgent copy tolerates more delay, so other connections yield
 /// the link to it. By default a repair stays within 1.5 times the latency, and a last copy twice.
@@ -53,18 +53,20 @@ constexpr std::array<double, kCopyPriorities.size()> kDelayFactors = {4, 1.5, 1.
 /// Keeps queues far below the timeouts of keepalives and heartbeats, whatever the `latency_ratio`.
 constexpr Duration kMaximumDelay = 50ms;
 
-Duration get_probe_period_offset() { return get_wall_time().time_since_epoch() % kProbePeriod; }
-
 }  // namespace
 
 DelayLimit::DelayLimit(double latency_ratio, bool is_rotational, IoPriority priority)
     : tolerance_((latency_ratio - 1) * kDelayFactors[get_copy_rank(priority)]),
-      disk_time_(is_rotational ? kRotationalTime : kSolidStateTime) {}
+      disk_time_(is_rotational ? kRotationalTime : kSolidStateTime),
+      is_urgent_(is_more_urgent(priority, IoPriority::evacuation)) {}
 
-Duration DelayLimit::compute_round_trip_limit(Duration base, Duration unloaded) const {
+Duration DelayLimit::compute_round_trip_limit(Duration base, Duration unloaded,
+                                              Duration block_time) const {
+  // A standing queue inflates `block_time`, so only urgent copies, which are brief, rely on it.
+  const Duration fixed_time = disk_time_ + (is_urgent_ ? block_time : 0s);
   const auto get_share = [&](Duration time) { return from_seconds(tolerance_ * to_seconds(time)); };
   return std::min(
-      {unloaded + get_share(disk_time_ + from_seconds(kPathWeight * to_seconds(unloaded))),
+      {unloaded + get_share(fixed_time + from_seconds(kPathWeight * to_seconds(unloaded))),
        base + get_share(kMaximumDiskTimes * disk_time_ + base), base + kMaximumDelay});
 }
 
@@ -112,8 +114,9 @@ void CopyWindow::record_round_trip(size_t chunk_size, Duration round_trip, Delay
   mean_round_trip_ += (round_trip - mean_round_trip_) / kMeanSampleCount;
   const Duration delay = mean_round_trip_ - base_round_trip_;
   const Duration unloaded = std::max(probe_round_trip_, base_round_trip_);
+  const Duration block_time = int64_t{kBlockSize / kMinimumChunkSize} * transmission_time;
   const Duration target =
-      limit.compute_round_trip_limit(base_round_trip_, unloaded) - base_round_trip_;
+      limit.compute_round_trip_limit(base_round_trip_, unloaded, block_time) - base_round_trip_;
   // The chunks of one round trip add up to a whole step.
   const double weight = std::min(static_cast<double>(chunk_size) / size_, 1.0);
   if (delay > target) {
@@ -126,6 +129,8 @@ void CopyWindow::record_round_trip(size_t chunk_size, Duration round_trip, Delay
     next_grant_time_ = get_now() + from_seconds(to_seconds(round_trip) * idle_share);
   }
 }
+
+Duration CopyWindow::get_probe_period_offset() const { return clock_.get_time() % kProbePeriod; }
 
 void CopyWindow::record_probe(Duration round_trip) {
   // The queues empty in the first half of the phase.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "server/copy/buffer_budget.h"
+#include "server/copy/probe_clock.h"
 
 namespace evac {
 
@@ -10,12 +11,15 @@ class DelayLimit {
   DelayLimit(double latency_ratio, bool is_rotational, IoPriority priority);
 
   /// `base` is the minimum round trip of the path, and `unloaded` its mean without copies.
-  Duration compute_round_trip_limit(Duration base, Duration unloaded) const;
+  /// `block_time` is the transmission of a block, which is most of a client's latency on a slow
+  /// link.
+  Duration compute_round_trip_limit(Duration base, Duration unloaded, Duration block_time) const;
 
  private:
   /// The share by which the latency of clients may grow.
   double tolerance_;
   Duration disk_time_;
+  bool is_urgent_;
 };
 
 /// Limits the bytes in flight on one copy connection, so that the queues on its path, in switches
@@ -36,6 +40,9 @@ class CopyWindow {
   /// The bytes of one chunk in flight. The window must outlive it.
   using Grant = std::unique_ptr<CopyWindow, Releaser>;
 
+  /// `clock` must outlive the window.
+  explicit CopyWindow(const ProbeClock& clock) : clock_(clock) {}
+
   static size_t get_size(const Grant& grant) { return grant.get_deleter().size; }
   /// Waits until a chunk of at most `maximum_size` bytes may be requested.
   Task<Grant> acquire_chunk(IoPriority priority, size_t maximum_size);
@@ -47,15 +54,18 @@ class CopyWindow {
     Signal advanced;
   };
 
-  /// About TCP's initial window, because a storm opens dozens of connections per server at once.
-  static constexpr double kInitialSize = 16 * kKiB;
+  /// A storm opens a hundred connections per server at once, and a queue that they build before the
+  /// first probes would count as the length of the path.
+  static constexpr double kInitialSize = 4 * kKiB;
 
   Request* find_next_request();
   void wake_next_request();
   size_t get_chunk_size() const;
+  Duration get_probe_period_offset() const;
   void record_probe(Duration round_trip);
   void update_base_round_trip(Duration round_trip);
 
+  const ProbeClock& clock_;
   double size_ = kInitialSize;
   size_t bytes_in_flight_ = 0;
   uint64_t grant_count_ = 0;

@@ -31,9 +31,10 @@ Task<Result<size_t>> RemoteBatch::stage_blocks(FetchBlocksRequest request) {
 Task<Result<std::vector<Block>>> RemoteBatch::pull_blocks(PullOptions options) {
   const size_t limit = std::min(blocks_.size(), pulled_count_ + options.maximum_block_count);
   size_t end = pulled_count_;
+  BatchAllocator allocator((limit - pulled_count_) * kBlockSize);
   TaskScope pulls;
   while (status_ && end < limit && (end == pulled_count_ || get_now() < options.deadline)) {
-    const Buffer segment = allocate_segment(end, limit);
+    const Buffer segment = allocate_segment(allocator, end, limit);
     for (size_t offset = 0; status_ && offset < segment.size();) {
       CopyWindow::Grant grant =
           co_await link_.get_window().acquire_chunk(options.priority, segment.size() - offset);
@@ -58,13 +59,13 @@ Task<Result<std::vector<Block>>> RemoteBatch::pull_blocks(PullOptions options) {
   co_return blocks;
 }
 
-Buffer RemoteBatch::allocate_segment(size_t& end, size_t limit) {
+Buffer RemoteBatch::allocate_segment(BatchAllocator& allocator, size_t& end, size_t limit) {
   const size_t start = end;
   size_t size = 0;
   for (; end < limit && size < CopyWindow::kMaximumChunkSize; ++end) {
     if (needs_data_[end]) size += kBlockSize;
   }
-  Buffer segment = Buffer::allocate(size);
+  Buffer segment = allocator.allocate_buffer(size);
   for (size_t position = start, offset = 0; position < end; ++position) {
     if (!needs_data_[position]) continue;
     blocks_[position].data = segment.slice(offset, kBlockSize);

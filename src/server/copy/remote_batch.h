@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/batch_allocator.h"
 #include "server/copy/copy_link.h"
 
 namespace evac {
@@ -31,7 +32,7 @@ class RemoteBatch {
  private:
   /// Gives the staged ones of the blocks from `end` on parts of one new buffer, which it returns,
   /// and advances `end` to at most `limit`.
-  Buffer allocate_segment(size_t& end, size_t limit);
+  Buffer allocate_segment(BatchAllocator& allocator, size_t& end, size_t limit);
   Task<void> pull_chunk(uint32_t offset, Buffer destination, CopyWindow::Grant grant,
                         DelayLimit delay_limit);
 

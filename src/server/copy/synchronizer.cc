@@ -154,6 +154,9 @@ class Synchronization {
     if (std::ranges::any_of(tables_.get_tables(), [](const auto& element) {
           return element.second.response.summary.data_block_count > kLargeTableBlocks;
         })) {
+      if (copier_.is_new_member() && job_.priority != IoPriority::critical) {
+        co_await shard_.copy_target.wait_for_start();
+      }
       turn.spawn(hold_permit(co_await shard_.copy_target.acquire_table_turn(), kStragglerTimeout));
     }
     co_return co_await collect_tables(shard_.cluster.extent_blocks);

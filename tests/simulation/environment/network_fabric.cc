@@ -200,14 +200,21 @@ Duration NetworkFabric::reserve_links(const std::string& source, const std::stri
                                       size_t size) {
   const Duration now = simulator_.get_elapsed();
   Duration time = now;
-  for (const auto& [host, direction] : {std::pair(&source, &Link::outbound_idle_time),
-                                        std::pair(&destination, &Link::inbound_idle_time)}) {
+  for (const auto& [host, direction] :
+       {std::pair(&source, &Link::outbound), std::pair(&destination, &Link::inbound)}) {
     const auto found = capped_links_.find(*host);
     if (found == capped_links_.end()) continue;
     Link& link = found->second;
-    const std::chrono::duration<double> duration(static_cast<double>(size) / link.bytes_per_second);
-    time = std::max(time, link.*direction) + std::chrono::duration_cast<Duration>(duration);
-    link.*direction = time;
+    const Duration duration = from_seconds(static_cast<double>(size) / link.bytes_per_second);
+    Schedule& schedule = link.*direction;
+    while (!schedule.empty() && schedule.begin()->second <= now) schedule.erase(schedule.begin());
+    // A segment that still waits at its source leaves the destination's link to earlier arrivals.
+    for (const auto& [start, end] : schedule) {
+      if (time + duration <= start) break;
+      time = std::max(time, end);
+    }
+    if (duration > 0s) schedule[time] = time + duration;
+    time += duration;
   }
   return time - now;
 }

@@ -53,11 +53,12 @@ class NetworkFabric {
   class PipeStream;
   class QueueListener;
   class HostNetwork;
+  /// The end of each transmission in one direction, by its start.
+  using Schedule = std::map<Duration, Duration>;
   struct Link {
     double bytes_per_second = 0;
-    /// When each direction will have sent its queue.
-    Duration outbound_idle_time{};
-    Duration inbound_idle_time{};
+    Schedule outbound;
+    Schedule inbound;
   };
 
   /// Queues `size` bytes on the capped links of a path, and returns the delay that they add.

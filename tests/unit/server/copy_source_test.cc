@@ -65,6 +65,12 @@ TEST_F(CopySourceTest, RefusesRangeBeyondBatchAndBatchOfOtherConnection) {
   EXPECT_EQ(pull_chunk(other_peer, {2, 0, 1}).error().code, ErrorCode::not_found);
 }
 
+TEST_F(CopySourceTest, PassesTheLatestProbeTimeFromOneTargetToAnother) {
+  const Duration probe_time = source.get_probe_clock().get_time() + 70ms;
+  EXPECT_TRUE(runtime.run(source.retain_batches({{}, probe_time}, peer)));
+  EXPECT_EQ(runtime.run(source.retain_batches({}, other_peer)).value().probe_time, probe_time);
+}
+
 TEST_F(CopySourceTest, KeepsRetainedBatchUntilItIsPulled) {
   tasks.spawn(retain_forever(peer, {1, 2}));
   runtime.run_for(1min);

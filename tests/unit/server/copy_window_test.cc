@@ -14,7 +14,7 @@ namespace {
 class CopyWindowTest : public testing::Test {
  protected:
   void start_connections(size_t count, IoPriority priority) {
-    for (; count > 0; --count) tasks.spawn(pull_forever(windows.emplace_back(), priority));
+    for (; count > 0; --count) tasks.spawn(pull_forever(windows.emplace_back(clock), priority));
   }
 
   Task<void> pull_forever(CopyWindow& window, IoPriority priority) {
@@ -50,6 +50,7 @@ class CopyWindowTest : public testing::Test {
   TimePoint idle_time;
   Duration longest_queue{};
   std::map<IoPriority, double> rates;
+  ProbeClock clock;
   std::deque<CopyWindow> windows;
   TaskScope tasks;
 };
@@ -71,6 +72,17 @@ TEST_F(CopyWindowTest, LaterConnectionsDoNotAddToQueue) {
   }
   measure_second();
   EXPECT_LT(longest_queue, 10ms);
+}
+
+TEST_F(CopyWindowTest, ProbeClocksFollowTheLatestOne) {
+  ProbeClock other_clock;
+  const Duration start_time = clock.get_time();
+  other_clock.record_peer_time(start_time + 70ms);
+  other_clock.record_peer_time(clock.get_time());
+  clock.record_peer_time(other_clock.get_time());
+  runtime.run_for(1s);
+  EXPECT_EQ(clock.get_time(), start_time + 1070ms);
+  EXPECT_EQ(other_clock.get_time(), clock.get_time());
 }
 
 TEST_F(CopyWindowTest, QueueFollowsLatencyRatioUpToLimit) {
