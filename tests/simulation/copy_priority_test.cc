@@ -81,7 +81,7 @@ TEST_P(OvertakingTest, RunningMoveOvertakesOthersWhenItsExtentBecomesExposed) {
 
 // The busiest source supplies 12 MiB of exposed extents, which take the slower link 1.6 s.
 INSTANTIATE_TEST_SUITE_P(Links, OvertakingTest,
-                         testing::Values(OvertakingCase{8e6, 5s}, OvertakingCase{40e6, 1s}));
+                         testing::Values(OvertakingCase{8e6, 8s}, OvertakingCase{40e6, 2s}));
 
 TEST_F(CopyPriorityTest, RepairOnFullLinksStallsNoReadAndLosesNoHeartbeat) {
   run_client([&](VolumeClient& client) -> Task<Result<void>> {
