@@ -56,6 +56,10 @@ function createDiskButton(id, className, ...children) {
 
 const createMutedText = (text) => createElement('span', 'muted', text);
 
+// Shows the parts of `text` between backquotes as commands.
+const createAdvice = (text) => createElement('span', 'muted',
+  ...text.split('`').map((part, index) => index % 2 ? createElement('code', '', part) : part));
+
 // Keeps the nodes, and with them the focus and the text selection, while `data` is unchanged.
 function renderIfChanged(selector, data, createChildren) {
   const element = findElement(selector);
@@ -149,7 +153,7 @@ function renderStatus({status, drain, controller, time}) {
   // The banner above has more detail about blocked extents.
   const checks = status.checks.filter((check) => check.code !== 'extents_blocked');
   renderIfChanged('#checks', checks, () => checks.map(({severity, message, action}) =>
-    createElement('p', `banner ${severity}`, `${message}. `, createMutedText(action))));
+    createElement('p', `banner ${severity}`, `${message}. `, createAdvice(action))));
   findElement('#paused').hidden = !status.evacuation_paused;
 
   renderTile('#copies', status.min_copies,
