@@ -19,7 +19,7 @@ from harness.bench_cluster import BenchCluster
 from harness.cluster import MIB, JsonObject
 from harness.image import Shape, prepare_image
 from plot import write_plot
-from scenarios import SCENARIOS, Timing, run_scenario
+from scenarios import SCENARIOS, RunOptions, run_scenario
 
 NAMES = [*SCENARIOS, "block-moves"]
 REPOSITORY_ROOT = Path(__file__).resolve().parents[2]
@@ -41,6 +41,7 @@ def parse_arguments() -> argparse.Namespace:
     # Scrubbing starts after a minute, and would raise a longer baseline.
     add("--baseline-seconds", type=float, default=25, help="measured time before the flags")
     add("--drain-timeout", type=float, default=1800, help="seconds after which a drain is cut off")
+    add("--sample-verification", action="store_true", help="reads back one moved block in 17")
     add("--base-port", type=int, default=10800, help="first of 500 ports")
     return parser.parse_args()
 
@@ -61,7 +62,9 @@ def run_scenarios() -> int:
     shape = Shape(
         arguments.disk_count, arguments.disk_gib, arguments.extent_mib * MIB, arguments.base_port
     )
-    timing = Timing(arguments.baseline_seconds, arguments.drain_timeout)
+    options = RunOptions(
+        arguments.baseline_seconds, arguments.drain_timeout, arguments.sample_verification
+    )
     if arguments.scenarios != ["block-moves"]:
         image_directory = prepare_image(cluster, shape, directory / "images")
     arguments.output_directory.mkdir(parents=True, exist_ok=True)
@@ -74,7 +77,7 @@ def run_scenarios() -> int:
     }
     for name in arguments.scenarios * arguments.repeats:
         if name in SCENARIOS:
-            result = run_scenario(SCENARIOS[name], cluster, shape, image_directory, timing)
+            result = run_scenario(SCENARIOS[name], cluster, shape, image_directory, options)
         else:
             result = run_block_moves(cluster, shape.base_port)
         shutil.rmtree(cluster.directory)

@@ -31,9 +31,11 @@ class Scenario:
 
 
 @dataclass(frozen=True)
-class Timing:
+class RunOptions:
     baseline_seconds: float
     drain_timeout: float
+    # Verifies only the rewritten blocks of the moved extents.
+    is_verification_sampled: bool
 
 
 STORM_MAXIMUMS: JsonObject = {
@@ -65,7 +67,8 @@ SCENARIOS = {
 
 
 def run_scenario(
-    scenario: Scenario, cluster: BenchCluster, shape: Shape, image_directory: Path, timing: Timing
+    scenario: Scenario, cluster: BenchCluster, shape: Shape, image_directory: Path,
+    options: RunOptions,
 ) -> JsonObject:
     restore_image(cluster, image_directory, scenario.disk_model)
     trace_path = cluster.directory / "trace.csv"
@@ -94,13 +97,14 @@ def run_scenario(
             )
             time.sleep(SETTLING_SECONDS)
             baseline_start_time = time.time()
-            time.sleep(timing.baseline_seconds)
+            time.sleep(options.baseline_seconds)
             with measure_host(figures):
-                drain.record_progress(cluster, scenario.command.split(), timing.drain_timeout)
+                drain.record_progress(cluster, scenario.command.split(), options.drain_timeout)
         if drain.is_complete:
             cluster.run_json("sim", "timing", "off")
+            ranges_name = "rewritten.json" if options.is_verification_sampled else "flagged.json"
             cluster.run_json(
-                "bench", mode="verify", ranges=cluster.directory / "flagged.json", quiet=True,
+                "bench", mode="verify", ranges=cluster.directory / ranges_name, quiet=True,
                 **volume_flags,
             )
     trace = RequestTrace(trace_path)

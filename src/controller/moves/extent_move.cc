@@ -1,5 +1,7 @@
 #include "controller/moves/extent_move.h"
 
+#include "controller/moves/reachability_monitor.h"
+
 namespace evac {
 namespace {
 
@@ -57,6 +59,10 @@ ReplicaSet ExtentMove::choose_disks(DiskId excluded_disk) const {
   const auto improve_set = [&](Constraint goal) {
     return placement.improve_write_set(entry, goal, *size_bytes_, excluded_disk);
   };
+  if (urgency_.kind == MoveKind::completion && excluded_disk == DiskId::none &&
+      is_leaving_unreachable_rack(controller_, entry)) {
+    return *entry.next;
+  }
   switch (urgency_.kind) {
     case MoveKind::repair:
     case MoveKind::completion:

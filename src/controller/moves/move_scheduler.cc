@@ -255,6 +255,7 @@ void MoveScheduler::start_moves() {
       if (slicer.add_steps(1)) return;
       const std::optional<Urgency> urgency = classify(extent);
       if (!urgency || urgency->rank != rank) continue;
+      if (!reachability_.admit_move(extent, urgency->kind)) continue;
       start_move(extent, *urgency);
       ++running_count;
     }
