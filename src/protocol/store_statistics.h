@@ -3,6 +3,7 @@
 #include <array>
 
 #include "map/health_sample.h"
+#include "protocol/block.h"
 
 namespace evac {
 
@@ -10,13 +11,17 @@ struct StoreUsage {
   static constexpr size_t kPositionalFieldCount = 3;
 
   uint64_t get_committed_bytes() const { return used_bytes + held_bytes; }
+  /// Returns the highest committed bytes that `space_class` may reach.
+  uint64_t get_limit(SpaceClass space_class) const {
+    if (space_class != SpaceClass::lost_copy) return limit_bytes[std::to_underlying(space_class)];
+    return limit_bytes[std::to_underlying(SpaceClass::repair)] + held_bytes;
+  }
 
   /// Size of the device.
   uint64_t capacity_bytes = 0;
   /// kBlockSize for each stored data block.
   uint64_t used_bytes = 0;
-  /// Indexed by SpaceClass: the highest `used_bytes` that the class may reach. `held_bytes` count
-  /// toward the limits too, except that of repair.
+  /// Indexed by SpaceClass, up to `repair`.
   std::array<uint64_t, 3> limit_bytes{};
   /// What the extents of reserved volumes have not written yet.
   uint64_t held_bytes = 0;

@@ -65,20 +65,16 @@ double get_fill_level(const Fleet& fleet, DiskId disk) {
 }
 
 uint64_t get_free_bytes(const Fleet& fleet, DiskId disk, SpaceClass space_class) {
-  const uint64_t limit_bytes =
-      fleet.get_disk(disk).report.usage.limit_bytes[std::to_underlying(space_class)];
+  const uint64_t limit_bytes = fleet.get_disk(disk).report.usage.get_limit(space_class);
   return limit_bytes - std::min(fleet.get_ledger().get_committed_bytes(disk), limit_bytes);
 }
 
 bool has_free_space(const Fleet& fleet, DiskId disk, uint64_t size_bytes, SpaceClass space_class) {
   const MoveLedger& ledger = fleet.get_ledger();
-  const StoreUsage& usage = fleet.get_disk(disk).report.usage;
-  // Repair may use the space that reserved volumes have not written.
-  const uint64_t limit_bytes = usage.limit_bytes[std::to_underlying(space_class)] +
-                               (space_class == SpaceClass::repair ? usage.held_bytes : 0);
   return (space_class != SpaceClass::planned_move ||
           size_bytes <= ledger.get_planned_budget(disk)) &&
-         ledger.get_committed_bytes(disk) + size_bytes <= limit_bytes;
+         ledger.get_committed_bytes(disk) + size_bytes <=
+             fleet.get_disk(disk).report.usage.get_limit(space_class);
 }
 
 size_t renew_planned_budgets(Fleet& fleet) {
@@ -162,8 +158,7 @@ std::optional<Violations> Placement::evaluate_target(const DiskList& chosen, Dis
   const FleetDisk& disk = fleet_.get_disk(target);
   const StoreUsage& usage = disk.report.usage;
   if (shares_server(chosen, target) || contains_disk(search.excluded_disks, target) ||
-      !fleet_.is_writable(disk) ||
-      usage.used_bytes > usage.limit_bytes[std::to_underlying(search.space_class)]) {
+      !fleet_.is_writable(disk) || usage.used_bytes > usage.get_limit(search.space_class)) {
     return std::nullopt;
   }
   ReplicaSet disks{};
@@ -293,7 +288,7 @@ Result<ReplicaSet> Placement::place_new_extent(const NewExtentRequest& request) 
   const size_t holder_count = chosen.size();
   const Search search{
       .size_bytes = request.reserved_bytes,
-      .space_class = request.reserved_bytes > 0 ? SpaceClass::client : SpaceClass::repair,
+      .space_class = request.reserved_bytes > 0 ? SpaceClass::client : SpaceClass::lost_copy,
       .new_extent = &request};
   add_best_targets(chosen, search);
   if (chosen.size() < kReplicaCount && request.reserved_bytes > 0) {
@@ -329,6 +324,12 @@ ReplicaSet Placement::choose_write_set(const ExtentEntry& entry,
   });
   Search search{request.size_bytes, request.space_class, entry.get_active_members(),
                 DiskList(entry.evicted.begin(), entry.evicted.end())};
+  // Stored data outranks the data that reserved volumes are yet to write.
+  const auto is_readable = [&](DiskId disk) { return fleet_.is_readable(fleet_.get_disk(disk)); };
+  if (request.space_class == SpaceClass::repair &&
+      !std::ranges::all_of(entry.current, is_readable)) {
+    search.space_class = SpaceClass::lost_copy;
+  }
   search.excluded_disks.push_back(request.excluded_disk);
   add_best_targets(chosen, search);
 

@@ -147,7 +147,7 @@ void check_reservations(const Fleet& fleet, Checks& checks) {
   uint64_t missing_bytes = 0;
   for (const FleetDisk& disk : fleet.get_disks()) {
     const StoreUsage& usage = disk.report.usage;
-    const uint64_t limit_bytes = usage.limit_bytes[std::to_underlying(SpaceClass::repair)];
+    const uint64_t limit_bytes = usage.get_limit(SpaceClass::repair);
     if (usage.held_bytes == 0 || disk.record.is_lost() ||
         usage.get_committed_bytes() <= limit_bytes) {
       continue;

@@ -31,7 +31,7 @@ Task<Result<void>> check_disks(ControllerState& controller, const std::vector<Di
   const auto add_shortages = [&](const CheckReservationRequest::Response& demands) {
     for (const auto& [disk, added_bytes, usage] : demands) {
       const uint64_t required_bytes = usage.get_committed_bytes() + added_bytes;
-      const uint64_t limit_bytes = usage.limit_bytes[std::to_underlying(SpaceClass::client)];
+      const uint64_t limit_bytes = usage.get_limit(SpaceClass::client);
       if (required_bytes > limit_bytes) shortages[disk] = required_bytes - limit_bytes;
     }
   };

@@ -59,10 +59,13 @@ StoreUsage SpaceAccount::get_usage() const {
 
 Result<std::unique_ptr<BlockStore::Reservation>> SpaceAccount::reserve_blocks(
     ExtentId extent, uint32_t block_count, SpaceClass space_class) {
-  const uint32_t unheld_count = block_count - std::min(block_count, get_held_count(extent));
-  if (block_count > 0) {
-    EVAC_TRY(
-        check_limit(space_class == SpaceClass::repair ? block_count : unheld_count, space_class));
+  const uint32_t held_count = get_held_count(extent);
+  const uint32_t unheld_count = block_count - std::min(block_count, held_count);
+  if (held_count > 0 && space_class != SpaceClass::planned_move) {
+    if (block_count > 0) EVAC_TRY(check_limit(block_count, SpaceClass::lost_copy));
+  } else if (block_count > 0 || held_count > 0) {
+    // A planned move must not bring a hold that exceeds the limit, even without data.
+    EVAC_TRY(check_limit(unheld_count, space_class));
   }
   return std::make_unique<Reservation>(ledger_, extent, unheld_count);
 }
@@ -74,7 +77,7 @@ Result<void> SpaceAccount::charge_block(ExtentId extent, SpaceClass space_class)
     --reservation->second;
     --ledger_->total_count;
   } else {
-    EVAC_TRY(check_limit(1, get_held_count(extent) > 0 ? SpaceClass::repair : space_class));
+    EVAC_TRY(check_limit(1, get_held_count(extent) > 0 ? SpaceClass::lost_copy : space_class));
   }
   ++charged_count_;
   return {};
@@ -103,19 +106,17 @@ uint32_t SpaceAccount::get_held_count(ExtentId extent) const {
 }
 
 Result<void> SpaceAccount::check_limit(uint32_t block_count, SpaceClass space_class) const {
-  const uint64_t used_bytes = index_.get_data_block_count() * kBlockSize;
+  const StoreUsage usage = get_usage();
   const uint64_t pending_bytes = (charged_count_ + ledger_->total_count) * kBlockSize;
-  // Stored data outranks data that is yet to be written.
-  const uint64_t held_bytes =
-      space_class == SpaceClass::repair ? 0 : total_held_count_ * kBlockSize;
   const uint64_t requested_bytes = block_count * kBlockSize;
-  const uint64_t limit_bytes = limit_bytes_[std::to_underlying(space_class)];
-  if (used_bytes + pending_bytes + held_bytes + requested_bytes <= limit_bytes) return {};
+  const uint64_t limit_bytes = usage.get_limit(space_class);
+  if (usage.get_committed_bytes() + pending_bytes + requested_bytes <= limit_bytes) return {};
+  const bool is_held = usage.held_bytes > 0 && space_class != SpaceClass::lost_copy;
   return make_error(ErrorCode::no_space,
                     "the disk is full{}: used_bytes={} held_bytes={} pending_bytes={} "
                     "requested_bytes={} limit_bytes={}",
-                    held_bytes > 0 ? ", except for the space of reserved volumes" : "", used_bytes,
-                    held_bytes, pending_bytes, requested_bytes, limit_bytes);
+                    is_held ? ", except for the space of reserved volumes" : "", usage.used_bytes,
+                    usage.held_bytes, pending_bytes, requested_bytes, limit_bytes);
 }
 
 }  // namespace evac::store

@@ -14,7 +14,7 @@ std::array<uint64_t, 3> compute_space_limits(const Layout& layout);
 /// the charges of incomplete writes, the reservations of copies, and the holds.
 ///
 /// A **hold** keeps space for an extent of a reserved volume: the difference between its quota and
-/// its data blocks. Only that extent and SpaceClass::repair can use the space.
+/// its data blocks. Only that extent and SpaceClass::lost_copy can use the space.
 class SpaceAccount {
  public:
   SpaceAccount(const Layout& layout, const BlockIndex& index);

@@ -82,7 +82,7 @@ TEST_F(VolumePlacementTest, ReservedExtentsFitBelowLimitOfClients) {
   for (const uint32_t number : {2, 3, 4}) EXPECT_NEAR(counts[DiskId{number}], 86.5, 0.5);
 }
 
-TEST_F(VolumePlacementTest, OnlyRepairTakesHeldSpaceAndOnlyAsLastResort) {
+TEST_F(VolumePlacementTest, OnlyRepairOfLostCopyTakesHeldSpaceAndOnlyAsLastResort) {
   add_disks(5);
   const auto set_usage = [&](uint32_t number, uint64_t used_bytes, uint64_t held_bytes) {
     StoreUsage& usage = fleet.get_disk(DiskId{number}).report.usage;
@@ -96,8 +96,11 @@ TEST_F(VolumePlacementTest, OnlyRepairTakesHeldSpaceAndOnlyAsLastResort) {
     return placement.choose_write_set(entry, {kMiB, space_class, DiskId{1}});
   };
   set_usage(4, 0, 93 * kMiB);
-  set_usage(5, 90 * kMiB, 0);
+  set_usage(5, 93 * kMiB, 0);
+  EXPECT_EQ(replace_first_disk(SpaceClass::repair), entry.current);
+  set_presence(1, DiskPresence::failed);
   EXPECT_EQ(replace_first_disk(SpaceClass::client), entry.current);
+  set_usage(5, 90 * kMiB, 0);
   for (int round = 0; round < 20; ++round) {
     EXPECT_EQ(replace_first_disk(SpaceClass::repair), make_set(2, 3, 5));
   }

@@ -64,12 +64,23 @@ TEST_F(QuotaTest, CopyOfReservedExtentCountsOnce) {
   EXPECT_TRUE(write_batch(reserved_, make_data_blocks(0, 30, 1), SpaceClass::planned_move));
 }
 
-TEST_F(QuotaTest, RepairCanTakeHeldSpace) {
+TEST_F(QuotaTest, OnlyCopyThatReplacesLostOneTakesHeldSpace) {
   store->set_quota(reserved_, kExtentBlocks);
   fill_disk(SpaceClass::repair);
-  const StoreUsage usage = store->get_usage();
-  EXPECT_EQ(usage.used_bytes, usage.limit_bytes[std::to_underlying(SpaceClass::repair)]);
-  EXPECT_EQ(write(reserved_, make_data_block(0, 1)).error().code, ErrorCode::no_space);
+  const ExtentId copied = make_extent(101);
+  EXPECT_FALSE(store->reserve_space(copied, 1, SpaceClass::repair));
+  EXPECT_FALSE(store->reserve_space(copied, kExtentBlocks + 1, SpaceClass::lost_copy));
+  const auto reservation = store->reserve_space(copied, kExtentBlocks - 1, SpaceClass::lost_copy);
+  ASSERT_TRUE(write_batch(copied, make_data_blocks(0, kExtentBlocks - 1, 1), SpaceClass::repair));
+  EXPECT_TRUE(write(reserved_, make_data_block(0, 1)));
+  EXPECT_EQ(write(reserved_, make_data_block(1, 1)).error().code, ErrorCode::no_space);
+}
+
+TEST_F(QuotaTest, PlannedMoveOfUnwrittenReservedExtentNeedsRoom) {
+  fill_disk(SpaceClass::planned_move);
+  EXPECT_TRUE(store->reserve_space(reserved_, 0, SpaceClass::planned_move));
+  store->set_quota(reserved_, 1);
+  EXPECT_FALSE(store->reserve_space(reserved_, 0, SpaceClass::planned_move));
 }
 
 }  // namespace
