@@ -51,6 +51,13 @@ servers of different racks nearly always share an extent anyway.
 | A long poll | Rejected: its keepalives would add ten frames a second for each server and controller |
 | A file of revocations on each server | Not needed: without a controller a restarted server can serve nothing, so it waits for the list before it accepts a handshake. Controllers keep the file. |
 
+On a local cluster of 12 servers and 2 gateways, `evac certificates revoke` took 0.15 to 0.34 s (measured,
+five runs, on a busy machine).
+
+The rotation test restarts four machines three times under recorded load; three of them also run etcd and a
+controller. In three runs at a load average near 70 on 32 cores, no request failed, and the longest write
+took 0.81, 1.06 and 0.92 s. Its clients are stopped while the gateways restart.
+
 ## A controller at a new address
 
 In 0.1.2, it became the leader and marked every disk offline. That case had since been cured by the rule

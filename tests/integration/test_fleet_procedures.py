@@ -74,7 +74,7 @@ def test_controller_moves_to_another_machine_under_load(fleet):
         fleet.wait_until_healthy()
 
 
-@pytest.mark.parametrize("informed_count", [0])
+@pytest.mark.parametrize("informed_count", [0, 3])
 def test_leader_at_an_unknown_address_takes_no_disk_offline(fleet, informed_count):
     """The leader restarts at an address that only `informed_count` of 4 servers have."""
     def edit_file(machine, role, old, new):
