@@ -9,6 +9,7 @@ from harness.bench_cluster import BenchCluster
 from harness.cluster import JsonObject
 from harness.polling import wait_until
 from harness.request_trace import RequestTrace
+from host import read_cpu_seconds
 
 WARM_UP_SECONDS = 15
 BASELINE_SECONDS = 15
@@ -44,6 +45,13 @@ def drain_servers(cluster: BenchCluster, end_time: float, fails_disk: bool) -> N
             return
 
 
+def read_storage_cpu_seconds(cluster: BenchCluster) -> float:
+    return sum(
+        read_cpu_seconds(process["pid"])
+        for process in cluster.run_json("cluster", "ps") if process["role"] == "storage"
+    )
+
+
 def run_block_moves(cluster: BenchCluster, base_port: int) -> JsonObject:
     """Servers are drained in turn for a minute, and a flagged disk dies halfway.
 
@@ -69,13 +77,17 @@ def run_block_moves(cluster: BenchCluster, base_port: int) -> JsonObject:
             cluster.start_load(rate=20, read_share=1, **paused) as paused_load,
             cluster.start_load(rate=CLIENT_RATE, trace=trace_path, **active),
         ):
-            time.sleep(WARM_UP_SECONDS + BASELINE_SECONDS)
+            time.sleep(WARM_UP_SECONDS)
+            cpu_seconds = [read_storage_cpu_seconds(cluster)]
+            time.sleep(BASELINE_SECONDS)
+            cpu_seconds.append(read_storage_cpu_seconds(cluster))
             paused_load.send_signal(signal.SIGSTOP)
             start_time = time.time()
             drain_servers(cluster, start_time + MOVE_SECONDS / 2, fails_disk=False)
             paused_load.send_signal(signal.SIGCONT)
             drain_servers(cluster, start_time + MOVE_SECONDS, fails_disk=True)
             end_time = time.time()
+            cpu_seconds.append(read_storage_cpu_seconds(cluster))
             time.sleep(STALE_SECONDS + 0.5)
             status = cluster.get_status()
         for flags in (active, paused):
@@ -93,6 +105,10 @@ def run_block_moves(cluster: BenchCluster, base_port: int) -> JsonObject:
             "p99_ms": trace.get_percentiles(during, 99),
             "p99_ratio": trace.get_ratios(during, baseline),
             "p50_ratio": trace.get_ratios(during, baseline, 50),
+            "storage_cores": [
+                round((cpu_seconds[1] - cpu_seconds[0]) / BASELINE_SECONDS, 2),
+                round((cpu_seconds[2] - cpu_seconds[1]) / (end_time - start_time), 2),
+            ],
             "stale_p99_ratio": trace.get_ratios(stale, baseline),
         },
         "minimums": {"moves_per_minute": 250_000, "min_copies": 3},

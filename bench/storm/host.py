@@ -31,6 +31,11 @@ def read_busy_seconds() -> float:
     return (sum(ticks) - ticks[3] - ticks[4]) / os.sysconf("SC_CLK_TCK")
 
 
+def read_cpu_seconds(process_id: int) -> float:
+    fields = Path(f"/proc/{process_id}/stat").read_text().rpartition(")")[2].split()
+    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+
+
 def read_resident_bytes(process_id: int) -> int:
     page_count = int(Path(f"/proc/{process_id}/statm").read_text().split()[1])
     return page_count * os.sysconf("SC_PAGE_SIZE")

@@ -37,6 +37,19 @@ TEST_F(OpenDeviceTest, CreatesPrivateFileAndKeepsItsSize) {
   EXPECT_EQ(open_disk()->get_properties().size_bytes, 8 * kMiB);
 }
 
+TEST_F(OpenDeviceTest, AppliesOverridesOfKindAndQueueDepth) {
+  options_.simulation_model.reset();
+  const auto get_scheduling = [&] {
+    const DeviceProperties properties = open_disk()->get_properties();
+    return std::pair(properties.is_rotational, properties.queue_depth);
+  };
+  EXPECT_EQ(get_scheduling(), std::pair(false, 64U));
+  options_.overrides.kind = DiskKind::hdd;
+  EXPECT_EQ(get_scheduling(), std::pair(true, 1U));
+  options_.overrides.queue_depth = 8;
+  EXPECT_EQ(get_scheduling(), std::pair(true, 8U));
+}
+
 TEST_F(OpenDeviceTest, RefusesMissingFileAndFileInUse) {
   const std::unique_ptr<Device> device = open_disk();
   EXPECT_EQ(get_open_error(), ErrorCode::conflict);

@@ -73,6 +73,22 @@ size = "1GiB"
   EXPECT_EQ(shard.disks[1].size_bytes, kGiB);
 }
 
+TEST_F(ConfigTest, DiskOverridesPrecedeThoseOfTheServer) {
+  const auto config = load_role<StorageConfig>(std::string(kStorageKeys) + R"(
+data_directory = "data"
+disk_kind = "hdd"
+disk_queue_depth = 8
+disks = [{path = "/dev/sdb"}, {path = "/dev/sdc", kind = "ssd", queue_depth = 16}]
+)");
+  const auto get_overrides = [&](size_t index) {
+    const DiskOverrides overrides =
+        config.get_device_options(config.get_shard_options(0).disks.at(index)).overrides;
+    return std::pair(overrides.kind.value(), overrides.queue_depth.value());
+  };
+  EXPECT_EQ(get_overrides(0), std::pair(DiskKind::hdd, 8U));
+  EXPECT_EQ(get_overrides(1), std::pair(DiskKind::ssd, 16U));
+}
+
 TEST_F(ConfigTest, LoadsControllerSavedOnWindows) {
   const auto config = load_role<ControllerConfig>(
       "\xef\xbb\xbfrole = 'Controller'\r\nname = 'c'\r\nlisten = '[::1]:1'\r\netcd = "
