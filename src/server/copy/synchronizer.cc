@@ -33,6 +33,8 @@ class Synchronization {
         copier_(shard, disk, replica.extent, observed_, job) {}
 
   Task<Result<void>> run() {
+    // A planned move fails here if the disk lacks room for the extent's reservation.
+    EVAC_CO_TRY(disk_.store->reserve_space(replica_.extent, 0, copier_.get_space_class()));
     if (shard_.cluster.extent_blocks > kSmallExtentBlocks) {
       EVAC_CO_TRY(co_await collect_tables(0));
       if (has_matching_digests()) co_return {};
@@ -64,7 +66,7 @@ class Synchronization {
              get_local_block(block.index).state == BlockState::zero;
     });
     const auto reservation = EVAC_CO_TRY(disk_.store->reserve_space(
-        replica_.extent, static_cast<uint32_t>(new_block_count), copier_.get_space_class()));
+        replica_.extent, static_cast<uint32_t>(new_block_count), select_space_class()));
     Result<void> source_status;
     while (const std::optional<DiskId> source = find_next_source()) {
       Result<void> result = co_await copy_from_source(*source);
@@ -75,6 +77,17 @@ class Synchronization {
     // The blocks of a source that failed are not unreadable, so they must not lower the floor.
     if (source_status || (!is_exhaustive && check_missing_blocks(false))) co_return {};
     co_return source_status;
+  }
+
+  /// Only a copy that replaces an unavailable one may take the space of reserved volumes.
+  SpaceClass select_space_class() const {
+    const bool has_all_copies = std::ranges::all_of(observed_.entry.current, [&](DiskId disk) {
+      const auto table = tables_.get_tables().find(disk);
+      return table != tables_.get_tables().end() && !table->second.response.status.is_slow;
+    });
+    const SpaceClass space_class = copier_.get_space_class();
+    return space_class == SpaceClass::repair && !has_all_copies ? SpaceClass::lost_copy
+                                                                : space_class;
   }
 
   /// Precondition: the copy is complete, because the floor outranks every block that is missing.
