@@ -81,6 +81,8 @@ class ClientStallTest : public ScriptedClusterTest {
     RecordProperty("longest_write_ms", static_cast<int>(writes.longest_latency / 1ms));
   }
 
+  void stop_load() { is_load_stopped_ = true; }
+
   uint64_t count_changed_extents() const {
     uint64_t changed_count = 0;
     for (const auto& [id, volume] : map.get_volumes()) {

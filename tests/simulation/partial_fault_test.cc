@@ -191,6 +191,32 @@ TEST_F(PartialFaultTest, WritesLeaveARackThatOnlyTheClientMisses) {
   expect_stalls_below(1s);
 }
 
+TEST_F(PartialFaultTest, LeaderReturnsCopiesToARackOnlyOnceClientsReachIt) {
+  run_under_load([&](VolumeClient&) -> Task<Result<void>> {
+    const auto count_rack_copies = [&] {
+      size_t count = 0;
+      for (const auto& [id, disk] : map.get_disks()) {
+        if (disk.rack == "rack-0") count += map.get_disk_extents(id).size();
+      }
+      return count;
+    };
+    cut_off_servers(kClientHost, kRackCount);
+    co_await sleep_for(8s);
+    writes.longest_latency = {};
+    co_await sleep_for(5s);
+    EXPECT_EQ(count_rack_copies(), 0);
+    EXPECT_LT(writes.longest_latency / 1ms, 50);
+    stop_load();
+    for (size_t index = 0; index < cluster.get_servers().size(); index += kRackCount) {
+      fabric.unblock_link(kClientHost, cluster.get_servers()[index].get_host());
+      fabric.unblock_link(cluster.get_servers()[index].get_host(), kClientHost);
+    }
+    co_await sleep_for(60s);
+    EXPECT_EQ(count_rack_copies(), map.get_extent_count());
+    co_return {};
+  });
+}
+
 TEST_F(PartialFaultTest, SilentServerStallsWritesBrieflyAndKeepsItsCopies) {
   run_under_load([&](VolumeClient&) -> Task<Result<void>> {
     const DiskId disk = get_first_entry().current[0];
