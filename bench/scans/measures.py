@@ -90,13 +90,14 @@ def select_sharing_requests(testbed: Testbed, trace: RequestTrace, volume: str) 
         [not disks.isdisjoint(extent["disks"]) for extent in extents]
         for extents in list_extents(testbed.cluster, testbed.shape)
     ])
-    return np.asarray(is_sharing[trace.volume_indices, trace.offsets // testbed.shape.extent_size])
+    extent_indices = testbed.shape.get_extent_indices(trace.offsets)
+    return np.asarray(is_sharing[trace.volume_indices, extent_indices])
 
 
-def measure_neighbors(testbed: Testbed, repeats: int) -> JsonObject:
+def measure_neighbors(testbed: Testbed, repeats: int, **layout_flags: object) -> JsonObject:
     """The ratios are those of the load's read and write p99 to their values just before."""
     with testbed.suspend_timing():
-        volume = testbed.create_filled_volume(4 * STUDY_SIZE)
+        volume = testbed.create_filled_volume(4 * STUDY_SIZE, **layout_flags)
     volume_flags = testbed.make_bench_flags(volume, 4 * STUDY_SIZE)
     phases = []
     with testbed.start_load():

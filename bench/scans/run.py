@@ -1,10 +1,11 @@
 #!/usr/bin/env -S PYTHONPATH=.:${PYTHONPATH} /usr/bin/python3
 """Measures large requests through NBD on modelled hard disks; see docs/large-requests.md.
 
-Prints one JSON line for each measure. A wrong read or a failed request ends the run.
+Prints a line of JSON for each measure. A wrong read or a failed request ends the run.
 """
 
 import argparse
+import functools
 import json
 import shutil
 from pathlib import Path
@@ -26,6 +27,7 @@ MEASURES = {
     "rewritten-volume": measures.measure_rewritten_volume,
     "database": measures.measure_database,
     "neighbors": measures.measure_neighbors,
+    "unstriped-neighbors": functools.partial(measures.measure_neighbors, stripe_width=1),
     "storm": measures.measure_storm,
 }
 
@@ -61,7 +63,7 @@ def run_measures() -> None:
     with testbed.start_cluster(image_directory, arguments.disk_model):
         for name, measure in MEASURES.items():
             if name in arguments.measures:
-                print(json.dumps(measure(testbed, arguments.repeats)), flush=True)
+                print(name, json.dumps(measure(testbed, arguments.repeats)), flush=True)
     shutil.rmtree(cluster.directory)
 
 

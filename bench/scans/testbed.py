@@ -64,13 +64,14 @@ class Testbed:
             time.sleep(SETTLING_SECONDS)
             yield
 
-    def create_volume(self, size: int) -> str:
+    def create_volume(self, size: int, **layout_flags: object) -> str:
         name = f"scans-{next(self._volume_numbers)}"
-        self.cluster.run_json("volume", "create", name, size=size, **self._layout_flags)
+        flags = layout_flags or self._layout_flags
+        self.cluster.run_json("volume", "create", name, size=size, **flags)
         return name
 
-    def create_filled_volume(self, size: int) -> str:
-        volume = self.create_volume(size)
+    def create_filled_volume(self, size: int, **layout_flags: object) -> str:
+        volume = self.create_volume(size, **layout_flags)
         self.run_bench(volume, size, mode="prefill", request_size="1MiB")
         return volume
 

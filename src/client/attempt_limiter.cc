@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "client/replica_selector.h"
+
 namespace evac {
 namespace {
 
@@ -74,6 +76,8 @@ void AttemptLimiter::record_latency(size_t block_count, Duration latency) {
   const Duration sample = is_saturated ? std::min(latency, kFastLatency) : 0s;
   saturated_latency_ += (sample - saturated_latency_) / int64_t{kBaseLimit};
   saturation_.record_delay(saturated_latency_);
+  // A disk takes longer for a range, which is no sign of a queue in the network.
+  if (!peers_.is_locally_delayed()) latency /= get_range_time_factor(block_count);
   if (latency < kFastLatency) {
     // Late answers beside fast attempts stem from packet loss, not from a standing queue.
     if (is_used) limit_ += weight;

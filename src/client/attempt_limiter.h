@@ -19,8 +19,8 @@ class AttemptLimiter {
  public:
   static constexpr size_t kMinimumLimit = 8;
   static constexpr size_t kBaseLimit = 64;
-  /// A higher limit gained no throughput.
-  static constexpr size_t kMaximumLimit = 256;
+  /// Ranges on hard disks need it. Single blocks gained no throughput above 256.
+  static constexpr size_t kMaximumLimit = 512;
 
   class Share;
   struct Releaser {

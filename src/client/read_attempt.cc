@@ -3,12 +3,6 @@
 #include "client/range_request.h"
 
 namespace evac {
-namespace {
-
-/// The transfer of this many further blocks takes about as long as a read of one.
-constexpr uint32_t kBlocksPerReadTime = 8;
-
-}  // namespace
 
 ReadAttempt::ReadAttempt(ReplicaRound& round, ReplicaSelector& selector, uint32_t first_index,
                          BlockRange range)
@@ -33,7 +27,7 @@ Task<Result<std::vector<Block>>> ReadAttempt::run(std::span<std::byte> destinati
   // A prefetched range can have to wait for a whole chunk.
   const size_t block_count =
       is_prefetched ? PrefetchBlocksRequest::kMaximumBlocks / 2 : blocks_.size();
-  const auto time_factor = static_cast<int64_t>(1 + block_count / kBlocksPerReadTime);
+  const int64_t time_factor = get_range_time_factor(block_count);
   const auto get_hedge_delay = [&] { return time_factor * selector_.get_hedge_delay(); };
   // Only this request gets `destination`, so that no other response can overwrite checked data.
   if (!is_prefetched && selector_.can_tie(ranking_[0])) {

@@ -4,6 +4,11 @@
 
 namespace evac {
 
+/// Returns about how many times as long as for one block a hard disk takes for `block_count`.
+inline int64_t get_range_time_factor(size_t block_count) {
+  return static_cast<int64_t>(1 + block_count / 8);
+}
+
 /// Ranks replicas for reads by their health and load. It affects only latency.
 class ReplicaSelector {
  public:

@@ -37,13 +37,21 @@ Task<void> ReadAheadCache::prefetch_blocks(HostedDisk& disk, ExtentId extent, ui
     entry.loaded = loaded;
     indices.push_back(index);
   }
+  if (indices.empty()) co_return;
+  const std::pair queue(disk.id, extent.volume);
   const ScopeExit end_loading([&] {
+    const auto last = last_prefetches_.find(queue);
+    if (last != last_prefetches_.end() && last->second == loaded) last_prefetches_.erase(last);
     for (const uint32_t index : indices) {
       const auto found = entries_.find({disk.id, extent, index});
       if (found->second.loaded) entries_.erase(found);
     }
     loaded->notify_all();
   });
+  // They arrive in the order in which they are needed, so a later one must not share the disk.
+  if (const std::shared_ptr<Signal> previous = std::exchange(last_prefetches_[queue], loaded)) {
+    co_await previous->wait();
+  }
   for (Block& block : co_await disk.store->read_blocks(extent, indices, IoPriority::client)) {
     // A view would keep the whole device request in memory, which the budget does not count.
     block.data = Buffer::copy_from(block.data.get_span());

@@ -39,6 +39,8 @@ class ReadAheadCache {
 
   const ShardState& shard_;
   std::map<Key, Entry> entries_;
+  /// By disk and volume, the signal of the last prefetch that is in progress.
+  std::map<std::pair<DiskId, VolumeId>, std::shared_ptr<Signal>> last_prefetches_;
   /// Oldest first.
   IntrusiveList<Entry> loaded_entries_;
 };
