@@ -92,8 +92,11 @@ void ReadAhead::extend_window(Stream& stream, uint64_t volume_size) {
           std::min(run.first_index / kMaximumRangeBlocks * kMaximumRangeBlocks + chunk_blocks,
                    layout_.count_extent_blocks(run.extent_index, volume_size));
       const ExtentRange range{run.extent_index, run.first_index, end_index - run.first_index};
+      const DiskId disk = start_prefetch(range);
+      // The next request tries again, because a new client does not know yet what its disks are.
+      if (disk == DiskId::none) return;
       if (stream.chunks.size() == kMaximumChunkCount) stream.chunks.erase(stream.chunks.begin());
-      chunk = &stream.chunks.emplace_back(range, start_prefetch(range));
+      chunk = &stream.chunks.emplace_back(range, disk);
     }
     stream.next_block += std::min(
         run.block_count, chunk->range.first_index + chunk->range.block_count - run.first_index);
