@@ -29,7 +29,7 @@ def attached_host(start_cluster, tmp_path, monkeypatch):
     with monkeypatch.context() as patch:
         if PREVIOUS_BINARY.exists():
             patch.setattr(programs, "EVAC_BINARY", PREVIOUS_BINARY)
-        cluster = start_cluster(tls=True, disk_size="256MiB", gateways=1)
+        cluster = start_cluster(tls=True, disk_size="256MiB", servers=4, racks=4, gateways=1)
     with boot_guest(tmp_path / "guest") as guest:
         guest.run(f"export EVAC_CLUSTER={cluster.directory}")
         yield cluster, guest
@@ -51,7 +51,7 @@ def get_serving_pid(guest, name):
 
 
 def upgrade_cluster_and_attachments(cluster, guest):
-    for role in ("etcd", "controller", "storage", "gateway"):
+    for role in ("controller", "storage", "gateway"):
         for name in cluster.list_process_names(role):
             restart_process(cluster, name)
         wait_for_commits(guest)

@@ -166,16 +166,19 @@ Task<std::vector<uint32_t>> scrub_extent(const ShardState& shard, HostedDisk& di
       get_bytes_per_second ? std::clamp(static_cast<size_t>(get_bytes_per_second() / kBlockSize),
                                         kPacedBatchBlocks, kUnpacedBatchBlocks)
                            : kUnpacedBatchBlocks;
+  // The batches after a slow one make up for it.
+  TimePoint end_time = get_now();
   for (size_t first = 0; first < table.size(); first += batch_blocks) {
     std::vector<uint32_t> indices;
     for (size_t index = first; index < std::min(first + batch_blocks, table.size()); ++index) {
       indices.push_back(table[index].index);
     }
-    TimePoint end_time;
     if (get_bytes_per_second) {
-      while (get_now() < disk.last_copy_time + kDelayAfterCopy) co_await sleep_for(kIdleInterval);
+      for (; get_now() < disk.last_copy_time + kDelayAfterCopy; end_time = get_now()) {
+        co_await sleep_for(kIdleInterval);
+      }
       const auto byte_count = static_cast<double>(indices.size() * kBlockSize);
-      end_time = get_now() + from_seconds(byte_count / get_bytes_per_second());
+      end_time += from_seconds(byte_count / get_bytes_per_second());
     }
     for (const Block& block :
          co_await disk.store->read_blocks(extent, indices, IoPriority::scrub)) {

@@ -6,3 +6,7 @@ if(NOT EVAC_SANITIZERS)
   find_library(MIMALLOC_LIBRARY mimalloc REQUIRED)
   target_link_libraries(restart_benchmark ${MIMALLOC_LIBRARY})
 endif()
+
+add_executable(scrub_benchmark EXCLUDE_FROM_ALL scrub_benchmark.cc)
+target_include_directories(scrub_benchmark PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+target_link_libraries(scrub_benchmark evac_server)

@@ -10,7 +10,7 @@
 #include "disk/device/encrypted_device.h"
 #include "disk/device/simulated_device.h"
 #include "disk/engine/metadata.h"
-#include "restart_benchmark/journal_image.h"
+#include "large_disk_benchmarks/journal_image.h"
 #include "runtime/event_loop.h"
 #include "support/virtual_runtime.h"
 
