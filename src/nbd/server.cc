@@ -69,9 +69,9 @@ class Server::Worker {
   Worker(Server& server, size_t index, const CatalogFactory& create_catalog)
       : server_(server), index_(index) {
     thread_.call([&] {
- catalog_ = create_catalog();
- tasks_.spawn(forget_deleted_volumes());
- });
+      catalog_ = create_catalog();
+      tasks_.spawn(forget_deleted_volumes());
+    });
   }
 
   Result<void> listen(const std::string& address, const TransportSecurity& security) {
