@@ -9,7 +9,7 @@
 namespace evac {
 
 /// Copying, encrypting or checksumming fewer bytes takes less time than two thread switches.
-inline constexpr size_t kMinimumWorkerBytes = 256 * kKiB;
+inline constexpr size_t kMinimumWorkerBytes = 512 * kKiB;
 
 /// Runs a function that does not block on one of the process's worker threads, which exist only
 /// while they have work. Without an EventLoop, a second core or a thread, the constructor runs it.
