@@ -19,12 +19,25 @@ struct Allocation {
   void* memory;
 };
 
+template <typename T>
+struct PoolAllocator {
+  using value_type = T;
+
+  PoolAllocator() = default;
+  template <typename Other>
+  explicit PoolAllocator(const PoolAllocator<Other>& /*other*/) {}
+
+  T* allocate(size_t count) { return static_cast<T*>(allocate_pooled(count * sizeof(T))); }
+  void deallocate(T* memory, size_t count) { free_pooled(memory, count * sizeof(T)); }
+};
+
 }  // namespace
 
 Buffer Buffer::allocate(size_t size) {
   if (size == 0) return {};
-  const auto allocation = std::make_shared<Allocation>(size);
-  return {allocation, {static_cast<std::byte*>(allocation->memory), size}};
+  auto allocation = std::allocate_shared<Allocation>(PoolAllocator<Allocation>(), size);
+  const std::span bytes(static_cast<std::byte*>(allocation->memory), size);
+  return {std::move(allocation), bytes};
 }
 
 Buffer Buffer::allocate_zeroed(size_t size) {

@@ -17,8 +17,8 @@ class Buffer {
  public:
   Buffer() = default;
   /// Views `bytes`, which stay valid for as long as `owner` is referenced.
-  Buffer(const std::shared_ptr<void>& owner, std::span<std::byte> bytes)
-      : data_(owner, bytes.data()), size_(bytes.size()) {}
+  Buffer(std::shared_ptr<void> owner, std::span<std::byte> bytes)
+      : data_(std::move(owner), bytes.data()), size_(bytes.size()) {}
 
   /// Returns uninitialized, page-aligned memory from a per-thread pool.
   static Buffer allocate(size_t size);

@@ -13,12 +13,17 @@ constexpr uint64_t kBytesPerRound = 512 * kKiB;
 
 }  // namespace
 
+std::span<std::byte> StreamReader::read_buffered(std::span<std::byte> destination) {
+  const size_t size = std::min(destination.size(), unread_.size());
+  std::ranges::copy(unread_.first(size), destination.begin());
+  unread_ = unread_.subspan(size);
+  return destination.subspan(size);
+}
+
 Task<Result<void>> StreamReader::read_exact(std::span<std::byte> destination) {
-  const size_t buffered_size = std::min(destination.size(), unread_.size());
-  std::ranges::copy(unread_.first(buffered_size), destination.begin());
-  unread_ = unread_.subspan(buffered_size);
+  destination = read_buffered(destination);
   iovec& rest = buffers_[0];
-  rest = {destination.data() + buffered_size, destination.size() - buffered_size};
+  rest = {destination.data(), destination.size()};
 
   while (rest.iov_len > 0) {
     if (bytes_since_yield_ >= kBytesPerRound) {

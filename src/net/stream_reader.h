@@ -15,6 +15,8 @@ class StreamReader {
   StreamReader(const StreamReader&) = delete;
 
   Task<Result<void>> read_exact(std::span<std::byte> destination);
+  /// Fills a prefix of `destination` from the read-ahead buffer, and returns the rest.
+  std::span<std::byte> read_buffered(std::span<std::byte> destination);
   /// Makes the pending `read_exact` discard the rest of its bytes instead of storing them.
   void release_destination();
   /// Total received from the stream, including read-ahead.

@@ -62,8 +62,9 @@ Task<Result<Frame>> read_frame(StreamReader& reader, PayloadAllocator allocate_p
   while (frame.body.size() < header.body_size) {
     const size_t offset = frame.body.size();
     frame.body.resize(std::min<size_t>(header.body_size, 2 * offset + kBlockSize));
-    EVAC_CO_TRY(
-        co_await reader.read_exact(std::as_writable_bytes(std::span(frame.body).subspan(offset))));
+    const auto rest =
+        reader.read_buffered(std::as_writable_bytes(std::span(frame.body).subspan(offset)));
+    if (!rest.empty()) EVAC_CO_TRY(co_await reader.read_exact(rest));
   }
   if (header.body_checksum != compute_crc32c(to_bytes(frame.body))) {
     co_return make_error(ErrorCode::invalid_argument, "malformed frame: body checksum mismatch");
