@@ -18,8 +18,15 @@ using namespace std::chrono_literals;
 
 template <typename T>
 using ResultTask = Task<evac::Result<T>>;
+
+struct OpenVolume {
+  std::shared_ptr<evac::Volume> handle;
+  /// The writes that have not reached `handle`, because their data is being copied.
+  size_t copy_count = 0;
+  evac::Signal copy_completed;
+};
 /// A task holds its own reference, so that a volume can be closed with requests in progress.
-using VolumePointer = std::shared_ptr<evac::Volume>;
+using VolumePointer = std::shared_ptr<OpenVolume>;
 
 constexpr std::chrono::milliseconds kMaximumIoTimeout = 365 * 24h;
 
@@ -76,7 +83,7 @@ void submit_request(Executor& executor, ResultTask<void> request, Completion com
 
 ResultTask<void> read_into(VolumePointer volume, uint64_t offset,
                            std::span<std::byte> destination) {
-  const auto chunks = EVAC_CO_TRY(co_await volume->read_in_place(offset, destination));
+  const auto chunks = EVAC_CO_TRY(co_await volume->handle->read_in_place(offset, destination));
   for (const evac::Buffer& chunk : chunks) {
     EVAC_CHECK(chunk.size() <= destination.size());
     if (chunk.data() != destination.data()) {
@@ -91,15 +98,21 @@ ResultTask<void> read_into(VolumePointer volume, uint64_t offset,
 ResultTask<void> write_from(VolumePointer volume, uint64_t offset,
                             std::span<const std::byte> source) {
   evac::Buffer data = evac::Buffer::allocate(source.size());
+  ++volume->copy_count;
   co_await evac::run_on_worker(source.size(), [&] { std::ranges::copy(source, data.data()); });
-  co_return co_await volume->write(offset, std::move(data));
+  --volume->copy_count;
+  volume->copy_completed.notify_all();
+  co_return co_await volume->handle->write(offset, std::move(data));
 }
 
 ResultTask<void> zero_range(VolumePointer volume, uint64_t offset, uint64_t length) {
-  co_return co_await volume->write_zeroes(offset, length);
+  co_return co_await volume->handle->write_zeroes(offset, length);
 }
 
-Task<void> release_volume(VolumePointer volume) { co_await volume->close(); }
+Task<void> release_volume(VolumePointer volume) {
+  while (volume->copy_count > 0) co_await volume->copy_completed.wait();
+  co_await volume->handle->close();
+}
 
 ResultTask<void> close_volume(evac::Volume& volume) {
   co_await volume.close();
@@ -139,12 +152,12 @@ struct Volume::State {
   State(std::shared_ptr<Executor> owner, VolumePointer opened)
       : executor(std::move(owner)),
         volume(std::move(opened)),
-        size(volume->get_size()),
-        is_shared(volume->is_shared()) {}
+        size(volume->handle->get_size()),
+        is_shared(volume->handle->is_shared()) {}
   ~State() {
     if (executor->check_process()) {
       // Another host can write as soon as this returns. It is refused within a completion.
-      if (volume.use_count() == 1) std::ignore = executor->run_task(close_volume(*volume));
+      if (volume.use_count() == 1) std::ignore = executor->run_task(close_volume(*volume->handle));
       executor->submit_task(release_volume(std::move(volume)));
     } else {
       // The volume belongs to the parent process, so this reference is never dropped.
@@ -237,9 +250,10 @@ Result<void> Client::delete_volume(const std::string& name) const {
 
 Result<Volume> Client::open_volume(const std::string& name) const {
   const auto open_handle = [&]() -> ResultTask<Volume> {
-    VolumePointer volume = EVAC_CO_TRY(co_await evac::run_with_timeout(
+    const auto volume = std::make_shared<OpenVolume>();
+    volume->handle = EVAC_CO_TRY(co_await evac::run_with_timeout(
         executor_->get_io_timeout(), executor_->get_client().open_volume(name)));
-    co_return Volume(std::make_shared<Volume::State>(executor_, std::move(volume)));
+    co_return Volume(std::make_shared<Volume::State>(executor_, volume));
   };
   return run_request(*executor_, open_handle());
 }
