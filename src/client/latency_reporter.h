@@ -31,8 +31,6 @@ class LatencyReporter {
   /// `byte_count` is absent if the request failed.
   void record_request(VolumeId volume, RequestKind kind, Duration latency,
                       std::optional<uint64_t> byte_count);
-  void record_read(Duration latency) { record_request({}, RequestKind::read, latency, 0); }
-  void record_write(Duration latency) { record_request({}, RequestKind::write, latency, 0); }
 
  private:
   struct PendingRequest : ListHook {

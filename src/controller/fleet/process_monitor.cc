@@ -39,6 +39,11 @@ void ProcessMonitor::record_report(const RpcPeer& peer, const ReportProcessReque
   }
 }
 
+Duration ProcessMonitor::get_leader_silence() const {
+  const bool is_active = get_leader_activity(cache_.get_state()) != leader_activity_;
+  return is_active ? Duration(0) : time_ - leader_activity_time_;
+}
+
 Task<void> ProcessMonitor::poll_members() {
   for (;; co_await sleep_for(kProcessReportInterval)) {
     record_members(co_await cache_.probe_members(), true);

@@ -33,7 +33,7 @@ class ProcessMonitor {
   std::vector<ControllerContact> list_controllers() const;
   const std::set<std::string>& get_store_alarms() const { return store_alarms_; }
   /// The time since a leader last renewed its record or completed a move.
-  Duration get_leader_silence() const { return time_ - leader_activity_time_; }
+  Duration get_leader_silence() const;
 
  private:
   struct ServerReport {

@@ -6,6 +6,8 @@ namespace evac {
 namespace {
 
 constexpr Duration kRetryDelay = 1s;
+/// Bounds the load that clients can put on etcd through the log.
+constexpr Duration kAccessCommitInterval = 100ms;
 /// The attempts of one request, at all controllers, are at most this far apart.
 constexpr Duration kRetryWindow = 10s;
 constexpr size_t kMaximumNameSize = 256;
@@ -80,6 +82,9 @@ Task<void> AuditLog::commit_records() {
     for (const KeyValue& change : changes) {
       queues_[std::to_underlying(*audit_class)].erase(change.key);
     }
+    co_await appended_.wait_until(get_now() + kAccessCommitInterval, [&] {
+      return !queues_[std::to_underlying(AuditClass::command)].empty();
+    });
   }
 }
 
