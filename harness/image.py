@@ -5,6 +5,7 @@ import math
 import re
 import shutil
 import subprocess
+import time
 from dataclasses import astuple, dataclass
 from pathlib import Path
 
@@ -21,6 +22,8 @@ STORM_DIVISOR = 30
 WORKING_SET_STRIDE = 128
 # One block in this many is rewritten after the fill.
 REWRITE_STRIDE = 17
+# A host that is still providing the memory of new servers can delay their heartbeats.
+START_SECONDS = 15
 # The defaults of `evac volume create`.
 STRIPE_WIDTH = 16
 STRIPE_UNIT = MIB
@@ -99,6 +102,9 @@ def fill_volumes(cluster: BenchCluster, shape: Shape) -> None:
             "volume", "create", f"bench-{index}", size=f"{shape.disk_gib}GiB",
             stripe_width=shape.get_stripe_width(),
         )
+    extent_counts = [disk["extent_count"] for disk in cluster.get_disks_by_id().values()]
+    if max(extent_counts) > 1.1 * min(extent_counts) + 4:
+        raise RuntimeError(f"disks were unavailable during placement: {extent_counts=}")
     flagged_ids = set(select_flagged_disks(cluster, shape))
     volumes = list_extents(cluster, shape)
     for name, block_stride, is_for_all in (
@@ -141,6 +147,7 @@ def prepare_image(cluster: BenchCluster, shape: Shape, parent_directory: Path) -
         cluster.run_json("sim", "timing", "off")
         # Only the flagged disks are full, which rebalancing would correct during the baseline.
         cluster.run_json("settings", "set", rebalancing="off")
+        time.sleep(START_SECONDS)
         fill_volumes(cluster, shape)
     parent_directory.mkdir(parents=True, exist_ok=True)
     cluster.directory.rename(image_directory)

@@ -2,12 +2,22 @@
 
 #include <sys/mman.h>
 
-#include <cstring>
 #include <mutex>
+#include <thread>
 #include <vector>
 
 namespace evac {
 namespace {
+
+/// Changes no data, so the memory can be in use. Small steps let other threads map memory
+/// meanwhile.
+void populate_memory(std::span<std::byte> memory) {
+  static std::mutex& mutex = *new std::mutex;  // One core is enough for all disks.
+  const std::scoped_lock lock(mutex);
+  for (size_t offset = 0; offset < memory.size(); offset += BatchAllocator::kSlabSize) {
+    ::madvise(memory.data() + offset, BatchAllocator::kSlabSize, MADV_POPULATE_WRITE);
+  }
+}
 
 class SlabPool {
  public:
@@ -16,23 +26,27 @@ class SlabPool {
     return pool;
   }
 
-  void add_reservation() {
-    {
-      const std::scoped_lock lock(mutex_);
-      if (++reserved_count_ <= slab_count_) return;
-      ++slab_count_;
+  void add_reservation(size_t count) {
+    const std::scoped_lock lock(mutex_);
+    reserved_count_ += count;
+    if (reserved_count_ <= slab_count_) return;
+    const size_t size = (reserved_count_ - slab_count_) * BatchAllocator::kSlabSize;
+    void* const mapping =
+        ::mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    if (mapping == MAP_FAILED) return;
+    ::madvise(mapping, size, MADV_HUGEPAGE);
+    const std::span memory(static_cast<std::byte*>(mapping), size);
+    for (size_t offset = 0; offset < size; offset += BatchAllocator::kSlabSize) {
+      free_slabs_.push_back(&memory[offset]);
     }
-    void* const slab = ::mmap(nullptr, BatchAllocator::kSlabSize, PROT_READ | PROT_WRITE,
-                              MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-    if (slab == MAP_FAILED) return;
-    ::madvise(slab, BatchAllocator::kSlabSize, MADV_HUGEPAGE);
-    std::memset(slab, 0, BatchAllocator::kSlabSize);
-    return_slab(slab);
+    slab_count_ = reserved_count_;
+    // On a virtual machine these page faults can take seconds, which would delay heartbeats.
+    std::thread(populate_memory, memory).detach();
   }
 
-  void remove_reservation() {
+  void remove_reservation(size_t count) {
     const std::scoped_lock lock(mutex_);
-    --reserved_count_;
+    reserved_count_ -= count;
   }
 
   /// Returns an empty buffer if no slab is free.
@@ -59,10 +73,12 @@ class SlabPool {
 
 }  // namespace
 
-BatchAllocator::SlabReservation::SlabReservation() { SlabPool::get_instance().add_reservation(); }
+BatchAllocator::SlabReservation::SlabReservation(size_t slab_count) : slab_count_(slab_count) {
+  SlabPool::get_instance().add_reservation(slab_count_);
+}
 
 BatchAllocator::SlabReservation::~SlabReservation() {
-  SlabPool::get_instance().remove_reservation();
+  SlabPool::get_instance().remove_reservation(slab_count_);
 }
 
 Buffer BatchAllocator::allocate_buffer(size_t size) {

@@ -15,12 +15,16 @@ class BatchAllocator {
   /// 64 slots of a disk, or 17 chunks of a copy connection.
   static constexpr size_t kSlabSize = 4352 * kKiB;
 
-  /// Keeps one more slab in the pool while it exists. The pool retains the memory for later ones.
+  /// Keeps `slab_count` more slabs in the pool while it exists. Another thread makes them resident.
+  /// The pool retains them for later reservations.
   class SlabReservation {
    public:
-    SlabReservation();
+    explicit SlabReservation(size_t slab_count);
     SlabReservation(const SlabReservation&) = delete;
     ~SlabReservation();
+
+   private:
+    size_t slab_count_;
   };
 
   /// A batch of a small `batch_size` uses no slab.

@@ -21,7 +21,11 @@ constexpr int64_t kRewriteBurstCount = 4;
 constexpr uint64_t kMaximumSlabBytes = 64 * kMiB;
 /// A small disk is drained too soon to need them.
 constexpr uint64_t kDiskBytesPerSlabByte = 256;
-constexpr Duration kSlabInterval = 50ms;
+
+size_t get_slab_count(const Layout& layout) {
+  return std::min(layout.size_bytes / kDiskBytesPerSlabByte, kMaximumSlabBytes) /
+         BatchAllocator::kSlabSize;
+}
 
 }  // namespace
 
@@ -29,17 +33,8 @@ BlockWriter::BlockWriter(const Layout& layout, IoScheduler& scheduler, Metadata&
     : layout_(layout),
       scheduler_(scheduler),
       metadata_(metadata),
-      flusher_(scheduler, metadata.get_journal()) {
-  if (scheduler.is_rotational()) tasks_.spawn(reserve_slabs());
-}
-
-Task<void> BlockWriter::reserve_slabs() {
-  const uint64_t size = std::min(layout_.size_bytes / kDiskBytesPerSlabByte, kMaximumSlabBytes);
-  while (slab_reservations_.size() < size / BatchAllocator::kSlabSize) {
-    co_await sleep_for(kSlabInterval);
-    slab_reservations_.emplace_back();
-  }
-}
+      flusher_(scheduler, metadata.get_journal()),
+      slabs_(scheduler.is_rotational() ? get_slab_count(layout) : 0) {}
 
 Task<Result<void>> BlockWriter::write_blocks(ExtentId extent, std::vector<Block> blocks,
                                              IoPriority priority, SpaceClass space_class,

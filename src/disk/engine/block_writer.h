@@ -1,7 +1,5 @@
 #pragma once
 
-#include <list>
-
 #include "base/batch_allocator.h"
 #include "disk/engine/cache_flusher.h"
 #include "disk/engine/metadata.h"
@@ -72,8 +70,6 @@ class BlockWriter {
   /// merge, here or in the client, so the delay builds no backlog.
   TimePoint compute_start_time(const Request& request);
 
-  /// Makes the buffers of this disk's copies resident, in steps that clients do not notice.
-  Task<void> reserve_slabs();
   Task<void> run_request(std::shared_ptr<Request> request);
   Task<Result<void>> write_and_flush(Request& request);
   Task<Result<void>> write_all_blocks(Request& request, IoStream& stream);
@@ -99,7 +95,8 @@ class BlockWriter {
   /// The single-block requests that have not reached the device.
   boost::unordered_flat_map<BlockKey, std::shared_ptr<Request>> mergeable_requests_;
   std::map<ExtentId, LastWrite> last_writes_;
-  std::list<BatchAllocator::SlabReservation> slab_reservations_;
+  /// For the copies to and from this disk.
+  BatchAllocator::SlabReservation slabs_;
   TaskScope tasks_;
 };
 

@@ -10,7 +10,7 @@ namespace {
 constexpr size_t kHalfSlabSize = BatchAllocator::kSlabSize / 2;
 
 TEST(BatchAllocatorTest, ReusesSlabOnlyAfterItsLastBuffer) {
-  const BatchAllocator::SlabReservation reservation;
+  const BatchAllocator::SlabReservation reservation(1);
   const auto allocate_batch = [] {
     BatchAllocator allocator(BatchAllocator::kSlabSize);
     return std::array{allocator.allocate_buffer(kHalfSlabSize),
