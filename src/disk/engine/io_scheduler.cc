@@ -376,7 +376,9 @@ IoScheduler::Candidate IoScheduler::select_client_stream(bool skips_yielding_cli
   const auto examine_client = [&](IoStream& client, TimePoint virtual_time) {
     if (skips_yielding_clients && yields_to_turn(client, virtual_time)) return;
     const TimePoint deadline = client.enqueue_time_ + get_queueing_handicap(client.kind_);
-    const std::pair order(std::max(deadline, virtual_time), deadline);
+    // Among the streams of a busy volume, one that needs no seek goes first.
+    const std::pair order(std::max(deadline, virtual_time),
+                          client.end_offset_ == head_offset_ ? TimePoint{} : deadline);
     if (order >= earliest) return;
     earliest = order;
     selected = {&client, std::max(virtual_time, get_now())};
