@@ -1,10 +1,13 @@
 #include "fake/fake_shard.h"
 
+#include <boost/unordered/unordered_flat_set.hpp>
+
 #include "disk/engine/space_account.h"
 #include "disk/health/synthetic_telemetry.h"
 #include "fake/fake_records.h"
 #include "net/rpc/rpc_server.h"
 #include "protocol/controller_client.h"
+#include "protocol/space_messages.h"
 
 namespace evac::fake {
 namespace {
@@ -26,6 +29,7 @@ class Shard {
     server_.add_method(*this, &Shard::get_table);
     server_.add_method(*this, &Shard::synchronize);
     server_.add_method(*this, &Shard::read_inventory);
+    server_.add_method(*this, &Shard::measure_volumes);
   }
 
   Task<Result<void>> run(std::unique_ptr<Listener> listener) {
@@ -40,6 +44,14 @@ class Shard {
  private:
   Task<Result<DiskInventory>> read_inventory(const ReadInventoryRequest& request) {
     co_return records_.read_inventory(request.disk);
+  }
+
+  /// The answer has the size of a real shard's, but counts one extent for each volume.
+  Task<Result<std::vector<VolumeTally>>> measure_volumes(const MeasureVolumesRequest& /*request*/) {
+    std::vector<VolumeTally> tallies;
+    tallies.reserve(counted_volumes_.size());
+    for (const VolumeId id : counted_volumes_) tallies.push_back({id, cluster_.extent_blocks, 1});
+    co_return tallies;
   }
 
   Task<Result<void>> serve_disks() {
@@ -127,6 +139,10 @@ class Shard {
     if (update.revision < revision_) return;
     counters_.started_count += std::exchange(is_loaded_, true) ? 0 : 1;
     if (options_.keeps_records) records_.apply_update(update);
+    for (const auto& [extent, entry] : update.extents) {
+      if (entry && std::ranges::count(disks_, entry->current[0]) > 0)
+        counted_volumes_.insert(extent.volume);
+    }
     revision_ = update.revision;
     revision_advanced_.notify_all();
   }
@@ -170,6 +186,7 @@ class Shard {
   ClusterRecord cluster_;
   FakeRecords records_;
   std::vector<DiskId> disks_;
+  boost::unordered_flat_set<VolumeId> counted_volumes_;
   std::vector<HealthSample> health_;
   bool is_loaded_ = false;
   Revision revision_ = Revision::none;

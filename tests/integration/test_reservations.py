@@ -1,6 +1,8 @@
 """Used space by volume, and reservations beside a volume that takes all other space."""
 
 import os
+import random
+from concurrent.futures import ThreadPoolExecutor
 
 import nbd
 import pytest
@@ -78,6 +80,29 @@ def test_reservation_follows_a_drain_and_a_repair(start_cluster):
     wait_until(lambda: cluster.get_status()["extents_blocked"], "extents_blocked > 0")
     write_whole_volume(cluster.connect("reserved"))
     assert_intact_copies(cluster)
+
+
+def test_thin_volumes_that_move_off_full_disks_take_no_reserved_space(start_cluster):
+    cluster = start_cluster(extent_size="4MiB")
+    create_reserved_volume(cluster, size=80 * MIB)
+    names = [f"thin-{index}" for index in range(4)]
+    for name in names:
+        cluster.create_volume(name, 256 * MIB)
+
+    def write_at_random_until_refused(name):
+        handle, generator, refusal_count = cluster.connect(name), random.Random(name), 0
+        data = os.urandom(MIB)
+        while refusal_count < 6:
+            try:
+                handle.pwrite(data, generator.randrange(256) * MIB)
+            except nbd.Error as error:
+                assert error.errno == "ENOSPC"
+                refusal_count += 1
+
+    cluster.run("disk", "drain", cluster.locate_block("reserved", 0)["disks"][0])
+    with ThreadPoolExecutor(len(names)) as executor:
+        list(executor.map(write_at_random_until_refused, names))
+    write_whole_volume(cluster.connect("reserved"))
 
 
 def test_reservations_are_refused_beyond_the_free_space(start_cluster):
