@@ -55,11 +55,13 @@ class Planner {
     return std::ranges::count_if(disks, [&](DiskId disk) { return is_draining(disk); });
   }
 
-  /// Returns the bytes that one sampled copy on the flagged `disk` stands for.
+  /// Returns the bytes that one sampled copy on the flagged `disk` stands for. As in the ledger and
+  /// its measured rate, reserved space counts as data.
   uint64_t get_copy_size(DiskId disk) const {
-    return std::llround(sample_weight_ *
-                        static_cast<double>(fleet_.get_disk(disk).report.usage.used_bytes) /
-                        static_cast<double>(state_.get_disk_extents(disk).size()));
+    return std::llround(
+        sample_weight_ *
+        static_cast<double>(fleet_.get_disk(disk).report.usage.get_committed_bytes()) /
+        static_cast<double>(state_.get_disk_extents(disk).size()));
   }
 
   /// Fills in the totals, and returns the members of a uniform sample of the extents to move.

@@ -121,6 +121,11 @@ Task<Result<VolumeRecord>> VolumeService::create_volume(const CreateVolumeReques
           return {};
         });
   }
+  if (!volume && volume.error().code == ErrorCode::not_found && request.is_reserved) {
+    // Another controller can have refused the same request, and a retry learns the cause.
+    co_return make_error(ErrorCode::retry, "the creation of volume '{}' was abandoned",
+                         request.name);
+  }
   if (!volume || volume->creation_id == request.creation_id) co_return volume;
   co_return make_error(ErrorCode::already_exists, "volume '{}' already exists", request.name);
 }
