@@ -1,10 +1,10 @@
 #include "disk/device/file_device.h"
 
-#include "runtime/worker_pool.h"
-
 namespace evac {
 namespace {
 
+/// A larger copy to or from tmpfs first lets the other coroutines run.
+constexpr uint64_t kMaximumUnyieldedSize = 2 * kBlockSize;
 /// A shared flush costs a write one more thread hand-off, which pays from this many writes on.
 constexpr size_t kMinimumGroupedWriteCount = 4;
 
@@ -72,8 +72,9 @@ Task<Result<void>> FileDevice::execute_transfer(FileOperation operation, uint64_
   if (ring_) {
     co_await ring_->execute(transfer);
   } else if (file_.is_in_memory) {
-    // io_uring would also hand a small copy to another thread, which costs more than the copy.
-    co_await run_on_worker(size, [&] { transfer->execute_synchronously(); });
+    // io_uring would hand this copy to a worker thread, which costs more than the copy.
+    if (size > kMaximumUnyieldedSize) co_await yield_round();
+    transfer->execute_synchronously();
   } else {
     co_await EventLoop::get_current().run_blocking(
         [transfer] { transfer->execute_synchronously(); });
