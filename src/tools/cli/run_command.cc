@@ -21,7 +21,6 @@
 #include "protocol/cluster_network.h"
 #include "protocol/process_reporter.h"
 #include "protocol/revocation_follower.h"
-#include "runtime/worker_pool.h"
 #include "server/disks/device_inspector.h"
 #include "tools/cli/commands.h"
 #include "tools/cli/output.h"
@@ -58,7 +57,6 @@ Task<Result<std::unique_ptr<BlockStore>>> open_store(const StorageConfig& config
 }
 
 Error run_role(const TransportSecurity& security, const std::string& name, StorageConfig config) {
-  disable_worker_threads();
   const Result<void> added = append_added_disks(config.data_directory, config.first_shard.disks);
   if (!added) return added.error();
   ClusterNetwork network(security, config.first_shard.controllers);
