@@ -10,9 +10,10 @@ constexpr Duration kProbeInterval = 1s;
 
 }  // namespace
 
-DiskMonitor::Request::Request(DiskMonitor& monitor) : monitor_(monitor) {
+DiskMonitor::Request::Request(DiskMonitor& monitor, size_t block_count)
+    : monitor_(monitor), block_count_(block_count) {
   monitor_.requests_.push_back(*this);
-  ++monitor_.request_count_;
+  monitor_.request_count_ += block_count_;
 }
 
 Task<void> DiskMonitor::run(Signal& report_changed) {

@@ -10,20 +10,22 @@ namespace evac {
 /// The age of a device request is counted in ticks, so a pause of this process stalls no disk.
 class DiskMonitor {
  public:
+  /// A request counts once for each of its blocks.
   static constexpr size_t kMaximumRequests = 1024;
 
   /// An RPC request to the disk, for as long as its handler runs.
   class Request : public ListHook {
    public:
-    explicit Request(DiskMonitor& monitor);
+    explicit Request(DiskMonitor& monitor, size_t block_count = 1);
     Request(const Request&) = delete;
-    ~Request() { --monitor_.request_count_; }
+    ~Request() { monitor_.request_count_ -= block_count_; }
 
     /// Notified when the disk stalls.
     Signal changed;
 
    private:
     DiskMonitor& monitor_;
+    size_t block_count_;
   };
 
   explicit DiskMonitor(MonitoredDevice& device) : device_(device) {}
