@@ -20,8 +20,8 @@ lost quorum the cause "no result within 2 s", like the dead ones, because it sti
 the first probe. A member's first 5 s of outage are `info`, so that a restart raises no alarm while
 `status --wait` still waits for it.
 
-Measured: 426 samples of the status on 108 `nearline` disks, at 2,900 requests a second and through
-a drain of 9 disks, on a host with a load average of 40 on 32 cores, had no check above `info`.
+Measured in two runs: 840 samples of the status on 108 `nearline` disks, at 2,900 requests a second
+and through drains of 9 and 10 disks, at a load average of 40 on 32 cores, had no check above `info`.
 
 ## Waiting requests
 
