@@ -144,6 +144,13 @@ Task<void> Fleet::wait_for_view(DiskId id, Revision revision, TimePoint deadline
   }
 }
 
+Task<void> Fleet::extend_heartbeat(std::shared_ptr<ShardSession> session) const {
+  while (true) {
+    session->heartbeat_tick = tick_;
+    co_await sleep_for(kTickInterval);
+  }
+}
+
 Task<void> Fleet::refresh_report(DiskId id) {
   const std::shared_ptr<ShardSession> session = get_disk(id).session;
   session->map_changed.notify_all();

@@ -64,6 +64,8 @@ class Fleet {
   Task<void> run();
   std::shared_ptr<ShardSession> record_heartbeat(const HeartbeatRequest& request,
                                                  const RpcServer::Peer& peer);
+  /// Until it is cancelled, counts the shard as heard. For a heartbeat that this controller delays.
+  Task<void> extend_heartbeat(std::shared_ptr<ShardSession> session) const;
 
   /// Ends the open heartbeat of the disk's shard, and waits briefly for the next one.
   Task<void> refresh_report(DiskId id);

@@ -38,6 +38,9 @@ Task<Result<HeartbeatRequest::Response>> ShardService::answer_heartbeat(
   if (!recovery.includes_view(request)) {
     if (!co_await cache.get_change_signal().wait_until(
             deadline, [&] { return recovery.includes_view(request); })) {
+      // The diagnosis waits for etcd, and the shard sends no other heartbeat meanwhile.
+      TaskScope extension;
+      extension.spawn(controller_.fleet.extend_heartbeat(session));
       co_return std::unexpected(co_await recovery.diagnose_view(request));
     }
     controller_.fleet.record_heartbeat(request, peer);
