@@ -5,7 +5,7 @@
 namespace evac {
 namespace {
 
-/// See journal/volume-layout.md.
+/// See docs/volumes.md.
 constexpr uint32_t kDefaultStripeWidth = 16;
 constexpr uint32_t kDefaultStripeUnitBlocks = kMiB / kBlockSize;
 constexpr uint32_t kMaximumStripeWidth = 256;

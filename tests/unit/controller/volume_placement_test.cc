@@ -63,7 +63,7 @@ TEST_F(VolumePlacementTest, StripeGroupTakesDisksOfSmallClusterByCapacity) {
   }
   for (const auto& [disk, count] : counts) {
     const int expected_count = disk <= DiskId{2} ? 48 : 192;
-    EXPECT_NEAR(count, expected_count, expected_count / 4) << std::to_underlying(disk);
+    EXPECT_NEAR(count, expected_count, expected_count / 4.0) << std::to_underlying(disk);
   }
 }
 

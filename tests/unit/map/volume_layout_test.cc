@@ -26,7 +26,7 @@ TEST(VolumeLayoutTest, UnstripedVolumeHasContiguousExtents) {
     EXPECT_FALSE(layout.is_striped());
     EXPECT_EQ(layout.locate_block(21), (BlockLocation{2, 5}));
     EXPECT_EQ(layout.find_run(21, 100), (ExtentRange{2, 5, 3}));
-    EXPECT_EQ(layout.count_extents(2 * kExtentBlocks * kBlockSize + 512), 3);
+    EXPECT_EQ(layout.count_extents(2 * kBlockSize * kExtentBlocks + 512), 3);
   }
 }
 
