@@ -41,6 +41,8 @@ class Stream {
   virtual std::string get_peer_host() const { return {}; }
   /// Marks what the stream sends, so that a network can serve other traffic first.
   virtual void mark_as_bulk() {}
+  /// Keeps large transfers, too, on the calling thread.
+  virtual void disable_workers() {}
 };
 
 Task<Result<void>> write_all(Stream& stream, std::span<const std::byte> bytes);

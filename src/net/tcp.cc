@@ -124,7 +124,7 @@ Task<Result<size_t>> TcpStream::read_some(std::span<const iovec> buffers) {
       const auto receive = [&] {
         size = codec_ ? codec_->receive_bytes(socket, buffers) : socket.receive_bytes(buffers);
       };
-      if (socket.is_ready && buffers.front().iov_len >= kMinimumWorkerBytes / 2 &&
+      if (uses_workers_ && socket.is_ready && buffers.front().iov_len >= kMinimumWorkerBytes &&
           get_readable_size(socket_) >= kMinimumWorkerBytes / 2) {
         co_await read_job_.emplace(receive).wait_until_complete();
       } else {
@@ -149,7 +149,7 @@ Task<Result<size_t>> TcpStream::write_some(std::span<const iovec> buffers) {
     const auto send = [&] {
       size = codec_ ? codec_->send_bytes(socket, buffers) : socket.send_bytes(buffers);
     };
-    if (get_total_size(buffers) >= kMinimumWorkerBytes) {
+    if (uses_workers_ && get_total_size(buffers) >= kMinimumWorkerBytes) {
       co_await WorkerJob(send).wait_until_complete();
     } else {
       send();

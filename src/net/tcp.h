@@ -18,6 +18,7 @@ class TcpStream final : public Stream {
   void pause_read() override;
   std::string get_peer_host() const override;
   void mark_as_bulk() override;
+  void disable_workers() override { uses_workers_ = false; }
 
   /// Passes all later bytes through `codec`. After a write has been cancelled, all writes then
   /// fail.
@@ -36,6 +37,7 @@ class TcpStream final : public Stream {
   FileDescriptor socket_;
   std::optional<EventLoop::Watch> watch_;
   std::unique_ptr<SocketCodec> codec_;
+  bool uses_workers_ = true;
   bool has_incomplete_write_ = false;
   std::optional<WorkerJob> read_job_;
 };

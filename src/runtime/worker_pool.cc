@@ -2,7 +2,6 @@
 
 #include <pthread.h>
 
-#include <atomic>
 #include <condition_variable>
 #include <list>
 
@@ -13,8 +12,6 @@ namespace evac {
 namespace {
 
 constexpr Duration kIdleThreadLifetime = 5s;
-
-std::atomic<bool> are_workers_disabled = false;
 
 }  // namespace
 
@@ -47,7 +44,7 @@ class WorkerJob::Pool {
 
   /// Returns false if no thread can run `job`.
   bool submit_job(const std::shared_ptr<State>& job) {
-    if (core_count_ == 1 || are_workers_disabled) return false;
+    if (core_count_ == 1) return false;
     std::unique_lock lock(mutex_);
     if (queue_.size() >= idle_count_ && thread_count_ < core_count_) start_thread();
     if (thread_count_ == 0) return false;
@@ -127,7 +124,5 @@ Task<void> run_on_worker(size_t byte_count, std::function<void()> function) {
   WorkerJob job(std::move(function));
   co_await job.wait_until_complete();
 }
-
-void disable_worker_threads() { are_workers_disabled = true; }
 
 }  // namespace evac

@@ -35,9 +35,4 @@ class WorkerJob {
 /// Runs `function`, which processes `byte_count` bytes, as a WorkerJob if that is worthwhile.
 Task<void> run_on_worker(size_t byte_count, std::function<void()> function);
 
-/// Makes all later jobs of the process run on their callers' threads. A storage server has a thread
-/// for every few disks, and workers cost its large reads 65% more CPU time; see
-/// journal/worker-threads.md.
-void disable_worker_threads();
-
 }  // namespace evac

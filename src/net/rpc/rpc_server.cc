@@ -19,6 +19,8 @@ std::atomic<size_t> old_peer_count = 0;
 struct RpcServer::Connection : RpcPeer {
   explicit Connection(std::unique_ptr<Stream> accepted)
       : stream(std::move(accepted)), reader(*stream), writer(*stream) {
+    // A server has threads of its own, and workers cost its large reads more than they gain.
+    stream->disable_workers();
     identity = stream->get_peer_identity();
     host = stream->get_peer_host();
   }

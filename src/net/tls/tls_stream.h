@@ -41,6 +41,7 @@ class TlsStream final : public Stream {
   void pause_read() override { inner_->pause_read(); }
   std::string get_peer_host() const override { return inner_->get_peer_host(); }
   void mark_as_bulk() override { inner_->mark_as_bulk(); }
+  void disable_workers() override { inner_->disable_workers(); }
   std::optional<PeerIdentity> get_peer_identity() const override;
 
  private:
