@@ -154,7 +154,8 @@ def test_used_space_counts_each_block_once_while_servers_are_down(cluster):
         handle.pwrite(b"data", offset)
     expected = {"full": 12 * MIB, "sparse": 16 * BLOCK_SIZE}
     assert list_used_bytes(cluster) == expected
-    holders = [cluster.get_disk(disk)["server"] for disk in cluster.locate_block("full", 0)["disks"]]
+    disk_ids = cluster.locate_block("full", 0)["disks"]
+    holders = [cluster.get_disk(disk_id)["server"] for disk_id in disk_ids]
     cluster.kill_processes(*holders[:2])
     wait_until(lambda: list_used_bytes(cluster) == expected, f"used_bytes={expected}")
     cluster.kill_processes(holders[2])
