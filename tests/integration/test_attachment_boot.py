@@ -18,6 +18,16 @@ ExecStart=/bin/busybox ip address flush dev lo
 ExecStart=/bin/busybox ip link set eth0 up
 ExecStop=/bin/busybox ip link set eth0 down
 """
+APPLICATION_UNIT = """[Unit]
+RequiresMountsFor=/srv/scans
+[Service]
+Type=oneshot
+RemainAfterExit=yes
+ExecStart=/bin/sh -c 'echo first >/srv/scans/file'
+ExecStop=/bin/sh -c 'echo last >>/srv/scans/file'
+[Install]
+WantedBy=srv-scans.mount
+"""
 
 
 def read_fstab_line():
@@ -40,9 +50,10 @@ def test_mounts_once_the_cluster_returns_and_unmounts_before_the_network_stops(
     with boot_guest(tmp_path / "guest") as guest:
         guest.write_file("/etc/fstab", read_fstab_line())
         guest.write_file("/etc/systemd/system/link.service", NETWORK_UNIT)
+        guest.write_file("/etc/systemd/system/application.service", APPLICATION_UNIT)
         guest.run(f"cp {UNIT_PATH} /etc/systemd/system && busybox ip link set eth0 down && "
                   "systemctl add-wants -q network-online.target link.service && "
-                  "systemctl enable -q remote-fs.target evacstore-attach@scans")
+                  "systemctl enable -q remote-fs.target evacstore-attach@scans application")
         cluster.stop_all()
         guest.start_systemd()
         # The first attempt fails for lack of a configuration, and the next waits for the cluster.
@@ -51,14 +62,14 @@ def test_mounts_once_the_cluster_returns_and_unmounts_before_the_network_stops(
         wait_for_state(guest, "evacstore-attach@scans", "start")
         wait_for_state(guest, "multi-user.target", "active")
         cluster.start_all()
-        wait_for_state(guest, "srv-scans.mount", "mounted")
+        wait_for_state(guest, "application", "exited")
 
-        guest.run("echo first >/srv/scans/file && systemctl reload evacstore-attach@scans && sync")
-        assert guest.run("grep -c 'serving device' /run/evacstore/scans.log") == "2"
-        guest.run("echo second >>/srv/scans/file")
+        guest.run("systemctl reload evacstore-attach@scans && sync")
+        wait_until(lambda: guest.run("grep -c 'serving device' /run/evacstore/scans.log") == "2",
+                   "the second serving process")
         guest.power_off()
 
     assert cluster.run_json("volume", "show", "scans")["owner"] is None
     run_program("nbdcopy", uri, image)
     assert "needs_recovery" not in run_program("/sbin/dumpe2fs", "-h", image).stdout
-    assert run_program("/sbin/debugfs", "-R", "cat file", image).stdout == "first\nsecond\n"
+    assert run_program("/sbin/debugfs", "-R", "cat file", image).stdout == "first\nlast\n"
