@@ -177,9 +177,9 @@ struct ShardDisks {
   const auto start_time = std::chrono::steady_clock::now();
   std::vector<ShardDisks> shards(thread_count);
   std::latch all_opened(std::ssize(shards));
-  std::vector<std::jthread> threads;
+  std::vector<std::jthread> threads(thread_count);
   for (size_t index = 0; index < thread_count; ++index) {
-    threads.emplace_back([&, index] {
+    threads[index] = std::jthread([&, index] {
       EventLoop loop;
       loop.run(shards[index].open_disks(path, size_bytes,
                                         divide_rounding_up(disk_count - index, thread_count)));

@@ -244,11 +244,11 @@ void JournalWriter::rotate_if_due() {
 
 void JournalWriter::advance_snapshot() {
   // Each commit can also leave most of its last page unused.
-  uint64_t target_size = kSnapshotRatio * (unmatched_size_ + kRecordCapacity);
-  if (is_durable(requested_position_)) {
-    // Nobody waits for this commit, so it can be a large one.
-    target_size = std::max<uint64_t>(target_size, backlog_page_limit_ * kRecordCapacity * 3 / 4);
-  }
+  const uint64_t matching_size = kSnapshotRatio * (unmatched_size_ + kRecordCapacity);
+  // Few commits keep a snapshot short to replay. One that nobody waits for can be the largest.
+  const uint64_t quarter_count = is_durable(requested_position_) ? 3 : 1;
+  const uint64_t target_size =
+      std::max<uint64_t>(matching_size, backlog_page_limit_ * kRecordCapacity * quarter_count / 4);
   for (unmatched_size_ = 0; tail_.snapshot_cursor && unmatched_size_ < target_size;) {
     tail_.snapshot_cursor = source_.append_snapshot_record(*tail_.snapshot_cursor);
     if (!tail_.snapshot_cursor) {
