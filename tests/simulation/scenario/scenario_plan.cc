@@ -78,7 +78,7 @@ ScenarioPlan draw_scenario_plan(Simulator& simulator) {
   plan.fault_kinds = draw_fault_kinds(simulator);
   plan.layout.encrypts_disks = simulator.get_random().draw_bool(0.25);
   plan.is_reclamation_forced = simulator.get_random().draw_bool(0.5);
-  plan.range_probability = draw_option(simulator, {0.1, 0.1, 0.5});
+  plan.range_probability = draw_option(simulator, {0.0, 0.05, 0.3});
   plan.scan_probability = draw_option(simulator, {0.0, 0.02, 0.1});
   plan.stripe_width = draw_option(simulator, {1, 1, 2, 3});
   plan.stripe_unit_blocks =

@@ -49,7 +49,7 @@ struct ScenarioPlan {
   Duration burst_period{};
   double write_probability = 0;
   double trim_probability = 0;
-  /// That a request covers several blocks.
+  /// That a request covers up to the whole volume, and not only up to three blocks.
   double range_probability = 0;
   /// That a worker reads a volume sequentially, which starts the read-ahead of hard disks.
   double scan_probability = 0;

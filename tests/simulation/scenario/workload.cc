@@ -157,9 +157,10 @@ Workload::Request Workload::draw_request(const TestVolume& volume, bool is_write
                   .is_trim = is_write && random.draw_bool(plan_.trim_probability)};
   request.first_block = random.draw_below(1 + random.draw_below(block_count));
   request.is_hole_query = !is_write && random.draw_bool(0.1);
-  if (!request.is_hole_query && random.draw_bool(plan_.range_probability)) {
-    const size_t further_count = random.draw_below(random.draw_bool(0.2) ? block_count : 2);
-    request.block_count = std::min(2 + further_count, block_count - request.first_block);
+  const bool is_long = random.draw_bool(plan_.range_probability);
+  if (!request.is_hole_query && (is_long || random.draw_bool(0.1))) {
+    request.block_count = std::min(2 + random.draw_below(is_long ? block_count : 2),
+                                   block_count - request.first_block);
   }
   if (!(is_write && volume.record.is_shared) && random.draw_bool(0.3)) {
     request.first_segment = random.draw_below(kSegmentCount);
