@@ -10,10 +10,10 @@ constexpr uint64_t kMinimumStreamBytes = 512 * kKiB;
 constexpr uint64_t kMinimumStreamRequests = 3;
 constexpr Duration kStreamTimeout = 10s;
 /// The window is at most this multiple of what the stream has read, which bounds the waste.
-constexpr uint64_t kWindowFactor = 4;
+constexpr uint64_t kWindowFactor = 8;
 constexpr uint64_t kMaximumWindowBlocks = 96 * kMiB / kBlockSize;
 constexpr uint64_t kMaximumChunkBlocks = PrefetchBlocksRequest::kMaximumBlocks;
-constexpr uint64_t kChunksPerExtent = 2;
+constexpr uint64_t kChunksPerExtent = kReplicaCount;
 /// Covers the window, and the requests in progress behind it.
 constexpr size_t kMaximumChunkCount = 256;
 
