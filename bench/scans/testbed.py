@@ -12,7 +12,8 @@ from harness.cluster import MIB, JsonObject
 from harness.image import Shape, restore_image
 
 STUDY_SIZE = 256 * MIB
-STUDY_VOLUME_COUNT = 8
+# Enough that the servers have evicted a study's unused read-ahead before it is read again.
+STUDY_VOLUME_COUNT = 24
 OPERATIONS_PER_DISK = 27.5
 SETTLING_SECONDS = 3
 

@@ -5,14 +5,16 @@
 namespace evac {
 namespace {
 
-/// Random requests, even on a small volume, practically never form a stream of this size.
-constexpr uint64_t kMinimumStreamBytes = 512 * kKiB;
+/// Random requests, even on a small volume, practically never form a stream of this size, and
+/// neither does a file of one image.
+constexpr uint64_t kMinimumStreamBytes = kMiB;
 constexpr uint64_t kMinimumStreamRequests = 3;
 constexpr Duration kStreamTimeout = 10s;
 /// The window is at most this multiple of what the stream has read, which bounds the waste.
 constexpr uint64_t kWindowFactor = 8;
 constexpr uint64_t kMaximumWindowBlocks = 96 * kMiB / kBlockSize;
 constexpr uint64_t kMaximumChunkBlocks = PrefetchBlocksRequest::kMaximumBlocks;
+/// A window holds a chunk for each replica, because scattered blocks need the seeks of all disks.
 constexpr uint64_t kChunksPerExtent = kReplicaCount;
 /// Covers the window, and the requests in progress behind it.
 constexpr size_t kMaximumChunkCount = 256;

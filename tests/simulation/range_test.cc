@@ -206,7 +206,7 @@ TEST_F(ReadAheadTest, StaysWithinItsBudget) {
 
 TEST_F(ReadAheadTest, SequentialReadsStartIt) {
   run_on_volume(64, [&](VolumeClient& client, Volume& volume) -> Task<Result<void>> {
-    for (uint64_t block = 0; block < 8; block += 2) co_await read_values(volume, block, 2);
+    for (uint64_t block = 0; block < 16; block += 2) co_await read_values(volume, block, 2);
     EXPECT_GE(co_await count_cached_blocks(client), 32);
     co_return {};
   });

@@ -79,6 +79,21 @@ TEST_F(SettlingTest, BlockThatOwnerReadBesideUnreachableReplicaStaysUnchanged) {
   });
 }
 
+TEST_F(SettlingTest, LateWriteBackIsNotAcknowledgedAfterTheOwnerHasWrittenTheBlock) {
+  run_after_eviction([&](VolumeClient& gateway) -> Task<Result<void>> {
+    const auto abandoned = EVAC_CO_TRY(
+        co_await call_replica(gateway, entry.current[0], Generation::none, ReadBlockRequest{}));
+    const Connection owner = co_await connect(gateway, "b");
+    EVAC_CO_TRY(co_await owner->write(0, make_block(9).slice(0, 512)));
+    // Its reader would return bytes that the partial write has not kept.
+    const auto write_back =
+        co_await call_replica(gateway, entry.current[1], Generation::none,
+                              WriteBlockRequest{.block = abandoned.block, .is_write_back = true});
+    EXPECT_TRUE(!write_back && write_back.error().code == ErrorCode::retry);
+    co_return {};
+  });
+}
+
 TEST_F(SettlingTest, FirstWriteIsRefusedIfABlockHasChangedSinceItWasRead) {
   run_after_eviction([&](VolumeClient& gateway) -> Task<Result<void>> {
     const Connection candidate = co_await connect(gateway, "b");

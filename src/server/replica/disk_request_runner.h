@@ -1,6 +1,7 @@
 #pragma once
 
 #include "net/rpc/rpc_server.h"
+#include "protocol/range_messages.h"
 #include "server/shard_state.h"
 
 namespace evac {
@@ -19,18 +20,29 @@ class DiskRequestRunner {
   template <typename Object, typename Response, typename Request, typename... PeerParameter>
   void add_method(Object& object,
                   Task<Result<Response>> (Object::*method)(const Request&, PeerParameter...)) {
-    server_.add_handler<Request>(
-        [this, &object, method](const Request& request, PeerParameter... peer) {
-          return await_handler<Response>(shard_.find_disk(request.header.disk),
-                                         std::bind_front(method, &object, request, peer...));
-        });
+    server_.add_handler<Request>([this, &object, method](const Request& request,
+                                                         PeerParameter... peer) {
+      return await_handler<Response>(shard_.find_disk(request.header.disk), count_blocks(request),
+                                     std::bind_front(method, &object, request, peer...));
+    });
   }
 
  private:
+  /// Returns how many blocks of memory a request can hold. An invalid count is refused later.
+  static size_t count_blocks(const auto& /*request*/) { return 1; }
+  static size_t count_blocks(const WriteRangeRequest& request) {
+    return std::clamp<size_t>(request.blocks.size(), 1, kMaximumRangeBlocks);
+  }
+  static size_t count_blocks(const ReadRangeRequest& request) {
+    return request.is_version_only
+               ? 1
+               : std::clamp(request.range.count_blocks(), 1U, kMaximumRangeBlocks);
+  }
+
   template <typename Response>
   struct Call {
-    explicit Call(std::shared_ptr<HostedDisk> target)
-        : disk(std::move(target)), request(disk->monitor) {}
+    Call(std::shared_ptr<HostedDisk> target, size_t block_count)
+        : disk(std::move(target)), request(disk->monitor, block_count) {}
 
     std::shared_ptr<HostedDisk> disk;
     DiskMonitor::Request request;
@@ -44,10 +56,11 @@ class DiskRequestRunner {
   }
 
   template <typename Response, typename Handler>
-  Task<Result<Response>> await_handler(std::shared_ptr<HostedDisk> disk, Handler handler) {
+  Task<Result<Response>> await_handler(std::shared_ptr<HostedDisk> disk, size_t block_count,
+                                       Handler handler) {
     if (disk == nullptr) co_return co_await handler();
     const uint64_t stall_count = disk->monitor.get_stall_count();
-    const auto call = std::make_shared<Call<Response>>(disk);
+    const auto call = std::make_shared<Call<Response>>(disk, block_count);
     handlers_.spawn(run_handler(call, std::move(handler)));
     co_await call->request.changed.wait();
     // Tables do not wait for the writes from before a stall, so these must never be acknowledged.

@@ -17,9 +17,11 @@ Result<void> WriteRules::check_completion() const {
   if (!request.is_write_back) return check_generation();
   const Version stored = get_stored_version();
   // A later owner can have overwritten its settling version. A shared volume's are no generations.
-  const bool is_later_owner = stored.major > request.block.version.major &&
+  const bool is_later_owner =
+      stored.major > request.block.version.major &&
       Generation{stored.major} <= shard.raise_generation(replica.extent.volume, Generation::none);
-  if (!is_later_owner && (!is_settling_version(stored) || stored <= request.block.version)) return {};
+  if (!is_later_owner && (!is_settling_version(stored) || stored <= request.block.version))
+    return {};
   return make_error(ErrorCode::retry, "the owner has settled the block above version={}",
                     request.block.version);
 }

@@ -12,9 +12,13 @@ void OwnershipMonitor::observe_commit() {
   }
 }
 
+void OwnershipMonitor::record_open_start(Connection& connection) const {
+  connection.observed_generation = states_.at(connection.volume).back().generation;
+}
+
 void OwnershipMonitor::record_open(Connection& connection, const VolumeRecord& record) const {
   connection.open_index = states_.at(connection.volume).size() - 1;
-  connection.observed_generation = record.generation;
+  connection.observed_generation = std::min(connection.observed_generation, record.generation);
   const auto excludes_host = [&](const VolumeRecord& volume) {
     return (volume.has_owner() && volume.owner != connection.host) ||
            std::ranges::count(volume.fenced_owners, connection.host) > 0;

@@ -18,7 +18,7 @@ class OwnershipMonitor {
     std::string host;
     /// The index of the volume's state when the open completed.
     size_t open_index = 0;
-    /// The generation that the open has seen.
+    /// The lower of the generations at the start of the open, and in its result.
     Generation observed_generation = Generation::none;
     /// At the open, the host was fenced or another one was the owner.
     bool is_excluded = false;
@@ -33,6 +33,7 @@ class OwnershipMonitor {
       : simulator_(simulator), map_(map), copies_(copies) {}
 
   void observe_commit();
+  void record_open_start(Connection& connection) const;
   /// `record` is what the open has returned, which is outdated if it reached no controller.
   void record_open(Connection& connection, const VolumeRecord& record) const;
   /// `volume fence` has succeeded for the connections of `generation`.

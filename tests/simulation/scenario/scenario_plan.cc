@@ -59,7 +59,7 @@ ScenarioPlan draw_scenario_plan(Simulator& simulator) {
               .watch_lag_probability = draw_option(simulator, {0.0, 0.05, 0.3})};
   plan.client_count = draw_option(simulator, {2, 3, 4});
   plan.workers_per_volume = draw_option(simulator, {1, 2, 3});
-  plan.volume_block_count = draw_option(simulator, {1, 2, 4, 8, 12, 20});
+  plan.volume_block_count = draw_option(simulator, {1, 2, 4, 8, 12, 24});
   if (simulator.get_random().draw_bool(0.1) && plan.layout.disks_per_server == 1 &&
       plan.layout.extent_blocks * kBlockSize < plan.layout.disk_size) {
     const size_t block_capacity = plan.layout.server_count * plan.layout.disk_size / kBlockSize / 3;

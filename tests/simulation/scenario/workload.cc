@@ -103,6 +103,7 @@ Task<Result<void>> Workload::transfer_ownership(VolumeClient& client, VolumeId i
 }
 
 Task<Result<void>> Workload::open_session(VolumeClient& client, Session& session) {
+  ownership_.record_open_start(session.connection);
   session.handle = EVAC_CO_TRY(
       co_await client.open_volume(session.volume.record.name, {{.host = session.connection.host}}));
   ownership_.record_open(session.connection,
@@ -142,7 +143,7 @@ Task<void> Workload::scan_volume(Session& session) {
   Random& random = simulator_.get_random();
   const size_t block_count = session.volume.histories.size();
   // A scan that ends early leaves prefetched blocks behind, which writes then make outdated.
-  const size_t end_block = block_count - random.draw_below(1 + block_count / 2);
+  const size_t end_block = block_count - random.draw_below(1 + block_count / 3);
   const size_t step = 1 + random.draw_below(3);
   for (size_t block = 0; block < end_block && !is_stopping_; block += step) {
     const Request request{.first_block = block, .block_count = std::min(step, end_block - block)};
