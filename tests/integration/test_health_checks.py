@@ -154,8 +154,10 @@ def test_certificates_are_named_before_and_after_they_expire(start_cluster):
     renew_certificate("storage-0", "5s")
     wait_until(lambda: is_named_by_controller_0("certificate_expired", "critical", "storage-0"),
                "the expiry of a connected server")
-    cluster.kill_processes("controller-0")
-    cluster.start_process("controller-0")
+    controllers = cluster.list_process_names("controller")
+    cluster.kill_processes(*controllers)
+    for name in controllers:
+        cluster.start_process(name)
     wait_until(lambda: is_named_by_controller_0("certificate_expired", "critical", "storage-0"),
                "the expiry of a refused server")
     renew_certificate("storage-0", "365d")

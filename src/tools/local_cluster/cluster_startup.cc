@@ -84,6 +84,19 @@ Result<void> check_map(ClusterSession& session) {
   return {};
 }
 
+/// Each controller has its own view of the other processes.
+bool is_any_process_missed(ClusterSession& session) {
+  const auto is_outage = [](const HealthCheck& check) {
+    return check.code.ends_with("_down") || check.code == "no_leader";
+  };
+  return std::ranges::any_of(
+      session.get_controllers().get_connections(), [&](RpcClient* controller) {
+        const Result<ClusterStatus> status = session.get_loop().run(
+            run_with_timeout(kRequestTimeout, controller->call(GetStatusRequest{})));
+        return !status || std::ranges::any_of(status->checks, is_outage);
+      });
+}
+
 /// Restarted replicas count as degraded until they have compared versions with their peers, and
 /// the controllers take a moment to notice that the other processes have started.
 Result<void> wait_for_recovery(ClusterSession& session) {
@@ -92,9 +105,7 @@ Result<void> wait_for_recovery(ClusterSession& session) {
   TimePoint improvement_time;
   while (true) {
     const ClusterStatus status = EVAC_TRY(session.call_controller(GetStatusRequest{}, 60s));
-    const bool is_starting = std::ranges::any_of(status.checks, [](const HealthCheck& check) {
-      return check.code.ends_with("_down") || check.code == "no_leader";
-    });
+    const bool is_starting = is_any_process_missed(session);
     if (status.extents_degraded == 0 && !status.leader.empty() && !is_starting) return {};
     if (status.extents_degraded < lowest_count || is_starting) improvement_time = get_now();
     lowest_count = std::min(lowest_count, status.extents_degraded);
