@@ -11,7 +11,7 @@ from harness.request_trace import Mask, RequestTrace
 from testbed import STUDY_SIZE, Testbed
 
 PHASE_SECONDS = 10
-STORM_RAMP_SECONDS = 8
+STORM_RAMP_SECONDS = 15
 # On 120 disks.
 STUDIES_PER_SECOND = 3
 
@@ -161,7 +161,8 @@ def measure_storm(testbed: Testbed, repeats: int) -> JsonObject:
             figures["storm_concurrent_reads"] += run_studies(
                 testbed, round(study_rate * PHASE_SECONDS), 1 / study_rate
             )
-            figures["drain_share"].append(round(compute_rate(start) / figures["drain_alone"][-1], 2))
+            share = compute_rate(start) / figures["drain_alone"][-1]
+            figures["drain_share"].append(round(share, 2))
         disks = testbed.cluster.get_disks_by_id()
         if any(disks[key]["extent_count"] == 0 for key in flagged_ids):
             raise RuntimeError("the drain ended before the measurement; raise --disk-gib")

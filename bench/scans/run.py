@@ -8,18 +8,19 @@ import argparse
 import functools
 import json
 import shutil
+from collections.abc import Callable
 from pathlib import Path
 
 import measures
 from file_system import measure_files
 from harness.bench_cluster import BenchCluster
-from harness.cluster import GIB
+from harness.cluster import GIB, JsonObject
 from harness.image import Shape, prepare_image
 from harness.programs import EVAC_BINARY
 from testbed import Testbed
 
 # The storm is last, because it changes the cluster.
-MEASURES = {
+MEASURES: dict[str, Callable[[Testbed, int], JsonObject]] = {
     "reads": measures.measure_reads,
     "writes": measures.measure_writes,
     "files": measure_files,
@@ -37,7 +38,7 @@ def parse_arguments() -> argparse.Namespace:
         description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
     )
     add = parser.add_argument
-    add("--measures", nargs="*", choices=MEASURES, default=MEASURES, help="run in this list's order")
+    add("--measures", nargs="*", choices=MEASURES, default=MEASURES, help="what to run")
     add("--disk-model", choices=["hdd", "nearline"], default="hdd", help="of all disks")
     add("--repeats", type=int, default=3, help="values of each figure")
     add("--stripe-width", type=int, help="of the volumes with studies")
