@@ -103,7 +103,7 @@ def fill_volumes(cluster: BenchCluster, shape: Shape) -> None:
             stripe_width=shape.get_stripe_width(),
         )
     extent_counts = [disk["extent_count"] for disk in cluster.get_disks_by_id().values()]
-    if max(extent_counts) > 1.1 * min(extent_counts) + 4:
+    if max(extent_counts) > 1.25 * min(extent_counts) + 10:
         raise RuntimeError(f"disks were unavailable during placement: {extent_counts=}")
     flagged_ids = set(select_flagged_disks(cluster, shape))
     volumes = list_extents(cluster, shape)

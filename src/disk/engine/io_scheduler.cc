@@ -46,7 +46,7 @@ constexpr Duration kMaximumClientWait = 200ms;
 /// The handicaps in service times. A seek back to a copy raises the p99 of reads more than that of
 /// writes, which the larger value beside copies evens out.
 constexpr double kWriteHandicap = 0.5;
-constexpr double kWriteHandicapBesideCopies = 0.7;
+constexpr double kWriteHandicapBesideCopies = 0.6;
 constexpr double kUnawaitedCommitHandicap = 4;
 /// Bounds the cost of a decision in a volume's deep queue, whose later streams have later
 /// deadlines.

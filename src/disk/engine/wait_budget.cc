@@ -15,7 +15,7 @@ constexpr double kMaximumUtilization = 0.7;
 /// The p99 of reads and of writes without copies, in mean queueing delays, as far as a wait adds to
 /// it. Reads are tied and take the first of three replicas, whereas writes wait for the last.
 constexpr double kReadTailFactor = 5;
-constexpr double kWriteTailFactor = 10;
+constexpr double kWriteTailFactor = 8;
 
 }  // namespace
 
