@@ -216,8 +216,12 @@ class ClusterChecker {
                      const TableSet& before, const TableSet& after, const Damage& damage) {
     const VolumeLayout layout(cluster_, volume);
     for (const ReplicaRound::Failure& failure : round.get_failures()) {
-      add_error(fmt::format("volume '{}' extent={}: the copy on {} cannot be read: {}", volume.name,
-                            extent.index, failure.disk, failure.error.message));
+      const bool is_full = failure.error.code == ErrorCode::no_space;
+      add_error(fmt::format(
+          "volume '{}' extent={}: the copy on {} {}: {}", volume.name, extent.index, failure.disk,
+          is_full ? "has no room for blocks that its peers hold, as after a refused write"
+                  : "cannot be read",
+          failure.error.message));
     }
     for (const auto& [disk, indices] : damage) {
       for (const uint32_t index : indices) {
