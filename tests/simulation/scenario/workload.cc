@@ -211,7 +211,9 @@ Task<Result<void>> Workload::execute_request(Session& session, Request request) 
     co_return {};
   }
   for (Operation* operation : operations) operation->is_successful = result.has_value();
-  for (size_t index = 0; result && index < operations.size(); ++index) {
+  // Closing a connection ends its ownership, also if the map does not show that yet.
+  const bool needs_ownership_check = result && (request.is_write || !session.is_closed);
+  for (size_t index = 0; needs_ownership_check && index < operations.size(); ++index) {
     ownership_.check_operation(session.connection, get_address(volume, request.first_block + index),
                                *operations[index]);
   }
