@@ -1,6 +1,6 @@
 #!/usr/bin/env -S PYTHONPATH=.:${PYTHONPATH} /usr/bin/python3
 """Measures what the library's connection limit costs, with TLS and uniform traffic to 60 servers
-of four shards; see docs/library.md."""
+of three shards; see docs/library.md."""
 
 import argparse
 import resource
@@ -21,7 +21,7 @@ FIXED_RATE = ["--rate_iops=280,90", "--rate_process=poisson"]
 
 
 def run_comparison(run_count: int, testbed: Testbed) -> Runs:
-    with open_empty_cluster(testbed, "tmpfs", servers=SERVER_COUNT, threads=4, tls=True,
+    with open_empty_cluster(testbed, "tmpfs", servers=SERVER_COUNT, threads=3, tls=True,
                             extent_size="64KiB") as cluster:
         prefill_volumes(cluster, 1, testbed.volume_mib)
         target = make_evac_target(cluster, testbed)
@@ -39,9 +39,9 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--runs", type=int, default=3, help="default: %(default)s")
     add_testbed_arguments(parser)
-    parser.set_defaults(server_mib=128, volume_mib=256)
+    parser.set_defaults(server_mib=192, volume_mib=256)
     arguments = parser.parse_args()
-    print_runs(run_comparison(arguments.runs, replace(make_testbed(arguments), disks_per_server=4)))
+    print_runs(run_comparison(arguments.runs, replace(make_testbed(arguments), disks_per_server=3)))
 
 
 if __name__ == "__main__":
