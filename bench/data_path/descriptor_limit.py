@@ -12,27 +12,28 @@ from compare import make_evac_target
 from fio_load import run_fio
 
 SERVER_COUNT = 60
-# By the connections that RLIMIT_NOFILE allows. The last is the share that 1,024 descriptors allow
-# at 600 servers.
-DESCRIPTOR_LIMITS = {"per_shard": 1024, "per_server": 136, "for_5_of_6_servers": 116}
-UNIFORM_MIX = ["--rw=randrw", "--rwmixread=76"]
+# By the connections that RLIMIT_NOFILE allows.
+DESCRIPTOR_LIMITS = {"per_shard": 1024, "per_server": 108, "for_5_of_6_servers": 87}
+# The ramp excludes the first handshakes.
+UNIFORM_MIX = ["--rw=randrw", "--rwmixread=76", "--ramp_time=2"]
 # One hospital's share of Zavora's load.
 FIXED_RATE = ["--rate_iops=280,90", "--rate_process=poisson"]
 
 
 def run_comparison(run_count: int, testbed: Testbed) -> Runs:
     with open_empty_cluster(testbed, "tmpfs", servers=SERVER_COUNT, threads=3, tls=True,
-                            extent_size="64KiB") as cluster:
+                            extent_size="512KiB") as cluster:
         prefill_volumes(cluster, 1, testbed.volume_mib)
         target = make_evac_target(cluster, testbed)
         _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
         for _ in range(run_count):
             for name, limit in DESCRIPTOR_LIMITS.items():
                 resource.setrlimit(resource.RLIMIT_NOFILE, (limit, hard_limit))
-                yield f"saturated.{name}", run_fio(target, UNIFORM_MIX, 1, testbed.queue_depth,
-                                                   testbed.seconds)
-                yield f"fixed_rate.{name}", run_fio(target, UNIFORM_MIX + FIXED_RATE, 1, 1,
-                                                    testbed.seconds)
+                for load, options, queue_depth in (("saturated", [], testbed.queue_depth),
+                                                   ("fixed_rate", FIXED_RATE, 1)):
+                    figures = run_fio(target, UNIFORM_MIX + options, 1, queue_depth,
+                                      testbed.seconds)
+                    yield f"{load}.{name}", {key: figures[key] for key in ("ops", "p50_us", "p99_us")}
 
 
 def main() -> None:

@@ -85,8 +85,8 @@ def cluster_with_24_shards(tmp_path_factory):
 
 
 # The limits allow connections to all 6 servers, and to 4.
-@pytest.mark.parametrize("limit", [28, 24])
-def test_leaves_half_of_the_file_descriptors(cluster_with_24_shards, flags, limit):
+@pytest.mark.parametrize("limit", [24, 18])
+def test_leaves_a_third_of_the_file_descriptors(cluster_with_24_shards, flags, limit):
     run_script(cluster_with_24_shards.directory, flags, f"limit = {limit}\n" + """
 def list_descriptors():
     paths = (f"/proc/self/fd/{number}" for number in range(limit))
@@ -97,7 +97,7 @@ def transfer_blocks():
     assert library.evac_read(volume, ctypes.c_uint64(0), copy, ctypes.c_size_t(size)) == 0
     assert copy.raw == data
 resource.setrlimit(resource.RLIMIT_NOFILE, (limit, limit))
-while len(list_descriptors()) <= limit // 2:
+while len(list_descriptors()) < limit // 3:
     os.dup(1)
 name, size = f"limit-{limit}-{sys.argv[3]}".encode(), 8 << 20
 assert (open_client(), create_volume(name, size), open_volume(name)) == (0, 0, 0)
@@ -106,5 +106,5 @@ for _ in range(3):
     assert len(list_descriptors()) < limit
 descriptors = list_descriptors()
 transfer_blocks()
-assert (list_descriptors() == descriptors) == (limit == 28)
+assert (list_descriptors() <= descriptors) == (limit == 24)
 """)

@@ -25,7 +25,7 @@ size_t get_connection_limit() {
 }  // namespace
 
 size_t compute_connection_limit(size_t descriptor_limit, size_t limiter_count) {
-  return std::max(descriptor_limit / 2 / limiter_count, kOtherDescriptorCount + kMinimumLimit) -
+  return std::max(descriptor_limit / 3 * 2 / limiter_count, kOtherDescriptorCount + kMinimumLimit) -
          kOtherDescriptorCount;
 }
 
@@ -51,12 +51,15 @@ void ConnectionLimiter::mark_idle(IdleConnection& connection) {
   became_available_.notify_all();
 }
 
+void ConnectionLimiter::close_connection(IdleConnection& connection) {
+  connection.unlink();
+  connection.close();
+}
+
 bool ConnectionLimiter::close_idle_connections(size_t maximum_count) {
-  has_reached_limit_ |= connection_count_ > maximum_count;
+  should_share_connections_ |= 2 * connection_count_ > maximum_count;
   while (connection_count_ > maximum_count && !idle_connections_.empty()) {
-    IdleConnection& oldest = idle_connections_.front();
-    oldest.unlink();
-    oldest.close();
+    close_connection(idle_connections_.front());
   }
   return connection_count_ <= maximum_count;
 }
@@ -64,6 +67,11 @@ bool ConnectionLimiter::close_idle_connections(size_t maximum_count) {
 Task<void> ConnectionLimiter::enforce_limit() {
   while (true) {
     co_await sleep_for(kEnforcementInterval);
+    for (auto next = idle_connections_.begin(); next != idle_connections_.end();) {
+      if (IdleConnection& connection = *next++; connection.is_redundant()) {
+        close_connection(connection);
+      }
+    }
     close_idle_connections(get_connection_limit());
   }
 }

@@ -34,7 +34,7 @@ RpcClient* RpcClient::Group::find_carrier() const {
 }
 
 RpcClient* RpcClient::find_other_carrier() const {
-  if (!group_ || group_->carrier == this || !limited_pool_->limiter_->has_reached_limit()) {
+  if (!group_ || group_->carrier == this || !limited_pool_->limiter_->should_share_connections()) {
     return nullptr;
   }
   return group_->find_carrier();
@@ -296,6 +296,9 @@ RpcClient& RpcClientPool::get_client(const std::string& address) {
     client->idle_connection_.close = [&closed = *client] {
       closed.connection_.cancel_all();
       closed.delay_ = {};
+    };
+    client->idle_connection_.is_redundant = [&idle = *client] {
+      return idle.find_other_carrier() != nullptr;
     };
   }
   return *client;

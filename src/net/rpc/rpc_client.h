@@ -160,7 +160,7 @@ class RpcClientPool {
   void bind_new_clients(Uuid cluster_id) { cluster_id_ = cluster_id; }
   const std::optional<Uuid>& get_cluster_id() const { return cluster_id_; }
   /// Puts the clients that the pool creates from now on under a ConnectionLimiter. Once they have
-  /// reached its limit, the servers of each RpcServerGroup share one connection.
+  /// used half of its limit, the servers of each RpcServerGroup share one connection.
   void limit_connections() { limiter_.emplace(); }
 
  private:

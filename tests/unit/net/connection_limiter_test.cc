@@ -3,6 +3,7 @@
 #include <sys/resource.h>
 
 #include <deque>
+#include <filesystem>
 
 #include "rpc_fixture.h"
 #include "runtime/event_loop_thread.h"
@@ -10,6 +11,7 @@
 namespace evac {
 namespace {
 
+constexpr size_t kDescriptorLimit = 256;
 constexpr size_t kLimit = 4;
 constexpr size_t kGroupSize = 3;
 
@@ -40,12 +42,16 @@ class ConnectionLimiterTest : public testing::Test {
 
   ConnectionLimiterTest() {
     ::getrlimit(RLIMIT_NOFILE, &original_limit);
-    const rlimit limit{256, original_limit.rlim_max};
+    const rlimit limit{kDescriptorLimit, original_limit.rlim_max};
     ::setrlimit(RLIMIT_NOFILE, &limit);
-    while (compute_connection_limit(limit.rlim_cur, other_limiters.size() + 1) > kLimit) {
+    lower_limit();
+    pool.limit_connections();
+  }
+
+  void lower_limit() {
+    while (compute_connection_limit(kDescriptorLimit, other_limiters.size() + 1) > kLimit) {
       other_limiters.emplace_back();
     }
-    pool.limit_connections();
   }
 
   ~ConnectionLimiterTest() override {
@@ -115,14 +121,24 @@ class ConnectionLimiterTest : public testing::Test {
   RpcClientPool pool{network};
 };
 
-TEST(ConnectionLimitTest, ClientsTakeLessThanHalfOfTheDescriptors) {
-  EXPECT_EQ(compute_connection_limit(1024, 1), 504);
-  EXPECT_EQ(compute_connection_limit(1024, 8), 56);
+TEST(ConnectionLimitTest, ClientsTakeAtMostTwoThirdsOfTheDescriptors) {
+  EXPECT_EQ(compute_connection_limit(1024, 1), 674);
+  EXPECT_EQ(compute_connection_limit(1024, 8), 77);
   EXPECT_EQ(compute_connection_limit(0, 1), kLimit);
 }
 
-TEST_F(ConnectionLimiterTest, ServersHaveTheirOwnConnectionsBelowTheLimit) {
+TEST_F(ConnectionLimiterTest, ServersHaveTheirOwnConnectionsUntilHalfOfTheLimitIsUsed) {
+  other_limiters.clear();
   start_groups(1);
+  call_all_servers();
+  EXPECT_EQ(network.connect_count, kGroupSize);
+  const auto count_descriptors = [] {
+    return std::ranges::distance(std::filesystem::directory_iterator("/proc/self/fd"));
+  };
+  const auto descriptor_count = count_descriptors();
+  lower_limit();
+  // Both ends of all connections but one are closed.
+  EXPECT_TRUE(run_until(loop, [&] { return count_descriptors() == descriptor_count - 4; }));
   call_all_servers();
   EXPECT_EQ(network.connect_count, kGroupSize);
 }
