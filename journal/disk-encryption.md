@@ -34,6 +34,9 @@ under 1 us of the loop. The loop predicts 12 us per operation, but a profile und
 libcrypto at 25% of the servers' time, or 30 us, probably because hyperthreads share the AES units.
 OpenSSL 3.0 does not use VAES for XTS.
 
+libgcrypt 1.10 does, and replaced it: 6.8-7.3 us for the 17 pages against 10.8-11.5, in three
+alternating loops. The ciphertext is the same, which a test checks.
+
 ## Identity
 
 A rule of liveness alone lets a refused newcomer, which systemd restarts, take the name at the
