@@ -33,7 +33,8 @@ def run_comparison(run_count: int, testbed: Testbed) -> Runs:
                                                    ("fixed_rate", FIXED_RATE, 1)):
                     figures = run_fio(target, UNIFORM_MIX + options, 1, queue_depth,
                                       testbed.seconds)
-                    yield f"{load}.{name}", {key: figures[key] for key in ("ops", "p50_us", "p99_us")}
+                    del figures["cpu_us"]
+                    yield f"{load}.{name}", figures
 
 
 def main() -> None:

@@ -3,6 +3,7 @@
 #include <pthread.h>
 #include <sys/mman.h>
 
+#include <algorithm>
 #include <array>
 #include <bit>
 #include <cstdlib>
@@ -151,7 +152,18 @@ struct ThreadCacheOwner {
   }
 };
 
+void open_thread_cache() {
+  if (kIsPoolingEnabled && !thread_cache.was_opened) {
+    const thread_local ThreadCacheOwner owner;
+  }
+}
+
 }  // namespace
+
+void limit_thread_cache(size_t byte_count) {
+  open_thread_cache();
+  thread_cache.free_page_bytes = std::min(thread_cache.free_page_bytes, byte_count);
+}
 
 void* allocate_pooled(size_t size) {
   const SizeClass size_class = get_size_class(size);
@@ -166,9 +178,7 @@ void* allocate_pooled(size_t size) {
 void free_pooled(void* memory, size_t size) {
   const SizeClass size_class = get_size_class(size);
   ThreadCache& cache = thread_cache;
-  if (kIsPoolingEnabled && !cache.was_opened) {
-    const thread_local ThreadCacheOwner owner;
-  }
+  open_thread_cache();
   if (size_class.index >= kClassCount || cache.get_free_bytes(size_class) < size_class.capacity) {
     return Arena::get_instance().free_memory(memory, size_class.index);
   }

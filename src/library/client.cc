@@ -231,6 +231,7 @@ Result<void> Client::create_volume(const std::string& name, uint64_t size_bytes,
 Result<std::vector<VolumeInfo>> Client::list_volumes() const {
   std::vector<VolumeInfo> volumes;
   const VolumeListing listing = EVAC_TRY(run_request(*executor_, fetch_volumes(*executor_)));
+  volumes.reserve(listing.volumes.size());
   for (const auto& record : listing.volumes) {
     volumes.push_back({record.name, record.size_bytes, record.is_shared});
   }

@@ -5,6 +5,7 @@
 #include <condition_variable>
 #include <list>
 
+#include "base/memory_pool.h"
 #include "base/signal_blocker.h"
 #include "runtime/event_loop_thread.h"
 
@@ -12,6 +13,8 @@ namespace evac {
 namespace {
 
 constexpr Duration kIdleThreadLifetime = 5s;
+/// A worker frees buffers that other threads have allocated, and needs few itself.
+constexpr size_t kThreadCacheBytes = kMiB;
 
 }  // namespace
 
@@ -68,6 +71,7 @@ class WorkerJob::Pool {
 
   void run_jobs() {
     ::pthread_setname_np(::pthread_self(), "evac-worker");
+    limit_thread_cache(kThreadCacheBytes);
     std::unique_lock lock(mutex_);
     while (job_queued_.wait_for(lock, kIdleThreadLifetime, [&] { return !queue_.empty(); })) {
       const std::shared_ptr<State> job = std::move(queue_.front());

@@ -202,9 +202,10 @@ TEST_F(RecordLayerTest, ReturnsNothingOfAChangedReplayedOrReorderedRecord) {
   const std::string first = encrypt_at_server("first");
   const std::string second = encrypt_at_server(draw_text(40));
   const std::string rest = encrypt_at_server(draw_text(1000));
+  const std::string intact = first + second + rest;
   std::vector<std::string> inputs = {first + first, first + rest + second};
   for (size_t index = 0; index < second.size(); ++index) {
-    inputs.push_back(first + second + rest);
+    inputs.push_back(intact);
     inputs.back()[first.size() + index] ^= 1;
   }
   for (const std::string& input : inputs) {
