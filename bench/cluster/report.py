@@ -144,7 +144,7 @@ def build_report(directories: list[Path], temporary_directory: Path) -> JsonObje
     windows = {}
     for name, group in itertools.groupby(statuses, key=lambda sample: str(sample["window"])):
         samples = list(group)
-        if len(samples) > 1:
+        if samples[-1]["time"] - samples[0]["time"] > 2:
             # The last interval of the load would reach into the next step.
             load = summarize_window("mixed", samples[0]["time"], samples[-1]["time"] - 1)
             windows[name] = load | summarize_moves(samples)

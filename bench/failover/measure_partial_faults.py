@@ -16,10 +16,12 @@ import tempfile
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from datetime import datetime
 from pathlib import Path
 
 from harness.bench_cluster import BenchCluster
 from harness.cluster import MIB, JsonObject
+from harness.polling import wait_until
 from harness.request_trace import RequestTrace
 
 CLONE_NEWNET = 0x40000000
@@ -90,13 +92,24 @@ def start_in_parallel(cluster: BenchCluster, names: list[str]) -> None:
 
 
 def restart_all_servers(cluster: BenchCluster) -> float:
-    start_time = time.monotonic()
+    """The outage ends when the first disk of the later servers has opened."""
+    start_time = time.time()
     send_signal(cluster, SERVERS, signal.SIGKILL)
     time.sleep(1)
     start_in_parallel(cluster, SERVERS[:RACK_COUNT])
     time.sleep(5)
     start_in_parallel(cluster, SERVERS[RACK_COUNT:])
-    return time.monotonic() - start_time
+
+    def list_opening_times() -> list[float]:
+        directory = cluster.directory / "cluster"
+        logs = (directory / name / "process.log" for name in SERVERS[RACK_COUNT:])
+        lines = (line for path in logs for line in path.read_text().splitlines())
+        times = (datetime.fromisoformat(line.split()[0]).timestamp()
+                 for line in lines if "serving disk" in line)
+        return [value for value in times if value > start_time]
+
+    wait_until(list_opening_times)
+    return min(list_opening_times()) - start_time
 
 
 FAULTS: dict[str, Fault] = {
@@ -132,8 +145,10 @@ def open_filled_cluster(binary: Path, parent_directory: Path) -> Iterator[BenchC
         ):
             cluster.run_json("settings", "set", rebalancing="off")
             cluster.run_json("sim", "timing", "off")
-            cluster.run_json("bench", mode="prefill", volume_count=VOLUME_COUNT,
-                             volume_size="128MiB", quiet=True)
+            for index in range(VOLUME_COUNT):
+                # find_last_extent_ms derives extents from offsets.
+                cluster.run_json("volume", "create", f"bench-{index}", size="128MiB", stripe_width=1)
+            cluster.run_json("bench", mode="prefill", volume_count=VOLUME_COUNT, quiet=True)
             cluster.run_json("sim", "timing", "on")
             yield cluster
 
