@@ -36,7 +36,9 @@ Duration CopyLink::get_idle_time() const {
 
 Task<void> CopyLink::report_open_batches() {
   while (true) {
-    if (!has_abandoned_batch_) co_await batch_abandoned_.wait_for(kRetainInterval);
+    // The first report is immediate, because it aligns the clocks.
+    if (!has_abandoned_batch_ && std::exchange(has_reported_, true))
+      co_await batch_abandoned_.wait_for(kRetainInterval);
     if (!std::exchange(has_abandoned_batch_, false) && open_batch_ids_.empty()) co_return;
     // A failure closes the connection, whose batches the source then frees.
     const auto response = co_await connection_.call(

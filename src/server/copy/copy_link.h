@@ -34,6 +34,7 @@ class CopyLink {
   uint64_t last_batch_id_ = 0;
   std::set<uint64_t> open_batch_ids_;
   TimePoint last_close_time_ = get_now();
+  bool has_reported_ = false;
   bool has_abandoned_batch_ = false;
   Signal batch_abandoned_;
   TaskScope reporter_;

@@ -2,12 +2,16 @@
 
 #include <algorithm>
 #include <bit>
+#include <cmath>
 
 namespace evac {
 namespace {
 
 /// Growth per round trip. It is small, because dozens of connections of one link grow at once.
 constexpr double kIncrease = 0.6 * kKiB;
+/// Above this size, growth rises with the square root of the window. Jitter takes a share of the
+/// window in each round trip, and would otherwise limit it on a path that has no queue.
+constexpr double kSmallSize = 8 * kKiB;
 /// The share of an excess delay that one round trip corrects. More would overshoot, since the mean
 /// lags behind the queue.
 constexpr double kDecreaseGain = 0.3;
@@ -40,13 +44,13 @@ constexpr Duration kMaximumTransmissionTime = 4ms;
 
 /// The part of a client's latency, apart from the path's, on which the connections may draw. The
 /// disk scheduler draws on the rest.
-constexpr Duration kRotationalTime = 4ms;
+constexpr Duration kRotationalTime = 3ms;
 constexpr Duration kSolidStateTime = 1ms;
 /// The mean round trip counts this many times, because a client's p99 includes its variation.
-constexpr double kPathWeight = 1.5;
+constexpr double kPathWeight = 2;
 /// Bounds the delay where the probes are misleading, because clients fill the link: a
 /// client's p99 is at most this many disk times.
-constexpr int kMaximumDiskTimes = 8;
+constexpr int kMaximumDiskTimes = 12;
 /// For each of kCopyPriorities. A more urgent copy tolerates more delay, so other connections yield
 /// the link to it. By default a repair stays within 1.5 times the latency, and a last copy twice.
 constexpr std::array<double, kCopyPriorities.size()> kDelayFactors = {4, 1.5, 1.25, 1, 0.5};
@@ -122,7 +126,7 @@ void CopyWindow::record_round_trip(size_t chunk_size, Duration round_trip, Delay
   if (delay > target) {
     size_ -= weight * size_ * kDecreaseGain * (1 - to_seconds(target) / to_seconds(delay));
   } else if (find_next_request() != nullptr) {
-    size_ += weight * kIncrease;
+    size_ += weight * kIncrease * std::sqrt(std::max(size_ / kSmallSize, 1.0));
   }
   size_ = std::clamp(size_, kMinimumSize, kMaximumSize);
   if (const double idle_share = static_cast<double>(chunk_size) / size_ - 1; idle_share > 0) {
@@ -135,6 +139,7 @@ Duration CopyWindow::get_probe_period_offset() const { return clock_.get_time() 
 void CopyWindow::record_probe(Duration round_trip) {
   // The queues empty in the first half of the phase.
   if (get_probe_period_offset() - round_trip < kProbePhase / 2) return;
+  if (get_now() < creation_time_ + kProbePeriod) return;  // The clocks may not agree yet.
   probe_count_ = std::min(probe_count_ + 1, kProbeSampleCount);
   probe_round_trip_ += (round_trip - probe_round_trip_) / probe_count_;
 }

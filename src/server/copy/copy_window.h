@@ -66,6 +66,7 @@ class CopyWindow {
   void update_base_round_trip(Duration round_trip);
 
   const ProbeClock& clock_;
+  TimePoint creation_time_ = get_now();
   double size_ = kInitialSize;
   size_t bytes_in_flight_ = 0;
   uint64_t grant_count_ = 0;
