@@ -10,6 +10,21 @@ namespace {
 constexpr uint64_t kMirrorBytes = 4 * kBlockSize;
 constexpr uint64_t kGrowthBytes = 4 * kMiB;
 constexpr size_t kMaximumRefreshedDisks = 10;
+/// The disks of servers that start together open within this time of each other.
+constexpr Duration kOpeningSpread = 1s;
+
+/// True if no member is verified and one has just opened, as after a power loss. The absent member
+/// is then about to open too, and each new epoch would restart the verification that reads await.
+bool are_members_opening(const Fleet& fleet, ExtentId extent, const ReplicaSet& members) {
+  bool has_recent_member = false;
+  for (const DiskId id : members) {
+    const FleetDisk& disk = fleet.get_disk(id);
+    if (!fleet.is_readable(disk)) continue;
+    if (!disk.is_degraded(extent)) return false;
+    has_recent_member |= get_now() < disk.registration_time + kOpeningSpread;
+  }
+  return has_recent_member;
+}
 
 void evict_server(const MapState& state, DiskId disk, ExtentEntry& entry) {
   for (const DiskRecord* record : state.list_server_disks(state.find_disk(disk)->server)) {
@@ -100,6 +115,10 @@ Task<Result<void>> ReplicaReplacer::start_replacement(const ReplaceReplicaReques
   const size_t readable_count = std::ranges::count_if(
       observed.entry.current, [&](DiskId id) { return fleet.is_readable(fleet.get_disk(id)); });
   if (readable_count < kMajority) co_return {};
+  if (request.cause == ErrorCode::unavailable &&
+      are_members_opening(fleet, request.extent, observed.entry.current)) {
+    co_return {};
+  }
 
   // Without an eviction, the leader returns the extent to a writable disk, and copies only the
   // blocks that it has missed. That makes it cheap to act on a client's first suspicion.
