@@ -9,7 +9,7 @@ namespace evac {
 
 inline constexpr Duration kPingInterval = 25ms;
 /// A connection with a lower delay is never taken for a fault.
-inline constexpr Duration kMinimumLateDelay = 150ms;
+inline constexpr Duration kMinimumLateDelay = 125ms;
 
 /// Compares the delays of the machines that one pool connects to. A delay that few of them have is
 /// theirs; one that most have is that of the local link or process.
