@@ -32,25 +32,24 @@ constexpr Duration kBaseInterval = 1min;
 
 /// A new connection would take the queue of the older ones for the length of its path, and add its
 /// own. So all connections of a cluster let the queues empty at the same ProbeClock time, and
-/// meanwhile pull only probes. The phase outlasts a queue, and costs 2.5% of a link.
+/// meanwhile pull one probe each. The phase outlasts a queue, and costs 2.5% of a link.
 constexpr Duration kProbePhase = 50ms;
 constexpr Duration kProbePeriod = 2s;
-constexpr Duration kProbeInterval = kProbePhase / 10;
 constexpr size_t kProbeSize = 512;
-/// The round trip without copies is the mean of the probes of about three phases.
-constexpr int kProbeSampleCount = 16;
+/// The round trip without copies is the mean of the probes of this many phases.
+constexpr int kProbeSampleCount = 12;
 /// The smallest chunk on two links of 64 Mbit/s. A longer time is taken for a queue.
 constexpr Duration kMaximumTransmissionTime = 4ms;
 
 /// The part of a client's latency, apart from the path's, on which the connections may draw. The
 /// disk scheduler draws on the rest.
-constexpr Duration kRotationalTime = 3ms;
+constexpr Duration kRotationalTime = 4ms;
 constexpr Duration kSolidStateTime = 1ms;
 /// The mean round trip counts this many times, because a client's p99 includes its variation.
 constexpr double kPathWeight = 2;
 /// Bounds the delay where the probes are misleading, because clients fill the link: a
 /// client's p99 is at most this many disk times.
-constexpr int kMaximumDiskTimes = 12;
+constexpr int kMaximumDiskTimes = 8;
 /// For each of kCopyPriorities. A more urgent copy tolerates more delay, so other connections yield
 /// the link to it. By default a repair stays within 1.5 times the latency, and a last copy twice.
 constexpr std::array<double, kCopyPriorities.size()> kDelayFactors = {4, 1.5, 1.25, 1, 0.5};
@@ -74,6 +73,13 @@ Duration DelayLimit::compute_round_trip_limit(Duration base, Duration unloaded,
        base + get_share(kMaximumDiskTimes * disk_time_ + base), base + kMaximumDelay});
 }
 
+// The queues empty in the first half of the phase. Probes that are simultaneous or frequent would
+// load a thread more than the copies do, and count that as the delay without copies.
+CopyWindow::CopyWindow(const ProbeClock& clock)
+    : clock_(clock),
+      probe_offset_(kProbePhase / 2 +
+                    Duration(get_random().draw_below((kProbePhase / 3).count()))) {}
+
 void CopyWindow::Releaser::operator()(CopyWindow* window) const {
   window->bytes_in_flight_ -= size;
   window->wake_next_request();
@@ -87,21 +93,25 @@ Task<CopyWindow::Grant> CopyWindow::acquire_chunk(IoPriority priority, size_t ma
     wake_next_request();
   });
   while (true) {
-    const bool is_probe = get_probe_period_offset() < kProbePhase;
+    const Duration period_offset = get_probe_period_offset();
+    const bool is_probe = period_offset < kProbePhase;
     const size_t size = std::min(maximum_size, is_probe ? kProbeSize : get_chunk_size());
     const bool has_room =
         bytes_in_flight_ == 0 || static_cast<double>(bytes_in_flight_ + size) <= size_;
+    const TimePoint phase_start = get_now() - period_offset;
+    const TimePoint grant_time =
+        is_probe ? std::max(phase_start + probe_offset_, probe_phase_end_) : next_grant_time_;
     if (find_next_request() != &request || !has_room) {
       co_await request.advanced.wait();
-    } else if (get_now() < next_grant_time_) {
-      co_await request.advanced.wait_until(next_grant_time_);
+    } else if (get_now() < grant_time) {
+      co_await request.advanced.wait_until(grant_time);
     } else {
       bytes_in_flight_ += size;
       ++grant_count_;
       const double window_share = std::min(static_cast<double>(size) / size_, 1.0);
-      next_grant_time_ =
-          std::max(next_grant_time_, get_now() - kPacingCredit) +
-          (is_probe ? kProbeInterval : from_seconds(window_share * to_seconds(base_round_trip_)));
+      next_grant_time_ = std::max(next_grant_time_, get_now() - kPacingCredit) +
+                         from_seconds(window_share * to_seconds(base_round_trip_));
+      if (is_probe) probe_phase_end_ = phase_start + kProbePhase;
       co_return Grant(this, {size});
     }
   }
@@ -137,8 +147,6 @@ void CopyWindow::record_round_trip(size_t chunk_size, Duration round_trip, Delay
 Duration CopyWindow::get_probe_period_offset() const { return clock_.get_time() % kProbePeriod; }
 
 void CopyWindow::record_probe(Duration round_trip) {
-  // The queues empty in the first half of the phase.
-  if (get_probe_period_offset() - round_trip < kProbePhase / 2) return;
   if (get_now() < creation_time_ + kProbePeriod) return;  // The clocks may not agree yet.
   probe_count_ = std::min(probe_count_ + 1, kProbeSampleCount);
   probe_round_trip_ += (round_trip - probe_round_trip_) / probe_count_;

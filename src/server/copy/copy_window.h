@@ -41,7 +41,7 @@ class CopyWindow {
   using Grant = std::unique_ptr<CopyWindow, Releaser>;
 
   /// `clock` must outlive the window.
-  explicit CopyWindow(const ProbeClock& clock) : clock_(clock) {}
+  explicit CopyWindow(const ProbeClock& clock);
 
   static size_t get_size(const Grant& grant) { return grant.get_deleter().size; }
   /// Waits until a chunk of at most `maximum_size` bytes may be requested.
@@ -66,6 +66,10 @@ class CopyWindow {
   void update_base_round_trip(Duration round_trip);
 
   const ProbeClock& clock_;
+  /// When the probe is sent, within its phase.
+  Duration probe_offset_;
+  /// Of the phase that had the latest probe.
+  TimePoint probe_phase_end_;
   TimePoint creation_time_ = get_now();
   double size_ = kInitialSize;
   size_t bytes_in_flight_ = 0;
