@@ -211,7 +211,7 @@ TEST_F(PartialFaultTest, LeaderReturnsCopiesToARackOnlyOnceClientsReachIt) {
       fabric.unblock_link(kClientHost, cluster.get_servers()[index].get_host());
       fabric.unblock_link(cluster.get_servers()[index].get_host(), kClientHost);
     }
-    co_await sleep_for(60s);
+    co_await sleep_for(20s);
     EXPECT_EQ(count_rack_copies(), map.get_extent_count());
     co_return {};
   });

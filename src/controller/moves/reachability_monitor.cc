@@ -10,8 +10,10 @@ constexpr Duration kProbeInterval = 500ms;
 constexpr uint32_t kProbeFailureLimit = 2;
 /// By this many failures of a move, which take 3 s or more, a failed source has been detected.
 constexpr uint32_t kCopyFailureLimit = 7;
-/// Only a copy shows that an excluded shard or rack works again, so one is tried at this interval.
+/// Only a copy shows that an excluded shard works again, so one is tried at this interval.
 constexpr Duration kExclusionPeriod = 60s;
+/// Likewise for a rack that clients have left. Two copies share a rack meanwhile.
+constexpr Duration kRackExclusionPeriod = 20s;
 
 }  // namespace
 
@@ -61,7 +63,7 @@ void ReachabilityMonitor::report_failure(ExtentId extent, const Error& error,
 bool ReachabilityMonitor::admit_move(ExtentId extent, MoveKind kind) {
   const ExtentEntry& entry = *controller_.get_map().find_entry(extent);
   if (is_leaving_unreachable_rack(controller_, entry)) {
-    rack_exclusion_end_ = get_now() + kExclusionPeriod;
+    rack_exclusion_end_ = get_now() + kRackExclusionPeriod;
   }
   return kind != MoveKind::rack_restoration || entry.is_moving() ||
          get_now() >= rack_exclusion_end_;
