@@ -5,6 +5,8 @@ namespace {
 
 /// Longer than a target on a loaded hard disk takes from one batch to its next request.
 constexpr Duration kReaderTimeout = 1s;
+/// A target that is further ahead does not wait, because it soon is a second copy.
+constexpr size_t kMaximumLeadBlocks = 8 * BufferBudget::kBatchBlocks;
 
 }  // namespace
 
@@ -34,12 +36,19 @@ Task<SourceBatch> SharedScan::read_batch(uint64_t reader, const FetchBlocksReque
     advanced_.notify_all();
   });
   const auto is_behind = [&](const auto& other) {
-    return other.second.is_active() && other.second.remaining_count > self.remaining_count;
+    const size_t count = other.second.remaining_count;
+    return other.second.is_active() && count > self.remaining_count &&
+           count <= self.remaining_count + kMaximumLeadBlocks;
   };
+  const TimePoint deadline = get_now() + kReaderTimeout;
   SourceBatch batch;
   while ((batch = find_prefix(request, store)).index_count == 0) {
+    if (get_now() >= deadline) {
+      batch = co_await read_source_batch(request, budget, store);
+      break;
+    }
     if (is_reading_ || std::ranges::any_of(readers_, is_behind)) {
-      co_await advanced_.wait_for(kReaderTimeout);
+      co_await advanced_.wait_until(deadline);
       continue;
     }
     last_batch_ = {};

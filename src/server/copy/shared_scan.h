@@ -23,7 +23,7 @@ Task<SourceBatch> read_source_batch(const FetchBlocksRequest& request, BufferBud
                                     BlockStore& store, std::function<bool()> is_abandoned = {});
 
 /// Lets the two new members of an extent share the reads of its last usable copy, which halves the
-/// time until writes resume. A target that is ahead waits for the other one.
+/// time until writes resume. A target that is slightly ahead waits briefly for the other one.
 class SharedScan {
  public:
   /// Like read_source_batch. `reader` identifies the target.

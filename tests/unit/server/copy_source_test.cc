@@ -99,5 +99,37 @@ TEST_F(CopySourceTest, FreesBatchesOfSilentTarget) {
   EXPECT_EQ(staged_count, 3);
 }
 
+class SharedScanTest : public testing::Test, protected StoreFixture {
+ protected:
+  SharedScanTest() : StoreFixture(64 * kMiB, 256) {
+    EVAC_CHECK(reopen() && write_batch(make_extent(0), make_data_blocks(0, 256, 1)));
+  }
+
+  Task<void> read_blocks(uint64_t reader, uint32_t first_index, uint32_t remaining_count) {
+    FetchBlocksRequest request{.header = {.extent = make_extent(0)},
+                               .indices = std::vector<uint32_t>(16),
+                               .priority = IoPriority::critical,
+                               .shared_remaining_count = remaining_count};
+    std::iota(request.indices.begin(), request.indices.end(), first_index);
+    co_await scan.read_batch(reader, request, budget, *store);
+  }
+
+  BufferBudget budget;
+  SharedScan scan;
+};
+
+TEST_F(SharedScanTest, TargetWithoutProgressDoesNotBlockTheOtherOne) {
+  const auto repeat_first_batch = [&]() -> Task<void> {
+    for (;; co_await sleep_for(500ms)) co_await read_blocks(1, 0, 256);
+  };
+  TaskScope failing_target;
+  failing_target.spawn(repeat_first_batch());
+  runtime.run_for(100ms);
+  TaskScope last_batch;
+  last_batch.spawn(read_blocks(2, 240, 16));
+  runtime.run_for(2s);
+  EXPECT_TRUE(last_batch.is_empty());
+}
+
 }  // namespace
 }  // namespace evac
