@@ -11,12 +11,15 @@ namespace {
 constexpr double kIncrease = 0.6 * kKiB;
 /// Above this size, growth rises with the square root of the window. Jitter takes a share of the
 /// window in each round trip, and would otherwise limit it on a path that has no queue.
-constexpr double kSmallSize = 8 * kKiB;
+constexpr double kSmallSize = 4 * kKiB;
 /// The share of an excess delay that one round trip corrects. More would overshoot, since the mean
 /// lags behind the queue.
 constexpr double kDecreaseGain = 0.3;
 /// The window follows a mean of this many round trips, and so ignores single bursts of clients.
 constexpr int kMeanSampleCount = 4;
+/// A delay counts as at most this many times the target. One pause of a host would otherwise shrink
+/// the window for many round trips.
+constexpr int64_t kMaximumSampleFactor = 2;
 /// Keeps a copy going on a link that others have filled.
 constexpr double kMinimumSize = 2 * kKiB;
 /// The default limit of a socket's send buffer; more would only wait in the source's process.
@@ -46,7 +49,7 @@ constexpr Duration kMaximumTransmissionTime = 4ms;
 constexpr Duration kRotationalTime = 4ms;
 constexpr Duration kSolidStateTime = 1ms;
 /// The mean round trip counts this many times, because a client's p99 includes its variation.
-constexpr double kPathWeight = 2;
+constexpr double kPathWeight = 4;
 /// Bounds the delay where the probes are misleading, because clients fill the link: a
 /// client's p99 is at most this many disk times.
 constexpr int kMaximumDiskTimes = 8;
@@ -125,12 +128,13 @@ void CopyWindow::record_round_trip(size_t chunk_size, Duration round_trip, Delay
   const Duration transmission_time =
       std::clamp(fastest_chunk_ - base_round_trip_, Duration(0), kMaximumTransmissionTime);
   round_trip -= transmission_time;
-  mean_round_trip_ += (round_trip - mean_round_trip_) / kMeanSampleCount;
-  const Duration delay = mean_round_trip_ - base_round_trip_;
   const Duration unloaded = std::max(probe_round_trip_, base_round_trip_);
   const Duration block_time = int64_t{kBlockSize / kMinimumChunkSize} * transmission_time;
   const Duration target =
       limit.compute_round_trip_limit(base_round_trip_, unloaded, block_time) - base_round_trip_;
+  const Duration sample = std::min(round_trip, base_round_trip_ + kMaximumSampleFactor * target);
+  mean_round_trip_ += (sample - mean_round_trip_) / kMeanSampleCount;
+  const Duration delay = mean_round_trip_ - base_round_trip_;
   // The chunks of one round trip add up to a whole step.
   const double weight = std::min(static_cast<double>(chunk_size) / size_, 1.0);
   if (delay > target) {
