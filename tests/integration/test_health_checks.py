@@ -218,3 +218,20 @@ def test_batch_that_cannot_drain_is_named_and_a_drain_under_load_raises_no_alarm
     create_filled_volume(cluster, "large", 48 * MIB)
     check = wait_until(lambda: get_checks(cluster).get("batch_cannot_drain"), "batch_cannot_drain")
     assert "firmware='FW0" in check["message"]
+
+
+def test_absent_hardware_is_named_after_its_repair(cluster):
+    create_filled_volume(cluster, "volume", 8 * MIB)
+    failed_id = cluster.list_disk_ids("storage-0")[0]
+    cluster.run("sim", "fail", failed_id)
+    cluster.wait_for_disk_state(failed_id, "failed")
+    cluster.wait_until_healthy()
+    cluster.kill_processes("storage-1")
+    wait_until(lambda: "offline_servers" in get_checks(cluster), "the check offline_servers")
+    cluster.wait_until_healthy()
+    checks = get_checks(cluster)
+    assert checks["offline_servers"]["message"].endswith(": storage-1")
+    assert checks["failed_disks"]["message"].endswith(f": {failed_id} on storage-0")
+    cluster.start_process("storage-1")
+    cluster.run("disk", "remove", failed_id)
+    wait_until(lambda: not get_checks(cluster), "a status without checks")

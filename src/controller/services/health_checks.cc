@@ -2,6 +2,8 @@
 
 #include <fmt/ranges.h>
 
+#include <set>
+
 #include "controller/recovery/recovery_checks.h"
 #include "controller/services/loss_service.h"
 #include "controller/services/maintenance_service.h"
@@ -23,7 +25,35 @@ void check_copies(const ClusterStatus& status, Checks& checks) {
        status.min_copies < kMajority ? CheckSeverity::critical : CheckSeverity::degraded,
        fmt::format("{} extents have fewer than {} copies; min_copies={}", status.extents_degraded,
                    kReplicaCount, status.min_copies),
-       "Start the servers of the offline disks in `evac disk list`, or wait for the repair."});
+       "Resolve the checks that name servers or disks, or wait for the repair."});
+}
+
+/// Their severity is `info`, because `missing_copies` reports what they cost until the repair.
+void check_absent_disks(const Fleet& fleet, Checks& checks) {
+  std::set<std::string> offline_servers;
+  std::vector<std::string> failed_disks;
+  for (const FleetDisk& disk : fleet.get_disks()) {
+    if (disk.record.presence == DiskPresence::removed) continue;
+    if (disk.record.is_lost() || disk.report.has_failed) {
+      failed_disks.push_back(fmt::format("{} on {}", disk.record.id, disk.record.server));
+    } else if (!disk.record.is_online()) {
+      offline_servers.insert(disk.record.server);
+    }
+  }
+  if (!offline_servers.empty()) {
+    checks.push_back(
+        {"offline_servers", CheckSeverity::info,
+         fmt::format("{} servers have offline disks: {}", offline_servers.size(),
+                     summarize_names({offline_servers.begin(), offline_servers.end()})),
+         "Start them. If one is gone for good, run `evac disk fail ID` for each of its disks."});
+  }
+  if (!failed_disks.empty()) {
+    checks.push_back({"failed_disks", CheckSeverity::info,
+                      fmt::format("{} disks have failed: {}", failed_disks.size(),
+                                  summarize_names(failed_disks)),
+                      "Replace each once `evac disk list --safe-to-pull` lists it, and run `evac "
+                      "disk remove ID`."});
+  }
 }
 
 void check_stalled_disks(const ControllerState& controller, Checks& checks) {
@@ -121,6 +151,7 @@ void check_stalled_clients(const ControllerState& controller, Checks& checks) {
 Checks run_health_checks(const ControllerState& controller, const ClusterStatus& status) {
   Checks checks;
   check_copies(status, checks);
+  check_absent_disks(controller.fleet, checks);
   check_placement(controller.fleet, controller.get_map(), status, checks);
   check_stalled_disks(controller, checks);
   if (status.min_copies == 0) check_lost_extents(controller.get_map(), checks);
