@@ -39,6 +39,8 @@ struct OpenVolumeRequest {
   bool is_read_only = false;
   /// For the audit log.
   ClientIdentity client;
+  /// A sender without VolumeLayout would address the wrong blocks of a striped volume.
+  bool supports_stripes = false;
 };
 
 struct LookupExtentsRequest {
