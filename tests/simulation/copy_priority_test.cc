@@ -73,8 +73,6 @@ TEST_P(OvertakingTest, RunningMoveOvertakesOthersWhenItsExtentBecomesExposed) {
     EVAC_CO_TRY(co_await controllers.call(ChangeDisksRequest{DiskAction::drain, {second}}));
     const TimePoint start_time = get_now();
     while (count_shared_extents(first, second) > 0) co_await sleep_for(10ms);
-    fmt::print("TIME {} first={}\n", (get_now() - start_time) / 1ms,
-               map.get_disk_extents(first).size());  // TMP
     EXPECT_LE((get_now() - start_time) / 1ms, GetParam().time_limit / 1ms);
     EXPECT_GE(map.get_disk_extents(first).size(), 20);
     co_return {};
@@ -101,7 +99,6 @@ TEST_F(CopyPriorityTest, RepairOnFullLinksStallsNoReadAndLosesNoHeartbeat) {
       for (const auto& [id, disk] : map.get_disks()) EXPECT_EQ(disk.is_online(), id != lost);
     }
     // The five links need 1.7 s for the repair, and the disk and a link 17 ms for a read.
-    fmt::print("TIME repair {}\n", (get_now() - start_time) / 1ms);  // TMP
     EXPECT_LT(get_now() - start_time, 7s);
     EXPECT_LT(longest_read, 100ms);
     co_return {};
