@@ -48,8 +48,11 @@ Result<ReplicaSet> ReplicaReplacer::choose_set(const ExtentEntry& entry,
 
 /// A new member takes mirrored writes into its reserve for repair, so a cluster that is filling up
 /// must not choose one by an outdated report, nor promise the same space twice.
+///
+/// Adds the other full members to `entry.evicted`, and replaces all or none. They would otherwise
+/// take turns in the write set, and each turn would copy the refused write into that reserve.
 Task<Result<ReplicaSet>> ReplicaReplacer::choose_set_with_space(
-    const ReplaceReplicaRequest& request, const ObservedEntry& observed) {
+    const ReplaceReplicaRequest& request, const ObservedEntry& observed, ExtentEntry& entry) {
   const uint64_t stored_bytes =
       EVAC_CO_TRY(co_await controller_.query_extent_size(request.extent, observed));
   const PlacementRequest placement{
@@ -57,9 +60,24 @@ Task<Result<ReplicaSet>> ReplicaReplacer::choose_set_with_space(
                              controller_.get_map().get_cluster()->get_extent_size()),
       .space_class = SpaceClass::client,
       .excluded_disk = request.disk};
-  DiskList refreshed_disks = observed.entry.get_active_members();
+  for (const DiskId disk : entry.current) {
+    if (disk == request.disk || contains_disk(entry.evicted, disk)) continue;
+    co_await controller_.fleet.refresh_report(disk);
+    if (!has_free_space(controller_.fleet, disk, kBlockSize, SpaceClass::client)) {
+      entry.evicted.push_back(disk);
+    }
+  }
+  const auto is_full_member = [&](DiskId disk) {
+    return contains_disk(entry.current, disk) && contains_disk(entry.evicted, disk);
+  };
+  DiskList refreshed_disks = entry.get_active_members();
   while (true) {
-    const ReplicaSet target = EVAC_CO_TRY(choose_set(observed.entry, placement));
+    const ReplicaSet target = EVAC_CO_TRY(choose_set(entry, placement));
+    if (std::ranges::any_of(target, is_full_member)) {
+      co_return make_error(ErrorCode::no_space,
+                           "no other servers have {} free bytes for the copies on full disks",
+                           placement.size_bytes);
+    }
     const auto* disk = std::ranges::find_if(
         target, [&](DiskId id) { return !contains_disk(refreshed_disks, id); });
     if (disk != target.end() && refreshed_disks.size() < kMaximumRefreshedDisks) {
@@ -128,7 +146,7 @@ Task<Result<void>> ReplicaReplacer::start_replacement(const ReplaceReplicaReques
   ExtentEntry entry = observed.entry;
   Result<ReplicaSet> target;
   if (request.cause == ErrorCode::no_space) {
-    target = EVAC_CO_TRY(co_await choose_set_with_space(request, observed));
+    target = EVAC_CO_TRY(co_await choose_set_with_space(request, observed, entry));
   } else {
     target = is_partition ? choose_reachable_set(entry, placement) : choose_set(entry, placement);
   }

@@ -21,7 +21,7 @@ class ReplicaReplacer {
   Result<ReplicaSet> choose_reachable_set(const ExtentEntry& entry,
                                           const PlacementRequest& request) const;
   Task<Result<ReplicaSet>> choose_set_with_space(const ReplaceReplicaRequest& request,
-                                                 const ObservedEntry& observed);
+                                                 const ObservedEntry& observed, ExtentEntry& entry);
 
   ControllerState& controller_;
 };
