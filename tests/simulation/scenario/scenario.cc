@@ -33,8 +33,9 @@ class Supervisor {
     EVAC_CO_TRY(co_await actions_.fill_disks(network_));
     co_await run_fault_phase();
     testbed_.plan.burst_period = kPollInterval;
-    // A burst of long writes can keep a healthy hard disk busy beyond the shortest I/O timeout.
-    testbed_.plan.range_probability = 0;
+    // A burst of long writes can keep a healthy hard disk busy beyond the shorter I/O timeouts.
+    if (testbed_.plan.io_timeout < VolumeClientOptions().io_timeout)
+      testbed_.plan.range_probability = 0;
     co_await sleep_for(kFaultExpiryTime);
 
     EVAC_CO_TRY(co_await wait_until_success("recovery", &Supervisor::check_recovery));

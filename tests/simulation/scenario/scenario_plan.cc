@@ -80,6 +80,11 @@ ScenarioPlan draw_scenario_plan(Simulator& simulator) {
   plan.is_reclamation_forced = simulator.get_random().draw_bool(0.5);
   plan.range_probability = draw_option(simulator, {0.0, 0.05, 0.3});
   plan.scan_probability = draw_option(simulator, {0.0, 0.02, 0.1});
+  // Read-ahead needs hard disks and a stream of 16 blocks.
+  if (plan.layout.disk_model == DiskModel::hdd && plan.scan_probability > 0 &&
+      simulator.get_random().draw_bool(0.5)) {
+    plan.volume_block_count = 24;
+  }
   plan.stripe_width = draw_option(simulator, {1, 1, 2, 3});
   plan.stripe_unit_blocks =
       std::min(draw_option(simulator, {1U, 2U, 4U}), plan.layout.extent_blocks);
