@@ -16,6 +16,8 @@ constexpr uint64_t kMaximumWindowBlocks = 96 * kMiB / kBlockSize;
 constexpr uint64_t kMaximumChunkBlocks = PrefetchBlocksRequest::kMaximumBlocks;
 /// A window holds a chunk for each replica, because scattered blocks need the seeks of all disks.
 constexpr uint64_t kChunksPerExtent = kReplicaCount;
+/// Otherwise a window on few disks would evict its own blocks.
+constexpr size_t kMaximumBlocksPerDisk = PrefetchBlocksRequest::kBlocksPerDisk * 3 / 4;
 /// Covers the window, and the requests in progress behind it.
 constexpr size_t kMaximumChunkCount = 256;
 
@@ -40,6 +42,15 @@ bool ReadAhead::Stream::is_continued_by(ByteRange request) const {
   const uint64_t distance =
       std::max(request.offset, end_offset) - std::min(request.offset, end_offset);
   return is_sequential() && distance <= std::min(byte_count, kMaximumWindowBlocks * kBlockSize / 8);
+}
+
+size_t ReadAhead::Stream::count_unread_blocks(DiskId disk) const {
+  size_t count = 0;
+  for (const Chunk& chunk : chunks) {
+    if (chunk.disk == disk && chunk.last_block_number >= end_offset / kBlockSize)
+      count += chunk.range.block_count;
+  }
+  return count;
 }
 
 const ReadAhead::Chunk* ReadAhead::Stream::find_chunk(uint32_t extent_index,
@@ -78,8 +89,7 @@ void ReadAhead::record_request(ByteRange request, uint64_t volume_size) {
 void ReadAhead::extend_window(Stream& stream, uint64_t volume_size) {
   const uint64_t width = layout_.get_stripe_width();
   const uint64_t window_blocks =
-      std::min({kWindowFactor * stream.byte_count / kBlockSize, kMaximumWindowBlocks,
-                2 * kReplicaCount * width * kMaximumChunkBlocks});
+      std::min(kWindowFactor * stream.byte_count / kBlockSize, kMaximumWindowBlocks);
   const auto chunk_blocks = static_cast<uint32_t>(
       std::clamp<uint64_t>(std::bit_ceil(window_blocks / (kChunksPerExtent * width)),
                            kMaximumRangeBlocks, kMaximumChunkBlocks));
@@ -94,24 +104,30 @@ void ReadAhead::extend_window(Stream& stream, uint64_t volume_size) {
           std::min(run.first_index / kMaximumRangeBlocks * kMaximumRangeBlocks + chunk_blocks,
                    layout_.count_extent_blocks(run.extent_index, volume_size));
       const ExtentRange range{run.extent_index, run.first_index, end_index - run.first_index};
-      const DiskId disk = start_prefetch(range);
-      // The next request tries again, because a new client does not know yet what its disks are.
+      const DiskId disk = start_prefetch(stream, range);
+      // The next request tries again. A new client does not know yet what its disks are.
       if (disk == DiskId::none) return;
       if (stream.chunks.size() == kMaximumChunkCount) stream.chunks.erase(stream.chunks.begin());
-      chunk = &stream.chunks.emplace_back(range, disk);
+      chunk = &stream.chunks.emplace_back(
+          range, disk, layout_.get_block_number({run.extent_index, end_index - 1}));
     }
     stream.next_block += std::min(
         run.block_count, chunk->range.first_index + chunk->range.block_count - run.first_index);
   }
 }
 
-DiskId ReadAhead::start_prefetch(ExtentRange range) {
+DiskId ReadAhead::start_prefetch(const Stream& stream, ExtentRange range) {
   const ExtentCache::Entry observed = cache_.find_entry(range.extent_index);
   if (!observed) return DiskId::none;
   const ExtentEntry& entry = observed->entry;
   ReplicaSelector& selector = context_.selector;
-  const DiskId disk = selector.rank_disks({entry.current.begin(), entry.current.end()})[0];
-  if (!selector.is_rotational(disk)) return DiskId::none;
+  DiskList disks = selector.rank_disks({entry.current.begin(), entry.current.end()});
+  const auto best = std::ranges::find_if(disks, [&](DiskId disk) {
+    return selector.is_usable(disk) &&
+           stream.count_unread_blocks(disk) + range.block_count <= kMaximumBlocksPerDisk;
+  });
+  if (best == disks.end() || !selector.is_rotational(*best)) return DiskId::none;
+  const DiskId disk = *best;
   const ReplicaHeader header{disk, {volume_, range.extent_index}, entry.epoch, observed->revision};
   prefetches_.spawn(send_prefetch(context_, {header, range.first_index, range.block_count},
                                   selector.count_read(disk)));

@@ -26,12 +26,15 @@ class ReadAhead {
   struct Chunk {
     ExtentRange range;
     DiskId disk = DiskId::none;
+    uint64_t last_block_number = 0;
   };
 
   /// Requests of which each starts where the previous one has ended.
   struct Stream {
     bool is_sequential() const;
     bool is_continued_by(ByteRange request) const;
+    /// Counts the blocks of the chunks on `disk` that the stream has not passed.
+    size_t count_unread_blocks(DiskId disk) const;
     const Chunk* find_chunk(uint32_t extent_index, uint32_t block_index) const;
 
     uint64_t end_offset = 0;
@@ -47,7 +50,7 @@ class ReadAhead {
   Stream& select_stream(ByteRange request);
   void extend_window(Stream& stream, uint64_t volume_size);
   /// Returns the disk that it has asked, or DiskId::none.
-  DiskId start_prefetch(ExtentRange range);
+  DiskId start_prefetch(const Stream& stream, ExtentRange range);
 
   ClientContext& context_;
   const ExtentCache& cache_;

@@ -57,12 +57,15 @@ DiskList ReplicaSelector::rank_disks(DiskList disks, DiskId prefetching_disk) {
   return disks;
 }
 
-bool ReplicaSelector::can_tie(DiskId disk) {
+bool ReplicaSelector::is_usable(DiskId disk) {
   const Load& load = loads_[disk];
-  // A slow disk is idle, so it would start first and finish last.
   const bool is_slow = load.is_slow && get_now() < load.status_time + kHealthLifetime;
-  return is_rotational(disk) && !is_slow && load.pending_reads < kMaximumTiedDepth &&
-         estimate_cost(disk, get_now()) < kPenaltyCost;
+  return !is_slow && estimate_cost(disk, get_now()) < kPenaltyCost;
+}
+
+bool ReplicaSelector::can_tie(DiskId disk) {
+  // A slow disk is idle, so it would start first and finish last.
+  return is_rotational(disk) && loads_[disk].pending_reads < kMaximumTiedDepth && is_usable(disk);
 }
 
 void ReplicaSelector::record_disk_kind(DiskId disk, bool is_rotational) {

@@ -27,6 +27,8 @@ class ReplicaSelector {
   bool check_down(DiskId disk);
 
   DiskDirectory& get_directory() { return directory_; }
+  /// False for a disk that is slow, unreachable or has just failed a request.
+  bool is_usable(DiskId disk);
   /// True if a read that is queued on `disk` should be tied to requests to other replicas.
   bool can_tie(DiskId disk);
   bool is_rotational(DiskId disk) {

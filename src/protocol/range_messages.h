@@ -49,6 +49,8 @@ struct WriteRangeRequest {
 struct PrefetchBlocksRequest {
   static constexpr Method kMethod = Method::prefetch_blocks;
   static constexpr uint32_t kMaximumBlocks = 64;
+  /// The memory that a shard has for each of its disks.
+  static constexpr size_t kBlocksPerDisk = 16 * kMiB / kBlockSize;
   struct Response {
     ReplicaStatus status;
   };

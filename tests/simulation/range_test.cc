@@ -3,7 +3,6 @@
 #include <gmock/gmock.h>
 
 #include "protocol/range_messages.h"
-#include "server/replica/read_ahead_cache.h"
 #include "simulation/scripted_extent.h"
 
 namespace evac::simulation {
@@ -199,7 +198,7 @@ TEST_F(ReadAheadTest, StaysWithinItsBudget) {
     for (uint32_t index = 0; index < kBlockCount; index += kChunkBlocks) {
       EVAC_CO_TRY(co_await prefetch_blocks(client, entry.current[0], index, kChunkBlocks));
     }
-    EXPECT_EQ(co_await count_cached_blocks(client), ReadAheadCache::kBlocksPerDisk);
+    EXPECT_EQ(co_await count_cached_blocks(client), PrefetchBlocksRequest::kBlocksPerDisk);
     co_return {};
   });
 }

@@ -1,5 +1,7 @@
 #include "server/replica/read_ahead_cache.h"
 
+#include "protocol/range_messages.h"
+
 namespace evac {
 namespace {
 
@@ -9,7 +11,7 @@ constexpr Duration kMinimumRetention = 500ms;
 }  // namespace
 
 bool ReadAheadCache::make_room() {
-  while (entries_.size() >= kBlocksPerDisk * shard_.disks.size()) {
+  while (entries_.size() >= PrefetchBlocksRequest::kBlocksPerDisk * shard_.disks.size()) {
     if (loaded_entries_.empty() ||
         get_now() < loaded_entries_.front().load_time + kMinimumRetention) {
       return false;

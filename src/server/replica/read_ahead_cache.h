@@ -11,8 +11,6 @@ namespace evac {
 /// Copies, scrubbing and fsck read the store directly. See docs/large-requests.md.
 class ReadAheadCache {
  public:
-  static constexpr size_t kBlocksPerDisk = 16 * kMiB / kBlockSize;
-
   explicit ReadAheadCache(const ShardState& shard) : shard_(shard) {}
 
   /// Reads those data blocks of the range that are not cached, as far as the budget allows.
