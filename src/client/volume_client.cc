@@ -159,13 +159,13 @@ Task<Result<std::shared_ptr<Volume>>> VolumeClient::open_volume(std::string name
       }
     }
     co_return co_await get_controllers().call(
-        OpenVolumeRequest{name, options.is_read_only, options.client},
+        OpenVolumeRequest{name, options.is_read_only, options.client, true},
         is_known ? kReopenTimeout : kOpenTimeout);
   };
   auto response = co_await request_volume();
   if (!response && response.error().code == ErrorCode::no_space) {
     // A full etcd allocates no generation. Reads need none, and the first write asks again.
-    response = co_await get_controllers().call(OpenVolumeRequest{name, true, options.client},
+    response = co_await get_controllers().call(OpenVolumeRequest{name, true, options.client, true},
                                                kOpenTimeout);
     if (response) response->is_read_only = false;
   }

@@ -164,7 +164,7 @@ Task<Result<void>> VolumeSession::acquire_writer(Connection& connection, const W
 
 Task<Result<void>> VolumeSession::allocate_generation(OwnershipClaim& claim) {
   const auto response = EVAC_CO_TRY(co_await context_.controllers.call(
-      OpenVolumeRequest{name_, false, options_.client}, context_.io_timeout));
+      OpenVolumeRequest{name_, false, options_.client, true}, context_.io_timeout));
   const VolumeRecord& record = response.volume;
   // The generation is later than the open, so the map cannot detect an owner in between.
   const bool is_own_generation = record.generation == settler_->get_generation() &&
