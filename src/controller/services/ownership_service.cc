@@ -67,8 +67,14 @@ Task<Result<OpenVolumeRequest::Response>> OwnershipService::open_volume(
     EVAC_TRY(controller_.check_reconciled());
     EVAC_TRY(controller_.recovery.check_confirmed());
     const VolumeRecord* volume = state.find_volume(request.name);
-    if (volume != nullptr && volume->state == VolumeState::ready) return *volume;
-    return make_error(ErrorCode::not_found, "volume '{}' does not exist", request.name);
+    if (volume == nullptr || volume->state != VolumeState::ready) {
+      return make_error(ErrorCode::not_found, "volume '{}' does not exist", request.name);
+    }
+    if (volume->stripe_width > 1 && !request.supports_stripes) {
+      return make_error(ErrorCode::permission_denied,
+                        "volume '{}' is striped; upgrade this program", request.name);
+    }
+    return *volume;
   };
   const bool is_reader = request.is_read_only || is_read_only(peer->identity);
   const auto needs_generation = [&](const VolumeRecord& volume) {
