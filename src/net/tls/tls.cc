@@ -41,6 +41,9 @@ class TlsListener final : public Listener {
       Semaphore::Permit permit = co_await pending_limit_.acquire();
       std::unique_ptr<Stream> stream = co_await inner_->accept();
       tasks_.spawn(authenticate_peer(std::move(stream), std::move(permit)));
+      // A handshake takes milliseconds of CPU time. With a hundred in one round, the established
+      // connections would time out, and their reconnections would keep the thread saturated.
+      co_await yield_round();
     }
   }
 
