@@ -99,7 +99,8 @@ ResultTask<void> write_from(VolumePointer volume, uint64_t offset,
                             std::span<const std::byte> source) {
   evac::Buffer data = evac::Buffer::allocate(source.size());
   ++volume->copy_count;
-  co_await evac::run_on_worker(source.size(), [&] { std::ranges::copy(source, data.data()); });
+  co_await evac::run_on_worker(evac::has_spare_cores() ? source.size() : 0,
+                               [&] { std::ranges::copy(source, data.data()); });
   --volume->copy_count;
   volume->copy_completed.notify_all();
   co_return co_await volume->handle->write(offset, std::move(data));

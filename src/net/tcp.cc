@@ -125,7 +125,7 @@ Task<Result<size_t>> TcpStream::read_some(std::span<const iovec> buffers) {
         size = codec_ ? codec_->receive_bytes(socket, buffers) : socket.receive_bytes(buffers);
       };
       if (uses_workers_ && socket.is_ready && buffers.front().iov_len >= kMinimumWorkerBytes &&
-          get_readable_size(socket_) >= kMinimumWorkerBytes / 2) {
+          has_spare_cores() && get_readable_size(socket_) >= kMinimumWorkerBytes / 2) {
         co_await read_job_.emplace(receive).wait_until_complete();
       } else {
         receive();
@@ -149,7 +149,7 @@ Task<Result<size_t>> TcpStream::write_some(std::span<const iovec> buffers) {
     const auto send = [&] {
       size = codec_ ? codec_->send_bytes(socket, buffers) : socket.send_bytes(buffers);
     };
-    if (uses_workers_ && get_total_size(buffers) >= kMinimumWorkerBytes) {
+    if (uses_workers_ && get_total_size(buffers) >= kMinimumWorkerBytes && has_spare_cores()) {
       co_await WorkerJob(send).wait_until_complete();
     } else {
       send();

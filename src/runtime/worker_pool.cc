@@ -1,6 +1,7 @@
 #include "runtime/worker_pool.h"
 
 #include <pthread.h>
+#include <sys/resource.h>
 
 #include <condition_variable>
 #include <list>
@@ -15,6 +16,9 @@ namespace {
 constexpr Duration kIdleThreadLifetime = 5s;
 /// A worker frees buffers that other threads have allocated, and needs few itself.
 constexpr size_t kThreadCacheBytes = kMiB;
+constexpr Duration kPreemptionSampleInterval = 100ms;
+/// A thread that shares its core is preempted after a time slice of a few milliseconds.
+constexpr Duration kMinimumTimeBetweenPreemptions = 20ms;
 
 }  // namespace
 
@@ -127,6 +131,21 @@ Task<void> run_on_worker(size_t byte_count, std::function<void()> function) {
   if (byte_count < kMinimumWorkerBytes) co_return function();
   WorkerJob job(std::move(function));
   co_await job.wait_until_complete();
+}
+
+bool has_spare_cores() {
+  thread_local TimePoint sample_time;
+  thread_local long preemption_count = 0;
+  thread_local bool is_rarely_preempted = true;
+  const Duration interval = get_now() - sample_time;
+  if (interval >= kPreemptionSampleInterval) {
+    rusage usage{};
+    ::getrusage(RUSAGE_THREAD, &usage);
+    const long new_count = usage.ru_nivcsw - std::exchange(preemption_count, usage.ru_nivcsw);
+    is_rarely_preempted = new_count * kMinimumTimeBetweenPreemptions <= interval;
+    sample_time += interval;
+  }
+  return is_rarely_preempted;
 }
 
 }  // namespace evac

@@ -35,4 +35,8 @@ class WorkerJob {
 /// Runs `function`, which processes `byte_count` bytes, as a WorkerJob if that is worthwhile.
 Task<void> run_on_worker(size_t byte_count, std::function<void()> function);
 
+/// False while the calling thread is often preempted. Each handoff then waits for a core, and a
+/// pipeline of short jobs runs at half the speed of one thread.
+bool has_spare_cores();
+
 }  // namespace evac
