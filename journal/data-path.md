@@ -179,6 +179,41 @@ Zen 5, TCP, queue depth 4, CPU time in ms per read:
 | Prefetch frames | 7.4 / 6.7 / 6.7 | Removed |
 | 16 instead of 64 blocks of a request in parallel | 6.5 / 6.6 / 6.5 | Removed: a single request would need four round trips |
 
+## Fourth series: NBD with TLS and encrypted disks
+
+The aim was a third less CPU time than `896939c` with TLS, which does not encrypt its disks. The
+roofline of the mix on Zen 5, with 0.76 reads and 0.24 writes:
+
+| Step | us each | Per operation | us |
+|---|---|---|---|
+| 64 KiB over loopback TCP, with its small message ([above](#roofline)) | 46 | 1 + 1.48 | 114 |
+| A version query | 21 | 0.76 | 16 |
+| 64 KiB from or to tmpfs | 16 | 1.48 | 24 |
+| AES-GCM in the gateway and the servers (a loop, in the cache) | 5.0 | 1 + 2.96 | 20 |
+| AES-GCM in libnbd's GnuTLS (from a profile) | 27 | 1 | 27 |
+| AES-XTS (a loop) | 7.0 | 1.48 | 10 |
+| CRC32C | 1.7 | 2.48 | 4 |
+| Total | | | 215 |
+
+Each block is copied twice per hop, by the kernel, and once per disk. Without batching, an operation
+makes 3.24 round trips, so 13 socket calls. The sum leaves nothing for the protocol or the load
+generator, and is already 70% of the 305 us that `896939c` took in the quietest runs on this
+processor. A third less is therefore out of reach here without fewer hops.
+
+| Change | Its own gain | Decision |
+|---|---|---|
+| [A TLS record layer](tls-cipher.md#a-record-layer-instead-of-the-provider) | 14% of the gateway's time | Kept |
+| [XTS with VAES](disk-encryption.md#cipher) | 4 us a block in a loop, so 6 us an operation | Kept |
+| Both, with the next row | 362 (345-383) us against 414 (398-432); `896939c` 399 (382-418) | |
+| Pooled reference counts of buffers, and fewer atomic operations and coroutines for a frame | Not measurable alone | Kept |
+| `TCP_NOTSENT_LOWAT`, for fair queuing | 180 (169-200) us against 185 (181-187) without, library, plaintext | Kept |
+| mimalloc in huge pages | 457 (367-470) against 455 (415-516), seven runs on 8 cores | Not kept |
+| tcmalloc, whose free lists are LIFO | 452 (391-500) against the same | Not kept |
+
+Afterwards, the kernel has half of the gateway's and the servers' time, the ciphers 18%, and this
+project's code with its allocator a quarter. No function of the project exceeds 2%. In the servers,
+that code grew from about 38 to 54 us since `896939c`, which cancels half of their gain.
+
 ## Wrong guesses
 
 - **Kernel copies.** The largest symbol of the first profiles was the copy, but the many small symbols

@@ -47,3 +47,8 @@ stay on the loop. Without idle cores, workers only add thread switches.
   found that.
 - **Each worker filled a buffer cache of 64 MiB** with what the loops had allocated, so 32 stalled
   TLS readers grew a gateway to 2.3 GiB.
+- **Workers on a busy host** halved throughput: 416-521 reads a second against 941-1,071 without,
+  with eight volumes at a load of 40 on 32 cores. The workers waited for a core four times as long as
+  they ran. Letting an idle loop run its own queued jobs did not help (484-639 against 885-996), and
+  would block a storage thread during recovery. A loop now keeps its transfers while it is itself
+  preempted more than five times in 100 ms: 1,483-2,198 against 1,813-2,232.
