@@ -197,8 +197,8 @@ roofline of the mix on Zen 5, with 0.76 reads and 0.24 writes:
 
 Each block is copied twice per hop, by the kernel, and once per disk. Without batching, an operation
 makes 3.24 round trips, so 13 socket calls. The sum leaves nothing for the protocol or the load
-generator, and is already 70% of the 305 us that `896939c` took in the quietest runs on this
-processor. A third less is therefore out of reach here without fewer hops.
+generator, and is already 70 to 80% of the 260 to 310 us that `896939c` took in its quietest runs on
+this processor. A third less is therefore out of reach here without fewer hops.
 
 | Change | Its own gain | Decision |
 |---|---|---|
@@ -211,8 +211,9 @@ processor. A third less is therefore out of reach here without fewer hops.
 | tcmalloc, whose free lists are LIFO | 452 (391-500) against the same | Not kept |
 
 Afterwards, the kernel has half of the gateway's and the servers' time, the ciphers 18%, and this
-project's code with its allocator a quarter. No function of the project exceeds 2%. In the servers,
-that code grew from about 38 to 54 us since `896939c`, which cancels half of their gain.
+project's code with its allocator a quarter. Of that code, only the allocators exceed 1% each. In the
+servers it has grown from about 38 to 54 us since `896939c`, while OpenSSL's records had cost them 24
+(one profile of each).
 
 ## Wrong guesses
 
