@@ -51,4 +51,6 @@ stay on the loop. Without idle cores, workers only add thread switches.
   with eight volumes at a load of 40 on 32 cores. The workers waited for a core four times as long as
   they ran. Letting an idle loop run its own queued jobs did not help (484-639 against 885-996), and
   would block a storage thread during recovery. A loop now keeps its transfers while it is itself
-  preempted more than five times in 100 ms: 1,483-2,198 against 1,813-2,232.
+  preempted more than five times in 100 ms: 1,483-2,198 against 1,813-2,232. On the 8 cores above,
+  that gives up part of the gain: one volume writes 1.4 times as fast as without workers, and reads
+  1.35 times as fast with TLS and no faster without.
