@@ -194,10 +194,9 @@ def test_storage_server_checks_volume(tls_cluster, volume, expected):
     connection, header = connect_replica(tls_cluster, volume, "alice")
     assert connection.call(METHODS["read_block"], *header, 0, False, 0, 4096) == expected
     assert connection.call(METHODS["get_table"], *header, 0, 16, 0) == expected
-    zero_block = (0, 1, 1, 0, 0)
-    # An authorized write-back reaches the version check, and the owner's version is higher.
-    status = connection.call(METHODS["write_block"], *header, *zero_block, True)
-    assert status == (RETRY if expected == SUCCESS else expected)
+    # No other test writes this block, so its version is the highest.
+    zero_block = (15, 1, 1, 0, 0)
+    assert connection.call(METHODS["write_block"], *header, *zero_block, True) == expected
 
 
 def test_former_replica_does_not_disclose_the_entry_of_another_volume(tls_cluster):
