@@ -13,7 +13,6 @@ constexpr Duration kStreamTimeout = 10s;
 /// The window is at most this multiple of what the stream has read, which bounds the waste.
 constexpr uint64_t kWindowFactor = 8;
 constexpr uint64_t kMaximumWindowBlocks = 96 * kMiB / kBlockSize;
-constexpr uint64_t kMaximumChunkBlocks = PrefetchBlocksRequest::kMaximumBlocks;
 /// A window holds a chunk for each replica, because scattered blocks need the seeks of all disks.
 constexpr uint64_t kChunksPerExtent = kReplicaCount;
 /// Otherwise a window on few disks would evict its own blocks.
@@ -92,7 +91,7 @@ void ReadAhead::extend_window(Stream& stream, uint64_t volume_size) {
       std::min(kWindowFactor * stream.byte_count / kBlockSize, kMaximumWindowBlocks);
   const auto chunk_blocks = static_cast<uint32_t>(
       std::clamp<uint64_t>(std::bit_ceil(window_blocks / (kChunksPerExtent * width)),
-                           kMaximumRangeBlocks, kMaximumChunkBlocks));
+                           kMaximumRangeBlocks, PrefetchBlocksRequest::kMaximumBlocks));
   const uint64_t end_block = std::min(stream.end_offset / kBlockSize + window_blocks,
                                       divide_rounding_up(volume_size, kBlockSize));
   while (stream.next_block < end_block) {

@@ -126,6 +126,17 @@ TEST_F(RangeTest, PartialWriteKeepsTheBytesOfARangeWriteBeforeIt) {
   });
 }
 
+TEST_F(RangeTest, PartialWriteIncludesEachBlockOfAFailedRangeWrite) {
+  run_on_volume(2, [&](VolumeClient&, Volume& volume) -> Task<Result<void>> {
+    for (Machine& server : cluster.get_servers()) server.stop_process(StopKind::kill);
+    EXPECT_FALSE(co_await volume.write(0, make_blocks(2, kNewValue)));
+    for (Machine& server : cluster.get_servers()) server.start_process();
+    EVAC_CO_TRY(co_await volume.write(kBlockSize, make_block(9).slice(0, 1)));
+    EXPECT_THAT(co_await read_values(volume, 1, 1), ElementsAre(kNewValue));
+    co_return {};
+  });
+}
+
 TEST_F(RangeTest, RefusesRangesThatAreEmptyTooLongOrBeyondTheExtent) {
   run_on_volume(1, [&](VolumeClient& client, Volume&) -> Task<Result<void>> {
     const auto is_invalid = [&](auto request) -> Task<bool> {

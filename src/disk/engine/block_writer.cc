@@ -283,7 +283,8 @@ bool BlockWriter::skip_if_superseded(Request& request) const {
 
 Result<std::vector<SlotClaim>> BlockWriter::claim_chunk(Request& request, uint32_t chunk_slots,
                                                         std::vector<Buffer>& buffers) {
-  Placement placement = request.blocks.size() == 1 ? Placement::single : Placement::batch;
+  // A client's range takes armed slots too, which are mostly adjacent, and so needs no commit.
+  Placement placement = request.is_volatile() ? Placement::batch : Placement::single;
   if (request.consecutive_error_count >= kRelocationErrorCount) placement = Placement::random;
   std::vector<SlotClaim> claims;
   while (request.next_block < request.blocks.size() && claims.size() < chunk_slots) {
