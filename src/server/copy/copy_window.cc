@@ -17,9 +17,6 @@ constexpr double kSmallSize = 4 * kKiB;
 constexpr double kDecreaseGain = 0.3;
 /// The window follows a mean of this many round trips, and so ignores single bursts of clients.
 constexpr int kMeanSampleCount = 4;
-/// A delay counts as at most this many times the target. One pause of a host would otherwise shrink
-/// the window for many round trips.
-constexpr int64_t kMaximumSampleFactor = 2;
 /// Keeps a copy going on a link that others have filled.
 constexpr double kMinimumSize = 2 * kKiB;
 /// The default limit of a socket's send buffer; more would only wait in the source's process.
@@ -49,7 +46,7 @@ constexpr Duration kMaximumTransmissionTime = 4ms;
 constexpr Duration kRotationalTime = 4ms;
 constexpr Duration kSolidStateTime = 1ms;
 /// The mean round trip counts this many times, because a client's p99 includes its variation.
-constexpr double kPathWeight = 4;
+constexpr double kPathWeight = 2;
 /// Bounds the delay where the probes are misleading, because clients fill the link: a
 /// client's p99 is at most this many disk times.
 constexpr int kMaximumDiskTimes = 8;
@@ -132,8 +129,7 @@ void CopyWindow::record_round_trip(size_t chunk_size, Duration round_trip, Delay
   const Duration block_time = int64_t{kBlockSize / kMinimumChunkSize} * transmission_time;
   const Duration target =
       limit.compute_round_trip_limit(base_round_trip_, unloaded, block_time) - base_round_trip_;
-  const Duration sample = std::min(round_trip, base_round_trip_ + kMaximumSampleFactor * target);
-  mean_round_trip_ += (sample - mean_round_trip_) / kMeanSampleCount;
+  mean_round_trip_ += (round_trip - mean_round_trip_) / kMeanSampleCount;
   const Duration delay = mean_round_trip_ - base_round_trip_;
   // The chunks of one round trip add up to a whole step.
   const double weight = std::min(static_cast<double>(chunk_size) / size_, 1.0);
