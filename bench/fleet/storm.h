@@ -16,7 +16,7 @@ struct StormOptions {
   std::optional<double> death_minutes;
   double hang_share = 0;
   double end_minutes = 1e6;
-  double copy_megabytes = 16.5;
+  double copy_megabytes = 16;
   double critical_megabytes = 58;
   double link_megabytes = 1000;
   double speedup = 20;
