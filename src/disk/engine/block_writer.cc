@@ -14,9 +14,12 @@ constexpr Duration kSlotWaitInterval = 1ms;
 /// A smaller batch ends its copy, whose cutover should not wait for a shared flush.
 constexpr size_t kMinimumSharedFlushBlocks = 128;
 /// A rewrite and the seek back to the copy then take a third of the time that other clients leave.
-constexpr Duration kRewriteInterval = 125ms;
-/// Rewrites that are not delayed, so that a block that is only popular is not affected.
-constexpr int64_t kRewriteBurstCount = 4;
+constexpr Duration kRewriteDelay = 125ms;
+/// Covers the client's wait for the other replicas of the previous write.
+constexpr Duration kRewriteStreakTimeout = 40ms;
+/// Of the writes to a block that is only popular, with 10 a second, fewer than 1 in 1,000 exceed
+/// it.
+constexpr uint32_t kUndelayedRewriteCount = 12;
 /// The bound of a disk's copy buffers.
 constexpr uint64_t kMaximumSlabBytes = 64 * kMiB;
 /// A small disk is drained too soon to need them.
@@ -127,27 +130,20 @@ void BlockWriter::stop_merging(const Request& request) {
   }
 }
 
-TimePoint BlockWriter::compute_start_time(const Request& request) {
-  const SpaceAccount& space = metadata_.get_space();
+bool BlockWriter::record_rewrite(const Request& request) {
   if (!scheduler_.is_rotational() || request.priority != IoPriority::client ||
-      request.blocks.size() != 1 || !space.has_reservation(request.extent)) {
-    return {};
+      request.blocks.size() != 1 || !metadata_.get_space().has_reservation(request.extent)) {
+    return false;
   }
-  std::erase_if(last_writes_,
-                [&](const auto& element) { return !space.has_reservation(element.first); });
-  LastWrite& last = last_writes_[request.extent];
-  const uint32_t index = request.blocks[0].index;
-  if (std::exchange(last.block_index, index) != index) return {};
-  last.rewrite_time =
-      std::max(last.rewrite_time, get_now() - kRewriteBurstCount * kRewriteInterval) +
-      kRewriteInterval;
-  return last.rewrite_time;
+  std::erase_if(rewrite_streaks_,
+                [](const auto& element) { return element.second.expiry_time < get_now(); });
+  RewriteStreak& streak = rewrite_streaks_[{request.extent, request.blocks[0].index}];
+  streak.expiry_time = TimePoint::max();
+  return ++streak.write_count > kUndelayedRewriteCount;
 }
 
 Task<void> BlockWriter::run_request(std::shared_ptr<Request> request) {
-  if (const TimePoint start_time = compute_start_time(*request); start_time > get_now()) {
-    co_await sleep_until(start_time);
-  }
+  if (record_rewrite(*request)) co_await sleep_for(kRewriteDelay);
   JournalWriter& journal = metadata_.get_journal();
   Result<void> result = co_await write_and_flush(*request);
   if (!journal.is_durable(request->position)) {
@@ -156,6 +152,11 @@ Task<void> BlockWriter::run_request(std::shared_ptr<Request> request) {
     const ScopeExit leave([&] { scheduler_.add_commit_waiters(-waiter_count); });
     Result<void> committed = co_await journal.commit(request->position);
     if (result) result = std::move(committed);
+  }
+  if (request->blocks.size() == 1) {
+    const auto streak = rewrite_streaks_.find({request->extent, request->blocks[0].index});
+    if (streak != rewrite_streaks_.end())
+      streak->second.expiry_time = get_now() + kRewriteStreakTimeout;
   }
   if (!request->result) request->result = std::move(result);
   request->completed.notify_all();

@@ -50,11 +50,11 @@ class BlockWriter {
     Signal completed;
   };
 
-  /// The last client write to an extent that is being copied.
-  struct LastWrite {
-    uint32_t block_index = 0;
-    /// The earliest time for the next rewrite of that block.
-    TimePoint rewrite_time;
+  /// Client writes to one block, each of which arrived as soon as the previous one had completed.
+  struct RewriteStreak {
+    uint32_t write_count = 0;
+    /// The maximum while a write is incomplete.
+    TimePoint expiry_time;
   };
 
   Task<Result<void>> submit_request(std::shared_ptr<Request> request,
@@ -65,10 +65,11 @@ class BlockWriter {
   std::shared_ptr<Request> merge_request(const std::shared_ptr<Request>& request);
   void stop_merging(const Request& request);
 
-  /// Limits the rewrites of one block while its extent is being copied to a hard disk. They would
-  /// leave the source and the target only the time for seeks. The writes that arrive meanwhile
-  /// merge, here or in the client, so the delay builds no backlog.
-  TimePoint compute_start_time(const Request& request);
+  /// Counts `request` in the streak of its block, and returns true if it must be delayed. A block
+  /// that is rewritten without pause would leave the source and the target of its extent's copy
+  /// only the time for seeks. The writes that arrive meanwhile merge, so the delay builds no
+  /// backlog.
+  bool record_rewrite(const Request& request);
 
   Task<void> run_request(std::shared_ptr<Request> request);
   Task<Result<void>> write_and_flush(Request& request);
@@ -94,7 +95,8 @@ class BlockWriter {
   IntrusiveList<Request> requests_;
   /// The single-block requests that have not reached the device.
   boost::unordered_flat_map<BlockKey, std::shared_ptr<Request>> mergeable_requests_;
-  std::map<ExtentId, LastWrite> last_writes_;
+  /// Only for the extents that are being copied to a hard disk.
+  std::map<BlockKey, RewriteStreak> rewrite_streaks_;
   /// For the copies to and from this disk.
   BatchAllocator::SlabReservation slabs_;
   TaskScope tasks_;

@@ -105,6 +105,19 @@ TEST_F(StoreSchedulingTest, HotBlockLeavesTheDiskToItsExtentsCopy) {
   EXPECT_GT(counter_ - initial_counter, 50);
 }
 
+TEST_F(StoreSchedulingTest, PopularBlockIsNotDelayedDuringItsExtentsCopy) {
+  const ExtentId extent = make_extent(kExtentCount);
+  const auto reservation = store->reserve_space(extent, kExtentBlocks, SpaceClass::repair).value();
+  int delayed_count = 0;
+  for (int count = 0; count < 1000; ++count) {
+    runtime.run_for(from_seconds(-0.09 * std::log(1 - get_random().draw_fraction())));
+    const TimePoint start_time = get_now();
+    ASSERT_TRUE(write(extent, make_data_block(0, ++counter_)));
+    delayed_count += get_now() - start_time > 100ms ? 1 : 0;
+  }
+  EXPECT_LT(delayed_count, 5);
+}
+
 TEST_F(StoreSchedulingTest, ClientWaitsForAtMostOneBackgroundChunk) {
   uint64_t background_count = 0;
   TaskScope scope;
