@@ -59,7 +59,11 @@ class RecordedVolume:
     """A volume that only recorders access."""
 
     def __init__(self, cluster: LocalCluster, name: str, size: int, shared: bool) -> None:
-        cluster.create_volume(name, size, shared)
+        flags = ["--shared"] if shared else []
+        # Extents of 1 MiB are not striped by default. The previous release has no stripes.
+        if "--stripe-width" in cluster.run("volume", "create", "--help").stdout:
+            flags += ["--stripe-width=3", "--stripe-unit=64KiB"]
+        cluster.run("volume", "create", name, "--size", size, *flags)
         self.name = name
         self.recordings: list[Recording] = []
         self._block_count = size // BLOCK_SIZE

@@ -36,7 +36,7 @@ def tls_cluster(tmp_path_factory):
         for name in ("own", "other"):
             cluster.create_volume(name, "4MiB")
         cluster.connect("other").pwrite(SECRET, 0)
-        cluster.run("certificates", "issue", "client", "alice", "--volume", "own", "reused")
+        cluster.run("certificates", "issue", "client", "alice", "--volume", "own", "reused", "new")
         cluster.run("certificates", "issue", "reader", "backup", "--volume", "own")
         cluster.run("certificates", "issue", "monitor", "prometheus")
         cluster.run("certificates", "issue", "scorer", "model")
@@ -189,14 +189,16 @@ def test_roles_call_only_their_methods(tls_cluster, server, identity):
     }
 
 
-@pytest.mark.parametrize("volume, expected", [("own", SUCCESS), ("other", PERMISSION_DENIED)])
+@pytest.mark.parametrize("volume, expected", [("new", SUCCESS), ("denied", PERMISSION_DENIED)])
 def test_storage_server_checks_volume(tls_cluster, volume, expected):
+    # A write-back below the version of an owner's write would be refused for that reason.
+    tls_cluster.create_volume(volume, "1MiB")
     connection, header = connect_replica(tls_cluster, volume, "alice")
     assert connection.call(METHODS["read_block"], *header, 0, False, 0, 4096) == expected
     assert connection.call(METHODS["get_table"], *header, 0, 16, 0) == expected
-    # No other test writes this block, so its version is the highest.
-    zero_block = (15, 1, 1, 0, 0)
+    zero_block = (0, 1, 1, 0, 0)
     assert connection.call(METHODS["write_block"], *header, *zero_block, True) == expected
+    tls_cluster.run("volume", "delete", volume, "--purge")
 
 
 def test_former_replica_does_not_disclose_the_entry_of_another_volume(tls_cluster):

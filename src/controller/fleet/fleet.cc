@@ -186,4 +186,16 @@ bool Fleet::has_all_heartbeats() const {
   });
 }
 
+Error Fleet::describe_missing_heartbeats() const {
+  Error error{ErrorCode::retry, "the controller has not heard from all servers yet"};
+  const auto unheard = std::ranges::find_if(disks_, [&](const FleetDisk& disk) {
+    return disk.record.is_online() && !is_responsive(disk);
+  });
+  if (unheard != disks_.end()) {
+    error.message += fmt::format("; check that server={} lists it in `controllers` and reaches it",
+                                 unheard->record.server);
+  }
+  return error;
+}
+
 }  // namespace evac

@@ -113,6 +113,8 @@ class Fleet {
   /// True if the warm-up is over, or every disk that the map records as online is responsive.
   /// False while this controller is isolated and the leader is not.
   bool has_all_heartbeats() const;
+  /// Returns a retry hint that names a server which this controller does not hear.
+  Error describe_missing_heartbeats() const;
 
   /// Counts the changes of disk records that call for new scheduling decisions.
   uint64_t get_condition_changes() const { return condition_changes_; }

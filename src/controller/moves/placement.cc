@@ -56,7 +56,7 @@ uint64_t get_planned_bytes(const NewExtentRequest* request, DiskId disk) {
 
 Result<void> check_heartbeats(const Fleet& fleet) {
   if (fleet.has_all_heartbeats()) return {};
-  return make_error(ErrorCode::retry, "the controller has not heard from all servers yet");
+  return std::unexpected(fleet.describe_missing_heartbeats());
 }
 
 double get_fill_level(const Fleet& fleet, DiskId disk) {

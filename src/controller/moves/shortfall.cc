@@ -9,8 +9,10 @@ uint64_t compute_required_capacity(const Fleet& fleet, uint64_t byte_count) {
     const StoreUsage& usage = disk.report.usage;
     const uint64_t limit_bytes = usage.limit_bytes[std::to_underlying(SpaceClass::planned_move)];
     if (limit_bytes == 0) continue;
-    return static_cast<uint64_t>(static_cast<unsigned __int128>(byte_count) * usage.capacity_bytes /
-                                 limit_bytes);
+    const auto capacity_bytes = static_cast<uint64_t>(static_cast<unsigned __int128>(byte_count) *
+                                                      usage.capacity_bytes / limit_bytes);
+    // Sizes are printed with three digits, and a disk of the printed size must suffice.
+    return capacity_bytes + capacity_bytes / 100;
   }
   return byte_count;
 }

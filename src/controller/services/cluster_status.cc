@@ -80,7 +80,7 @@ Task<void> count_endangered_extents(const ControllerState& controller, ClusterSt
 Task<Result<void>> prepare_fleet_read(ControllerState& controller) {
   EVAC_CO_TRY(co_await controller.prepare_read());
   if (controller.fleet.has_all_heartbeats()) co_return {};
-  co_return make_error(ErrorCode::retry, "the controller has not heard from all servers yet");
+  co_return std::unexpected(controller.fleet.describe_missing_heartbeats());
 }
 
 Task<ClusterStatus> compute_status(const ControllerState& controller) {

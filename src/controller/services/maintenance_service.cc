@@ -58,7 +58,7 @@ Task<Result<StartMaintenanceRequest::Response>> MaintenanceService::start_mainte
   EVAC_CO_TRY(co_await controller_.cache.catch_up());
   EVAC_CO_TRY(controller_.check_reconciled());
   if (!controller_.fleet.has_all_heartbeats()) {
-    co_return make_error(ErrorCode::retry, "the controller has not heard from all servers yet");
+    co_return std::unexpected(controller_.fleet.describe_missing_heartbeats());
   }
   EVAC_CO_TRY(validate_request(controller_.get_map(), request));
   const Revision assessed_revision = controller_.get_map().make_condition(kMaintenanceKey).revision;

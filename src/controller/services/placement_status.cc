@@ -136,10 +136,11 @@ void check_free_space(const Fleet& fleet, const MapState& state, Checks& checks)
     }
   }
   if (servers_with_room.size() >= std::min(servers.size(), kReplicaCount)) return;
-  checks.push_back({"cluster_full", CheckSeverity::degraded,
-                    fmt::format("Only {} servers have free space, so writes of new blocks can fail",
-                                servers_with_room.size()),
-                    "Add disks to servers in three racks, or delete or trim data."});
+  checks.push_back(
+      {"cluster_full", CheckSeverity::degraded,
+       fmt::format("Only {} servers have free space, so writes of new blocks can fail",
+                   servers_with_room.size()),
+       "Add disks to servers in three racks, delete or trim data, or unreserve a volume."});
 }
 
 void check_reservations(const Fleet& fleet, Checks& checks) {
@@ -180,6 +181,9 @@ void check_drain_space(const Fleet& fleet, Checks& checks) {
   const auto largest = std::ranges::max_element(required_bytes);
   if (largest == required_bytes.end() || *largest <= free_bytes) return;
   const FailureDomains::Batch& batch = domains.get_batches()[largest - required_bytes.begin()];
+  // `uniform_fleet` reports a fleet of one batch.
+  const auto has_disks = [](const FailureDomains::Batch& other) { return other.disk_count > 0; };
+  if (std::ranges::count_if(domains.get_batches(), has_disks) == 1) return;
   checks.push_back({"batch_cannot_drain", CheckSeverity::info,
                     fmt::format("The other disks lack {} to take the data of {}",
                                 format_size(*largest - free_bytes),

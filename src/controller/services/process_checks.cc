@@ -142,7 +142,7 @@ Checks run_certificate_checks(std::vector<CertificateSummary> certificates) {
                                                                           : CheckSeverity::degraded,
                       "Certificates have expired, so their new connections are refused: " +
                           describe_certificates(expired),
-                      action});
+                      action + " Restart these before any other, and without `evac maintenance`."});
   }
   if (!expiring.empty()) {
     const bool is_urgent =

@@ -52,9 +52,12 @@ std::string format_plan(const EvacuationPlan& plan) {
        {"Data", fmt::format("{} in {} extents, {} of them at risk", format_size(plan.byte_count),
                             plan.extent_count, plan.exposed_extent_count)},
        {"Estimated time",
-        fmt::format("{}, at {} {:.1f} MB/s to each of {} disks", format_duration(plan.duration),
-                    plan.is_rate_measured ? "the measured" : "an assumed",
-                    plan.bytes_per_second_per_disk / 1e6, plan.targets.size())},
+        plan.targets.empty() && plan.blocked_extent_count > 0
+            ? "unknown, because every move is blocked"
+            : fmt::format("{}, at {} {:.1f} MB/s to each of {} disks",
+                          format_duration(plan.duration),
+                          plan.is_rate_measured ? "the measured" : "an assumed",
+                          plan.bytes_per_second_per_disk / 1e6, plan.targets.size())},
        {"Shortfall",
         plan.blocked_extent_count == 0
             ? "none"

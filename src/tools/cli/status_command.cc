@@ -20,11 +20,13 @@ struct StatusOptions {
 std::vector<TableRow> describe_disks(const std::vector<DiskSummary>& disks) {
   std::map<DiskState, size_t> counts;
   uint64_t used_bytes = 0;
+  uint64_t held_bytes = 0;
   uint64_t capacity_bytes = 0;
   for (const DiskSummary& disk : disks) {
     ++counts[disk.state];
     if (disk.record.is_lost()) continue;
     used_bytes += disk.used_bytes;
+    held_bytes += disk.held_bytes;
     capacity_bytes += disk.record.capacity_bytes;
   }
   std::vector<std::string> parts;
@@ -32,9 +34,12 @@ std::vector<TableRow> describe_disks(const std::vector<DiskSummary>& disks) {
   for (const auto& [state, count] : counts) {
     parts.push_back(fmt::format("{} {}", count, get_state_name(state)));
   }
+  const std::string holds =
+      held_bytes == 0 ? ""
+                      : fmt::format("; reserved volumes hold {} more", format_size(held_bytes));
   return {{"Disks", disks.empty() ? "none" : fmt::to_string(fmt::join(parts, ", "))},
-          {"Space", fmt::format("{} of {} used, counting every copy", format_size(used_bytes),
-                                format_size(capacity_bytes))}};
+          {"Space", fmt::format("{} of {} used, counting every copy{}", format_size(used_bytes),
+                                format_size(capacity_bytes), holds)}};
 }
 
 std::string format_batches(const std::vector<BatchStatus>& batches) {

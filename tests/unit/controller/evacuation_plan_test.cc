@@ -29,7 +29,7 @@ TEST_F(EvacuationPlanTest, ReportsShortfallAsDiskCapacity) {
   set_used_bytes(4, 78 * kMiB);
   const EvacuationPlan plan = compute_evacuation_plan(fleet, get_map(), {DiskId{1}});
   EXPECT_EQ(plan.blocked_extent_count, 8U);
-  EXPECT_EQ(plan.shortfall_bytes, 10 * kMiB);
+  EXPECT_EQ(plan.shortfall_bytes, 10 * kMiB * 101 / 100);
   ASSERT_EQ(plan.rack_shortfalls.size(), 1U);
   EXPECT_EQ(plan.rack_shortfalls[0].rack, "rack-1");
   ASSERT_EQ(plan.targets.size(), 1U);
@@ -42,7 +42,7 @@ TEST_F(EvacuationPlanTest, ExtrapolatesFromSampleOfLargeDrain) {
   add_extents(make_set(1, 2, 3), kExtentCount);
   const EvacuationPlan plan = compute_evacuation_plan(fleet, get_map(), {DiskId{1}});
   EXPECT_EQ(plan.blocked_extent_count, kExtentCount);
-  EXPECT_NEAR(static_cast<double>(plan.shortfall_bytes) / kMiB, kExtentCount / 0.8, 1);
+  EXPECT_NEAR(static_cast<double>(plan.shortfall_bytes) / kMiB, 1.01 * kExtentCount / 0.8, 1);
 }
 
 }  // namespace
