@@ -9,6 +9,8 @@
 namespace evac::store {
 namespace {
 
+/// Lets the disk end its stall and serve clients before a copy reads its next bad sector.
+constexpr Duration kPauseAfterSlowFailure = 500ms;
 /// Bounds the retries on a slow disk.
 constexpr Duration kRetryTimeout = 2s;
 constexpr uint32_t kMinimumAttempts = 3;
@@ -85,7 +87,7 @@ Task<Result<Block>> BlockReader::read_block(BlockKey key, IoPriority priority,
   };
   while (!metadata_.get_journal().has_failed()) {
     const bool is_queued = needs_device_read(key);
-    if (is_queued) co_await stream.acquire();
+    if (is_queued) co_await acquire_stream(stream, priority);
     const IndexEntry entry = get_entry(key);
     if (!is_queued || !needs_device_read(key)) {
       report_start();
@@ -123,6 +125,7 @@ Task<std::optional<Block>> BlockReader::read_slot(IoStream& stream, BlockKey key
       co_return block;
     }
     const bool is_slow = !result && get_now() - start_time >= kSlowFailureTime;
+    if (is_slow) pause_end_time_ = get_now() + kPauseAfterSlowFailure;
     if (!result) mark_suspect(entry.slot, 1);
     if (!result && get_read_error_duration(key)) ++repeated_error_count_;
     if (get_entry(key) != entry || metadata_.get_journal().has_failed()) co_return std::nullopt;
@@ -137,6 +140,15 @@ Task<std::optional<Block>> BlockReader::read_slot(IoStream& stream, BlockKey key
     }
     mark_corrupt(key, retries.has_stored_damage(), is_slow);
     co_return std::nullopt;
+  }
+}
+
+Task<void> BlockReader::acquire_stream(IoStream& stream, IoPriority priority) const {
+  co_await stream.acquire();
+  while (priority != IoPriority::client && get_now() < pause_end_time_) {
+    stream.release();
+    co_await sleep_until(pause_end_time_);
+    co_await stream.acquire();
   }
 }
 
@@ -259,7 +271,7 @@ Task<void> BlockReader::read_targets(std::span<const Target> targets, IoPriority
   // A client's blocks can wait in a connection, where each would pin a whole slab.
   BatchAllocator allocator(priority == IoPriority::client ? 0 : targets.size() * kSlotSize);
   for (bool has_waited = false; !metadata_.get_journal().has_failed();) {
-    if (!targets.empty()) co_await stream.acquire();
+    if (!targets.empty()) co_await acquire_stream(stream, priority);
     if (on_start) std::exchange(on_start, {})();
     while (!targets.empty() && is_suspect(targets[0].entry.slot)) targets = targets.subspan(1);
     if (targets.empty()) co_return;
@@ -284,7 +296,10 @@ Task<void> BlockReader::read_targets(std::span<const Target> targets, IoPriority
       }
     } else {
       mark_suspect(chunk.first_slot, chunk.slot_count);
-      if (get_now() - start_time >= kSlowFailureTime) ++repeated_error_count_;
+      if (get_now() - start_time >= kSlowFailureTime) {
+        ++repeated_error_count_;
+        pause_end_time_ = get_now() + kPauseAfterSlowFailure;
+      }
     }
     targets = targets.subspan(chunk.target_count);
   }

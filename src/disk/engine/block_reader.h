@@ -43,6 +43,7 @@ class BlockReader {
   };
 
   IndexEntry get_entry(BlockKey key) const { return metadata_.get_index().get_entry(key); }
+  Task<void> acquire_stream(IoStream& stream, IoPriority priority) const;
   /// False for a block without a slot, and for a while after a bad sector has been found in it.
   bool needs_device_read(BlockKey key) const;
   bool is_suspect(uint32_t slot) const {
@@ -75,6 +76,8 @@ class BlockReader {
   std::vector<bool> suspect_slots_;
   IntrusiveList<PendingRead> pending_reads_;
   uint64_t repeated_error_count_ = 0;
+  /// Until then, only clients read.
+  TimePoint pause_end_time_;
 };
 
 }  // namespace evac::store
