@@ -38,7 +38,7 @@ Simulated with `store_benchmark storm`, which runs the production scheduler with
 | p97 instead of p90 and a factor | 16.3, 1.23 / 1.14 | 39.0, 1.24 / 1.16 |
 | Read factor 0.9 / (1 − utilization²), write factor 1.3 | 16.8, 1.23 / 1.15 | 38.9, 1.21 / 1.20 |
 
-The last was chosen, with a write factor of 1.5. At light load all three replicas copy, so a read's
+The last was chosen at first, with a write factor of 1.5. At light load all three replicas copy, so a read's
 wait adds to its p99 in full. At Zavora's load another replica often takes the read first. The p90 is
 less sensitive to one burst than the p97.
 
@@ -75,6 +75,46 @@ Wrong guesses:
   started together. The likely cause is the first touch of 11 GB of buffers; it was not isolated. The
   later runs touched the machine's memory once beforehand.
 
+## One waiting client
+
+Where the time of a `nearline` disk went at 15 MB/s (measured, 60 disks): client reads 29%, client
+writes 26%, commits and flushes 3%, seeks back 18%, transfers 20%, gaps between requests 0.7%. The
+rest was idle time of the flagged disks. So two chunks in flight, estimated at 3%, cannot gain 2%.
+
+Disks executed 8% more reads than clients sent, because a cancellation takes about 0.5 ms. With that
+delay the simulation fell from 17.2 to 16.4 MB/s. A stagger of 2 ms gains 0.3 MB/s and costs 1 ms of
+p99. A random search over eight parameters of the wait then converged on a simple rule: wait longer
+for one client, and not at all once a second has arrived.
+
+| Simulated, each by itself | MB/s | Ratio |
+|---|---|---|
+| Waits from the p90, for any number of clients | 16.4 | 1.23 / 1.17 |
+| The read wait 1.3 times; the write wait twice as long | 17.5; 17.8 | 1.26 / 1.19; 1.29 / 1.26 |
+| One client only, for 9 / 30 ms | 17.7 | 1.24 / 1.16 |
+| Reads overtake writes by 0.8 service times instead of 0.5 | +0.3 | -0.03 / +0.04 |
+| One client only, for 10 / 15 ms, overtaking by 0.6 (chosen) | 17.3 | 1.23 / 1.16 |
+
+A longer wait would feed back into the p90 from which it was derived. The best waits at three loads and
+on both models were close to a constant multiple of the M/D/1 queueing delay, which needs only the
+utilization and the service time. The latency windows were deleted. With 10 / 19 ms and 0.7, real
+processes copied 16.4 MB/s but had a write p99 of 65.3 ms, so the last step gave up a little rate.
+
+## The first seconds
+
+Virtual machines whose host provides memory on demand had 4 to 11 times the p99 in the first 10 s, and
+servers grew by 92 to 100 MiB per disk. Chunks of many sizes used many classes of the memory pool. Copy
+buffers are now slabs of one size that are resident from the start.
+
+| Measured on 30 to 60 disks | Growth per disk | First 10 s |
+|---|---|---|
+| Before | 92-100 MiB | 4-11 times |
+| Slabs on the source only | 44-47 MiB | 4-10 times |
+| On both sides, with batches that start small and spaced starts | 18-24 MiB | 1.3-1.7 times on steady hosts |
+
+The first version touched the slabs on the disk's thread, one every 50 ms. A third of the new servers
+then received half as many extents as the others, probably because their heartbeats were late, and the
+storm ran at 6 MB/s. Another thread does it now, and the benchmark refuses an uneven image.
+
 ## Beside Ceph
 
 Measured on 19 loop devices with independently emulated 7,200 rpm timing, alternately, on a machine with
@@ -85,12 +125,14 @@ a load average of 40 to 120. evacstore had 64 MiB extents and no encryption. Def
 | evacstore | 11.0; 11.0; 13.0 | 34 / 64; 34 / 63; 30 / 58 | 43 / 82; 44 / 82; 39 / 80 |
 | Ceph 16.2 | 10.8; 7.6 | 61 / 116; 65 / 129 | 261 / 496; 255 / 498 |
 
+Later, on an 8-core virtual machine of its own: see the figures in `docs/evacuation.md`.
+
 ## Not done
 
-- Two pieces in flight would hide the 0.1 ms between pieces, an estimated 3% of the rate.
-- Pieces of many sizes use many classes of the memory pool, which probably explains 93 MiB per disk.
-- Forced turns on saturated disks raise the write p99 of the quiet volumes that share them.
-- A block rewritten 500 times a second slows its extent's copy on `hdd` from about 60 to 3.1 MB/s
-  (measured). The disk probably has idle moments that reset the floor but pay only for a seek. Forcing a
-  turn whenever copies fall behind a fifth of the disk's time gave 5.4 MB/s, and was not kept. Counting
-  only their transfer time is untried, and must not trigger at 1.3 times the load.
+- Client writes appended to a running copy gave the prototype 1 MB/s, and need a change to recovery.
+- Duplicate reads and commits each cost about 1 MB/s.
+- A cache of 0.1% of the benchmark's working set would hold seven blocks per disk.
+- Flagged disks are 75% idle and could supply a fifth of the reads, but that load could end them sooner.
+- On `hdd`, healthy disks are idle 3% of the time with two moves each.
+
+[disk-fairness.md](disk-fairness.md) has the hot block, saturating clients and last copies.

@@ -31,8 +31,8 @@ constexpr uint32_t kStarvationGrantCount = 3;
 constexpr Duration kScrubStarvationInterval = 10s;
 /// Amortizes the seek of a starved stream on a rotational disk.
 constexpr Duration kStarvedTurn = 16ms;
-/// Copies transfer data for at least this share of a hard disk's time. With its seeks, that fits
-/// beside an open-loop load of 88%.
+/// Copies transfer data for at least this share of a hard disk's time. With its seeks, that still
+/// leaves an open-loop load of 88% stable.
 constexpr double kMinimumCopyShare = 0.04;
 /// Just below what one critical copy gets at half load without delaying writes further.
 constexpr double kMinimumCriticalShare = 0.42;
