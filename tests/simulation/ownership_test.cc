@@ -47,6 +47,8 @@ TEST_F(OwnershipTest, OwnerMovesToAnotherGatewayWithItsFirstWriteThere) {
     EXPECT_THAT(co_await get_refusal(first), HasSubstr("reconnect"));
     co_await second->close();
     EXPECT_EQ(get_record().owner, "a");
+    // The close of a superseded connection starts no release.
+    EXPECT_EQ(get_record().former_owner, "");
     co_return co_await third->write(0, make_block(5));
   });
 }
