@@ -37,7 +37,7 @@ A copy that is behind precedes only the volumes whose virtual time is later than
 
 | Variant | Quiet write ratio beside a saturating volume | At an open-loop load of 88% |
 |---|---|---|
-| Forced turns of up to a fifth | | The queues grow without bound |
+| Forced turns of up to a fifth | | The simulation did not finish, probably from overload |
 | 1/16, volumes at most 100 ms ahead | 1.54 | |
 | 1/16, 250 ms | 1.13; 1.59 with turns of 16 ms, 1.37 with 64 ms | 6.6 / 4.4 times the p99 |
 | 1/12 | 1.34 | |

@@ -65,7 +65,8 @@ class StormModel {
       return to_seconds(sorted[sorted.size() * 99 / 100]) * 1e3;
     };
     return {static_cast<double>(copied_block_count_ * kBlockSize) /
-                (options_.has_single_copy ? 1 : kDiskCount) / to_seconds(options_.duration),
+                (options_.has_single_copy ? 1.0 : double{kDiskCount}) /
+                to_seconds(options_.duration),
             get_p99_ms(read_latencies_), get_p99_ms(write_latencies_),
             to_seconds(std::max(read_latencies_.back(), write_latencies_.back())) * 1e3};
   }
