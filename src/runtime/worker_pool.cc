@@ -1,8 +1,11 @@
 #include "runtime/worker_pool.h"
 
+#include <fcntl.h>
 #include <pthread.h>
-#include <sys/resource.h>
+#include <unistd.h>
 
+#include <array>
+#include <charconv>
 #include <condition_variable>
 #include <list>
 
@@ -16,9 +19,27 @@ namespace {
 constexpr Duration kIdleThreadLifetime = 5s;
 /// A worker frees buffers that other threads have allocated, and needs few itself.
 constexpr size_t kThreadCacheBytes = kMiB;
-constexpr Duration kPreemptionSampleInterval = 100ms;
-/// A thread that shares its core is preempted after a time slice of a few milliseconds.
-constexpr Duration kMinimumTimeBetweenPreemptions = 20ms;
+constexpr Duration kSchedulerSampleInterval = 100ms;
+/// A thread that shares its core waits about as long as it runs.
+constexpr uint64_t kMinimumRunToWaitRatio = 3;
+
+/// In nanoseconds.
+struct SchedulerTimes {
+  uint64_t running = 0;
+  uint64_t waiting_for_core = 0;
+};
+
+std::optional<SchedulerTimes> read_scheduler_times() {
+  const FileDescriptor file(::open("/proc/thread-self/schedstat", O_RDONLY | O_CLOEXEC));
+  std::array<char, 128> text{};
+  if (!file.is_valid() || ::read(file.get(), text.data(), text.size() - 2) <= 0)
+    return std::nullopt;
+  SchedulerTimes times;
+  const char* const end = &text.back();
+  std::from_chars(std::from_chars(text.data(), end, times.running).ptr + 1, end,
+                  times.waiting_for_core);
+  return times;
+}
 
 }  // namespace
 
@@ -135,17 +156,17 @@ Task<void> run_on_worker(size_t byte_count, std::function<void()> function) {
 
 bool has_spare_cores() {
   thread_local TimePoint sample_time;
-  thread_local long preemption_count = 0;
-  thread_local bool is_rarely_preempted = true;
-  const Duration interval = get_now() - sample_time;
-  if (interval >= kPreemptionSampleInterval) {
-    rusage usage{};
-    ::getrusage(RUSAGE_THREAD, &usage);
-    const long new_count = usage.ru_nivcsw - std::exchange(preemption_count, usage.ru_nivcsw);
-    is_rarely_preempted = new_count * kMinimumTimeBetweenPreemptions <= interval;
-    sample_time += interval;
+  thread_local SchedulerTimes previous;
+  thread_local bool is_rarely_waiting = true;
+  if (get_now() < sample_time + kSchedulerSampleInterval) return is_rarely_waiting;
+  sample_time = get_now();
+  if (const std::optional<SchedulerTimes> times = read_scheduler_times()) {
+    is_rarely_waiting =
+        kMinimumRunToWaitRatio * (times->waiting_for_core - previous.waiting_for_core) <=
+        times->running - previous.running;
+    previous = *times;
   }
-  return is_rarely_preempted;
+  return is_rarely_waiting;
 }
 
 }  // namespace evac

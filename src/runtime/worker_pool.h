@@ -35,7 +35,7 @@ class WorkerJob {
 /// Runs `function`, which processes `byte_count` bytes, as a WorkerJob if that is worthwhile.
 Task<void> run_on_worker(size_t byte_count, std::function<void()> function);
 
-/// False while the calling thread is often preempted. Each handoff then waits for a core, and a
+/// False while the calling thread often waits for a core. Each handoff then waits too, and a
 /// pipeline of short jobs runs at half the speed of one thread.
 bool has_spare_cores();
 
