@@ -147,7 +147,8 @@ def open_filled_cluster(binary: Path, parent_directory: Path) -> Iterator[BenchC
             cluster.run_json("sim", "timing", "off")
             for index in range(VOLUME_COUNT):
                 # find_last_extent_ms derives extents from offsets.
-                cluster.run_json("volume", "create", f"bench-{index}", size="128MiB", stripe_width=1)
+                name = f"bench-{index}"
+                cluster.run_json("volume", "create", name, size="128MiB", stripe_width=1)
             cluster.run_json("bench", mode="prefill", volume_count=VOLUME_COUNT, quiet=True)
             cluster.run_json("sim", "timing", "on")
             yield cluster
