@@ -24,10 +24,7 @@ Task<Result<std::vector<Block>>> ReadAttempt::run(std::span<std::byte> destinati
   const ExtentEntry& entry = round_.get_entry();
   ranking_ = selector_.rank_disks({entry.current.begin(), entry.current.end()}, prefetching_disk);
   const bool is_prefetched = ranking_[0] == prefetching_disk;
-  // A prefetched range can have to wait for a whole chunk.
-  const size_t block_count =
-      is_prefetched ? PrefetchBlocksRequest::kMaximumBlocks / 2 : blocks_.size();
-  const int64_t time_factor = get_range_time_factor(block_count);
+  const int64_t time_factor = get_range_time_factor(blocks_.size());
   const auto get_hedge_delay = [&] { return time_factor * selector_.get_hedge_delay(); };
   // Only this request gets `destination`, so that no other response can overwrite checked data.
   if (!is_prefetched && selector_.can_tie(ranking_[0])) {
@@ -51,6 +48,7 @@ Task<Result<std::vector<Block>>> ReadAttempt::run(std::span<std::byte> destinati
     const TimePoint deadline = std::min(hedge_time, get_tie_time());
     const bool is_overdue = !co_await round_.wait_for_progress(deadline) && deadline == hedge_time;
     if (std::ranges::all_of(blocks_, &BlockRead::is_complete)) {
+      // A read from memory says nothing about the time that a disk takes.
       if (!is_prefetched) {
         selector_.record_read_latency((get_now() - start_time) / time_factor,
                                       round_.get_pending_disks());

@@ -137,6 +137,20 @@ TEST_F(RangeTest, PartialWriteIncludesEachBlockOfAFailedRangeWrite) {
   });
 }
 
+TEST_F(RangeTest, RefusesRangeWhoseLastBlockDoesNotMatchItsChecksum) {
+  run_on_volume(2, [&](VolumeClient& client, Volume&) -> Task<Result<void>> {
+    const Generation generation = map.find_volume(extent.volume)->generation;
+    const Version version{std::to_underlying(generation), 1000};
+    const Buffer data = make_block(kNewValue);
+    const uint32_t checksum = compute_crc32c(data.get_span());
+    const WriteRangeRequest request{
+        .blocks = {{0, version, checksum, data}, {1, version, checksum + 1, data}}};
+    const auto response = co_await call_replica(client, entry.current[0], generation, request);
+    EXPECT_TRUE(!response && response.error().code == ErrorCode::retry);
+    co_return {};
+  });
+}
+
 TEST_F(RangeTest, RefusesRangesThatAreEmptyTooLongOrBeyondTheExtent) {
   run_on_volume(1, [&](VolumeClient& client, Volume&) -> Task<Result<void>> {
     const auto is_invalid = [&](auto request) -> Task<bool> {

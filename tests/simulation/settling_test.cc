@@ -64,6 +64,37 @@ TEST_F(SettlingTest, OwnerRewritesDivergentBlocksWithoutReadingThem) {
   });
 }
 
+TEST_F(SettlingTest, OwnerRewritesTheDivergentBlockOfAStripedVolume) {
+  run_client([&](VolumeClient& gateway) -> Task<Result<void>> {
+    const CreateVolumeRequest request{
+        .name = "volume", .size_bytes = 4 * kBlockSize, .stripe_width = 2, .stripe_unit_blocks = 1};
+    extent = {EVAC_CO_TRY(co_await gateway.get_controllers().call(request)).id, 0};
+    entry = *map.find_entry(extent);
+    co_await sleep_for(kStartTime);
+    const Connection former_owner = co_await connect(gateway, "a");
+    // Block 2 of the volume has index 1 in extent 0.
+    EVAC_CO_TRY(co_await former_owner->write(2 * kBlockSize, make_block(kAcknowledgedValue)));
+    const Generation generation = get_record().generation;
+    const Buffer data = make_block(kAbandonedValue);
+    const Block block{
+        1, {std::to_underlying(generation), 2}, compute_crc32c(data.get_span()), data};
+    EVAC_CO_TRY(co_await call_replica(gateway, entry.current[0], generation,
+                                      WriteBlockRequest{.block = block}));
+    co_await fence_volume(gateway);
+
+    const Connection owner = co_await connect(gateway, "b");
+    EVAC_CO_TRY(co_await owner->write(3 * kBlockSize, make_block(2)));
+    co_await sleep_for(3 * kStartTime);
+    EXPECT_TRUE(get_record().is_settled());
+    for (const DiskId disk : entry.current) {
+      const auto read = EVAC_CO_TRY(
+          co_await call_replica(gateway, disk, Generation::none, ReadBlockRequest{.index = 1}));
+      EXPECT_EQ(read.block.version, (Version{std::to_underlying(get_record().generation), 0}));
+    }
+    co_return {};
+  });
+}
+
 TEST_F(SettlingTest, BlockThatOwnerReadBesideUnreachableReplicaStaysUnchanged) {
   run_after_eviction([&](VolumeClient& gateway) -> Task<Result<void>> {
     get_holder().pause_process();
