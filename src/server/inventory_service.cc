@@ -7,11 +7,10 @@ namespace evac {
 void add_inventory_service(const ShardState& shard, RpcServer& server) {
   server.add_handler<ReadInventoryRequest>(
       [&shard](const ReadInventoryRequest& request) -> Task<Result<DiskInventory>> {
-        const auto registering = shard.registering_stores.find(request.disk);
-        if (registering != shard.registering_stores.end()) {
-          co_return read_inventory(*registering->second);
+        if (BlockStore* store = shard.disks.find_registering_store(request.disk)) {
+          co_return read_inventory(*store);
         }
-        for (const auto& disk : shard.disks) {
+        for (const auto& disk : shard.disks.get_hosted_disks()) {
           if (disk->store->get_uuid() == request.disk) co_return read_inventory(*disk->store);
         }
         co_return make_error(ErrorCode::unavailable, "uuid={} is not open at this address",

@@ -38,21 +38,21 @@ DiskReport make_disk_report(HostedDisk& disk, bool includes_health) {
 }
 
 bool is_ready_for_upgrade(const ShardState& shard) {
-  return !shard.cluster.is_upgraded() && !RpcServer::has_old_peers() &&
+  return !shard.view.get_cluster().is_upgraded() && !RpcServer::has_old_peers() &&
          std::ranges::all_of(shard.controllers.get_connections(), [](const RpcClient* controller) {
            return controller->get_version() == kWireFormatVersion && !controller->is_down();
          });
 }
 
 HeartbeatRequest make_heartbeat(const ShardState& shard, bool includes_health) {
-  HeartbeatRequest request{.cluster_id = shard.cluster.id,
+  HeartbeatRequest request{.cluster_id = shard.view.get_cluster().id,
                            .shard_instance = shard.instance,
-                           .revision = shard.revision,
-                           .awaited_revision = shard.awaited_revision};
-  request.history = {.position = {shard.timeline, shard.revision},
-                     .extent_blocks = shard.cluster.extent_blocks,
-                     .foreign_disks = shard.foreign_disks};
-  for (const auto& disk : shard.disks) {
+                           .revision = shard.view.get_revision(),
+                           .awaited_revision = shard.view.get_awaited_revision()};
+  request.history = {.position = shard.view.get_position(),
+                     .extent_blocks = shard.view.get_cluster().extent_blocks,
+                     .foreign_disks = shard.disks.get_foreign_disks()};
+  for (const auto& disk : shard.disks.get_hosted_disks()) {
     disk->mirror.extend_heartbeat(request);
     request.disks.push_back(make_disk_report(*disk, includes_health));
     request.disks.back().is_ready_for_upgrade = is_ready_for_upgrade(shard);
@@ -78,15 +78,9 @@ void drop_unlisted_extents(HostedDisk& disk, const HeartbeatRequest::Response& s
 }
 
 void apply_map_update(ShardState& shard, const HeartbeatRequest::Response& update) {
-  if (update.cluster) shard.cluster = *update.cluster;
-  for (const VolumeName& volume : update.volume_names) {
-    shard.volume_names[volume.volume] = volume.name;
-  }
-  for (const VolumeGeneration& volume : update.generations) {
-    shard.raise_generation(volume.volume, volume.generation);
-  }
-  for (size_t index = 0; index < shard.disks.size(); ++index) {
-    HostedDisk& disk = *shard.disks[index];
+  shard.view.apply_records(update);
+  for (size_t index = 0; index < shard.disks.get_hosted_disks().size(); ++index) {
+    HostedDisk& disk = *shard.disks.get_hosted_disks()[index];
     disk.instruction = update.disks[index];
     // An operator has declared a stalled disk as failed. The other disks need not reopen for that.
     disk.instruction.is_removed |= disk.instruction.is_revoked && disk.monitor.is_stalled();
@@ -111,7 +105,7 @@ void apply_map_update(ShardState& shard, const HeartbeatRequest::Response& updat
     if (update.is_snapshot) drop_unlisted_extents(disk, update);
     disk.is_loaded = !disk.instruction.is_removed;
   }
-  std::erase_if(shard.disks, [](const auto& disk) { return disk->instruction.is_removed; });
+  shard.disks.drop_removed_disks();
   apply_reservations(shard, update);
   // A redirect names the locations of the new members, so that it works without a controller.
   for (const ExtentUpdate& extent : update.extents) {
@@ -119,13 +113,9 @@ void apply_map_update(ShardState& shard, const HeartbeatRequest::Response& updat
       shard.directory.prefetch_locations(extent.entry->get_members());
     }
   }
-  if (update.revision > shard.revision) shard.advance_time = get_now();
-  shard.settings = update.settings;
-  for (const auto& disk : shard.disks)
+  for (const auto& disk : shard.disks.get_hosted_disks())
     disk->store->set_latency_ratio(update.settings.latency_ratio);
-  shard.revision = update.revision;
-  shard.timeline = update.copies ? update.copies->timeline : Uuid();
-  shard.revision_advanced.notify_all();
+  shard.view.advance_revision(update);
 }
 
 /// Returns nothing if the request became outdated before it was answered.
@@ -138,7 +128,8 @@ Task<std::optional<Result<HeartbeatRequest::Response>>> send_heartbeat(
     ended.notify_all();
   };
   const auto detect_change = [&]() -> Task<void> {
-    if (shard.awaited_revision == request.awaited_revision) co_await shard.report_changed.wait();
+    if (shard.view.get_awaited_revision() == request.awaited_revision)
+      co_await shard.view.get_report_signal().wait();
     ended.notify_all();
   };
   TaskScope tasks;
@@ -171,16 +162,17 @@ Task<void> follow_controller(ShardState& shard, RpcClient& controller) {
 
     const HeartbeatRequest::Response& update = **outcome;
     // The update covers only the disks of the request, and the view must never move backward.
-    if (update.revision < shard.revision ||
-        !std::ranges::equal(update.disks, shard.disks, {}, &DiskInstruction::disk,
-                            &HostedDisk::id)) {
+    if (update.revision < shard.view.get_revision() ||
+        !std::ranges::equal(update.disks, shard.disks.get_hosted_disks(), {},
+                            &DiskInstruction::disk, &HostedDisk::id)) {
       continue;
     }
-    for (size_t index = 0; index < shard.disks.size(); ++index) {
+    for (size_t index = 0; index < shard.disks.get_hosted_disks().size(); ++index) {
       const DiskInstruction& instruction = update.disks[index];
       if (instruction.is_revoked && !instruction.is_removed &&
-          !shard.disks[index]->store->has_failed() && !shard.disks[index]->monitor.is_stalled() &&
-          !shard.disks[index]->mirror.has_conflict()) {
+          !shard.disks.get_hosted_disks()[index]->store->has_failed() &&
+          !shard.disks.get_hosted_disks()[index]->monitor.is_stalled() &&
+          !shard.disks.get_hosted_disks()[index]->mirror.has_conflict()) {
         co_return;
       }
     }

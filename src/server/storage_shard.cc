@@ -22,7 +22,7 @@ class ShardInstance {
                 std::set<std::string>& added_paths)
       : network_(network),
         options_(options),
-        shard_(network, options.controllers),
+        shard_(network, options.controllers, context.process_id),
         service_(shard_, server_),
         metadata_service_(shard_, server_),
         registrar_(shard_, server_, context, options, added_paths) {

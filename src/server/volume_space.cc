@@ -8,9 +8,9 @@ namespace evac {
 namespace {
 
 Task<Result<void>> wait_for_view(ShardState& shard, Revision revision) {
-  if (co_await shard.wait_for_revision(revision)) co_return {};
+  if (co_await shard.view.wait_for_revision(revision)) co_return {};
   co_return make_error(ErrorCode::retry, "map revision={} is behind request revision={}",
-                       shard.revision, revision);
+                       shard.view.get_revision(), revision);
 }
 
 /// Prefers a member that stays during a move, because only that has all new writes.
@@ -24,7 +24,7 @@ DiskId select_counting_member(const ExtentEntry& entry, std::span<const DiskId> 
 std::vector<VolumeTally> measure_volumes(const ShardState& shard,
                                          std::span<const DiskId> unavailable_disks) {
   boost::unordered_flat_map<VolumeId, VolumeTally> totals;
-  for (const auto& disk : shard.disks) {
+  for (const auto& disk : shard.disks.get_hosted_disks()) {
     if (!disk->is_serving()) continue;
     for (const auto& [extent, replica] : disk->replicas) {
       if (select_counting_member(replica->entry, unavailable_disks) != disk->id) continue;
@@ -42,13 +42,13 @@ std::vector<VolumeTally> measure_volumes(const ShardState& shard,
 Result<CheckReservationRequest::Response> list_demands(const ShardState& shard,
                                                        const CheckReservationRequest& request) {
   const VolumeRecord& volume = request.volume;
-  if (!VolumeLayout::is_valid(shard.cluster, volume)) {
+  if (!VolumeLayout::is_valid(shard.view.get_cluster(), volume)) {
     return make_error(ErrorCode::invalid_argument,
                       "stripe_unit_blocks={} does not divide an extent", volume.stripe_unit_blocks);
   }
-  const VolumeLayout layout(shard.cluster, volume);
+  const VolumeLayout layout(shard.view.get_cluster(), volume);
   CheckReservationRequest::Response demands;
-  for (const auto& disk : shard.disks) {
+  for (const auto& disk : shard.disks.get_hosted_disks()) {
     if (!disk->is_serving()) continue;
     uint64_t added_count = 0;
     for (const auto& [extent, replica] : disk->replicas) {
@@ -80,11 +80,12 @@ void apply_reservations(ShardState& shard, const HeartbeatRequest::Response& upd
   for (const RecordCopy& copy : update.copies->records) {
     if (!copy.key.starts_with(kVolumePrefix)) continue;
     const Result<VolumeRecord> volume = decode_record<VolumeRecord>(copy.value);
-    if (!volume || !VolumeLayout::is_valid(shard.cluster, *volume)) continue;
-    reservations.emplace(volume->id, Reservation{{shard.cluster, *volume}, volume->reserved_bytes});
-    has_changed_record |= copy.revision > shard.revision;
+    if (!volume || !VolumeLayout::is_valid(shard.view.get_cluster(), *volume)) continue;
+    reservations.emplace(volume->id,
+                         Reservation{{shard.view.get_cluster(), *volume}, volume->reserved_bytes});
+    has_changed_record |= copy.revision > shard.view.get_revision();
   }
-  for (const auto& disk : shard.disks) {
+  for (const auto& disk : shard.disks.get_hosted_disks()) {
     const auto set_quota = [&](ExtentId extent) {
       const auto found = reservations.find(extent.volume);
       if (found == reservations.end()) return;
@@ -105,7 +106,7 @@ void add_volume_space_service(ShardState& shard, RpcServer& server) {
   server.add_handler<MeasureVolumesRequest>(
       [&shard](const MeasureVolumesRequest& request) -> Task<Result<std::vector<VolumeTally>>> {
         // An older view miscounts only the extents that have just been created or moved.
-        std::ignore = co_await shard.wait_for_revision(request.map_revision);
+        std::ignore = co_await shard.view.wait_for_revision(request.map_revision);
         co_return measure_volumes(shard, request.unavailable_disks);
       });
   server.add_handler<CheckReservationRequest>(

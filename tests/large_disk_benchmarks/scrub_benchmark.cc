@@ -82,7 +82,7 @@ class ScrubModel : StoreFixture {
   Task<void> scrub_until(TimePoint end_time, double bytes_per_second) {
     TcpNetwork unused_network;
     ShardState shard(unused_network, {"unused"});
-    shard.cluster.extent_blocks = kExtentBlocks;
+    shard.view.join_cluster({.extent_blocks = kExtentBlocks});
     for (uint32_t count = 0; get_now() < end_time; ++count) {
       const auto corrupt_indices = co_await scrub_extent(
           shard, *disk_, make_extent(count % kFilledExtentCount), [&] { return bytes_per_second; });

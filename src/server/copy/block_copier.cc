@@ -49,7 +49,7 @@ Result<void> BlockCopier::check_continuation() const {
   if (job_.waiter_count == 0 && get_now() > job_.last_wait_end + kAbandonTimeout) {
     return make_error(ErrorCode::retry, "no caller waits for extent={}", extent_);
   }
-  if (is_planned() && shard_.settings.is_evacuation_paused) {
+  if (is_planned() && shard_.view.get_settings().is_evacuation_paused) {
     return make_error(ErrorCode::retry, "evacuation is paused");
   }
   return write_status_;
@@ -72,7 +72,7 @@ Task<Result<void>> BlockCopier::copy_batch(DiskId source, std::span<const uint32
   const bool can_stage = route->get_version() > kFirstWireFormatVersion;
   const std::span requested =
       indices.first(std::min(indices.size(), can_stage ? batch_blocks_ : kUnstagedBatchBlocks));
-  RemoteBatch batch(shard_.copy_target.get_link(route->get_address(), shard_.cluster.id,
+  RemoteBatch batch(shard_.copy_target.get_link(route->get_address(), shard_.view.get_cluster().id,
                                                 shard_.copy_source.get_probe_clock()));
   const Result<size_t> staged_count =
       co_await batch.stage_blocks({{source, extent_, observed_.entry.epoch, observed_.revision},
@@ -94,7 +94,7 @@ Task<Result<void>> BlockCopier::copy_batch(DiskId source, std::span<const uint32
     const auto pull = shard_.copy_target.count_pull(job_.priority);
     Result<std::vector<Block>> blocks = co_await batch.pull_blocks(
         {BufferBudget::get_block_count(lease), start_time + kMaximumPullTime, job_.priority,
-         DelayLimit(shard_.settings.latency_ratio, is_rotational, job_.priority)});
+         DelayLimit(shard_.view.get_settings().latency_ratio, is_rotational, job_.priority)});
     if (!blocks) co_return blame_source(blocks.error());
     const Duration pull_time = get_now() - start_time;
     adjust_batch_size(blocks->size(), pull_time);

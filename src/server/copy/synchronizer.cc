@@ -29,13 +29,13 @@ class Synchronization {
         disk_(disk),
         replica_(replica),
         job_(job),
-        observed_{replica.entry, std::max(shard.revision, replica.offer_revision)},
+        observed_{replica.entry, std::max(shard.view.get_revision(), replica.offer_revision)},
         copier_(shard, disk, replica.extent, observed_, job) {}
 
   Task<Result<void>> run() {
     // A planned move fails here if the disk lacks room for the extent's reservation.
     EVAC_CO_TRY(disk_.store->reserve_space(replica_.extent, 0, copier_.get_space_class()));
-    if (shard_.cluster.extent_blocks > kSmallExtentBlocks) {
+    if (shard_.view.get_cluster().extent_blocks > kSmallExtentBlocks) {
       EVAC_CO_TRY(co_await collect_tables(0));
       if (has_matching_digests()) co_return {};
     }
@@ -172,7 +172,7 @@ class Synchronization {
       }
       turn.spawn(hold_permit(co_await shard_.copy_target.acquire_table_turn(), kStragglerTimeout));
     }
-    co_return co_await collect_tables(shard_.cluster.extent_blocks);
+    co_return co_await collect_tables(shard_.view.get_cluster().extent_blocks);
   }
 
   Task<Result<void>> collect_tables(uint32_t block_count) {

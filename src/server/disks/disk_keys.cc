@@ -37,7 +37,8 @@ Task<std::optional<ClusterKey>> DiskKeys::wait_for_key(
 
 Task<Result<ClusterKey>> DiskKeys::wait_for_current_key() {
   needs_first_key_ = true;
-  if (auto key = co_await wait_for_key([&] { return ring_.find_current_key(shard_.cluster.id); }))
+  if (auto key = co_await wait_for_key(
+          [&] { return ring_.find_current_key(shard_.view.get_cluster().id); }))
     co_return *key;
   co_return make_error(ErrorCode::retry,
                        "a new disk needs a cluster key that three controllers or three storage "
@@ -77,7 +78,7 @@ bool DiskKeys::should_create_key(const RpcClient& controller) const {
 Task<void> DiskKeys::exchange_keys(RpcClient& controller) {
   co_await ring_.merge_keys({});
   while (true) {
-    const std::vector<Uuid> cluster_ids = shard_.cluster.list_ids();
+    const std::vector<Uuid> cluster_ids = shard_.view.get_cluster().list_ids();
     const auto response = co_await controller.call(ExchangeKeysRequest{
         cluster_ids, ring_.list_keys(cluster_ids), should_create_key(controller)});
     if (response) co_await ring_.merge_keys(response->keys);
@@ -99,7 +100,7 @@ Task<void> DiskKeys::maintain_key_slots() {
   };
   for (TaskScope updates;;) {
     co_await sleep_for(kExchangeInterval);
-    for (const std::shared_ptr<HostedDisk>& disk : shard_.disks) {
+    for (const std::shared_ptr<HostedDisk>& disk : shard_.disks.get_hosted_disks()) {
       if (disk->is_serving() && disk->store->get_superblock().is_encrypted() &&
           updating_disks.insert(disk->id).second) {
         updates.spawn(update_disk(disk));
@@ -110,7 +111,7 @@ Task<void> DiskKeys::maintain_key_slots() {
 
 Task<Result<void>> DiskKeys::update_key_slots(HostedDisk& disk) {
   const store::Superblock superblock = disk.store->get_superblock();
-  const std::optional<ClusterKey> current = ring_.find_current_key(shard_.cluster.id);
+  const std::optional<ClusterKey> current = ring_.find_current_key(shard_.view.get_cluster().id);
   store::KeySlot slot = superblock.key_slots.back();
   if (current && current->description.id != slot.key_id) {
     slot = {current->description.id,
@@ -120,7 +121,7 @@ Task<Result<void>> DiskKeys::update_key_slots(HostedDisk& disk) {
   if (disk.store->get_superblock().key_slots.size() > 1) {
     EVAC_CO_TRY(co_await disk.store->write_key_slots({slot}));
   }
-  if (shard_.cluster.is_upgraded() && recorded_key_ids_[disk.id] != slot.key_id) {
+  if (shard_.view.get_cluster().is_upgraded() && recorded_key_ids_[disk.id] != slot.key_id) {
     EVAC_CO_TRY(co_await shard_.controllers.call(
         RecordDiskKeyRequest{disk.id, shard_.instance, slot.key_id}));
     recorded_key_ids_[disk.id] = slot.key_id;

@@ -36,12 +36,11 @@ Task<Result<void>> DiskOpener::load_records() {
 }
 
 Task<Result<void>> DiskOpener::join_cluster() {
-  shard_.instance.high = context_.process_id;
   EVAC_CO_TRY(co_await load_records());
-  shard_.cluster = records_.cluster;
+  shard_.view.join_cluster(records_.cluster);
   // The connections to the controllers stay unbound, since heartbeats carry the id themselves.
-  shard_.connections.bind_new_clients(shard_.cluster.id);
-  if (shard_.cluster.is_upgraded()) {
+  shard_.connections.bind_new_clients(shard_.view.get_cluster().id);
+  if (shard_.view.get_cluster().is_upgraded()) {
     EVAC_CO_TRY(
         co_await call_until_answered(shard_.controllers, CheckIdentityRequest{get_identity()}));
   }
@@ -56,7 +55,7 @@ Task<Result<void>> DiskOpener::verify_server_name() {
     return get_identity().has_server_address(record) || context_.survey.has_found_disk(record.uuid);
   };
   const auto is_other_server = [&] {
-    return !records.empty() && !shard_.cluster.is_recovering &&
+    return !records.empty() && !shard_.view.get_cluster().is_recovering &&
            std::ranges::none_of(records, is_own);
   };
   if (is_other_server()) co_await context_.survey.wait_for_all_paths();
@@ -87,7 +86,7 @@ Task<Result<std::unique_ptr<BlockStore>>> DiskOpener::open_disk(DiskSpecificatio
     log_message(LogLevel::warning, "cannot record the path of a disk: cause={}",
                 paths.error().message);
   }
-  StoreOptions options{disk.superblock->cluster_id, shard_.cluster.extent_blocks};
+  StoreOptions options{disk.superblock->cluster_id, shard_.view.get_cluster().extent_blocks};
   if (disk.superblock->is_encrypted())
     options.disk_key = EVAC_CO_TRY(co_await keys_.unlock_disk(*disk.superblock));
   co_return co_await context_.open_store(path, std::move(disk.device), options);
@@ -129,7 +128,7 @@ Task<Result<DiskOpener::IdentifiedDevice>> DiskOpener::survey_path(
     // Of two copies of a disk, the one at the recorded path is the original.
     const DiskRecord* record = find_record(*uuid);
     if (record != nullptr && record->path == path) context_.survey.claim_disk(*uuid, path);
-    if (!shard_.cluster.has_id(superblock.cluster_id)) {
+    if (!shard_.view.get_cluster().has_id(superblock.cluster_id)) {
       foreign_disks_[path] = {superblock.cluster_id, superblock.extent_blocks};
     }
   }
@@ -140,13 +139,13 @@ Task<Result<DiskOpener::IdentifiedDevice>> DiskOpener::survey_path(
 }
 
 Task<Result<void>> DiskOpener::check_disk_identity(std::string path, store::Superblock superblock) {
-  if (!shard_.cluster.has_id(superblock.cluster_id)) {
+  if (!shard_.view.get_cluster().has_id(superblock.cluster_id)) {
     co_return make_error(ErrorCode::not_found, "the disk belongs to cluster_id={}, not to {}",
-                         superblock.cluster_id, shard_.cluster.id);
+                         superblock.cluster_id, shard_.view.get_cluster().id);
   }
   const DiskRecord* record = find_record(superblock.uuid);
   if (record != nullptr && record->path != path) co_await context_.survey.wait_for_all_paths();
-  if (record == nullptr && shard_.cluster.is_upgraded()) {
+  if (record == nullptr && shard_.view.get_cluster().is_upgraded()) {
     const CheckIdentityRequest request{get_identity(), superblock.uuid};
     if (EVAC_CO_TRY(co_await call_until_answered(shard_.controllers, request)).is_disk_removed) {
       co_return make_error(ErrorCode::already_exists,
@@ -181,8 +180,9 @@ Task<Result<void>> DiskOpener::format_device(DiskSpecification specification,
   if (!disk.device) disk = EVAC_CO_TRY(co_await identify_device(specification));
   if (disk.superblock) co_return make_error(ErrorCode::retry, "the file has just appeared");
   const DeviceProperties& properties = disk.device->get_properties();
-  store::Superblock& superblock = disk.superblock.emplace(store::make_superblock(
-      shard_.cluster.id, shard_.cluster.extent_blocks, properties.size_bytes));
+  store::Superblock& superblock = disk.superblock.emplace(
+      store::make_superblock(shard_.view.get_cluster().id, shard_.view.get_cluster().extent_blocks,
+                             properties.size_bytes));
   if (cluster_key && !properties.is_compact) {
     const std::string disk_key = Runtime::get_current().draw_secret(kDiskKeySize);
     superblock.required_features |= store::kEncryptionFeature;

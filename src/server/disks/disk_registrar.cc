@@ -88,9 +88,10 @@ Task<void> DiskRegistrar::run_attachment(DiskSpecification specification) {
       log_message(LogLevel::error, "cannot open disk: path={} cause={}", path, last_error);
     }
     if (const std::optional<ForeignDisk> foreign = opener_.find_foreign_disk(path)) {
-      shard_.foreign_disks.push_back(*foreign);
-      while (!shard_.cluster.has_id(foreign->cluster_id)) co_await sleep_for(kRetryInterval);
-      std::erase(shard_.foreign_disks, *foreign);
+      shard_.disks.add_foreign_disk(*foreign);
+      while (!shard_.view.get_cluster().has_id(foreign->cluster_id))
+        co_await sleep_for(kRetryInterval);
+      shard_.disks.remove_foreign_disk(*foreign);
     } else if (is_disk_absent(id.error())) {
       co_return;
     } else {
@@ -142,7 +143,7 @@ Task<Result<DiskId>> DiskRegistrar::attach_disk(DiskSpecification specification,
   disk->registration.keeps_recorded_disk =
       co_await opener_.has_recorded_disk_moved(path, disk->registration.uuid);
   pending_disks_.push_back(disk);
-  if (disk->store) shard_.registering_stores[disk->store->get_uuid()] = disk->store.get();
+  if (disk->store) shard_.disks.start_registration(*disk->store);
   opening_ended_.notify_all();
   while (!disk->result) co_await registration_ended_.wait();
   if (!store) co_return std::unexpected(store.error());
@@ -158,7 +159,7 @@ Task<Error> DiskRegistrar::run_registrations() {
       opening_ended_.notify_all();
     }
     registration_ended_.notify_all();
-    shard_.report_changed.notify_all();
+    shard_.view.get_report_signal().notify_all();
   };
   // Batches overlap, because during a map recovery each one waits for the disks of all others.
   TaskScope batches;
@@ -178,11 +179,11 @@ Task<Error> DiskRegistrar::run_registrations() {
 Task<Result<void>> DiskRegistrar::register_disks(std::vector<std::shared_ptr<PendingDisk>> disks) {
   RegisterDisksRequest request{options_.server,      options_.rack,
                                options_.shard_index, options_.advertised_address,
-                               shard_.instance,      shard_.cluster.id};
+                               shard_.instance,      shard_.view.get_cluster().id};
   for (const auto& disk : disks) request.disks.push_back(disk->registration);
   const ScopeExit end_registration([&] {
     for (const DiskRegistration& disk : request.disks) {
-      if (disk.uuid) shard_.registering_stores.erase(*disk.uuid);
+      if (disk.uuid) shard_.disks.end_registration(*disk.uuid);
     }
   });
   const auto response = co_await call_until_answered(shard_.controllers, request);
@@ -206,8 +207,8 @@ Result<DiskId> DiskRegistrar::host_disk(PendingDisk& disk, DiskId id, Revision s
   log_message(LogLevel::info, "serving disk: disk={} path={}", id, disk.registration.path);
   attached_paths_.insert(disk.registration.path);
   shard_.directory.add_locations({{id, options_.advertised_address}});
-  shard_.disks.push_back(std::make_shared<HostedDisk>(id, std::move(disk.store), start_revision));
-  shard_.disks.back()->maintenance.spawn(maintain_disk(shard_, *shard_.disks.back()));
+  HostedDisk& hosted = shard_.disks.add_disk(id, std::move(disk.store), start_revision);
+  hosted.maintenance.spawn(maintain_disk(shard_, hosted));
   return id;
 }
 
@@ -223,9 +224,9 @@ Task<Result<AddDiskRequest::Response>> DiskRegistrar::add_disk(const AddDiskRequ
   tasks.push_back(attach_disk({request.path, request.size_bytes}, /*is_added=*/true));
   tasks.push_back(detect_hang());
   const DiskId id = EVAC_CO_TRY(co_await wait_for_first(std::move(tasks)));
-  const std::shared_ptr<HostedDisk> disk = shard_.find_disk(id);
-  co_await shard_.revision_advanced.wait_until(get_now() + kLoadTimeout,
-                                               [&] { return !disk || disk->is_loaded; });
+  const std::shared_ptr<HostedDisk> disk = shard_.disks.find_disk(id);
+  co_await shard_.view.get_advance_signal().wait_until(get_now() + kLoadTimeout,
+                                                       [&] { return !disk || disk->is_loaded; });
   co_return AddDiskRequest::Response{id};
 }
 
@@ -233,7 +234,7 @@ Task<Result<EmptyResponse>> DiskRegistrar::probe_shard(const ProbeShardRequest& 
   const auto is_loaded = [](const auto& disk) { return disk->is_loaded; };
   const auto is_hung = [&](const std::string& path) { return opener_.is_hung(path); };
   if (is_started_ && std::ranges::all_of(starting_paths_, is_hung) &&
-      std::ranges::all_of(shard_.disks, is_loaded)) {
+      std::ranges::all_of(shard_.disks.get_hosted_disks(), is_loaded)) {
     co_return EmptyResponse{};
   }
   co_return make_error(ErrorCode::retry, "the server is still starting");

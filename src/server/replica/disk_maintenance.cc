@@ -43,7 +43,7 @@ Task<void> synchronize_degraded_replicas(ShardState& shard, HostedDisk& disk) {
           }
           co_return {};
         });
-    if (disk.unverified_extents.empty()) shard.report_changed.notify_all();
+    if (disk.unverified_extents.empty()) shard.view.get_report_signal().notify_all();
     co_await sleep_for(backoff.take_delay({kMaximumRetryDelay}));
   }
 }
@@ -51,7 +51,7 @@ Task<void> synchronize_degraded_replicas(ShardState& shard, HostedDisk& disk) {
 Task<void> verify_expedited_replica(ShardState& shard, HostedDisk& disk, ExtentId extent) {
   if (disk.unverified_extents.contains(extent)) {
     const IoPriority priority =
-        shard.cluster.is_upgraded() ? IoPriority::critical : IoPriority::repair;
+        shard.view.get_cluster().is_upgraded() ? IoPriority::critical : IoPriority::repair;
     if (!co_await synchronize_replica(shard, disk, disk.replicas.at(extent), priority, DiskId::none,
                                       TimePoint::max())) {
       co_await sleep_for(kHeartbeatInterval);
@@ -78,7 +78,7 @@ Task<void> maintain_disk(ShardState& shard, HostedDisk& disk) {
   tasks.spawn(clear_salvage_mark(disk));
   tasks.spawn(verify_expedited_replicas(shard, disk));
   tasks.spawn(run_scrubber(shard, disk));
-  tasks.spawn(disk.monitor.run(shard.report_changed));
+  tasks.spawn(disk.monitor.run(shard.view.get_report_signal()));
   co_await tasks.join();
 }
 

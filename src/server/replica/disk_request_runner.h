@@ -13,18 +13,19 @@ class DiskRequestRunner {
  public:
   DiskRequestRunner(ShardState& shard, RpcServer& server) : shard_(shard), server_(server) {
     // Each disk bounds its own requests, so full disks never stop a connection that others share.
-    server.set_limit_factor([&shard] { return shard.disks.size() + 1; });
+    server.set_limit_factor([&shard] { return shard.disks.get_hosted_disks().size() + 1; });
   }
 
   /// Like RpcServer::add_method, for a request with a ReplicaHeader.
   template <typename Object, typename Response, typename Request, typename... PeerParameter>
   void add_method(Object& object,
                   Task<Result<Response>> (Object::*method)(const Request&, PeerParameter...)) {
-    server_.add_handler<Request>([this, &object, method](const Request& request,
-                                                         PeerParameter... peer) {
-      return await_handler<Response>(shard_.find_disk(request.header.disk), count_blocks(request),
-                                     std::bind_front(method, &object, request, peer...));
-    });
+    server_.add_handler<Request>(
+        [this, &object, method](const Request& request, PeerParameter... peer) {
+          return await_handler<Response>(shard_.disks.find_disk(request.header.disk),
+                                         count_blocks(request),
+                                         std::bind_front(method, &object, request, peer...));
+        });
   }
 
  private:

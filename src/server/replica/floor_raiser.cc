@@ -46,7 +46,7 @@ class FloorRaiser {
   }
 
   Result<void> observe_entry() {
-    observed_ = {replica_->entry, std::max(shard_.revision, replica_->offer_revision)};
+    observed_ = {replica_->entry, std::max(shard_.view.get_revision(), replica_->offer_revision)};
     if (observed_.entry.is_moving() || !observed_.entry.has_member(disk_.id)) {
       return make_refusal("it is moving");
     }
@@ -57,7 +57,7 @@ class FloorRaiser {
     const auto response = EVAC_CO_TRY(co_await shard_.controllers.call(
         RaiseFenceRequest{extent_, observed_.entry.epoch, observed_.revision, version,
                           disk_.store->get_trim_pressure() == TrimPressure::index_space}));
-    if (!co_await shard_.wait_for_revision(response.revision)) {
+    if (!co_await shard_.view.wait_for_revision(response.revision)) {
       co_return make_refusal("its fence has not arrived");
     }
     co_return observe_entry();
@@ -86,7 +86,7 @@ class FloorRaiser {
         for (const uint32_t index : indices) co_await complete_write(index);
         EVAC_CO_TRY(co_await synchronize_members());
       }
-      EVAC_CO_TRY(co_await collect_tables(shard_.cluster.extent_blocks));
+      EVAC_CO_TRY(co_await collect_tables(shard_.view.get_cluster().extent_blocks));
       if (has_restarted_member()) co_return make_refusal("a member has restarted");
       // Another member has been faster.
       if (tables_.get_highest_floor() >= get_fence().version)
@@ -112,8 +112,7 @@ class FloorRaiser {
   Task<void> complete_write(uint32_t index) {
     const Quorum quorum = tables_.get_quorum(observed_.entry, index);
     const Version version = quorum.get_highest_version();
-    if (Generation{version.major} < shard_.raise_generation(extent_.volume, Generation::none))
-      co_return;
+    if (Generation{version.major} < shard_.view.get_generation(extent_.volume)) co_return;
     const ReplicaSet& members = observed_.entry.current;
     const auto has_version = [&](DiskId disk) {
       return quorum.find_answer(disk)->version == version;

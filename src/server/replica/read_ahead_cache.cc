@@ -11,7 +11,8 @@ constexpr Duration kMinimumRetention = 500ms;
 }  // namespace
 
 bool ReadAheadCache::make_room() {
-  while (entries_.size() >= PrefetchBlocksRequest::kBlocksPerDisk * shard_.disks.size()) {
+  while (entries_.size() >=
+         PrefetchBlocksRequest::kBlocksPerDisk * shard_.disks.get_hosted_disks().size()) {
     if (loaded_entries_.empty() ||
         get_now() < loaded_entries_.front().load_time + kMinimumRetention) {
       return false;

@@ -52,8 +52,9 @@ void mask_recent_read_errors(std::span<BlockInfo> table, const BlockStore& store
 ReplicaService::ReplicaService(ShardState& shard, RpcServer& server)
     : shard_(shard), disk_requests_(shard, server) {
   server.set_authorizer(check_method_access);
-  server.set_cluster_source(
-      [this] { return ServedCluster{shard_.cluster.id, shard_.cluster.is_upgraded()}; });
+  server.set_cluster_source([this] {
+    return ServedCluster{shard_.view.get_cluster().id, shard_.view.get_cluster().is_upgraded()};
+  });
   disk_requests_.add_method(*this, &ReplicaService::read_block);
   disk_requests_.add_method(*this, &ReplicaService::write_block);
   disk_requests_.add_method(*this, &ReplicaService::read_range);
@@ -75,7 +76,7 @@ ReplicaService::ReplicaService(ShardState& shard, RpcServer& server)
 }
 
 Result<std::shared_ptr<HostedDisk>> ReplicaService::find_serving_disk(DiskId id) const {
-  std::shared_ptr<HostedDisk> disk = shard_.find_disk(id);
+  std::shared_ptr<HostedDisk> disk = shard_.disks.find_disk(id);
   if (disk != nullptr && disk->is_serving()) return disk;
   const bool has_failed = disk != nullptr && disk->store->has_failed();
   return make_error(ErrorCode::unavailable, "{} {}", id,
@@ -83,15 +84,15 @@ Result<std::shared_ptr<HostedDisk>> ReplicaService::find_serving_disk(DiskId id)
 }
 
 Result<void> ReplicaService::validate_index(uint32_t index) const {
-  if (index < shard_.cluster.extent_blocks) return {};
+  if (index < shard_.view.get_cluster().extent_blocks) return {};
   return make_error(ErrorCode::invalid_argument, "block index={} is not below extent_blocks={}",
-                    index, shard_.cluster.extent_blocks);
+                    index, shard_.view.get_cluster().extent_blocks);
 }
 
 Result<void> ReplicaService::validate_blocks(uint32_t first_index, size_t block_count,
                                              uint32_t maximum_count) const {
   EVAC_TRY(validate_index(first_index));
-  maximum_count = std::min(maximum_count, shard_.cluster.extent_blocks - first_index);
+  maximum_count = std::min(maximum_count, shard_.view.get_cluster().extent_blocks - first_index);
   if (block_count > 0 && block_count <= maximum_count) return {};
   return make_error(ErrorCode::invalid_argument, "block_count={} at index={} is not in 1..{}",
                     block_count, first_index, maximum_count);
@@ -104,19 +105,20 @@ Task<Result<ReplicaService::Target>> ReplicaService::admit_request(const Replica
     const auto found = target.disk->replicas.find(header.extent);
     target.replica = found != target.disk->replicas.end() ? found->second : nullptr;
     const bool is_behind = !target.replica || target.replica->entry.epoch < header.epoch;
-    if (!is_behind || shard_.revision >= header.map_revision) break;
-    if (!co_await shard_.wait_for_revision(header.map_revision)) {
+    if (!is_behind || shard_.view.get_revision() >= header.map_revision) break;
+    if (!co_await shard_.view.wait_for_revision(header.map_revision)) {
       co_return make_error(ErrorCode::retry, "map revision={} is behind request revision={}",
-                           shard_.revision, header.map_revision);
+                           shard_.view.get_revision(), header.map_revision);
     }
   }
   // A former replica answers with the newer entry, which is also for the volume's users only.
   if (peer != nullptr && is_restricted(peer->identity) &&
       (target.replica || target.disk->redirects.contains(header.extent))) {
-    EVAC_CO_TRY(check_volume_access(peer->identity, shard_.volume_names[header.extent.volume]));
+    const std::string* name = shard_.view.find_volume_name(header.extent.volume);
+    EVAC_CO_TRY(check_volume_access(peer->identity, name != nullptr ? *name : std::string_view()));
   }
   if (!target.is_stale() && (peer == nullptr || !is_read_only(peer->identity))) {
-    shard_.raise_generation(header.extent.volume, header.generation);
+    shard_.view.raise_generation(header.extent.volume, header.generation);
   }
   co_return target;
 }
@@ -124,7 +126,7 @@ Task<Result<ReplicaService::Target>> ReplicaService::admit_request(const Replica
 ReplicaStatus ReplicaService::make_current_status(const Target& target) const {
   const HostedDisk& disk = *target.disk;
   return {.is_verified = target.replica->is_verified,
-          .map_revision = shard_.revision,
+          .map_revision = shard_.view.get_revision(),
           .peer_start_revision = target.replica->peer_start_revision,
           .queue_length = disk.store->get_statistics().client_queue_length,
           .is_flagged = disk.instruction.is_flagged,
@@ -134,10 +136,10 @@ ReplicaStatus ReplicaService::make_current_status(const Target& target) const {
 
 ReplicaStatus ReplicaService::make_status(const Target& target) const {
   if (!target.is_stale()) return make_current_status(target);
-  ReplicaStatus status{.is_stale = true, .map_revision = shard_.revision};
+  ReplicaStatus status{.is_stale = true, .map_revision = shard_.view.get_revision()};
   if (target.replica && target.replica->entry.epoch > target.epoch) {
     status.newer_entry = target.replica->entry;
-    status.map_revision = std::max(shard_.revision, target.replica->offer_revision);
+    status.map_revision = std::max(shard_.view.get_revision(), target.replica->offer_revision);
   } else if (const auto redirect = target.disk->redirects.find(target.extent);
              redirect != target.disk->redirects.end() &&
              redirect->second.entry.epoch > target.epoch) {
@@ -331,13 +333,14 @@ Task<Result<OfferEntryRequest::Response>> ReplicaService::offer_entry(
     const OfferEntryRequest& request, const RpcServer::Peer& peer) {
   const ReplicaHeader& header = request.header;
   const std::shared_ptr<HostedDisk> disk = EVAC_CO_TRY(find_serving_disk(header.disk));
-  const auto name = shard_.volume_names.find(header.extent.volume);
-  if (name != shard_.volume_names.end()) {
-    EVAC_CO_TRY(check_volume_access(peer->identity, name->second));
+  const std::string* name = shard_.view.find_volume_name(header.extent.volume);
+  if (name != nullptr) {
+    EVAC_CO_TRY(check_volume_access(peer->identity, *name));
   }
   // An entry that is not newer than the view could create a replica again that the map has dropped.
-  if (get_now() < shard_.advance_time + kMapSilence || header.map_revision <= shard_.revision ||
-      (name == shard_.volume_names.end() && is_restricted(peer->identity))) {
+  if (get_now() < shard_.view.get_advance_time() + kMapSilence ||
+      header.map_revision <= shard_.view.get_revision() ||
+      (name == nullptr && is_restricted(peer->identity))) {
     co_return make_error(ErrorCode::retry, "the entry of extent={} has to come from the map",
                          header.extent);
   }
@@ -366,10 +369,10 @@ Task<Result<GetTableRequest::Response>> ReplicaService::get_table(const GetTable
     co_return make_error(ErrorCode::permission_denied, "role={} cannot send peer_start_revision={}",
                          peer->identity->role, request.peer_start_revision);
   }
-  if (request.peer_start_revision > shard_.revision &&
-      !co_await shard_.wait_for_revision(request.peer_start_revision)) {
+  if (request.peer_start_revision > shard_.view.get_revision() &&
+      !co_await shard_.view.wait_for_revision(request.peer_start_revision)) {
     co_return make_error(ErrorCode::retry, "map revision={} is behind peer start revision={}",
-                         shard_.revision, request.peer_start_revision);
+                         shard_.view.get_revision(), request.peer_start_revision);
   }
   const Target target = EVAC_CO_TRY(co_await admit_request(request.header, peer.get()));
   EVAC_CO_TRY(validate_index(request.first_index));
@@ -396,16 +399,17 @@ Task<Result<GetTableRequest::Response>> ReplicaService::get_table(const GetTable
   const Version fence = target.replica->entry.fence.version;
   response.has_write_below_fence = fence > response.summary.version_floor &&
                                    store.has_incomplete_write(request.header.extent, fence);
-  response.is_fenced =
-      request.header.generation < shard_.raise_generation(target.extent.volume, Generation::none);
+  response.is_fenced = request.header.generation < shard_.view.get_generation(target.extent.volume);
   if (request.block_count > 0) {
-    response.blocks = store.get_table(
-        request.header.extent, request.first_index,
-        std::min(request.block_count, shard_.cluster.extent_blocks - request.first_index));
+    response.blocks =
+        store.get_table(request.header.extent, request.first_index,
+                        std::min(request.block_count,
+                                 shard_.view.get_cluster().extent_blocks - request.first_index));
   }
   if (!contains_disk(target.replica->entry.get_write_set(), target.disk->id)) {
-    mask_recent_read_errors(response.blocks, store, request.header.extent,
-                            std::max(shard_.settings.grace_period, kMinimumReadErrorTimeout));
+    mask_recent_read_errors(
+        response.blocks, store, request.header.extent,
+        std::max(shard_.view.get_settings().grace_period, kMinimumReadErrorTimeout));
   }
   co_return response;
 }
@@ -448,9 +452,9 @@ Task<Result<SynchronizeRequest::Response>> ReplicaService::synchronize(
   const Target target = EVAC_CO_TRY(co_await admit_request(request.header));
   EVAC_CO_TRY(validate_priority(request.priority));
   // A cutover must not make a replica current whose shard lacks the volume's generation.
-  if (target.replica && !co_await shard_.wait_for_revision(target.replica->offer_revision)) {
+  if (target.replica && !co_await shard_.view.wait_for_revision(target.replica->offer_revision)) {
     co_return make_error(ErrorCode::retry, "map revision={} is behind the offered entry",
-                         shard_.revision);
+                         shard_.view.get_revision());
   }
   if (target.is_stale()) co_return SynchronizeRequest::Response{make_status(target)};
   const Result<SynchronizationProgress> progress = co_await synchronize_replica(
@@ -478,7 +482,7 @@ Task<Result<CheckExtentRequest::Response>> ReplicaService::check_extent(
 Task<Result<ListExtentsRequest::Response>> ReplicaService::list_extents(
     const ListExtentsRequest& request) {
   // A reconciliation asks before the disk is served.
-  const std::shared_ptr<HostedDisk> disk = shard_.find_disk(request.disk);
+  const std::shared_ptr<HostedDisk> disk = shard_.disks.find_disk(request.disk);
   if (disk == nullptr || disk->store->has_failed()) {
     co_return std::unexpected(find_serving_disk(request.disk).error());
   }
@@ -487,9 +491,9 @@ Task<Result<ListExtentsRequest::Response>> ReplicaService::list_extents(
 
 Task<Result<EmptyResponse>> ReplicaService::inject_faults(const InjectFaultsRequest& request) {
   // A dead disk accepts the request too, and stays dead.
-  if (const std::shared_ptr<HostedDisk> disk = shard_.find_disk(request.disk)) {
+  if (const std::shared_ptr<HostedDisk> disk = shard_.disks.find_disk(request.disk)) {
     EVAC_CO_TRY(disk->store->get_device().inject_faults(request.faults));
-    shard_.report_changed.notify_all();
+    shard_.view.get_report_signal().notify_all();
     co_await yield_round();
     co_return EmptyResponse{};
   }

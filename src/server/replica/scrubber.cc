@@ -80,7 +80,7 @@ class Scrubber {
   }
 
   void save_progress() {
-    if (get_now() < save_time_ + shard_.settings.scrub_period / kSavesPerPeriod ||
+    if (get_now() < save_time_ + shard_.view.get_settings().scrub_period / kSavesPerPeriod ||
         progress_.pass_start == WallTime{})
       return;
     // After a failure, a restart only repeats more of the pass.
@@ -98,7 +98,8 @@ class Scrubber {
   }
 
   bool is_pass_due() const {
-    return get_now() >= start_time_ + std::min(shard_.settings.scrub_period, kMaximumPassInterval);
+    return get_now() >=
+           start_time_ + std::min(shard_.view.get_settings().scrub_period, kMaximumPassInterval);
   }
 
   Task<void> start_pass() {
@@ -131,7 +132,9 @@ class Scrubber {
     progress_.next_extent = {pending.extent.volume, pending.extent.index + 1};
   }
 
-  double get_pass_seconds() const { return kPassShare * to_seconds(shard_.settings.scrub_period); }
+  double get_pass_seconds() const {
+    return kPassShare * to_seconds(shard_.view.get_settings().scrub_period);
+  }
   double get_nominal_rate() const {
     return static_cast<double>(disk_.store->get_usage().used_bytes) / get_pass_seconds();
   }
@@ -159,7 +162,8 @@ class Scrubber {
 
 Task<std::vector<uint32_t>> scrub_extent(const ShardState& shard, HostedDisk& disk, ExtentId extent,
                                          std::function<double()> get_bytes_per_second) {
-  std::vector<BlockInfo> table = disk.store->get_table(extent, 0, shard.cluster.extent_blocks);
+  std::vector<BlockInfo> table =
+      disk.store->get_table(extent, 0, shard.view.get_cluster().extent_blocks);
   std::erase_if(table, [](const BlockInfo& block) { return block.state == BlockState::zero; });
   std::vector<uint32_t> corrupt_indices;
   const size_t batch_blocks =

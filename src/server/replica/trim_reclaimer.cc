@@ -32,7 +32,7 @@ class TrimReclaimer {
         for (auto& [extent, candidate] : candidates_) candidate.retry_time = {};
       }
       const bool is_urgent = pressure != TrimPressure::none;
-      if (!disk_.is_loaded || !shard_.cluster.is_upgraded() ||
+      if (!disk_.is_loaded || !shard_.view.get_cluster().is_upgraded() ||
           (!is_urgent && get_now() < pass_time + kPassInterval)) {
         continue;
       }
@@ -64,7 +64,7 @@ class TrimReclaimer {
   }
 
   std::vector<Candidate*> select_candidates(bool is_urgent) {
-    const uint32_t extent_blocks = shard_.cluster.extent_blocks;
+    const uint32_t extent_blocks = shard_.view.get_cluster().extent_blocks;
     const uint32_t minimum_count = is_urgent ? 0 : extent_blocks / kTrimmedShareDivisor;
     std::vector<Candidate*> selected;
     for (auto& [extent, candidate] : candidates_) {

@@ -19,7 +19,7 @@ Result<void> WriteRules::check_completion() const {
   // A later owner can have overwritten its settling version. A shared volume's are no generations.
   const bool is_later_owner =
       stored.major > request.block.version.major &&
-      Generation{stored.major} <= shard.raise_generation(replica.extent.volume, Generation::none);
+      Generation{stored.major} <= shard.view.get_generation(replica.extent.volume);
   if (!is_later_owner && (!is_settling_version(stored) || stored <= request.block.version))
     return {};
   return make_error(ErrorCode::retry, "the owner has settled the block above version={}",
@@ -31,7 +31,7 @@ Result<void> WriteRules::check_write_back() const {
   const bool has_all_writes = replica.is_verified &&
                               contains_disk(replica.entry.current, disk.id) &&
                               contains_disk(replica.entry.get_write_set(), disk.id);
-  const Generation generation = shard.raise_generation(replica.extent.volume, Generation::none);
+  const Generation generation = shard.view.get_generation(replica.extent.volume);
   if (!has_all_writes || version <= get_stored_version() ||
       Generation{version.major} >= generation) {
     return {};
@@ -50,8 +50,8 @@ Result<void> WriteRules::check_generation() const {
   if (!is_shared && generation == Generation::none) return {};
   // The stored version remembers a writer whose generation has not reached the shard's view.
   const Version stored = is_shared ? Version{} : get_stored_version();
-  const Generation latest =
-      shard.raise_generation(replica.extent.volume, std::max(generation, Generation{stored.major}));
+  const Generation latest = shard.view.raise_generation(
+      replica.extent.volume, std::max(generation, Generation{stored.major}));
   if (generation == latest) return {};
   return make_error(ErrorCode::fenced,
                     "write refused: volume={} was fenced or has another writer (generation={} is "

@@ -1,9 +1,8 @@
-#include "server/shard_state.h"
+#include "server/hosted_disk.h"
 
 namespace evac {
 namespace {
 
-constexpr Duration kRevisionTimeout = 250ms;
 constexpr size_t kMaximumRedirects = 1024;
 
 }  // namespace
@@ -90,30 +89,6 @@ std::vector<ExtentId> HostedDisk::list_degraded_extents() const {
     if (!unverified_extents.contains(extent)) extents.push_back(extent);
   }
   return extents;
-}
-
-std::shared_ptr<HostedDisk> ShardState::find_disk(DiskId id) const {
-  const auto found = std::ranges::find_if(disks, [&](const auto& disk) { return disk->id == id; });
-  return found != disks.end() ? *found : nullptr;
-}
-
-Task<bool> ShardState::wait_for_revision(Revision target) {
-  const TimePoint deadline = get_now() + kRevisionTimeout;
-  while (revision < target) {
-    // `target` comes from a client and may not exist, so the heartbeats only ask for any newer
-    // revision. They then restart at most once for each revision.
-    if (awaited_revision <= revision) {
-      awaited_revision = Revision{std::to_underlying(revision) + 1};
-      report_changed.notify_all();
-    }
-    if (!co_await revision_advanced.wait_until(deadline)) break;
-  }
-  co_return revision >= target;
-}
-
-Generation ShardState::raise_generation(VolumeId volume, Generation generation) {
-  Generation& known = generations[volume];
-  return known = std::max(known, generation);
 }
 
 }  // namespace evac

@@ -1,0 +1,117 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <deque>
+#include <map>
+#include <set>
+
+#include "disk/engine/block_store.h"
+#include "protocol/shard_messages.h"
+#include "server/map_mirror.h"
+#include "server/replica/disk_monitor.h"
+
+namespace evac {
+
+/// A running synchronization of one replica at one epoch.
+struct SynchronizationJob {
+  IoPriority priority = IoPriority::repair;
+  DiskId preferred_source = DiskId::none;
+  uint32_t source_change_count = 0;
+  bool keeps_reserve = false;
+  uint32_t copied_block_count = 0;
+  /// The job stops when it has had no waiter for a while.
+  size_t waiter_count = 0;
+  TimePoint last_wait_end;
+  std::optional<Result<void>> result;
+  Signal ended;
+  TaskScope task;
+};
+
+/// One disk's membership in one extent.
+struct Replica {
+  /// A write between its admission and its completion.
+  struct AdmittedWrite : ListHook {
+    uint64_t sequence = 0;
+    Generation generation = Generation::none;
+    /// The disk's stall count at admission. After a further stall the write is **expired**: it is
+    /// never acknowledged, but can still take effect.
+    uint64_t stall_count = 0;
+  };
+
+  /// True while a write up to `sequence` is in progress and has not expired at `stall_count`.
+  bool has_pending_write(uint64_t sequence, uint64_t stall_count) const;
+  bool has_expired_write(uint64_t stall_count) const {
+    return !admitted_writes.empty() && admitted_writes.front().stall_count != stall_count;
+  }
+  /// True while a write is in progress whose writer `generation` has fenced.
+  bool has_fenced_write(Generation generation) const;
+  /// Ends the running synchronization, if any, with a retry hint.
+  void cancel_synchronization();
+
+  ExtentId extent;
+  /// Its epoch is the fence; Epoch::none once the replica has been dropped.
+  ExtentEntry entry;
+  /// The revision of `entry` if a client offered it; older states of the map do not apply then.
+  Revision offer_revision = Revision::none;
+  bool is_verified = false;
+  Revision peer_start_revision = Revision::none;
+  /// The offline member for which the synchronizations have been waiting since `wait_start`.
+  DiskId awaited_member = DiskId::none;
+  TimePoint wait_start;
+  /// Oldest first.
+  IntrusiveList<AdmittedWrite> admitted_writes;
+  Signal write_completed;
+  std::shared_ptr<SynchronizationJob> job;
+};
+
+/// A registered disk of this shard.
+struct HostedDisk {
+  HostedDisk(DiskId disk_id, std::unique_ptr<BlockStore> block_store, Revision registration)
+      : id(disk_id), store(std::move(block_store)), start_revision(registration) {}
+  ~HostedDisk();
+
+  bool is_serving() const { return is_loaded && !store->has_failed(); }
+  /// Applies the state of one extent at `revision`, which creates, fences or drops the replica.
+  void apply_entry(ExtentId extent, const std::optional<ExtentEntry>& entry, Revision revision,
+                   bool is_snapshot);
+  void record_redirect(ExtentId extent, ObservedEntry observed);
+  /// If the extent awaits its verification, makes that precede the others and returns true.
+  bool expedite_verification(ExtentId extent);
+  void mark_verified(Replica& replica);
+  /// Returns the extents that need a synchronization: unverified, or with a corrupt block.
+  std::vector<ExtentId> list_degraded_extents() const;
+
+  DiskId id;
+  std::unique_ptr<BlockStore> store;
+  MapMirror mirror{id, *store};
+  DiskMonitor monitor{store->get_device()};
+  Revision start_revision;
+  /// The shard's view of the map covers this disk.
+  bool is_loaded = false;
+  DiskInstruction instruction;
+
+  boost::unordered_flat_map<ExtentId, std::shared_ptr<Replica>> replicas;
+  /// The unverified replicas that are members of `current` or older than this process.
+  std::set<ExtentId> unverified_extents;
+  /// Those that a client has asked for, and whether their verification has started.
+  std::map<ExtentId, bool> expedited_extents;
+  Signal expedited;
+  /// The entries with which the latest extents left this disk, oldest first. They redirect stale
+  /// clients without a controller.
+  boost::unordered_flat_map<ExtentId, ObservedEntry> redirects;
+  std::deque<ExtentId> redirect_order;
+  Signal degraded;
+
+  /// The last time at which a copy read from or wrote to this disk.
+  TimePoint last_copy_time;
+  /// Copied extents that the scrubber has not read back yet.
+  std::deque<ExtentId> unscrubbed_copies;
+  /// When the scrubber last completed a pass.
+  std::optional<WallTime> last_scrub_time;
+
+  uint64_t copied_block_count = 0;
+  uint64_t client_request_count = 0;
+  TaskScope maintenance;
+};
+
+}  // namespace evac

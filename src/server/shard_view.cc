@@ -1,0 +1,54 @@
+#include "server/shard_view.h"
+
+namespace evac {
+namespace {
+
+constexpr Duration kRevisionTimeout = 250ms;
+
+}  // namespace
+
+const std::string* ShardView::find_volume_name(VolumeId volume) const {
+  const auto found = volume_names_.find(volume);
+  return found != volume_names_.end() ? &found->second : nullptr;
+}
+
+Generation ShardView::get_generation(VolumeId volume) const {
+  const auto found = generations_.find(volume);
+  return found != generations_.end() ? found->second : Generation::none;
+}
+
+void ShardView::apply_records(const HeartbeatRequest::Response& update) {
+  if (update.cluster) cluster_ = *update.cluster;
+  settings_ = update.settings;
+  for (const VolumeName& volume : update.volume_names) volume_names_[volume.volume] = volume.name;
+  for (const VolumeGeneration& volume : update.generations) {
+    raise_generation(volume.volume, volume.generation);
+  }
+}
+
+void ShardView::advance_revision(const HeartbeatRequest::Response& update) {
+  if (update.revision > position_.revision) advance_time_ = get_now();
+  position_ = {update.copies ? update.copies->timeline : Uuid(), update.revision};
+  advanced_.notify_all();
+}
+
+Generation ShardView::raise_generation(VolumeId volume, Generation generation) {
+  Generation& known = generations_[volume];
+  return known = std::max(known, generation);
+}
+
+Task<bool> ShardView::wait_for_revision(Revision target) {
+  const TimePoint deadline = get_now() + kRevisionTimeout;
+  while (get_revision() < target) {
+    // `target` comes from a client and may not exist, so the heartbeats only ask for any newer
+    // revision. They then restart at most once for each revision.
+    if (awaited_revision_ <= get_revision()) {
+      awaited_revision_ = Revision{std::to_underlying(get_revision()) + 1};
+      report_changed_.notify_all();
+    }
+    if (!co_await advanced_.wait_until(deadline)) break;
+  }
+  co_return get_revision() >= target;
+}
+
+}  // namespace evac

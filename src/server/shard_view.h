@@ -1,0 +1,52 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "protocol/shard_messages.h"
+#include "runtime/signal.h"
+
+namespace evac {
+
+/// A shard's view of the part of the map that is not specific to a disk.
+class ShardView {
+ public:
+  const ClusterRecord& get_cluster() const { return cluster_; }
+  const Settings& get_settings() const { return settings_; }
+  Revision get_revision() const { return position_.revision; }
+  HistoryPosition get_position() const { return position_; }
+  /// When a controller last answered with a revision above the view's.
+  TimePoint get_advance_time() const { return advance_time_; }
+  /// Covers the volumes of all replicas, except those of offered entries; otherwise null.
+  const std::string* find_volume_name(VolumeId volume) const;
+  Generation get_generation(VolumeId volume) const;
+
+  void join_cluster(ClusterRecord cluster) { cluster_ = std::move(cluster); }
+  /// Applies all of `update` except its revision, which `advance_revision` applies once the disks
+  /// have their entries.
+  void apply_records(const HeartbeatRequest::Response& update);
+  void advance_revision(const HeartbeatRequest::Response& update);
+  /// Raises the known generation of `volume` to at least `generation`, and returns it.
+  Generation raise_generation(VolumeId volume, Generation generation);
+
+  /// Waits briefly for the view to reach `target`, and returns whether it has.
+  Task<bool> wait_for_revision(Revision target);
+  /// The revision that the heartbeats ask for.
+  Revision get_awaited_revision() const { return awaited_revision_; }
+  /// Notified by `advance_revision`.
+  Signal& get_advance_signal() { return advanced_; }
+  /// Notifying it restarts the open heartbeats, because their requests are outdated.
+  Signal& get_report_signal() { return report_changed_; }
+
+ private:
+  ClusterRecord cluster_;
+  Settings settings_;
+  HistoryPosition position_;
+  Revision awaited_revision_ = Revision::none;
+  TimePoint advance_time_;
+  Signal advanced_;
+  Signal report_changed_;
+  boost::unordered_flat_map<VolumeId, Generation> generations_;
+  boost::unordered_flat_map<VolumeId, std::string> volume_names_;
+};
+
+}  // namespace evac
