@@ -23,7 +23,7 @@ DiskId select_source(const Fleet& fleet, ExtentId extent, const ExtentEntry& ent
 Task<Result<void>> ExtentMove::observe_extent() {
   observed_ = EVAC_CO_TRY(controller_.observe_entry(extent_));
   if (!size_bytes_) {
-    size_bytes_ = EVAC_CO_TRY(co_await controller_.query_extent_size(extent_, observed_));
+    size_bytes_ = EVAC_CO_TRY(co_await controller_.replicas.query_extent_size(extent_, observed_));
   }
   co_return {};
 }
@@ -164,7 +164,7 @@ Task<std::optional<ExtentMove::Failure>> ExtentMove::synchronize_members() {
     progressed.notify_all();
   };
   for (const DiskId disk : observed_.entry.get_members()) {
-    co_await controller_.wait_for_map_push(disk, observed_.revision);
+    co_await controller_.replicas.wait_for_map_push(disk, observed_.revision);
   }
   TaskScope members;
   for (const DiskId disk : *target_) members.spawn(run_member(disk));
@@ -187,7 +187,7 @@ Task<Result<void>> ExtentMove::synchronize_member(DiskId disk) {
       request.preferred_source = copy->get_source();
     }
     const auto response =
-        EVAC_CO_TRY(co_await controller_.call_replica(disk, extent_, observed_, request));
+        EVAC_CO_TRY(co_await controller_.replicas.call_replica(disk, extent_, observed_, request));
     if (!response.is_complete) continue;
     copied_block_count_ += response.copied_block_count;
     co_return {};

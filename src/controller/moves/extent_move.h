@@ -15,11 +15,8 @@ class ExtentMove {
   /// `size_bytes` saves the query of the size, if it is known.
   ExtentMove(ControllerState& controller, ExtentId extent, Urgency urgency,
              std::optional<uint64_t> size_bytes)
-      : controller_(controller), extent_(extent), urgency_(urgency), size_bytes_(size_bytes) {
-    ++controller_.running_move_count;
-  }
+      : controller_(controller), extent_(extent), urgency_(urgency), size_bytes_(size_bytes) {}
   ExtentMove(const ExtentMove&) = delete;
-  ~ExtentMove() { --controller_.running_move_count; }
 
   /// Chooses the new write set and reserves space on it. ErrorCode::no_space if the extent is
   /// blocked for lack of a target.
@@ -48,6 +45,7 @@ class ExtentMove {
   Task<Result<void>> synchronize_member(DiskId disk);
 
   ControllerState& controller_;
+  ReplicaCaller::RunningMove running_move_{controller_.replicas};
   ExtentId extent_;
   Urgency urgency_;
   std::optional<uint64_t> size_bytes_;

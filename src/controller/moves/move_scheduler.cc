@@ -68,7 +68,7 @@ Task<void> MoveScheduler::run() {
 }
 
 Task<bool> MoveScheduler::is_thread_saturated() const {
-  if (!controller_.is_busy_with_moves()) co_return false;
+  if (!controller_.replicas.is_busy_with_moves()) co_return false;
   const TimePoint start_time = get_now();
   co_await sleep_until(start_time);
   co_return get_now() > start_time + kMaximumQueueingDelay;

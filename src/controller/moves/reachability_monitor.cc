@@ -72,7 +72,7 @@ bool ReachabilityMonitor::admit_move(ExtentId extent, MoveKind kind) {
 Task<void> ReachabilityMonitor::probe_shard(DiskId disk, std::string address) {
   const FleetDisk& target = controller_.fleet.get_disk(disk);
   while (target.record.address == address && controller_.fleet.is_responsive(target)) {
-    const Result<Frame> response = co_await controller_.shard_caller->exchange_frames(
+    const Result<Frame> response = co_await controller_.replicas.get_shard_caller().exchange_frames(
         address, std::to_underlying(ProbeShardRequest::kMethod),
         encode_message(ProbeShardRequest{}), TimePoint::min());
     if (response || response.error().code != ErrorCode::unavailable) break;

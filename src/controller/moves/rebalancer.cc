@@ -56,7 +56,7 @@ Task<void> Rebalancer::run_move(RebalanceSelector::Proposal proposal) {
 Task<Result<void>> Rebalancer::move_extent(const RebalanceSelector::Proposal& proposal) {
   const ObservedEntry observed = EVAC_CO_TRY(controller_.observe_entry(proposal.extent));
   const uint64_t size_bytes =
-      EVAC_CO_TRY(co_await controller_.query_extent_size(proposal.extent, observed));
+      EVAC_CO_TRY(co_await controller_.replicas.query_extent_size(proposal.extent, observed));
   while (!is_idle_) co_await became_idle_.wait();
   ExtentMove move(controller_, proposal.extent, Urgency{}, size_bytes);
   if (proposal.source == DiskId::none) {

@@ -54,7 +54,7 @@ Result<ReplicaSet> ReplicaReplacer::choose_set(const ExtentEntry& entry,
 Task<Result<ReplicaSet>> ReplicaReplacer::choose_set_with_space(
     const ReplaceReplicaRequest& request, const ObservedEntry& observed, ExtentEntry& entry) {
   const uint64_t stored_bytes =
-      EVAC_CO_TRY(co_await controller_.query_extent_size(request.extent, observed));
+      EVAC_CO_TRY(co_await controller_.replicas.query_extent_size(request.extent, observed));
   const PlacementRequest placement{
       .size_bytes = std::min(stored_bytes + kGrowthBytes,
                              controller_.get_map().get_cluster()->get_extent_size()),

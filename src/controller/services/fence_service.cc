@@ -36,11 +36,11 @@ Task<Result<ShowVolumeRequest::Response>> FenceService::show_volume(
       [&](size_t index) -> Task<Result<void>> {
         const ExtentId extent{request.volume, static_cast<uint32_t>(index)};
         const ObservedEntry observed = EVAC_CO_TRY(controller_.observe_entry(extent));
-        Result<uint64_t> size = co_await controller_.query_stored_size(extent, observed);
+        Result<uint64_t> size = co_await controller_.replicas.query_stored_size(extent, observed);
         while (!size && size.error().code == ErrorCode::conflict) {
           EVAC_CO_TRY(co_await controller_.cache.catch_up());
           const ObservedEntry latest = EVAC_CO_TRY(controller_.observe_entry(extent));
-          size = co_await controller_.query_stored_size(extent, latest);
+          size = co_await controller_.replicas.query_stored_size(extent, latest);
           if (latest.entry.epoch == observed.entry.epoch) break;
         }
         response.used_bytes += size.value_or(0);

@@ -78,7 +78,7 @@ Task<bool> ShardService::wait_for_update(const HeartbeatRequest& request, ShardS
       !state.list_attached_volumes(request.revision).empty() ||
       co_await session.map_changed.wait_until(deadline)) {
     if (session.heartbeat_count != heartbeat_count) co_return false;
-    const TimePoint push_time = controller_.map_pushes.reserve_event(deadline);
+    const TimePoint push_time = controller_.replicas.reserve_map_push(deadline);
     if (push_time > get_now()) co_await sleep_until(push_time);
   }
   co_return session.heartbeat_count == heartbeat_count;

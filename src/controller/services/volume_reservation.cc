@@ -35,8 +35,8 @@ Task<Result<void>> check_disks(ControllerState& controller, const std::vector<Di
       if (required_bytes > limit_bytes) shortages[disk] = required_bytes - limit_bytes;
     }
   };
-  EVAC_CO_TRY(co_await survey_shards(controller.fleet, *controller.shard_caller, disks, request,
-                                     add_shortages));
+  EVAC_CO_TRY(co_await survey_shards(controller.fleet, controller.replicas.get_shard_caller(),
+                                     disks, request, add_shortages));
   if (shortages.empty()) co_return {};
   const auto& [disk, missing_bytes] =
       *std::ranges::max_element(shortages, {}, [](const auto& entry) { return entry.second; });

@@ -39,8 +39,8 @@ Task<std::shared_ptr<const VolumeUsageTable>> VolumeUsageService::measure_volume
     }
   };
   // The extents of a shard that fails count as unreachable.
-  std::ignore =
-      co_await survey_shards(fleet, *controller_.shard_caller, disks, request, add_tallies);
+  std::ignore = co_await survey_shards(fleet, controller_.replicas.get_shard_caller(), disks,
+                                       request, add_tallies);
 
   VolumeUsageTable table;
   for (const auto& [id, volume] : state.get_volumes()) {
