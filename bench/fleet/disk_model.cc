@@ -82,14 +82,14 @@ Task<Result<bool>> DiskModel::copy_extent(const SynchronizeRequest& request, Tim
 Result<void> DiskModel::admit_copy(const std::shared_ptr<Copy>& copy,
                                    const SynchronizeRequest& request) {
   Disk& disk = get_disk(copy->target);
-  const auto has_room = [&](SpaceClass space_class) {
+  const auto has_free_space = [&](SpaceClass space_class) {
     return disk.usage.used_bytes + disk.reserved_bytes + copy->remaining_bytes <=
            disk.usage.limit_bytes[std::to_underlying(space_class)];
   };
-  if (!has_room(SpaceClass::planned_move)) {
+  if (!has_free_space(SpaceClass::planned_move)) {
     const bool may_use_reserve =
-        !request.keeps_reserve && is_more_urgent(request.priority, IoPriority::exposed);
-    if (!may_use_reserve || !has_room(SpaceClass::repair)) {
+        !request.keeps_reserve && is_more_urgent(request.priority, IoPriority::at_risk);
+    if (!may_use_reserve || !has_free_space(SpaceClass::repair)) {
       return make_error(ErrorCode::no_space, "{} is full", copy->target);
     }
     if (reserve_observer_) reserve_observer_(copy->extent, copy->target);

@@ -79,9 +79,9 @@ class Storm {
          {"megabytes_per_second_per_disk", bulk_bytes / 1e6 / (60 * bulk_minutes) / healthy_count},
          {"megabytes_per_second_in_first_10_seconds",
           early_bytes / 1e6 / (60 * early_minutes) / healthy_count},
-         {"peak_exposed_extents", peak_exposed_count_},
+         {"peak_extents_at_risk", peak_at_risk_count_},
          {"longest_exposure_minutes", longest_exposure_minutes_},
-         {"remaining_exposed_extents", exposure_starts_.size()},
+         {"remaining_extents_at_risk", exposure_starts_.size()},
          {"remaining_copies", count_remaining_copies()},
          {"after", describe_placement()}});
     result["extents_blocked"] =
@@ -143,12 +143,12 @@ class Storm {
       update_exposure(extent, *map_.find_entry(extent));
   }
 
-  /// An extent is exposed while two of its copies are on flagged or damaged disks.
+  /// An extent is at risk while two of its copies are on flagged or damaged disks.
   void update_exposure(ExtentId extent, const ExtentEntry& entry) {
     if (std::ranges::count_if(entry.current,
                               [&](DiskId id) { return marked_disks_.contains(id); }) > 1) {
       exposure_starts_.try_emplace(extent, get_minute());
-      peak_exposed_count_ = std::max(peak_exposed_count_, exposure_starts_.size());
+      peak_at_risk_count_ = std::max(peak_at_risk_count_, exposure_starts_.size());
     } else if (const auto start = exposure_starts_.find(extent); start != exposure_starts_.end()) {
       longest_exposure_minutes_ = std::max(longest_exposure_minutes_, get_minute() - start->second);
       exposure_starts_.erase(start);
@@ -196,7 +196,7 @@ class Storm {
   /// The flagged or damaged disks.
   boost::unordered_flat_set<DiskId> marked_disks_;
   boost::unordered_flat_map<ExtentId, double> exposure_starts_;
-  size_t peak_exposed_count_ = 0;
+  size_t peak_at_risk_count_ = 0;
   double longest_exposure_minutes_ = 0;
   ExtentSet single_copy_extents_;
   ExtentSet lost_extents_;

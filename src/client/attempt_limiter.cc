@@ -21,12 +21,12 @@ void AttemptLimiter::Releaser::operator()(Share* share) const {
   share->limiter_.grant_waiting_requests();
 }
 
-bool AttemptLimiter::has_room() const {
+bool AttemptLimiter::has_capacity() const {
   return kShareFactor * used_count_ < (kShareFactor + 1) * get_limit();
 }
 
 bool AttemptLimiter::Share::can_grant(size_t block_count) const {
-  if (used_count_ == 0) return limiter_.has_room();
+  if (used_count_ == 0) return limiter_.has_capacity();
   return used_count_ + block_count + kShareFactor * (limiter_.used_count_ + block_count) <=
          (kShareFactor + 1) * limiter_.get_limit();
 }
@@ -54,7 +54,7 @@ Task<AttemptLimiter::Permit> AttemptLimiter::Share::acquire_permit(size_t block_
 
 void AttemptLimiter::grant_waiting_requests() {
   // A grant leaves less room, so a share that was passed over stays blocked.
-  for (auto next = waiting_shares_.begin(); next != waiting_shares_.end() && has_room();) {
+  for (auto next = waiting_shares_.begin(); next != waiting_shares_.end() && has_capacity();) {
     Share& share = *next++;
     Share::Request& request = *share.requests_.begin()->second;
     if (!share.can_grant(request.block_count)) continue;

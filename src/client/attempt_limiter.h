@@ -67,7 +67,7 @@ class AttemptLimiter {
 
  private:
   void record_latency(size_t block_count, Duration latency);
-  bool has_room() const;
+  bool has_capacity() const;
   void grant_waiting_requests();
 
   PeerMonitor& peers_;

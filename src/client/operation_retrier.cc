@@ -10,7 +10,7 @@ constexpr Duration kMaximumRetryDelay = 50ms;
 /// try again after this time, and then whenever their age has doubled.
 constexpr Duration kProbeWaitTimeout = 1s;
 /// A write asks this often whether the disk that it waits for is slow.
-constexpr Duration kInquiryInterval = 250ms;
+constexpr Duration kSlownessQueryInterval = 250ms;
 /// A disk that the controllers find healthy is replaced once it has refused a write for this long.
 constexpr Duration kRefusalTimeout = 1500ms;
 /// A connection that is down gets this long to show that its server has returned.
@@ -46,7 +46,7 @@ Task<bool> offer_entry(DiskDirectory& directory, ExtentId extent, const Observed
 Task<std::optional<ReplicaStatus>> request_redirect(DiskDirectory& directory, ExtentId extent,
                                                     const ObservedEntry& observed,
                                                     DiskId skipped_disk) {
-  const TimePoint deadline = get_now() + kInquiryInterval;
+  const TimePoint deadline = get_now() + kSlownessQueryInterval;
   ReplicaRound round(directory, extent, observed);
   for (const DiskId disk : observed.entry.get_active_members()) {
     if (disk == skipped_disk) continue;
@@ -228,8 +228,8 @@ Task<Result<void>> OperationRetrier::wait_for_write_set(BlockOperation& operatio
   };
 
   TaskScope inquiries;
-  TimePoint inquiry_time = operation.update_time;
-  TimePoint check_time = inquiry_time + kPingInterval;
+  TimePoint slowness_query_time = operation.update_time;
+  TimePoint check_time = slowness_query_time + kPingInterval;
   Backoff suspect_backoff(kPingInterval);
   Duration suspect_interval{};
   while (!round.get_pending_disks().empty() && !round.get_redirect() &&
@@ -246,9 +246,10 @@ Task<Result<void>> OperationRetrier::wait_for_write_set(BlockOperation& operatio
       return std::pair(is_missing(member), is_suspect(member));
     });
     if (is_missing(disk) && inquiries.is_empty() &&
-        get_now() >= inquiry_time + (is_suspect(disk) ? suspect_interval : kInquiryInterval)) {
-      inquiry_time = get_now();
-      suspect_interval = suspect_backoff.take_delay({kInquiryInterval});
+        get_now() >=
+            slowness_query_time + (is_suspect(disk) ? suspect_interval : kSlownessQueryInterval)) {
+      slowness_query_time = get_now();
+      suspect_interval = suspect_backoff.take_delay({kSlownessQueryInterval});
       record_blocking_disk(operation, disk, {ErrorCode::timeout});
       inquiries.spawn(send_inquiry(std::move(latest)));
     }

@@ -37,9 +37,9 @@ class Volume {
   /// closed, it no longer owns the volume. A handle that is only destroyed releases nothing.
   virtual Task<void> close() = 0;
 
-  /// Returns the bytes as consecutive pieces of at most kBlockSize.
+  /// Returns the bytes as consecutive chunks of at most kBlockSize.
   virtual Task<Result<std::vector<Buffer>>> read(uint64_t offset, size_t length) = 0;
-  /// Like `read` of `destination.size()` bytes, but a piece can be a view of its own part of
+  /// Like `read` of `destination.size()` bytes, but a chunk can be a view of its own part of
   /// `destination`, which saves a copy. The other parts have unspecified contents. `destination` is
   /// not accessed after completion or cancellation.
   virtual Task<Result<std::vector<Buffer>>> read_in_place(uint64_t offset,

@@ -6,7 +6,7 @@ namespace evac {
 namespace {
 
 /// Enough for a few sequential streams of small writes.
-constexpr size_t kMaximumSavedBlocks = 4;
+constexpr size_t kMaximumCachedBlocks = 4;
 
 /// Bounds the memory for the contents of failed writes to 16 MiB.
 constexpr size_t kMaximumFailedContents = 256;
@@ -157,7 +157,7 @@ Task<Result<void>> VolumeWriter::save_batch(uint64_t block_number, const Batch& 
   const Result<void> result = co_await write_above_fence(block_number, block_count, data);
   for (uint32_t position = 0; position < block_count; ++position) {
     const uint64_t number = block_number + position;
-    take_saved_block(number);
+    take_cached_block(number);
     if (failed_blocks_.erase(number) > 0) failed_contents_.erase(number);
     if (result) continue;
     failed_blocks_.insert(number);
@@ -167,8 +167,8 @@ Task<Result<void>> VolumeWriter::save_batch(uint64_t block_number, const Batch& 
     }
   }
   if (result && !covers_block(batch.patches.front())) {
-    if (saved_blocks_.size() == kMaximumSavedBlocks) saved_blocks_.erase(saved_blocks_.begin());
-    saved_blocks_.push_back({block_number, std::move(data)});
+    if (cached_blocks_.size() == kMaximumCachedBlocks) cached_blocks_.erase(cached_blocks_.begin());
+    cached_blocks_.push_back({block_number, std::move(data)});
   }
   co_return result;
 }
@@ -205,11 +205,11 @@ Task<Result<Buffer>> VolumeWriter::read_base(uint64_t block_number) {
   co_return block.data;
 }
 
-std::optional<Buffer> VolumeWriter::take_saved_block(uint64_t block_number) {
-  const auto saved = std::ranges::find(saved_blocks_, block_number, &SavedBlock::block_number);
-  if (saved == saved_blocks_.end()) return std::nullopt;
+std::optional<Buffer> VolumeWriter::take_cached_block(uint64_t block_number) {
+  const auto saved = std::ranges::find(cached_blocks_, block_number, &CachedBlock::block_number);
+  if (saved == cached_blocks_.end()) return std::nullopt;
   Buffer data = std::move(saved->data);
-  saved_blocks_.erase(saved);
+  cached_blocks_.erase(saved);
   return data;
 }
 
@@ -220,7 +220,7 @@ Task<Result<Buffer>> VolumeWriter::merge_patches(uint64_t block_number, const Ba
     base = patches.front().data;
     patches = patches.subspan(1);
     if (patches.empty()) co_return base;
-  } else if (std::optional<Buffer> saved = take_saved_block(block_number)) {
+  } else if (std::optional<Buffer> saved = take_cached_block(block_number)) {
     base = std::move(*saved);
   } else {
     base = EVAC_CO_TRY(co_await read_base(block_number));

@@ -46,7 +46,7 @@ class VolumeWriter {
     Signal completed;
   };
 
-  struct SavedBlock {
+  struct CachedBlock {
     uint64_t block_number = 0;
     /// Empty for zeros.
     Buffer data;
@@ -68,8 +68,8 @@ class VolumeWriter {
   /// docs/protocol.md.
   Task<Result<Buffer>> read_base(uint64_t block_number);
   Task<Result<Buffer>> merge_patches(uint64_t block_number, const Batch& batch);
-  /// Removes the block from `saved_blocks_`, and returns its data if it was there.
-  std::optional<Buffer> take_saved_block(uint64_t block_number);
+  /// Removes the block from `cached_blocks_`, and returns its data if it was there.
+  std::optional<Buffer> take_cached_block(uint64_t block_number);
 
   std::shared_ptr<VolumeSettler> settler_;
   BlockRegister& blocks_;
@@ -90,7 +90,7 @@ class VolumeWriter {
   Signal queues_emptied_;
   /// The results of the latest acknowledged partial writes, oldest first, which spare the next one
   /// a read. Only a newer writer can have changed them, and then that write fails.
-  std::vector<SavedBlock> saved_blocks_;
+  std::vector<CachedBlock> cached_blocks_;
   TaskScope block_tasks_;
 };
 

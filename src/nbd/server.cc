@@ -153,7 +153,7 @@ class Server::Worker {
       if (volume || volume.error().code == ErrorCode::not_found) {
         requested_export->set_persistent(volume.has_value());
       }
-      if (volume && negotiation.is_inquiry()) co_await (*volume)->close();
+      if (volume && negotiation.is_info_request()) co_await (*volume)->close();
       const auto features = EVAC_CO_TRY(co_await negotiation.answer_export_request(volume));
       if (features) co_return Selection{*volume, *features};
     }

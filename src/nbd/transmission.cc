@@ -165,19 +165,19 @@ class Session {
     writer_.append_copy(get_bytes(SimpleReply{.cookie = request.cookie}));
   }
 
-  void send_data(const Request& request, Result<std::vector<Buffer>> pieces,
+  void send_data(const Request& request, Result<std::vector<Buffer>> chunks,
                  RequestMemory::Permit memory) {
-    if (!pieces) return report_failure(request, pieces.error());
+    if (!chunks) return report_failure(request, chunks.error());
     if (features_.has_structured_replies) {
       send_chunk_header(request, ChunkType::offset_data, sizeof request.offset + request.length);
       writer_.append_copy(get_bytes(request.offset));
     } else {
       send_status(request, {});
     }
-    // The permit is released when the last piece has been sent.
+    // The permit is released when the last chunk has been sent.
     const auto owner = std::make_shared<std::pair<std::vector<Buffer>, RequestMemory::Permit>>(
-        std::move(*pieces), std::move(memory));
-    for (const Buffer& piece : owner->first) writer_.append_buffer({owner, piece.get_span()});
+        std::move(*chunks), std::move(memory));
+    for (const Buffer& chunk : owner->first) writer_.append_buffer({owner, chunk.get_span()});
   }
 
   void send_allocation(const Request& request, const Result<std::vector<AllocationRange>>& ranges) {

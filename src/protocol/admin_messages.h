@@ -227,7 +227,7 @@ struct EvacuationPlan {
   uint64_t byte_count = 0;
   uint64_t extent_count = 0;
   /// Extents with two or more copies on `disks`.
-  uint64_t exposed_extent_count = 0;
+  uint64_t at_risk_extent_count = 0;
   std::vector<Target> targets;
   /// The time that the copies to `targets` take at `bytes_per_second_per_disk`.
   Duration duration{};

@@ -89,7 +89,7 @@ enum class IoPriority : uint8_t {
   client = 0,
   repair = 1,
   /// Evacuation of an extent with two or more flagged copies.
-  exposed = 2,
+  at_risk = 2,
   evacuation = 3,
   rebalance = 4,
   scrub = 5,

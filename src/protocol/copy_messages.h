@@ -36,7 +36,7 @@ struct FetchBlocksRequest {
 struct PullChunkRequest {
   static constexpr Method kMethod = Method::pull_chunk;
   struct Response {
-    std::vector<Buffer> pieces;
+    std::vector<Buffer> chunks;
   };
 
   uint64_t batch_id = 0;

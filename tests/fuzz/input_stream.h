@@ -7,14 +7,14 @@
 
 namespace evac {
 
-/// Delivers fixed bytes in pieces of at most `piece_size`, and discards what is written.
+/// Delivers fixed bytes in chunks of at most `chunk_size`, and discards what is written.
 class InputStream final : public Stream {
  public:
-  InputStream(std::string_view input, size_t piece_size) : input_(input), piece_size_(piece_size) {}
+  InputStream(std::string_view input, size_t chunk_size) : input_(input), chunk_size_(chunk_size) {}
 
   Task<Result<size_t>> read_some(std::span<const iovec> buffers) override {
     if (input_.empty()) co_return make_error(ErrorCode::unavailable, "end of input");
-    const size_t size = std::min({input_.size(), piece_size_, buffers.front().iov_len});
+    const size_t size = std::min({input_.size(), chunk_size_, buffers.front().iov_len});
     std::memcpy(buffers.front().iov_base, input_.data(), size);
     input_.remove_prefix(size);
     co_return size;
@@ -26,7 +26,7 @@ class InputStream final : public Stream {
 
  private:
   std::string_view input_;
-  size_t piece_size_;
+  size_t chunk_size_;
 };
 
 }  // namespace evac

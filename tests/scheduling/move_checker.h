@@ -57,7 +57,7 @@ class MoveChecker {
   std::set<std::string> firewalled_servers_;
   /// Their open transition chose a target while a copy was absent.
   ExtentSet repaired_extents_;
-  /// Since the last action: the targets of moves of extents that were not exposed.
+  /// Since the last action: the targets of moves of extents that were not at risk.
   std::set<DiskId> least_urgent_targets_;
   Duration action_time_{};
   Duration change_time_{};

@@ -55,7 +55,7 @@ struct OvertakingCase {
 class OvertakingTest : public CopyPriorityTest,
                        public testing::WithParamInterface<OvertakingCase> {};
 
-TEST_P(OvertakingTest, RunningMoveOvertakesOthersWhenItsExtentBecomesExposed) {
+TEST_P(OvertakingTest, RunningMoveOvertakesOthersWhenItsExtentIsAtRisk) {
   run_client([&](VolumeClient& client) -> Task<Result<void>> {
     ControllerClient& controllers = client.get_controllers();
     const auto volume =
@@ -79,7 +79,7 @@ TEST_P(OvertakingTest, RunningMoveOvertakesOthersWhenItsExtentBecomesExposed) {
   });
 }
 
-// The busiest source supplies 12 MiB of exposed extents, which take the slower link 1.6 s.
+// The busiest source supplies 12 MiB of extents at risk, which take the slower link 1.6 s.
 INSTANTIATE_TEST_SUITE_P(Links, OvertakingTest,
                          testing::Values(OvertakingCase{8e6, 7s}, OvertakingCase{40e6, 1s}));
 

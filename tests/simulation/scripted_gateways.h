@@ -26,8 +26,8 @@ class ScriptedGatewaysTest : public ScriptedExtentTest {
 
   /// Returns the last byte of block 0, or -1 after an error.
   static Task<int> read_block(Connection connection) {
-    const auto pieces = co_await connection->read(0, kBlockSize);
-    co_return pieces ? std::to_integer<int>(pieces->at(0).get_span().back()) : -1;
+    const auto chunks = co_await connection->read(0, kBlockSize);
+    co_return chunks ? std::to_integer<int>(chunks->at(0).get_span().back()) : -1;
   }
 
   /// Writes block 0, and returns the message of its refusal as fenced, or an empty string.

@@ -25,12 +25,12 @@ class MemoryVolume final : public Volume {
 
   Task<Result<std::vector<Buffer>>> read(uint64_t offset, size_t length) override {
     EVAC_CO_TRY(co_await begin_request(offset, length));
-    std::vector<Buffer> pieces;
-    for (const auto piece : split_into_blocks(offset, length)) {
-      pieces.push_back(Buffer::copy_from(piece));
+    std::vector<Buffer> chunks;
+    for (const auto chunk : split_into_blocks(offset, length)) {
+      chunks.push_back(Buffer::copy_from(chunk));
     }
     if (after_request) co_await after_request();
-    co_return pieces;
+    co_return chunks;
   }
 
   Task<Result<void>> write(uint64_t offset, Buffer data) override {
@@ -50,11 +50,11 @@ class MemoryVolume final : public Volume {
                                                             uint64_t length) override {
     EVAC_CO_TRY(co_await begin_request(offset, length));
     std::vector<AllocationRange> ranges;
-    for (const auto piece : split_into_blocks(offset, length)) {
+    for (const auto chunk : split_into_blocks(offset, length)) {
       const bool is_hole =
-          std::ranges::equal(piece, get_zero_block().get_span().first(piece.size()));
+          std::ranges::equal(chunk, get_zero_block().get_span().first(chunk.size()));
       if (ranges.empty() || ranges.back().is_hole != is_hole) ranges.push_back({0, is_hole});
-      ranges.back().length += piece.size();
+      ranges.back().length += chunk.size();
     }
     co_return ranges;
   }
@@ -78,11 +78,11 @@ class MemoryVolume final : public Volume {
   }
 
   std::vector<std::span<const std::byte>> split_into_blocks(uint64_t offset, size_t length) const {
-    std::vector<std::span<const std::byte>> pieces;
-    for (const uint64_t end = offset + length; offset < end; offset += pieces.back().size()) {
-      pieces.emplace_back(&bytes[offset], std::min(end - offset, kBlockSize - offset % kBlockSize));
+    std::vector<std::span<const std::byte>> chunks;
+    for (const uint64_t end = offset + length; offset < end; offset += chunks.back().size()) {
+      chunks.emplace_back(&bytes[offset], std::min(end - offset, kBlockSize - offset % kBlockSize));
     }
-    return pieces;
+    return chunks;
   }
 
   bool is_shared_;

@@ -77,7 +77,7 @@ class Planner {
         const auto* first = std::ranges::find_if(disks, [&](DiskId d) { return is_draining(d); });
         if (first == disks.end() || *first != id) continue;
         extents.push_back(disks);
-        plan_.exposed_extent_count += count_flagged(disks) > 1 ? 1 : 0;
+        plan_.at_risk_extent_count += count_flagged(disks) > 1 ? 1 : 0;
       }
     }
     plan_.extent_count = extents.size();

@@ -70,8 +70,8 @@ Urgency make_urgency(const Fleet& fleet, const ExtentEntry& entry, MoveKind kind
   const uint8_t rank = kCompletionRank + 1 + safety;
   if (kind == MoveKind::repair || absent_count > 0 || !is_safe)
     return {kind, rank, IoPriority::repair};
-  const bool is_exposed = count_disks(fleet, entry.current, is_flagged) > 1;
-  return {kind, rank, is_exposed ? IoPriority::exposed : IoPriority::evacuation};
+  const bool has_flagged_pair = count_disks(fleet, entry.current, is_flagged) > 1;
+  return {kind, rank, has_flagged_pair ? IoPriority::at_risk : IoPriority::evacuation};
 }
 
 /// For an extent with an absent member of `current`.
@@ -85,7 +85,7 @@ std::optional<MoveKind> find_repair_kind(const Fleet& fleet, const Settings& set
     return disk.record.is_lost() ||
            (is_absent(disk) && now >= disk.absence_start + settings.grace_period);
   };
-  const auto is_endangered = [&](const FleetDisk& disk) {
+  const auto is_unreliable = [&](const FleetDisk& disk) {
     if (!disk.record.is_online()) return false;
     // A suspect disk that stalls on a running server is probably dying.
     if (is_flagged(disk) || is_absent(disk)) return is_flagged(disk) || is_suspect(fleet, disk);
@@ -99,7 +99,7 @@ std::optional<MoveKind> find_repair_kind(const Fleet& fleet, const Settings& set
   // Writes need two of `current`, so they wait for this cutover.
   if (count_disks(fleet, entry.current, is_absent) >= kMajority) return MoveKind::repair;
   const bool has_only_suspects = !has_safe_copy(fleet, entry) && has_disk(std::not_fn(is_absent));
-  if (has_disk(is_endangered) || has_only_suspects) return MoveKind::early_repair;
+  if (has_disk(is_unreliable) || has_only_suspects) return MoveKind::early_repair;
   if (has_disk(is_flagged) && count_disks(fleet, entry.current, is_absent) == 1) {
     return MoveKind::drain;
   }

@@ -84,7 +84,7 @@ class Placement {
   /// less and no more important constraint is violated more. Without such a move, `entry.current`.
   ReplicaSet improve_write_set(const ExtentEntry& entry, Constraint goal, uint64_t size_bytes,
                                DiskId excluded_disk = DiskId::none) const;
-  /// Replaces one flagged member, or two of three: an exposed extent reserves all the space that it
+  /// Replaces one flagged member, or two of three: an extent at risk reserves all the space that it
   /// needs to end its exposure, and keeps its last flagged copy until the others have too.
   ReplicaSet choose_drain_set(const ExtentEntry& entry, uint64_t size_bytes,
                               DiskId excluded_disk = DiskId::none) const;

@@ -36,7 +36,8 @@ class ExtentBitmap {
 
 /// Visits the extents of the disks that can make one degraded or at risk. With many such extents,
 /// the counts span several revisions.
-Task<void> count_endangered_extents(const ControllerState& controller, ClusterStatus& status) {
+Task<void> count_degraded_and_at_risk_extents(const ControllerState& controller,
+                                              ClusterStatus& status) {
   const Fleet& fleet = controller.fleet;
   const MapState& state = controller.get_map();
   ExtentBitmap visited;
@@ -90,7 +91,7 @@ Task<ClusterStatus> compute_status(const ControllerState& controller) {
                        .moves_active = state.get_moving_extents().size(),
                        .settings = state.get_settings(),
                        .revision = state.get_revision()};
-  co_await count_endangered_extents(controller, status);
+  co_await count_degraded_and_at_risk_extents(controller, status);
   for (const auto& [key, totals] : state.get_totals()) {
     status.cutovers_total += totals.cutover_count;
     status.blocks_moved_total += totals.block_count;

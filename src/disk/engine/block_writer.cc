@@ -299,8 +299,8 @@ Result<std::vector<SlotClaim>> BlockWriter::claim_chunk(Request& request, uint32
         metadata_.claim_slot(key, {block.version, EVAC_TRY(slot)}, request.space_class, placement);
     if (!claim && !claims.empty()) break;
     claims.push_back(EVAC_TRY(claim));
-    buffers.push_back(build_slot_header(
-        layout_.uuid, {key, block.version, block.checksum, claim->arm_generation}));
+    buffers.push_back(
+        build_slot_header(layout_.uuid, {key, block.version, block.checksum, claim->arm_sequence}));
     const bool is_aligned = reinterpret_cast<uintptr_t>(block.data.data()) % kPageSize == 0;
     buffers.push_back(is_aligned ? block.data : Buffer::copy_from(block.data.get_span()));
     ++request.next_block;

@@ -114,9 +114,9 @@ IndexEntry EntryGroup::set_entry(uint32_t offset, IndexEntry entry) {
     }
     const bool is_new = (written_bits_ & bit) == 0;
     // A group that outgrows its allocation is packed again, because a table can now be smaller.
-    const bool has_room = get_allocation_size(codec.get_frame().get_packed_size(count)) ==
-                          get_allocation_size(codec.get_frame().get_packed_size(count + 1));
-    if (const auto fields = !is_new || has_room ? codec.encode_entry(entry) : std::nullopt) {
+    const bool has_capacity = get_allocation_size(codec.get_frame().get_packed_size(count)) ==
+                              get_allocation_size(codec.get_frame().get_packed_size(count + 1));
+    if (const auto fields = !is_new || has_capacity ? codec.encode_entry(entry) : std::nullopt) {
       if (is_new) {
         std::copy_backward(codec.get_address(position), codec.get_address(count),
                            codec.get_address(count + 1));

@@ -13,13 +13,13 @@ enum class RecordType : uint8_t {
   /// Sets those `entries` of `extent` that no earlier record has set. A snapshot is taken from the
   /// durable index, which lags the put records that precede it in the queue.
   snapshot = 1,
-  /// Erases `extent` and sets `arm_generation`.
+  /// Erases `extent` and sets `arm_sequence`.
   drop = 2,
   /// Adds `slots` to the armed set.
   arm = 3,
   disarm = 4,
-  /// Sets `arm_generation`.
-  generation = 5,
+  /// Sets `arm_sequence`.
+  arm_sequence = 5,
   /// This half of the journal now holds the whole state.
   snapshot_end = 6,
   /// A `chunk` of a key-value record. The last chunk sets the record.
@@ -76,7 +76,7 @@ struct JournalRecord {
   ExtentId extent;
   std::vector<JournalEntry> entries;
   std::vector<uint32_t> slots;
-  uint64_t arm_generation = 0;
+  uint64_t arm_sequence = 0;
   std::optional<ValueChunk> chunk;
   std::optional<PackedGroup> group;
 };

@@ -96,8 +96,8 @@ Result<void> apply_record(JournalState& state, const Layout& layout, const Journ
     case RecordType::drop:
       state.index.erase_extent(record.extent);
       [[fallthrough]];
-    case RecordType::generation:
-      state.arm_generation = record.arm_generation;
+    case RecordType::arm_sequence:
+      state.arm_sequence = record.arm_sequence;
       return {};
     case RecordType::arm:
       for (const uint32_t slot : record.slots) {

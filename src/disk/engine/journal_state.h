@@ -19,7 +19,7 @@ struct JournalState {
   /// The chunks read so far of a value that has more.
   std::optional<ValueChunk> partial_value;
   boost::unordered_flat_set<uint32_t> armed_slots;
-  uint64_t arm_generation = 0;
+  uint64_t arm_sequence = 0;
   JournalTail tail;
 };
 

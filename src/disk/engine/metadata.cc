@@ -21,14 +21,14 @@ Metadata::Metadata(const Layout& layout, IoScheduler& scheduler, RecoveredState 
       journal_(layout, scheduler, *this, std::move(state.tail)),
       records_(layout, journal_, std::move(state.records)),
       armed_slots_(layout, allocator_, journal_),
-      durable_arm_generation_(state.arm_generation),
-      arm_generation_(state.arm_generation + 1) {
+      durable_arm_sequence_(state.arm_sequence),
+      arm_sequence_(state.arm_sequence + 1) {
   for (const BlockKey key : state.unjournaled_blocks) append_put(key, index_.get_entry(key));
   const std::vector<uint32_t> slots = state.list_armed_slots();
   journal_.append_slots(RecordType::disarm, slots);
   pending_drops_.push_back(
-      {journal_.append_record({.type = RecordType::generation, .arm_generation = arm_generation_}),
-       arm_generation_});
+      {journal_.append_record({.type = RecordType::arm_sequence, .arm_sequence = arm_sequence_}),
+       arm_sequence_});
   if (!slots.empty()) journal_.request_commit();
 }
 
@@ -79,7 +79,7 @@ Result<SlotClaim> Metadata::claim_slot(BlockKey key, IndexEntry entry, SpaceClas
   allocator_.take_slot(entry.slot);
   armed_slots_.begin_write(entry.slot, placement == Placement::batch);
   ++claim_count_;
-  return SlotClaim{key, entry, durable_arm_generation_, is_new};
+  return SlotClaim{key, entry, durable_arm_sequence_, is_new};
 }
 
 void Metadata::abandon_claim(const SlotClaim& claim) {
@@ -97,7 +97,7 @@ JournalPosition Metadata::complete_claim(const SlotClaim& claim) {
   --claim_count_;
   // Recovery takes an armed slot only if its version is higher than that of the journal.
   const bool is_recoverable = armed_slots_.end_write(claim.entry.slot) &&
-                              claim.arm_generation == arm_generation_ &&
+                              claim.arm_sequence == arm_sequence_ &&
                               !pending_versions_.contains(claim.key) &&
                               claim.entry.version > index_.get_entry(claim.key).version;
   if (!is_recoverable) return queue_put(claim);
@@ -195,9 +195,9 @@ void Metadata::drop_extent(ExtentId extent) {
   }
   // An incomplete write of the extent can still reach an armed slot.
   if (!has_records && claim_count_ == 0) return;
-  drop.arm_generation = ++arm_generation_;
+  drop.arm_sequence = ++arm_sequence_;
   drop.position = journal_.append_record(
-      {.type = RecordType::drop, .extent = extent, .arm_generation = arm_generation_});
+      {.type = RecordType::drop, .extent = extent, .arm_sequence = arm_sequence_});
   pending_drops_.push_back(std::move(drop));
   journal_.request_commit();
 }
@@ -217,7 +217,7 @@ void Metadata::complete_commit() {
   }
   for (; !pending_drops_.empty() && journal_.is_durable(pending_drops_.front().position);
        pending_drops_.pop_front()) {
-    durable_arm_generation_ = pending_drops_.front().arm_generation;
+    durable_arm_sequence_ = pending_drops_.front().arm_sequence;
     for (const uint32_t slot : pending_drops_.front().slots) allocator_.free_slot(slot);
   }
 }
@@ -243,7 +243,7 @@ std::optional<SnapshotCursor> Metadata::append_snapshot_record(const SnapshotCur
     return SnapshotCursor{{}, {}, {record.extent, record.entries.back().index + 1}};
   }
   armed_slots_.append_snapshot();
-  journal_.append_record({.type = RecordType::generation, .arm_generation = arm_generation_});
+  journal_.append_record({.type = RecordType::arm_sequence, .arm_sequence = arm_sequence_});
   return std::nullopt;
 }
 

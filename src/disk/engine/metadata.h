@@ -22,7 +22,7 @@ enum class Placement : uint8_t {
 struct SlotClaim {
   BlockKey key;
   IndexEntry entry;
-  uint64_t arm_generation = 0;
+  uint64_t arm_sequence = 0;
   /// The block is new, and holds a charge in the SpaceAccount.
   bool is_charged = false;
 };
@@ -93,7 +93,7 @@ class Metadata final : private JournalWriter::Source {
   };
   struct PendingDrop {
     JournalPosition position = 0;
-    uint64_t arm_generation = 0;
+    uint64_t arm_sequence = 0;
     std::vector<uint32_t> slots;
   };
 
@@ -122,9 +122,9 @@ class Metadata final : private JournalWriter::Source {
   JournalWriter journal_;
   RecordTable records_;
   ArmedSlots armed_slots_;
-  uint64_t durable_arm_generation_;
+  uint64_t durable_arm_sequence_;
   /// Includes the records that are not durable yet.
-  uint64_t arm_generation_;
+  uint64_t arm_sequence_;
   uint32_t claim_count_ = 0;
   std::deque<PendingPut> pending_puts_;
   /// The last element of `pending_puts_` for each block.

@@ -17,7 +17,7 @@ using UnjournaledWrites = std::map<BlockKey, IndexEntry>;
 
 bool is_unjournaled_write(const SlotHeader& header, const Layout& layout,
                           const RecoveredState& state) {
-  return header.arm_generation == state.arm_generation && header.key.index < layout.extent_blocks &&
+  return header.arm_sequence == state.arm_sequence && header.key.index < layout.extent_blocks &&
          header.version > state.index.get_entry(header.key).version;
 }
 

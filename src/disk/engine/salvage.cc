@@ -114,7 +114,7 @@ class Salvage {
     if (!header || header->key.index >= layout_.extent_blocks || header->version == Version{}) {
       return;
     }
-    state_.arm_generation = std::max(state_.arm_generation, header->arm_generation);
+    state_.arm_sequence = std::max(state_.arm_sequence, header->arm_sequence);
     const Version known = state_.index.get_entry(header->key).version;
     if (header->version > known ||
         (header->version == known && bytes.size() == kSlotSize && has_valid_data(*header, bytes))) {

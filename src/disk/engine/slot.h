@@ -13,7 +13,7 @@ struct SlotHeader {
   Version version;
   uint32_t data_checksum = 0;
   /// The durable arm generation when the write was submitted; see Metadata.
-  uint64_t arm_generation = 0;
+  uint64_t arm_sequence = 0;
 };
 
 inline Buffer build_slot_header(Uuid uuid, const SlotHeader& header) {

@@ -11,7 +11,7 @@ namespace evac {
 
 /// The priorities that a copy can have, most urgent first.
 inline constexpr std::array kCopyPriorities = {IoPriority::critical, IoPriority::repair,
-                                               IoPriority::exposed, IoPriority::evacuation,
+                                               IoPriority::at_risk, IoPriority::evacuation,
                                                IoPriority::rebalance};
 
 /// Returns the index of `priority` in kCopyPriorities, or their number if no copy has it.

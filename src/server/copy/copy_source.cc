@@ -56,9 +56,9 @@ Task<Result<PullChunkRequest::Response>> CopySource::pull_chunk(const PullChunkR
                          request.offset, request.size, batch_size);
   }
   PullChunkRequest::Response response;
-  for (size_t offset = request.offset; offset < end; offset += response.pieces.back().size()) {
+  for (size_t offset = request.offset; offset < end; offset += response.chunks.back().size()) {
     const size_t size = std::min<size_t>(end - offset, kBlockSize - offset % kBlockSize);
-    response.pieces.push_back(batch.blocks[offset / kBlockSize].slice(offset % kBlockSize, size));
+    response.chunks.push_back(batch.blocks[offset / kBlockSize].slice(offset % kBlockSize, size));
   }
   batch.pulled_bytes += request.size;
   if (batch.pulled_bytes >= batch_size) batches_.erase(found);

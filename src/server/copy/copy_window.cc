@@ -96,12 +96,12 @@ Task<CopyWindow::Grant> CopyWindow::acquire_chunk(IoPriority priority, size_t ma
     const Duration period_offset = get_probe_period_offset();
     const bool is_probe = period_offset < kProbePhase;
     const size_t size = std::min(maximum_size, is_probe ? kProbeSize : get_chunk_size());
-    const bool has_room =
+    const bool has_capacity =
         bytes_in_flight_ == 0 || static_cast<double>(bytes_in_flight_ + size) <= size_;
     const TimePoint phase_start = get_now() - period_offset;
     const TimePoint grant_time =
         is_probe ? std::max(phase_start + probe_offset_, probe_phase_end_) : next_grant_time_;
-    if (find_next_request() != &request || !has_room) {
+    if (find_next_request() != &request || !has_capacity) {
       co_await request.advanced.wait();
     } else if (get_now() < grant_time) {
       co_await request.advanced.wait_until(grant_time);

@@ -23,7 +23,7 @@ Json convert_to_json(const EvacuationPlan& plan) {
   return {{"disks", std::move(disks)},
           {"bytes", plan.byte_count},
           {"extent_count", plan.extent_count},
-          {"extents_at_risk", plan.exposed_extent_count},
+          {"extents_at_risk", plan.at_risk_extent_count},
           {"extents_blocked", plan.blocked_extent_count},
           {"shortfall_bytes", plan.shortfall_bytes},
           {"rack_shortfalls", evac::convert_to_json(plan.rack_shortfalls)},
@@ -50,7 +50,7 @@ std::string format_plan(const EvacuationPlan& plan) {
   const std::string summary = format_table(
       {{"Disks to drain", fmt::format("{}", fmt::join(plan.disks, " "))},
        {"Data", fmt::format("{} in {} extents, {} of them at risk", format_size(plan.byte_count),
-                            plan.extent_count, plan.exposed_extent_count)},
+                            plan.extent_count, plan.at_risk_extent_count)},
        {"Estimated time",
         plan.targets.empty() && plan.blocked_extent_count > 0
             ? "unknown, because every move is blocked"

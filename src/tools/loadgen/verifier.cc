@@ -52,15 +52,15 @@ void Verifier::erase_superseded_writes() {
 }
 
 Result<size_t> Verifier::check_read(const PendingRead& read, uint64_t offset, size_t length,
-                                    std::span<const Buffer> pieces) const {
+                                    std::span<const Buffer> chunks) const {
   static const UnitHistory empty_history;
   const auto found = histories_.find(offset);
   const UnitHistory& history = found == histories_.end() ? empty_history : found->second;
   size_t unwritten_size = 0;
   uint64_t position = offset;
   uint64_t previous_own_sequence = 0;
-  for (const Buffer& piece : pieces) {
-    for (std::span<const std::byte> rest = piece.get_span(); rest.size() >= kSectorSize;
+  for (const Buffer& chunk : chunks) {
+    for (std::span<const std::byte> rest = chunk.get_span(); rest.size() >= kSectorSize;
          rest = rest.subspan(kSectorSize), position += kSectorSize) {
       const SectorHeader header = EVAC_TRY(check_contents(position, rest.first<kSectorSize>()));
       const uint64_t own_sequence = header.run_id == run_id_ ? header.sequence : 0;

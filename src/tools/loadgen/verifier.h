@@ -43,7 +43,7 @@ class Verifier {
 
   /// Returns the number of bytes that were never written, or describes the first wrong sector.
   Result<size_t> check_read(const PendingRead& read, uint64_t offset, size_t length,
-                            std::span<const Buffer> pieces) const;
+                            std::span<const Buffer> chunks) const;
 
   /// Returns the saved floors, raised by the acknowledged writes of this invocation.
   SequenceFloors get_floors() const;

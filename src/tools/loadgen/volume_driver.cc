@@ -99,10 +99,10 @@ Task<void> VolumeDriver::run_request(Request request, Semaphore::Permit /*slot*/
 
 Task<Result<void>> VolumeDriver::read_unit(const Request& request, Target& target) {
   const Verifier::PendingRead read(*verifier_);
-  const Result<std::vector<Buffer>> pieces = co_await target.read(request.offset, request.length);
-  if (!pieces) co_return to_request_error(pieces.error());
+  const Result<std::vector<Buffer>> chunks = co_await target.read(request.offset, request.length);
+  if (!chunks) co_return to_request_error(chunks.error());
   const size_t unwritten_size =
-      EVAC_CO_TRY(verifier_->check_read(read, request.offset, request.length, *pieces));
+      EVAC_CO_TRY(verifier_->check_read(read, request.offset, request.length, *chunks));
   statistics_.unwritten_byte_count += unwritten_size;
   co_return {};
 }

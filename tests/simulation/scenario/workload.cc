@@ -240,14 +240,14 @@ void Workload::check_error(Session& session, const Request& request, const Error
 Task<Result<void>> Workload::execute_read(Session& session, uint64_t offset, uint64_t length,
                                           std::span<Operation* const> operations) {
   const Buffer memory = Buffer::allocate(length);
-  const std::vector<Buffer> pieces =
+  const std::vector<Buffer> chunks =
       EVAC_CO_TRY(co_await session.handle->read_in_place(offset, memory.get_span()));
   size_t size = 0;
-  for (const Buffer& piece : pieces) size += piece.size();
+  for (const Buffer& chunk : chunks) size += chunk.size();
   EVAC_CHECK(size == length);
-  const Buffer bytes = pieces.size() == 1 ? pieces[0] : Buffer::allocate(length);
-  for (std::byte* destination = bytes.data(); const Buffer& piece : pieces) {
-    if (pieces.size() > 1) destination = std::ranges::copy(piece.get_span(), destination).out;
+  const Buffer bytes = chunks.size() == 1 ? chunks[0] : Buffer::allocate(length);
+  for (std::byte* destination = bytes.data(); const Buffer& chunk : chunks) {
+    if (chunks.size() > 1) destination = std::ranges::copy(chunk.get_span(), destination).out;
   }
   for (size_t position = 0; Operation * operation : operations) {
     const size_t part_size = operation->range.get_size();

@@ -7,13 +7,13 @@ namespace {
 
 using EvacuationPlanTest = FleetFixture;
 
-TEST_F(EvacuationPlanTest, CountsExposedExtentOnceAndEachOfItsCopies) {
+TEST_F(EvacuationPlanTest, CountsAtRiskExtentOnceAndEachOfItsCopies) {
   add_disks(6);
   add_extents(make_set(1, 2, 3), 10);
   flag_disk(1);
   const EvacuationPlan plan = compute_evacuation_plan(fleet, get_map(), {DiskId{2}});
   EXPECT_EQ(plan.extent_count, 10U);
-  EXPECT_EQ(plan.exposed_extent_count, 10U);
+  EXPECT_EQ(plan.at_risk_extent_count, 10U);
   EXPECT_EQ(plan.byte_count, 20 * kMiB);
   EXPECT_EQ(plan.blocked_extent_count, 0U);
   uint64_t target_bytes = 0;

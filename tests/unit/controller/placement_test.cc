@@ -73,7 +73,7 @@ TEST_F(PlacementTest, PrefersTargetWithFewerCopiesInProgressThenLowerFill) {
   EXPECT_EQ(choose_drain_set(), make_set(2, 3, 4));
 }
 
-TEST_F(PlacementTest, ExposedExtentKeepsOneFlaggedCopy) {
+TEST_F(PlacementTest, AtRiskExtentKeepsOneFlaggedCopy) {
   add_disks(6);
   for (const uint32_t number : {1, 2, 3}) flag_disk(number);
   const ReplicaSet disks = choose_drain_set();

@@ -32,14 +32,14 @@ Buffer complete_write(Verifier& verifier, uint64_t offset = 0) {
 }
 
 /// Returns the error message for a read at offset 0, or "correct".
-std::string check_pieces(Verifier& verifier, const Verifier::PendingRead& read,
-                         const std::vector<Buffer>& pieces) {
-  const Result<size_t> result = verifier.check_read(read, 0, kUnitSize, pieces);
+std::string check_chunks(Verifier& verifier, const Verifier::PendingRead& read,
+                         const std::vector<Buffer>& chunks) {
+  const Result<size_t> result = verifier.check_read(read, 0, kUnitSize, chunks);
   return result ? "correct" : result.error().message;
 }
 
 std::string check_new_read(Verifier& verifier, const Buffer& data) {
-  return check_pieces(verifier, Verifier::PendingRead(verifier), {data});
+  return check_chunks(verifier, Verifier::PendingRead(verifier), {data});
 }
 
 TEST(VerifierTest, AcceptsZerosOnlyUntilFirstAcknowledgement) {
@@ -64,9 +64,9 @@ TEST(VerifierTest, AcceptsOverwrittenDataOnlyFromReadThatBeganEarlier) {
   const Verifier::PendingRead earlier_read(verifier);
   const Buffer third = complete_write(verifier);
   const Buffer fourth = complete_write(verifier);
-  EXPECT_THAT(check_pieces(verifier, earlier_read, {first}), HasSubstr("stale data"));
+  EXPECT_THAT(check_chunks(verifier, earlier_read, {first}), HasSubstr("stale data"));
   for (const Buffer& data : {second, third, fourth}) {
-    EXPECT_EQ(check_pieces(verifier, earlier_read, {data}), "correct");
+    EXPECT_EQ(check_chunks(verifier, earlier_read, {data}), "correct");
   }
   EXPECT_THAT(check_new_read(verifier, third), HasSubstr("stale data"));
 }
@@ -108,7 +108,7 @@ TEST(VerifierTest, AcceptsMixtureOfWritesOnlyAtBlockBoundary) {
   const Buffer second = begin_write(verifier).data;
   const Verifier::PendingRead read(verifier);
   const auto check_split = [&](size_t size) {
-    return check_pieces(verifier, read,
+    return check_chunks(verifier, read,
                         {first.slice(0, size), second.slice(size, kUnitSize - size)});
   };
   EXPECT_EQ(check_split(kBlockSize), "correct");

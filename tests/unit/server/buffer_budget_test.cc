@@ -46,7 +46,7 @@ TEST_F(BufferBudgetTest, ServesEveryPriorityWithin32MiB) {
 TEST_F(BufferBudgetTest, UrgentCopyWaitsForWholeBatch) {
   BufferBudget::Lease& first = request_lease(IoPriority::evacuation);
   request_lease(IoPriority::evacuation);
-  const BufferBudget::Lease& urgent = request_lease(IoPriority::exposed);
+  const BufferBudget::Lease& urgent = request_lease(IoPriority::at_risk);
   runtime.run_for(500ms);
   first.reset();
   runtime.run_for(1ms);

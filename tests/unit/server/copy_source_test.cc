@@ -52,11 +52,11 @@ class CopySourceTest : public testing::Test, protected StoreFixture {
 };
 
 TEST_F(CopySourceTest, ReturnsRangeAcrossBlocks) {
-  const auto pieces = pull_chunk(peer, {1, kBlockSize - 100, 300}).value().pieces;
-  ASSERT_EQ(pieces.size(), 2);
-  EXPECT_EQ(to_text(pieces[0].get_span()),
+  const auto chunks = pull_chunk(peer, {1, kBlockSize - 100, 300}).value().chunks;
+  ASSERT_EQ(chunks.size(), 2);
+  EXPECT_EQ(to_text(chunks[0].get_span()),
             to_text(make_data_block(0, 1).data.get_span().last(100)));
-  EXPECT_EQ(to_text(pieces[1].get_span()),
+  EXPECT_EQ(to_text(chunks[1].get_span()),
             to_text(make_data_block(1, 1).data.get_span().first(200)));
 }
 

@@ -5,7 +5,7 @@
 namespace evac::simulation {
 namespace {
 
-class SavedBlockTest : public ScriptedClusterTest {
+class CachedBlockTest : public ScriptedClusterTest {
  protected:
   using VolumePointer = std::shared_ptr<Volume>;
   using Pages = std::vector<int>;
@@ -49,7 +49,7 @@ class SavedBlockTest : public ScriptedClusterTest {
   }
 };
 
-TEST_F(SavedBlockTest, SecondWriteToABlockTakesOneRoundTrip) {
+TEST_F(CachedBlockTest, SecondWriteToABlockTakesOneRoundTrip) {
   run_after_partial_write([&](VolumeClient&, Volume& volume) -> Task<Result<void>> {
     fabric.set_conditions({.minimum_latency = 20ms, .maximum_latency = 20ms});
     const TimePoint start_time = get_now();
@@ -60,7 +60,7 @@ TEST_F(SavedBlockTest, SecondWriteToABlockTakesOneRoundTrip) {
   });
 }
 
-TEST_F(SavedBlockTest, KeepsAWholeBlockWriteBetweenTwoPartialOnes) {
+TEST_F(CachedBlockTest, KeepsAWholeBlockWriteBetweenTwoPartialOnes) {
   run_after_partial_write([&](VolumeClient&, Volume& volume) -> Task<Result<void>> {
     EVAC_CO_TRY(co_await volume.write(0, make_block(7)));
     EVAC_CO_TRY(co_await write_page(volume, 1, 2));
@@ -69,7 +69,7 @@ TEST_F(SavedBlockTest, KeepsAWholeBlockWriteBetweenTwoPartialOnes) {
   });
 }
 
-TEST_F(SavedBlockTest, KeepsTheWriteOfAnotherWriterAfterReopening) {
+TEST_F(CachedBlockTest, KeepsTheWriteOfAnotherWriterAfterReopening) {
   run_after_partial_write([&](VolumeClient& client, Volume& volume) -> Task<Result<void>> {
     EVAC_CO_TRY(co_await write_as_other_client());
     const VolumePointer reopened = EVAC_CO_TRY(co_await client.open_volume("volume"));
@@ -79,7 +79,7 @@ TEST_F(SavedBlockTest, KeepsTheWriteOfAnotherWriterAfterReopening) {
   });
 }
 
-TEST_F(SavedBlockTest, FencedWriterCannotRestoreItsOldBlock) {
+TEST_F(CachedBlockTest, FencedWriterCannotRestoreItsOldBlock) {
   run_after_partial_write([&](VolumeClient&, Volume& volume) -> Task<Result<void>> {
     EVAC_CO_TRY(co_await write_as_other_client());
     EXPECT_EQ((co_await write_page(volume, 2, 3)).error().code, ErrorCode::fenced);
