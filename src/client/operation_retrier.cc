@@ -1,6 +1,7 @@
 #include "client/operation_retrier.h"
 
 #include "client/reachability.h"
+#include "protocol/heartbeat_timing.h"
 
 namespace evac {
 namespace {
@@ -12,7 +13,7 @@ constexpr Duration kProbeWaitTimeout = 1s;
 /// A write asks this often whether the disk that it waits for is slow.
 constexpr Duration kSlownessQueryInterval = 250ms;
 /// A disk that the controllers find healthy is replaced once it has refused a write for this long.
-constexpr Duration kRefusalTimeout = 1500ms;
+constexpr Duration kRefusalTimeout = kHeartbeatTimeout;
 /// A connection that is down gets this long to show that its server has returned.
 constexpr Duration kReconnectTime = 100ms;
 /// A pause of this process counts for at most this much of the I/O timeout.

@@ -7,14 +7,14 @@
 #include "controller/map/leader_activity.h"
 #include "controller/moves/move_scheduler.h"
 #include "controller/services/trash_service.h"
+#include "protocol/heartbeat_timing.h"
 
 namespace evac {
 namespace {
 
-constexpr Duration kRenewalInterval = 300ms;
 /// The leader is replaced after this many checks without a renewal.
 constexpr int kMissedRenewalLimit = 4;
-constexpr Duration kRenewalTimeout = 3s;
+constexpr Duration kRenewalTimeout = 10 * kLeaderRenewalInterval;
 
 Task<Result<Revision>> write_leader_record(ControllerState& controller,
                                            const LeaderRecord& record) {
@@ -41,7 +41,7 @@ Task<void> wait_for_vacancy(const ControllerState& controller, const LeaderRecor
     const bool has_better_view =
         detector.hears_more_than_leader() || (leader->is_isolated && !detector.is_isolated());
     if (std::exchange(renewal, latest) != latest && !has_better_view) missed_count = 0;
-    co_await sleep_for(kRenewalInterval);
+    co_await sleep_for(kLeaderRenewalInterval);
   }
 }
 
@@ -56,7 +56,7 @@ Task<void> act_as_leader(ControllerState& controller, VolumeService& volumes, Le
   duties.spawn(upgrade_format(controller.cache, controller.fleet));
   for (TimePoint renewal_time = get_now();
        is_leader(controller, record) && get_now() < renewal_time + kRenewalTimeout;) {
-    co_await sleep_for(kRenewalInterval);
+    co_await sleep_for(kLeaderRenewalInterval);
     scheduler.summarize_moves(record);
     record.is_isolated = controller.fleet.get_detector().is_isolated();
     if (is_leader(controller, record) && co_await write_leader_record(controller, record)) {
@@ -77,7 +77,7 @@ Task<void> compete_for_leadership(ControllerState& controller, VolumeService& vo
       record.measured_bytes_per_second = leader->measured_bytes_per_second;
     }
     if (!co_await write_leader_record(controller, record)) {
-      co_await sleep_for(kRenewalInterval);
+      co_await sleep_for(kLeaderRenewalInterval);
       continue;
     }
     log_message(LogLevel::info, "elected as leader: name={}", record.name);

@@ -7,6 +7,7 @@
 #include "map/extent_entry.h"
 #include "map/record_copies.h"
 #include "protocol/block.h"
+#include "protocol/heartbeat_timing.h"
 #include "protocol/method.h"
 #include "protocol/store_statistics.h"
 
@@ -181,8 +182,6 @@ struct RecordUpdate {
   /// The changed records, and those of the volumes of the update's extents.
   std::vector<RecordCopy> records;
 };
-
-inline constexpr Duration kHeartbeatInterval = 200ms;
 
 /// A long poll that reports the shard's state, and returns when the shard's part of the map changes
 /// or after kHeartbeatInterval. Each shard keeps one open to every controller.

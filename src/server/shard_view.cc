@@ -1,11 +1,8 @@
 #include "server/shard_view.h"
 
+#include "protocol/heartbeat_timing.h"
+
 namespace evac {
-namespace {
-
-constexpr Duration kRevisionTimeout = 250ms;
-
-}  // namespace
 
 const std::string* ShardView::find_volume_name(VolumeId volume) const {
   const auto found = volume_names_.find(volume);
@@ -38,7 +35,7 @@ Generation ShardView::raise_generation(VolumeId volume, Generation generation) {
 }
 
 Task<bool> ShardView::wait_for_revision(Revision target) {
-  const TimePoint deadline = get_now() + kRevisionTimeout;
+  const TimePoint deadline = get_now() + kRevisionDeliveryTimeout;
   while (get_revision() < target) {
     // `target` comes from a client and may not exist, so the heartbeats only ask for any newer
     // revision. They then restart at most once for each revision.

@@ -2,15 +2,10 @@
 
 #include "base/log.h"
 #include "controller/fleet/maintenance_windows.h"
+#include "protocol/heartbeat_timing.h"
 
 namespace evac {
 namespace {
-
-constexpr Duration kHeartbeatTimeout = 1500ms;
-/// A shard whose connection closed reconnects within milliseconds if it is alive.
-constexpr Duration kDisconnectedSilence = 500ms;
-/// By then, a controller that does hear the shards has replaced an isolated leader.
-constexpr Duration kIsolatedSilence = 3s;
 
 constexpr size_t kDisksPerRound = 1024;
 
@@ -83,8 +78,9 @@ class DiskSupervisor {
   void update_presence(const FleetDisk& disk, DiskRecord& record) {
     const RpcServer::Peer& peer = disk.session->peer;
     const Duration silence = fleet_.get_silence(disk);
-    Duration timeout = peer && !peer->is_connected ? kDisconnectedSilence : kHeartbeatTimeout;
-    if (fleet_.get_detector().is_isolated()) timeout = kIsolatedSilence;
+    Duration timeout =
+        peer && !peer->is_connected ? kDisconnectedHeartbeatTimeout : kHeartbeatTimeout;
+    if (fleet_.get_detector().is_isolated()) timeout = kIsolatedHeartbeatTimeout;
     if (disk.report.has_failed) {
       record.presence = DiskPresence::failed;
       add_event("failed", record, "its server reports the device as dead");

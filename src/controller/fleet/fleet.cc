@@ -2,16 +2,14 @@
 
 #include "controller/admission.h"
 #include "controller/fleet/disk_risk.h"
+#include "protocol/heartbeat_timing.h"
 
 namespace evac {
 namespace {
 
-/// A live shard sends a heartbeat every kHeartbeatInterval.
-constexpr Duration kResponsiveSilence = 400ms;
 constexpr uint64_t kMapSilenceTicks = 10;
-constexpr Duration kWarmUpDuration = 1500ms;
 /// A tick that is this late shows that the process was paused, so shards may have disconnected.
-constexpr Duration kPauseThreshold = 400ms;
+constexpr Duration kPauseThreshold = kResponsiveTimeout;
 constexpr Duration kAssessmentInterval = 1s;
 constexpr size_t kDisksPerRound = 512;
 
@@ -163,7 +161,7 @@ Duration Fleet::get_silence(const FleetDisk& disk) const {
 
 bool Fleet::is_responsive(const FleetDisk& disk) const {
   return disk.session->peer && disk.session->peer->is_connected &&
-         (tick_ - disk.session->heartbeat_tick) * kTickInterval <= kResponsiveSilence;
+         (tick_ - disk.session->heartbeat_tick) * kTickInterval <= kResponsiveTimeout;
 }
 
 bool Fleet::is_available(const FleetDisk& disk) const {
@@ -171,7 +169,7 @@ bool Fleet::is_available(const FleetDisk& disk) const {
 }
 
 bool Fleet::is_warmed_up() const {
-  return (tick_ - warm_up_start_tick_) * kTickInterval >= kWarmUpDuration;
+  return (tick_ - warm_up_start_tick_) * kTickInterval >= kHeartbeatTimeout;
 }
 
 bool Fleet::has_all_heartbeats() const {

@@ -1,10 +1,12 @@
 #include "controller/fleet/format_upgrade.h"
 
+#include "protocol/heartbeat_timing.h"
+
 namespace evac {
 namespace {
 
 /// Gives an old client time to reconnect after the restart of the last server.
-constexpr Duration kConfirmationTime = 3s;
+constexpr Duration kConfirmationTime = 2 * kHeartbeatTimeout;
 
 bool is_ready_for_upgrade(const Fleet& fleet) {
   return !RpcServer::has_old_peers() && !fleet.get_disks().empty() &&

@@ -1,6 +1,7 @@
 #include "controller/recovery/recovery_monitor.h"
 
 #include "controller/recovery/record_feed.h"
+#include "protocol/heartbeat_timing.h"
 
 namespace evac {
 namespace {
@@ -8,8 +9,6 @@ namespace {
 constexpr Duration kCensusInterval = 250ms;
 /// Above the longest delay between the retries of a registration.
 constexpr Duration kShardReportLifetime = 4s;
-/// Every running shard sends a heartbeat in this time.
-constexpr Duration kConfirmationTimeout = 1500ms;
 constexpr int kSilentIntervalLimit = 4;
 
 bool is_in_history(const MapState& state, HistoryPosition position, Revision revision) {
@@ -182,7 +181,7 @@ void RecoveryMonitor::record_confirmation(const HeartbeatRequest& request) {
   if (confirming_disks_.empty()) first_confirmation_time_ = get_now();
   for (const DiskReport& report : request.disks) confirming_disks_.insert(report.disk);
   is_confirmed_ = 2 * confirming_disks_.size() > cache_.get_state().get_disks().size() ||
-                  get_now() >= first_confirmation_time_ + kConfirmationTimeout;
+                  get_now() >= first_confirmation_time_ + kHeartbeatTimeout;
   if (is_confirmed_) confirming_disks_.clear();
 }
 

@@ -3,6 +3,7 @@
 #include "controller/map/volume_update.h"
 #include "map/volume_layout.h"
 #include "protocol/access.h"
+#include "protocol/heartbeat_timing.h"
 
 namespace evac {
 namespace {
@@ -11,7 +12,7 @@ constexpr Duration kTickInterval = 500ms;
 constexpr Duration kReleaseCheckInterval = 50ms;
 /// Every client that reaches a new controller has sent it a report within this time.
 constexpr Duration kFirstReportTimeout = kSessionReportInterval + 250ms;
-constexpr Duration kGenerationPropagationTimeout = 500ms;
+constexpr Duration kGenerationPropagationTimeout = 2 * kRevisionDeliveryTimeout;
 /// The time in which a controller that hears from an owner withdraws a challenge.
 constexpr Duration kChallengeTimeout = 1s;
 

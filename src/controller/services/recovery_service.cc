@@ -5,12 +5,13 @@
 #include "base/log.h"
 #include "controller/recovery/map_writer.h"
 #include "controller/recovery/recovery_checks.h"
+#include "protocol/heartbeat_timing.h"
 
 namespace evac {
 namespace {
 
 /// In this time every running shard reports to every controller, and a running rebuild commits.
-constexpr Duration kObservationTime = 1s;
+constexpr Duration kObservationTime = 5 * kHeartbeatInterval;
 /// A rebuild proceeds without disks that no extent needs once none has arrived for this long.
 constexpr Duration kArrivalTimeout = 10s;
 constexpr Duration kRefusalLifetime = 1min;

@@ -7,8 +7,8 @@ namespace {
 
 /// Silence and the age of a ping are counted in intervals, not in elapsed time, so that a pause of
 /// this process counts as one interval.
-constexpr Duration kMinimumSilenceLimit = 500ms;
-constexpr Duration kMaximumSilenceLimit = 5s;
+constexpr Duration kMinimumSilenceLimit = 5 * kKeepaliveInterval;
+constexpr Duration kMaximumSilenceLimit = 10 * kMinimumSilenceLimit;
 /// A server sends a keepalive at most this long after its last frame.
 constexpr Duration kRegularSilence = 2 * kKeepaliveInterval;
 constexpr uint64_t kPingCallId = UINT64_MAX - 1;

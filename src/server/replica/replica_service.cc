@@ -3,6 +3,7 @@
 #include "disk/device/open_device.h"
 #include "map/quorum.h"
 #include "protocol/access.h"
+#include "protocol/heartbeat_timing.h"
 #include "server/copy/synchronizer.h"
 #include "server/replica/scrubber.h"
 #include "server/replica/write_rules.h"
@@ -10,8 +11,6 @@
 namespace evac {
 namespace {
 
-/// Above the interval at which the leader commits, plus that of heartbeats.
-constexpr Duration kMapSilence = 600ms;
 /// Applies if the grace period is shorter.
 constexpr Duration kMinimumReadErrorTimeout = 1min;
 
@@ -338,7 +337,7 @@ Task<Result<OfferEntryRequest::Response>> ReplicaService::offer_entry(
     EVAC_CO_TRY(check_volume_access(peer->identity, *name));
   }
   // An entry that is not newer than the view could create a replica again that the map has dropped.
-  if (get_now() < shard_.view.get_advance_time() + kMapSilence ||
+  if (get_now() < shard_.view.get_advance_time() + kMapOutageTimeout ||
       header.map_revision <= shard_.view.get_revision() ||
       (name == nullptr && is_restricted(peer->identity))) {
     co_return make_error(ErrorCode::retry, "the entry of extent={} has to come from the map",
