@@ -161,18 +161,16 @@ Task<void> follow_controller(ShardState& shard, RpcClient& controller) {
     }
 
     const HeartbeatRequest::Response& update = **outcome;
+    const auto& disks = shard.disks.get_hosted_disks();
     // The update covers only the disks of the request, and the view must never move backward.
     if (update.revision < shard.view.get_revision() ||
-        !std::ranges::equal(update.disks, shard.disks.get_hosted_disks(), {},
-                            &DiskInstruction::disk, &HostedDisk::id)) {
+        !std::ranges::equal(update.disks, disks, {}, &DiskInstruction::disk, &HostedDisk::id)) {
       continue;
     }
-    for (size_t index = 0; index < shard.disks.get_hosted_disks().size(); ++index) {
+    for (size_t index = 0; index < disks.size(); ++index) {
       const DiskInstruction& instruction = update.disks[index];
-      if (instruction.is_revoked && !instruction.is_removed &&
-          !shard.disks.get_hosted_disks()[index]->store->has_failed() &&
-          !shard.disks.get_hosted_disks()[index]->monitor.is_stalled() &&
-          !shard.disks.get_hosted_disks()[index]->mirror.has_conflict()) {
+      if (instruction.is_revoked && !instruction.is_removed && !disks[index]->store->has_failed() &&
+          !disks[index]->monitor.is_stalled() && !disks[index]->mirror.has_conflict()) {
         co_return;
       }
     }

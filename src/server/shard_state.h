@@ -13,16 +13,16 @@ struct ShardState {
   /// `process_id` becomes the high half of `instance`.
   ShardState(Network& network, const std::vector<std::string>& controller_addresses,
              uint64_t process_id = 0)
-      : instance{.high = process_id, .low = get_random().draw_uuid().low},
-        connections(network),
+      : connections(network),
         controllers(connections, controller_addresses),
         directory(controllers, connections),
+        instance{.high = process_id, .low = get_random().draw_uuid().low},
         copy_target(network) {}
 
-  const Uuid instance;
   RpcClientPool connections;
   ControllerClient controllers;
   DiskDirectory directory;
+  const Uuid instance;
   ShardView view;
   CopySource copy_source;
   CopyTarget copy_target;
