@@ -50,7 +50,18 @@ stay on the loop. Without idle cores, workers only add thread switches.
 - **Workers on a busy host** halved throughput: 416-521 reads a second against 941-1,071 without,
   with eight volumes at a load of 40 on 32 cores. The workers waited for a core four times as long as
   they ran. Letting an idle loop run its own queued jobs did not help (484-639 against 885-996), and
-  would block a storage thread during recovery. A loop now keeps its transfers while it is itself
-  preempted more than five times in 100 ms: 1,483-2,198 against 1,813-2,232. On the 8 cores above,
-  that gives up part of the gain: one volume writes 1.4 times as fast as without workers, and reads
-  1.35 times as fast with TLS and no faster without.
+  would block a storage thread during recovery.
+- **Counting the loop's preemptions** as the sign of a busy host restored that case, but the threads
+  that a loop wakes preempt it briefly, so one volume's writes gained only 1.4 times.
+
+## The rule for spare cores
+
+A loop keeps its transfers while it waits for a core for more than a third of the time that it runs,
+by the kernel's `schedstat`. On the busy host that gives 1,202-1,460 reads a second against 1,320-1,422
+without workers. One volume on the 8 cores above, as the median of three or four runs:
+
+| Gain from workers | Reads | Writes |
+|---|---|---|
+| Library | 1.0 | 1.8 |
+| Library with TLS | 1.7 | 1.8 |
+| NBD | 1.1 | 1.3 |

@@ -68,7 +68,8 @@ Result<T> run_request(Executor& executor, ResultTask<T> request) {
 }
 
 Task<void> run_and_complete(Executor& executor, ResultTask<void> request, Completion completion) {
-  const Result<void> result = to_public_result(co_await request);
+  // The request is destroyed first, so that the caller finds no reference to its volume.
+  const Result<void> result = to_public_result(co_await ResultTask<void>(std::move(request)));
   executor.count_completion();
   if (completion) completion(result);
 }

@@ -23,7 +23,8 @@ uint64_t get_fork_count() {
 }
 
 Task<void> run_and_notify(Task<void> task, std::promise<void> completed) {
-  co_await task;
+  // The task is destroyed first, so that the caller finds no reference to its volume.
+  co_await Task<void>(std::move(task));
   completed.set_value();
 }
 

@@ -36,7 +36,16 @@ Bytes read_bytes(const Volume& volume, uint64_t offset, size_t length) {
 class ClientTest : public testing::TestWithParam<bool> {
  protected:
   void SetUp() override { ASSERT_TRUE(client.create_volume(name, kVolumeSize)); }
-  void TearDown() override { EXPECT_TRUE(client.delete_volume(name)); }
+  void TearDown() override {
+    const auto deadline = std::chrono::steady_clock::now() + release_timeout;
+    Result<void> result = client.delete_volume(name);
+    while (!result && result.error().status == EVAC_FENCED &&
+           std::chrono::steady_clock::now() < deadline) {
+      std::this_thread::sleep_for(10ms);
+      result = client.delete_volume(name);
+    }
+    EXPECT_TRUE(result) << result.error().message;
+  }
 
   void wait_for_count(const std::atomic<size_t>& count, size_t expected_count) {
     while (count < expected_count) {
@@ -48,6 +57,7 @@ class ClientTest : public testing::TestWithParam<bool> {
     }
   }
 
+  std::chrono::seconds release_timeout{0};
   const std::string name = "library-test";
   Client client = open_client(GetParam());
 };
@@ -75,6 +85,8 @@ TEST_P(ClientTest, ReportsErrorsWithStatusAndMessage) {
 }
 
 TEST_P(ClientTest, IsFencedByLaterWriter) {
+  // The release by two clients of one owner waits for the reports of both.
+  release_timeout = 30s;
   const Volume first = client.open_volume(name).value();
   ASSERT_TRUE(first.write(0, make_bytes(10, 1)));
   ASSERT_TRUE(open_client(GetParam()).open_volume(name).value().write(0, make_bytes(10, 2)));
