@@ -84,6 +84,65 @@ A drain that a repair has slowed to the minimum window would hold its source's b
 Comparing the tables of a 1 GiB extent blocked a thread for about 25 ms. It now yields after every 256
 blocks, and a thread requests the large tables of one extent at a time. The gain was not measured alone.
 
+## Second pass on separate machines
+
+The same 12 servers, on busier hosts: up to two of a machine's four cores were stolen, and the read p99
+without a drain moved between 30 and 85 ms within minutes. Each figure is one window of 10 to 20 s, so
+differences under 10% mean nothing.
+
+### The start
+
+The first 3 s of a drain had a p99 of 170 / 320 ms, against 37 / 50 before.
+
+| Cause | Change | Worst second afterwards |
+|---|---|---|
+| All moves staged 15 MiB, and touched 500 MB of new memory per server | Batches start at 1 MiB and follow the link | 120 / 200 ms |
+| Each thread did ten handshakes and compared 30 tables at once; 176 windows of 16 KiB are a queue of 50 ms | Four starts a second; windows start at 4 KiB | 1.0 to 1.35 times over the first 8 s |
+
+### Probes
+
+The logged unloaded round trip equalled the loaded one, so the highest limit always applied. There were two causes.
+
+- The hosts' clocks differed by up to 55 ms, more than a probe phase. Connections now exchange a clock.
+- Ten probes per connection and phase were three times as many requests as the copies sent. On a server
+  confined to one core, probes took 5.5 ms and chunks 4.5. One probe per phase lowered the unloaded round
+  trip on uncapped links from about 3.5 to 1.8 ms. Its price is a noisy estimate in a connection's first phases.
+
+### Jitter
+
+With five `nearline` disks per server and uncapped links, a batch took 1.3 s to pull although no queue grew.
+Each delay spike takes a share of the window, which growth of 0.6 KiB per round trip balances at 100 KiB.
+
+| Variant | MB/s per healthy disk |
+|---|---|
+| Growth of 0.6 KiB | 9.3; 8.5 |
+| Staging the next batch during the pull | 9.1 |
+| That with three buffers of 10 MiB; and with chunks of 64 KiB | 9.7; 10.3 |
+| Three buffers, staging ahead, and growth of 2.5 KiB | 12.7 |
+| Growth of 6 KiB and 1 ms more delay, with and without those two | 13.4; 13.6 |
+| No delay limit | 13.4; later on the same machines, 11.8 |
+
+Staging ahead gained nothing once the window was large, and was not kept. Growth now rises with the square
+root of the window, so that the many small windows of a capped link hardly change.
+
+| Path weight | `nearline`, MB/s | Capped links | Capped links in namespaces | Uplink in namespaces |
+|---|---|---|---|---|
+| 2 (chosen) | 10.1; 10.1 | 191 to 210 MB/s | 60 MB/s at 1.18 / 1.09 | 1.26 / 1.18 |
+| 3 | 11.2 | | | |
+| 4, and no delay counts for more than twice the target | 10.2 | 211 to 216 MB/s | 67 MB/s at 1.21 to 1.54 | 1.46 / 1.35 |
+
+A busy loop of idle priority on every core, meant to avoid the wake-up latency of virtual processors,
+made the baseline worse.
+
+### Urgent copies on slow links
+
+Extents at risk took 10.9 simulated seconds on links of 64 Mbit/s that need 1.6 s. The simulated link
+reserved the destination while a segment still waited at its source, which spread one queue to all links;
+without that they took 7.6 s. The limit also allowed 1.1 ms of queue where a client's block takes 16 ms.
+Counting that time gave 4.1 to 6.7 s, by placement. For ordinary drains it let a standing queue grow from
+under 10 to 12 ms, because the estimate of the transmission includes that queue, so only urgent copies count it.
+Chunks of 4 KiB instead gave 7.9 s.
+
 ## What is missed
 
 The disk scheduler and the window each spend their own share of `latency_ratio`. Where both the disks
@@ -96,9 +155,15 @@ and the path are near their limit, the shares add up:
 | Two of five servers in namespaces behind that uplink, weight 3 | 1.51 / 1.36 |
 | Six servers, their clients and the link emulation on eight cores, an earlier variant; the prototype's rule at half that rate | 1.49 / 1.37; 1.39 / 1.29 |
 
-The run on 100 servers was meant to have two moves per disk. Under the saturating prefill, clients
-replaced about 900 replicas on healthy disks, which left the flagged ones 404 of about 960 extents. The
-drain thus ended before the server was lost. Check `evac status` for cutovers after a prefill.
+With each server's four threads on one core, an earlier variant copied 760 to 1,010 MB/s at 1.5 to 2.0
+times the p99, and still 550 MB/s at 1.8 with a limit of 2 ms. The window thus hardly controls that
+case. Probably the reading, verifying and writing of batches, which continues during probes, delays the thread.
+
+The first run on 100 servers reached 7.5 MB/s: under the saturating prefill, clients replaced about 900
+replicas, which left 404 moves for 484 disks. The second filled the extents from 90 machines with four
+requests each, and kept 968 moves running. The quarter of its servers with the most stolen time (0.6 cores)
+wrote 9.9 MB/s per disk, and the others 12.2. Its disks were also slower than on one machine: without a
+drain, the median read took 23 ms and the median write 37.
 
 In one of two cancelled drains of the final build, p99 was 200 / 230 ms for the next 4 s. The
 monitors' own round trips reached 204 ms then, so a machine may have stalled; the cause is unknown.

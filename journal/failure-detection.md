@@ -67,14 +67,60 @@ every read, write and flush of a verification waited 200 ms for a turn of its ow
 blocks took up to 5.3 s. The second and third changes gained nothing measurable here; they bound the work
 and the reordering of a longer outage.
 
+### Writes during the opening
+
+Restarted servers listen for half a second before their disks have opened. Clients took that for a
+return, and stored every waiting write on the one member that was back: about seven blocks per extent,
+which verification then had to copy. Seconds until the last extent served a waiting read:
+
+| Change, each on top of those above | From the listening | From the opening |
+|---|---|---|
+| None; load average 30 | 3.1, 3.5, 3.8 | |
+| A refused write goes only to the refusing member; load average 30 to 40; a quiet machine | 2.5, 2.9 | 2.0, 2.4, 2.7 |
+| No replacement of an offline member while the others open | | 2.2, 2.8, 3.0, 3.4 |
+| Nor of one that the client finds unreachable | | 1.7 to 2.5 in eight runs |
+
+The third row was a wrong guess. The new epochs that restarted verification came from clients whose
+connection to a member that had just opened was still down. What remains is that a version table waits
+for the writes that its disk has admitted, 0.5 to 0.9 s under the backlog.
+
+### A rack that only clients miss
+
+With three racks, clients evicted their copies and the leader moved them back: 100 to 450 cutovers of
+4 MiB in 6 s. The first guess was to delay rack restoration. That changed nothing, because the leader
+planned each open transition anew, and chose another server of the same rack. It now keeps the client's
+write set too. A delay of 60 s failed two of 3,000 seeds, which allow 60 s for recovery, so it is 20 s.
+
+### Two hung copies
+
+Writes wait for both new members, and each read the whole extent from the same disk. They now share its
+reads: 2.5 s for 256 MiB on `hdd`, where two passes need at least 3.8 s (simulated). The first version let
+a target wait for any other that was behind, so an almost complete copy waited for a new one. Copying the
+blocks that clients wait for first does not help: a write needs two members of `current` until the cutover.
+
+### The silent server
+
+With a minimum delay of 150 ms, the longest write took 191, 238, 242, 246 and 254 ms on a quiet machine.
+Pings and the check of a waiting write each add up to 25 ms, and the new member's first write about 40.
+
+### Handshakes
+
+At 100 servers and 270 client threads, two controllers of two cores never became reachable. One scheduler
+round held over 500 ms of TLS handshakes, established connections timed out, and their reconnections kept
+the thread saturated at 170 to 200 handshakes a second. A restart repeated that. With one handshake
+started per round, all had ended after 6 s.
+
 ## Not solved
 
-- With three racks, one of them cut from clients, the leader keeps moving copies back to it, and clients
-  keep evicting them: 100 to 450 cutovers of 4 MiB in 6 s. At a load average of 90, its longest
-  writes took 752, 943 and 1,065 ms, and those beside a silent server 673, 260 and 306 ms.
-- The repair of an extent with two hung copies preempts clients on three disks, which probably sets the p99 of 180.
+Twelve servers with 20 disks were restarted together, each confined to one core, and one of them needed a
+minute to open its disks. Clients opened 1,145 transitions meanwhile. That server then missed heartbeats,
+returned and missed them again for three minutes, also without clients, and requests failed. It recovered
+within 30 s once it had four cores. The likely cause is that each return restarts the synchronization of
+all those extents at once; that was not isolated.
 
-Without that repair the faults cost little. A one-off simulation of 180 `hdd` disks at 4,950 operations a
+## Dying disks without a repair
+
+Without the repair of an extent with two dying copies, the faults cost little. A one-off simulation of 180 `hdd` disks at 4,950 operations a
 second, without a drain, had two disks hang, two pause 7 s in 20 and two take 500 ms. From 2 s after the
 onset, read p99 rose from 14.4 to 14.8 ms and write p99 from 29.3 to 32.1 ms. The longest read took 52 ms
 and the longest write 511 ms.
