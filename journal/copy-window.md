@@ -90,6 +90,9 @@ The same 12 servers, on busier hosts: up to two of a machine's four cores were s
 without a drain moved between 30 and 85 ms within minutes. Each figure is one window of 10 to 20 s, so
 differences under 10% mean nothing.
 
+One early run had a false `offline` event: two shards went unheard for 1.7 s, while only the clients on the
+leader's machine stalled. The tunnel between those two machines is the likely cause.
+
 ### The start
 
 The first 3 s of a drain had a p99 of 170 / 320 ms, against 37 / 50 before.
