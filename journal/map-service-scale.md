@@ -127,3 +127,61 @@ processors. The cluster on which it had not finished in 25 s was not rebuilt.
 The leader's main thread is bound by memory latency, and its profile is flat: the queue rebuild 12%,
 applying the watch 11%, heartbeats 13%, building transactions 8%, placement 8%. The next step is to
 answer heartbeats from the connection threads, which a fleet beyond 2,400 servers needs first.
+
+## Version 0.1.2 on 32 cores
+
+Real etcd members (data on a local disk) and controllers, without TLS. Fake servers send real
+heartbeats and answer moves without data, at most 600,000 a minute. All run on one otherwise idle
+machine with 32 AMD EPYC cores. The figures are from one run of version 0.1.2, which takes 13 minutes.
+
+    ./build.sh release evac map_load
+    bench/map/run.py
+
+| Figure | Target | Result |
+|---|---|---|
+| Cutovers a minute for ten minutes, beside 100,000 lookups a second | 500,000 | 586,000; lowest minute 559,000 |
+| Lookup p99 meanwhile, from 1,000 clients | 5 ms | 3.5 ms (median 0.23 ms) |
+| Replacement of a replica meanwhile, p99 | | 64 ms |
+| `evac status` meanwhile, slowest | 1 s | 0.30 s |
+| Cores meanwhile: leader, its main thread, a follower, the busiest etcd member | | 3.6, 0.95, 2.3, 3.3 |
+| etcd's size meanwhile | Levels off | From 71 MiB to 822 MiB in four minutes, then constant |
+| Controller memory, peak | 2 GiB | 1,264 MiB |
+| Lookup p99 without moves | | 1.2 ms |
+| Controller start in a storm, until it answers `status` | 10 s | 5.0 s |
+| Leader killed: election; next cutover | 3 s | 1.4 s; 1.9 s |
+| 10,000 cold clients each open a volume and load 3,726 entries | No collapse | 7.7 s; slowest replacement 40 ms |
+| 600 servers start at once | No collapse | 6.6 s with new disks; 5.2 s after a restart |
+
+The leader's main thread is the limit for cutovers, and needs a core of its own.
+
+Heartbeat cost grows with servers and their threads. Without moves, measured on 8 cores of a loaded
+machine with `--phases idle`:
+
+| Servers of one thread | Controller, cores | Its main thread | All servers start at once |
+|---|---|---|---|
+| 600 | 0.5 to 0.6 | 0.23 | 6.3 s |
+| 2,400 (`--server-count 2400 --volume-count 40`) | 1.2 | 0.53 | 36 s, with new disks |
+
+## Versions 0.2.0 and 0.1.2 on 8 cores
+
+No idle machine of 32 cores was available. On 8, the default of 100,000 lookups a second alone gave a
+p99 of 150 ms, the storm then changed the leader twice in a minute, and the run was ended. These runs
+alternated with `--lookup-rate 10000 --cutover-seconds 120`, on commit 0245b0d and on 896939c. The load
+average was 27 to 33 during the cutovers, so they compare the versions and bound nothing.
+
+| Figure | 0.2.0 | 0.1.2 |
+|---|---|---|
+| Creating the volumes, s | 175, 178, 146 | 104, 82, 86 |
+| Cutovers a minute, thousands | 128, 160, 150 | 244, 293, 345 |
+| The leader's main thread meanwhile, cores | 0.58, 0.60, 0.60 | 0.60, 0.65, 0.68 |
+| The same with lookups only | 0.33, 0.33, 0.34 | 0.26, 0.26, 0.25 |
+| Lookup p99 during the cutovers, ms | 31, 31, 30 | 51, 53, 33 |
+| Cold clients that timed out, of 10,000 | 5,162, 973, 1,286 | 2,864, 1,125, 621 |
+| First cutover after the leader's death, s | 2.5, 3.7, 3.3 | 2.6, 3.1, 2.8 |
+| Controller start, s | 13.9, 13.5, 13.0 | 12.1, 12.6, 8.9 |
+| Map recovery, s | 97, 88, 86 | |
+
+The rate halved, and the cause was not found. Ten seconds of the leader's main thread had a flat profile:
+heartbeats 12%, applying the watch 11%, planning moves 10%, the queue rebuild 10%, latency reports 4%.
+The scheduler's limits are unchanged. It starts no move while its thread is more than 25 ms behind, so on a
+saturated machine a small rise of the fixed costs could have this effect, but no run shows that.
