@@ -17,7 +17,7 @@ DESCRIPTOR_LIMITS = {"per_shard": 1024, "per_server": 108, "for_5_of_6_servers":
 # The ramp excludes the first handshakes.
 UNIFORM_MIX = ["--rw=randrw", "--rwmixread=76", "--ramp_time=2"]
 # One hospital's share of Zavora's load.
-FIXED_RATE = ["--rate_iops=280,90", "--rate_process=poisson"]
+FIXED_RATE = [*UNIFORM_MIX, "--rate_iops=280,90", "--rate_process=poisson"]
 
 
 def run_comparison(run_count: int, testbed: Testbed) -> Runs:
@@ -29,10 +29,9 @@ def run_comparison(run_count: int, testbed: Testbed) -> Runs:
         for _ in range(run_count):
             for name, limit in DESCRIPTOR_LIMITS.items():
                 resource.setrlimit(resource.RLIMIT_NOFILE, (limit, hard_limit))
-                for load, options, queue_depth in (("saturated", [], testbed.queue_depth),
+                for load, options, queue_depth in (("saturated", UNIFORM_MIX, testbed.queue_depth),
                                                    ("fixed_rate", FIXED_RATE, 1)):
-                    figures = run_fio(target, UNIFORM_MIX + options, 1, queue_depth,
-                                      testbed.seconds)
+                    figures = run_fio(target, options, 1, queue_depth, testbed.seconds)
                     del figures["cpu_us"]
                     yield f"{load}.{name}", figures
 
