@@ -5,7 +5,7 @@ Every run behind the figures of that version, with shared memory and busy pollin
 All figures are measured on a KVM guest with 32 AMD EPYC vCPUs and one virtio disk, which runs every
 process over loopback. Its host has other tenants: identical runs differ by 15% or more on tmpfs, and
 by several times on the disk. Cells list every run. Unless a row says TCP, clients reach the storage
-servers through [shared memory](../docs/wire-format.md#shared-memory), which a real network does not allow.
+servers through shared memory, which a real network does not allow.
 
 Both systems have six servers, three replicas, checksums and durable writes, and no TLS. The load is
 eight volumes at queue depth 32 with 64 KiB requests; the mix has 76% reads and Zipf offsets. CPU

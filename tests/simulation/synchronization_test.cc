@@ -14,7 +14,7 @@ constexpr uint8_t kOtherValue = 4;
 class SynchronizationTest : public ScriptedExtentTest {
  protected:
   /// Stores kSavedValue on all three replicas.
-  Task<Result<void>> create_cached_block(VolumeClient& client) {
+  Task<Result<void>> create_saved_block(VolumeClient& client) {
     EVAC_CO_TRY(co_await create_extent(client));
     for (const DiskId disk : entry.current) {
       EVAC_CO_TRY(co_await write_block(client, disk, kWriter, kSavedValue));
@@ -65,7 +65,7 @@ class SynchronizationTest : public ScriptedExtentTest {
 
 TEST_F(SynchronizationTest, KeepsVisibleWriteAcrossRollbackBesideShortOutage) {
   run_client([&](VolumeClient& client) -> Task<Result<void>> {
-    EVAC_CO_TRY(co_await create_cached_block(client));
+    EVAC_CO_TRY(co_await create_saved_block(client));
     const DiskId rolled_back = entry.current[0];
     const DiskId offline = entry.current[1];
     const MemoryDisk old_image = get_image(rolled_back);
@@ -87,7 +87,7 @@ TEST_F(SynchronizationTest, KeepsVisibleWriteAcrossRollbackBesideShortOutage) {
 
 TEST_F(SynchronizationTest, ServesSavedWriteAfterRollbackBesideMemberThatStaysOffline) {
   run_client([&](VolumeClient& client) -> Task<Result<void>> {
-    EVAC_CO_TRY(co_await create_cached_block(client));
+    EVAC_CO_TRY(co_await create_saved_block(client));
     const MemoryDisk old_image = get_image(entry.current[0]);
     for (const DiskId disk : entry.current) {
       EVAC_CO_TRY(co_await write_block(client, disk, kWriter, 3, 2));
@@ -118,7 +118,7 @@ TEST_F(SynchronizationTest, RestoresThirdCopyOnRolledBackTargetOfOpenTransition)
 
 TEST_F(SynchronizationTest, ServesSavedWriteAfterRestartBesideCorruptUnsavedOne) {
   run_client([&](VolumeClient& client) -> Task<Result<void>> {
-    EVAC_CO_TRY(co_await create_cached_block(client));
+    EVAC_CO_TRY(co_await create_saved_block(client));
     EVAC_CO_TRY(co_await client.get_controllers().call(
         UpdateSettingsRequest{.is_evacuation_paused = true}));
     EVAC_CO_TRY(co_await write_block(client, entry.current[0], kWriter, kUnsavedValue, 2));
@@ -131,7 +131,7 @@ TEST_F(SynchronizationTest, ServesSavedWriteAfterRestartBesideCorruptUnsavedOne)
 
 TEST_F(SynchronizationTest, RepairsSavedWriteBesideFailedDiskAndCorruptUnsavedOne) {
   run_client([&](VolumeClient& client) -> Task<Result<void>> {
-    EVAC_CO_TRY(co_await create_cached_block(client));
+    EVAC_CO_TRY(co_await create_saved_block(client));
     EVAC_CO_TRY(co_await write_block(client, entry.current[0], kWriter, kUnsavedValue, 2));
     corrupt_blocks(entry.current[0], kUnsavedValue);
     cluster.inject_faults(get_slot(entry.current[2]), {.fail = true});
@@ -160,7 +160,7 @@ TEST_F(SynchronizationTest, RepairsOtherBlocksFromSoleSurvivorWithCorruptBlock) 
 
 TEST_F(SynchronizationTest, KeepsSoleSurvivorWhileAllItsReadsFail) {
   run_client([&](VolumeClient& client) -> Task<Result<void>> {
-    EVAC_CO_TRY(co_await create_cached_block(client));
+    EVAC_CO_TRY(co_await create_saved_block(client));
     const DiskId survivor = entry.current[0];
     cluster.inject_faults(get_slot(survivor), {.read_error_rate = 1});
     for (const DiskId disk : {entry.current[1], entry.current[2]}) {
@@ -175,7 +175,7 @@ TEST_F(SynchronizationTest, KeepsSoleSurvivorWhileAllItsReadsFail) {
 
 TEST_F(SynchronizationTest, KeepsDrainingMembersWhileAllTheirReadsFail) {
   run_client([&](VolumeClient& client) -> Task<Result<void>> {
-    EVAC_CO_TRY(co_await create_cached_block(client));
+    EVAC_CO_TRY(co_await create_saved_block(client));
     for (const DiskId disk : entry.current) {
       cluster.inject_faults(get_slot(disk), {.read_error_rate = 1});
     }
@@ -199,7 +199,7 @@ TEST_F(SynchronizationTest, KeepsUnreadableLastCopyForGracePeriod) {
 
 TEST_F(SynchronizationTest, KeepsLastCopyBeyondGracePeriodWhileAllReadsOfItsDiskFail) {
   run_client([&](VolumeClient& client) -> Task<Result<void>> {
-    EVAC_CO_TRY(co_await create_cached_block(client));
+    EVAC_CO_TRY(co_await create_saved_block(client));
     EVAC_CO_TRY(co_await client.get_controllers().call(UpdateSettingsRequest{.grace_period = 1s}));
     for (const DiskId disk : entry.current) {
       cluster.inject_faults(get_slot(disk),
@@ -308,7 +308,7 @@ TEST_F(SynchronizationTest, RepairsUnreadableBlockOfMemberOutsideWriteSet) {
 
 TEST_F(SynchronizationTest, KeepsOfflineMemberWhileAllOfWriteSetAreCorrupt) {
   run_client([&](VolumeClient& client) -> Task<Result<void>> {
-    EVAC_CO_TRY(co_await create_cached_block(client));
+    EVAC_CO_TRY(co_await create_saved_block(client));
     const DiskId target = EVAC_CO_TRY(co_await open_transition(client));
     EVAC_CO_TRY(co_await write_block(client, target, kWriter, kSavedValue));
     get_server(entry.current[0]).stop_process(StopKind::kill);
@@ -324,7 +324,7 @@ TEST_F(SynchronizationTest, KeepsOfflineMemberWhileAllOfWriteSetAreCorrupt) {
 
 TEST_F(SynchronizationTest, WaitsForOfflineMemberWithLastIntactCopy) {
   run_client([&](VolumeClient& client) -> Task<Result<void>> {
-    EVAC_CO_TRY(co_await create_cached_block(client));
+    EVAC_CO_TRY(co_await create_saved_block(client));
     const DiskId intact = entry.current[2];
     for (const DiskId disk : {entry.current[0], entry.current[1]}) {
       corrupt_blocks(disk, kSavedValue);
