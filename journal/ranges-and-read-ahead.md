@@ -8,7 +8,7 @@ One such reader also took all permits of its gateway thread.
 ## Gain of each step
 
 Seconds for a study on 120 `hdd` disks under load, measured on an 8-core virtual machine, two or three runs.
-The first row is from the issue that asked for the change; the second was read through the library.
+The first row was measured earlier, on a smaller cluster; the second was read through the library.
 
 | Step | 1 MiB x 4 | 128 KiB x 1 | After a random rewrite |
 |---|---|---|---|
@@ -33,7 +33,8 @@ of a commit: 33 ms for 1 MiB on an idle `hdd`.
 | The first free ones, counted as client writes | 9 ms; 48 ms for one in eight | 34 ms | Not run |
 | Armed ones (chosen) | The same | As for new data | 0.81-1.06 s |
 
-On `nearline` the study did not gain, because adjacent durable writes miss a revolution.
+On `nearline` the study did not gain, and an overwrite went from 1.7 s to 2.0 s; the cause was not traced. Armed
+slots also fragment a little faster: after 16 overwrites the study took 1.0 s to read, against 0.75 s (one run each).
 
 ## Who detects a stream
 
@@ -59,6 +60,9 @@ Chunks of 4 MiB were expected to spare the drain, and did not: it kept 78% of it
   disks and skipped its whole first window.
 - **The window was limited by the stripe width**, which on three disks still exceeded the servers' memory. It
   is now limited for each disk.
+- **A prefetched read waited five hedge delays**, because its chunk can take that long. A fault test showed that a
+  sequential reader then waits 550 ms for a silent server. With the ordinary delay, a wholly rewritten volume took
+  2.2 to 3.3 s, until an overdue prefetching disk was no longer avoided (1.9 to 2.3 s).
 - **A striped reader seemed to delay volumes on other disks**, by 1.5 to 1.9 times. The same reader on a second
   cluster on the same machine did that too (1.48 to 1.86), so the machine was the limit.
 

@@ -66,7 +66,10 @@ Task<Result<std::vector<Block>>> ReadAttempt::run(std::span<std::byte> destinati
       // A replica that hangs must not keep the read from a newer entry.
       if (get_now() - start_time > std::max<Duration>(5s, 8 * selector_.get_hedge_delay())) break;
       overdue_ = round_.get_pending_disks();
-      for (const DiskId disk : overdue_) selector_.penalize_disk(disk);
+      // A disk that is busy with scattered prefetches must still get its share of the next ones.
+      for (const DiskId disk : overdue_) {
+        if (disk != prefetching_disk) selector_.penalize_disk(disk);
+      }
       request_reconnected_versions();
     }
     const bool is_stalled = is_overdue || is_waiting_only_for_silent_disks();
