@@ -12,13 +12,12 @@ namespace evac::store {
 /// The client streams that wait for one device, in a queue for each volume.
 ///
 /// Each volume has a virtual time, as in the Virtual Clock algorithm. The device time that it uses
-/// advances that time, and its streams count as enqueued no earlier. Volumes that use little are
-/// thus served in the order of arrival, and the others in turn after them.
+/// advances that time, and its streams count as enqueued no earlier than its turn time. Volumes
+/// that use little are thus served in the order of arrival, and the others in turn after them.
 template <typename Stream>
 class ClientQueue {
  public:
-  /// The furthest that a virtual time is ahead of the clock, which is the longest that a volume
-  /// waits for its turn while others arrive.
+  /// The furthest that a virtual time is ahead of the clock.
   static constexpr Duration kMaximumLead = 250ms;
 
   bool is_empty() const { return active_volumes_.empty(); }
@@ -39,16 +38,18 @@ class ClientQueue {
 
   void charge_volume(VolumeId id, Duration device_time) {
     const TimePoint now = get_now();
-    TimePoint& virtual_time = get_volume(id).virtual_time;
-    virtual_time = std::min(std::max(virtual_time, now - kMaximumLag) + kShareDivisor * device_time,
-                            now + kMaximumLead);
+    Volume& volume = get_volume(id);
+    volume.virtual_time =
+        std::min(std::max(volume.virtual_time, now - kMaximumLag) + kShareDivisor * device_time,
+                 now + kMaximumLead);
+    volume.turn_time = std::min(volume.virtual_time, now + kShareDivisor * device_time);
   }
 
-  /// Calls `visit(stream, virtual_time)` for the first streams of the first volumes.
+  /// Calls `visit(stream, virtual_time, turn_time)` for the first streams of the first volumes.
   void visit_candidates(size_t streams_per_volume, auto visit) {
     for (Volume& volume : active_volumes_ | std::views::take(kExaminedVolumeCount)) {
       for (Stream& stream : volume.streams | std::views::take(streams_per_volume)) {
-        visit(stream, volume.virtual_time);
+        visit(stream, volume.virtual_time, volume.turn_time);
       }
     }
   }
@@ -65,6 +66,9 @@ class ClientQueue {
   struct Volume : ListHook {
     IntrusiveList<Stream> streams;
     TimePoint virtual_time;
+    /// Like `virtual_time`, but ahead only by the last request's charge. A volume that has used an
+    /// idle device is thus not starved when others become active.
+    TimePoint turn_time;
   };
 
   Volume& get_volume(VolumeId id) {

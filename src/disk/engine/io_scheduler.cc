@@ -248,17 +248,18 @@ Duration IoScheduler::get_remaining_time(IoPriority priority) {
   const TimePoint now = get_now();
   TimePoint deadline = now + std::max(get_client_wait(priority, IoKind::read), kMinimumChunkTime);
   size_t waiting_count = 0;
-  clients_.visit_candidates(kExaminedStreamCount, [&](IoStream& client, TimePoint virtual_time) {
-    TimePoint wait_end = client.enqueue_time_ + get_client_wait(priority, client.kind_);
-    if (yields_to_turn(client, virtual_time)) {
-      wait_end = std::max(wait_end, turn_.end_time);
-    } else if (client.kind_ != IoKind::journal_commit) {
-      // A second client ends the wait: the two share one seek back, and its latency would also
-      // include the service of the first.
-      wait_end = std::min(wait_end, ++waiting_count == 1 ? now + kMinimumChunkTime : now);
-    }
-    deadline = std::min(deadline, wait_end);
-  });
+  clients_.visit_candidates(
+      kExaminedStreamCount, [&](IoStream& client, TimePoint virtual_time, TimePoint /*turn_time*/) {
+        TimePoint wait_end = client.enqueue_time_ + get_client_wait(priority, client.kind_);
+        if (yields_to_turn(client, virtual_time)) {
+          wait_end = std::max(wait_end, turn_.end_time);
+        } else if (client.kind_ != IoKind::journal_commit) {
+          // A second client ends the wait: the two share one seek back, and its latency would also
+          // include the service of the first.
+          wait_end = std::min(wait_end, ++waiting_count == 1 ? now + kMinimumChunkTime : now);
+        }
+        deadline = std::min(deadline, wait_end);
+      });
   return deadline - now;
 }
 
@@ -373,11 +374,11 @@ IoStream* IoScheduler::select_stream() {
 IoScheduler::Candidate IoScheduler::select_client_stream(bool skips_yielding_clients) {
   Candidate selected;
   std::pair earliest(TimePoint::max(), TimePoint::max());
-  const auto examine_client = [&](IoStream& client, TimePoint virtual_time) {
+  const auto examine_client = [&](IoStream& client, TimePoint virtual_time, TimePoint turn_time) {
     if (skips_yielding_clients && yields_to_turn(client, virtual_time)) return;
     const TimePoint deadline = client.enqueue_time_ + get_queueing_handicap(client.kind_);
     // Among the streams of a busy volume, one that needs no seek goes first.
-    const std::pair order(std::max(deadline, virtual_time),
+    const std::pair order(std::max(deadline, turn_time),
                           client.end_offset_ == head_offset_ ? TimePoint{} : deadline);
     if (order >= earliest) return;
     earliest = order;
