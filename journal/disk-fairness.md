@@ -23,7 +23,11 @@ Each volume has a virtual time, which its disk time advances fourfold, up to 250
 
 The first version reordered ordinary traffic: two requests of one volume in 50 ms are common, and a
 single volume's reads always overtook its writes. Beside a volume that saturates every disk, quiet
-volumes now have 32 / 61 ms with 64 KiB reads and 35 / 64 ms with 1 MiB reads.
+volumes then had 32 / 61 ms with 64 KiB reads and 35 / 64 ms with 1 MiB reads.
+
+The lead of 250 ms also starved a volume that had used an idle disk: about one seed in 750 of the
+cluster simulation exceeded an I/O timeout of 300 ms on healthy disks. Among volumes, only the last
+request's charge now counts; the whole lead counts only against copies. That gives 33 / 67 and 36 / 71 ms.
 
 Rejected by reasoning: an average of each volume's usage needs one time scale to ignore random bursts
 and another to react to a new saturating client. A deadline that grows with the volume's queue length
@@ -61,7 +65,8 @@ both. Delaying them beside any copy would slow a database's log about fivefold f
 That limit also caught a block that was only popular. With Zipf 0.99 a volume's top block had 10 writes
 a second, and the write p99 of a drain on capped links rose to 1.6 to 1.9 times (measured). The target
 cannot see the arrival rate behind the client's merging, but it sees the gaps: the delay now starts
-after 12 writes without a gap of 40 ms. The hot writer's median latency is about 185 ms during the move.
+after 12 writes without a gap of 40 ms. The hot writer's median latency is about 215 ms during the move.
+The copy then reached 40 and 46 MB/s, against 46 without the hot block (one run each).
 
 ## A last copy
 
@@ -75,3 +80,5 @@ Reads have other replicas, so only they yield to it.
 | That with a minimum share of 42% (chosen) | 70, 1.07 / 1.02 | 27.3 |
 
 The fleet simulation assumes 58 MB/s for one disk, which is what the minimum share gives.
+
+In the storm of dying disks, write p99 fell from 3.4-3.8 times a healthy storm's to 0.99 (measured, one run).

@@ -125,7 +125,8 @@ a load average of 40 to 120. evacstore had 64 MiB extents and no encryption. Def
 | evacstore | 11.0; 11.0; 13.0 | 34 / 64; 34 / 63; 30 / 58 | 43 / 82; 44 / 82; 39 / 80 |
 | Ceph 16.2 | 10.8; 7.6 | 61 / 116; 65 / 129 | 261 / 496; 255 / 498 |
 
-Later, on an 8-core virtual machine of its own: see the figures in `docs/evacuation.md`.
+On an 8-core machine of its own, an earlier build gave 13.1 MB/s at 1.27 / 1.27 and Ceph 10.8.
+`docs/evacuation.md` has the final runs.
 
 ## Not done
 
