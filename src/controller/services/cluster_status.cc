@@ -76,11 +76,23 @@ Task<void> count_degraded_and_at_risk_extents(const ControllerState& controller,
   }
 }
 
+/// True if this controller and a live leader each miss a disk that the other hears, as in a partial
+/// partition. Together, their views would count more absent copies than there are.
+bool is_view_disjoint(const ControllerState& controller) {
+  const auto has_disk = [&](bool is_online) {
+    return std::ranges::any_of(controller.fleet.get_disks(), [&](const FleetDisk& disk) {
+      return !disk.record.is_lost() && disk.record.is_online() == is_online &&
+             controller.fleet.is_responsive(disk) != is_online;
+    });
+  };
+  return controller.cache.is_fresh() && has_disk(true) && has_disk(false);
+}
+
 }  // namespace
 
 Task<Result<void>> prepare_fleet_read(ControllerState& controller) {
   EVAC_CO_TRY(co_await controller.prepare_read());
-  if (controller.fleet.has_all_heartbeats()) co_return {};
+  if (controller.fleet.has_all_heartbeats() && !is_view_disjoint(controller)) co_return {};
   co_return std::unexpected(controller.fleet.describe_missing_heartbeats());
 }
 
