@@ -10,7 +10,7 @@ from harness.cluster import BLOCK_SIZE, MIB
 from harness.polling import wait_until
 from harness.programs import REPOSITORY_ROOT
 from data_directories import empty_data_directory, restore_snapshot, save_snapshot
-from test_cluster_images import IMAGE_OPTIONS, compute_contents
+from test_cluster_images import IMAGE_OPTIONS, IMAGES, compute_contents
 
 
 def replace_map(cluster, replace_directory=empty_data_directory):
@@ -142,7 +142,7 @@ def test_disks_of_format_1_need_a_backup_and_unwritten_extents_an_acceptance(
     assert [volume["extents"] for volume in report["incomplete_volumes"]] == [1, 1]
     for volume in ("ordinary", "shared"):
         cluster.run("volume", "accept-loss", volume)
-        contents = compute_contents(volume)
+        contents = compute_contents(volume, IMAGES["format-1"].block_count)
         assert cluster.connect(volume).pread(len(contents), 0) == contents
     assert "another file" in cluster.run("map", "backup", other_backup, expected_status=1).stderr
 

@@ -116,9 +116,12 @@ class Salvage {
     }
     state_.arm_sequence = std::max(state_.arm_sequence, header->arm_sequence);
     const Version known = state_.index.get_entry(header->key).version;
-    if (header->version > known ||
-        (header->version == known && bytes.size() == kSlotSize && has_valid_data(*header, bytes))) {
+    const bool is_intact = bytes.size() == kSlotSize && has_valid_data(*header, bytes);
+    if (header->version > known || (header->version == known && is_intact)) {
       state_.index.set_entry(header->key, {header->version, slot});
+      // Otherwise the retry of a write that a crash tore would be acknowledged without being
+      // stored.
+      state_.index.set_corrupt(header->key, !is_intact);
     }
   }
 

@@ -175,6 +175,17 @@ TEST_F(JournalTest, SalvagesHighestVersionOfEachBlock) {
   }
 }
 
+TEST_F(JournalTest, StoresAWriteAgainWhoseSalvagedSlotIsDamaged) {
+  ASSERT_TRUE(write_batch(extent_, make_data_blocks(0, 8, 1)));
+  commit_pages(200);
+  corrupt_block(7, 1);
+  for (const uint32_t copy : {0, 1}) disk->pages.erase(get_page_index(1, 30, copy));
+  ASSERT_TRUE(reopen());
+  ASSERT_TRUE(store->is_salvaged());
+  ASSERT_TRUE(write_batch(extent_, make_data_blocks(7, 1, 1)));
+  EXPECT_TRUE(read(extent_, 7));
+}
+
 TEST_F(JournalTest, WritesNothingWhileMostOfDiskIsUnreadable) {
   commit_pages(3);
   for (uint64_t page = 2; page < 8192; ++page) disk->unreadable_pages.insert(page);
