@@ -12,6 +12,18 @@
 #include "etcd/launcher/etcd_command.h"
 
 namespace evac {
+namespace {
+
+[[maybe_unused]] bool has_worker_thread() {
+  return std::ranges::any_of(std::filesystem::directory_iterator("/proc/self/task"),
+                             [](const auto& task) {
+                               std::string name;
+                               std::ifstream(task.path() / "comm") >> name;
+                               return name == "evac-worker";
+                             });
+}
+
+}  // namespace
 
 EtcdClusterTest::EtcdClusterTest() {
   for (size_t index = 0; index < kMemberCount; ++index) {
@@ -47,6 +59,10 @@ std::string EtcdClusterTest::read_log(size_t index) const {
 
 void EtcdClusterTest::fork_member(size_t index, const std::function<Error()>& run_member) {
   ASSERT_EQ(pids_[index], 0);
+#if __has_feature(thread_sanitizer)
+  // ThreadSanitizer does not support the child of a process with several threads.
+  wait_until([] { return !has_worker_thread(); });
+#endif
   pids_[index] = ::fork();
   if (pids_[index] != 0) return;
   ::prctl(PR_SET_PDEATHSIG, SIGKILL);
