@@ -10,3 +10,13 @@ function(evac_add_component name)
                              ${PROJECT_SOURCE_DIR}/include)
   target_link_libraries(evac_${name} PUBLIC ${component_LINKS})
 endfunction()
+
+# Runs the GoogleTest program `target` as `shard_count` tests, NAME_0 and up.
+function(add_sharded_test name target shard_count)
+  math(EXPR last_index "${shard_count} - 1")
+  foreach(index RANGE ${last_index})
+    add_test(NAME ${name}_${index} COMMAND ${target})
+    set_tests_properties(${name}_${index} PROPERTIES
+                         ENVIRONMENT "GTEST_TOTAL_SHARDS=${shard_count};GTEST_SHARD_INDEX=${index}")
+  endforeach()
+endfunction()

@@ -11,7 +11,12 @@ foreach(component IN LISTS components)
     target_compile_definitions(${component}_test PRIVATE
                                EVAC_TEST_DATA_DIRECTORY="${PROJECT_SOURCE_DIR}/tests/data")
     target_link_libraries(${component}_test evac_${component} GTest::gmock GTest::gtest_main)
-    add_test(NAME unit_${component} COMMAND ${component}_test)
+    # The engine's tests take minutes under ThreadSanitizer.
+    if(component STREQUAL "engine")
+      add_sharded_test(unit_engine engine_test 8)
+    else()
+      add_test(NAME unit_${component} COMMAND ${component}_test)
+    endif()
     list(APPEND unit_test_targets ${component}_test)
   endif()
 endforeach()
