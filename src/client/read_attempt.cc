@@ -83,7 +83,11 @@ std::vector<Block> ReadAttempt::take_contents() {
   std::vector<Block> contents;
   contents.reserve(blocks_.size());
   for (BlockRead& block : blocks_) {
-    if (block.content->version < block.quorum.get_settling_version()) return {};
+    const Version version = block.content->version;
+    if (version < block.quorum.get_settling_version() ||
+        block.quorum.depends_on_later_owner(version)) {
+      return {};
+    }
     contents.push_back(std::move(*block.content));
   }
   return contents;

@@ -1,6 +1,13 @@
 #include "map/quorum.h"
 
 namespace evac {
+namespace {
+
+/// The major part of a shared volume's version is a time in nanoseconds, and no generation, which
+/// is a map revision, comes near this. A wrong clock that is below it only causes a repeated read.
+constexpr uint64_t kMinimumSharedMajor = uint64_t{1} << 48U;
+
+}  // namespace
 
 bool share_majority(const ReplicaSet& first, const ReplicaSet& second) {
   const size_t shared_count =
@@ -70,6 +77,15 @@ bool Quorum::is_final() const {
   return get_read_floor() && is_visible(get_highest_version()) &&
          std::ranges::all_of(entry_.get_members(),
                              [&](DiskId disk) { return is_holder(disk, Version{}); });
+}
+
+bool Quorum::depends_on_later_owner(Version version) const {
+  Quorum earlier(entry_);
+  for (const ReplicaResponse& answer : answers_) {
+    const uint64_t major = answer.version.major;
+    if (major <= version.major || major >= kMinimumSharedMajor) earlier.record_answer(answer);
+  }
+  return earlier.answers_.size() < answers_.size() && !earlier.is_visible(version);
 }
 
 Version Quorum::get_settling_version() const {

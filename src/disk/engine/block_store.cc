@@ -128,7 +128,9 @@ class DiskStore final : public BlockStore {
   RecordStore& get_records() override { return metadata_.get_records(); }
   const RecordStore& get_records() const override { return metadata_.get_records(); }
   Task<Result<uint32_t>> scrub_journal() override {
-    return store::scrub_journal(layout_, scheduler_, metadata_.get_journal());
+    // Concurrent scrubs would each reread a slow bad sector, and delay the one that repairs it.
+    const Semaphore::Permit permit = co_await journal_scrub_lock_.acquire();
+    co_return co_await store::scrub_journal(layout_, scheduler_, metadata_.get_journal());
   }
 
   Revision get_map_revision() const override { return metadata_.get_journal().get_map_revision(); }
@@ -148,6 +150,7 @@ class DiskStore final : public BlockStore {
   Metadata metadata_;
   BlockReader reader_;
   BlockWriter writer_;
+  Semaphore journal_scrub_lock_{1};
 };
 
 Result<void> check_superblock(const Superblock& superblock, const StoreOptions& options) {

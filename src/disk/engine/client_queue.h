@@ -42,7 +42,7 @@ class ClientQueue {
     volume.virtual_time =
         std::min(std::max(volume.virtual_time, now - kMaximumLag) + kShareDivisor * device_time,
                  now + kMaximumLead);
-    volume.turn_time = std::min(volume.virtual_time, now + kShareDivisor * device_time);
+    volume.turn_time = std::min(volume.virtual_time, now + 2 * device_time);
   }
 
   /// Calls `visit(stream, virtual_time, turn_time)` for the first streams of the first volumes.
@@ -66,8 +66,8 @@ class ClientQueue {
   struct Volume : ListHook {
     IntrusiveList<Stream> streams;
     TimePoint virtual_time;
-    /// Like `virtual_time`, but ahead only by the last request's charge. A volume that has used an
-    /// idle device is thus not starved when others become active.
+    /// Like `virtual_time`, but ahead by at most twice the last request's time. A volume that has
+    /// used an idle device is thus not starved when others become active.
     TimePoint turn_time;
   };
 

@@ -43,6 +43,22 @@ TEST(QuorumTest, SavesWriteOnlyOnAllThreeReplicas) {
   EXPECT_FALSE(make_quorum(entry, {kA, kB, kC}, true).is_saved({1, 3}));
 }
 
+TEST(QuorumTest, DetectsVersionThatOnlyWritesOfLaterOwnerMakeVisible) {
+  const ExtentEntry entry = make_stable_entry();
+  const auto depends_on_later_owner = [&](Version first, Version second, Version third) {
+    Quorum quorum(entry);
+    quorum.record_answer({kA, first, true});
+    quorum.record_answer({kB, second, true});
+    quorum.record_answer({kC, third, true});
+    return quorum.depends_on_later_owner(first);
+  };
+  EXPECT_TRUE(depends_on_later_owner({27, 9}, {40, 1}, {40, 1}));
+  EXPECT_FALSE(depends_on_later_owner({27, 9}, {27, 9}, {40, 1}));
+  EXPECT_FALSE(depends_on_later_owner({27, 9}, {27, 10}, {27, 10}));
+  constexpr uint64_t kTime = 1'800'000'000'000'000'000;
+  EXPECT_FALSE(depends_on_later_owner({kTime, 7}, {kTime + 1, 7}, {kTime + 1, 7}));
+}
+
 TEST(QuorumTest, SavesWriteOnNextWithoutLeavingDiskDuringTransition) {
   const ExtentEntry entry = make_moving_entry();
   EXPECT_FALSE(make_quorum(entry, {kA, kB, kC}, true).is_saved(kNew));
