@@ -65,8 +65,9 @@ Task<Result<Block>> attempt_repairing_read(ReplicaRound& round, const DiskDirect
     round.send(disk, ReadBlockRequest{.index = index}, accept_block);
   }
   const auto has_lowest_copy = [&] {
-    return quorum.has_lowest_read_floor() &&
-           copies.contains(std::max(*quorum.get_read_floor(), quorum.get_settling_version()));
+    if (!quorum.has_lowest_read_floor()) return false;
+    const Version version = std::max(*quorum.get_read_floor(), quorum.get_settling_version());
+    return copies.contains(version) && !quorum.depends_on_later_owner(version);
   };
   while (!round.get_pending_disks().empty() && !round.get_redirect() && !has_lowest_copy()) {
     co_await round.wait_for_progress();
@@ -79,6 +80,8 @@ Task<Result<Block>> attempt_repairing_read(ReplicaRound& round, const DiskDirect
     co_return std::unexpected(round.describe_failure());
   }
 
+  while (quorum.depends_on_later_owner(lowest->first) && std::next(lowest) != copies.end())
+    ++lowest;
   const Version version = lowest->first;
   const auto& [source, block] = lowest->second;
   if (quorum.is_visible(version)) co_return block;

@@ -85,7 +85,7 @@ bool Quorum::depends_on_later_owner(Version version) const {
     const uint64_t major = answer.version.major;
     if (major <= version.major || major >= kMinimumSharedMajor) earlier.record_answer(answer);
   }
-  return earlier.answers_.size() < answers_.size() && !earlier.is_visible(version);
+  return is_visible(version) && !earlier.is_visible(version);
 }
 
 Version Quorum::get_settling_version() const {

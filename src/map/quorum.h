@@ -54,7 +54,7 @@ class Quorum {
   /// True if every member has answered and the highest version is visible, so that only a write
   /// that no member has admitted yet can change what reads return.
   bool is_final() const;
-  /// True if the visible `version` is so only through the writes of a later owner, who may have
+  /// True if `version` is visible only through the writes of a later owner, who may have
   /// discarded it.
   bool depends_on_later_owner(Version version) const;
   /// Returns the highest reported version with which an owner has settled the block, or zero. It
