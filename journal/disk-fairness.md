@@ -28,6 +28,8 @@ volumes then had 32 / 61 ms with 64 KiB reads and 35 / 64 ms with 1 MiB reads.
 The lead of 250 ms also starved a volume that had used an idle disk: about one seed in 750 of the
 cluster simulation exceeded an I/O timeout of 300 ms on healthy disks. Among volumes, only the last
 request's charge now counts; the whole lead counts only against copies. That gives 33 / 67 and 36 / 71 ms.
+Five of 24,000 seeds then failed, and three with half that charge, which was kept (37 / 74 and 41 / 80 ms).
+In the traces that were read, a burst had saturated the disks, and the volume with the deepest queue waited longest.
 
 Rejected by reasoning: an average of each volume's usage needs one time scale to ignore random bursts
 and another to react to a new saturating client. A deadline that grows with the volume's queue length
