@@ -6,6 +6,7 @@
 #include <sys/ioctl.h>
 #include <sys/socket.h>
 
+#include "base/buffer.h"
 #include "base/log.h"
 #include "net/resolver.h"
 #include "net/socket_acceptor.h"
@@ -42,6 +43,17 @@ size_t get_readable_size(const FileDescriptor& socket) {
   int size = 0;
   ::ioctl(socket.get(), FIONREAD, &size);
   return size;
+}
+
+/// Returns the size of the longest run of buffers that no header interrupts. A batch of small
+/// messages costs more on a worker than on the thread that has just produced it.
+size_t get_largest_payload_size(std::span<const iovec> buffers) {
+  size_t largest_size = 0;
+  for (size_t size = 0; const iovec& buffer : buffers) {
+    size = buffer.iov_len < kPageSize ? 0 : size + buffer.iov_len;
+    largest_size = std::max(largest_size, size);
+  }
+  return largest_size;
 }
 
 bool is_trusted_user(uid_t user) { return user == 0 || user == ::geteuid(); }
@@ -149,7 +161,8 @@ Task<Result<size_t>> TcpStream::write_some(std::span<const iovec> buffers) {
     const auto send = [&] {
       size = codec_ ? codec_->send_bytes(socket, buffers) : socket.send_bytes(buffers);
     };
-    if (uses_workers_ && get_total_size(buffers) >= kMinimumWorkerBytes && has_spare_cores()) {
+    if (uses_workers_ && get_largest_payload_size(buffers) >= kMinimumWorkerBytes &&
+        has_spare_cores()) {
       co_await WorkerJob(send).wait_until_complete();
     } else {
       send();
