@@ -42,7 +42,10 @@ stay on the loop. Without idle cores, workers only add thread switches.
   the servers 4.8 ms instead of 2.9, and eight volumes fell from 3,196 to 1,931 reads a second (one
   run on 32 busy cores). The shards already use several cores.
 - **A threshold of 256 KiB** was reached by batches of the 64 KiB mix, which then took 6% more CPU
-  time. At 512 KiB the difference is within the noise.
+  time. At 512 KiB the difference was within the noise on Zen 5, but on Zen 3 the mix through NBD took
+  279 (277-284) us against 229 (228-237) for `896939c`. The threshold now applies to one payload. On a
+  noisier host that gave 239 / 291 / 303 against 233 / 252 / 275, and with encrypted disks 247
+  (243-285) where it had been 280 (277-282).
 - **Copying a library write on a worker** let the close of its volume overtake it. An existing test
   found that.
 - **Each worker filled a buffer cache of 64 MiB** with what the loops had allocated, so 32 stalled
