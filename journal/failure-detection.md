@@ -137,3 +137,14 @@ clients waiting for 200 ms, which is the likely cause; that was not isolated. Th
 | Healthy | 1198, 26, 55 | 1314, 39, 71 | 3005 and 2806; 91 and 128; 128 and 193 |
 | Dying | 773, 34, 19 | 874, 47, 33 | 1094 and 1283; 90 and 105; 65 and 107 |
 | Dying, and the hung ones share an extent | 32, 48, 57 | 122, 249, 349 | 336 and 1263; 173 and 1312; 152 and 2505 |
+
+## Two false reports of missing copies
+
+`evac status` counts a copy only if the answering controller hears its shard, which twice gave
+`min_copies=1` under one fault.
+
+- A controller whose map lagged held one shard's heartbeat until etcd answered. The first guesses, a
+  starved host and a resumed controller, were wrong: a log of each disk's silence showed one shard of a
+  healthy server. The shard now counts as heard while its heartbeat is held.
+- In a partial partition, a follower added the server that it missed to the one that the leader had
+  marked offline. A controller that contradicts the leader in both directions now gives no status.

@@ -87,3 +87,11 @@ period.
 - At 99% full on 1,200 disks, 0.1.2 drained 23 TB before it blocked, and the new placement 3 TB. All
   disks are now equally above the limit of planned moves, whereas 0.1.2 had assigned some 10% more than
   the mean.
+
+## Full members took turns
+
+With two full members and one free server, a refused write replaced one member, then the other, and each
+change copied the write into the reserve for repair. Measured on four servers in three racks: up to 17 epochs
+for one write, and `fsck` failed in 5 of 36 runs. Checking first that both can be replaced still left 4 or 5
+epochs in most runs, because it used outdated reports of the candidates. Evicting all full members in one
+transition, or none, left the epoch at 1 in 33 of 36 runs, and `fsck` passed in all.

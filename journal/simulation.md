@@ -162,3 +162,20 @@ rules out a removal. Simulated, with 64 concurrent repairs to one flagged disk a
 Of the next 33,000 seeds, 29085 failed for a flaw of the scenario. A swap left one of three servers
 with only a removed disk. The cluster rightly reported blocked extents, but the simulated operator added
 disks only to servers that some record names. It now also adds them to others; no check changed.
+
+## 100,000 seeds with stripes and ranges
+
+Seeds 1 to 100,000 ran on 81822cf (26 failed) and on 3a7f9cf (22 failed). A first, partial run on
+7f64fc9 found two faults that are fixed:
+
+| Seed | Cause | Fix |
+|---|---|---|
+| 94154 | A crash tore a write, and the disk then lost its journal. The salvage indexed the slot by its header, so the client's retry was acknowledged without being stored. | The salvage marks a damaged block as corrupt. |
+| 42765 | Each retry of `fsck` started another scrub of the journal, and all reread one slow bad sector. | One scrub at a time |
+
+Four histories are not linearizable. In each, the former owner's last write is on one replica. The new owner
+reads the other two and settles the block with the older data. Between that read and its write, another
+reader fetches the abandoned write, writes it back and returns it. Replicas admit such a write-back although its
+generation is fenced, because a reader cannot know whether the version was acknowledged. Discarding every content
+below a later generation in the reader was tried, and spread refused writes in 1 seed of 1,000. Untried: the
+settling write adopts a version that a replica has accepted by write-back.
