@@ -323,7 +323,7 @@ With TLS and a busy loop on its core, so not directly comparable with docs/promi
 
 ## Check of version 0.2.0
 
-Written from the documents, by an author of none of the code. `docs/promises.md` has the machines and
+Written from the documents, by an author of none of the code. `docs/promises.md` of commit `3a7f9cf` has the machines and
 the longest stalls; its figures for 0.1.2 are in commit `896939c`. Each run had a new cluster, and
 ended with a read of every block and `evac fsck`.
 
@@ -377,3 +377,59 @@ was partitioned for 5 s from the three control machines, and thus from three sto
 
 Not repeated from 0.1.2: clock jumps, corrupt writes, a replaced machine, faults during an etcd
 rejoin, and a client that saturates its thread, which missed the bounds then.
+
+## Check with stripes, ranges and read-ahead
+
+By an author of none of the code. `docs/promises.md` has the machines, and the stalls of the last two runs.
+Each run had a new cluster and a fixed schedule, and ended with a read of every block and `evac fsck`.
+
+| Commit | Disk files | Recorded requests | Multi-block | `evac bench` | Cutovers | Safety violations |
+|---|---|---|---|---|---|---|
+| `3e35017` | ext4 | 124,230 | 62,953 | 79,438 | 2,126 | 0 |
+| `6747d4c` | tmpfs | 131,580 | 64,809 | 76,483 | 2,356 | 0 |
+| `81822cf` | ext4; one server on tmpfs | 135,321 | 66,888 | 79,799 | 3,572 | 0 |
+| `3a7f9cf` | The same | 141,988 | 69,200 | 80,311 | 4,187 | 0 |
+
+The last run followed because two fixes had changed the read path. Each of the last two had 40 faults:
+
+| Kind | Count |
+|---|---|
+| Kills: a server (3), an etcd member, all controllers, two gateways | 6 |
+| Pauses | 3 |
+| Power losses: one machine (4), all servers (2) | 6 |
+| Partitions: both ways (2), one way (3), from clients (3), among servers (3) | 11 |
+| Capped or lossy links | 3 |
+| Storms, one with capped links | 2 |
+| Hangs of one, two and three disks; a slow disk; I/O errors; a corrupting disk that dies while it drains | 6 |
+| Old disks, empty disks, an old etcd directory | 3 |
+
+Partitions, loss and all caps but one were nftables rules. Four power losses were a partition and a kill;
+two discarded the file system's unsynchronized writes. The recorder was a variant, not in the repository,
+that sends requests of up to 32 blocks, trims and sequential scans, and gives one operation per block to
+`tests/history/checker.py`. A read of zeros is matched to the only trim that can explain it, and skipped if several can.
+The checks found three altered reads, and refusals altered into acknowledgements. One pair of competing
+hosts was on two machines (clock error 50 ms), and one had two certificates and one clock. No counter
+shows hits of the read-ahead, so its use is inferred from the first finding below.
+
+### What failed
+
+| Observation | Cause | State |
+|---|---|---|
+| Sequential reads of one block waited 541 to 580 ms for a silent server | A prefetched read hedged after 5 times the ordinary delay | Fixed; at most 303 ms in the last two runs |
+| `min_copies` 1 in one sample, while two control machines were partitioned from each other | The leader had marked one server offline. Probably the controller that answered could not hear the other. | Fixed in `70c7c3b`; not seen in two repetitions |
+| A server partitioned from clients only stalls writes beyond the bound of 1 s | Not traced. **Unconfirmed guess:** the outlier threshold is 8 times a peak delay and has no upper limit, and pings queue behind ranges. | **Open.** With timing off, one block took 540, 1,254, 208 and 1,297 ms in the four runs; the previous check had 249 ms. |
+| Reads exceed the bound of 100 ms, and a multi-block write took 364 ms at a kill | Not traced. A range hedges after up to 3 times the ordinary delay, and in the second run a read of one block took 109 ms without a fault. | **Open** |
+
+On `nearline` disks, the longest write of up to 24 blocks takes 0.6 to 1.6 s during drains without any other fault.
+
+### Mistakes of the procedure
+
+- In the first run, copying a server's disk files took 33 s instead of 5 s, so three other faults overlapped
+  its absence. `min_copies` reached 0, and requests waited up to 17.6 s. None failed or was wrong.
+- In the last run, the replaced disk files stayed on the tmpfs beside the sparse old ones, and it filled up
+  in the last second of the load. Seven disks had write errors, and were flagged and drained. `evac fsck`
+  reported three journals as damaged after a rewrite. Once the files were deleted, it repaired 55 pages and found no error.
+
+Not repeated: map rollback and loss, a saturated client, block status, displacement after 60 s, clock
+jumps, and a replaced machine. In the last two runs, `min_copies` stayed at 2 while two disks of an extent
+hung, so a replica was probably replaced before the second disk stalled; that row understates the worst case.
