@@ -16,6 +16,7 @@ constexpr size_t kMaximumErrors = 1000;
 constexpr size_t kMaximumAttempts = 100;
 /// Time in which a write that was in progress, or the freeing of an extent, completes.
 constexpr Duration kSettleTime = 500ms;
+constexpr int kMaximumRewriteCount = 6;
 /// Enough to keep nearly every disk busy, although extents are checked in the order of the map.
 constexpr size_t kConcurrentExtentsPerDisk = 4;
 /// Bounds the memory for the version tables of the extents in progress, to about 2 GiB.
@@ -249,8 +250,10 @@ class ClusterChecker {
     RpcClient& connection = connections_.get_client(disk.address);
     const CheckMetadataRequest request{{disk.id}};
     auto response = co_await connection.call(request);
-    if (response && response->damaged_page_count > 0) {
-      report_.metadata_pages_repaired += response->damaged_page_count;
+    if (response) report_.metadata_pages_repaired += response->damaged_page_count;
+    // Each check rewrites the damaged pages, and a disk with transient errors can damage a rewrite.
+    for (int count = 0;
+         count < kMaximumRewriteCount && response && response->damaged_page_count > 0; ++count) {
       response = co_await connection.call(request);
     }
     if (!response) {
@@ -258,8 +261,8 @@ class ClusterChecker {
                             response.error().message));
     } else if (response->damaged_page_count > 0) {
       add_error(fmt::format(
-          "{} has {} pages of its superblock or journal that stay damaged after a rewrite", disk.id,
-          response->damaged_page_count));
+          "{} has {} pages of its superblock or journal that stay damaged after {} rewrites",
+          disk.id, response->damaged_page_count, kMaximumRewriteCount));
     }
     co_return {};
   }
