@@ -5,6 +5,7 @@
 #include "config/units.h"
 #include "controller/fleet/maintenance_windows.h"
 #include "controller/fleet/stop_assessment.h"
+#include "controller/moves/placement.h"
 
 namespace evac {
 namespace {
@@ -57,9 +58,7 @@ Task<Result<StartMaintenanceRequest::Response>> MaintenanceService::start_mainte
     const StartMaintenanceRequest& request, const RpcServer::Peer& peer) {
   EVAC_CO_TRY(co_await controller_.cache.catch_up());
   EVAC_CO_TRY(controller_.check_reconciled());
-  if (!controller_.fleet.has_all_heartbeats()) {
-    co_return std::unexpected(controller_.fleet.describe_missing_heartbeats());
-  }
+  EVAC_CO_TRY(check_heartbeats(controller_.fleet));
   EVAC_CO_TRY(validate_request(controller_.get_map(), request));
   const Revision assessed_revision = controller_.get_map().make_condition(kMaintenanceKey).revision;
   StartMaintenanceRequest::Response response = co_await assess_stop(controller_, request);
