@@ -34,7 +34,8 @@ Task<void> ensure_cluster(MapCache& cache, const ControllerOptions& options) {
         transaction, cache.get_state(),
         encode_record(kClusterKey, ClusterRecord{.id = get_random().draw_uuid(),
                                                  .extent_blocks = options.extent_blocks,
-                                                 .format_version = kMapFormatVersion}));
+                                                 .format_version = kMapFormatVersion,
+                                                 .required_features = kFormat3Feature}));
     transaction.changes.push_back(encode_record(kSettingsKey, options.initial_settings));
     if (!co_await cache.commit(std::move(transaction))) co_await sleep_for(kRetryDelay);
   }

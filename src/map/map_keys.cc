@@ -65,22 +65,23 @@ std::string format_record(const Encoder& record) {
   if (record.tagged_fields.empty()) return static_cast<char>(kFirstMapFormatVersion) + record.body;
   const auto positional_size =
       std::bit_cast<std::array<char, 4>>(static_cast<uint32_t>(record.body.size()));
-  return static_cast<char>(kMapFormatVersion) +
+  return static_cast<char>(kTaggedMapFormatVersion) +
          std::string(positional_size.begin(), positional_size.end()) + record.body +
          record.tagged_fields;
 }
 
 Result<std::string_view> parse_record(std::string_view value) {
   if (value.starts_with(kFirstMapFormatVersion)) return value.substr(1);
-  if (value.starts_with(kMapFormatVersion) && value.size() >= kTaggedHeaderSize) {
+  if (value.starts_with(kTaggedMapFormatVersion) && value.size() >= kTaggedHeaderSize) {
     return value.substr(kTaggedHeaderSize);
   }
   return make_error(ErrorCode::corrupt, "unsupported map format: version={}, expected at most {}",
-                    value.empty() ? 0 : static_cast<uint8_t>(value.front()), kMapFormatVersion);
+                    value.empty() ? 0 : static_cast<uint8_t>(value.front()),
+                    kTaggedMapFormatVersion);
 }
 
 void remove_tagged_fields(std::string& value) {
-  if (!value.starts_with(kMapFormatVersion) || value.size() < kTaggedHeaderSize) return;
+  if (!value.starts_with(kTaggedMapFormatVersion) || value.size() < kTaggedHeaderSize) return;
   uint32_t positional_size = 0;
   std::memcpy(&positional_size, &value[1], sizeof positional_size);
   value =

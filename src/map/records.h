@@ -11,9 +11,13 @@
 /// The records of the map other than extent entries; see docs/map-format.md.
 namespace evac {
 
-inline constexpr uint8_t kMapFormatVersion = 2;
+inline constexpr uint8_t kMapFormatVersion = 3;
+/// The first version with tagged fields. Later versions encode values in the same way.
+inline constexpr uint8_t kTaggedMapFormatVersion = 2;
 /// The version without tagged fields.
 inline constexpr uint8_t kFirstMapFormatVersion = 1;
+/// A bit of ClusterRecord::required_features, which stops the controllers of format 2.
+inline constexpr uint64_t kFormat3Feature = 1;
 
 struct ClusterRecord {
   static constexpr size_t kPositionalFieldCount = 4;
@@ -21,6 +25,12 @@ struct ClusterRecord {
   uint64_t get_extent_size() const { return uint64_t{extent_blocks} * kBlockSize; }
   /// True if the features of format 2 may be used.
   bool is_upgraded() const { return format_version > kFirstMapFormatVersion; }
+  /// True if every process knows format 3, and older wire formats are refused.
+  bool uses_format_3() const { return format_version > kTaggedMapFormatVersion; }
+  void set_format_version(uint8_t version) {
+    format_version = version;
+    required_features = uses_format_3() ? kFormat3Feature : 0;
+  }
   /// Returns `id`, followed by `interim_ids`.
   std::vector<Uuid> list_ids() const {
     std::vector<Uuid> ids = interim_ids;
@@ -37,7 +47,7 @@ struct ClusterRecord {
   bool is_recovering = false;
   /// Raised once every process knows the newer format.
   uint8_t format_version = kFirstMapFormatVersion;
-  /// A controller that does not know one of these bits must not use the map. None is defined.
+  /// A controller that does not know one of these bits must not use the map.
   uint64_t required_features = 0;
   /// Why `is_recovering` is set.
   std::string recovery_cause;

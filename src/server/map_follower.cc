@@ -38,7 +38,7 @@ DiskReport make_disk_report(HostedDisk& disk, bool includes_health) {
 }
 
 bool is_ready_for_upgrade(const ShardState& shard) {
-  return !shard.view.get_cluster().is_upgraded() && !RpcServer::has_old_peers() &&
+  return !shard.view.get_cluster().uses_format_3() && !RpcServer::has_old_peers() &&
          std::ranges::all_of(shard.controllers.get_connections(), [](const RpcClient* controller) {
            return controller->get_version() == kWireFormatVersion && !controller->is_down();
          });

@@ -63,7 +63,7 @@ class RpcConnection:
     def send_request(self, method: int, *fields: int | str) -> None:
         body = encode_fields(*fields)
         header = struct.pack(
-            HEADER_FORMAT, b"EVAC", 2, REQUEST_KIND, method, 1, len(body), 0, compute_crc32c(body)
+            HEADER_FORMAT, b"EVAC", 3, REQUEST_KIND, method, 1, len(body), 0, compute_crc32c(body)
         )
         self._stream.write(header + struct.pack("<I", compute_crc32c(header)) + body)
         self._stream.flush()

@@ -17,9 +17,9 @@ bool is_ready_for_upgrade(const Fleet& fleet) {
 }
 
 Result<void> add_upgrade(const MapState& state, Transaction& transaction) {
-  if (state.is_upgraded() || state.get_cluster()->is_recovering) return {};
+  if (state.uses_format_3() || state.get_cluster()->is_recovering) return {};
   ClusterRecord cluster = *state.get_cluster();
-  cluster.format_version = kMapFormatVersion;
+  cluster.set_format_version(kMapFormatVersion);
   add_guarded_change(transaction, state, encode_record(kClusterKey, cluster));
   transaction.changes.push_back(encode_event(
       "upgraded", DiskId::none, fmt::format("the cluster now uses format {}", kMapFormatVersion)));
@@ -29,7 +29,7 @@ Result<void> add_upgrade(const MapState& state, Transaction& transaction) {
 }  // namespace
 
 Task<void> upgrade_format(MapCache& cache, const Fleet& fleet) {
-  for (Duration ready_time{}; !cache.get_state().is_upgraded();
+  for (Duration ready_time{}; !cache.get_state().uses_format_3();
        co_await sleep_for(kHeartbeatInterval)) {
     ready_time = is_ready_for_upgrade(fleet) ? ready_time + kHeartbeatInterval : Duration{};
     // A failure is retried in the next interval.

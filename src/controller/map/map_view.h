@@ -29,7 +29,9 @@ class MapView {
   Revision get_revision() const { return revision_; }
   /// The zero Uuid until the view is of an existing cluster.
   Uuid get_cluster_id() const { return cluster_ ? cluster_->id : Uuid{}; }
-  bool is_upgraded() const { return cluster_ && cluster_->is_upgraded(); }
+  uint8_t get_format_version() const {
+    return cluster_ ? cluster_->format_version : kFirstMapFormatVersion;
+  }
   /// True if the view is of an existing cluster and includes `revision`.
   bool has_reached(Revision revision) const { return revision_ >= revision && cluster_; }
   /// Waits briefly until `has_reached(revision)`; otherwise ErrorCode::retry.

@@ -119,7 +119,7 @@ ClusterRecord resolve_cluster(const MapEvidence& evidence, const ClusterRecord& 
   cluster.interim_ids = recovering.interim_ids;
   cluster.is_recovering = false;
   cluster.recovery_cause.clear();
-  cluster.format_version = std::max(cluster.format_version, kMapFormatVersion);
+  cluster.set_format_version(std::max(cluster.format_version, kTaggedMapFormatVersion));
   // No map takes a million commits a second, so the time in microseconds also exceeds the
   // revisions that only missing disks have seen.
   const auto microseconds = static_cast<uint64_t>(get_wall_time().time_since_epoch() / 1us);

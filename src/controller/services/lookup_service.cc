@@ -14,7 +14,7 @@ constexpr size_t kSmallLookupSize = 16;
 
 LookupService::LookupService(MapView& view, RpcServer& server) : view_(view) {
   server.set_cluster_source(
-      [this] { return ServedCluster{view_.get_cluster_id(), view_.is_upgraded()}; });
+      [this] { return ServedCluster{view_.get_cluster_id(), view_.get_format_version()}; });
   server.add_method(*this, &LookupService::lookup_extents);
   server.add_method(*this, &LookupService::lookup_disks);
   server.set_low_priority<OpenVolumeRequest>();

@@ -9,7 +9,7 @@
 
 namespace evac {
 
-inline constexpr uint8_t kWireFormatVersion = 2;
+inline constexpr uint8_t kWireFormatVersion = 3;
 /// The version without tagged fields.
 inline constexpr uint8_t kFirstWireFormatVersion = 1;
 inline constexpr size_t kFrameHeaderSize = 32;

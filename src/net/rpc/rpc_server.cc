@@ -249,14 +249,14 @@ Task<void> RpcServer::serve_forwarded_request(std::unique_ptr<ForwardedRequest> 
 
 Result<void> RpcServer::check_cluster(const AcceptedRequest& request) const {
   if (!get_cluster_) return {};
-  const auto [own_id, is_upgraded] = get_cluster_();
-  if (is_upgraded && request.connection->version < kWireFormatVersion) {
-    return make_error(
-        ErrorCode::permission_denied,
-        "the cluster uses wire format version={}; upgrade this program to evacstore 0.2 or later",
-        kWireFormatVersion);
+  const auto [own_id, format_version] = get_cluster_();
+  if (request.cluster_id.value_or(own_id) == own_id) {
+    if (request.connection->version >= format_version) return {};
+    return make_error(ErrorCode::permission_denied,
+                      "the cluster uses wire format version={0}; upgrade this program to evacstore "
+                      "0.{0} or later",
+                      format_version);
   }
-  if (request.cluster_id.value_or(own_id) == own_id) return {};
   if (own_id == Uuid{}) {
     return make_error(ErrorCode::unavailable, "the server has not loaded the map; is etcd up?");
   }

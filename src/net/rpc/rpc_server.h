@@ -29,8 +29,8 @@ struct RpcPeer {
 struct ServedCluster {
   /// Zero while it is unknown.
   Uuid id;
-  /// Peers that know only wire format 1 are refused.
-  bool is_upgraded = false;
+  /// Peers that know only earlier wire formats are refused.
+  uint8_t format_version = kFirstWireFormatVersion;
 };
 
 /// Dispatches requests to handlers, each in its own task. A handler runs to completion even if its
@@ -90,7 +90,7 @@ class RpcServer {
   void set_cluster_source(std::function<ServedCluster()> source) {
     get_cluster_ = std::move(source);
   }
-  /// True while a peer that knows only wire format 1 is connected to any server of this process.
+  /// True while a peer of an earlier wire format is connected to any server of this process.
   static bool has_old_peers();
 
   /// Connections take turns to start requests of this type, a few in each scheduler round, and are

@@ -52,7 +52,7 @@ ReplicaService::ReplicaService(ShardState& shard, RpcServer& server)
     : shard_(shard), disk_requests_(shard, server) {
   server.set_authorizer(check_method_access);
   server.set_cluster_source([this] {
-    return ServedCluster{shard_.view.get_cluster().id, shard_.view.get_cluster().is_upgraded()};
+    return ServedCluster{shard_.view.get_cluster().id, shard_.view.get_cluster().format_version};
   });
   disk_requests_.add_method(*this, &ReplicaService::read_block);
   disk_requests_.add_method(*this, &ReplicaService::write_block);

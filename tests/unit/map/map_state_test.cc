@@ -64,7 +64,7 @@ TEST_F(MapStateTest, ErasesDeletedPage) {
 
 TEST_F(MapStateTest, RefusesNewerFormatVersion) {
   KeyValue change = encode_record(kSettingsKey, Settings());
-  change.value->front() = kMapFormatVersion + 1;
+  change.value->front() = kTaggedMapFormatVersion + 1;
   const Result<void> result = state.apply(change, Revision{6});
   ASSERT_FALSE(result);
   EXPECT_EQ(result.error().message, "unsupported map format: version=3, expected at most 2");
