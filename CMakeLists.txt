@@ -8,7 +8,7 @@ include(cmake/components.cmake)
 # A component may include headers only from the components that it lists, directly or transitively.
 # tools/check_includes.py enforces this.
 evac_add_component(base DIRECTORIES base LINKS fmt::fmt spdlog::spdlog Boost::headers
-                   PkgConfig::isal Threads::Threads nlohmann_json::nlohmann_json)
+                   PkgConfig::isal PkgConfig::xxhash Threads::Threads nlohmann_json::nlohmann_json)
 evac_add_component(runtime DIRECTORIES runtime LINKS evac_base)
 evac_add_component(net DIRECTORIES net net/http net/rpc net/tls LINKS evac_runtime OpenSSL::SSL)
 evac_add_component(map DIRECTORIES map LINKS evac_runtime)

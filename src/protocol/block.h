@@ -10,6 +10,8 @@ namespace evac {
 
 /// One version of one block of an extent.
 struct Block {
+  static constexpr size_t kPositionalFieldCount = 4;
+
   /// Index within the extent.
   uint32_t index = 0;
   Version version;
@@ -17,6 +19,8 @@ struct Block {
   uint32_t checksum = 0;
   /// kBlockSize bytes, or empty if the block reads as zeros (never written, trimmed or zeroed).
   Buffer data;
+  /// compute_hash of `data`. It is 0 if a process before wire format 3 has sent the block.
+  uint64_t hash = 0;
 };
 
 /// A range of bytes that starts within a block, and can extend into the following ones.
@@ -45,10 +49,18 @@ struct BlockRange {
   uint32_t length = kBlockSize;
 };
 
-/// True if the data of `block` is empty, or has `expected_size` and matches its checksum.
+/// Sets the checksum and the hash of a block that has data.
+inline void set_checksums(Block& block) {
+  block.checksum = compute_crc32c(block.data.get_span());
+  block.hash = compute_hash(block.data.get_span());
+}
+
+/// True if the data of `block` is empty, or has `expected_size` and matches its checksum and hash.
 inline bool is_intact(const Block& block, size_t expected_size = kBlockSize) {
-  return block.data.empty() || (block.data.size() == expected_size &&
-                                compute_crc32c(block.data.get_span()) == block.checksum);
+  return block.data.empty() ||
+         (block.data.size() == expected_size &&
+          compute_crc32c(block.data.get_span()) == block.checksum &&
+          (block.hash == 0 || compute_hash(block.data.get_span()) == block.hash));
 }
 
 enum class BlockState : uint8_t {

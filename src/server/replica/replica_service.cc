@@ -31,7 +31,7 @@ Result<void> validate_range(BlockRange range) {
 Block slice_block(Block block, BlockRange range) {
   if (block.data.empty() || range.is_whole()) return block;
   block.data = block.data.slice(range.offset, range.length);
-  block.checksum = compute_crc32c(block.data.get_span());
+  set_checksums(block);
   return block;
 }
 
