@@ -11,6 +11,11 @@ void add_disks(DiskList& list, const ReplicaSet& disks) {
 
 Epoch increment_epoch(Epoch epoch) { return Epoch{std::to_underlying(epoch) + 1}; }
 
+void erase_former_joins(ExtentEntry& entry, const DiskList& members) {
+  std::erase_if(entry.joins,
+                [&](const MemberJoin& join) { return !contains_disk(members, join.disk); });
+}
+
 }  // namespace
 
 boost::container::small_vector<ReplicaSet, 2> ExtentEntry::get_copy_sets() const {
@@ -32,11 +37,23 @@ DiskList ExtentEntry::get_members() const {
   return members;
 }
 
+Epoch ExtentEntry::get_join_epoch(DiskId disk) const {
+  const auto found = std::ranges::find(joins, disk, &MemberJoin::disk);
+  return found != joins.end() ? found->epoch : Epoch::none;
+}
+
 ExtentEntry ExtentEntry::start_transition(ReplicaSet target, DiskId evicted_disk) const {
   std::ranges::sort(target);
   EVAC_CHECK(target[0] != DiskId::none && std::ranges::adjacent_find(target) == target.end());
   ExtentEntry entry{increment_epoch(epoch), current, target, retained, evicted};
   entry.fence = fence;
+  entry.joins = joins;
+  entry.origins = origins;
+  const DiskList members = get_members();
+  erase_former_joins(entry, members);
+  for (const DiskId disk : target) {
+    if (!contains_disk(members, disk)) entry.joins.push_back({disk, entry.epoch});
+  }
   if (next && *next != current) entry.retained.push_back(*next);
   std::erase(entry.retained, target);
   if (evicted_disk != DiskId::none) entry.evicted.push_back(evicted_disk);
@@ -46,7 +63,13 @@ ExtentEntry ExtentEntry::start_transition(ReplicaSet target, DiskId evicted_disk
 
 ExtentEntry ExtentEntry::cut_over() const {
   EVAC_CHECK(is_moving());
-  return {.epoch = increment_epoch(epoch), .current = *next, .fence = fence};
+  ExtentEntry entry{.epoch = increment_epoch(epoch),
+                    .current = *next,
+                    .fence = fence,
+                    .joins = joins,
+                    .origins = origins};
+  erase_former_joins(entry, entry.get_members());
+  return entry;
 }
 
 ExtentEntry ExtentEntry::raise_fence(WriteFence new_fence) const {

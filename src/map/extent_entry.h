@@ -30,6 +30,22 @@ struct WriteFence {
   Revision revision = Revision::none;
 };
 
+/// The transition that made a disk a member.
+struct MemberJoin {
+  bool operator==(const MemberJoin&) const = default;
+
+  DiskId disk = DiskId::none;
+  Epoch epoch = Epoch::none;
+};
+
+/// What one reconciliation of the map derived an entry from.
+struct EntryOrigin {
+  bool operator==(const EntryOrigin&) const = default;
+
+  Epoch epoch = Epoch::none;
+  std::vector<DiskId> holders;
+};
+
 /// The map entry of one extent; see docs/protocol.md.
 struct ExtentEntry {
   static constexpr size_t kPositionalFieldCount = 5;
@@ -44,6 +60,8 @@ struct ExtentEntry {
   /// The disks of `current`, `next` and `retained`.
   DiskList get_members() const;
   bool has_member(DiskId disk) const { return contains_disk(get_members(), disk); }
+  /// Returns the epoch since which `disk` is a member, or Epoch::none if `joins` lacks it.
+  Epoch get_join_epoch(DiskId disk) const;
 
   /// Returns the entry that starts, retargets or (if `target` equals `current`) cancels a move.
   /// `evicted_disk`, if any, is added to `evicted`.
@@ -68,6 +86,9 @@ struct ExtentEntry {
   /// not served, moved or freed, and only a further reconciliation changes the entry.
   bool is_unconfirmed = false;
   WriteFence fence;
+  /// Of the members that a transition has added. Empty in a map of format 1.
+  std::vector<MemberJoin> joins;
+  std::vector<EntryOrigin> origins;
 };
 
 /// An entry and a map revision at which it was the latest one.

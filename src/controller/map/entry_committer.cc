@@ -20,6 +20,7 @@ EntryCommitter::EntryCommitter(MapCache& cache) : cache_(cache) {
 }
 
 Task<Result<void>> EntryCommitter::commit(Change change, bool is_urgent) {
+  if (!cache_.get_state().is_upgraded()) change.entry.joins.clear();
   const auto request = std::make_shared<Request>(std::move(change));
   RequestQueue& queue = is_urgent ? urgent_queue_ : queue_;
   queue.push_back(request);

@@ -134,7 +134,7 @@ Task<Result<void>> ExtentMove::execute() {
       const ExtentEntry mirrored = observed_.entry.start_transition(*target_, evicted_disk);
       EVAC_CO_TRY(co_await controller_.committer.commit({extent_, mirrored}));
       observed_ = EVAC_CO_TRY(controller_.observe_entry(extent_));
-      if (observed_.entry != mirrored) {
+      if (observed_.entry.epoch != mirrored.epoch) {
         co_return make_error(ErrorCode::conflict, "extent={} has changed", extent_);
       }
     }
@@ -152,14 +152,19 @@ Task<Result<void>> ExtentMove::execute() {
       {extent_, observed_.entry.cut_over(), copied_block_count_});
 }
 
-/// Returns the first failure, without waiting for the other members.
+/// Returns the first failure, without waiting for the other members. Only after an unreadable block
+/// do they continue, so that the other blocks of the extent get their new copies.
 Task<std::optional<ExtentMove::Failure>> ExtentMove::synchronize_members() {
   std::optional<Failure> failure;
+  std::optional<Failure> unreadable_block;
   size_t remaining_count = kReplicaCount;
   Signal progressed;
   const auto run_member = [&](DiskId disk) -> Task<void> {
     Result<void> result = co_await synchronize_member(disk);
-    if (!result && !failure) failure = {disk, std::move(result).error()};
+    if (!result && !failure) {
+      const bool is_corrupt = result.error().code == ErrorCode::corrupt;
+      (is_corrupt ? unreadable_block : failure) = {disk, std::move(result).error()};
+    }
     --remaining_count;
     progressed.notify_all();
   };
@@ -169,7 +174,7 @@ Task<std::optional<ExtentMove::Failure>> ExtentMove::synchronize_members() {
   TaskScope members;
   for (const DiskId disk : *target_) members.spawn(run_member(disk));
   while (remaining_count > 0 && !failure) co_await progressed.wait();
-  co_return failure;
+  co_return failure ? failure : unreadable_block;
 }
 
 Task<Result<void>> ExtentMove::synchronize_member(DiskId disk) {
