@@ -33,11 +33,19 @@ Task<Result<Revision>> ControllerState::update_map(const RpcServer::Peer& peer,
 }
 
 Task<Result<void>> ControllerState::prepare_read() {
-  if (co_await run_with_timeout(kCatchUpTimeout, cache.catch_up())) co_return {};
+  const Result<void> result = co_await cache.catch_up();
+  if (result) co_return {};
+  co_return make_error(ErrorCode::retry, "etcd has not confirmed the controller's map: {}",
+                       result.error().message);
+}
+
+Task<Result<bool>> ControllerState::prepare_monitoring_read() {
+  if (co_await run_with_timeout(kCatchUpTimeout, prepare_read())) co_return true;
   if (!cache.is_loaded() && !cache.get_load_error().empty()) {
     co_return make_error(ErrorCode::retry, "cannot load the map: {}", cache.get_load_error());
   }
-  co_return co_await cache.wait_for_revision(Revision::none);
+  EVAC_CO_TRY(co_await cache.wait_for_revision(Revision::none));
+  co_return false;
 }
 
 }  // namespace evac

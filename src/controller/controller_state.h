@@ -32,8 +32,11 @@ struct ControllerState {
   /// MapCache::update on behalf of `peer`. Nothing is committed once the peer has disconnected,
   /// because it has then sent the request to another controller, and may have undone it since.
   Task<Result<Revision>> update_map(const RpcServer::Peer& peer, MapCache::Builder builder);
-  /// Waits for every completed commit if etcd answers promptly, and otherwise for a loaded map.
+  /// Waits until the map includes every completed commit; otherwise returns a retry hint.
   Task<Result<void>> prepare_read();
+  /// For monitoring only. Returns true after `prepare_read`, or, unless etcd answers promptly,
+  /// false with a loaded map of any age.
+  Task<Result<bool>> prepare_monitoring_read();
 
   RpcClientPool connections;
   MapCache cache;

@@ -128,9 +128,10 @@ ResultTask<VolumeListing> fetch_volumes(Executor& executor) {
   co_return co_await controllers.call(evac::ListVolumesRequest{}, executor.get_io_timeout());
 }
 
-evac::Result<evac::VolumeId> find_volume_id(const VolumeListing& listing, const std::string& name) {
+evac::Result<evac::VolumeRecord> find_volume(const VolumeListing& listing,
+                                             const std::string& name) {
   const auto volume = std::ranges::find(listing.volumes, name, &evac::VolumeRecord::name);
-  if (volume != listing.volumes.end()) return volume->id;
+  if (volume != listing.volumes.end()) return *volume;
   return make_error(ErrorCode::not_found, "volume '{}' does not exist", name);
 }
 
@@ -143,9 +144,11 @@ ResultTask<void> change_volume(Executor& executor, Request request) {
 
 ResultTask<void> move_to_trash(Executor& executor, std::string name) {
   const VolumeListing listing = EVAC_CO_TRY(co_await fetch_volumes(executor));
-  const evac::VolumeId id = EVAC_CO_TRY(find_volume_id(listing, name));
+  const evac::VolumeRecord volume = EVAC_CO_TRY(find_volume(listing, name));
   EVAC_CO_TRY(evac::check_trash_support(listing.cluster));
-  co_return co_await change_volume(executor, evac::DeleteVolumeRequest{id});
+  co_return co_await change_volume(
+      executor,
+      evac::DeleteVolumeRequest{.volume = volume.id, .reference = make_reference(volume)});
 }
 
 }  // namespace
@@ -242,9 +245,10 @@ Result<std::vector<VolumeInfo>> Client::list_volumes() const {
 
 Result<void> Client::grow_volume(const std::string& name, uint64_t size_bytes) const {
   const VolumeListing listing = EVAC_TRY(run_request(*executor_, fetch_volumes(*executor_)));
-  const evac::VolumeId id = EVAC_TRY(to_public_result(find_volume_id(listing, name)));
+  const evac::VolumeRecord volume = EVAC_TRY(to_public_result(find_volume(listing, name)));
   return run_request(*executor_,
-                     change_volume(*executor_, evac::GrowVolumeRequest{id, size_bytes}));
+                     change_volume(*executor_, evac::GrowVolumeRequest{volume.id, size_bytes,
+                                                                       make_reference(volume)}));
 }
 
 Result<void> Client::delete_volume(const std::string& name) const {

@@ -169,6 +169,8 @@ struct VolumeRecord {
   /// The bytes from offset 0 for which every disk of the volume holds space: 0 in a thin volume,
   /// and otherwise at least `size_bytes`.
   uint64_t reserved_bytes = 0;
+  /// Raised by each rename, deletion and restore.
+  Revision name_revision = Revision::none;
   UnknownFields unknown_fields;
 };
 

@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "map/records.h"
+#include "map/volume_reference.h"
 #include "protocol/method.h"
 #include "protocol/ownership_messages.h"
 #include "protocol/store_statistics.h"
@@ -33,10 +33,12 @@ struct CreateVolumeRequest {
 
 struct GrowVolumeRequest {
   static constexpr Method kMethod = Method::grow_volume;
+  static constexpr size_t kPositionalFieldCount = 2;
   using Response = VolumeRecord;
 
   VolumeId volume = VolumeId::none;
   uint64_t size_bytes = 0;
+  std::optional<VolumeReference> reference;
 };
 
 struct DeleteVolumeRequest {
@@ -49,6 +51,7 @@ struct DeleteVolumeRequest {
   bool is_forced = false;
   /// Bypasses the trash.
   bool is_purge = false;
+  std::optional<VolumeReference> reference;
 };
 
 enum class DiskState : uint8_t { active = 0, draining = 1, drained = 2, offline = 3, failed = 4 };
@@ -59,7 +62,8 @@ struct DiskSummary {
   bool is_stalled() const { return record.is_online() && service_time >= kDeviceDeadline; }
   /// The map records no copy on the disk, and its server stores none.
   bool is_safe_to_pull() const {
-    return extent_count == 0 && (state == DiskState::drained || state == DiskState::failed);
+    return !is_map_outdated && extent_count == 0 &&
+           (state == DiskState::drained || state == DiskState::failed);
   }
 
   DiskRecord record;
@@ -76,6 +80,8 @@ struct DiskSummary {
   std::optional<WallTime> last_scrub_time;
   /// Reserved for volumes, and not yet written.
   uint64_t held_bytes = 0;
+  /// etcd has not confirmed that the controller's map is current.
+  bool is_map_outdated = false;
 };
 
 struct ListDisksRequest {
@@ -88,6 +94,8 @@ struct ListDisksRequest {
 
   /// The only removed disks that are listed.
   std::vector<DiskId> removed_disks;
+  /// For monitoring, which must work without etcd.
+  bool allows_outdated_map = false;
 };
 
 enum class DiskAction : uint8_t {
@@ -209,7 +217,11 @@ struct ClusterStatus {
 
 struct GetStatusRequest {
   static constexpr Method kMethod = Method::get_status;
+  static constexpr size_t kPositionalFieldCount = 0;
   using Response = ClusterStatus;
+
+  /// The status has to explain an outage of etcd. A sender that bases a decision on it clears this.
+  bool allows_outdated_map = true;
 };
 
 struct EvacuationPlan {

@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "base/ids.h"
+#include "map/volume_reference.h"
 #include "protocol/method.h"
 
 namespace evac {
@@ -23,10 +23,12 @@ struct ListLostExtentsRequest {
 /// Gives working disks to those of `extent_indices` that are still lost.
 struct AcceptLossRequest {
   static constexpr Method kMethod = Method::accept_loss;
+  static constexpr size_t kPositionalFieldCount = 2;
   using Response = EmptyResponse;
 
   VolumeId volume = VolumeId::none;
   std::vector<uint32_t> extent_indices;
+  std::optional<VolumeReference> reference;
 };
 
 }  // namespace evac

@@ -3,7 +3,7 @@
 #include <map>
 #include <vector>
 
-#include "map/records.h"
+#include "map/volume_reference.h"
 #include "protocol/method.h"
 #include "protocol/store_statistics.h"
 
@@ -83,6 +83,7 @@ struct ReserveVolumeRequest {
 
   VolumeId volume = VolumeId::none;
   bool is_reserved = false;
+  std::optional<VolumeReference> reference;
 };
 
 }  // namespace evac

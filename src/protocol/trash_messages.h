@@ -1,6 +1,6 @@
 #pragma once
 
-#include "map/records.h"
+#include "map/volume_reference.h"
 #include "protocol/method.h"
 
 /// Operators' requests that concern the trash and the names of volumes. All are idempotent.
@@ -21,6 +21,7 @@ struct RestoreVolumeRequest {
 
   VolumeId volume = VolumeId::none;
   std::string name;
+  std::optional<VolumeReference> reference;
 };
 
 /// Refused for a volume that is not in the trash.
@@ -30,6 +31,7 @@ struct PurgeVolumeRequest {
   using Response = EmptyResponse;
 
   VolumeId volume = VolumeId::none;
+  std::optional<VolumeReference> reference;
 };
 
 struct RenameVolumeRequest {
@@ -40,6 +42,7 @@ struct RenameVolumeRequest {
   VolumeId volume = VolumeId::none;
   std::string name;
   std::string new_name;
+  std::optional<VolumeReference> reference;
 };
 
 /// Senders check this too, because a controller of format 1 purges every volume that it deletes.

@@ -7,8 +7,10 @@ void add_volume_change(Transaction& transaction, const MapState& state,
   add_guarded_change(transaction, state, encode_record(make_volume_key(volume.id), volume));
 }
 
-Result<VolumeRecord> find_live_volume(const MapState& state, VolumeId id) {
+Result<VolumeRecord> find_live_volume(const MapState& state, VolumeId id,
+                                      const std::optional<VolumeReference>& reference) {
   const VolumeRecord* volume = state.find_volume(id);
+  if (volume != nullptr) EVAC_TRY(check_reference(*volume, reference));
   if (volume != nullptr && volume->holds_name()) return *volume;
   return make_error(ErrorCode::not_found, "volume={} was deleted", id);
 }

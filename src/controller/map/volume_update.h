@@ -1,13 +1,16 @@
 #pragma once
 
 #include "controller/map/map_cache.h"
+#include "map/volume_reference.h"
 
 namespace evac {
 
 void add_volume_change(Transaction& transaction, const MapState& state, const VolumeRecord& volume);
 
-/// Returns ErrorCode::not_found unless the volume is ready or in creation.
-Result<VolumeRecord> find_live_volume(const MapState& state, VolumeId id);
+/// Returns ErrorCode::not_found unless the volume is ready or in creation, and matches
+/// `reference`.
+Result<VolumeRecord> find_live_volume(const MapState& state, VolumeId id,
+                                      const std::optional<VolumeReference>& reference = {});
 /// Returns ErrorCode::not_found unless the volume is ready.
 Result<VolumeRecord> find_ready_volume(const MapState& state, VolumeId id);
 

@@ -132,8 +132,10 @@ AdminService::AdminService(ControllerState& controller, RpcServer& server)
 }
 
 Task<Result<ListDisksRequest::Response>> AdminService::list_disks(const ListDisksRequest& request) {
-  EVAC_CO_TRY(co_await prepare_fleet_read(controller_));
+  const bool is_current =
+      EVAC_CO_TRY(co_await prepare_fleet_read(controller_, request.allows_outdated_map));
   ListDisksRequest::Response response{summarize_disks(controller_, request.removed_disks)};
+  for (DiskSummary& disk : response.disks) disk.is_map_outdated = !is_current;
   clear_reused_slots(response.disks);
   co_return response;
 }
@@ -231,7 +233,7 @@ Task<Result<Settings>> AdminService::update_settings(const UpdateSettingsRequest
 
 Task<Result<ListEventsRequest::Response>> AdminService::list_events(
     const ListEventsRequest& /*request*/) {
-  EVAC_CO_TRY(co_await controller_.prepare_read());
+  EVAC_CO_TRY(co_await controller_.prepare_monitoring_read());
   ListEventsRequest::Response response;
   for (const auto& [key, event] : controller_.get_map().get_events()) {
     response.events.push_back(event);

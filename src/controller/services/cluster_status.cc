@@ -12,7 +12,8 @@ namespace {
 constexpr size_t kExtentsPerRound = 1024;
 
 DiskState get_disk_state(const Fleet& fleet, const FleetDisk& disk, size_t extent_count) {
-  if (disk.record.is_lost() || disk.report.has_failed) return DiskState::failed;
+  // Commands act on the map, so a failure that only a heartbeat has reported is shown as offline.
+  if (disk.record.is_lost()) return DiskState::failed;
   if (!fleet.is_available(disk)) return DiskState::offline;
   if (!disk.record.is_flagged()) return DiskState::active;
   const bool is_empty = extent_count == 0 && disk.report.usage.used_bytes == 0;
@@ -90,9 +91,14 @@ bool is_view_disjoint(const ControllerState& controller) {
 
 }  // namespace
 
-Task<Result<void>> prepare_fleet_read(ControllerState& controller) {
-  EVAC_CO_TRY(co_await controller.prepare_read());
-  if (controller.fleet.has_all_heartbeats() && !is_view_disjoint(controller)) co_return {};
+Task<Result<bool>> prepare_fleet_read(ControllerState& controller, bool allows_outdated_map) {
+  bool is_current = true;
+  if (allows_outdated_map) {
+    is_current = EVAC_CO_TRY(co_await controller.prepare_monitoring_read());
+  } else {
+    EVAC_CO_TRY(co_await controller.prepare_read());
+  }
+  if (controller.fleet.has_all_heartbeats() && !is_view_disjoint(controller)) co_return is_current;
   co_return std::unexpected(controller.fleet.describe_missing_heartbeats());
 }
 

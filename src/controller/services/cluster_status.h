@@ -5,8 +5,10 @@
 
 namespace evac {
 
-/// ControllerState::prepare_read, for a request that also needs the shards' heartbeats.
-Task<Result<void>> prepare_fleet_read(ControllerState& controller);
+/// ControllerState::prepare_read, for a request that also needs the shards' heartbeats. Returns
+/// whether the map is current.
+Task<Result<bool>> prepare_fleet_read(ControllerState& controller,
+                                      bool allows_outdated_map = false);
 
 /// Omits the checks of other processes, which the StatusService adds. Takes time in proportion to
 /// the disks and to the extents of the unhealthy ones.

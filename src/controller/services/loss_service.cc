@@ -12,6 +12,14 @@ namespace {
 
 constexpr size_t kExtentsPerRound = 4096;
 
+/// Accepts a volume in the trash.
+Result<void> check_volume(const MapState& state, VolumeId id,
+                          const std::optional<VolumeReference>& reference) {
+  const VolumeRecord* volume = state.find_volume(id);
+  if (volume != nullptr) return check_reference(*volume, reference);
+  return make_error(ErrorCode::not_found, "volume={} has been purged", id);
+}
+
 /// True if neither the quorum rule nor the union rule can hold again.
 bool is_lost(const MapState& state, const ExtentEntry& entry) {
   const auto is_lost_disk = [&](DiskId disk) { return state.find_disk(disk)->is_lost(); };
@@ -62,6 +70,7 @@ Task<Result<ListLostExtentsRequest::Response>> LossService::list_lost_extents(
   EVAC_CO_TRY(co_await controller_.cache.catch_up());
   EVAC_CO_TRY(controller_.check_reconciled());
   const MapState& state = controller_.get_map();
+  EVAC_CO_TRY(check_volume(state, request.volume, std::nullopt));
   ListLostExtentsRequest::Response response;
   LoopSlicer slicer(kExtentsPerRound);
   for (uint32_t index = 0; const ExtentEntry* entry = state.find_entry({request.volume, index});
@@ -75,11 +84,15 @@ Task<Result<ListLostExtentsRequest::Response>> LossService::list_lost_extents(
 
 Task<Result<EmptyResponse>> LossService::accept_loss(const AcceptLossRequest& request,
                                                      const RpcServer::Peer& peer) {
+  EVAC_CO_TRY(co_await controller_.prepare_read());
+  EVAC_CO_TRY(controller_.check_reconciled());
+  EVAC_CO_TRY(check_volume(controller_.get_map(), request.volume, request.reference));
   EVAC_CO_TRY(check_heartbeats(controller_.fleet));
   for (const uint32_t index : request.extent_indices) {
     const ExtentId extent{request.volume, index};
     EVAC_CO_TRY(co_await controller_.update_map(
         peer, [&](const MapState& state, Transaction& transaction) -> Result<void> {
+          EVAC_TRY(check_volume(state, request.volume, request.reference));
           const ExtentEntry* entry = state.find_entry(extent);
           if (entry == nullptr || !is_lost(state, *entry)) return {};
           ExtentPage page = *state.find_page(extent);

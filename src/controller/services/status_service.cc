@@ -34,10 +34,10 @@ std::vector<CertificateSummary> StatusService::list_certificates() const {
   return certificates;
 }
 
-Task<Result<ClusterStatus>> StatusService::get_status(const GetStatusRequest& /*request*/,
+Task<Result<ClusterStatus>> StatusService::get_status(const GetStatusRequest& request,
                                                       const RpcServer::Peer& peer) {
   co_await processes_.refresh_members();
-  EVAC_CO_TRY(co_await prepare_fleet_read(controller_));
+  EVAC_CO_TRY(co_await prepare_fleet_read(controller_, request.allows_outdated_map));
   const Semaphore::Permit permit = co_await status_computation_.acquire();
   if (!peer->is_connected) co_return make_error(ErrorCode::unavailable, "the sender disconnected");
   ClusterStatus status = co_await compute_status(controller_);
@@ -58,7 +58,7 @@ Task<Result<ControllerIdentity>> StatusService::report_process(const ReportProce
 Task<Result<ListProcessesRequest::Response>> StatusService::list_processes(
     const ListProcessesRequest& /*request*/) {
   co_await processes_.refresh_members();
-  EVAC_CO_TRY(co_await controller_.prepare_read());
+  EVAC_CO_TRY(co_await controller_.prepare_monitoring_read());
   co_return processes_.list_processes();
 }
 
@@ -69,7 +69,7 @@ Task<Result<EmptyResponse>> StatusService::forget_process(const ForgetProcessReq
 
 Task<Result<ListVolumeStatisticsRequest::Response>> StatusService::list_volume_statistics(
     const ListVolumeStatisticsRequest& request) {
-  EVAC_CO_TRY(co_await controller_.prepare_read());
+  EVAC_CO_TRY(co_await controller_.prepare_monitoring_read());
   const std::shared_ptr<const VolumeUsageTable> usage = co_await usage_.measure_volumes();
   std::vector<VolumeStatistics> volumes;
   for (const auto& [id, record] : controller_.get_map().get_volumes()) {

@@ -24,6 +24,10 @@ void add_audited_change(Transaction& transaction, const MapState& state, const V
                                std::to_underlying(volume.id))));
 }
 
+std::unexpected<Error> make_purged_error(VolumeId id) {
+  return make_error(ErrorCode::not_found, "volume={} has been purged", id);
+}
+
 Result<void> check_no_owner(const VolumeRecord& volume, std::string_view remedy) {
   if (!volume.has_owner()) return {};
   return make_error(ErrorCode::fenced,
@@ -38,6 +42,7 @@ Result<void> assign_name(Transaction& transaction, const MapState& state, Volume
     return make_error(ErrorCode::already_exists, "volume '{}' already exists", name);
   }
   volume.name = name;
+  volume.name_revision = state.get_revision();
   // Conflicts with every other transaction that takes a name.
   add_guarded_change(transaction, state,
                      encode_record(kVolumeCounterKey, state.get_last_volume_id()));
@@ -99,8 +104,23 @@ Task<Result<EmptyResponse>> TrashService::delete_volume(const DeleteVolumeReques
         EVAC_TRY(controller_.check_reconciled());
         if (!request.is_purge) EVAC_TRY(check_trash_support(*state.get_cluster()));
         const VolumeRecord* stored = state.find_volume(request.volume);
-        if (stored == nullptr || !stored->holds_name()) return {};
+        if (stored != nullptr) EVAC_TRY(check_creation(*stored, request.reference));
+        if (stored == nullptr || stored->state == VolumeState::deleting) {
+          return request.is_purge ? Result<void>() : make_purged_error(request.volume);
+        }
+        if (stored->state == VolumeState::trashed) {
+          if (request.reference && request.reference->name != stored->name) {
+            return check_reference(*stored, request.reference);
+          }
+          if (!request.is_purge) return {};
+          return make_error(ErrorCode::not_found,
+                            "another command has moved volume '{}' to the trash; see `evac volume "
+                            "purge`",
+                            stored->name);
+        }
         VolumeRecord volume = *stored;
+        EVAC_TRY(check_reference(volume, request.reference));
+        volume.name_revision = state.get_revision();
         if (!request.is_forced) EVAC_TRY(check_no_owner(volume, "add --force"));
         evict_owner(volume, state.get_revision());
         volume.state = request.is_purge ? VolumeState::deleting : VolumeState::trashed;
@@ -127,6 +147,7 @@ Task<Result<EmptyResponse>> TrashService::purge_volume(const PurgeVolumeRequest&
         if (stored->holds_name()) {
           return make_error(ErrorCode::not_found, "volume '{}' is not in the trash", stored->name);
         }
+        EVAC_TRY(check_reference(*stored, request.reference));
         VolumeRecord volume = *stored;
         volume.state = VolumeState::deleting;
         add_audited_change(transaction, state, volume, "purged", resolve_client_name(*peer));
@@ -143,9 +164,15 @@ Task<Result<EmptyResponse>> TrashService::restore_volume(const RestoreVolumeRequ
         EVAC_TRY(controller_.check_reconciled());
         const VolumeRecord* stored = state.find_volume(request.volume);
         if (stored == nullptr || stored->state == VolumeState::deleting) {
-          return make_error(ErrorCode::not_found, "volume={} has been purged", request.volume);
+          return make_purged_error(request.volume);
         }
-        if (stored->holds_name()) return {};
+        EVAC_TRY(check_creation(*stored, request.reference));
+        if (stored->holds_name()) {
+          if (stored->name == request.name) return {};
+          return make_error(ErrorCode::not_found, "another command has restored volume={} as '{}'",
+                            request.volume, stored->name);
+        }
+        EVAC_TRY(check_reference(*stored, request.reference));
         VolumeRecord volume = *stored;
         EVAC_TRY(assign_name(transaction, state, volume, request.name));
         volume.state = VolumeState::ready;
@@ -162,11 +189,11 @@ Task<Result<EmptyResponse>> TrashService::rename_volume(const RenameVolumeReques
       peer, [&](const MapState& state, Transaction& transaction) -> Result<void> {
         EVAC_TRY(check_trash_support(*state.get_cluster()));
         VolumeRecord volume = EVAC_TRY(find_ready_volume(state, request.volume));
+        EVAC_TRY(check_creation(volume, request.reference));
         if (volume.name == request.new_name) return {};
-        if (volume.name != request.name) {
-          return make_error(ErrorCode::not_found, "volume '{}' has been renamed to '{}'",
-                            request.name, volume.name);
-        }
+        EVAC_TRY(
+            check_reference(volume, request.reference.value_or(VolumeReference{
+                                        request.name, volume.creation_id, volume.name_revision})));
         EVAC_TRY(check_no_owner(volume, "run `evac volume fence`"));
         EVAC_TRY(assign_name(transaction, state, volume, request.new_name));
         // The open connections were authorized for the former name.

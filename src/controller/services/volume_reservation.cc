@@ -51,6 +51,7 @@ Task<Result<void>> check_disks(ControllerState& controller, const std::vector<Di
 /// above the clients' limit, which holds can use.
 Task<Result<void>> commit_reservation(ControllerState& controller, const RpcServer::Peer& peer,
                                       const std::vector<DiskId>& disks, VolumeId id,
+                                      const std::optional<VolumeReference>& reference,
                                       uint64_t reserved_bytes) {
   const MapState& state = controller.get_map();
   const VolumeRecord checked = EVAC_CO_TRY(find_live_volume(state, id));
@@ -60,7 +61,7 @@ Task<Result<void>> commit_reservation(ControllerState& controller, const RpcServ
       co_await check_disks(controller, disks, {state.get_revision(), checked, reserved_bytes});
   EVAC_CO_TRY(co_await controller.update_map(
       peer, [&](const MapState& latest, Transaction& transaction) -> Result<void> {
-        VolumeRecord volume = EVAC_TRY(find_live_volume(latest, id));
+        VolumeRecord volume = EVAC_TRY(find_live_volume(latest, id, reference));
         // Another controller has executed the same request, and `fit` can count its holds.
         if (volume.reserved_bytes >= reserved_bytes) return {};
         EVAC_TRY(fit);
@@ -94,9 +95,10 @@ Result<void> check_total_space(const Fleet& fleet, const VolumeRecord& volume,
 }
 
 Task<Result<void>> raise_reservation(ControllerState& controller, RpcServer::Peer peer, VolumeId id,
+                                     const std::optional<VolumeReference>& reference,
                                      uint64_t reserved_bytes) {
   const std::vector<DiskId> disks = co_await list_volume_disks(controller.get_map(), id);
-  EVAC_CO_TRY(co_await commit_reservation(controller, peer, disks, id, reserved_bytes));
+  EVAC_CO_TRY(co_await commit_reservation(controller, peer, disks, id, reference, reserved_bytes));
   const Revision revision = controller.get_map().make_condition(make_volume_key(id)).revision;
   const TimePoint deadline = get_now() + kPropagationTimeout;
   for (const DiskId disk : disks) co_await controller.fleet.wait_for_view(disk, revision, deadline);

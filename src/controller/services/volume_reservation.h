@@ -1,6 +1,7 @@
 #pragma once
 
 #include "controller/controller_state.h"
+#include "map/volume_reference.h"
 
 namespace evac {
 
@@ -12,6 +13,7 @@ Result<void> check_total_space(const Fleet& fleet, const VolumeRecord& volume,
 /// Raises the reservation of a volume that has all extents for `reserved_bytes`, and returns once
 /// its available disks hold the space. A refusal is ErrorCode::no_space.
 Task<Result<void>> raise_reservation(ControllerState& controller, RpcServer::Peer peer, VolumeId id,
+                                     const std::optional<VolumeReference>& reference,
                                      uint64_t reserved_bytes);
 
 }  // namespace evac

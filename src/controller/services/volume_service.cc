@@ -109,7 +109,7 @@ Task<Result<VolumeRecord>> VolumeService::create_volume(const CreateVolumeReques
       }));
   permit.reset();
   Result<VolumeRecord> volume =
-      co_await extend_volume(id, request.size_bytes, request.is_reserved, peer);
+      co_await extend_volume(id, std::nullopt, request.size_bytes, request.is_reserved, peer);
   if (!volume && volume.error().code == ErrorCode::no_space) {
     // Frees the name at once. After a failure, collect_garbage does it.
     std::ignore = co_await controller_.update_map(
@@ -134,7 +134,8 @@ Task<Result<VolumeRecord>> VolumeService::grow_volume(const GrowVolumeRequest& r
                                                       const RpcServer::Peer& peer) {
   EVAC_CO_TRY(co_await controller_.cache.catch_up());
   EVAC_CO_TRY(controller_.check_reconciled());
-  const VolumeRecord volume = EVAC_CO_TRY(find_live_volume(controller_.get_map(), request.volume));
+  const VolumeRecord volume =
+      EVAC_CO_TRY(find_live_volume(controller_.get_map(), request.volume, request.reference));
   EVAC_CO_TRY(validate_size(controller_.get_map(), volume, request.size_bytes));
   if (request.size_bytes < volume.size_bytes) {
     co_return make_error(ErrorCode::invalid_argument,
@@ -146,7 +147,8 @@ Task<Result<VolumeRecord>> VolumeService::grow_volume(const GrowVolumeRequest& r
     EVAC_CO_TRY(
         check_total_space(controller_.fleet, volume, request.size_bytes - volume.reserved_bytes));
   }
-  co_return co_await extend_volume(request.volume, request.size_bytes, false, peer);
+  co_return co_await extend_volume(request.volume, request.reference, request.size_bytes, false,
+                                   peer);
 }
 
 Task<Result<VolumeRecord>> VolumeService::reserve_volume(const ReserveVolumeRequest& request,
@@ -154,14 +156,17 @@ Task<Result<VolumeRecord>> VolumeService::reserve_volume(const ReserveVolumeRequ
   EVAC_CO_TRY(co_await controller_.cache.catch_up());
   const MapState& state = controller_.get_map();
   const VolumeRecord volume = EVAC_CO_TRY(find_ready_volume(state, request.volume));
+  EVAC_CO_TRY(check_reference(volume, request.reference));
   if (request.is_reserved) {
     EVAC_CO_TRY(check_upgraded(*state.get_cluster(), "a reservation"));
     EVAC_CO_TRY(check_heartbeats(controller_.fleet));
-    EVAC_CO_TRY(co_await raise_reservation(controller_, peer, volume.id, volume.size_bytes));
+    EVAC_CO_TRY(co_await raise_reservation(controller_, peer, volume.id, request.reference,
+                                           volume.size_bytes));
   } else {
     EVAC_CO_TRY(co_await controller_.update_map(
         peer, [&](const MapState& latest, Transaction& transaction) -> Result<void> {
           VolumeRecord record = EVAC_TRY(find_ready_volume(latest, request.volume));
+          EVAC_TRY(check_reference(record, request.reference));
           if (std::exchange(record.reserved_bytes, 0) > 0)
             add_volume_change(transaction, latest, record);
           return {};
@@ -171,14 +176,14 @@ Task<Result<VolumeRecord>> VolumeService::reserve_volume(const ReserveVolumeRequ
 }
 
 /// Creates the missing entries, reserves their space, and only then publishes the size.
-Task<Result<VolumeRecord>> VolumeService::extend_volume(VolumeId id, uint64_t size_bytes,
-                                                        bool is_reserved,
-                                                        const RpcServer::Peer& peer) {
+Task<Result<VolumeRecord>> VolumeService::extend_volume(
+    VolumeId id, const std::optional<VolumeReference>& reference, uint64_t size_bytes,
+    bool is_reserved, const RpcServer::Peer& peer) {
   const auto needs_reservation = [&](const VolumeRecord& volume) {
     return (is_reserved || volume.reserved_bytes > 0) && volume.reserved_bytes < size_bytes;
   };
   while (true) {
-    const VolumeRecord stored = EVAC_CO_TRY(find_live_volume(controller_.get_map(), id));
+    const VolumeRecord stored = EVAC_CO_TRY(find_live_volume(controller_.get_map(), id, reference));
     size_bytes = std::max(size_bytes, stored.size_bytes);
     if (stored.state == VolumeState::ready && stored.size_bytes == size_bytes &&
         !needs_reservation(stored)) {
@@ -186,11 +191,11 @@ Task<Result<VolumeRecord>> VolumeService::extend_volume(VolumeId id, uint64_t si
     }
     EVAC_CO_TRY(co_await create_entries(stored, size_bytes, needs_reservation(stored), peer));
     if (needs_reservation(stored)) {
-      EVAC_CO_TRY(co_await raise_reservation(controller_, peer, id, size_bytes));
+      EVAC_CO_TRY(co_await raise_reservation(controller_, peer, id, reference, size_bytes));
     }
     EVAC_CO_TRY(co_await controller_.update_map(
         peer, [&](const MapState& state, Transaction& transaction) -> Result<void> {
-          VolumeRecord volume = EVAC_TRY(find_live_volume(state, id));
+          VolumeRecord volume = EVAC_TRY(find_live_volume(state, id, reference));
           volume.size_bytes = std::max(volume.size_bytes, size_bytes);
           if (needs_reservation(volume) || !has_all_entries(state, volume)) return {};
           volume.state = VolumeState::ready;

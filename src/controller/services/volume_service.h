@@ -23,7 +23,9 @@ class VolumeService {
   Task<Result<VolumeRecord>> reserve_volume(const ReserveVolumeRequest& request,
                                             const RpcServer::Peer& peer);
 
-  Task<Result<VolumeRecord>> extend_volume(VolumeId id, uint64_t size_bytes, bool is_reserved,
+  Task<Result<VolumeRecord>> extend_volume(VolumeId id,
+                                           const std::optional<VolumeReference>& reference,
+                                           uint64_t size_bytes, bool is_reserved,
                                            const RpcServer::Peer& peer);
   Task<Result<void>> create_entries(VolumeRecord volume, uint64_t size_bytes, bool is_reserved,
                                     const RpcServer::Peer& peer);

@@ -46,7 +46,7 @@ Task<ClusterMonitor::Snapshot> ClusterMonitor::fetch_snapshot() {
   // Each of these waits briefly for etcd if that has failed.
   std::vector<Task<Result<void>>> calls;
   calls.push_back(fetch_part(GetStatusRequest{}, snapshot->status));
-  calls.push_back(fetch_part(ListDisksRequest{}, disks));
+  calls.push_back(fetch_part(ListDisksRequest{.allows_outdated_map = true}, disks));
   calls.push_back(fetch_part(ListEventsRequest{}, events));
   calls.push_back(fetch_part(ListVolumeStatisticsRequest{kMaximumVolumeCount}, snapshot->volumes));
   for (const Result<void>& result : co_await wait_for_all(std::move(calls))) EVAC_CO_TRY(result);

@@ -49,7 +49,8 @@ bool is_selected(const DiskSummary& disk, const ListOptions& options) {
 
 /// A lost or rolled-back map does not know which disks hold data.
 Result<void> check_map_complete(ClusterSession& session) {
-  for (const HealthCheck& check : EVAC_TRY(session.call_controller(GetStatusRequest{})).checks) {
+  for (const HealthCheck& check :
+       EVAC_TRY(session.call_controller(GetStatusRequest{.allows_outdated_map = false})).checks) {
     if (!check.code.starts_with("map_") || check.severity == CheckSeverity::info) continue;
     return make_error(ErrorCode::conflict, "no disk is safe to pull: {}", check.message);
   }

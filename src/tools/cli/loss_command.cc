@@ -52,8 +52,9 @@ Result<void> accept_loss(Invocation& invocation, ClusterSession& session,
   std::fflush(stdout);
   if (options.is_dry_run || indices.empty()) return {};
 
-  EVAC_TRY(session.call_controller(AcceptLossRequest{volume.id, lost.extent_indices},
-                                   kVolumeChangeTimeout));
+  EVAC_TRY(session.call_controller(
+      AcceptLossRequest{volume.id, lost.extent_indices, make_reference(volume)},
+      kVolumeChangeTimeout));
   if (!lost.unconfirmed_indices.empty()) {
     EVAC_TRY(session.call_controller(
         ReconcileMapRequest{.allows_incomplete = true, .accepted_volumes = {volume.id}},

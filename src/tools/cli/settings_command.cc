@@ -21,7 +21,9 @@ void print_settings(const Invocation& invocation, const Settings& settings) {
 }
 
 Result<void> show_settings(Invocation& invocation, ClusterSession& session) {
-  print_settings(invocation, EVAC_TRY(session.call_controller(GetStatusRequest{})).settings);
+  print_settings(
+      invocation,
+      EVAC_TRY(session.call_controller(GetStatusRequest{.allows_outdated_map = false})).settings);
   return {};
 }
 

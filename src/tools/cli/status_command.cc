@@ -95,7 +95,8 @@ bool is_restart_unsafe(const HealthCheck& check) {
 }
 
 Task<Result<void>> check_controller(RpcClient& controller) {
-  const ClusterStatus status = EVAC_CO_TRY(co_await controller.call(GetStatusRequest{}));
+  const ClusterStatus status =
+      EVAC_CO_TRY(co_await controller.call(GetStatusRequest{.allows_outdated_map = false}));
   if (status.leader.empty()) co_return make_error(ErrorCode::retry, "it knows no leader");
   const auto check = std::ranges::find_if(status.checks, is_restart_unsafe);
   if (check == status.checks.end()) co_return {};
@@ -183,7 +184,10 @@ Result<void> show_status(Invocation& invocation, ClusterSession& session,
   }
   const ClusterStatus status = EVAC_TRY(std::move(response));
   std::string text;
-  if (!invocation.is_json) text = format_status(status, EVAC_TRY(session.list_disks()));
+  if (!invocation.is_json) {
+    const ListDisksRequest request{.allows_outdated_map = true};
+    text = format_status(status, EVAC_TRY(session.call_controller(request)).disks);
+  }
   print_result(invocation, convert_to_json(status), text);
   return {};
 }

@@ -22,7 +22,8 @@ Result<void> delete_volume(Invocation& invocation, ClusterSession& session,
   const VolumeRecord volume = EVAC_TRY(find_volume(listing, options.name));
   if (!options.is_purge) EVAC_TRY(check_trash_support(listing.cluster));
   EVAC_TRY(session.call_controller(
-      DeleteVolumeRequest{volume.id, options.is_forced, options.is_purge}, kVolumeChangeTimeout));
+      DeleteVolumeRequest{volume.id, options.is_forced, options.is_purge, make_reference(volume)},
+      kVolumeChangeTimeout));
   print_result(
       invocation, convert_to_json(volume),
       options.is_purge
@@ -35,8 +36,10 @@ Result<void> delete_volume(Invocation& invocation, ClusterSession& session,
 Result<void> restore_volume(Invocation& invocation, ClusterSession& session,
                             const TrashOptions& options) {
   VolumeRecord volume = EVAC_TRY(fetch_trashed_volume(session, options.name, options.id));
+  const VolumeReference reference = make_reference(volume);
   if (!options.new_name.empty()) volume.name = options.new_name;
-  const auto response = session.call_controller(RestoreVolumeRequest{volume.id, volume.name});
+  const auto response =
+      session.call_controller(RestoreVolumeRequest{volume.id, volume.name, reference});
   if (!response && response.error().code == ErrorCode::already_exists) {
     return make_error(ErrorCode::already_exists, "{}; choose another name with --as",
                       response.error().message);
@@ -49,7 +52,8 @@ Result<void> restore_volume(Invocation& invocation, ClusterSession& session,
 Result<void> purge_volume(Invocation& invocation, ClusterSession& session,
                           const TrashOptions& options) {
   const VolumeRecord volume = EVAC_TRY(fetch_trashed_volume(session, options.name, options.id));
-  EVAC_TRY(session.call_controller(PurgeVolumeRequest{volume.id}, kVolumeChangeTimeout));
+  EVAC_TRY(session.call_controller(PurgeVolumeRequest{volume.id, make_reference(volume)},
+                                   kVolumeChangeTimeout));
   print_result(invocation, convert_to_json(volume), fmt::format("Purged volume {}", volume.name));
   return {};
 }
@@ -57,7 +61,8 @@ Result<void> purge_volume(Invocation& invocation, ClusterSession& session,
 Result<void> rename_volume(Invocation& invocation, ClusterSession& session,
                            const TrashOptions& options) {
   VolumeRecord volume = EVAC_TRY(fetch_volume(session, options.name));
-  EVAC_TRY(session.call_controller(RenameVolumeRequest{volume.id, options.name, options.new_name}));
+  EVAC_TRY(session.call_controller(
+      RenameVolumeRequest{volume.id, options.name, options.new_name, make_reference(volume)}));
   volume.name = options.new_name;
   print_result(invocation, convert_to_json(volume),
                fmt::format("Renamed volume {} to {}", options.name, volume.name));

@@ -72,8 +72,8 @@ Result<void> list_volumes(Invocation& invocation, ClusterSession& session) {
 
 Result<void> grow_volume(Invocation& invocation, ClusterSession& session,
                          const VolumeOptions& options) {
-  const GrowVolumeRequest request{EVAC_TRY(fetch_volume(session, options.name)).id,
-                                  options.size_bytes};
+  const VolumeRecord listed = EVAC_TRY(fetch_volume(session, options.name));
+  const GrowVolumeRequest request{listed.id, options.size_bytes, make_reference(listed)};
   const VolumeRecord volume = EVAC_TRY(session.call_controller(request, kVolumeChangeTimeout));
   print_result(invocation, convert_to_json(volume),
                fmt::format("Volume {} now has {}", volume.name, format_size(volume.size_bytes)));

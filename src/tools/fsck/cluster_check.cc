@@ -32,7 +32,8 @@ class ClusterChecker {
         directory_(controllers, connections) {}
 
   Task<Result<ClusterCheckReport>> run() {
-    const ClusterStatus status = EVAC_CO_TRY(co_await controllers_.call(GetStatusRequest{}));
+    const ClusterStatus status =
+        EVAC_CO_TRY(co_await controllers_.call(GetStatusRequest{.allows_outdated_map = false}));
     for (const HealthCheck& check : status.checks) {
       if (check.code.starts_with("map_") && check.severity == CheckSeverity::critical) {
         add_error(fmt::format("{}. {}", check.message, check.action));

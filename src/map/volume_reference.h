@@ -1,0 +1,28 @@
+#pragma once
+
+#include "map/records.h"
+
+namespace evac {
+
+/// Accompanies a volume's id in a command, and states what the sender resolved the name to.
+struct VolumeReference {
+  static constexpr size_t kPositionalFieldCount = 3;
+
+  std::string name;
+  Uuid creation_id;
+  Revision name_revision = Revision::none;
+};
+
+inline VolumeReference make_reference(const VolumeRecord& volume) {
+  return {volume.name, volume.creation_id, volume.name_revision};
+}
+
+/// Returns ErrorCode::not_found if `volume` is another creation than that of `reference`. Senders
+/// below wire format 3 have no reference.
+Result<void> check_creation(const VolumeRecord& volume,
+                            const std::optional<VolumeReference>& reference);
+/// Like check_creation, and also refuses a volume that was renamed, deleted or restored since.
+Result<void> check_reference(const VolumeRecord& volume,
+                             const std::optional<VolumeReference>& reference);
+
+}  // namespace evac

@@ -1,0 +1,136 @@
+// Commands act on the volume that had the name, and succeed only if their effect has happened.
+
+#include "protocol/client_messages.h"
+#include "protocol/loss_messages.h"
+#include "protocol/recovery_messages.h"
+#include "protocol/space_messages.h"
+#include "protocol/trash_messages.h"
+#include "simulation/scripted_cluster.h"
+
+namespace evac::simulation {
+namespace {
+
+class VolumeCommandTest : public ScriptedClusterTest {
+ protected:
+  /// Runs `script` with the record of a new volume named "scans".
+  void run_commands(
+      const std::function<Task<Result<void>>(ControllerClient&, VolumeRecord)>& script) {
+    run_client([&](VolumeClient& client) -> Task<Result<void>> {
+      const VolumeRecord volume = EVAC_CO_TRY(co_await create_volume(client, "scans"));
+      co_return co_await script(client.get_controllers(), volume);
+    });
+  }
+
+  template <typename Request>
+  static Task<void> expect_error(ControllerClient& controllers, Request request,
+                                 ErrorCode expected = ErrorCode::not_found) {
+    const auto response = co_await controllers.call(std::move(request), 3s);
+    EXPECT_TRUE(!response && response.error().code == expected)
+        << "method=" << std::to_underlying(Request::kMethod);
+  }
+
+  static Task<void> expect_refusals(ControllerClient& controllers, VolumeId id,
+                                    VolumeReference reference) {
+    co_await expect_error(controllers, GrowVolumeRequest{id, 2 * kExtentSize, reference});
+    co_await expect_error(controllers, ReserveVolumeRequest{id, true, reference});
+    co_await expect_error(controllers, ReserveVolumeRequest{id, false, reference});
+    co_await expect_error(controllers, AcceptLossRequest{id, {}, reference});
+    co_await expect_error(controllers, RenameVolumeRequest{id, "scans", "other", reference});
+    co_await expect_error(controllers, DeleteVolumeRequest{id, true, true, reference});
+  }
+};
+
+TEST_F(VolumeCommandTest, ControllerWithoutMapStoreAnswersOnlyMonitoringRequests) {
+  run_commands([&](ControllerClient& /*controllers*/, VolumeRecord volume) -> Task<Result<void>> {
+    co_await sleep_for(1s);
+    fabric.block_link(cluster.get_controllers()[0].get_host(), MapDatabase::kHost);
+    RpcClientPool connections(*client_network);
+    ControllerClient isolated(connections, {cluster.get_controller_addresses()[0]});
+    co_await expect_error(isolated, ListVolumesRequest{}, ErrorCode::unavailable);
+    co_await expect_error(isolated, ListTrashRequest{}, ErrorCode::unavailable);
+    co_await expect_error(isolated, ListDisksRequest{}, ErrorCode::unavailable);
+    co_await expect_error(isolated, BackupMapRequest{}, ErrorCode::unavailable);
+    co_await expect_error(isolated, ShowVolumeRequest{volume.id}, ErrorCode::unavailable);
+    co_await expect_error(isolated, GetStatusRequest{false}, ErrorCode::unavailable);
+    EVAC_CO_TRY(co_await isolated.call(GetStatusRequest{}));
+    const ListDisksRequest request{.allows_outdated_map = true};
+    DiskSummary disk = EVAC_CO_TRY(co_await isolated.call(request)).disks.at(0);
+    disk.state = DiskState::drained;
+    disk.extent_count = 0;
+    EXPECT_FALSE(disk.is_safe_to_pull());
+    co_return {};
+  });
+}
+
+TEST_F(VolumeCommandTest, RefusesVolumeThatWasRenamedSinceItsLookup) {
+  run_commands([&](ControllerClient& controllers, VolumeRecord volume) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await controllers.call(RenameVolumeRequest{volume.id, "scans", "archive"}));
+    co_await expect_refusals(controllers, volume.id, make_reference(volume));
+    EVAC_CO_TRY(co_await controllers.call(RenameVolumeRequest{volume.id, "archive", "scans"}));
+    co_await expect_refusals(controllers, volume.id, make_reference(volume));
+    co_return {};
+  });
+}
+
+TEST_F(VolumeCommandTest, RefusesAnotherCreationWithTheSameIdAndName) {
+  run_commands([&](ControllerClient& controllers, VolumeRecord volume) -> Task<Result<void>> {
+    volume.creation_id = get_random().draw_uuid();
+    co_await expect_refusals(controllers, volume.id, make_reference(volume));
+    co_return {};
+  });
+}
+
+TEST_F(VolumeCommandTest, DelayedRequestsDoNotUndoARestore) {
+  run_commands([&](ControllerClient& controllers, VolumeRecord volume) -> Task<Result<void>> {
+    const DeleteVolumeRequest deletion{.volume = volume.id, .reference = make_reference(volume)};
+    EVAC_CO_TRY(co_await controllers.call(deletion));
+    const PurgeVolumeRequest purge{volume.id, make_reference(*map.find_volume(volume.id))};
+    EVAC_CO_TRY(co_await controllers.call(RestoreVolumeRequest{volume.id, "scans"}));
+    co_await expect_error(controllers, deletion);
+    EVAC_CO_TRY(co_await controllers.call(DeleteVolumeRequest{volume.id}));
+    co_await expect_error(controllers, purge);
+    co_return {};
+  });
+}
+
+TEST_F(VolumeCommandTest, DuplicatesSucceedAndCommandsWithAnotherEffectFail) {
+  run_commands([&](ControllerClient& controllers, VolumeRecord volume) -> Task<Result<void>> {
+    const DeleteVolumeRequest deletion{volume.id, false, false, make_reference(volume)};
+    for (int count = 0; count < 2; ++count) EVAC_CO_TRY(co_await controllers.call(deletion));
+    co_await expect_error(controllers,
+                          DeleteVolumeRequest{volume.id, false, true, deletion.reference});
+
+    RestoreVolumeRequest restore{volume.id, "first", make_reference(*map.find_volume(volume.id))};
+    for (int count = 0; count < 2; ++count) EVAC_CO_TRY(co_await controllers.call(restore));
+    restore.name = "second";
+    co_await expect_error(controllers, restore);
+
+    const DeleteVolumeRequest purge{volume.id, false, true,
+                                    make_reference(*map.find_volume(volume.id))};
+    for (int count = 0; count < 2; ++count) EVAC_CO_TRY(co_await controllers.call(purge));
+    co_await expect_error(controllers,
+                          DeleteVolumeRequest{volume.id, false, false, purge.reference});
+    co_return {};
+  });
+}
+
+TEST_F(VolumeCommandTest, ExtentIsLostOnceItsDisksAreListedAsFailed) {
+  run_commands([&](ControllerClient& controllers, VolumeRecord volume) -> Task<Result<void>> {
+    for (const DiskId disk : map.find_entry({volume.id, 0})->current) {
+      for (DiskSlot& slot : cluster.get_slots()) {
+        if (&cluster.get_servers()[slot.server_index] != &get_server(disk)) continue;
+        cluster.inject_faults(slot, {.fail = true});
+      }
+    }
+    std::vector<DiskSummary> disks;
+    while (std::ranges::count(disks, DiskState::failed, &DiskSummary::state) < 3) {
+      disks = EVAC_CO_TRY(co_await controllers.call(ListDisksRequest{})).disks;
+    }
+    const auto lost = EVAC_CO_TRY(co_await controllers.call(ListLostExtentsRequest{volume.id}));
+    EXPECT_EQ(lost.extent_indices.size(), 1);
+    co_return {};
+  });
+}
+
+}  // namespace
+}  // namespace evac::simulation
