@@ -11,7 +11,6 @@ namespace {
 constexpr size_t kTaggedHeaderSize = 1 + sizeof(uint32_t);
 
 constexpr size_t kNumberDigits = 8;
-constexpr uint32_t kPurgeKeyCount = 256;
 
 Result<uint32_t> parse_number(std::string_view key, size_t offset) {
   const std::string_view digits = key.substr(std::min(offset, key.size()), kNumberDigits);

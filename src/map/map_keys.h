@@ -32,8 +32,9 @@ inline constexpr std::string_view kTotalsPrefix = "totals/";
 inline constexpr std::string_view kEventPrefix = "events/";
 /// Each key holds the id of a timeline, which starts at the key's revision.
 inline constexpr std::string_view kTimelinePrefix = "timelines/";
-/// Each key holds the creation id of a purged volume.
+/// Each key holds a PurgeRecord.
 inline constexpr std::string_view kPurgePrefix = "purges/";
+inline constexpr uint32_t kPurgeKeyCount = 256;
 /// Each key ends with the serial number of a revoked certificate, and holds its description.
 inline constexpr std::string_view kRevocationPrefix = "revocations/";
 /// The audit log and the list of gateways. No decision depends on them.

@@ -127,10 +127,21 @@ struct DiskRecord {
   /// The drive's serial number and enclosure slot; empty if the system reports none.
   std::string serial;
   std::string slot;
+  /// A rebuild of the map has missed the disk, which can hold the only copy of a write. The
+  /// reconciliation that reads its inventory resets this.
+  bool is_unreconciled = false;
   UnknownFields unknown_fields;
 };
 
 enum class VolumeState : uint8_t { creating = 0, ready = 1, deleting = 2, trashed = 3 };
+
+/// The copy of a volume's record that a rebuild of the map has used.
+struct VolumeOrigin {
+  Revision revision = Revision::none;
+  /// Of the rebuilt map.
+  Revision revision_base = Revision::none;
+  uint32_t access_digest = 0;
+};
 
 struct VolumeRecord {
   static constexpr size_t kPositionalFieldCount = 7;
@@ -171,6 +182,10 @@ struct VolumeRecord {
   uint64_t reserved_bytes = 0;
   /// Raised by each rename, deletion and restore.
   Revision name_revision = Revision::none;
+  /// A rebuild has found no record of the volume, so it is not served.
+  bool is_layout_unknown = false;
+  /// Set if disks were missing in the latest rebuild.
+  VolumeOrigin origin;
   UnknownFields unknown_fields;
 };
 

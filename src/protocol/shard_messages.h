@@ -151,11 +151,17 @@ struct DiskInstruction {
 
 /// An extent that a disk stores although the shard's view does not assign it to that disk.
 struct UnassignedExtent {
+  static constexpr size_t kPositionalFieldCount = 4;
+
   ExtentId extent;
   /// From the disk's records of the extent and its volume; zero where it has none.
   Epoch epoch = Epoch::none;
   Uuid creation_id;
   bool has_data = false;
+  /// The disk's record of the extent; absent if it has none or is salvaged.
+  std::optional<ExtentEntry> entry;
+  /// Of the disk's copy of the volume's record.
+  Revision volume_revision = Revision::none;
 };
 
 /// What a controller needs to recognize a lost or rolled-back map.
@@ -170,6 +176,8 @@ struct HistoryReport {
   std::vector<UnassignedExtent> unassigned_extents;
   /// The disks that do not store all their records of the map.
   uint32_t undescribed_disk_count = 0;
+  /// The copies of volume records with a change that the map's rebuild has missed.
+  uint32_t missed_record_count = 0;
 };
 
 /// The records that the disks of a shard store beside their extent entries.
@@ -207,6 +215,8 @@ struct HeartbeatRequest {
     std::optional<RecordUpdate> copies;
     /// Absent in format 1.
     std::optional<ClusterRecord> cluster;
+    /// The timeline of `revision`, if `copies` is absent.
+    Uuid timeline;
   };
 
   Uuid cluster_id;
