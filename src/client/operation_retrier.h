@@ -5,6 +5,7 @@
 #include "client/extent_cache.h"
 #include "client/retry_gate.h"
 #include "map/volume_layout.h"
+#include "map/volume_reference.h"
 #include "protocol/replica_round.h"
 
 namespace evac {
@@ -42,6 +43,11 @@ class OperationRetrier {
  public:
   OperationRetrier(ClientContext& context, ExtentCache& cache, const VolumeLayout& layout)
       : context_(context), cache_(cache), layout_(layout) {}
+
+  /// Replicas refuse the later reads while the volume does not have this name.
+  void set_volume_name(ObservedName name) { volume_name_ = std::move(name); }
+  /// Refuses reads, also if the replicas have not learned that the volume has lost its name.
+  void set_name_lost(bool is_lost) { is_name_lost_ = is_lost; }
 
   /// `attempt(round)` must not suspend after its last use of the round, whose callbacks refer to
   /// it.
@@ -82,11 +88,16 @@ class OperationRetrier {
   AttemptLimiter::Share read_attempts_{context_.read_attempts};
   AttemptLimiter::Share write_attempts_{context_.write_attempts};
   RetryGate gate_;
+  std::optional<ObservedName> volume_name_;
+  bool is_name_lost_ = false;
 };
 
 template <typename T, typename Attempt>
 Task<Result<T>> OperationRetrier::retry_attempts(BlockOperation& operation, Attempt attempt) {
   while (true) {
+    if (is_name_lost_ && !operation.is_write) {
+      co_return std::unexpected(make_lost_name_error(volume_name_->name));
+    }
     if (!cache_.find_entry(operation.extent.index)) EVAC_CO_TRY(co_await load_entry(operation));
     AttemptLimiter::Share& attempts = operation.is_write ? write_attempts_ : read_attempts_;
     operation.update_elapsed();
@@ -98,7 +109,7 @@ Task<Result<T>> OperationRetrier::retry_attempts(BlockOperation& operation, Atte
     operation.blocking_start += operation.elapsed - previous_elapsed;
     const ExtentCache::Entry observed = cache_.find_entry(operation.extent.index);
     std::optional<ReplicaRound> round(std::in_place, context_.directory, operation.extent,
-                                      *observed, operation.generation);
+                                      *observed, operation.generation, volume_name_);
     const TimePoint start_time = operation.update_time;
     Result<T> result = co_await attempt(*round);
     if (result) {

@@ -25,4 +25,8 @@ Result<void> check_reference(const VolumeRecord& volume,
                     reference->name);
 }
 
+Error make_lost_name_error(std::string_view name) {
+  return {ErrorCode::not_found, fmt::format("volume '{}' was deleted or renamed", name)};
+}
+
 }  // namespace evac

@@ -25,4 +25,14 @@ Result<void> check_creation(const VolumeRecord& volume,
 Result<void> check_reference(const VolumeRecord& volume,
                              const std::optional<VolumeReference>& reference);
 
+/// The error of a request whose volume has lost the `name` under which it was opened.
+Error make_lost_name_error(std::string_view name);
+
+/// Identifies one creation of a volume in one cluster, whatever its name. The creation id alone is
+/// zero in a volume that was recovered without its record.
+inline Uuid compute_volume_uuid(Uuid cluster_id, const VolumeRecord& volume) {
+  return {cluster_id.high ^ volume.creation_id.high,
+          cluster_id.low ^ volume.creation_id.low ^ std::to_underlying(volume.id)};
+}
+
 }  // namespace evac

@@ -18,10 +18,12 @@ class ReplicaRound {
 
   /// `observed` must outlive the round.
   ReplicaRound(DiskDirectory& directory, ExtentId extent, const ObservedEntry& observed,
-               Generation generation = Generation::none)
+               Generation generation = Generation::none,
+               const std::optional<ObservedName>& volume_name = {})
       : directory_(directory),
         entry_(observed.entry),
-        header_{DiskId::none, extent, observed.entry.epoch, observed.revision, generation} {}
+        header_{DiskId::none,      extent,     observed.entry.epoch,
+                observed.revision, generation, volume_name} {}
 
   /// Fills in the header of `request` and sends it. `on_response(Response&)` is called unless the
   /// request fails or is refused as stale. See RpcClient::call for `destination`.

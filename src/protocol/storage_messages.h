@@ -13,8 +13,16 @@
 /// Requests to storage shards.
 namespace evac {
 
+/// The name under which a client has opened a volume, and a revision at which the volume had it.
+struct ObservedName {
+  std::string name;
+  Revision revision = Revision::none;
+};
+
 /// Names a replica and the sender's view of the map.
 struct ReplicaHeader {
+  static constexpr size_t kPositionalFieldCount = 5;
+
   DiskId disk = DiskId::none;
   ExtentId extent;
   Epoch epoch = Epoch::none;
@@ -22,6 +30,8 @@ struct ReplicaHeader {
   Revision map_revision = Revision::none;
   /// A generation that the map has recorded for the volume; that of a writer is its own.
   Generation generation = Generation::none;
+  /// Absent unless the sender has opened the volume by its name.
+  std::optional<ObservedName> volume_name;
 };
 
 /// The start of every answer from a replica.
