@@ -43,6 +43,12 @@ Task<Result<void>> BlockRegister::preload_map(uint64_t size_bytes, Revision revi
   return cache_.preload(layout_.count_extents(size_bytes), revision);
 }
 
+Epoch BlockRegister::get_epoch(uint64_t block_number) const {
+  const ExtentCache::Entry cached =
+      cache_.find_entry(layout_.locate_block(block_number).extent_index);
+  return cached ? cached->entry.epoch : Epoch::none;
+}
+
 ByteRange BlockRegister::find_run(ByteRange bytes) const {
   const uint64_t first_block_number = bytes.offset / kBlockSize;
   const uint32_t maximum_count = context_.is_cluster_upgraded ? kMaximumRangeBlocks : 1;
@@ -174,7 +180,7 @@ Task<Result<void>> BlockRegister::write(uint64_t first_block_number, uint32_t bl
     Block& block = request.blocks.emplace_back(operation.index + position, version);
     if (data.empty()) continue;
     block.data = data.slice(position * kBlockSize, kBlockSize);
-    block.checksum = compute_crc32c(block.data.get_span());
+    set_checksums(block);
   }
   EVAC_CO_TRY(co_await retrier_.retry_attempts<void>(
       operation, [&](ReplicaRound& round) { return attempt_write(operation, round, request); }));

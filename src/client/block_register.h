@@ -27,6 +27,9 @@ class BlockRegister {
     return layout_.get_block_number({range.extent_index, range.first_index + offset});
   }
 
+  /// Returns the latest known epoch of the block's extent.
+  Epoch get_epoch(uint64_t block_number) const;
+
   ReadAhead& get_read_ahead() { return read_ahead_; }
   /// Returns the longest prefix of `bytes` that one operation can cover.
   ByteRange find_run(ByteRange bytes) const;

@@ -40,9 +40,12 @@ bool VolumeSettler::is_extent_settled(uint64_t block_number) const {
   return extent_index < settled_extents_.size() && settled_extents_[extent_index];
 }
 
+bool VolumeSettler::is_settling(uint64_t block_number) const {
+  return provisional_reads_.contains(block_number) || locked_blocks_.contains(block_number);
+}
+
 bool VolumeSettler::is_settled(uint64_t block_number) const {
-  return is_extent_settled(block_number) && !provisional_reads_.contains(block_number) &&
-         !locked_blocks_.contains(block_number);
+  return is_extent_settled(block_number) && !is_settling(block_number);
 }
 
 Task<Result<std::vector<Block>>> VolumeSettler::read(uint64_t first_block_number, BlockRange range,
@@ -61,9 +64,15 @@ Task<Result<HoleMap>> VolumeSettler::find_holes(ExtentRange range) {
     was_settled[index] =
         role_ == Role::reader || is_settled(blocks_->get_block_number(range, index));
   }
+  const uint64_t rewrite_count = rewrite_count_;
   HoleMap holes = EVAC_CO_TRY(co_await blocks_->find_holes(range, generation_));
-  for (uint32_t index = 0; index < range.block_count && !holes.has_all_answers; ++index) {
-    if (!was_settled[index]) holes.is_hole[index] = false;
+  for (uint32_t index = 0; index < range.block_count; ++index) {
+    // A rewrite, also one that has failed, can fill the hole after the query.
+    const bool can_be_rewritten = is_settling(blocks_->get_block_number(range, index)) ||
+                                  (!was_settled[index] && rewrite_count_ != rewrite_count);
+    if (can_be_rewritten || (!was_settled[index] && !holes.has_all_answers)) {
+      holes.is_hole[index] = false;
+    }
   }
   co_return holes;
 }
@@ -110,6 +119,7 @@ Task<Result<Block>> VolumeSettler::rewrite_block(uint64_t block_number) {
     const Result<void> result = co_await run_with_timeout(
         kRewriteTimeout, blocks_->write(block_number, 1, {std::to_underlying(generation_), 0},
                                         block.data, generation_));
+    ++rewrite_count_;
     if (!result && result.error().code != ErrorCode::fenced) co_return block;
     if (!result) role_ = Role::reader;
   }

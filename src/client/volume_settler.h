@@ -55,6 +55,8 @@ class VolumeSettler {
 
  private:
   bool is_extent_settled(uint64_t block_number) const;
+  /// True while the block is being settled, or has a provisional read.
+  bool is_settling(uint64_t block_number) const;
   Task<Result<std::vector<Block>>> read_unsettled_blocks(uint64_t first_block_number,
                                                          BlockRange range,
                                                          std::span<std::byte> destination);
@@ -80,6 +82,8 @@ class VolumeSettler {
   std::vector<bool> settled_extents_;
   ProvisionalReads provisional_reads_;
   std::set<uint64_t> locked_blocks_;
+  /// The rewrites that have ended.
+  uint64_t rewrite_count_ = 0;
   Signal block_unlocked_;
   TaskScope sweep_;
 };

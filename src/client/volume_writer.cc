@@ -168,7 +168,7 @@ Task<Result<void>> VolumeWriter::save_batch(uint64_t block_number, const Batch& 
   }
   if (result && !covers_block(batch.patches.front())) {
     if (cached_blocks_.size() == kMaximumCachedBlocks) cached_blocks_.erase(cached_blocks_.begin());
-    cached_blocks_.push_back({block_number, std::move(data)});
+    cached_blocks_.push_back({block_number, std::move(data), blocks_.get_epoch(block_number)});
   }
   co_return result;
 }
@@ -208,7 +208,9 @@ Task<Result<Buffer>> VolumeWriter::read_base(uint64_t block_number) {
 std::optional<Buffer> VolumeWriter::take_cached_block(uint64_t block_number) {
   const auto saved = std::ranges::find(cached_blocks_, block_number, &CachedBlock::block_number);
   if (saved == cached_blocks_.end()) return std::nullopt;
-  Buffer data = std::move(saved->data);
+  std::optional<Buffer> data;
+  // An accepted loss replaces the contents of an extent.
+  if (saved->epoch == blocks_.get_epoch(block_number)) data = std::move(saved->data);
   cached_blocks_.erase(saved);
   return data;
 }

@@ -50,6 +50,7 @@ class VolumeWriter {
     uint64_t block_number = 0;
     /// Empty for zeros.
     Buffer data;
+    Epoch epoch = Epoch::none;
   };
 
   Task<Result<void>> write_shared_blocks(uint64_t block_number, Patch patch, const WriteGate& gate);
@@ -68,7 +69,7 @@ class VolumeWriter {
   /// docs/protocol.md.
   Task<Result<Buffer>> read_base(uint64_t block_number);
   Task<Result<Buffer>> merge_patches(uint64_t block_number, const Batch& batch);
-  /// Removes the block from `cached_blocks_`, and returns its data if it was there.
+  /// Removes the block from `cached_blocks_`, and returns its data if that is still valid.
   std::optional<Buffer> take_cached_block(uint64_t block_number);
 
   std::shared_ptr<VolumeSettler> settler_;
@@ -89,7 +90,8 @@ class VolumeWriter {
   boost::unordered_flat_map<uint64_t, std::shared_ptr<Batch>> queues_;
   Signal queues_emptied_;
   /// The results of the latest acknowledged partial writes, oldest first, which spare the next one
-  /// a read. Only a newer writer can have changed them, and then that write fails.
+  /// a read. Within one epoch, only a newer writer can have changed them, and then that write
+  /// fails.
   std::vector<CachedBlock> cached_blocks_;
   TaskScope block_tasks_;
 };

@@ -1,0 +1,46 @@
+// Zeroing stores no version for a hole, so nothing older may fill that hole afterwards.
+
+#include "client/volume_writer.h"
+#include "protocol/loss_messages.h"
+#include "simulation/scripted_gateways.h"
+
+namespace evac::simulation {
+namespace {
+
+using SkippedHoleTest = ScriptedGatewaysTest;
+
+TEST_F(SkippedHoleTest, HoleWithAnUnfinishedRewriteIsWritten) {
+  run_gateways([&](VolumeClient& gateway, VolumeClient&) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await (co_await connect(gateway, "a"))->write(0, {}));
+    ClientContext context(*client_network, {.controllers = cluster.get_controller_addresses()});
+    const auto blocks = std::make_shared<BlockRegister>(
+        context, extent.volume, VolumeLayout(*map.get_cluster(), get_record()));
+    const auto settler = std::make_shared<VolumeSettler>(
+        context.controllers, blocks, get_record().generation, VolumeSettler::Role::owner, false,
+        VolumeSettler::ProvisionalReads{{1, {}}});
+    VolumeWriter writer(settler, false);
+    EXPECT_THAT(EVAC_CO_TRY(co_await writer.find_zeroed_blocks({.block_count = 2})),
+                testing::ElementsAre(true, false));
+    co_return {};
+  });
+}
+
+TEST_F(SkippedHoleTest, PartialWriteAfterAnAcceptedLossKeepsAcknowledgedZeros) {
+  run_gateways([&](VolumeClient& gateway, VolumeClient&) -> Task<Result<void>> {
+    const Connection owner = co_await connect(gateway, "a");
+    EVAC_CO_TRY(co_await owner->write(kBlockSize - 1, make_block(7).slice(0, 1)));
+    for (const DiskId disk : entry.current) get_server(disk).stop_process(StopKind::kill);
+    co_await sleep_for(kStartTime);
+    ControllerClient& controllers = gateway.get_controllers();
+    EVAC_CO_TRY(co_await controllers.call(
+        ChangeDisksRequest{DiskAction::mark_failed, {entry.current.begin(), entry.current.end()}}));
+    EVAC_CO_TRY(co_await controllers.call(AcceptLossRequest{extent.volume, {0}}));
+    EVAC_CO_TRY(co_await owner->write_zeroes(0, kBlockSize));
+    EVAC_CO_TRY(co_await owner->write(0, make_block(9).slice(0, 1)));
+    EXPECT_EQ(co_await read_block(owner), 0);
+    co_return {};
+  });
+}
+
+}  // namespace
+}  // namespace evac::simulation
