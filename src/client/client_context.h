@@ -3,6 +3,7 @@
 #include "client/attempt_limiter.h"
 #include "client/latency_reporter.h"
 #include "client/replica_selector.h"
+#include "client/report_progress.h"
 #include "client/volume_client.h"
 #include "protocol/disk_directory.h"
 
@@ -12,6 +13,7 @@ namespace evac {
 struct ClientContext {
   ClientContext(Network& network, const VolumeClientOptions& options)
       : io_timeout(options.io_timeout),
+        is_polled(options.is_polled),
         connections(network),
         controllers(connections, options.controllers),
         directory(controllers, connections),
@@ -21,10 +23,13 @@ struct ClientContext {
   }
 
   Duration io_timeout;
+  bool is_polled;
   /// Every server knows the requests of protocol/range_messages.h.
   bool is_cluster_upgraded = false;
+  bool uses_format_3 = false;
   RpcClientPool connections;
   ControllerClient controllers;
+  ReportProgress reports{controllers};
   DiskDirectory directory;
   ReplicaSelector selector;
   LatencyReporter latency;

@@ -34,15 +34,16 @@ struct VolumeClient::State {
     }
     context.connections.bind_new_clients(cluster_id);
     instance = get_random().draw_uuid();
-    for (RpcClient* controller : context.controllers.get_connections()) {
+    for (size_t index = 0; RpcClient * controller : context.controllers.get_connections()) {
       controller->bind_cluster(cluster_id);
-      reporters.spawn(report_sessions(*controller));
+      reporters.spawn(report_sessions(*controller, index++));
     }
     return {};
   }
 
   void update_volume(const OpenVolumeRequest::Response& response) {
     context.is_cluster_upgraded |= response.cluster.is_upgraded();
+    context.uses_format_3 |= response.cluster.uses_format_3();
     const VolumeRecord& record = response.volume;
     OpenedVolume& volume = volumes[record.id];
     if (!volume.blocks) {
@@ -57,9 +58,10 @@ struct VolumeClient::State {
   }
 
   /// Tells one controller that the owners are reachable, and learns of fences and deletions.
-  Task<void> report_sessions(RpcClient& controller) {
+  Task<void> report_sessions(RpcClient& controller, size_t controller_index) {
     while (true) {
-      const ReportSessionsRequest request{instance, list_sessions()};
+      const uint64_t change_count = context.reports.get_change_count();
+      const ReportSessionsRequest request{instance, list_sessions(), context.is_polled};
       const TimePoint next_time = get_now() + kSessionReportInterval;
       const auto response = co_await controller.call(request);
       if (response && response->statuses.size() == request.sessions.size()) {
@@ -67,9 +69,10 @@ struct VolumeClient::State {
           apply_status(request.sessions[index].volume, response->statuses[index], *response);
         }
       }
+      context.reports.record_report(controller_index, change_count);
       co_await sleep_for(kMinimumReportInterval);
       if (encode_value(list_sessions()) == encode_value(request.sessions)) {
-        co_await connections_changed.wait_until(next_time);
+        co_await context.reports.wait_for_change(change_count, next_time);
       }
     }
   }
@@ -94,6 +97,7 @@ struct VolumeClient::State {
     const auto found = volumes.find(id);
     if (found == volumes.end() || response.revision < found->second.revision) return;
     context.is_cluster_upgraded |= response.is_upgraded;
+    context.uses_format_3 |= response.uses_format_3;
     OpenedVolume& volume = found->second;
     if (status.is_deleted) {
       // A volume can return from the trash, and must not get a second session for one client then.
@@ -123,7 +127,6 @@ struct VolumeClient::State {
   ClientContext context;
   /// Identifies this client's reports.
   Uuid instance;
-  Signal connections_changed;
   std::map<VolumeId, OpenedVolume> volumes;
   /// The ids in `volumes` to which names last referred.
   std::map<std::string, VolumeId> volume_ids;
@@ -134,6 +137,18 @@ VolumeClient::VolumeClient(Network& network, const VolumeClientOptions& options)
     : state_(std::make_unique<State>(network, options)) {}
 
 VolumeClient::~VolumeClient() = default;
+
+Task<Result<void>> VolumeClient::complete_releases() {
+  const TimePoint deadline = get_now() + state_->context.io_timeout;
+  std::vector<std::shared_ptr<VolumeSession>> sessions;
+  for (const auto& [id, volume] : state_->volumes) {
+    for (const auto& [options, session] : volume.sessions) sessions.push_back(session);
+  }
+  for (const std::shared_ptr<VolumeSession>& session : sessions) {
+    EVAC_CO_TRY(co_await session->complete_release(deadline));
+  }
+  co_return {};
+}
 
 uint64_t VolumeClient::get_latest_size(VolumeId id) const {
   const auto found = state_->volumes.find(id);
@@ -187,15 +202,19 @@ Task<Result<std::shared_ptr<Volume>>> VolumeClient::open_volume(std::string name
   const std::shared_ptr<BlockRegister> blocks = volume.blocks;
   std::shared_ptr<VolumeSession>& session = volume.sessions[options];
   if (!session) {
-    session = std::make_shared<VolumeSession>(state_->context, blocks, options, state_->instance,
-                                              state_->connections_changed);
+    session = std::make_shared<VolumeSession>(state_->context, blocks, options, state_->instance);
   }
+  if (response) session->set_client_name(response->client_name);
   auto handle =
       response ? std::make_shared<VolumeHandle>(session, response->volume, response->generation)
                : std::make_shared<VolumeHandle>(session, volume.record, Generation::none);
   if (response) {
     // Entries that fail to load here are looked up by the requests that need them.
     std::ignore = co_await blocks->preload_map(handle->get_size(), response->revision);
+    // A controller without a report of this connection would release the volume at another's close.
+    if (!handle->is_read_only() && !handle->is_shared()) {
+      co_await state_->context.reports.wait_for_reports();
+    }
   }
   co_return handle;
 }

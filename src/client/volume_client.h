@@ -14,6 +14,8 @@ struct VolumeClientOptions {
   std::vector<std::string> controllers;
   /// How long a request is retried while the cluster cannot serve it.
   Duration io_timeout = 30s;
+  /// The event loop runs only within the application's calls.
+  bool is_polled = false;
 };
 
 struct OpenOptions {
@@ -32,6 +34,10 @@ class VolumeClient {
   /// The handles with equal `options.client` share the ownership of a volume. Works without
   /// controllers for a volume opened before.
   Task<Result<std::shared_ptr<Volume>>> open_volume(std::string name, OpenOptions options = {});
+
+  /// Waits up to the I/O timeout for the releases that closed handles have started, which the
+  /// destructor would cancel.
+  Task<Result<void>> complete_releases();
 
   /// Returns the size that a controller last reported for an open volume; 0 if it was deleted.
   uint64_t get_latest_size(VolumeId id) const;

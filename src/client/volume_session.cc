@@ -22,7 +22,7 @@ VolumeSession::Connection VolumeSession::add_connection(const VolumeRecord& reco
   latest_claim_ = std::max(latest_claim_, generation);
   ++connection_count_;
   interruption_expiry_.reset();
-  connections_changed_.notify_all();
+  context_.reports.record_change();
 
   observe_generation(record.generation);
   const bool is_candidate = !is_read_only() && !is_shared_;
@@ -33,13 +33,14 @@ VolumeSession::Connection VolumeSession::add_connection(const VolumeRecord& reco
                     record.is_settled());
   }
   settler_->start_sweep(size_bytes_);
-  if (!is_shared_) return {{generation, record.generation, record.owner}};
+  const bool is_fenced = std::ranges::count(record.fenced_owners, client_name_) > 0;
+  if (!is_shared_) return {{generation, record.generation, record.owner, is_fenced}};
   if (!writer_) writer_ = std::make_shared<VolumeWriter>(settler_, true);
   return {.writer = writer_};
 }
 
 void VolumeSession::remove_connection(bool is_clean) {
-  connections_changed_.notify_all();
+  context_.reports.record_change();
   is_interrupted_ |= !is_clean;
   if (--connection_count_ > 0 || (is_interrupted_ && writer_ && !is_shared_)) return;
   // The rewrite of a provisional read is a failed write.
@@ -64,7 +65,7 @@ void VolumeSession::remove_connection(bool is_clean) {
     close_report_.spawn(report_close(std::move(request)));
     return;
   }
-  request.generation = generation;
+  request.generation = released_generation_ = generation;
   request.has_failed_write = has_failed_write;
   owner_recording_.cancel_all();
   ++release_count_;
@@ -99,6 +100,16 @@ Task<void> VolumeSession::wait_for_release() {
   co_await released_.wait_until(get_now() + std::min(kCloseTimeout, context_.io_timeout),
                                 [&] { return !is_releasing(); });
   co_await released_.wait_until(close_report_deadline_, [&] { return !is_reporting_close_; });
+  // The last report of a polled client would otherwise list the connection until its next call.
+  if (context_.is_polled && !is_read_only()) co_await context_.reports.wait_for_reports();
+}
+
+Task<Result<void>> VolumeSession::complete_release(TimePoint deadline) {
+  if (co_await released_.wait_until(deadline, [&] { return !is_releasing(); })) co_return {};
+  co_return make_error(ErrorCode::timeout,
+                       "no controller has confirmed the release of volume '{}', so this host can "
+                       "still be its owner",
+                       name_);
 }
 
 void VolumeSession::replace_settler(Generation generation, Role role, bool is_settled) {
@@ -112,7 +123,7 @@ void VolumeSession::replace_settler(Generation generation, Role role, bool is_se
 bool VolumeSession::can_share_writer(const OwnershipClaim& claim) const {
   if (!writer_ || !writer_->get_status()) return false;
   return claim.observed_generation >= writer_observed_generation_ &&
-         (claim.observed_owner.empty() || claim.observed_owner == owner_name_);
+         claim.permits_writes(owner_name_);
 }
 
 Task<Result<void>> VolumeSession::acquire_writer(Connection& connection, const WriteGate& gate) {
@@ -131,14 +142,15 @@ Task<Result<void>> VolumeSession::acquire_writer(Connection& connection, const W
     if (claim.generation <= spent_claim_) co_return std::unexpected(make_superseded_error());
 
     if (gate) co_await gate();
-    const Generation previous_request = std::exchange(requested_generation_, claim.generation);
+    const Generation previous_request = requested_generation_;
+    if (!held) requested_generation_ = claim.generation;
     // The owner may have written through another gateway since `held` was started.
     const auto grant = co_await run_with_timeout(
         held ? kConfirmationTimeout : deadline - get_now(),
         context_.controllers.call(
             AttachVolumeRequest{blocks_->get_volume(), claim.generation, claim.observed_generation,
                                 claim.observed_owner, options_.client,
-                                held ? held->get_generation() : Generation::none},
+                                held ? held->get_generation() : Generation::none, claim.was_fenced},
             context_.io_timeout));
     if (grant && !grant->is_held) {
       EVAC_CO_TRY(co_await start_writer(claim, *grant));
@@ -146,7 +158,7 @@ Task<Result<void>> VolumeSession::acquire_writer(Connection& connection, const W
       continue;
     }
     const bool is_refused = !grant && !is_transient(grant.error().code);
-    if (held || is_refused) requested_generation_ = previous_request;
+    if (is_refused) requested_generation_ = previous_request;
     if (held && !is_refused) {
       connection.writer = held;
     } else if (held && grant.error().code == ErrorCode::fenced) {
@@ -182,7 +194,13 @@ Task<Result<void>> VolumeSession::allocate_generation(OwnershipClaim& claim) {
 Task<Result<void>> VolumeSession::start_writer(const OwnershipClaim& claim,
                                                const AttachVolumeRequest::Response& grant) {
   observe_generation(claim.generation);
-  spent_claim_ = claim.generation;
+  requested_generation_ = spent_claim_ = claim.generation;
+  // This session's own release raises the generation by one if a write has failed.
+  const bool follows_own_release =
+      released_generation_ != Generation::none &&
+      std::to_underlying(claim.observed_generation) == std::to_underlying(released_generation_) + 1;
+  writer_observed_generation_ =
+      follows_own_release ? released_generation_ : claim.observed_generation;
   if (settler_->get_generation() > claim.generation) {
     co_return std::unexpected(make_superseded_error());
   }
@@ -199,7 +217,6 @@ Task<Result<void>> VolumeSession::start_writer(const OwnershipClaim& claim,
     if (settler != settler_) co_return std::unexpected(make_superseded_error());
   }
   writer_ = std::make_shared<VolumeWriter>(settler, false);
-  writer_observed_generation_ = claim.observed_generation;
   owner_name_ = grant.owner;
   co_return {};
 }
@@ -211,7 +228,8 @@ SessionReport VolumeSession::make_report() const {
           connection_count_,
           writer_ ? writer_->get_generation() : Generation::none,
           latest_claim_,
-          is_reporting_interruption()};
+          is_reporting_interruption(),
+          writer_ != nullptr};
 }
 
 void VolumeSession::observe_generation(Generation generation) {

@@ -17,15 +17,15 @@ class VolumeSession {
     std::shared_ptr<VolumeWriter> writer;
   };
 
-  /// `connections_changed` is notified when the result of `make_report` changes.
   VolumeSession(ClientContext& context, std::shared_ptr<BlockRegister> blocks, OpenOptions options,
-                Uuid instance, Signal& connections_changed)
+                Uuid instance)
       : context_(context),
         blocks_(std::move(blocks)),
         options_(std::move(options)),
-        instance_(instance),
-        connections_changed_(connections_changed) {}
+        instance_(instance) {}
 
+  /// `name` is that under which the client owns volumes.
+  void set_client_name(std::string name) { client_name_ = std::move(name); }
   /// `generation` is the one that opening the volume allocated.
   Connection add_connection(const VolumeRecord& record, Generation generation);
   /// The last connection starts to release the volume, unless one was not closed cleanly since the
@@ -33,6 +33,8 @@ class VolumeSession {
   void remove_connection(bool is_clean);
   /// Waits briefly for a release that has started.
   Task<void> wait_for_release();
+  /// Fails if a release that has started is still incomplete at `deadline`.
+  Task<Result<void>> complete_release(TimePoint deadline);
 
   /// Gives `connection` a writer, for which it takes the ownership if necessary.
   Task<Result<void>> acquire_writer(Connection& connection, const WriteGate& gate);
@@ -76,7 +78,8 @@ class VolumeSession {
   std::shared_ptr<BlockRegister> blocks_;
   OpenOptions options_;
   Uuid instance_;
-  Signal& connections_changed_;
+  /// Empty until a controller of format 3 has answered an open.
+  std::string client_name_;
   std::string name_;
   uint64_t size_bytes_ = 0;
   bool is_shared_ = false;
@@ -91,6 +94,8 @@ class VolumeSession {
   Generation spent_claim_ = Generation::none;
   /// The highest generation at which the map may record this session as the owner.
   Generation requested_generation_ = Generation::none;
+  /// The generation of the latest writer whose release has started.
+  Generation released_generation_ = Generation::none;
 
   std::shared_ptr<VolumeSettler> settler_;
   std::shared_ptr<VolumeWriter> writer_;

@@ -2,6 +2,7 @@
 
 #include <pthread.h>
 
+#include "base/log.h"
 #include "base/signal_blocker.h"
 
 namespace evacstore {
@@ -70,8 +71,10 @@ Executor::Executor(const evac::VolumeClientOptions& options,
       io_timeout_(options.io_timeout),
       network_(security, options.controllers) {
   const auto create_client = [&] {
+    evac::VolumeClientOptions client_options = options;
+    client_options.is_polled = is_polled;
     // The connections to the controllers exist already, and so are never closed.
-    client_.emplace(network_, options).get_connections().limit_connections();
+    client_.emplace(network_, client_options).get_connections().limit_connections();
   };
   if (is_polled) {
     polled_loop_.emplace();
@@ -149,6 +152,9 @@ evac::Result<void> Executor::check_may_block() const {
 
 Task<void> Executor::close_client() {
   co_await tasks_.join();
+  if (const evac::Result<void> result = co_await client_->complete_releases(); !result) {
+    evac::log_message(evac::LogLevel::error, "{}", result.error().message);
+  }
   client_.reset();
 }
 

@@ -20,12 +20,14 @@ Result<void> check_claim(const VolumeRecord& volume, const std::string& client,
   const bool is_released = claim.generation == volume.generation && !volume.former_owner.empty();
   // The latest owner's connection was opened before this one, and has seen no other owner since.
   const bool is_latest_owner = volume.owner == client || volume.former_owner == client;
-  const bool is_unchanged = claim.observed_generation == volume.generation &&
-                            (claim.observed_owner.empty() || claim.observed_owner == client);
-  if (!is_superseded && !is_released && (is_latest_owner || is_unchanged)) return {};
+  const bool is_unchanged = claim.observed_generation == volume.generation;
+  if (!is_superseded && !is_released && (is_latest_owner || is_unchanged) &&
+      claim.permits_writes(client)) {
+    return {};
+  }
   return make_error(ErrorCode::fenced,
-                    "write refused: volume '{}' has had another writer since this connection was "
-                    "opened; reconnect to write",
+                    "write refused: volume '{}' was fenced or has had another writer since this "
+                    "connection was opened; reconnect to write",
                     volume.name);
 }
 

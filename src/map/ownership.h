@@ -7,10 +7,17 @@ namespace evac {
 
 /// What a connection learned when it opened an ordinary volume.
 struct OwnershipClaim {
+  /// False if the open showed another owner than `client`, or `client` as fenced. The connection
+  /// can then never write.
+  bool permits_writes(const std::string& client) const {
+    return !was_fenced && (observed_owner.empty() || observed_owner == client);
+  }
+
   /// Unique, and above that of every earlier open.
   Generation generation = Generation::none;
   Generation observed_generation = Generation::none;
   std::string observed_owner;
+  bool was_fenced = false;
 };
 
 /// Makes `client` the owner at `claim.generation`. Repeating it changes nothing. A refusal is

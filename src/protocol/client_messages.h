@@ -33,11 +33,12 @@ struct OpenVolumeRequest {
     Revision revision = Revision::none;
     /// As requested, or because of the sender's certificate.
     bool is_read_only = false;
+    /// The name under which the opener owns volumes.
+    std::string client_name;
   };
 
   std::string name;
   bool is_read_only = false;
-  /// For the audit log.
   ClientIdentity client;
   /// A sender without VolumeLayout would address the wrong blocks of a striped volume.
   bool supports_stripes = false;

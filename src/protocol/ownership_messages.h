@@ -34,7 +34,7 @@ struct AttachVolumeRequest {
   };
 
   VolumeId volume = VolumeId::none;
-  /// These three form an OwnershipClaim.
+  /// These three and `was_fenced` form an OwnershipClaim.
   Generation generation = Generation::none;
   Generation observed_generation = Generation::none;
   std::string observed_owner;
@@ -42,6 +42,7 @@ struct AttachVolumeRequest {
   /// The generation with which the sender writes for other connections of `client`. If there is
   /// one, the request only checks it.
   Generation held_generation = Generation::none;
+  bool was_fenced = false;
 };
 
 /// The sender's last writable connection of `client` has closed cleanly. Ends the writer of
@@ -86,6 +87,8 @@ struct SessionReport {
   Generation latest_claim = Generation::none;
   /// The last connection has recently ended without a clean close.
   bool is_interrupted = false;
+  /// The writer of a shared volume can have no generation.
+  bool has_writer = false;
 };
 
 struct SessionStatus {
@@ -114,10 +117,14 @@ struct ReportSessionsRequest {
     std::vector<SessionStatus> statuses;
     Revision revision = Revision::none;
     bool is_upgraded = false;
+    bool uses_format_3 = false;
   };
 
   Uuid instance;
   std::vector<SessionReport> sessions;
+  /// The sender runs only within its application's calls, so the report stays valid for as long as
+  /// its connection is open.
+  bool is_polled = false;
 };
 
 struct ConnectionInfo {

@@ -184,6 +184,18 @@ bool Fleet::has_all_heartbeats() const {
   });
 }
 
+bool Fleet::has_unconfirmed_outage() const {
+  const MapState& state = cache_.get_state();
+  if (!cache_.is_fresh() || !state.get_leader() || state.get_cluster()->is_recovering) return false;
+  const FleetDisk* unheard = nullptr;
+  for (const FleetDisk& disk : disks_) {
+    if (!disk.record.is_online() || is_responsive(disk)) continue;
+    if (unheard != nullptr && unheard->record.server != disk.record.server) return true;
+    unheard = &disk;
+  }
+  return false;
+}
+
 Error Fleet::describe_missing_heartbeats() const {
   Error error{ErrorCode::retry, "the controller has not heard from all servers yet"};
   const auto unheard = std::ranges::find_if(disks_, [&](const FleetDisk& disk) {

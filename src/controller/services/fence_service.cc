@@ -1,18 +1,26 @@
 #include "controller/services/fence_service.h"
 
 #include "controller/map/volume_update.h"
+#include "controller/services/fence_wait.h"
 
 namespace evac {
 namespace {
 
 constexpr size_t kExtentsInParallel = 64;
-/// How long a fence waits for the servers that it needs.
-constexpr Duration kFenceTimeout = 5s;
+constexpr Duration kWriterCheckInterval = 50ms;
 
 /// The sender has then repeated the request at another controller, and may have undone it since.
 Result<void> check_connected(const RpcPeer& peer) {
   if (peer.is_connected) return {};
   return make_error(ErrorCode::unavailable, "the sender disconnected");
+}
+
+/// Succeeds if a fence of `owner`, which is empty for a volume without one, has nothing to change.
+Result<void> check_owner_fenced(const VolumeRecord& volume, const std::string& owner) {
+  if (volume.owner == owner || std::ranges::count(volume.fenced_owners, owner) > 0) return {};
+  return make_error(ErrorCode::conflict,
+                    "nothing was fenced: the owner of volume '{}' has changed from '{}' to '{}'",
+                    volume.name, owner, volume.owner);
 }
 
 }  // namespace
@@ -64,7 +72,7 @@ Task<Result<FenceVolumeRequest::Response>> FenceService::fence_volume(
             volume.is_shared
                 ? std::to_underlying(volume.generation) <= std::to_underlying(request.revision)
                 : volume.has_owner() && volume.owner == request.owner;
-        if (!needs_eviction) return {};
+        if (!needs_eviction) return check_owner_fenced(volume, request.owner);
         transaction.changes.push_back(encode_event(
             "fenced", DiskId::none,
             fmt::format("{} fenced {} from volume '{}'", resolve_client_name(*peer),
@@ -73,45 +81,25 @@ Task<Result<FenceVolumeRequest::Response>> FenceService::fence_volume(
         return {};
       }));
 
-  // A server that lags behind could still store a write, although it is refused.
-  const TimePoint deadline = get_now() + kFenceTimeout;
-  const Fleet& fleet = controller_.fleet;
-  for (size_t index = 0; index < fleet.get_disks().size() && get_now() < deadline; ++index) {
-    co_await fleet.wait_for_view(fleet.get_disks()[index].record.id, revision, deadline);
-  }
-  while (true) {
-    // A purged volume has no entries, although lagging servers can still serve it.
-    EVAC_CO_TRY(find_ready_volume(controller_.get_map(), request.volume));
-    std::vector<std::string> servers = list_unfenced_servers(request.volume, revision);
-    if (servers.empty() || get_now() >= deadline) {
-      co_return FenceVolumeRequest::Response{std::move(servers)};
-    }
-    co_await sleep_for(kHeartbeatInterval);
-  }
+  std::vector<std::string> servers = co_await wait_for_fence(controller_, request.volume, revision);
+  if (servers.empty()) co_await wait_for_writers(request.volume, revision);
+  // A purged volume has no entries, although lagging servers can still serve it.
+  EVAC_CO_TRY(find_ready_volume(controller_.get_map(), request.volume));
+  co_return FenceVolumeRequest::Response{std::move(servers)};
 }
 
-std::vector<std::string> FenceService::list_unfenced_servers(VolumeId id, Revision revision) const {
-  // A lost disk is served again only at a later revision.
-  const auto is_unfenced = [&](DiskId disk_id) {
-    const FleetDisk& disk = controller_.fleet.get_disk(disk_id);
+Task<void> FenceService::wait_for_writers(VolumeId id, Revision revision) const {
+  const auto is_lagging = [&](const FleetDisk& disk) {
     return !disk.record.is_lost() && disk.session->revision < revision;
   };
-  std::set<std::string> servers;
-  for (const FleetDisk& disk : controller_.fleet.get_disks()) {
-    if (is_unfenced(disk.record.id)) servers.insert(disk.record.server);
+  for (const TimePoint deadline = get_now() + kReportLifetime; get_now() < deadline;) {
+    const VolumeRecord* volume = controller_.get_map().find_volume(id);
+    if (volume == nullptr || !sessions_.has_fenced_writer(*volume) ||
+        std::ranges::none_of(controller_.fleet.get_disks(), is_lagging)) {
+      break;
+    }
+    co_await sleep_for(kWriterCheckInterval);
   }
-  const MapState& state = controller_.get_map();
-  for (uint32_t index = 0; !servers.empty() && index < state.get_extent_count(id); ++index) {
-    const ExtentEntry& entry = *state.find_entry({id, index});
-    const bool has_unfenced_set = std::ranges::any_of(
-        entry.get_copy_sets(),
-        [&](const ReplicaSet& disks) { return std::ranges::all_of(disks, is_unfenced); });
-    // A write also needs only a majority of `current` if a new write set is offered to its members.
-    const bool can_form_set = servers.size() >= kReplicaCount &&
-                              std::ranges::count_if(entry.current, is_unfenced) >= int{kMajority};
-    if (has_unfenced_set || can_form_set) return {servers.begin(), servers.end()};
-  }
-  return {};
 }
 
 Task<Result<EmptyResponse>> FenceService::unfence_volume(const UnfenceVolumeRequest& request,

@@ -17,8 +17,9 @@ class FenceService {
   Task<Result<EmptyResponse>> unfence_volume(const UnfenceVolumeRequest& request,
                                              const RpcServer::Peer& peer);
 
-  /// Returns the servers that have not reported `revision`, if they suffice to acknowledge a write.
-  std::vector<std::string> list_unfenced_servers(VolumeId id, Revision revision) const;
+  /// While a server lacks `revision`, and so would store their writes, waits briefly until the
+  /// evicted writers have learned of the fence, and refuse writes without sending them.
+  Task<void> wait_for_writers(VolumeId id, Revision revision) const;
 
   ControllerState& controller_;
   const SessionTable& sessions_;

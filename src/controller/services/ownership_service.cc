@@ -56,7 +56,8 @@ Task<void> OwnershipService::count_serving_time() {
         controller_.check_reconciled() &&
         std::ranges::any_of(fleet.get_disks(), std::bind_front(&Fleet::is_responsive, &fleet));
     // A pause of this process hardly counts.
-    if (is_serving) sessions_.advance_time(std::min(get_now() - start_time, 2 * kTickInterval));
+    const Duration elapsed = std::min(get_now() - start_time, 2 * kTickInterval);
+    if (is_serving) sessions_.advance_time(controller_.get_map(), elapsed);
   }
 }
 
@@ -91,9 +92,12 @@ Task<Result<OpenVolumeRequest::Response>> OwnershipService::open_volume(
   const MapState& state = controller_.get_map();
   const VolumeRecord volume = EVAC_CO_TRY(find_volume(state));
   co_return OpenVolumeRequest::Response{
-      *state.get_cluster(), volume,
+      *state.get_cluster(),
+      volume,
       needs_generation(volume) ? Generation{std::to_underlying(revision)} : Generation::none,
-      state.get_revision(), is_reader};
+      state.get_revision(),
+      is_reader,
+      resolve_client_name(*peer, request.client)};
 }
 
 Task<Result<AttachVolumeRequest::Response>> OwnershipService::attach_volume(
@@ -102,7 +106,7 @@ Task<Result<AttachVolumeRequest::Response>> OwnershipService::attach_volume(
   Semaphore::Permit permit = EVAC_CO_TRY(co_await volume_requests_.admit_request());
   const std::string client = resolve_client_name(*peer, request.client);
   const OwnershipClaim claim{request.generation, request.observed_generation,
-                             request.observed_owner};
+                             request.observed_owner, request.was_fenced};
   VolumeRecord previous;
   AttachVolumeRequest::Response response;
   const auto grant_claim = [&](VolumeRecord& volume, Transaction& transaction) -> Result<void> {
@@ -235,7 +239,8 @@ Task<Result<ReportSessionsRequest::Response>> OwnershipService::report_sessions(
   EVAC_CO_TRY(controller_.check_reconciled());
   const MapState& state = controller_.get_map();
   sessions_.record_report(state, peer, request);
-  ReportSessionsRequest::Response response{{}, state.get_revision(), state.is_upgraded()};
+  ReportSessionsRequest::Response response{
+      {}, state.get_revision(), state.is_upgraded(), state.uses_format_3()};
   for (const SessionReport& session : request.sessions) {
     const VolumeRecord* volume = state.find_volume(session.volume);
     response.statuses.push_back(volume != nullptr && volume->state == VolumeState::ready &&

@@ -23,15 +23,19 @@ std::string resolve_client_name(const RpcPeer& peer, const ClientIdentity& clien
   return name.empty() ? host : name + "@" + host;
 }
 
-void SessionTable::advance_time(Duration elapsed) {
+void SessionTable::advance_time(const MapState& state, Duration elapsed) {
   time_ += elapsed;
+  for (auto& [instance, report] : reports_) {
+    const RpcServer::Peer peer = report.peer.lock();
+    if (report.is_polled && peer && peer->is_connected) renew_report(state, report);
+  }
   std::erase_if(reports_,
                 [&](const auto& report) { return time_ - report.second.time > kReportLifetime; });
 }
 
 void SessionTable::record_report(const MapState& state, const RpcServer::Peer& peer,
                                  const ReportSessionsRequest& request) {
-  Report& report = reports_[request.instance] = {time_, peer};
+  Report& report = reports_[request.instance] = {time_, peer, request.is_polled};
   for (const SessionReport& session : request.sessions) {
     const VolumeRecord* volume = state.find_volume(session.volume);
     if (volume == nullptr || (session.connection_count == 0 && !session.is_interrupted) ||
@@ -43,13 +47,22 @@ void SessionTable::record_report(const MapState& state, const RpcServer::Peer& p
         .gateway = session.client.host.empty() ? "" : resolve_client_name(*peer),
         .is_read_only = session.is_read_only || is_read_only(peer->identity),
         .connection_count = session.connection_count};
+    report.sessions.emplace_back(session, std::move(connection));
+  }
+  renew_report(state, report);
+}
+
+void SessionTable::renew_report(const MapState& state, Report& report) {
+  report.time = time_;
+  for (const auto& [session, connection] : report.sessions) {
+    const VolumeRecord* volume = state.find_volume(session.volume);
+    if (volume == nullptr || !volume->has_owner()) continue;
     // Controllers can see a host with several interfaces under different addresses.
-    if (volume->has_owner() && !connection.is_read_only && session.connection_count > 0 &&
+    if (!connection.is_read_only && session.connection_count > 0 &&
         (connection.client == volume->owner || session.generation == volume->generation)) {
       Owner& owner = owners_[volume->id];
       owner.report_time = owner.silence_start = time_;
     }
-    report.sessions.emplace_back(session, std::move(connection));
   }
 }
 
@@ -71,6 +84,17 @@ Duration SessionTable::get_owner_silence(VolumeId volume) const {
 bool SessionTable::has_owner_report(VolumeId volume) const {
   const auto owner = owners_.find(volume);
   return owner != owners_.end() && owner->second.report_time >= time_ - kReportLifetime;
+}
+
+bool SessionTable::has_fenced_writer(const VolumeRecord& volume) const {
+  for (const auto& [instance, report] : reports_) {
+    if (report.peer.expired()) continue;
+    for (const auto& [session, connection] : report.sessions) {
+      if (session.volume != volume.id) continue;
+      if (session.has_writer && session.generation < volume.generation) return true;
+    }
+  }
+  return false;
 }
 
 std::vector<ConnectionInfo> SessionTable::list_connections(VolumeId volume) const {

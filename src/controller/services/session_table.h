@@ -17,7 +17,7 @@ std::string resolve_client_name(const RpcPeer& peer, const ClientIdentity& clien
 class SessionTable {
  public:
   /// Advances the clock, and forgets the reports that are outdated.
-  void advance_time(Duration elapsed);
+  void advance_time(const MapState& state, Duration elapsed);
   void record_report(const MapState& state, const RpcServer::Peer& peer,
                      const ReportSessionsRequest& request);
   /// Restarts the silence of an owner that has just attached, or whose challenge was withdrawn.
@@ -28,6 +28,8 @@ class SessionTable {
   Duration get_owner_silence(VolumeId volume) const;
   /// True if this controller has a current report of the owner.
   bool has_owner_report(VolumeId volume) const;
+  /// True if a connected client reports a writer of `volume` whose generation is outdated.
+  bool has_fenced_writer(const VolumeRecord& volume) const;
   std::vector<ConnectionInfo> list_connections(VolumeId volume) const;
   /// Returns the instances that report a writable connection of the owner of `volume`, whose
   /// release is pending. Ignores the connections of the closed writer, and those that `closed`
@@ -42,6 +44,7 @@ class SessionTable {
     Duration time{};
     /// Expires when the sender disconnects.
     RpcServer::Peer::weak_type peer;
+    bool is_polled = false;
     std::vector<std::pair<SessionReport, ConnectionInfo>> sessions;
   };
 
@@ -51,6 +54,9 @@ class SessionTable {
     Duration silence_start{};
     std::optional<Duration> report_time;
   };
+
+  /// Makes `report` current, and ends the silence of the owners that it lists.
+  void renew_report(const MapState& state, Report& report);
 
   Duration time_{};
   std::map<Uuid, Report> reports_;

@@ -1,0 +1,37 @@
+#include "client/report_progress.h"
+
+#include <ranges>
+
+namespace evac {
+namespace {
+
+constexpr Duration kReportTimeout = 250ms;
+
+}  // namespace
+
+void ReportProgress::record_change() {
+  ++change_count_;
+  changed_.notify_all();
+}
+
+Task<void> ReportProgress::wait_for_change(uint64_t change_count, TimePoint deadline) {
+  co_await changed_.wait_until(deadline, [&] { return change_count_ > change_count; });
+}
+
+void ReportProgress::record_report(size_t controller_index, uint64_t change_count) {
+  reported_counts_[controller_index] = change_count;
+  reported_.notify_all();
+}
+
+Task<void> ReportProgress::wait_for_reports() {
+  const uint64_t change_count = change_count_;
+  const auto is_complete = [&](size_t index) {
+    const RpcClient& controller = *controllers_.get_connections()[index];
+    return reported_counts_[index] >= change_count || controller.is_down();
+  };
+  co_await reported_.wait_until(get_now() + kReportTimeout, [&] {
+    return std::ranges::all_of(std::views::iota(size_t{0}, reported_counts_.size()), is_complete);
+  });
+}
+
+}  // namespace evac

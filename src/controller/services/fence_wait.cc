@@ -1,0 +1,75 @@
+#include "controller/services/fence_wait.h"
+
+#include <fmt/ranges.h>
+
+#include <set>
+
+#include "protocol/heartbeat_timing.h"
+
+namespace evac {
+namespace {
+
+/// How long a fence waits for the servers that it needs.
+constexpr Duration kFenceTimeout = 5s;
+
+/// Returns the servers that have not reported `revision`, if they suffice to acknowledge a write.
+std::vector<std::string> list_unfenced_servers(const ControllerState& controller, VolumeId id,
+                                               Revision revision) {
+  // A lost disk is served again only at a later revision.
+  const auto is_unfenced = [&](DiskId disk_id) {
+    const FleetDisk& disk = controller.fleet.get_disk(disk_id);
+    return !disk.record.is_lost() && disk.session->revision < revision;
+  };
+  std::set<std::string> servers;
+  for (const FleetDisk& disk : controller.fleet.get_disks()) {
+    if (is_unfenced(disk.record.id)) servers.insert(disk.record.server);
+  }
+  const MapState& state = controller.get_map();
+  // A purge erases the entries, although lagging servers can still serve them.
+  const VolumeRecord* volume = state.find_volume(id);
+  if (volume == nullptr || volume->state == VolumeState::deleting) {
+    if (servers.size() < kReplicaCount) servers.clear();
+    return {servers.begin(), servers.end()};
+  }
+  for (uint32_t index = 0; !servers.empty() && index < state.get_extent_count(id); ++index) {
+    const ExtentEntry& entry = *state.find_entry({id, index});
+    const bool has_unfenced_set = std::ranges::any_of(
+        entry.get_copy_sets(),
+        [&](const ReplicaSet& disks) { return std::ranges::all_of(disks, is_unfenced); });
+    // A write also needs only a majority of `current` if a new write set is offered to its members.
+    const bool can_form_set = servers.size() >= kReplicaCount &&
+                              std::ranges::count_if(entry.current, is_unfenced) >= int{kMajority};
+    if (has_unfenced_set || can_form_set) return {servers.begin(), servers.end()};
+  }
+  return {};
+}
+
+}  // namespace
+
+Task<std::vector<std::string>> wait_for_fence(const ControllerState& controller, VolumeId volume,
+                                              Revision revision) {
+  // A server that lags behind could still store a write, although it is refused.
+  const TimePoint deadline = get_now() + kFenceTimeout;
+  const Fleet& fleet = controller.fleet;
+  for (size_t index = 0; index < fleet.get_disks().size() && get_now() < deadline; ++index) {
+    co_await fleet.wait_for_view(fleet.get_disks()[index].record.id, revision, deadline);
+  }
+  while (true) {
+    std::vector<std::string> servers = list_unfenced_servers(controller, volume, revision);
+    if (servers.empty() || get_now() >= deadline) co_return servers;
+    co_await sleep_for(kHeartbeatInterval);
+  }
+}
+
+Task<Result<void>> confirm_eviction(const ControllerState& controller, VolumeId volume,
+                                    std::string action) {
+  const std::vector<std::string> servers =
+      co_await wait_for_fence(controller, volume, controller.get_map().get_revision());
+  if (servers.empty()) co_return {};
+  co_return make_error(ErrorCode::io_error,
+                       "volume={} has been {}, but these unreachable servers can acknowledge the "
+                       "writes of its open connections until they are back: {}",
+                       volume, action, fmt::join(servers, ", "));
+}
+
+}  // namespace evac

@@ -1,0 +1,17 @@
+#pragma once
+
+#include "controller/controller_state.h"
+
+namespace evac {
+
+/// Waits until the writers of `volume` that were evicted up to `revision` can get no further
+/// acknowledgement. After a timeout, returns the servers that can together still give one.
+Task<std::vector<std::string>> wait_for_fence(const ControllerState& controller, VolumeId volume,
+                                              Revision revision);
+
+/// Like wait_for_fence at the present revision. A timeout is ErrorCode::io_error, whose message
+/// says that the volume has been `action`, such as "renamed".
+Task<Result<void>> confirm_eviction(const ControllerState& controller, VolumeId volume,
+                                    std::string action);
+
+}  // namespace evac
