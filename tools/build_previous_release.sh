@@ -1,13 +1,17 @@
 #!/usr/bin/env bash
-# Builds the previous release from the git history as build-previous/build/bin/evac, from which the
-# upgrade tests start.
+# Builds the earlier releases from the git history, from which the upgrade tests start.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-readonly commit=896939c directory=build-previous
-[[ ! -e $directory/$commit ]] || exit 0
-rm -rf "$directory"
-mkdir "$directory"
-git archive "$commit" | tar -x -C "$directory"
-"$directory/build.sh"
-touch "$directory/$commit"
+build_release() {
+  local commit=$1 directory=$2
+  [[ ! -e $directory/$commit ]] || return 0
+  rm -rf "$directory"
+  mkdir "$directory"
+  git archive "$commit" | tar -x -C "$directory"
+  "$directory/build.sh"
+  touch "$directory/$commit"
+}
+
+build_release 896939c build-previous
+build_release 9d38269 build-previous-0.2

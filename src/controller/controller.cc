@@ -17,6 +17,7 @@
 #include "controller/services/shard_service.h"
 #include "controller/services/status_service.h"
 #include "controller/services/trash_service.h"
+#include "controller/services/upgrade_service.h"
 #include "controller/services/volume_usage_service.h"
 #include "protocol/access.h"
 
@@ -65,6 +66,7 @@ class Controller {
         recovery_service_(state_, *server_),
         revocation_service_(state_, *server_, options),
         maintenance_service_(state_, *server_),
+        upgrade_service_(state_, *server_),
         volume_usage_service_(state_, *server_),
         status_service_(state_, *server_, options, volume_usage_service_),
         audit_service_(state_, *server_) {}
@@ -126,6 +128,7 @@ class Controller {
   RecoveryService recovery_service_;
   RevocationService revocation_service_;
   MaintenanceService maintenance_service_;
+  UpgradeService upgrade_service_;
   VolumeUsageService volume_usage_service_;
   StatusService status_service_;
   AuditService audit_service_;

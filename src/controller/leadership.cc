@@ -2,7 +2,6 @@
 
 #include "base/log.h"
 #include "controller/fleet/disk_supervisor.h"
-#include "controller/fleet/format_upgrade.h"
 #include "controller/fleet/risk_supervisor.h"
 #include "controller/map/leader_activity.h"
 #include "controller/moves/move_scheduler.h"
@@ -53,7 +52,6 @@ Task<void> act_as_leader(ControllerState& controller, VolumeService& volumes, Le
   duties.spawn(supervise_risk(controller));
   duties.spawn(volumes.collect_garbage());
   duties.spawn(empty_trash(controller.cache));
-  duties.spawn(upgrade_format(controller.cache, controller.fleet));
   for (TimePoint renewal_time = get_now();
        is_leader(controller, record) && get_now() < renewal_time + kRenewalTimeout;) {
     co_await sleep_for(kLeaderRenewalInterval);

@@ -94,6 +94,7 @@ enum class Method : uint16_t {
   list_volume_statistics = 403,
   list_volume_usage = 410,
   reserve_volume = 411,
+  finish_upgrade = 580,
 };
 
 struct EmptyResponse {};

@@ -11,7 +11,7 @@ import pytest
 from guest import boot_guest
 from harness import programs
 from harness.polling import wait_until
-from upgrade_steps import PREVIOUS_BINARY, is_mixed, restart_process
+from upgrade_steps import PREVIOUS_BINARY, finish_upgrade, restart_process
 
 # Above the 30 s after which the block layer times a request out.
 OUTAGE_SECONDS = float(os.environ.get("EVAC_OUTAGE_SECONDS", "40"))
@@ -63,7 +63,7 @@ def upgrade_cluster_and_attachments(cluster, guest):
     wait_for_commits(guest)
     for name in FILE_SYSTEMS:
         assert guest.run(f"readlink /proc/{get_serving_pid(guest, name)}/exe") == "/usr/bin/evac"
-    wait_until(lambda: not is_mixed(cluster), "the switch to the new format")
+    finish_upgrade(cluster)
 
 
 def kill_during_request(guest, name):

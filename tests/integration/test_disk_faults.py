@@ -116,9 +116,11 @@ def test_corrupt_rate_damages_stored_data(start_cluster):
     (path,) = list_disk_files(cluster, cluster.get_disk(disk_id)["server"])
     cluster.run("sim", "errors", disk_id, "--corrupt-rate", 1)
     handle = cluster.connect("volume")
-    handle.pwrite(contents, 0)
-    stored = path.read_bytes()
     blocks = [contents[offset:offset + BLOCK_SIZE] for offset in range(0, MIB, BLOCK_SIZE)]
+    # Each device write gets one wrong byte, which is in the slot's header in 1 of 17 cases.
+    for index, block in enumerate(blocks):
+        handle.pwrite(block, index * BLOCK_SIZE)
+    stored = path.read_bytes()
     assert not all(block in stored for block in blocks)
     assert_contents(handle, contents)
 

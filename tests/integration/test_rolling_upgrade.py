@@ -1,35 +1,72 @@
 """The runbook's rolling upgrade, under recorded load and during drains."""
 
+import time
+
 import pytest
 
-from harness import programs
 from background import drain_continuously, require_two_copies
 from harness.polling import wait_until
 from recorded_load import record_load
-from upgrade_steps import PREVIOUS_BINARY, is_mixed, restart_process
+from upgrade_steps import RELEASE_BINARIES, finish_upgrade, is_mixed, restart_process, use_release
 from volume_data import assert_three_copies
 
 
-@pytest.mark.skipif(not PREVIOUS_BINARY.exists(), reason="run tools/build_previous_release.sh")
-def test_clients_see_no_error_and_two_copies_remain(start_cluster, monkeypatch):
-    with monkeypatch.context() as patch:
-        patch.setattr(programs, "EVAC_BINARY", PREVIOUS_BINARY)
+@pytest.mark.parametrize("release", RELEASE_BINARIES)
+def test_clients_see_no_error_and_two_copies_remain(start_cluster, release):
+    with use_release(release):
         cluster = start_cluster(tls=True, servers=4, racks=4)
     with record_load(cluster) as load, require_two_copies(cluster), drain_continuously(cluster):
         for role in ("etcd", "controller", "storage"):
             for name in cluster.list_process_names(role):
                 restart_process(cluster, name)
                 load.wait_for_progress()
+        assert "older release" in cluster.run("upgrade", "finish", expected_status=1).stderr
         assert is_mixed(cluster)
         load.stop_clients()
         for name in cluster.list_process_names("gateway"):
             restart_process(cluster, name)
         load.start_clients()
-        wait_until(lambda: not is_mixed(cluster), "the switch to the new format")
+        finish_upgrade(cluster)
         load.wait_for_progress()
     assert_three_copies(cluster)
-    monkeypatch.setattr(programs, "EVAC_BINARY", PREVIOUS_BINARY)
-    assert "upgrade this program" in cluster.run("volume", "list", expected_status=1).stderr
+    with use_release(release):
+        assert "upgrade this program" in cluster.run("volume", "list", expected_status=1).stderr
+
+
+def test_idle_gateway_of_an_earlier_release_keeps_serving(start_cluster):
+    with use_release("0.1"):
+        cluster = start_cluster(servers=3, racks=3, gateways=1)
+        cluster.create_volume("scans", "4MiB")
+        handle = cluster.connect("scans")
+    handle.pwrite(b"old", 0)
+    # The gateway reports that request to a controller, for which it would connect again.
+    time.sleep(5)
+    for name in cluster.list_process_names("controller") + cluster.list_process_names("storage"):
+        restart_process(cluster, name)
+    # The gateway has no connection in this time, so nothing shows that it runs.
+    time.sleep(10)
+    assert is_mixed(cluster)
+    handle.pwrite(b"O", 0)
+    assert handle.pread(3, 0) == b"Old"
+
+
+def test_finish_names_what_prevents_the_switch(start_cluster):
+    def assert_refusal(cause):
+        assert cause in cluster.run("upgrade", "finish", expected_status=1).stderr
+
+    with use_release("0.2"):
+        cluster = start_cluster(servers=3, racks=3, gateways=1)
+    assert_refusal("a controller runs an older release")
+    for name in cluster.list_process_names("controller") + ["storage-0", "storage-1", "gateway-0"]:
+        restart_process(cluster, name)
+    assert_refusal("server storage-2 runs an older release")
+    cluster.kill_processes("storage-2")
+    assert_refusal("of server storage-2 is offline")
+    cluster.start_process("storage-2")
+    cluster.wait_until_healthy()
+    finish_upgrade(cluster)
+    finish_upgrade(cluster)
+    assert [event["kind"] for event in cluster.run_json("events")].count("upgraded") == 1
 
 
 def test_wait_names_the_process_that_has_not_returned(cluster):
@@ -43,10 +80,8 @@ def test_wait_names_the_process_that_has_not_returned(cluster):
         assert "Health          ok" in cluster.run("status", "--wait").stdout
 
 
-@pytest.mark.skipif(not PREVIOUS_BINARY.exists(), reason="run tools/build_previous_release.sh")
-def test_writer_from_before_the_switch_becomes_the_owner(start_cluster, monkeypatch):
-    with monkeypatch.context() as patch:
-        patch.setattr(programs, "EVAC_BINARY", PREVIOUS_BINARY)
+def test_writer_from_before_the_switch_becomes_the_owner(start_cluster):
+    with use_release("0.1"):
         cluster = start_cluster(servers=3, racks=3, gateways=1)
         cluster.create_volume("scans", "4MiB")
         cluster.connect("scans").pwrite(b"old", 0)
@@ -55,6 +90,7 @@ def test_writer_from_before_the_switch_becomes_the_owner(start_cluster, monkeypa
     writer.pwrite(b"O", 0)
     for name in cluster.list_process_names("controller") + cluster.list_process_names("storage"):
         restart_process(cluster, name)
+    finish_upgrade(cluster)
     wait_until(lambda: cluster.run_json("volume", "show", "scans")["owner"], "the owner")
     writer.pwrite(b"L", 1)
     assert writer.pread(3, 0) == b"OLd"

@@ -8,9 +8,8 @@ import pytest
 from data_directories import damage_stored_copy, find_stored_copies
 from harness import programs
 from harness.cluster import BLOCK_SIZE, KIB, MIB
-from harness.polling import wait_until
 from test_map_recovery import replace_map, wait_for_check
-from test_rolling_upgrade import PREVIOUS_BINARY, is_mixed, restart_process
+from upgrade_steps import PREVIOUS_BINARY, finish_upgrade, restart_process
 from volume_data import assert_contents, assert_three_copies, write_contents
 
 UNIT = 128 * KIB
@@ -137,7 +136,7 @@ def test_previous_release_never_opens_a_striped_volume(start_cluster, monkeypatc
         assert "finish the upgrade" in refusal.stderr
 
     restart_process(cluster, "gateway-0")
-    wait_until(lambda: not is_mixed(cluster), "the switch to the new format")
+    finish_upgrade(cluster)
     assert_contents(cluster.connect("early"), contents)
     assert cluster.run_json("volume", "create", "striped", size="8MiB")["stripe_width"] == 6
     write_contents(cluster.connect("striped"), contents)

@@ -13,6 +13,7 @@
 #include "protocol/space_messages.h"
 #include "protocol/storage_messages.h"
 #include "protocol/trash_messages.h"
+#include "protocol/upgrade_messages.h"
 
 namespace evac {
 namespace {
@@ -122,6 +123,9 @@ class Describer {
                         fmt::join(request.accepted_volumes, ","))};
   }
   Description operator()(const RotateKeyRequest& /*request*/) const { return {"key rotate"}; }
+  Description operator()(const FinishUpgradeRequest& /*request*/) const {
+    return {"upgrade finish"};
+  }
   Description operator()(const ForgetProcessRequest& request) const {
     return {"process forget", "", request.name};
   }
@@ -193,9 +197,9 @@ RequestDescription describe_request(const MapState& state, Method method, std::s
       PurgeVolumeRequest, RenameVolumeRequest, ReserveVolumeRequest, StartMaintenanceRequest,
       EndMaintenanceRequest, RevokeCertificatesRequest, AcceptLossRequest, ChangeDisksRequest,
       SetDiskRiskRequest, UpdateSettingsRequest, BackupMapRequest, RestoreMapRequest,
-      ReconcileMapRequest, RotateKeyRequest, ForgetProcessRequest, AddDiskRequest,
-      AcceptSalvageRequest, InjectFaultsRequest>(state, method,
-                                                 body.size() <= kMaximumDecodedSize ? body : "");
+      ReconcileMapRequest, RotateKeyRequest, FinishUpgradeRequest, ForgetProcessRequest,
+      AddDiskRequest, AcceptSalvageRequest, InjectFaultsRequest>(
+      state, method, body.size() <= kMaximumDecodedSize ? body : "");
 }
 
 }  // namespace evac

@@ -86,11 +86,13 @@ void check_salvaged_disks(const ControllerState& controller, Checks& checks) {
 }
 
 void check_format(const MapState& map, Checks& checks) {
-  if (map.is_upgraded()) return;
+  if (map.uses_format_3()) return;
   checks.push_back(
       {"mixed_versions", CheckSeverity::info,
-       "The cluster uses format 1, because a process is older than version 0.2 or is not running",
-       "Upgrade and start every controller, storage server, gateway and library client."});
+       fmt::format("The cluster uses format {}, which lacks the safeguards of format {}",
+                   map.get_cluster()->format_version, kMapFormatVersion),
+       "Upgrade every controller, storage server, gateway and library client, and run `evac "
+       "upgrade finish`."});
 }
 
 void check_encryption(const MapState& map, Checks& checks) {

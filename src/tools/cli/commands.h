@@ -32,6 +32,7 @@ void register_process_commands(Command root);
 void register_statistics_command(Command volume_group);
 void register_volume_extents_command(Command volume_group);
 void register_reservation_commands(Command volume_group);
+void register_upgrade_commands(Command root);
 void register_run_command(Command root);
 
 /// In the order of `evac --help`.
@@ -53,6 +54,7 @@ inline constexpr std::array kCommandRegistrars = {
     register_key_commands,
     register_fleet_commands,
     register_setup_command,
+    register_upgrade_commands,
     register_run_command,
 };
 // clang-format on
