@@ -153,6 +153,13 @@ Version Quorum::get_exhaustive_floor() const {
   return std::min(floor, get_synchronization_floor());
 }
 
+bool Quorum::can_be_saved_above(Version version) const {
+  return std::ranges::any_of(entry_.get_copy_sets(), [&](const ReplicaSet& disks) {
+    const AnswerList verified = sort_answers(disks, true);
+    return verified.empty() || verified.front().version > version;
+  });
+}
+
 bool Quorum::permits_floor() const {
   const AnswerList sorted = sort_answers(entry_.current, true);
   return !entry_.is_moving() && sorted.size() == kReplicaCount &&

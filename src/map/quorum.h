@@ -79,6 +79,8 @@ class Quorum {
   /// Like get_synchronization_floor, but lower where exhaustive answers prove that a version was
   /// never saved. It applies only if no higher version is readable.
   Version get_exhaustive_floor() const;
+  /// False if each copy set has a verified member that holds nothing above `version`.
+  bool can_be_saved_above(Version version) const;
 
   /// True if the three members of `current` hold one version, or only versions above the entry's
   /// fence. No read can then return a version that a floor at the fence would outrank.

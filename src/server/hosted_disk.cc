@@ -57,6 +57,7 @@ void HostedDisk::apply_entry(ExtentId extent, const std::optional<ExtentEntry>& 
   if (entry->epoch <= replica->entry.epoch) return;
   replica->cancel_synchronization();
   replica->entry = *entry;
+  if (!entry->is_moving()) replica->unread_blocks = std::vector<bool>();
   // A member of any copy set can have lost an acknowledged write before this process started.
   if (!replica->is_verified && (contains_disk(entry->current, id) || !is_loaded)) {
     unverified_extents.insert(extent);

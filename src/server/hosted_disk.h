@@ -19,6 +19,8 @@ struct SynchronizationJob {
   uint32_t source_change_count = 0;
   bool keeps_reserve = false;
   uint32_t copied_block_count = 0;
+  /// The runs whose copies were corrupt when they were read back.
+  uint32_t failed_read_back_count = 0;
   /// The job stops when it has had no waiter for a while.
   size_t waiter_count = 0;
   TimePoint last_wait_end;
@@ -58,6 +60,8 @@ struct Replica {
   /// The offline member for which the synchronizations have been waiting since `wait_start`.
   DiskId awaited_member = DiskId::none;
   TimePoint wait_start;
+  /// By index, the blocks to read back before a cutover. Empty until a transition synchronizes.
+  std::vector<bool> unread_blocks;
   /// Oldest first.
   IntrusiveList<AdmittedWrite> admitted_writes;
   Signal write_completed;

@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "net/rpc/rpc_server.h"
+#include "server/membership.h"
 #include "server/volume_space.h"
 
 namespace evac {
@@ -91,6 +92,8 @@ void apply_map_update(ShardState& shard, const HeartbeatRequest::Response& updat
       continue;
     }
     disk.store->raise_map_revision(update.revision);
+    for (const ExtentUpdate& extent : update.extents)
+      prepare_entry_change(disk, extent, update.revision);
     for (const ExtentId extent : disk.mirror.apply_update(update)) {
       if (!disk.replicas.contains(extent)) disk.store->drop_extent(extent);
     }

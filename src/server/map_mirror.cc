@@ -171,6 +171,11 @@ void MapMirror::apply_records(const RecordUpdate& update) {
   for (const std::string& key : unneeded_keys) store_.get_records().erase_record(key);
 }
 
+Epoch MapMirror::get_stored_epoch(ExtentId extent) const {
+  const auto entry = find_record<ExtentEntry>(store_, make_entry_key(extent));
+  return entry ? entry->epoch : Epoch::none;
+}
+
 bool MapMirror::has_volume(VolumeId volume) const {
   const auto first = extents_.lower_bound({volume, 0});
   return first != extents_.end() && first->volume == volume;

@@ -24,6 +24,8 @@ class MapMirror {
   /// position is durable before anything is freed. Returns the extents that the update takes from
   /// the disk.
   std::vector<ExtentId> apply_update(const HeartbeatRequest::Response& update);
+  /// Returns the epoch of the entry that the disk stores for `extent`, or Epoch::none.
+  Epoch get_stored_epoch(ExtentId extent) const;
   /// Adds the disk's state to a heartbeat.
   void extend_heartbeat(HeartbeatRequest& request);
 

@@ -50,6 +50,14 @@ class ScriptedExtentTest : public ScriptedClusterTest {
     if (old_image) get_image(disk) = std::move(*old_image);
     get_server(disk).start_process();
     co_await sleep_for(kStartTime);
+    co_await wait_until_serving(client, disk);
+  }
+
+  Task<void> wait_until_replaced(DiskId disk) {
+    while (map.find_entry(extent)->has_member(disk)) co_await sleep_for(100ms);
+  }
+
+  Task<void> wait_until_serving(VolumeClient& client, DiskId disk) {
     RpcClient& connection = client.get_connections().get_client(map.find_disk(disk)->address);
     while (!co_await connection.call(ProbeShardRequest{})) co_await sleep_for(100ms);
   }
@@ -89,12 +97,18 @@ class ScriptedExtentTest : public ScriptedClusterTest {
     const DiskId target = std::ranges::find_if(map.get_disks(), [&](const auto& disk) {
                             return !entry.has_member(disk.first);
                           })->first;
-    ExtentPage page = *map.find_page(extent);
-    page[0] = entry.start_transition({entry.current[1], entry.current[2], target});
-    const std::unique_ptr<MapStore> store = database.create_store("client");
-    EVAC_CO_TRY(co_await store->commit({.changes = {encode_record(make_page_key(extent), page)}}));
+    EVAC_CO_TRY(co_await commit_entry(
+        entry.start_transition({entry.current[1], entry.current[2], target})));
     co_await sleep_for(kStartTime);
     co_return target;
+  }
+
+  Task<Result<void>> commit_entry(ExtentEntry new_entry) {
+    ExtentPage page = *map.find_page(extent);
+    page[0] = std::move(new_entry);
+    const std::unique_ptr<MapStore> store = database.create_store("client");
+    EVAC_CO_TRY(co_await store->commit({.changes = {encode_record(make_page_key(extent), page)}}));
+    co_return {};
   }
 
   ExtentId extent;

@@ -26,10 +26,6 @@ class SynchronizationTest : public ScriptedExtentTest {
     return call_replica(client, disk, Generation::none, ReadBlockRequest{});
   }
 
-  Task<void> wait_until_replaced(DiskId disk) {
-    while (map.find_entry(extent)->has_member(disk)) co_await sleep_for(100ms);
-  }
-
   /// Writes kSavedValue to block 0 and kOtherValue to block 1. Block 0 then becomes unreadable on
   /// `entry.current[0]`.
   Task<Result<void>> create_unreadable_block(VolumeClient& client) {

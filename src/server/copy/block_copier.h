@@ -19,6 +19,8 @@ class BlockCopier {
   /// with ErrorCode::unavailable if `source` fails.
   Task<Result<void>> copy_blocks(DiskId source, std::vector<uint32_t> indices);
   Task<Result<void>> store_blocks(std::vector<Block> blocks);
+  /// Fails if the job is paused, has no waiter or could not write.
+  Result<void> check_continuation() const;
   SpaceClass get_space_class() const;
   bool is_new_member() const { return !contains_disk(observed_.entry.current, disk_.id); }
 
@@ -26,7 +28,6 @@ class BlockCopier {
   bool is_planned() const { return is_more_urgent(IoPriority::repair, job_.priority); }
   /// True if another new member needs the same blocks, and writes wait for both.
   bool shares_source() const;
-  Result<void> check_continuation() const;
   /// Removes a prefix from `indices`, and returns when its writes have started.
   Task<Result<void>> copy_batch(DiskId source, std::span<const uint32_t>& indices);
   void adjust_batch_size(size_t pulled_count, Duration pull_time);

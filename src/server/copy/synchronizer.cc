@@ -2,7 +2,9 @@
 
 #include "base/log.h"
 #include "server/copy/block_copier.h"
-#include "server/copy/copy_plan.h"
+#include "server/copy/copy_space.h"
+#include "server/copy/read_back.h"
+#include "server/replica/refusal_record.h"
 
 namespace evac {
 namespace {
@@ -14,6 +16,8 @@ constexpr uint32_t kSmallExtentBlocks = 64;
 /// The tables of a smaller extent are together no larger than one block.
 constexpr uint32_t kLargeTableBlocks = 2048;
 constexpr size_t kMaximumUnscrubbedCopies = 65536;
+/// After this many, the controller chooses another disk.
+constexpr uint32_t kMaximumFailedReadBacks = 3;
 
 /// The timeout keeps a silent member of one extent from delaying the others.
 Task<void> hold_permit(Semaphore::Permit permit, Duration timeout) {
@@ -33,6 +37,47 @@ class Synchronization {
         copier_(shard, disk, replica.extent, observed_, job) {}
 
   Task<Result<void>> run() {
+    const ExtentEntry& entry = observed_.entry;
+    // A new member also has the writes of clients, and the copies of an earlier process.
+    if (entry.is_moving() && replica_.unread_blocks.empty()) {
+      replica_.unread_blocks.assign(shard_.view.get_cluster().extent_blocks,
+                                    copier_.is_new_member());
+    }
+    EVAC_CO_TRY(co_await copy_from_peers());
+    disk_.mark_verified(replica_);
+    if (omitted_version_ != Version{})
+      co_await record_refusal(*disk_.store, replica_, omitted_version_);
+    if (needs_read_back()) co_return co_await verify_copies();
+    if (job_.copied_block_count > 0 && disk_.unscrubbed_copies.size() < kMaximumUnscrubbedCopies) {
+      disk_.unscrubbed_copies.push_back(replica_.extent);
+    }
+    co_return {};
+  }
+
+ private:
+  /// A cutover frees the former copies, so the new ones must be known to be intact. The exception
+  /// is one that all I/O waits for, and that frees only failed disks.
+  bool needs_read_back() const {
+    const ExtentEntry& entry = observed_.entry;
+    if (!entry.is_moving() || !contains_disk(*entry.next, disk_.id)) return false;
+    return share_majority(entry.current, *entry.next) ||
+           std::ranges::any_of(entry.get_members(), [&](DiskId disk) {
+             return !contains_disk(*entry.next, disk) &&
+                    make_presence_lookup()(disk) < DiskPresence::failed;
+           });
+  }
+
+  Task<Result<void>> verify_copies() {
+    const uint32_t corrupt_count =
+        EVAC_CO_TRY(co_await read_back_blocks(shard_, disk_, replica_, copier_, job_.priority));
+    if (corrupt_count == 0) co_return {};
+    ++job_.failed_read_back_count;
+    co_return make_error(ErrorCode::io_error,
+                         "{} has not stored block_count={} of extent={} intact", disk_.id,
+                         corrupt_count, replica_.extent);
+  }
+
+  Task<Result<void>> copy_from_peers() {
     // A planned move fails here if the disk lacks room for the extent's reservation.
     EVAC_CO_TRY(disk_.store->reserve_space(replica_.extent, 0, copier_.get_space_class()));
     if (shard_.view.get_cluster().extent_blocks > kSmallExtentBlocks) {
@@ -47,26 +92,25 @@ class Synchronization {
       if (has_all_versions() && co_await adopt_floor()) disk_.mark_verified(replica_);
       EVAC_CO_TRY(result);
     }
-    EVAC_CO_TRY(co_await adopt_floor());
-    if (job_.copied_block_count > 0 && disk_.unscrubbed_copies.size() < kMaximumUnscrubbedCopies) {
-      disk_.unscrubbed_copies.push_back(replica_.extent);
+    // No peer has an intact copy of these blocks.
+    for (const MissingBlock& block : missing_) {
+      if (get_local_block(block.index).state == BlockState::corrupt) set_unread(block.index, false);
     }
+    EVAC_CO_TRY(co_await adopt_floor());
     co_return {};
   }
 
- private:
   Task<Result<void>> copy_missing_blocks(bool is_exhaustive) {
     // This replica's own table can mask its read errors.
     missing_ = co_await find_missing_blocks(
         observed_.entry, tables_, std::bind_front(&Synchronization::get_local_block, this),
         rank_sources(), is_exhaustive);
     if (missing_.empty()) co_return {};
-    const auto new_block_count = std::ranges::count_if(missing_, [&](const MissingBlock& block) {
-      return block.sources[0].block.state != BlockState::zero &&
-             get_local_block(block.index).state == BlockState::zero;
-    });
-    const auto reservation = EVAC_CO_TRY(disk_.store->reserve_space(
-        replica_.extent, static_cast<uint32_t>(new_block_count), select_space_class()));
+    // The trims can free the space that the other blocks need.
+    EVAC_CO_TRY(co_await store_zero_blocks());
+    const CopySpace space =
+        EVAC_CO_TRY(reserve_copy_space(disk_, replica_, tables_, select_space_class(), missing_));
+    omitted_version_ = std::max(omitted_version_, space.omitted_version);
     Result<void> source_status;
     while (const std::optional<DiskId> source = find_next_source()) {
       Result<void> result = co_await copy_from_source(*source);
@@ -132,6 +176,10 @@ class Synchronization {
       disk_.degraded.notify_all();
     }
     co_return check_missing_blocks(true);
+  }
+
+  void set_unread(uint32_t index, bool is_unread) {
+    if (observed_.entry.is_moving()) replica_.unread_blocks[index] = is_unread;
   }
 
   BlockInfo get_local_block(uint32_t index) const {
@@ -245,22 +293,31 @@ class Synchronization {
     return std::nullopt;
   }
 
-  /// Copies the blocks whose next source is `source`, in the order of their position on it.
-  Task<Result<void>> copy_from_source(DiskId source) {
-    const TableSet::Table& table = tables_.get_tables().at(source);
-    std::vector<uint32_t> positions;
+  /// Stores the blocks whose next source holds zeros.
+  Task<Result<void>> store_zero_blocks() {
     std::vector<Block> zero_blocks;
     for (MissingBlock& block : missing_) {
       const MissingBlock::Source* next = find_untried_source(block);
-      if (next == nullptr || next->disk != source) continue;
+      if (next == nullptr || next->block.state != BlockState::zero) continue;
       ++block.tried_count;
-      if (next->block.state == BlockState::zero) {
-        zero_blocks.push_back({block.index, next->block.version});
-      } else {
-        positions.push_back(table.positions.at(block.index));
-      }
+      zero_blocks.push_back({block.index, next->block.version});
     }
-    EVAC_CO_TRY(co_await copier_.store_blocks(std::move(zero_blocks)));
+    return copier_.store_blocks(std::move(zero_blocks));
+  }
+
+  /// Copies the blocks whose next source is `source`, in the order of their position on it.
+  Task<Result<void>> copy_from_source(DiskId source) {
+    EVAC_CO_TRY(co_await store_zero_blocks());
+    const TableSet::Table& table = tables_.get_tables().at(source);
+    std::vector<uint32_t> positions;
+    for (MissingBlock& block : missing_) {
+      const MissingBlock::Source* next = find_untried_source(block);
+      if (next == nullptr || next->disk != source || next->block.state == BlockState::zero)
+        continue;
+      ++block.tried_count;
+      positions.push_back(table.positions.at(block.index));
+      set_unread(block.index, true);
+    }
     std::ranges::sort(positions);
     std::vector<uint32_t> indices;
     indices.reserve(positions.size());
@@ -277,15 +334,20 @@ class Synchronization {
   BlockCopier copier_;
   TableSet tables_;
   std::vector<MissingBlock> missing_;
+  /// The highest version that this disk had no space for.
+  Version omitted_version_;
 };
 
 Task<void> run_job(ShardState& shard, HostedDisk& disk, Replica& replica, SynchronizationJob& job) {
   while (!job.result) {
     const uint32_t change_count = job.source_change_count;
+    const uint32_t failed_count = job.failed_read_back_count;
     Result<void> result = co_await Synchronization(shard, disk, replica, job).run();
-    if (result || job.source_change_count == change_count) job.result = std::move(result);
+    const bool is_repeated = job.failed_read_back_count != failed_count
+                                 ? job.failed_read_back_count < kMaximumFailedReadBacks
+                                 : !result && job.source_change_count != change_count;
+    if (!is_repeated) job.result = std::move(result);
   }
-  if (*job.result) disk.mark_verified(replica);
   job.ended.notify_all();
 }
 

@@ -14,7 +14,8 @@ constexpr Duration kFirstRetryDelay = 20ms;
 constexpr Duration kMaximumRetryDelay = 500ms;
 
 Task<void> clear_salvage_mark(HostedDisk& disk) {
-  while (disk.store->is_salvaged()) {
+  // The first entries can show that the disk was rolled back, which also sets the mark.
+  while (!disk.store->has_failed()) {
     co_await sleep_for(kMaximumRetryDelay);
     if (disk.is_loaded && disk.unverified_extents.empty())
       disk.store->get_records().erase_record(kSalvagedKey);

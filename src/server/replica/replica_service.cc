@@ -5,6 +5,8 @@
 #include "protocol/access.h"
 #include "protocol/heartbeat_timing.h"
 #include "server/copy/synchronizer.h"
+#include "server/membership.h"
+#include "server/replica/refusal_record.h"
 #include "server/replica/scrubber.h"
 #include "server/replica/write_rules.h"
 
@@ -265,7 +267,20 @@ Task<Result<WriteBlockRequest::Response>> ReplicaService::write_blocks(
       EVAC_CO_TRY(rules.check_write_back());
     }
   }
-  co_return co_await store_blocks(target, writes);
+  // The members of `current` limit how much clients store. A new member must take whatever they
+  // take, or a move would make overwrites fail.
+  const bool is_write_back = writes[0].is_write_back;
+  const bool is_limited = contains_disk(target.replica->entry.current, target.disk->id) &&
+                          (!is_write_back || peer.version > kFirstWireFormatVersion);
+  auto response =
+      co_await store_blocks(target, writes, is_limited ? SpaceClass::client : SpaceClass::repair);
+  if (response || response.error().code != ErrorCode::no_space) co_return response;
+  // This code makes the reader ask all members, after which it can return a lower version.
+  if (is_write_back && is_limited) response.error().code = ErrorCode::fenced;
+  if (!is_write_back && target.replica->is_verified) {
+    co_await record_refusal(*target.disk->store, *target.replica, writes[0].block.version);
+  }
+  co_return response;
 }
 
 Task<Result<RepairBlockRequest::Response>> ReplicaService::repair_block(
@@ -289,11 +304,11 @@ Task<Result<RepairBlockRequest::Response>> ReplicaService::repair_block(
                          request.version);
   }
   const WriteBlockRequest write{request.header, fetched.blocks[0], true};
-  co_return co_await store_blocks(target, {&write, 1});
+  co_return co_await store_blocks(target, {&write, 1}, SpaceClass::repair);
 }
 
 Task<Result<WriteBlockRequest::Response>> ReplicaService::store_blocks(
-    const Target& target, std::span<const WriteBlockRequest> writes) {
+    const Target& target, std::span<const WriteBlockRequest> writes, SpaceClass space_class) {
   const WriteBlockRequest& request = writes.front();
   EVAC_CO_TRY(target.disk->monitor.check_admission());
   Replica& replica = *target.replica;
@@ -304,16 +319,11 @@ Task<Result<WriteBlockRequest::Response>> ReplicaService::store_blocks(
   replica.admitted_writes.push_back(admitted);
   const ScopeExit complete([&] { replica.write_completed.notify_all(); });
   ++target.disk->client_request_count;
-  // The members of `current` limit how much clients store. A new member must take whatever they
-  // take, or a move would make overwrites fail.
-  const bool is_limited =
-      !request.is_write_back && contains_disk(replica.entry.current, target.disk->id);
   std::vector<Block> blocks;
   blocks.reserve(writes.size());
   for (const WriteBlockRequest& write : writes) blocks.push_back(write.block);
   const Result<void> result = co_await target.disk->store->write_blocks(
-      request.header.extent, std::move(blocks), IoPriority::client,
-      is_limited ? SpaceClass::client : SpaceClass::repair);
+      request.header.extent, std::move(blocks), IoPriority::client, space_class);
 
   // A write that completes after a later fence counts, because tables wait for it.
   const bool is_dropped = replica.entry.epoch == Epoch::none;
@@ -353,6 +363,10 @@ Task<Result<OfferEntryRequest::Response>> ReplicaService::offer_entry(
       found != disk->replicas.end() &&
       !share_majority(request.entry.current, found->second->entry.current)) {
     co_return make_error(ErrorCode::retry, "the cutover of extent={} has to come from the map",
+                         header.extent);
+  }
+  if (has_former_membership(*disk, header.extent, request.entry)) {
+    co_return make_error(ErrorCode::retry, "the rejoin of extent={} has to come from the map",
                          header.extent);
   }
   disk->apply_entry(header.extent, request.entry, header.map_revision, true);
@@ -437,7 +451,7 @@ Task<Result<FetchBlocksRequest::Response>> ReplicaService::fetch_blocks(
         co_await store.read_blocks(request.header.extent, request.indices, request.priority);
   }
   EVAC_CO_TRY(find_serving_disk(request.header.disk));
-  target.disk->last_copy_time = get_now();
+  if (!response.blocks.empty()) target.disk->last_copy_time = get_now();
   if (response.blocks.size() + response.deferred_count < request.indices.size()) {
     target.disk->degraded.notify_all();
   }

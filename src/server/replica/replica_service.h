@@ -33,7 +33,8 @@ class ReplicaService {
   Task<Result<WriteBlockRequest::Response>> write_blocks(std::span<const WriteBlockRequest> writes,
                                                          const RpcPeer& peer);
   Task<Result<WriteBlockRequest::Response>> store_blocks(const Target& target,
-                                                         std::span<const WriteBlockRequest> writes);
+                                                         std::span<const WriteBlockRequest> writes,
+                                                         SpaceClass space_class);
   ReplicaStatus make_status(const Target& target) const;
   ReplicaStatus make_current_status(const Target& target) const;
 

@@ -14,6 +14,8 @@ constexpr double kMinimumBytesPerSecond = 1 * kMiB;
 constexpr double kUrgentBytesPerSecond = 8 * kMiB;
 /// The scrubber leaves a disk to the copies until it has had none for this long.
 constexpr Duration kDelayAfterCopy = 2s;
+/// Copies delay each batch by at most this, so that no stream of them stops the scrubber.
+constexpr Duration kMaximumCopyDelay = 10s;
 constexpr Duration kIdleInterval = 1s;
 /// A disk that takes less than this to scrub is scrubbed this often, whatever the scrub period.
 constexpr Duration kMaximumPassInterval = 1h;
@@ -34,6 +36,8 @@ struct ScrubProgress {
   std::optional<ExtentId> next_extent;
   WallTime pass_start;
   std::optional<WallTime> last_completion;
+  /// A block of this pass was neither verified nor found corrupt, because all reads failed.
+  bool has_unchecked_block = false;
 };
 
 uint64_t count_damage(const HostedDisk& disk) {
@@ -105,6 +109,7 @@ class Scrubber {
   Task<void> start_pass() {
     start_time_ = get_now();
     progress_.pass_start = get_wall_time();
+    progress_.has_unchecked_block = false;
     if (const Result<uint32_t> result = co_await scrub_metadata(*disk_.store); !result) {
       log_message(LogLevel::warning, "cannot repair metadata: disk={} cause={}", disk_.id,
                   result.error().message);
@@ -117,15 +122,19 @@ class Scrubber {
   Task<void> continue_pass() {
     if (pending_.empty()) {
       progress_.next_extent.reset();
+      if (progress_.has_unchecked_block) co_return;
       disk_.last_scrub_time = progress_.last_completion = get_wall_time();
       co_return;
     }
     const PendingExtent pending = pending_.front();
     const double rate = compute_pass_rate();
-    co_await scrub_extent(shard_, disk_, pending.extent, [&] {
+    const auto unreadable_indices = co_await scrub_extent(shard_, disk_, pending.extent, [&] {
       is_urgent_ |= count_damage(disk_) > damage_before_pass_;
       return std::max(
           {is_urgent_ ? kUrgentBytesPerSecond : kMinimumBytesPerSecond, get_nominal_rate(), rate});
+    });
+    progress_.has_unchecked_block |= std::ranges::any_of(unreadable_indices, [&](uint32_t index) {
+      return disk_.store->get_block_info(pending.extent, index).state == BlockState::data;
     });
     pending_.pop_front();
     pending_bytes_ -= pending.size_bytes;
@@ -178,7 +187,9 @@ Task<std::vector<uint32_t>> scrub_extent(const ShardState& shard, HostedDisk& di
       indices.push_back(table[index].index);
     }
     if (get_bytes_per_second) {
-      for (; get_now() < disk.last_copy_time + kDelayAfterCopy; end_time = get_now()) {
+      const TimePoint deadline = get_now() + kMaximumCopyDelay;
+      for (; get_now() < std::min(disk.last_copy_time + kDelayAfterCopy, deadline);
+           end_time = get_now()) {
         co_await sleep_for(kIdleInterval);
       }
       const auto byte_count = static_cast<double>(indices.size() * kBlockSize);

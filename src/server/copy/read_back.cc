@@ -1,0 +1,42 @@
+#include "server/copy/read_back.h"
+
+namespace evac {
+
+Task<Result<uint32_t>> read_back_blocks(ShardState& shard, HostedDisk& disk, Replica& replica,
+                                        const BlockCopier& copier, IoPriority priority) {
+  std::vector<bool>& unread_blocks = replica.unread_blocks;
+  if (std::ranges::none_of(unread_blocks, std::identity())) co_return 0;
+  BlockStore& store = *disk.store;
+  std::vector<uint32_t> indices;
+  for (const BlockInfo& block : store.get_table(replica.extent, 0, unread_blocks.size())) {
+    if (block.state != BlockState::zero && unread_blocks[block.index])
+      indices.push_back(block.index);
+  }
+  uint32_t corrupt_count = 0;
+  for (std::span<const uint32_t> remaining(indices); !remaining.empty();) {
+    const BufferBudget::Lease lease = co_await shard.copy_target.get_buffers(disk.id).acquire_lease(
+        priority, std::min(remaining.size(), BufferBudget::kBatchBlocks));
+    EVAC_CO_TRY(copier.check_continuation());
+    const std::span batch = remaining.first(BufferBudget::get_block_count(lease));
+    remaining = remaining.subspan(batch.size());
+    const std::vector<Block> blocks =
+        co_await store.read_blocks(replica.extent, {batch.begin(), batch.end()}, priority);
+    for (const Block& block : blocks) unread_blocks[block.index] = false;
+    if (!blocks.empty()) disk.last_copy_time = get_now();
+    for (const uint32_t index : batch) {
+      if (!unread_blocks[index]) continue;
+      if (store.get_block_info(replica.extent, index).state == BlockState::corrupt) {
+        ++corrupt_count;
+      } else if (!co_await store.read_block(replica.extent, index, priority)) {
+        // The second read excludes a corrupt block that a client has replaced since.
+        co_return make_error(ErrorCode::io_error, "{} cannot read back extent={} block_index={}",
+                             disk.id, replica.extent, index);
+      }
+      unread_blocks[index] = false;
+    }
+  }
+  if (corrupt_count > 0) disk.degraded.notify_all();
+  co_return corrupt_count;
+}
+
+}  // namespace evac

@@ -1,0 +1,13 @@
+#pragma once
+
+#include "server/copy/block_copier.h"
+
+namespace evac {
+
+/// Reads the `unread_blocks` of `replica` from the disk at `priority`, and returns how many are
+/// corrupt. Fails with ErrorCode::io_error if the disk cannot tell, and like `copier` if the job
+/// must stop. A further call continues where this one ended.
+Task<Result<uint32_t>> read_back_blocks(ShardState& shard, HostedDisk& disk, Replica& replica,
+                                        const BlockCopier& copier, IoPriority priority);
+
+}  // namespace evac

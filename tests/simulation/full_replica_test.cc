@@ -1,0 +1,140 @@
+// Writes that full replicas have refused must not block reads, verification or repair.
+
+#include "simulation/scripted_extent.h"
+
+namespace evac::simulation {
+namespace {
+
+constexpr uint32_t kBlockCount = 2048;
+/// What clients can store on a disk of 64 MiB.
+constexpr uint32_t kFittingBlockCount = 896;
+/// More than the reserve of such a disk.
+constexpr uint32_t kRefusedBlockCount = 64;
+constexpr uint8_t kValue = 1;
+
+/// Of the three disks, only the last has space beyond kFittingBlockCount.
+class FullReplicaTest : public ScriptedExtentTest {
+ protected:
+  FullReplicaTest()
+      : ScriptedExtentTest({.server_count = 3,
+                            .rack_count = 3,
+                            .disk_size = 128 * kMiB,
+                            .extent_blocks = kBlockCount}) {
+    for (const size_t index : {0, 1}) cluster.get_slots()[index].image->size_bytes = 64 * kMiB;
+  }
+
+  std::vector<DiskId> list_small_disks() {
+    std::vector<DiskId> disks(entry.current.begin(), entry.current.end());
+    std::erase_if(disks,
+                  [&](DiskId disk) { return &get_slot(disk) == &cluster.get_slots().back(); });
+    return disks;
+  }
+
+  static Task<Result<void>> write_blocks(Volume& volume, uint32_t first_index) {
+    const Buffer block = make_block(kValue);
+    co_return co_await run_concurrently(kFittingBlockCount, 1, [&](size_t position) {
+      return volume.write((first_index + position) * kBlockSize, block);
+    });
+  }
+
+  Task<Result<std::shared_ptr<Volume>>> fill_disks(VolumeClient& client) {
+    extent = {EVAC_CO_TRY(co_await create_volume(client, "volume", kBlockCount * kBlockSize)).id,
+              0};
+    entry = *map.find_entry(extent);
+    co_await sleep_for(kStartTime);
+    std::shared_ptr<Volume> volume = EVAC_CO_TRY(co_await client.open_volume("volume"));
+    EVAC_CO_TRY(co_await write_blocks(*volume, 0));
+    co_return volume;
+  }
+
+  /// Returns the writer, which stays the owner while it is open.
+  Task<Result<std::shared_ptr<Volume>>> create_refused_writes(VolumeClient& client) {
+    std::shared_ptr<Volume> volume = EVAC_CO_TRY(co_await fill_disks(client));
+    const Buffer block = make_block(2);
+    EVAC_CO_TRY(co_await run_concurrently(
+        kRefusedBlockCount, kRefusedBlockCount, [&](size_t position) -> Task<Result<void>> {
+          const Result<void> result =
+              co_await volume->write((kFittingBlockCount + position) * kBlockSize, block);
+          EXPECT_TRUE(!result && result.error().code == ErrorCode::no_space);
+          co_return {};
+        }));
+    uint32_t copy_count = 0;
+    for (const DiskId disk : entry.current) {
+      copy_count += EVAC_CO_TRY(co_await fetch_summary(client, disk)).summary.data_block_count;
+    }
+    EXPECT_EQ(copy_count, kReplicaCount * kFittingBlockCount + kRefusedBlockCount);
+    co_return volume;
+  }
+
+  Task<Result<GetTableRequest::Response>> fetch_summary(VolumeClient& client, DiskId disk) {
+    co_await wait_until_serving(client, disk);
+    co_return co_await call_replica(client, disk, Generation::none, GetTableRequest{});
+  }
+
+  Task<Result<void>> expect_verified_within_limit(VolumeClient& client) {
+    co_await sleep_for(kStartTime);
+    for (const DiskId disk : list_small_disks()) {
+      const auto table = EVAC_CO_TRY(co_await fetch_summary(client, disk));
+      EXPECT_TRUE(table.status.is_verified);
+      EXPECT_EQ(table.summary.data_block_count, kFittingBlockCount);
+    }
+    co_return {};
+  }
+};
+
+TEST_F(FullReplicaTest, ServesAcknowledgedBlocksAfterAllServersRestart) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    const auto writer = EVAC_CO_TRY(co_await create_refused_writes(client));
+    for (Machine& server : cluster.get_servers()) server.stop_process(StopKind::kill);
+    for (Machine& server : cluster.get_servers()) server.start_process();
+    EVAC_CO_TRY(co_await expect_verified_within_limit(client));
+    EXPECT_EQ(EVAC_CO_TRY(co_await read_value(client)), kValue);
+    co_return {};
+  });
+}
+
+TEST_F(FullReplicaTest, ReadsSpreadNoRefusedWriteIntoReserve) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    const auto writer = EVAC_CO_TRY(co_await create_refused_writes(client));
+    for (uint32_t count = 0; count < 4 * kRefusedBlockCount; ++count) {
+      const uint64_t index = kFittingBlockCount + count % kRefusedBlockCount;
+      EVAC_CO_TRY(co_await writer->read(index * kBlockSize, kBlockSize));
+    }
+    co_return co_await expect_verified_within_limit(client);
+  });
+}
+
+TEST_F(FullReplicaTest, RepairsFailedDiskBesideFullMember) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    const auto writer = EVAC_CO_TRY(co_await create_refused_writes(client));
+    const DiskId failed_disk = list_small_disks()[0];
+    RpcClient& server = client.get_connections().get_client(map.find_disk(failed_disk)->address);
+    cluster.inject_faults(get_slot(failed_disk), {.fail = true});
+    EVAC_CO_TRY(co_await server.call(AddDiskRequest{"replacement", 128 * kMiB}));
+    co_await wait_until_replaced(failed_disk);
+    EXPECT_EQ(EVAC_CO_TRY(co_await read_value(client)), kValue);
+    co_return {};
+  });
+}
+
+/// The images have a record of a refusal, which must not excuse them from the later writes.
+TEST_F(FullReplicaTest, AppliesTrimsBeforeWritesAfterRollback) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    const auto writer = EVAC_CO_TRY(co_await create_refused_writes(client));
+    std::map<DiskId, MemoryDisk> old_images;
+    for (const DiskId disk : list_small_disks()) old_images.emplace(disk, get_image(disk));
+    EVAC_CO_TRY(co_await writer->write_zeroes(0, kFittingBlockCount * kBlockSize));
+    EVAC_CO_TRY(co_await write_blocks(*writer, kFittingBlockCount));
+    for (const auto& [disk, image] : old_images) {
+      get_server(disk).stop_process(StopKind::kill);
+      get_image(disk) = image;
+      get_server(disk).start_process();
+    }
+    EVAC_CO_TRY(co_await expect_verified_within_limit(client));
+    EXPECT_EQ(EVAC_CO_TRY(co_await read_value(client, kFittingBlockCount)), kValue);
+    co_return {};
+  });
+}
+
+}  // namespace
+}  // namespace evac::simulation

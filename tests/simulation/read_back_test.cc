@@ -1,0 +1,52 @@
+// A cutover frees a copy only after its replacement has been read from the disk.
+
+#include "simulation/scripted_extent.h"
+
+namespace evac::simulation {
+namespace {
+
+constexpr Generation kWriter{5};
+constexpr uint8_t kValue = 1;
+
+using ReadBackTest = ScriptedExtentTest;
+
+TEST_F(ReadBackTest, ReplacesDamagedMirroredWriteBeforeCutover) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await create_extent(client));
+    EVAC_CO_TRY(co_await open_transition(client));
+    const ExtentEntry moving = *map.find_entry(extent);
+    for (const DiskId disk : moving.get_members()) {
+      EVAC_CO_TRY(co_await write_block(client, disk, kWriter, kValue));
+    }
+    for (const DiskId disk : *moving.next) corrupt_blocks(disk, kValue);
+    EVAC_CO_TRY(co_await client.get_controllers().call(
+        UpdateSettingsRequest{.is_evacuation_paused = false}));
+    co_await wait_until_replaced(entry.current[0]);
+    EXPECT_EQ(EVAC_CO_TRY(co_await read_value(client)), kValue);
+    co_return {};
+  });
+}
+
+TEST_F(ReadBackTest, KeepsDrainingMembersWhileAllTargetsCorruptWrites) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await create_extent(client));
+    const auto volume = EVAC_CO_TRY(co_await client.open_volume("volume"));
+    EVAC_CO_TRY(co_await volume->write(0, make_block(kValue)));
+    const auto inject_target_faults = [&](const FaultInjection& faults) {
+      for (const auto& [disk, record] : map.get_disks()) {
+        if (!entry.has_member(disk)) cluster.inject_faults(get_slot(disk), faults);
+      }
+    };
+    inject_target_faults({.corruption_rate = 1});
+    EVAC_CO_TRY(co_await client.get_controllers().call(
+        ChangeDisksRequest{DiskAction::drain, {entry.current.begin(), entry.current.end()}}));
+    co_await sleep_for(20s);
+    EXPECT_EQ(map.find_entry(extent)->current, entry.current);
+    inject_target_faults({.heal = true});
+    EXPECT_EQ(EVAC_CO_TRY(co_await read_value(client)), kValue);
+    co_return {};
+  });
+}
+
+}  // namespace
+}  // namespace evac::simulation

@@ -1,0 +1,105 @@
+// A disk that becomes a member again keeps nothing from its former membership.
+
+#include "simulation/scripted_extent.h"
+
+namespace evac::simulation {
+namespace {
+
+constexpr Generation kWriter{5};
+constexpr uint8_t kAbandonedValue = 2;
+
+class RejoinTest : public ScriptedExtentTest {
+ protected:
+  DiskId get_rejoining_disk() const { return entry.current[0]; }
+
+  Task<Result<void>> create_abandoned_write(VolumeClient& client) {
+    EVAC_CO_TRY(co_await client.get_controllers().call(UpdateSettingsRequest{.grace_period = 1s}));
+    EVAC_CO_TRY(co_await create_extent(client));
+    EVAC_CO_TRY(co_await write_block(client, get_rejoining_disk(), kWriter, kAbandonedValue));
+    co_return {};
+  }
+
+  /// Waits for the repair of the absent disk, and makes that disk the target of a transition.
+  Task<Result<void>> replace_and_rejoin() {
+    co_await wait_until_replaced(get_rejoining_disk());
+    co_return co_await commit_entry(map.find_entry(extent)->start_transition(entry.current));
+  }
+
+  /// Without an answer from the other members, no transition ends.
+  void stop_other_servers() {
+    for (Machine& server : cluster.get_servers()) {
+      if (&server != &get_server(get_rejoining_disk())) server.stop_process(StopKind::kill);
+    }
+  }
+
+  Task<Result<GetTableRequest::Response>> fetch_table(VolumeClient& client) {
+    co_await sleep_for(kStartTime);
+    co_await wait_until_serving(client, get_rejoining_disk());
+    auto table = EVAC_CO_TRY(co_await call_replica(client, get_rejoining_disk(), Generation::none,
+                                                   GetTableRequest{.block_count = kExtentBlocks}));
+    EXPECT_FALSE(table.status.is_stale);
+    co_return table;
+  }
+};
+
+TEST_F(RejoinTest, DropsFormerBlocksAfterRestart) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await create_abandoned_write(client));
+    get_server(get_rejoining_disk()).stop_process(StopKind::kill);
+    EVAC_CO_TRY(co_await replace_and_rejoin());
+    stop_other_servers();
+    get_server(get_rejoining_disk()).start_process();
+    EXPECT_TRUE(EVAC_CO_TRY(co_await fetch_table(client)).blocks.empty());
+    co_return {};
+  });
+}
+
+TEST_F(RejoinTest, DropsFormerBlocksAfterPause) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await create_abandoned_write(client));
+    get_server(get_rejoining_disk()).pause_process();
+    EVAC_CO_TRY(co_await replace_and_rejoin());
+    stop_other_servers();
+    co_await sleep_for(1s);
+    get_server(get_rejoining_disk()).resume_process();
+    const auto table = EVAC_CO_TRY(co_await fetch_table(client));
+    EXPECT_TRUE(table.blocks.empty());
+    EXPECT_FALSE(table.status.is_verified);
+    co_return {};
+  });
+}
+
+TEST_F(RejoinTest, TrustsNoRollbackToFormerMembership) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await create_abandoned_write(client));
+    get_server(get_rejoining_disk()).stop_process(StopKind::kill);
+    EVAC_CO_TRY(co_await replace_and_rejoin());
+    stop_other_servers();
+    // The disk starts as if it had taken part in this cutover, and had then been rolled back.
+    EVAC_CO_TRY(
+        co_await commit_entry(map.find_entry(extent)->start_transition(entry.current).cut_over()));
+    get_server(get_rejoining_disk()).start_process();
+    const auto table = EVAC_CO_TRY(co_await fetch_table(client));
+    EXPECT_TRUE(table.blocks.empty());
+    EXPECT_TRUE(table.is_salvaged);
+    co_return {};
+  });
+}
+
+TEST_F(RejoinTest, KeepsBlocksOfPresentMembershipAcrossRestart) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await create_abandoned_write(client));
+    get_server(get_rejoining_disk()).stop_process(StopKind::kill);
+    EVAC_CO_TRY(co_await replace_and_rejoin());
+    stop_other_servers();
+    get_server(get_rejoining_disk()).start_process();
+    EVAC_CO_TRY(co_await fetch_table(client));
+    EVAC_CO_TRY(co_await write_block(client, get_rejoining_disk(), kWriter, 3, 2));
+    co_await restart_server(client, get_rejoining_disk());
+    EXPECT_EQ(EVAC_CO_TRY(co_await fetch_table(client)).blocks.size(), 1);
+    co_return {};
+  });
+}
+
+}  // namespace
+}  // namespace evac::simulation
