@@ -29,7 +29,11 @@ struct ShardIdentity {
 struct CheckIdentityRequest {
   static constexpr Method kMethod = Method::check_identity;
   struct Response {
+    static constexpr size_t kPositionalFieldCount = 1;
+
     bool is_disk_removed = false;
+    /// The map records the disk at another server, so the device can be an outdated copy of it.
+    bool is_disk_relocated = false;
   };
 
   ShardIdentity shard;

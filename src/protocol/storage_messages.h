@@ -197,6 +197,16 @@ struct AcceptSalvageRequest {
   ReplicaHeader header;
 };
 
+/// Gives up the blocks of a disk that are kept as possible last copies, and so delay a cutover or a
+/// verification. It covers no later fault, and ends with the server's process.
+struct AcceptBlockLossRequest {
+  static constexpr Method kMethod = Method::accept_block_loss;
+  using Response = EmptyResponse;
+
+  /// Names only the disk.
+  ReplicaHeader header;
+};
+
 /// Lists the extents that have blocks on a disk, whatever the map says.
 struct ListExtentsRequest {
   static constexpr Method kMethod = Method::list_extents;

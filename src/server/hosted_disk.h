@@ -62,6 +62,15 @@ struct Replica {
   TimePoint wait_start;
   /// By index, the blocks to read back before a cutover. Empty until a transition synchronizes.
   std::vector<bool> unread_blocks;
+  /// The stored blocks that the latest synchronization did not replace with lost blocks.
+  std::vector<BlockInfo> retained_blocks;
+  /// By index, the versions that an operator has given up.
+  std::map<uint32_t, Version> accepted_losses;
+  /// Set from the start of a reversion until `reversion_revision` is known: the highest corrupt
+  /// version that it replaces.
+  std::optional<Version> reverted_version;
+  /// Above the revision of every answer that can have reported a reverted version.
+  Revision reversion_revision = Revision::none;
   /// Oldest first.
   IntrusiveList<AdmittedWrite> admitted_writes;
   Signal write_completed;
