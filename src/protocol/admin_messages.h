@@ -62,7 +62,7 @@ struct DiskSummary {
   bool is_stalled() const { return record.is_online() && service_time >= kDeviceDeadline; }
   /// The map records no copy on the disk, and its server stores none.
   bool is_safe_to_pull() const {
-    return !is_map_outdated && extent_count == 0 &&
+    return !is_map_outdated && extent_count == 0 && !record.is_unreconciled &&
            (state == DiskState::drained || state == DiskState::failed);
   }
 

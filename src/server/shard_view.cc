@@ -25,7 +25,7 @@ void ShardView::apply_records(const HeartbeatRequest::Response& update) {
 
 void ShardView::advance_revision(const HeartbeatRequest::Response& update) {
   if (update.revision > position_.revision) advance_time_ = get_now();
-  position_ = {update.copies ? update.copies->timeline : Uuid(), update.revision};
+  position_ = {update.copies ? update.copies->timeline : update.timeline, update.revision};
   advanced_.notify_all();
 }
 

@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "controller/fleet/disk_risk.h"
+#include "controller/recovery/recovery_checks.h"
 
 namespace evac {
 namespace {
@@ -73,6 +74,7 @@ class RiskSupervisor {
 
   void update_drain_state(DiskRecord& record) {
     const bool is_empty = state_.get_disk_extents(record.id).empty();
+    if (is_empty && may_hold_unrecorded_copies(fleet_, state_, record.id)) return;
     if (std::exchange(record.is_drain_recorded, is_empty) == is_empty) return;
     record.is_refilled = !is_empty;
     if (is_empty) {

@@ -11,6 +11,7 @@ constexpr Duration kConflictDeliveryTimeout = 20ms;
 constexpr size_t kMaximumConflicts = 32;
 /// Accompanies each leader record, and holds a LeaderPosition.
 constexpr std::string_view kLeaderPositionKey = "leader_position";
+constexpr std::string_view kProbeKey = "probe";
 
 struct LeaderPosition {
   static constexpr size_t kPositionalFieldCount = 2;
@@ -25,6 +26,8 @@ bool is_upgrade(const KeyValue& change) {
   const Result<ClusterRecord> cluster = decode_record<ClusterRecord>(*change.value);
   return cluster && cluster->is_upgraded();
 }
+
+bool is_volume_change(const KeyValue& change) { return change.key.starts_with(kVolumePrefix); }
 
 /// True if the watch has continued across a rollback, at a revision of another history.
 bool shows_divergence(const MapState& state, const KeyValue& change) {
@@ -67,6 +70,13 @@ Error MapCache::report_rollback(std::string_view evidence) {
   return {ErrorCode::retry, rollback_cause_};
 }
 
+Result<void> MapCache::check_confirmed() const {
+  if (is_confirmed_ && !is_rolled_back()) return {};
+  return make_error(ErrorCode::retry,
+                    "the storage servers have not confirmed the map yet; start those that are "
+                    "stopped");
+}
+
 Task<Result<void>> MapCache::record_rollback() {
   if (!state_.get_cluster()) co_return {};
   ClusterRecord cluster = *state_.get_cluster();
@@ -75,7 +85,12 @@ Task<Result<void>> MapCache::record_rollback() {
   Transaction transaction;
   add_guarded_change(transaction, state_, encode_record(kClusterKey, cluster));
   if (!cluster.is_upgraded()) remove_tagged_fields(*transaction.changes[0].value);
-  if (co_await store_.commit(transaction)) co_return {};
+  // Another map can have its cluster record at the same revision, but not the same timeline.
+  if (const Uuid timeline = state_.find_timeline(state_.get_revision()); timeline != Uuid()) {
+    Transaction guarded = transaction;
+    guarded.conditions.push_back(state_.make_condition(encode_timeline(timeline).key));
+    if (co_await store_.commit(std::move(guarded))) co_return {};
+  }
 
   std::optional<std::string> stored_value;
   transaction.conditions[0].revision = Revision::none;
@@ -109,8 +124,12 @@ Task<void> MapCache::follow_store() {
     }
     if (outcome_) co_return;
     const Revision known = state_.get_revision();
-    if (state_.get_cluster() &&
-        (*revision < known || loaded.find_timeline(known) != state_.find_timeline(known))) {
+    if (state_.get_cluster() && *revision < known) {
+      std::ignore = co_await commit_probe();
+      if (is_rolled_back()) co_return;
+      continue;
+    }
+    if (state_.get_cluster() && loaded.find_timeline(known) != state_.find_timeline(known)) {
       report_rollback(fmt::format("etcd lacks revision={}, which a controller has seen", known));
       co_return;
     }
@@ -154,7 +173,19 @@ void MapCache::publish_revision(Revision revision) {
 Task<Result<void>> MapCache::catch_up() {
   const Revision known = state_.get_cluster() ? state_.get_revision() : Revision::none;
   const Revision revision = EVAC_CO_TRY(co_await store_.get_revision());
-  if (revision >= known) co_return co_await wait_for_revision(revision);
+  co_return co_await (revision >= known ? wait_for_revision(revision) : catch_up_by_commit());
+}
+
+Task<Result<void>> MapCache::catch_up_by_commit() {
+  const Revision revision = EVAC_CO_TRY(co_await commit_probe());
+  co_return co_await wait_for_revision(revision);
+}
+
+Task<Result<Revision>> MapCache::commit_probe() {
+  const Revision known = state_.get_revision();
+  Transaction probe{.changes = {encode_record(kProbeKey, get_random().draw_uuid())}};
+  const Revision revision = EVAC_CO_TRY(co_await store_.commit(std::move(probe)));
+  if (revision > known) co_return revision;
   co_return std::unexpected(report_rollback(fmt::format(
       "etcd is at revision={}, but a controller has seen revision={}", revision, known)));
 }
@@ -164,8 +195,9 @@ Task<Result<Revision>> MapCache::commit(Transaction transaction) {
   if (state_.get_cluster() && !is_leader_record) {
     EVAC_CO_TRY(check_reconciled(*state_.get_cluster()));
   }
+  if (std::ranges::any_of(transaction.changes, is_volume_change)) EVAC_CO_TRY(check_confirmed());
   KeyValue timeline = encode_timeline(timeline_);
-  if (state_.is_upgraded() && state_.make_condition(timeline.key).revision == Revision::none) {
+  if (state_.get_cluster() && state_.make_condition(timeline.key).revision == Revision::none) {
     Transaction start;
     add_guarded_change(start, state_, std::move(timeline));
     // A conflict means that a concurrent commit of this cache has started the timeline.

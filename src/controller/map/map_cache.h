@@ -46,10 +46,18 @@ class MapCache {
   }
   /// Waits until the state includes every commit completed before the call.
   Task<Result<void>> catch_up();
+  /// Like `catch_up`, for the evidence of a rollback. A deposed etcd leader can answer a
+  /// linearizable read with an old revision, but cannot commit.
+  Task<Result<void>> catch_up_by_commit();
   /// Refuses all further commits, records the rollback in the map, and ends `run`. Returns a retry
   /// hint for the request that brought `evidence`.
   Error report_rollback(std::string_view evidence);
   bool is_rolled_back() const { return !rollback_cause_.empty(); }
+  /// While the storage servers have not confirmed the map's history, no volume record can change.
+  void set_confirmed(bool is_confirmed) { is_confirmed_ = is_confirmed; }
+  bool is_confirmed() const { return is_confirmed_; }
+  /// Returns a retry hint while the map is unconfirmed or rolled back.
+  Result<void> check_confirmed() const;
   /// Makes a new timeline precede the next commit, as one does after every load.
   void start_timeline() { timeline_ = get_random().draw_uuid(); }
 
@@ -65,6 +73,8 @@ class MapCache {
 
  private:
   Task<void> follow_store();
+  /// Returns the revision of a commit without effect. Reports a rollback unless that is new.
+  Task<Result<Revision>> commit_probe();
   Task<Result<void>> record_rollback();
   void publish_revision(Revision revision);
   void apply_change(MapState& state, const KeyValue& change, Revision revision);
@@ -79,6 +89,7 @@ class MapCache {
   ViewListener view_listener_;
   Uuid timeline_;
   std::string rollback_cause_;
+  bool is_confirmed_ = true;
   /// The result of `run`. The state is not published once it is set.
   std::optional<Result<Revision>> outcome_;
   Signal ended_;

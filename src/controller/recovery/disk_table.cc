@@ -61,6 +61,20 @@ size_t DiskTable::count_missing_servers() const {
   return servers.size();
 }
 
+size_t DiskTable::count_absent_servers() const {
+  std::set<std::string_view> servers;
+  for (const Disk& disk : disks_) {
+    if (!disk.is_present && (!is_removed(disk.record) || disk.record.is_unreconciled)) {
+      servers.insert(disk.record.server);
+    }
+  }
+  return servers.size();
+}
+
+void DiskTable::mark_missing_disks() {
+  for (Disk& disk : disks_) disk.record.is_unreconciled |= disk.is_missing();
+}
+
 void DiskEvidence::add_copy(DiskCopy copy, Revision revision) {
   KnownDisk& known =
       copy.record.uuid != Uuid() ? disks_[copy.record.uuid] : unidentified_disks_[copy.record.id];
@@ -89,6 +103,7 @@ DiskTable DiskEvidence::build_table(DiskId last_member, std::vector<std::string>
     if (disk.is_present) {
       record.presence = DiskPresence::online;
       record.address = known.registration->address;
+      record.is_unreconciled = false;
     } else if (!record.is_lost()) {
       record.presence = DiskPresence::offline;
     }

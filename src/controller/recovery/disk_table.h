@@ -42,6 +42,10 @@ class DiskTable {
   /// Returns the missing disks that are not failed.
   std::vector<const DiskRecord*> list_awaited_disks() const;
   size_t count_missing_servers() const;
+  /// Also counts the absent disks that the map lists as empty, which an incomplete map cannot know.
+  size_t count_absent_servers() const;
+  /// Sets DiskRecord::is_unreconciled of the missing disks.
+  void mark_missing_disks();
 
  private:
   std::deque<Disk> disks_;

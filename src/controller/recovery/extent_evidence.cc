@@ -1,5 +1,7 @@
 #include "controller/recovery/extent_evidence.h"
 
+#include "map/entry_lineage.h"
+
 namespace evac {
 namespace {
 
@@ -53,9 +55,27 @@ bool ExtentEvidence::is_superseded(const Context& context, const Claim& claim) c
   return entry != nullptr && std::ranges::any_of(claims_, [&](const Claim& other) {
            const ExtentEntry* later = find_entry(other);
            return later != nullptr && later->epoch > entry->epoch &&
+                  compare_lineage(*later, *entry) == Lineage::included &&
                   contains_disk(entry->current, context.source_ids[other.source_index]) &&
                   !later->has_member(context.source_ids[claim.source_index]);
          });
+}
+
+void ExtentEvidence::set_origins(const Context& context, const DiskList& holders,
+                                 ExtentEntry& entry) const {
+  entry.origins.clear();
+  if (holders.empty()) return;
+  EntryOrigin origin{Epoch::none, {holders.begin(), holders.end()}};
+  if (entries_.empty()) return add_origin(entry, origin);
+  const Epoch first_epoch = std::ranges::min(entries_, {}, &ExtentEntry::epoch).epoch;
+  for (const ExtentEntry& stored : entries_) {
+    origin.epoch = stored.epoch;
+    add_origin(entry, origin);
+    // Only a missing disk can need an origin that precedes the entries of all present disks.
+    for (const EntryOrigin& earlier : stored.origins) {
+      if (context.has_missing_disk || earlier.epoch >= first_epoch) add_origin(entry, earlier);
+    }
+  }
 }
 
 ExtentEntry ExtentEvidence::resolve_entry(const Context& context,
@@ -87,21 +107,34 @@ ExtentEntry ExtentEvidence::resolve_entry(const Context& context,
   };
   // An extent cannot leave its disks without a majority of them erasing their records of it.
   const auto is_current = [&](const ExtentEntry& entry) {
-    return (context.has_copy_of_every_write && !was_unconfirmed) ||
+    return context.has_copy_of_unconfirmed_writes ||
+           (context.has_copy_of_every_write && !was_unconfirmed) ||
            (is_witnessed(entry.current) && is_witnessed(entry.get_write_set()));
   };
   const bool is_confirmed =
-      has_new_holder &&
+      !context.is_layout_unknown && (has_new_holder || context.has_copy_of_unconfirmed_writes) &&
       (latest == nullptr ? holders.size() >= kMajority
                          : is_current(*latest) &&
                                std::ranges::all_of(latest->get_copy_sets(), has_present_member));
 
+  ExtentEntry entry = latest != nullptr ? *latest : ExtentEntry();
+  set_origins(context, holders, entry);
+  // A disk drops the copy that precedes its join, and `latest` may lack the writes of that copy.
+  for (const Claim& claim : claims_) {
+    const ExtentEntry* stored = find_entry(claim);
+    if (stored == nullptr || latest == nullptr ||
+        compare_lineage(*latest, *stored) == Lineage::included) {
+      continue;
+    }
+    std::erase_if(entry.joins, [&](const MemberJoin& join) {
+      return join.disk == context.source_ids[claim.source_index];
+    });
+  }
   for (const DiskId disk : previous != nullptr ? previous->get_members() : DiskList()) {
     if (!table.get_disk(disk).is_present && !table.get_disk(disk).record.is_lost()) {
       holders.push_back(disk);
     }
   }
-  ExtentEntry entry = latest != nullptr ? *latest : ExtentEntry();
   if (latest == nullptr || !is_confirmed) {
     entry.current = fill_replica_set(table, holders);
     entry.next.reset();

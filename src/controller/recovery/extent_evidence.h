@@ -20,11 +20,23 @@ class ExtentEvidence {
     std::span<const DiskId> source_ids;
     /// The missing disks are on too few servers to have all copies of a write.
     bool has_copy_of_every_write = false;
+    /// That also holds for the extents that an earlier reconciliation left unconfirmed.
+    bool has_copy_of_unconfirmed_writes = false;
+    bool has_missing_disk = true;
+    /// No extent is confirmed while the order of its volume's blocks is unknown.
+    bool is_layout_unknown = false;
   };
 
   /// Returns the extent's entry, without an epoch. `previous` is its unconfirmed entry if the map
   /// serves and has one.
   ExtentEntry resolve_entry(const Context& context, const ExtentEntry* previous = nullptr) const;
+
+  /// Calls `visitor(source_index, entry)` for each disk with data. `entry` can be null.
+  void visit_data_holders(auto visitor) const {
+    for (const Claim& claim : claims_) {
+      if (claim.has_data) visitor(claim.source_index, find_entry(claim));
+    }
+  }
 
  private:
   static constexpr uint16_t kNoEntry = UINT16_MAX;
@@ -37,6 +49,7 @@ class ExtentEvidence {
 
   const ExtentEntry* find_entry(const Claim& claim) const;
   bool is_superseded(const Context& context, const Claim& claim) const;
+  void set_origins(const Context& context, const DiskList& holders, ExtentEntry& entry) const;
 
   /// The distinct entries of the claims. Usually all disks have the same.
   boost::container::small_vector<ExtentEntry, 1> entries_;

@@ -26,9 +26,17 @@ Result<void> add_volume_copy(VolumeEvidence& volume, RecordCopy copy) {
   }
   VolumeRecord record = EVAC_TRY(decode_record<VolumeRecord>(copy.value));
   VolumeRecord other = volume.record.value_or(record);
-  // Another request can take over a creation, so `creation_id` is final only afterward.
-  if (record.creation_id != other.creation_id && record.state != VolumeState::creating &&
-      other.state != VolumeState::creating) {
+  if (record.is_layout_unknown && !other.is_layout_unknown) return {};
+  if (other.is_layout_unknown && !record.is_layout_unknown) {
+    volume.record.reset();
+    other = record;
+  }
+  // Another request can take over a creation, so `creation_id` is final only afterward. A record
+  // that a rebuild has invented has none.
+  const auto is_identified = [](const VolumeRecord& value) {
+    return value.state != VolumeState::creating && value.creation_id != Uuid();
+  };
+  if (record.creation_id != other.creation_id && is_identified(record) && is_identified(other)) {
     return make_error(ErrorCode::conflict,
                       "it records volume '{}', and another disk records '{}' with the same id={}. "
                       "One of them was created in a rolled-back map; stop the servers that "
@@ -36,10 +44,11 @@ Result<void> add_volume_copy(VolumeEvidence& volume, RecordCopy copy) {
                       record.name, other.name, record.id);
   }
   if (!volume.record || copy.revision > latest.revision) {
-    latest = std::move(copy);
+    std::swap(latest, copy);
   } else {
     std::swap(record, other);
   }
+  if (volume.record) volume.earlier_records[copy.revision] = other;
   record.size_bytes = std::max(record.size_bytes, other.size_bytes);
   volume.record = std::move(record);
   return {};
@@ -66,7 +75,8 @@ Result<void> add_copy(MapEvidence& evidence, RecordCopy copy) {
 
 Task<Result<MapEvidence>> MapEvidence::collect_inventories(RpcClientPool& connections,
                                                            Uuid cluster_id,
-                                                           std::vector<DiskRecord> present_disks) {
+                                                           std::vector<DiskRecord> present_disks,
+                                                           CopyRanking ranking) {
   std::map<Uuid, const DiskRecord*> disks_by_uuid;
   for (const DiskRecord& disk : present_disks) {
     const auto [first, is_new] = disks_by_uuid.emplace(disk.uuid, &disk);
@@ -82,6 +92,11 @@ Task<Result<MapEvidence>> MapEvidence::collect_inventories(RpcClientPool& connec
             kInventoryTimeout,
             connections.get_client(disk.address).call(ReadInventoryRequest{disk.uuid}));
         if (inventory && knows_only_interim_map(*inventory, cluster_id)) co_return {};
+        if (inventory) {
+          for (RecordCopy& copy : inventory->records) {
+            copy.revision = ranking.rank_copy(disk.uuid, copy);
+          }
+        }
         const Result<void> result = inventory ? evidence.add_inventory(disk, *std::move(inventory))
                                               : std::unexpected(inventory.error());
         if (result) co_return {};
@@ -105,7 +120,9 @@ Result<void> MapEvidence::add_inventory(const DiskRecord& disk, DiskInventory in
     if (holding.entry) {
       last_member = std::max(last_member, std::ranges::max(holding.entry->get_members()));
     }
-    auto& extent = volumes[holding.extent.volume].extents[holding.extent.index];
+    VolumeEvidence& volume = volumes[holding.extent.volume];
+    volume.has_described_holder |= inventory.is_described;
+    auto& extent = volume.extents[holding.extent.index];
     if (!extent) extent = std::make_unique<ExtentEvidence>();
     extent->add_holding(source_index, std::move(holding));
   }
@@ -118,11 +135,15 @@ void MapEvidence::add_backup(const MapBackup& backup) {
                                  encode_record(kVolumeCounterKey, backup.last_volume_id)}) {
     common_records.try_emplace(record.key, record.key, *record.value);
   }
-  // Otherwise whatever the disks do not record was purged, or belongs to a rolled-back map.
-  if (undescribed_disks.empty() && common_records.contains(kClusterKey)) return;
-  for (const DiskRecord& record : backup.disks) disks.add_copy({record}, Revision::none);
+  // Otherwise whatever the disks do not hold was purged, or belongs to a rolled-back map.
+  const bool lacks_records = !undescribed_disks.empty() || !common_records.contains(kClusterKey);
+  if (lacks_records) {
+    for (const DiskRecord& record : backup.disks) disks.add_copy({record}, Revision::none);
+  }
   for (const VolumeRecord& record : backup.volumes) {
-    if (!volumes[record.id].record) volumes[record.id].record = record;
+    if (!lacks_records && !volumes.contains(record.id)) continue;
+    std::optional<VolumeRecord>& known = volumes[record.id].record;
+    if (!known || known->is_layout_unknown) known = record;
   }
 }
 

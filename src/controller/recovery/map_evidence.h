@@ -1,5 +1,6 @@
 #pragma once
 
+#include "controller/recovery/copy_ranking.h"
 #include "controller/recovery/extent_evidence.h"
 #include "net/rpc/rpc_client.h"
 
@@ -9,15 +10,21 @@ struct VolumeEvidence {
   /// The latest copy, with the largest size of any copy.
   std::optional<VolumeRecord> record;
   RecordCopy latest_copy;
+  /// The other distinct copies, by revision.
+  std::map<Revision, VolumeRecord> earlier_records;
+  /// A holder stores records, so the volume can be striped.
+  bool has_described_holder = false;
   /// By extent index.
   boost::unordered_flat_map<uint32_t, std::unique_ptr<ExtentEvidence>> extents;
 };
 
 /// The merged inventories of the present disks.
 struct MapEvidence {
-  /// Reads the inventories of `present_disks`, whose `uuid` and `address` are set.
+  /// Reads the inventories of `present_disks`, whose `uuid` and `address` are set. The revision of
+  /// each copy is replaced by its rank.
   static Task<Result<MapEvidence>> collect_inventories(RpcClientPool& connections, Uuid cluster_id,
-                                                       std::vector<DiskRecord> present_disks);
+                                                       std::vector<DiskRecord> present_disks,
+                                                       CopyRanking ranking = {});
 
   Result<void> add_inventory(const DiskRecord& disk, DiskInventory inventory);
   /// Adds the records of `backup` that no disk has a copy of.

@@ -16,12 +16,20 @@ struct MapPlan {
   std::vector<KeyValue> pages;
   /// Committed after `pages`, so that a volume has all its entries.
   std::vector<KeyValue> volumes;
+  /// Of a completion: the disks whose copies the plan takes in, which are committed last.
+  std::vector<KeyValue> reconciled_disks;
+  /// Of a completion: a volume has regained its layout, so another one can confirm its extents.
+  bool needs_repetition = false;
   uint64_t unconfirmed_extent_count = 0;
   ClusterRecord cluster;
 };
 
 /// Returns a whole map in place of the one that has `cluster`.
 Task<MapPlan> plan_rebuild(const MapEvidence& evidence, ClusterRecord cluster);
+
+/// Returns a served extent of which a disk holds data that the map does not account for. Its
+/// replicas take in such data only after a rebuild.
+std::optional<ExtentId> find_unmerged_extent(const MapEvidence& evidence, const MapState& state);
 
 /// Returns the changes that add to a serving map what `evidence` proves: confirmed extents, and
 /// volumes or parts of them that the rebuild did not find. It also confirms all extents of

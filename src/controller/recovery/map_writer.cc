@@ -44,6 +44,19 @@ std::vector<KeyValue> list_deletions(const MapState& state) {
   return deletions;
 }
 
+/// Makes `transaction`, which stores a volume, conflict with every other one that takes a name.
+Result<void> reserve_name_and_id(const MapState& state, Transaction& transaction) {
+  const auto volume = EVAC_TRY(decode_record<VolumeRecord>(*transaction.changes.front().value));
+  const VolumeRecord* namesake = state.find_volume(volume.name);
+  if (volume.holds_name() && namesake != nullptr && namesake->id != volume.id) {
+    return make_error(ErrorCode::retry, "volume '{}' was created during the request", volume.name);
+  }
+  add_guarded_change(
+      transaction, state,
+      encode_record(kVolumeCounterKey, std::max(volume.id, state.get_last_volume_id())));
+  return {};
+}
+
 }  // namespace
 
 Task<Result<void>> commit_rebuild(MapCache& cache, MapPlan plan, Revision cluster_revision) {
@@ -93,16 +106,27 @@ Task<Result<void>> commit_rebuild(MapCache& cache, MapPlan plan, Revision cluste
 Task<Result<void>> commit_completion(MapCache& cache, MapPlan plan) {
   // Moves change pages all the time, so small transactions let each attempt make progress.
   constexpr size_t kPagesPerCompletion = 16;
+  const MapState& state = cache.get_state();
   std::vector<Transaction> transactions;
-  for (std::vector<KeyValue>* changes : {&plan.records, &plan.pages, &plan.volumes}) {
+  for (std::vector<KeyValue>* changes :
+       {&plan.records, &plan.pages, &plan.volumes, &plan.reconciled_disks}) {
     for (size_t index = 0; KeyValue & change : *changes) {
       if (changes != &plan.pages || index++ % kPagesPerCompletion == 0) transactions.emplace_back();
-      add_guarded_change(transactions.back(), cache.get_state(), std::move(change));
+      // A page must not follow the purge of its volume.
+      if (changes == &plan.pages) {
+        transactions.back().conditions.push_back(
+            state.make_condition(make_volume_key(parse_page_key(change.key)->volume)));
+      }
+      add_guarded_change(transactions.back(), state, std::move(change));
     }
   }
   for (Transaction& transaction : transactions) {
+    if (transaction.changes.front().key.starts_with(kVolumePrefix)) {
+      EVAC_CO_TRY(reserve_name_and_id(state, transaction));
+    }
     EVAC_CO_TRY(convert_conflict(co_await cache.commit(std::move(transaction))));
   }
+  if (plan.needs_repetition) co_return make_error(ErrorCode::retry, "the map is being completed");
   co_return {};
 }
 

@@ -13,30 +13,12 @@ DiskCopy make_disk_copy(const MapState& state, DiskRecord record) {
   if (!record.is_lost()) record.presence = DiskPresence::online;
   record.is_slow = false;
   record.health = {.acknowledgement = record.health.acknowledgement};
-  const bool is_empty =
-      (record.is_flagged() || record.is_lost()) && state.get_disk_extents(record.id).empty();
+  const bool is_empty = !record.is_unreconciled && (record.is_flagged() || record.is_lost()) &&
+                        state.get_disk_extents(record.id).empty();
   return {std::move(record), is_empty};
 }
 
 }  // namespace
-
-bool is_accounted_for(const MapState& state, const UnassignedExtent& extent) {
-  const VolumeId id = extent.extent.volume;
-  const auto is_same_volume = [&](Uuid creation_id) {
-    return extent.creation_id == Uuid() || extent.creation_id == creation_id;
-  };
-  if (const VolumeRecord* volume = state.find_volume(id)) {
-    if (!is_same_volume(volume->creation_id)) return false;
-    const ExtentEntry* entry = state.find_entry(extent.extent);
-    if (entry != nullptr) return entry->epoch > extent.epoch;
-    return volume->state == VolumeState::deleting || !extent.has_data;
-  }
-  if (id > state.get_cluster()->last_recovered_volume) return id <= state.get_last_volume_id();
-  if (!extent.has_data && extent.epoch == Epoch::none) return true;
-  const std::string* purge = state.find_stored_value(make_purge_key(id));
-  return purge != nullptr && extent.creation_id != Uuid() &&
-         decode_record<Uuid>(*purge).value_or(Uuid()) == extent.creation_id;
-}
 
 RecordFeed::RecordFeed(MapCache& cache) : cache_(cache) {
   cache.add_listener([this](const MapState::Changes& changes) { apply_changes(changes); });
@@ -117,7 +99,7 @@ std::optional<RecordUpdate> RecordFeed::make_update(
     const boost::unordered_flat_set<VolumeId>& volumes) const {
   const MapState& state = cache_.get_state();
   RecordUpdate update{state.find_timeline(state.get_revision()), group_count_};
-  if (update.timeline == Uuid()) return std::nullopt;
+  if (!state.is_upgraded() || update.timeline == Uuid()) return std::nullopt;
   std::set<uint32_t> groups;
   for (const DiskReport& report : request.disks) {
     groups.insert(get_disk_group(report.disk, group_count_));

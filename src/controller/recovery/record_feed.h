@@ -1,13 +1,10 @@
 #pragma once
 
 #include "controller/map/map_cache.h"
+#include "controller/recovery/unassigned_extents.h"
 #include "protocol/shard_messages.h"
 
 namespace evac {
-
-/// True if the map has a later entry of the extent than the disk has, or proves that none is
-/// needed. Only then may the disk learn the extent's state, which can free its data.
-bool is_accounted_for(const MapState& state, const UnassignedExtent& extent);
 
 /// Indexes the records that disks store copies of by the revision of their last change.
 class RecordFeed {

@@ -13,6 +13,22 @@ std::vector<IncompleteVolume> list_incomplete_volumes(const MapState& state) {
   return volumes;
 }
 
+uint64_t count_orphaned_extents(const MapState& state) {
+  uint64_t extent_count = state.get_extent_count();
+  for (const auto& [id, volume] : state.get_volumes()) extent_count -= state.get_extent_count(id);
+  return extent_count;
+}
+
+bool may_hold_unrecorded_copies(const Fleet& fleet, const MapState& state, DiskId disk) {
+  const FleetDisk& found = fleet.get_disk(disk);
+  const DiskRecord& record = found.record;
+  const bool is_incomplete = !state.get_unconfirmed_extents().empty();
+  if (!fleet.is_available(found)) {
+    return is_incomplete || (record.is_unreconciled && !record.is_lost());
+  }
+  return (is_incomplete || record.is_unreconciled) && found.report.usage.used_bytes > 0;
+}
+
 void add_recovery_checks(const MapState& state, const RecoveryMonitor::Census& census,
                          std::vector<HealthCheck>& checks) {
   constexpr const char* kRecoveryAction =
@@ -43,10 +59,17 @@ void add_recovery_checks(const MapState& state, const RecoveryMonitor::Census& c
          "Start the missing servers and run `evac map reconcile`. If the disks are destroyed, run "
          "`evac volume accept-loss NAME`."});
   }
+  if (const uint64_t extent_count = count_orphaned_extents(state); extent_count > 0) {
+    checks.push_back({"map_incomplete", CheckSeverity::critical,
+                      fmt::format("{} extents have no volume, because a reconciliation was "
+                                  "interrupted",
+                                  extent_count),
+                      kRecoveryAction});
+  }
   if (census.unknown_extent_count > 0) {
     checks.push_back({"map_unknown_extents", CheckSeverity::degraded,
-                      fmt::format("Disks keep at least {} copies of extents that the map does not "
-                                  "know",
+                      fmt::format("Disks keep at least {} copies of extents or volume records that "
+                                  "the map does not know",
                                   census.unknown_extent_count),
                       "Run `evac map reconcile`, which adds them to the map."});
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "controller/fleet/fleet.h"
 #include "controller/recovery/recovery_monitor.h"
 #include "protocol/admin_messages.h"
 #include "protocol/recovery_messages.h"
@@ -12,5 +13,12 @@ std::vector<IncompleteVolume> list_incomplete_volumes(const MapState& state);
 /// Adds the health checks that compare the map with the disks. Their codes start with "map_".
 void add_recovery_checks(const MapState& state, const RecoveryMonitor::Census& census,
                          std::vector<HealthCheck>& checks);
+
+/// Returns the number of entries without a volume, which an interrupted reconciliation leaves.
+uint64_t count_orphaned_extents(const MapState& state);
+
+/// True if `disk` can hold copies that an incomplete rebuild has not recorded. It is then neither
+/// drained nor removable.
+bool may_hold_unrecorded_copies(const Fleet& fleet, const MapState& state, DiskId disk);
 
 }  // namespace evac

@@ -1,6 +1,6 @@
 #include "controller/recovery/recovery_monitor.h"
 
-#include "controller/recovery/record_feed.h"
+#include "controller/recovery/unassigned_extents.h"
 #include "protocol/heartbeat_timing.h"
 
 namespace evac {
@@ -80,6 +80,9 @@ Task<Result<void>> RecoveryMonitor::check_registration(const RegisterDisksReques
     };
     if (is_own_cluster() && std::ranges::all_of(request.disks, is_verified)) co_return {};
     EVAC_CO_TRY(co_await cache_.catch_up());
+    if (is_own_cluster() && !std::ranges::all_of(request.disks, is_verified)) {
+      EVAC_CO_TRY(co_await cache_.catch_up_by_commit());
+    }
   }
   if (!is_own_cluster()) {
     co_return make_error(ErrorCode::conflict, "the map no longer belongs to cluster={}",
@@ -107,6 +110,7 @@ void RecoveryMonitor::record_waiting_disks(const RegisterDisksRequest& request) 
     }
     WaitingDisk& waiting = waiting_disks_[{request.server, disk.path}];
     waiting.report_time = get_now();
+    waiting.position = disk.position;
     const Uuid uuid = disk.uuid.value_or(Uuid());
     if (waiting.record.shard_instance == request.shard_instance && waiting.record.uuid == uuid) {
       continue;
@@ -130,6 +134,16 @@ std::vector<DiskRecord> RecoveryMonitor::list_waiting_disks() const {
   records.reserve(waiting_disks_.size());
   for (const auto& [location, disk] : waiting_disks_) records.push_back(disk.record);
   return records;
+}
+
+CopyRanking RecoveryMonitor::rank_waiting_disks() const {
+  std::vector<CopyRanking::Source> sources;
+  sources.reserve(waiting_disks_.size());
+  for (const auto& [location, disk] : waiting_disks_) {
+    sources.push_back({disk.record.uuid, disk.record.server, disk.position.revision,
+                       !is_in_history(cache_.get_state(), disk.position, Revision::none)});
+  }
+  return CopyRanking(sources);
 }
 
 bool RecoveryMonitor::includes_view(const HeartbeatRequest& request) const {
@@ -169,25 +183,48 @@ Task<Error> RecoveryMonitor::diagnose_view(const HeartbeatRequest& request) {
                     fmt::format("the server belongs to cluster={}, not to cluster={}",
                                 request.cluster_id, cluster.id)};
   }
-  if (!cluster.is_recovering &&
-      !verify_history(request.history.position, request.revision, "a running server")) {
+  if (!cluster.is_recovering && !is_in_history(state, request.history.position, request.revision)) {
+    if (co_await cache_.catch_up_by_commit() && !state.get_cluster()->is_recovering) {
+      std::ignore = verify_history(request.history.position, request.revision, "a running server");
+    }
     co_return retry_hint;
   }
   co_return Error{ErrorCode::conflict, "the map was lost or rolled back"};
 }
 
 void RecoveryMonitor::record_confirmation(const HeartbeatRequest& request) {
-  if (is_confirmed_ || request.disks.empty()) return;
+  const MapState& state = cache_.get_state();
+  for (const UnassignedExtent& extent : request.history.unassigned_extents) {
+    if (!has_missed_writes(state, extent)) continue;
+    cache_.report_rollback(fmt::format(
+        "a disk holds extent={} at epoch={}, from which the map's entry does not descend",
+        extent.extent, extent.epoch));
+    return;
+  }
+  if (cache_.is_confirmed() || request.disks.empty()) return;
   if (confirming_disks_.empty()) first_confirmation_time_ = get_now();
-  for (const DiskReport& report : request.disks) confirming_disks_.insert(report.disk);
-  is_confirmed_ = 2 * confirming_disks_.size() > cache_.get_state().get_disks().size() ||
-                  get_now() >= first_confirmation_time_ + kHeartbeatTimeout;
-  if (is_confirmed_) confirming_disks_.clear();
+  for (const DiskReport& report : request.disks) {
+    confirming_disks_.insert(report.disk);
+    if (const DiskRecord* disk = state.find_disk(report.disk)) {
+      confirming_servers_.insert(disk->server);
+    }
+  }
+  cache_.set_confirmed((2 * confirming_disks_.size() > state.get_disks().size() ||
+                        get_now() >= first_confirmation_time_ + kHeartbeatTimeout) &&
+                       has_enough_confirming_servers());
 }
 
-Result<void> RecoveryMonitor::check_confirmed() const {
-  if (is_confirmed_ && !cache_.is_rolled_back()) return {};
-  return make_error(ErrorCode::retry, "the storage servers have not confirmed the map yet");
+/// One or two servers can have been stopped since the time of etcd's image.
+bool RecoveryMonitor::has_enough_confirming_servers() const {
+  if (confirming_servers_.size() >= kReplicaCount) return true;
+  std::set<std::string_view> silent_servers;
+  for (const auto& [id, disk] : cache_.get_state().get_disks()) {
+    if (!disk.is_lost() && !confirming_servers_.contains(disk.server)) {
+      silent_servers.insert(disk.server);
+    }
+    if (silent_servers.size() > confirming_servers_.size()) return false;
+  }
+  return true;
 }
 
 void RecoveryMonitor::record_heartbeat(const HeartbeatRequest& request) {
@@ -199,9 +236,8 @@ void RecoveryMonitor::record_heartbeat(const HeartbeatRequest& request) {
   std::vector<ForeignDisk> foreign_disks = history.foreign_disks;
   if (request.cluster_id == state.get_cluster()->id) {
     report.undescribed_disk_count = history.undescribed_disk_count;
-    report.unknown_extent_count = std::ranges::count_if(
-        history.unassigned_extents,
-        [&](const UnassignedExtent& extent) { return !is_accounted_for(state, extent); });
+    report.unknown_extent_count = history.missed_record_count + history.unassigned_extents.size() -
+                                  list_accounted_extents(state, request).size();
   } else if (history.extent_blocks != 0) {
     foreign_disks.assign(request.disks.size(), {request.cluster_id, history.extent_blocks});
   }

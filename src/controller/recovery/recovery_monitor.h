@@ -1,6 +1,7 @@
 #pragma once
 
 #include "controller/map/map_cache.h"
+#include "controller/recovery/copy_ranking.h"
 #include "protocol/shard_messages.h"
 
 namespace evac {
@@ -14,6 +15,7 @@ class RecoveryMonitor {
     /// The fields that the registration determines.
     DiskRecord record;
     TimePoint report_time;
+    HistoryPosition position;
   };
 
   /// Sums over the recent reports of all shards.
@@ -22,13 +24,13 @@ class RecoveryMonitor {
     ForeignDisk foreign_cluster;
     size_t foreign_disk_count = 0;
     size_t undescribed_disk_count = 0;
-    /// Copies of extents that the map has no entry for and does not record as purged.
+    /// Copies of extents that the map does not account for, and records that it has missed.
     size_t unknown_extent_count = 0;
     /// The map has no volume or is recovering, and most disks belong to `foreign_cluster`.
     bool is_map_foreign = false;
   };
 
-  explicit RecoveryMonitor(MapCache& cache) : cache_(cache) {}
+  explicit RecoveryMonitor(MapCache& cache) : cache_(cache) { cache.set_confirmed(false); }
 
   /// Keeps the census current.
   Task<void> run();
@@ -41,15 +43,17 @@ class RecoveryMonitor {
   /// register again. Reports a rollback if the shard has seen another history.
   Task<Error> diagnose_view(const HeartbeatRequest& request);
   void record_heartbeat(const HeartbeatRequest& request);
-  /// Precondition: `includes_view(request)`.
+  /// Precondition: `includes_view(request)`. Reports a rollback if a disk holds writes that the
+  /// map's rebuild has missed.
   void record_confirmation(const HeartbeatRequest& request);
   /// Returns a retry hint until the running shards have confirmed the map's history. They would
   /// otherwise serve a client that has opened a volume by its name in a rolled-back map.
-  Result<void> check_confirmed() const;
+  Result<void> check_confirmed() const { return cache_.check_confirmed(); }
 
   const Census& get_census() const { return census_; }
   /// Includes paths without a readable disk, whose `uuid` is zero.
   std::vector<DiskRecord> list_waiting_disks() const;
+  CopyRanking rank_waiting_disks() const;
   /// When the latest of the waiting disks appeared.
   TimePoint get_arrival_time() const { return arrival_time_; }
 
@@ -63,10 +67,12 @@ class RecoveryMonitor {
   };
 
   void record_waiting_disks(const RegisterDisksRequest& request);
-  /// Precondition: the cache has caught up since `witness` reported `position` and `revision`.
+  /// Precondition: the cache has caught up by a commit since `witness` reported `position` and
+  /// `revision`.
   Result<void> verify_history(HistoryPosition position, Revision revision,
                               std::string_view witness);
   void update_census();
+  bool has_enough_confirming_servers() const;
 
   MapCache& cache_;
   /// By server and path.
@@ -74,10 +80,9 @@ class RecoveryMonitor {
   TimePoint arrival_time_;
   /// By shard instance. Omits the shards that have nothing to report.
   std::map<Uuid, ShardReport> reports_;
-  /// Empty once `is_confirmed_` is set.
   std::set<DiskId> confirming_disks_;
+  std::set<std::string> confirming_servers_;
   TimePoint first_confirmation_time_;
-  bool is_confirmed_ = false;
   uint64_t heartbeat_count_ = 0;
   bool is_diagnosing_ = false;
   Census census_;

@@ -3,6 +3,7 @@
 #include "controller/fleet/disk_risk.h"
 #include "controller/map/removal_guard.h"
 #include "controller/moves/evacuation_plan.h"
+#include "controller/recovery/recovery_checks.h"
 #include "controller/services/cluster_status.h"
 
 namespace evac {
@@ -48,6 +49,13 @@ Result<std::string> apply_action(const Fleet& fleet, const MapState& state, Disk
       if (!record.is_flagged() && !record.is_lost() &&
           !fleet.get_disk(record.id).report.has_failed) {
         return make_error(ErrorCode::conflict, "cannot remove {}: it is neither drained nor failed",
+                          record.id);
+      }
+      if (may_hold_unrecorded_copies(fleet, state, record.id)) {
+        return make_error(ErrorCode::conflict,
+                          "cannot remove {}: it can hold the only copies of extents, because the "
+                          "map is incomplete. Start its server and run `evac map reconcile`; if "
+                          "it is destroyed, run `evac disk fail` and `evac volume accept-loss`",
                           record.id);
       }
       record.is_drain_recorded = !record.is_lost() && !fleet.get_disk(record.id).report.has_failed;

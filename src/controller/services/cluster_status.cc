@@ -1,5 +1,7 @@
 #include "controller/services/cluster_status.h"
 
+#include "controller/recovery/recovery_checks.h"
+
 #include <bitset>
 
 #include "controller/moves/extent_condition.h"
@@ -149,6 +151,8 @@ std::vector<DiskSummary> summarize_disks(const ControllerState& controller,
          .service_time = disk.report.statistics.service_time,
          .last_scrub_time = disk.report.last_scrub_time,
          .held_bytes = state == DiskState::failed ? 0 : disk.report.usage.held_bytes});
+    summaries.back().record.is_unreconciled =
+        may_hold_unrecorded_copies(controller.fleet, controller.get_map(), disk.record.id);
   }
   return summaries;
 }

@@ -95,6 +95,7 @@ Task<Result<EmptyResponse>> LossService::accept_loss(const AcceptLossRequest& re
           EVAC_TRY(check_volume(state, request.volume, request.reference));
           const ExtentEntry* entry = state.find_entry(extent);
           if (entry == nullptr || !is_lost(state, *entry)) return {};
+          if (state.find_volume(request.volume) == nullptr) return {};
           ExtentPage page = *state.find_page(extent);
           page[index % kEntriesPerPage] =
               EVAC_TRY(replace_lost_members(controller_.fleet, state, *entry));
@@ -119,6 +120,7 @@ void check_lost_extents(const MapState& state, std::vector<HealthCheck>& checks)
     if (!disk.is_lost()) continue;
     for (const ExtentId extent : state.get_disk_extents(id)) {
       if (!is_lost(state, *state.find_entry(extent))) continue;
+      if (state.find_volume(extent.volume) == nullptr) continue;
       const VolumeRecord& volume = *state.find_volume(extent.volume);
       if (volume.state == VolumeState::deleting) continue;
       volume_names.insert(volume.holds_name()

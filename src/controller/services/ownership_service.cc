@@ -72,6 +72,12 @@ Task<Result<OpenVolumeRequest::Response>> OwnershipService::open_volume(
     if (volume == nullptr || volume->state != VolumeState::ready) {
       return make_error(ErrorCode::not_found, "volume '{}' does not exist", request.name);
     }
+    if (volume->is_layout_unknown) {
+      return make_error(ErrorCode::not_found,
+                        "no disk records the stripes of volume '{}'; start the missing servers and "
+                        "run `evac map reconcile`",
+                        request.name);
+    }
     if (volume->stripe_width > 1 && !request.supports_stripes) {
       return make_error(ErrorCode::permission_denied,
                         "volume '{}' is striped; upgrade this program", request.name);

@@ -5,6 +5,7 @@
 #include "base/log.h"
 #include "controller/recovery/map_writer.h"
 #include "controller/recovery/recovery_checks.h"
+#include "map/volume_layout.h"
 #include "protocol/heartbeat_timing.h"
 
 namespace evac {
@@ -18,6 +19,17 @@ constexpr Duration kRefusalLifetime = 1min;
 constexpr size_t kMaximumListedServers = 20;
 
 bool is_unused(const MapState& state) { return state.get_last_volume_id() == VolumeId::none; }
+
+/// True if an interrupted reconciliation or growth has left entries that no volume covers.
+bool has_surplus_entries(const MapState& state) {
+  uint64_t extent_count = 0;
+  for (const auto& [id, volume] : state.get_volumes()) {
+    extent_count += std::min<uint64_t>(
+        state.get_extent_count(id),
+        VolumeLayout(*state.get_cluster(), volume).count_extents(volume.size_bytes));
+  }
+  return extent_count < state.get_extent_count();
+}
 
 std::string describe_disks(const std::vector<const DiskRecord*>& disks) {
   std::map<std::string_view, std::vector<DiskId>> servers;
@@ -157,15 +169,23 @@ Result<void> RecoveryService::check_missing_disks(const MapEvidence& evidence, c
                                                   TimePoint arrival_time) {
   // A disk whose path holds another one, or none that is readable, is not about to arrive.
   std::set<std::pair<std::string, std::string>> locations;
-  for (const DiskRecord& disk : controller_.recovery.list_waiting_disks()) {
-    locations.emplace(disk.server, disk.path);
+  std::vector<DiskRecord> waiting_disks = controller_.recovery.list_waiting_disks();
+  for (const DiskRecord& disk : waiting_disks) locations.emplace(disk.server, disk.path);
+  // A server that the records do not name says nothing about their age.
+  std::set<std::string_view> recorded_servers;
+  for (const DiskTable::Disk& disk : plan.table.get_disks()) {
+    if (disk.record.presence != DiskPresence::removed) recorded_servers.insert(disk.record.server);
   }
+  std::erase_if(waiting_disks,
+                [&](const DiskRecord& disk) { return !recorded_servers.contains(disk.server); });
+  const bool has_enough_servers = check_server_count(waiting_disks).has_value();
   const std::vector<const DiskRecord*> awaited = plan.table.list_awaited_disks();
   const bool may_arrive = std::ranges::any_of(awaited, [&](const DiskRecord* disk) {
     return !locations.contains({disk->server, disk->path});
   });
-  const bool are_needed =
-      plan.unconfirmed_extent_count > 0 || awaited.size() >= evidence.sources.size();
+  const bool are_needed = !has_enough_servers || plan.unconfirmed_extent_count > 0 ||
+                          (awaited.size() >= evidence.sources.size() &&
+                           plan.table.count_missing_servers() >= kReplicaCount);
   const TimePoint deadline = arrival_time + kArrivalTimeout;
   if (awaited.empty() || (!are_needed && (!may_arrive || get_now() >= deadline))) return {};
   const Error error{
@@ -196,7 +216,8 @@ Task<Result<void>> RecoveryService::rebuild_map(bool allows_incomplete,
 
   const TimePoint start_time = get_now();
   MapEvidence evidence = EVAC_CO_TRY(co_await MapEvidence::collect_inventories(
-      controller_.connections, state.get_cluster()->id, std::move(disks)));
+      controller_.connections, state.get_cluster()->id, std::move(disks),
+      controller_.recovery.rank_waiting_disks()));
   if (evidence.sources.empty()) co_return wait_for_servers();
   if (const auto cluster = find_further_ids(evidence, *state.get_cluster())) {
     // The evidence is outdated if another controller has completed the rebuild meanwhile.
@@ -216,8 +237,10 @@ Task<Result<void>> RecoveryService::rebuild_map(bool allows_incomplete,
                          evidence.undescribed_disks[0].path);
   }
   MapPlan plan = co_await plan_rebuild(evidence, *state.get_cluster());
-  EVAC_CO_TRY(allows_incomplete ? check_server_count(controller_.recovery.list_waiting_disks())
-                                : check_missing_disks(evidence, plan, arrival_time));
+  if (!allows_incomplete) EVAC_CO_TRY(check_missing_disks(evidence, plan, arrival_time));
+  EVAC_CO_TRY(check_server_count(controller_.recovery.list_waiting_disks()));
+  // The plan lacks the disks that have arrived during the request.
+  if (controller_.recovery.get_arrival_time() != arrival_time) co_return wait_for_servers();
   if (!peer->is_connected) co_return make_error(ErrorCode::unavailable, "the sender disconnected");
   log_message(LogLevel::info,
               "rebuilding the map: disk_count={} volume_count={} unconfirmed_extent_count={} "
@@ -230,16 +253,28 @@ Task<Result<void>> RecoveryService::rebuild_map(bool allows_incomplete,
 Task<Result<void>> RecoveryService::complete_map(const std::vector<VolumeId>& accepted_ids) {
   const MapState& state = controller_.get_map();
   const std::set accepted_volumes(accepted_ids.begin(), accepted_ids.end());
-  if (state.get_unconfirmed_extents().empty() &&
-      controller_.recovery.get_census().unknown_extent_count == 0) {
-    co_return {};
-  }
   std::vector<DiskRecord> disks;
   for (const auto& [id, disk] : state.get_disks()) {
     if (disk.is_online()) disks.push_back(disk);
   }
-  const MapEvidence evidence = EVAC_CO_TRY(co_await MapEvidence::collect_inventories(
+  if (state.get_unconfirmed_extents().empty() && !has_surplus_entries(state) &&
+      accepted_volumes.empty() && std::ranges::none_of(disks, &DiskRecord::is_unreconciled) &&
+      controller_.recovery.get_census().unknown_extent_count == 0) {
+    co_return {};
+  }
+  const auto keys = std::views::keys(state.get_volumes());
+  const std::vector<VolumeId> initial_volumes(keys.begin(), keys.end());
+  MapEvidence evidence = EVAC_CO_TRY(co_await MapEvidence::collect_inventories(
       controller_.connections, state.get_cluster()->id, std::move(disks)));
+  EVAC_CO_TRY(co_await controller_.cache.catch_up_by_commit());
+  // An inventory can precede a purge.
+  for (const VolumeId id : initial_volumes) {
+    if (state.find_volume(id) == nullptr) evidence.volumes.erase(id);
+  }
+  if (const std::optional<ExtentId> extent = find_unmerged_extent(evidence, state)) {
+    co_return std::unexpected(controller_.cache.report_rollback(fmt::format(
+        "a disk holds a copy of extent={} that the map does not account for", *extent)));
+  }
   MapPlan plan = EVAC_CO_TRY(plan_completion(evidence, controller_.fleet, state, accepted_volumes));
   co_return co_await commit_completion(controller_.cache, std::move(plan));
 }

@@ -59,6 +59,7 @@ Result<std::vector<DiskId>> add_registrations(const RegisterDisksRequest& reques
                        fmt::format("registered by server={} path={}", request.server, disk.path)));
     }
     record.uuid = *disk.uuid;
+    record.is_unreconciled |= stored == nullptr && disk.map_revision != Revision::none;
     // A drive that does not answer has no label, and has not moved if its path is the same.
     if (!disk.serial.empty() || !disk.slot.empty() || record.server != request.server ||
         record.path != disk.path) {

@@ -114,9 +114,7 @@ Result<HeartbeatRequest::Response> ShardService::make_update(
       extents.insert(all.begin(), all.end());
     }
   }
-  for (const UnassignedExtent& unassigned : request.history.unassigned_extents) {
-    if (is_accounted_for(state, unassigned)) extents.insert(unassigned.extent);
-  }
+  for (const ExtentId extent : list_accounted_extents(state, request)) extents.insert(extent);
   boost::unordered_flat_set<VolumeId> volumes(std::min(extents.size(), state.get_volumes().size()));
   update.extents.reserve(extents.size());
   state.visit_entries(extents, [&](ExtentId extent, const ExtentEntry* entry) {
@@ -124,6 +122,7 @@ Result<HeartbeatRequest::Response> ShardService::make_update(
     update.extents.push_back({extent, entry != nullptr ? std::optional(*entry) : std::nullopt});
   });
   update.copies = records_.make_update(request, update.is_snapshot, volumes);
+  if (!update.copies) update.timeline = state.find_timeline(update.revision);
   for (const VolumeRecord* volume :
        state.list_attached_volumes(update.is_snapshot ? Revision::none : request.revision)) {
     update.generations.push_back({volume->id, volume->generation});

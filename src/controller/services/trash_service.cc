@@ -5,6 +5,7 @@
 #include "controller/services/session_table.h"
 #include "map/names.h"
 #include "map/ownership.h"
+#include "map/purge_record.h"
 
 namespace evac {
 namespace {
@@ -65,8 +66,7 @@ Task<Result<void>> erase_volume(MapCache& cache, VolumeId id) {
             add_guarded_change(transaction, state, {make_page_key(start)});
             end = start.index;
           }
-          transaction.changes.push_back(
-              encode_record(make_purge_key(id), state.find_volume(id)->creation_id));
+          add_guarded_change(transaction, state, encode_purge(state, *state.find_volume(id)));
           if (end == 0) add_guarded_change(transaction, state, {make_volume_key(id)});
           return {};
         }));

@@ -156,7 +156,12 @@ class EtcdStore final : public MapStore {
       tasks.push_back(detect_lag(watch));
       tasks.push_back(poll_revision_when_silent(watch));
       Error error = co_await wait_for_first(std::move(tasks));
-      if (error.code == ErrorCode::not_found) co_return error;
+      // etcd can have been restored meanwhile, which only the digest of a revision shows. A timeout
+      // ends a stream that was open until now.
+      if (error.code == ErrorCode::not_found ||
+          (!watch.delivered_digest && error.code != ErrorCode::timeout)) {
+        co_return error;
+      }
       log_message(LogLevel::debug, "watch changes member: address={}: {}", member.get_address(),
                   error.message);
       co_await sleep_for(kWatchReconnectDelay);
@@ -179,6 +184,7 @@ class EtcdStore final : public MapStore {
     TimePoint delivery_time = get_now();
     Duration allowed_lag = 2 * kMinimumWatchLag;
     Signal delivered;
+    std::optional<uint64_t> delivered_digest;
   };
 
   Task<Result<void>> scan_range(KeyRange range, Revision revision, const KeyVisitor& visitor,
@@ -222,7 +228,7 @@ class EtcdStore final : public MapStore {
 
   /// Returns only errors.
   static Task<Result<void>> stream_changes(Watch& watch, HttpClient& member) {
-    WatchDecoder decoder(watch.delivered_revision);
+    WatchDecoder decoder(watch.delivered_revision, watch.delivered_digest);
     const auto stream =
         EVAC_CO_TRY(co_await member.open_stream({"/v3/watch", decoder.format_request()}));
     for (HttpResponseReader reader; !reader.is_complete();) {
@@ -231,6 +237,7 @@ class EtcdStore final : public MapStore {
       size_t key_count = 0;
       while (const std::optional<RevisionChanges> next = decoder.take_revision()) {
         watch.delivered_revision = next->revision;
+        watch.delivered_digest = next->digest;
         watch.delivery_time = get_now();
         watch.delivered.notify_all();
         watch.visitor(next->changes, next->revision);

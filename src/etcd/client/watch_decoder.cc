@@ -48,7 +48,17 @@ Result<void> WatchDecoder::decode_line(std::string_view line) {
 Result<void> WatchDecoder::decode_event(const Json& event) {
   const Json& message = get_field(event, "kv");
   const Revision revision{get_integer(message, "mod_revision")};
-  if (revision == base_revision_) return {};
+  const std::hash<std::string_view> compute_hash;
+  const uint64_t digest =
+      compute_hash(get_text(message, "key")) ^ compute_hash(get_text(message, "value"));
+  if (revision == base_revision_) {
+    base_digest_ += digest;
+    return {};
+  }
+  if (expected_digest_.value_or(base_digest_) != base_digest_) {
+    return make_error(ErrorCode::not_found, "revision={} differs from the one that was delivered",
+                      base_revision_);
+  }
   if (revision != last_revision_ || revisions_.empty()) {
     if (std::to_underlying(revision) != std::to_underlying(last_revision_) + 1) {
       return make_error(ErrorCode::not_found, "watch has a gap: revision={} follows revision={}",
@@ -57,6 +67,7 @@ Result<void> WatchDecoder::decode_event(const Json& event) {
     last_revision_ = revision;
     revisions_.push_back({revision, {}});
   }
+  revisions_.back().digest += digest;
   std::optional<KeyValue> change = EVAC_TRY(decode_key_value(message));
   if (!change) return {};
   if (get_text(event, "type") == "DELETE") change->value.reset();

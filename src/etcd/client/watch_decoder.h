@@ -9,13 +9,17 @@ namespace evac {
 struct RevisionChanges {
   Revision revision = Revision::none;
   std::vector<KeyValue> changes;
+  /// Covers all keys and values of the revision, including the random id of its commit.
+  uint64_t digest = 0;
 };
 
 /// Turns the body of a watch on all of etcd's keys into whole, consecutive revisions.
 class WatchDecoder {
  public:
-  /// Skips the events up to and including `revision`.
-  explicit WatchDecoder(Revision revision) : base_revision_(revision), last_revision_(revision) {}
+  /// Skips the events up to and including `revision`. If `digest` is given and is not that of
+  /// `revision`, etcd has another history, and nothing is decoded.
+  explicit WatchDecoder(Revision revision, std::optional<uint64_t> digest = std::nullopt)
+      : base_revision_(revision), last_revision_(revision), expected_digest_(digest) {}
 
   /// Returns the body of the request that this decoder expects the response to.
   std::string format_request() const;
@@ -32,6 +36,8 @@ class WatchDecoder {
 
   Revision base_revision_;
   Revision last_revision_;
+  std::optional<uint64_t> expected_digest_;
+  uint64_t base_digest_ = 0;
   std::string partial_line_;
   std::deque<RevisionChanges> revisions_;
 };

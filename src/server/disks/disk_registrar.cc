@@ -2,6 +2,7 @@
 
 #include "server/disks/controller_call.h"
 #include "server/disks/device_inspector.h"
+#include "server/position_file.h"
 #include "server/replica/disk_maintenance.h"
 
 namespace evac {
@@ -127,6 +128,11 @@ Task<Result<DiskId>> DiskRegistrar::attach_disk(DiskSpecification specification,
   }
   if (store) {
     disk->registration = describe_disk(specification, **store);
+    if (DiskRegistration& registration = disk->registration;
+        registration.map_revision != Revision::none && registration.position.timeline == Uuid()) {
+      registration.position =
+          co_await read_position_file(context_.state_directory, shard_.view.get_cluster().id);
+    }
     disk->registration.serial = label.serial;
     disk->registration.slot = label.slot;
     disk->store = std::move(*store);

@@ -127,7 +127,8 @@ class DrainTracker {
     tracked.extent_count = disk.extent_count;
     if (disk.record.is_flagged() || disk.record.is_lost()) {
       tracked.last_flagged_time = get_now();
-      return disk.extent_count == 0 && disk.state != DiskState::draining;
+      return disk.extent_count == 0 && !disk.record.is_unreconciled &&
+             disk.state != DiskState::draining;
     }
     if (get_now() - tracked.last_flagged_time < kOrderPropagationTimeout) return false;
     return make_error(

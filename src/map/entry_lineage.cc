@@ -1,0 +1,57 @@
+#include "map/entry_lineage.h"
+
+namespace evac {
+namespace {
+
+/// A rebuild gives epochs above this one.
+constexpr Epoch kLastOriginalEpoch{UINT32_MAX};
+/// The epochs that two rebuilds give differ by about the microseconds between them, or more.
+constexpr uint64_t kHistoryDistance = uint64_t{1} << 20U;
+
+/// Only the epochs of one history are comparable.
+bool is_same_history(Epoch first, Epoch second) {
+  const auto [lower, higher] = std::minmax(first, second);
+  return higher <= kLastOriginalEpoch ||
+         std::to_underlying(higher) - std::to_underlying(lower) < kHistoryDistance;
+}
+
+/// A write is acknowledged by the whole write set, and by a majority of `current`.
+Lineage compare_holders(const EntryOrigin& origin, const ExtentEntry& stored) {
+  const auto is_holder = [&](DiskId disk) { return contains_disk(origin.holders, disk); };
+  const auto holder_count = std::ranges::count_if(stored.current, is_holder);
+  if (std::ranges::any_of(stored.get_write_set(), is_holder) ||
+      std::cmp_greater_equal(holder_count, kMajority)) {
+    return Lineage::included;
+  }
+  return holder_count > 0 || origin.holders.empty() ? Lineage::unknown : Lineage::missed;
+}
+
+}  // namespace
+
+Lineage compare_lineage(const ExtentEntry& entry, const ExtentEntry& stored) {
+  if (stored.epoch > entry.epoch) return Lineage::missed;
+  if (is_same_history(stored.epoch, entry.epoch)) return Lineage::included;
+  for (const EntryOrigin& origin : entry.origins) {
+    if (!is_same_history(stored.epoch, origin.epoch)) continue;
+    return stored.epoch <= origin.epoch && !origin.holders.empty()
+               ? Lineage::included
+               : compare_holders(origin, stored);
+  }
+  if (entry.origins.empty() || stored.epoch < entry.origins.front().epoch) return Lineage::unknown;
+  return compare_holders(entry.origins.back(), stored);
+}
+
+void add_origin(ExtentEntry& entry, const EntryOrigin& origin) {
+  for (EntryOrigin& known : entry.origins) {
+    if (!is_same_history(known.epoch, origin.epoch)) continue;
+    known.epoch = std::max(known.epoch, origin.epoch);
+    for (const DiskId disk : origin.holders) {
+      if (!contains_disk(known.holders, disk)) known.holders.push_back(disk);
+    }
+    return;
+  }
+  entry.origins.push_back(origin);
+  std::ranges::sort(entry.origins, {}, &EntryOrigin::epoch);
+}
+
+}  // namespace evac

@@ -1,0 +1,43 @@
+#include "map/volume_lineage.h"
+
+#include "base/checksum.h"
+
+namespace evac {
+
+uint32_t compute_access_digest(const VolumeRecord& volume) {
+  Encoder encoder;
+  encoder.encode(volume.name);
+  encoder.encode(volume.holds_name());
+  encoder.encode(volume.fenced_owners);
+  return compute_crc32c(to_bytes(encoder.body));
+}
+
+bool has_missed_change(const VolumeRecord& volume, const VolumeRecord& copy, Revision revision) {
+  return copy.creation_id == volume.creation_id && revision > volume.origin.revision &&
+         revision < volume.origin.revision_base &&
+         compute_access_digest(copy) != volume.origin.access_digest &&
+         compute_access_digest(copy) != compute_access_digest(volume);
+}
+
+void merge_missed_change(VolumeRecord& volume, const VolumeRecord& copy, Revision revision) {
+  if (compute_access_digest(volume) == volume.origin.access_digest) {
+    volume.name = copy.name;
+    volume.state = VolumeState::trashed;
+    volume.trash_time_left = copy.trash_time_left;
+    volume.fenced_owners.clear();
+  }
+  if (copy.holds_name()) {
+    volume.state = VolumeState::ready;
+    volume.trash_time_left = {};
+  }
+  for (const std::string& owner : copy.fenced_owners) {
+    if (std::ranges::count(volume.fenced_owners, owner) == 0) volume.fenced_owners.push_back(owner);
+  }
+  if (!volume.holds_name() || std::ranges::count(volume.fenced_owners, volume.owner) > 0) {
+    volume.owner.clear();
+  }
+  volume.origin.revision = revision;
+  volume.origin.access_digest = compute_access_digest(copy);
+}
+
+}  // namespace evac

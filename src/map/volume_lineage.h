@@ -1,0 +1,18 @@
+#pragma once
+
+#include "map/records.h"
+
+/// Relates the record of a volume that a disk has stored to that of a rebuilt map.
+namespace evac {
+
+/// Covers what only an operator or a takeover changes: the name, the trash and the fences.
+uint32_t compute_access_digest(const VolumeRecord& volume);
+
+/// True if `copy`, which has `revision`, holds a change that the rebuild of `volume` has missed.
+bool has_missed_change(const VolumeRecord& volume, const VolumeRecord& copy, Revision revision);
+
+/// Applies the missed change of `copy` to `volume`. If both have changed, it keeps all fences, and
+/// leaves the volume in the trash only if both have it there.
+void merge_missed_change(VolumeRecord& volume, const VolumeRecord& copy, Revision revision);
+
+}  // namespace evac
