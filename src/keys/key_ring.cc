@@ -10,8 +10,16 @@ using Keys = std::vector<ClusterKey>;
 
 Uuid get_key_id(const ClusterKey& key) { return key.description.id; }
 
+Uuid compute_checksum(const ClusterKey& key) {
+  const KeyDescription& description = key.description;
+  return compute_key_id(key.secret + encode_value(description.cluster_id) +
+                        encode_value(description.generation) +
+                        encode_value(description.creation_time));
+}
+
 bool is_intact(const ClusterKey& key) {
-  return key.secret.size() == kClusterKeySize && compute_key_id(key.secret) == key.description.id;
+  return key.secret.size() == kClusterKeySize && compute_key_id(key.secret) == key.description.id &&
+         (key.description.checksum == Uuid() || key.description.checksum == compute_checksum(key));
 }
 
 void add_holder(KeyDescription& key, const KeyRing::Holder& holder) {
@@ -24,7 +32,7 @@ void add_keys(Keys& ring, const Keys& keys) {
   for (const ClusterKey& key : keys) {
     const auto position = std::ranges::lower_bound(ring, get_key_id(key), {}, get_key_id);
     if (position == ring.end() || get_key_id(*position) != get_key_id(key)) {
-      if (is_intact(key)) ring.insert(position, key);
+      if (is_intact(key)) ring.insert(position, key)->description.checksum = compute_checksum(key);
       continue;
     }
     for (const auto list : {&KeyDescription::servers, &KeyDescription::controllers}) {
@@ -67,20 +75,30 @@ Task<void> KeyRing::merge_keys(std::vector<ClusterKey> keys) {
   }
 }
 
-Task<void> KeyRing::create_key(Uuid cluster_id, uint64_t generation) {
+Task<std::optional<Uuid>> KeyRing::create_key(Uuid cluster_id, uint64_t generation) {
   co_await merge_keys({});
   const auto is_sufficient = [&](const ClusterKey& key) {
     return key.description.cluster_id == cluster_id && key.description.generation >= generation;
   };
+  std::optional<Uuid> id;
   {
     const Semaphore::Permit permit = co_await file_lock_.acquire();
     if (std::ranges::none_of(keys_, is_sufficient)) {
       const std::string secret = Runtime::get_current().draw_secret(kClusterKeySize);
-      add_keys(keys_,
-               {{{compute_key_id(secret), cluster_id, generation, get_wall_time()}, secret}});
+      id = compute_key_id(secret);
+      add_keys(keys_, {{{*id, cluster_id, generation, get_wall_time()}, secret}});
     }
   }
   co_await merge_keys({});
+  co_return id;
+}
+
+KeyFileReport KeyRing::describe_file() const {
+  KeyFileReport report{holder_.name};
+  for (const ClusterKey& key : decode_value<Keys>(stored_encoding_).value_or(Keys())) {
+    report.key_ids.push_back(get_key_id(key));
+  }
+  return report;
 }
 
 std::vector<ClusterKey> KeyRing::list_keys(std::span<const Uuid> cluster_ids) const {

@@ -25,10 +25,11 @@ class KeyRing {
   /// Merges `keys`, the ring and the key file. If the file fails, the keys are still usable, and
   /// the next call tries again.
   Task<void> merge_keys(std::vector<ClusterKey> keys);
-  /// Does nothing if the cluster has a key of `generation` or a later one.
-  Task<void> create_key(Uuid cluster_id, uint64_t generation);
+  /// Returns the new key's id, or nothing if the cluster has a key of `generation` or a later one.
+  Task<std::optional<Uuid>> create_key(Uuid cluster_id, uint64_t generation);
 
   std::vector<ClusterKey> list_keys(std::span<const Uuid> cluster_ids) const;
+  KeyFileReport describe_file() const;
   std::optional<ClusterKey> find_key(Uuid key_id) const;
   /// Returns the key for new disks: of the replicated ones, the oldest of the latest generation.
   std::optional<ClusterKey> find_current_key(Uuid cluster_id) const;

@@ -29,6 +29,8 @@ struct KeyDescription {
   /// The processes that have stored the key durably. They are listed until it is replicated.
   std::vector<std::string> servers;
   std::vector<std::string> controllers;
+  /// Covers the secret and the fields that never change. Zero in a file of release 0.2.
+  Uuid checksum;
   UnknownFields unknown_fields;
 };
 
@@ -37,9 +39,18 @@ struct ClusterKey {
   std::string secret;
 };
 
+/// The keys that a process has stored durably.
+struct KeyFileReport {
+  static constexpr size_t kPositionalFieldCount = 2;
+
+  std::string process;
+  std::vector<Uuid> key_ids;
+};
+
 /// A storage shard and a controller each learn the keys that the other has. It needs no map.
 struct ExchangeKeysRequest {
   static constexpr Method kMethod = Method::exchange_keys;
+  static constexpr size_t kPositionalFieldCount = 3;
   struct Response {
     std::vector<ClusterKey> keys;
   };
@@ -49,6 +60,7 @@ struct ExchangeKeysRequest {
   std::vector<ClusterKey> keys;
   /// The controller creates the cluster's first key if neither side has one.
   bool needs_key = false;
+  std::optional<KeyFileReport> server_file;
 };
 
 /// Sets DiskRecord::key_id.
@@ -64,16 +76,26 @@ struct RecordDiskKeyRequest {
 struct ListKeysRequest {
   static constexpr Method kMethod = Method::list_keys;
   struct Response {
+    static constexpr size_t kPositionalFieldCount = 2;
+
     std::vector<KeyDescription> keys;
     /// The key that all encrypted disks converge to; zero if none is replicated.
     Uuid current_key_id;
+    KeyFileReport controller_file;
+    std::vector<KeyFileReport> server_files;
+    /// False while a process may be too old to report its file.
+    bool uses_format_3 = false;
   };
 };
 
 /// Creates a key of `generation`, unless the controller has one of that or a later generation.
 struct RotateKeyRequest {
   static constexpr Method kMethod = Method::rotate_key;
-  using Response = EmptyResponse;
+  struct Response {
+    static constexpr size_t kPositionalFieldCount = 0;
+
+    std::optional<Uuid> created_key_id;
+  };
 
   uint64_t generation = 0;
 };

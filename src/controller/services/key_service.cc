@@ -13,6 +13,10 @@ KeyService::KeyService(ControllerState& controller, RpcServer& server, StateDire
 
 Task<Result<ExchangeKeysRequest::Response>> KeyService::exchange_keys(
     const ExchangeKeysRequest& request) {
+  if (const std::optional<KeyFileReport>& file = request.server_file;
+      file && !controller_.get_map().list_server_disks(file->process).empty()) {
+    server_files_[file->process] = *file;
+  }
   co_await keys_.merge_keys(request.keys);
   if (request.needs_key && !request.cluster_ids.empty()) {
     co_await keys_.create_key(request.cluster_ids.front(), 0);
@@ -43,7 +47,9 @@ Task<Result<ListKeysRequest::Response>> KeyService::list_keys(const ListKeysRequ
   EVAC_CO_TRY(co_await controller_.prepare_read());
   co_await keys_.merge_keys({});
   const ClusterRecord& cluster = *controller_.get_map().get_cluster();
-  ListKeysRequest::Response response;
+  ListKeysRequest::Response response{.controller_file = keys_.describe_file(),
+                                     .uses_format_3 = cluster.uses_format_3()};
+  for (const auto& [server, file] : server_files_) response.server_files.push_back(file);
   for (const ClusterKey& key : keys_.list_keys(cluster.list_ids()))
     response.keys.push_back(key.description);
   if (const auto current = keys_.find_current_key(cluster.id))
@@ -51,10 +57,11 @@ Task<Result<ListKeysRequest::Response>> KeyService::list_keys(const ListKeysRequ
   co_return response;
 }
 
-Task<Result<EmptyResponse>> KeyService::rotate_key(const RotateKeyRequest& request) {
+Task<Result<RotateKeyRequest::Response>> KeyService::rotate_key(const RotateKeyRequest& request) {
   EVAC_CO_TRY(co_await controller_.prepare_read());
-  co_await keys_.create_key(controller_.get_map().get_cluster()->id, request.generation);
-  co_return EmptyResponse{};
+  EVAC_CO_TRY(controller_.check_reconciled());
+  co_return RotateKeyRequest::Response{
+      co_await keys_.create_key(controller_.get_map().get_cluster()->id, request.generation)};
 }
 
 }  // namespace evac

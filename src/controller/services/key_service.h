@@ -16,10 +16,12 @@ class KeyService {
   Task<Result<EmptyResponse>> record_disk_key(const RecordDiskKeyRequest& request,
                                               const RpcServer::Peer& peer);
   Task<Result<ListKeysRequest::Response>> list_keys(const ListKeysRequest& request);
-  Task<Result<EmptyResponse>> rotate_key(const RotateKeyRequest& request);
+  Task<Result<RotateKeyRequest::Response>> rotate_key(const RotateKeyRequest& request);
 
   ControllerState& controller_;
   KeyRing keys_;
+  /// The latest report of each server of the map, by name.
+  std::map<std::string, KeyFileReport> server_files_;
 };
 
 }  // namespace evac

@@ -79,13 +79,14 @@ Task<void> DiskKeys::exchange_keys(RpcClient& controller) {
   co_await ring_.merge_keys({});
   while (true) {
     const std::vector<Uuid> cluster_ids = shard_.view.get_cluster().list_ids();
+    const KeyFileReport file = ring_.describe_file();
     const auto response = co_await controller.call(ExchangeKeysRequest{
-        cluster_ids, ring_.list_keys(cluster_ids), should_create_key(controller)});
+        cluster_ids, ring_.list_keys(cluster_ids), should_create_key(controller), file});
     if (response) co_await ring_.merge_keys(response->keys);
     exchange_results_[controller.get_address()] = response.has_value();
     exchange_ended_.notify_all();
-    co_await exchange_requested_.wait_for(waiter_count_ > 0 ? kUrgentExchangeInterval
-                                                            : kExchangeInterval);
+    const bool is_urgent = waiter_count_ > 0 || ring_.describe_file().key_ids != file.key_ids;
+    co_await exchange_requested_.wait_for(is_urgent ? kUrgentExchangeInterval : kExchangeInterval);
   }
 }
 

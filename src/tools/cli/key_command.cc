@@ -1,3 +1,7 @@
+#include <fmt/ranges.h>
+
+#include <set>
+
 #include "protocol/key_messages.h"
 #include "tools/cli/cluster_session.h"
 #include "tools/cli/commands.h"
@@ -7,6 +11,7 @@ namespace evac {
 namespace {
 
 constexpr Duration kPollInterval = 100ms;
+constexpr Duration kListingTimeout = 2s;
 constexpr Duration kReplicationTimeout = 30s;
 
 std::string_view get_key_state(const KeyDescription& key, Uuid current_key_id) {
@@ -33,30 +38,89 @@ Result<void> list_keys(Invocation& invocation, ClusterSession& session) {
   return {};
 }
 
-Result<void> rotate_key(Invocation& invocation, ClusterSession& session) {
+/// Returns the id of a key that this call has created, once it is the current one.
+Result<Uuid> create_current_key(ClusterSession& session) {
   RotateKeyRequest request;
-  const auto known = EVAC_TRY(session.call_controller(ListKeysRequest{}));
-  if (known.keys.empty()) {
-    return make_error(ErrorCode::not_found,
-                      "the controller has no cluster key; the first encrypted disk creates one");
-  }
-  for (const KeyDescription& key : known.keys)
-    request.generation = std::max(request.generation, key.generation + 1);
-  EVAC_TRY(session.call_controller(request));
+  std::optional<Uuid> created_id;
   for (const TimePoint deadline = get_now() + kReplicationTimeout; get_now() < deadline;
        session.wait_for(kPollInterval)) {
     const auto listing = EVAC_TRY(session.call_controller(ListKeysRequest{}));
-    const auto current =
-        std::ranges::find(listing.keys, listing.current_key_id, &KeyDescription::id);
-    if (current == listing.keys.end() || current->generation < request.generation) continue;
-    const std::string id = fmt::format("{}", current->id);
-    print_result(invocation, {{"id", id}},
-                 fmt::format("The current key is {}; back up the key file again", id));
-    return {};
+    if (!listing.uses_format_3) {
+      return make_error(ErrorCode::conflict,
+                        "older releases do not confirm a new key; run `evac upgrade finish` first");
+    }
+    if (listing.current_key_id == created_id) return *created_id;
+    if (listing.keys.empty() && request.generation == 0) {
+      return make_error(ErrorCode::not_found,
+                        "the controller has no cluster key; the first encrypted disk creates one");
+    }
+    // If the controller had missed a rotation, the key of that one outranks the created key.
+    const bool is_outranked = std::ranges::any_of(listing.keys, [&](const KeyDescription& key) {
+      return key.id == listing.current_key_id && key.generation >= request.generation;
+    });
+    if (request.generation > 0 && !is_outranked) continue;
+    for (const KeyDescription& key : listing.keys)
+      request.generation = std::max(request.generation, key.generation + 1);
+    created_id = EVAC_TRY(session.call_controller(request)).created_key_id;
   }
   return make_error(ErrorCode::timeout,
                     "the new key is not used until three controllers or three storage servers have "
                     "stored it; start them");
+}
+
+/// The controllers and storage servers whose key file is not known to hold a key.
+struct OutdatedKeyFiles {
+  std::set<std::string> running;
+  std::set<std::string> offline;
+};
+
+Result<OutdatedKeyFiles> find_outdated_key_files(ClusterSession& session, Uuid key_id) {
+  OutdatedKeyFiles outdated;
+  std::set<std::string> confirmed_servers;
+  for (RpcClient* controller : session.get_controllers().get_connections()) {
+    const auto listing = session.get_loop().run(
+        run_with_timeout(kListingTimeout, controller->call(ListKeysRequest{})));
+    if (!listing) {
+      outdated.offline.insert("the controller at " + controller->get_address());
+      continue;
+    }
+    if (std::ranges::count(listing->controller_file.key_ids, key_id) == 0) {
+      outdated.running.insert("controller " + listing->controller_file.process);
+    }
+    for (const KeyFileReport& file : listing->server_files) {
+      if (std::ranges::count(file.key_ids, key_id) > 0) confirmed_servers.insert(file.process);
+    }
+  }
+  for (const DiskSummary& disk : EVAC_TRY(session.list_disks())) {
+    if (confirmed_servers.contains(disk.record.server)) continue;
+    (disk.record.is_online() ? outdated.running : outdated.offline)
+        .insert("server " + disk.record.server);
+  }
+  return outdated;
+}
+
+Result<void> rotate_key(Invocation& invocation, ClusterSession& session) {
+  const Uuid key_id = EVAC_TRY(create_current_key(session));
+  OutdatedKeyFiles outdated = EVAC_TRY(find_outdated_key_files(session, key_id));
+  for (const TimePoint deadline = get_now() + kReplicationTimeout; !outdated.running.empty();) {
+    if (get_now() >= deadline) {
+      outdated.running.merge(outdated.offline);
+      return make_error(ErrorCode::timeout,
+                        "the current key is {}, but the key file of {} lacks it; read that "
+                        "process's log, and back up the key file of another machine",
+                        key_id, fmt::join(outdated.running, ", "));
+    }
+    session.wait_for(kPollInterval);
+    outdated = EVAC_TRY(find_outdated_key_files(session, key_id));
+  }
+  std::string text = fmt::format("The current key is {}; back up the key file again", key_id);
+  if (!outdated.offline.empty()) {
+    text += fmt::format(", but not that of {}, which did not answer",
+                        fmt::join(outdated.offline, ", "));
+  }
+  print_result(invocation, {{"id", fmt::format("{}", key_id)}, {"unconfirmed", outdated.offline}},
+               text);
+  return {};
 }
 
 }  // namespace

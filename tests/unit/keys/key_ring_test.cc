@@ -58,6 +58,32 @@ TEST_F(KeyRingTest, NeitherUsesNorOverwritesADamagedFile) {
   EXPECT_EQ(directory_.files[kKeyFileName], damaged);
 }
 
+TEST_F(KeyRingTest, NoBitFlipChangesTheClusterOrTheRankOfAKey) {
+  const std::string intact = directory_.files[kKeyFileName];
+  const KeyDescription expected = ring_.list_keys({{kClusterId}}).at(0).description;
+  for (size_t bit = 0; bit < 8 * intact.size(); ++bit) {
+    std::string& file = directory_.files[kKeyFileName] = intact;
+    file[bit / 8] = static_cast<char>(file[bit / 8] ^ (1 << (bit % 8)));
+    KeyRing restarted(&directory_, {&KeyDescription::controllers, "first"});
+    runtime_.run(restarted.merge_keys({}));
+    const std::optional<ClusterKey> key = restarted.find_key(expected.id);
+    if (!key) continue;
+    ASSERT_EQ(key->description.cluster_id, expected.cluster_id) << "bit=" << bit;
+    ASSERT_EQ(key->description.generation, expected.generation) << "bit=" << bit;
+    ASSERT_EQ(key->description.creation_time, expected.creation_time) << "bit=" << bit;
+  }
+}
+
+TEST_F(KeyRingTest, AddsChecksumsToAFileOfFormat2) {
+  const std::string expected = directory_.files[kKeyFileName];
+  std::vector<ClusterKey> keys = ring_.list_keys({{kClusterId}});
+  keys.at(0).description.checksum = {};
+  directory_.files[kKeyFileName] = encode_value(keys);
+  KeyRing restarted(&directory_, {&KeyDescription::controllers, "first"});
+  runtime_.run(restarted.merge_keys({}));
+  EXPECT_EQ(directory_.files[kKeyFileName], expected);
+}
+
 TEST_F(KeyRingTest, UnwrapsADiskKeyOnlyWithItsClusterKey) {
   const std::string cluster_key = runtime_.draw_secret(kClusterKeySize);
   const std::string disk_key = runtime_.draw_secret(kDiskKeySize);
