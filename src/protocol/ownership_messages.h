@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "map/ownership.h"
+#include "map/volume_reference.h"
 #include "protocol/method.h"
 
 /// Requests to controllers about the owners and connections of volumes; see "Ownership" in
@@ -170,6 +171,7 @@ struct FenceVolumeRequest {
   Revision revision = Revision::none;
   /// The owner at `revision`.
   std::string owner;
+  std::optional<VolumeReference> reference;
 };
 
 /// Has no effect unless `owner` is fenced.
@@ -180,6 +182,7 @@ struct UnfenceVolumeRequest {
 
   VolumeId volume = VolumeId::none;
   std::string owner;
+  std::optional<VolumeReference> reference;
 };
 
 }  // namespace evac

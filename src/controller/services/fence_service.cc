@@ -64,6 +64,7 @@ Task<Result<FenceVolumeRequest::Response>> FenceService::fence_volume(
       controller_.cache, request.volume,
       [&](VolumeRecord& volume, Transaction& transaction) -> Result<void> {
         EVAC_TRY(check_connected(*peer));
+        EVAC_TRY(check_reference(volume, request.reference));
         if (!controller_.get_map().is_upgraded()) {
           return make_error(ErrorCode::conflict,
                             "volumes have no owners until every process has been upgraded");
@@ -108,6 +109,7 @@ Task<Result<EmptyResponse>> FenceService::unfence_volume(const UnfenceVolumeRequ
       controller_.cache, request.volume,
       [&](VolumeRecord& volume, Transaction& transaction) -> Result<void> {
         EVAC_TRY(check_connected(*peer));
+        EVAC_TRY(check_reference(volume, request.reference));
         if (std::erase(volume.fenced_owners, request.owner) == 0) return {};
         transaction.changes.push_back(
             encode_event("unfenced", DiskId::none,

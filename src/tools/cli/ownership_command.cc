@@ -63,7 +63,8 @@ Result<void> fence_volume(Invocation& invocation, ClusterSession& session,
   const auto listing = EVAC_TRY(session.call_controller(ListVolumesRequest{}));
   const VolumeRecord volume = EVAC_TRY(find_volume(listing, options.name));
   const auto response = EVAC_TRY(session.call_controller(
-      FenceVolumeRequest{volume.id, listing.revision, volume.owner}, kRequestTimeout));
+      FenceVolumeRequest{volume.id, listing.revision, volume.owner, make_reference(volume)},
+      kRequestTimeout));
   if (!response.unreachable_servers.empty()) {
     return make_error(ErrorCode::unavailable,
                       "the fence of volume '{}' is recorded, but these unreachable servers can "
@@ -85,7 +86,8 @@ Result<void> unfence_volume(Invocation& invocation, ClusterSession& session,
                       "'{}' is not among the fenced owners of volume '{}': [{}]", options.owner,
                       volume.name, fmt::join(volume.fenced_owners, ", "));
   }
-  EVAC_TRY(session.call_controller(UnfenceVolumeRequest{volume.id, options.owner}));
+  EVAC_TRY(session.call_controller(
+      UnfenceVolumeRequest{volume.id, options.owner, make_reference(volume)}));
   print_result(
       invocation, {{"name", volume.name}, {"owner", options.owner}},
       fmt::format("{} can write volume {} again once it reconnects", options.owner, volume.name));
