@@ -6,6 +6,7 @@
 #include "protocol/heartbeat_timing.h"
 #include "server/copy/synchronizer.h"
 #include "server/membership.h"
+#include "server/replica/name_check.h"
 #include "server/replica/refusal_record.h"
 #include "server/replica/scrubber.h"
 #include "server/replica/write_rules.h"
@@ -101,6 +102,12 @@ Result<void> ReplicaService::validate_blocks(uint32_t first_index, size_t block_
 
 Task<Result<ReplicaService::Target>> ReplicaService::admit_request(const ReplicaHeader& header,
                                                                    const RpcPeer* peer) {
+  // A shard that stored data for a name that it has yet to learn would serve it to the former name.
+  if (!check_volume_name(shard_.view, header) &&
+      !co_await shard_.view.wait_for_revision(header.volume_name->revision)) {
+    co_return make_error(ErrorCode::unavailable, "map revision={} is behind name revision={}",
+                         shard_.view.get_revision(), header.volume_name->revision);
+  }
   Target target{EVAC_CO_TRY(find_serving_disk(header.disk)), header.extent, nullptr, header.epoch};
   while (true) {
     const auto found = target.disk->replicas.find(header.extent);
@@ -178,6 +185,7 @@ Task<Result<ReadRangeRequest::Response>> ReplicaService::read_range(const ReadRa
     co_await target.replica->write_completed.wait();
     EVAC_CO_TRY(find_serving_disk(request.header.disk));
   }
+  EVAC_CO_TRY(check_volume_name(shard_.view, request.header));
   ReadRangeRequest::Response response{make_status(target)};
   if (target.is_stale()) co_return response;
 
@@ -196,6 +204,7 @@ Task<Result<ReadRangeRequest::Response>> ReplicaService::read_range(const ReadRa
     response.is_cancelled = read.is_cancelled();
     if (!response.is_cancelled) ++target.disk->client_request_count;
     EVAC_CO_TRY(find_serving_disk(request.header.disk));
+    EVAC_CO_TRY(check_volume_name(shard_.view, request.header));
     // The version may date from before a synchronization that completed during the read.
     const bool was_verified = response.status.is_verified;
     response.status = make_status(target);
@@ -404,6 +413,7 @@ Task<Result<GetTableRequest::Response>> ReplicaService::get_table(const GetTable
     }
     EVAC_CO_TRY(find_serving_disk(request.header.disk));
   }
+  EVAC_CO_TRY(check_volume_name(shard_.view, request.header));
   GetTableRequest::Response response{make_status(target)};
   if (target.is_stale()) co_return response;
   const BlockStore& store = *target.disk->store;
