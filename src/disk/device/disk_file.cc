@@ -71,7 +71,14 @@ Result<FileDescriptor> open_exclusively(const std::string& path) {
 
 /// Returns false on a file system without direct I/O. Writes are still durable there, because each
 /// one carries RWF_DSYNC or waits for fdatasync.
-bool enable_direct_io(int descriptor) { return ::fcntl(descriptor, F_SETFL, O_DIRECT) == 0; }
+bool enable_direct_io(int descriptor) {
+  // ext4 with data=journal accepts O_DIRECT, and uses the page cache anyway.
+  struct statx status{};
+  const bool is_ignored = ::statx(descriptor, "", AT_EMPTY_PATH, STATX_DIOALIGN, &status) == 0 &&
+                          (status.stx_mask & STATX_DIOALIGN) != 0 &&
+                          status.stx_dio_offset_align == 0;
+  return !is_ignored && ::fcntl(descriptor, F_SETFL, O_DIRECT) == 0;
+}
 
 Result<void> write_zeros(int descriptor, uint64_t size, const std::string& path) {
   const Buffer zeros = Buffer::allocate_zeroed(4 * kMiB);
@@ -203,12 +210,22 @@ Result<DiskFile> open_disk_file(const DeviceOptions& options) {
     collapse_into_huge_pages(descriptor, file.properties.size_bytes);
   } else {
     file.is_buffered = !enable_direct_io(descriptor);
+    if (file.is_buffered) ::posix_fadvise(descriptor, 0, 0, POSIX_FADV_RANDOM);
     file.needs_flushes = needs_cache_flushes(descriptor);
   }
   // A killed process can have left a write in the drive's cache, which recovery must not report as
   // durable before it is.
   if (::fdatasync(descriptor) != 0) return make_file_error("flush", path);
+  if (!file.is_in_memory) evict_cached_pages(descriptor, 0, file.properties.size_bytes);
   return file;
+}
+
+void evict_cached_pages(int descriptor, uint64_t offset, uint64_t size) {
+  // The kernel keeps a large folio that the range covers only in part.
+  const uint64_t start = offset / kHugePageSize * kHugePageSize;
+  const uint64_t end = divide_rounding_up(offset + size, kHugePageSize) * kHugePageSize;
+  ::posix_fadvise(descriptor, static_cast<off_t>(start), static_cast<off_t>(end - start),
+                  POSIX_FADV_DONTNEED);
 }
 
 }  // namespace evac

@@ -23,4 +23,8 @@ struct DiskFile {
 /// on return. Blocks the calling thread.
 Result<DiskFile> open_disk_file(const DeviceOptions& options);
 
+/// Evicts a range of a file from the page cache, so that the next read comes from the drive. Pages
+/// whose writeback has failed stay in that cache as if they were stored. Blocks the calling thread.
+void evict_cached_pages(int descriptor, uint64_t offset, uint64_t size);
+
 }  // namespace evac

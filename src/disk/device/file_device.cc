@@ -28,7 +28,16 @@ FileDevice::FileDevice(DiskFile file, std::unique_ptr<SmartMonitor> smart_monito
       flush_group_([this] { return execute_transfer(FileOperation::flush, 0, {}); }) {}
 
 Task<Result<void>> FileDevice::read(uint64_t offset, Buffer destination) {
+  if (file_.is_buffered) return evict_and_read(offset, std::move(destination));
   return execute_transfer(FileOperation::read, offset, {std::move(destination)});
+}
+
+Task<Result<void>> FileDevice::evict_and_read(uint64_t offset, Buffer destination) {
+  co_await EventLoop::get_current().run_blocking(
+      [descriptor = file_.descriptor, offset, size = destination.size()] {
+        evict_cached_pages(descriptor->get(), offset, size);
+      });
+  co_return co_await execute_transfer(FileOperation::read, offset, {std::move(destination)});
 }
 
 Task<Result<void>> FileDevice::write(uint64_t offset, std::vector<Buffer> buffers) {

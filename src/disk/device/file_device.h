@@ -27,6 +27,7 @@ class FileDevice final : public Device {
   Result<void> inject_faults(const FaultInjection& faults) override;
 
  private:
+  Task<Result<void>> evict_and_read(uint64_t offset, Buffer destination);
   Task<Result<void>> execute_transfer(FileOperation operation, uint64_t offset,
                                       std::vector<Buffer> buffers);
 
