@@ -50,11 +50,9 @@ class JournalGenerator {
       // An odd factor permutes the blocks of an extent.
       const uint64_t index = history_ == History::archive ? number : number * 6361;
       write_block(number / kExtentBlocks * kExtentBlocks + index % kExtentBlocks,
-                  make_initial_version(number), store::Placement::batch);
+                  make_initial_version(number));
       if (number % 256 == 0) co_await commit_records();
     }
-    // While a zone counts as being copied, its armed slots are adjacent.
-    co_await sleep_for(2min);
     // The first snapshot of the full disk shows how long the second one will be.
     co_await rewrite_until_snapshot(UINT32_MAX);
     const uint32_t page_count = metadata_.get_journal().get_written_pages().page_count;
@@ -86,12 +84,12 @@ class JournalGenerator {
     return {kGeneration + (kWriterCount - 1) * kGenerationStep, (1U << 30U) + rewrite_count_};
   }
 
-  void write_block(uint64_t number, Version version, store::Placement placement) {
+  void write_block(uint64_t number, Version version) {
     const store::BlockKey key{{VolumeId{1}, static_cast<uint32_t>(number / kExtentBlocks)},
                               static_cast<uint32_t>(number % kExtentBlocks)};
-    const uint32_t slot = metadata_.find_slot(key, placement).value();
+    const uint32_t slot = metadata_.find_slot(key, store::Placement::clustered).value();
     metadata_.complete_claim(
-        metadata_.claim_slot(key, {version, slot}, SpaceClass::client, placement).value());
+        metadata_.claim_slot(key, {version, slot}, SpaceClass::client).value());
   }
 
   Task<void> commit_records() {
@@ -106,8 +104,7 @@ class JournalGenerator {
     while (journal.get_written_pages().half.index == older_half ||
            (journal.is_rewriting() && journal.get_written_pages().page_count < page_limit)) {
       for (int count = 0; count < kRewritesPerCommit; ++count) {
-        write_block(get_random().draw_below(block_count_), make_rewrite_version(),
-                    store::Placement::single);
+        write_block(get_random().draw_below(block_count_), make_rewrite_version());
       }
       co_await commit_records();
     }

@@ -48,6 +48,7 @@ class StormModel {
     tasks_.spawn(run_clients());
     for (size_t index = 0; index < kDiskCount; ++index) {
       tasks_.spawn(run_commits(disks_[index]));
+      tasks_.spawn(run_flushes(disks_[index]));
       for (int count = 0; options_.saturating_slots > 0 && count < 8; ++count) {
         tasks_.spawn(saturate_disk(disks_[index]));
       }
@@ -105,6 +106,10 @@ class StormModel {
     SimulatedDevice device;
     store::IoScheduler scheduler{device};
     bool has_unflushed_batch = false;
+    /// Of the journal.
+    uint64_t requested_position = 0;
+    uint64_t durable_position = 0;
+    Signal position_changed;
   };
 
   static uint64_t draw_offset() { return get_random().draw_below(1U << 30U) * store::kSlotSize; }
@@ -161,27 +166,50 @@ class StormModel {
   Task<void> write_replicas(std::vector<Disk*> replicas, VolumeId volume) {
     const TimePoint start_time = get_now();
     EVAC_CHECK(co_await run_concurrently(3, 3, [&](size_t index) -> Task<Result<void>> {
-      store::IoStream stream(replicas[index]->scheduler, IoPriority::client, store::IoKind::write,
-                             volume);
+      Disk& disk = *replicas[index];
+      store::IoStream stream(disk.scheduler, IoPriority::client, store::IoKind::write, volume);
       co_await stream.acquire();
-      co_return co_await stream.write(draw_offset(), {get_slots(1)});
+      EVAC_CO_TRY(co_await stream.write(draw_offset(), {get_slots(1)}));
+      stream.release();
+      disk.scheduler.add_commit_waiters(1);
+      for (const uint64_t position = request_commit(disk); disk.durable_position < position;) {
+        co_await disk.position_changed.wait();
+      }
+      disk.scheduler.add_commit_waiters(-1);
+      co_return {};
     }));
     write_latencies_.push_back(get_now() - start_time);
   }
 
+  static uint64_t request_commit(Disk& disk) {
+    disk.position_changed.notify_all();
+    return ++disk.requested_position;
+  }
+
   Task<void> run_commits(Disk& disk) {
-    for (co_await sleep_for(from_seconds(get_random().draw_fraction()));;
-         co_await sleep_for(950ms)) {
-      if (std::exchange(disk.has_unflushed_batch, false)) {
-        store::IoStream stream(disk.scheduler, IoPriority::repair, store::IoKind::flush);
-        co_await stream.acquire();
-        co_await stream.flush();
-      }
+    for (;;) {
+      while (disk.durable_position == disk.requested_position)
+        co_await disk.position_changed.wait();
+      uint64_t position = 0;
       for (int copy = 0; copy < 2; ++copy) {
         store::IoStream stream(disk.scheduler, store::JournalCommitTag{});
         co_await stream.acquire();
+        if (copy == 0) position = disk.requested_position;
         EVAC_CHECK(co_await stream.write(draw_offset(), {buffer_.slice(0, 2 * kPageSize)}));
       }
+      disk.durable_position = position;
+      disk.position_changed.notify_all();
+    }
+  }
+
+  static Task<void> run_flushes(Disk& disk) {
+    for (co_await sleep_for(from_seconds(get_random().draw_fraction()));;
+         co_await sleep_for(300ms)) {
+      if (!std::exchange(disk.has_unflushed_batch, false)) continue;
+      store::IoStream stream(disk.scheduler, IoPriority::repair, store::IoKind::flush);
+      co_await stream.acquire();
+      co_await stream.flush();
+      request_commit(disk);
     }
   }
 

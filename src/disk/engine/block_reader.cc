@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/batch_allocator.h"
+#include "disk/engine/device_probe.h"
 #include "disk/engine/slot.h"
 #include "disk/engine/startup_io.h"
 
@@ -16,9 +17,6 @@ constexpr Duration kRetryTimeout = 2s;
 constexpr uint32_t kMinimumAttempts = 3;
 /// A bad sector that no peer has replaced by then is read again, at doubling intervals.
 constexpr Duration kFirstRereadDelay = 30s;
-/// At any error rate, fewer than 2 reads in a billion fail kMaximumAttempts times and then see this
-/// many probes succeed.
-constexpr uint32_t kProbeCount = 8;
 /// Reading through a hole of this many slots takes less time than a seek.
 constexpr uint32_t kRotationalHoleSlots = 16;
 constexpr uint32_t kSolidStateHoleSlots = 1;
@@ -30,8 +28,8 @@ class RetryPolicy {
   bool record_failure(const Buffer& bytes) {
     if (++failure_count_ == 1) deadline_ = get_now() + kRetryTimeout;
     if (!bytes.empty()) {
-      const uint32_t checksum = compute_crc32c(bytes.get_span());
-      has_stored_damage_ = std::exchange(last_checksum_, checksum) == checksum;
+      const uint64_t hash = compute_hash(bytes.get_span());
+      has_stored_damage_ = std::exchange(last_hash_, hash) == hash;
       if (has_stored_damage_) return false;
     }
     return failure_count_ < kMinimumAttempts ||
@@ -44,32 +42,21 @@ class RetryPolicy {
   bool has_stored_damage_ = false;
   TimePoint deadline_;
   /// Of the last wrong bytes. The same wrong bytes twice are what the disk stores.
-  std::optional<uint32_t> last_checksum_;
+  std::optional<uint64_t> last_hash_;
 };
 
-/// Returns true if one copy of the superblock reads as the same bytes kProbeCount times in a row.
-Task<bool> probe_device(IoStream& stream, const Layout& layout) {
-  for (const uint64_t offset : layout.list_copy_offsets()) {
-    std::optional<uint32_t> last_checksum;
-    for (uint32_t count = 1;; ++count) {
-      const Buffer page = Buffer::allocate(kPageSize);
-      co_await stream.acquire();
-      if (!co_await stream.read(offset, page)) break;
-      const uint32_t checksum = compute_crc32c(page.get_span());
-      if (std::exchange(last_checksum, checksum).value_or(checksum) != checksum) break;
-      if (count == kProbeCount) co_return true;
-    }
-  }
-  co_return false;
+Task<Result<void>> acquire_and_read(IoStream& stream, uint64_t offset, Buffer destination) {
+  co_await stream.acquire();
+  co_return co_await stream.read(offset, std::move(destination));
 }
 
 std::optional<Block> parse_slot(Uuid uuid, BlockKey key, IndexEntry entry, const Buffer& slot) {
   const auto header = slot.empty() ? std::nullopt : parse_slot_header(uuid, slot);
-  if (header && header->key == key && header->version == entry.version &&
-      has_valid_data(*header, slot)) {
-    return Block{key.index, entry.version, header->data_checksum, get_slot_data(slot)};
-  }
-  return std::nullopt;
+  if (!header || header->key != key || header->version != entry.version) return std::nullopt;
+  Block block = get_slot_block(*header, slot);
+  if (!is_intact(block)) return std::nullopt;
+  if (block.hash == 0) block.hash = compute_hash(block.data.get_span());
+  return block;
 }
 
 }  // namespace
@@ -115,6 +102,10 @@ Task<std::optional<Block>> BlockReader::read_slot(IoStream& stream, BlockKey key
   PendingRead pending(pending_reads_, entry.slot, 1);
   RetryPolicy retries;
   bool is_device_reliable = false;
+  // Fast failures of a suspect slot count as errors only if it turns out to have no bad sector.
+  const bool was_suspect = is_suspect(entry.slot);
+  uint64_t deferred_error_count = 0;
+  const ScopeExit count_errors([&] { repeated_error_count_ -= deferred_error_count; });
   for (;; co_await stream.acquire()) {
     const Buffer slot = Buffer::allocate(kSlotSize);
     const TimePoint start_time = get_now();
@@ -126,17 +117,29 @@ Task<std::optional<Block>> BlockReader::read_slot(IoStream& stream, BlockKey key
     }
     const bool is_slow = !result && get_now() - start_time >= kSlowFailureTime;
     if (is_slow) pause_end_time_ = get_now() + kPauseAfterSlowFailure;
-    if (!result) mark_suspect(entry.slot, 1);
-    if (!result && get_read_error_duration(key)) ++repeated_error_count_;
+    if (!result) {
+      const bool is_known = get_read_error_duration(key).has_value();
+      const bool is_deferred = !is_known && !is_slow && is_suspect(entry.slot);
+      if (is_known || is_deferred) ++repeated_error_count_;
+      if (is_deferred) ++deferred_error_count;
+      mark_suspect(entry.slot, 1);
+    }
     if (get_entry(key) != entry || metadata_.get_journal().has_failed()) co_return std::nullopt;
     if (!is_slow && retries.record_failure(result ? slot : Buffer())) continue;
     // A synchronization gives up a block that is corrupt on every member, so a fault of the whole
     // device, which can end, must not mark it. After fast failures, one more attempt follows the
     // probe.
-    if (!retries.has_stored_damage() && !is_device_reliable) {
-      is_device_reliable = co_await probe_device(stream, layout_);
+    if (!is_device_reliable) {
+      const ReadFunction read = std::bind_front(acquire_and_read, std::ref(stream));
+      const bool is_stable = retries.has_stored_damage();
+      is_device_reliable =
+          co_await probe_device(read, layout_, is_stable ? ReadFault::stable : ReadFault::unstable,
+                                is_stable ? 1 : kProbeReadCount);
       if (!is_device_reliable || get_entry(key) != entry) co_return std::nullopt;
       if (!is_slow) continue;
+    }
+    if (deferred_error_count > 0) {
+      deferred_error_count = was_suspect && !std::exchange(has_unassigned_error_, false) ? 1 : 0;
     }
     mark_corrupt(key, retries.has_stored_damage(), is_slow);
     co_return std::nullopt;
@@ -299,6 +302,8 @@ Task<void> BlockReader::read_targets(std::span<const Target> targets, IoPriority
       if (get_now() - start_time >= kSlowFailureTime) {
         ++repeated_error_count_;
         pause_end_time_ = get_now() + kPauseAfterSlowFailure;
+      } else {
+        has_unassigned_error_ = true;
       }
     }
     targets = targets.subspan(chunk.target_count);

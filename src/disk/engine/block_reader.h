@@ -76,6 +76,8 @@ class BlockReader {
   std::vector<bool> suspect_slots_;
   IntrusiveList<PendingRead> pending_reads_;
   uint64_t repeated_error_count_ = 0;
+  /// A large request has failed fast, and its error stands for the next bad sector that is found.
+  bool has_unassigned_error_ = false;
   /// Until then, only clients read.
   TimePoint pause_end_time_;
 };

@@ -11,9 +11,6 @@ namespace evac {
 namespace store {
 namespace {
 
-/// A smaller copy is over too soon to repay a commit for the client writes during it.
-constexpr uint32_t kMinimumArmedCopyBlocks = 512;
-
 class DiskStore final : public BlockStore {
  public:
   DiskStore(std::unique_ptr<Device> device, const Layout& layout, RecoveredState state)
@@ -23,7 +20,7 @@ class DiskStore final : public BlockStore {
         scheduler_(*device_),
         metadata_(layout_, scheduler_, std::move(state)),
         reader_(layout_, scheduler_, metadata_),
-        writer_(layout_, scheduler_, metadata_) {}
+        writer_(layout_, scheduler_, metadata_, reader_) {}
 
   Uuid get_uuid() const override { return layout_.uuid; }
   MonitoredDevice& get_device() override { return *device_; }
@@ -42,6 +39,13 @@ class DiskStore final : public BlockStore {
   Task<Result<void>> write_key_slots(std::vector<KeySlot> key_slots) override {
     co_return co_await superblock_writer_.apply_change(
         [&](Superblock& superblock) { superblock.key_slots = key_slots; });
+  }
+  Task<Result<void>> upgrade_format() override {
+    return superblock_writer_.apply_change([this](Superblock& superblock) {
+      superblock.format_version = kFormatVersion;
+      superblock.grown_size_bytes =
+          get_grown_size(superblock, device_->get_properties().size_bytes);
+    });
   }
   Task<SuperblockRepair> scrub_superblock() override { return superblock_writer_.repair_copies(); }
 
@@ -91,11 +95,7 @@ class DiskStore final : public BlockStore {
   }
   Result<std::unique_ptr<Reservation>> reserve_space(ExtentId extent, uint32_t block_count,
                                                      SpaceClass space_class) override {
-    auto reservation = metadata_.get_space().reserve_blocks(extent, block_count, space_class);
-    if (reservation && scheduler_.is_rotational() && block_count >= kMinimumArmedCopyBlocks) {
-      metadata_.arm_home_zone(extent);
-    }
-    return reservation;
+    return metadata_.get_space().reserve_blocks(extent, block_count, space_class);
   }
   void set_quota(ExtentId extent, uint32_t block_count) override {
     metadata_.get_space().set_quota(extent, block_count);
@@ -182,11 +182,38 @@ Task<Result<void>> initialize_new_disk(Device& device, Layout& layout) {
 
 /// Moves no region. The disk gains an end copy if its slots leave the last page unused.
 Task<Result<void>> upgrade_superblock(Device& device, Layout& layout) {
-  if (layout.format_version == kFormatVersion) co_return {};
-  layout.format_version = kFormatVersion;
+  if (layout.format_version >= kSecondFormatVersion) co_return {};
+  layout.format_version = kSecondFormatVersion;
   layout.has_end_copy = layout.get_slot_offset(layout.slot_count) < layout.size_bytes;
   ++layout.rewrite_count;
   co_return co_await write_superblock(device, layout);
+}
+
+/// Keeps a copy of the superblock where read_superblock looks for one: at the end of the device.
+Task<Result<void>> follow_device_growth(Device& device, Layout& layout) {
+  const uint64_t grown_size = get_grown_size(layout, device.get_properties().size_bytes);
+  const uint64_t previous_size = std::exchange(layout.grown_size_bytes, grown_size);
+  if (grown_size == previous_size) co_return {};
+  // That copy would keep a wrapped key after its rotation.
+  if (previous_size != 0 &&
+      !co_await device.write(previous_size - kPageSize, {Buffer::allocate_zeroed(kPageSize)})) {
+    co_return make_error(ErrorCode::unavailable, "cannot erase the superblock at offset={}",
+                         previous_size - kPageSize);
+  }
+  ++layout.rewrite_count;
+  co_return co_await write_superblock(device, layout);
+}
+
+bool is_damaged(const Result<RecoveredState>& state) {
+  return !state && state.error().code == ErrorCode::corrupt;
+}
+
+/// If the current half has no room for the rest of its snapshot, starts a new snapshot in the other
+/// half and returns true. A crash before its end leaves a journal that is recognized as damaged.
+bool restart_full_half(const Layout& layout, JournalTail& tail) {
+  if (!tail.snapshot_cursor || tail.page_index < layout.half_page_count) return false;
+  tail.start_other_half();
+  return true;
 }
 
 }  // namespace
@@ -199,10 +226,12 @@ Task<Result<void>> format_disk(Device& device, store::Superblock superblock) {
 
 Task<Result<std::unique_ptr<BlockStore>>> open_block_store(std::unique_ptr<Device> device,
                                                            StoreOptions options) {
-  const auto superblock = EVAC_CO_TRY(co_await store::read_superblock(*device));
+  uint64_t copy_offset = 0;
+  const auto superblock = EVAC_CO_TRY(co_await store::read_superblock(*device, &copy_offset));
   if (!superblock) co_return make_error(ErrorCode::not_found, "the device is blank");
   EVAC_CO_TRY(store::check_superblock(*superblock, options));
   store::Layout layout(*superblock);
+  layout.valid_copy_offset = copy_offset;
   if (layout.is_encrypted()) {
     device = create_encrypted_device(std::move(device), options.disk_key,
                                      store::kSuperblockAreaSize, layout.get_data_end());
@@ -213,17 +242,25 @@ Task<Result<std::unique_ptr<BlockStore>>> open_block_store(std::unique_ptr<Devic
     EVAC_CO_TRY(co_await store::initialize_journal(*device, layout));
     state = co_await store::recover_state(*device, layout);
   }
-  const bool is_damaged = !state && state.error().code == ErrorCode::corrupt;
-  if (is_damaged) {
+  // A fault of the device can have ended just before the probe that confirmed the damage.
+  if (store::is_damaged(state)) state = co_await store::recover_state(*device, layout);
+  bool is_new_journal = false;
+  if (store::is_damaged(state)) {
     log_message(LogLevel::error, "reading the whole disk to salvage its blocks: cause={}",
                 state.error().message);
-    state = co_await store::salvage_state(*device, layout);
+    store::RecoveredState salvaged = EVAC_CO_TRY(co_await store::salvage_state(*device, layout));
+    // The journal is overwritten only if it is still damaged.
+    state = co_await store::recover_state(*device, layout);
+    is_new_journal = store::is_damaged(state);
+    if (is_new_journal) state = std::move(salvaged);
   }
   if (!state) co_return std::unexpected(state.error());
+  is_new_journal |= store::restart_full_half(layout, state->tail);
   EVAC_CO_TRY(co_await store::upgrade_superblock(*device, layout));
+  EVAC_CO_TRY(co_await store::follow_device_growth(*device, layout));
   auto opened = std::make_unique<store::DiskStore>(std::move(device), layout, *std::move(state));
   // The new journal keeps no write until its snapshot is complete.
-  if (is_damaged) EVAC_CO_TRY(co_await opened->wait_for_snapshot());
+  if (is_new_journal) EVAC_CO_TRY(co_await opened->wait_for_snapshot());
   co_return opened;
 }
 

@@ -46,6 +46,8 @@ class BlockStore {
 
   virtual const store::Superblock& get_superblock() const = 0;
   virtual Task<Result<void>> write_key_slots(std::vector<store::KeySlot> key_slots) = 0;
+  /// Raises the disk to store::kFormatVersion, after which older releases refuse it.
+  virtual Task<Result<void>> upgrade_format() = 0;
   /// Reads every copy of the superblock, and rewrites the damaged ones.
   virtual Task<store::SuperblockRepair> scrub_superblock() = 0;
 
@@ -78,7 +80,8 @@ class BlockStore {
   /// Write-if-newer: succeeds once the durable version of the block is at least `block.version`.
   /// An equal version replaces a corrupt block. Atomic across crashes. The caller has verified the
   /// checksum. A block that needs new space above the limit of `space_class` is
-  /// ErrorCode::no_space; overwriting a data block never is.
+  /// ErrorCode::no_space; overwriting a data block never is. At IoPriority::client, a stored block
+  /// of the same version is read back, and other contents are ErrorCode::conflict.
   virtual Task<Result<void>> write_block(ExtentId extent, Block block, IoPriority priority,
                                          SpaceClass space_class) = 0;
   /// Like write_block for each block, with few large device requests. Not atomic as a whole.
@@ -137,7 +140,8 @@ Task<Result<void>> format_disk(Device& device, store::Superblock superblock);
 
 /// Opens the store on a device that format_disk has formatted. Any other device (blank,
 /// of another cluster or a newer format, with foreign data) is refused and left unchanged.
-/// A disk of an older format is upgraded, after which older programs refuse it.
+/// A disk of format 1 is upgraded to format 2. After ErrorCode::unavailable, another attempt can
+/// succeed.
 Task<Result<std::unique_ptr<BlockStore>>> open_block_store(std::unique_ptr<Device> device,
                                                            StoreOptions options);
 

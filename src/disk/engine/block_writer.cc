@@ -32,10 +32,12 @@ size_t get_slab_count(const Layout& layout) {
 
 }  // namespace
 
-BlockWriter::BlockWriter(const Layout& layout, IoScheduler& scheduler, Metadata& metadata)
+BlockWriter::BlockWriter(const Layout& layout, IoScheduler& scheduler, Metadata& metadata,
+                         BlockReader& reader)
     : layout_(layout),
       scheduler_(scheduler),
       metadata_(metadata),
+      reader_(reader),
       flusher_(scheduler, metadata.get_journal()),
       slabs_(scheduler.is_rotational() ? get_slab_count(layout) : 0) {}
 
@@ -111,9 +113,10 @@ std::shared_ptr<BlockWriter::Request> BlockWriter::merge_request(
     const std::shared_ptr<Request>& request) {
   const Block& block = request->blocks[0];
   std::shared_ptr<Request>& queued = mergeable_requests_[{request->extent, block.index}];
-  // A zero block must not fail for the space that a data block needs.
-  if (!queued || queued->priority != request->priority ||
-      queued->space_class != request->space_class ||
+  // A zero block must not fail for the space that a data block needs. An equal version has to be
+  // compared with the stored block.
+  if (!queued || queued->blocks[0].version == block.version ||
+      queued->priority != request->priority || queued->space_class != request->space_class ||
       queued->blocks[0].data.empty() != block.data.empty()) {
     queued = request;
   } else if (block.version > queued->blocks[0].version) {
@@ -144,14 +147,14 @@ bool BlockWriter::record_rewrite(const Request& request) {
 
 Task<void> BlockWriter::run_request(std::shared_ptr<Request> request) {
   if (record_rewrite(*request)) co_await sleep_for(kRewriteDelay);
-  JournalWriter& journal = metadata_.get_journal();
-  Result<void> result = co_await write_and_flush(*request);
-  if (!journal.is_durable(request->position)) {
-    const int32_t waiter_count = request->priority == IoPriority::client ? 1 : 0;
-    scheduler_.add_commit_waiters(waiter_count);
-    const ScopeExit leave([&] { scheduler_.add_commit_waiters(-waiter_count); });
-    Result<void> committed = co_await journal.commit(request->position);
-    if (result) result = std::move(committed);
+  Result<void> result = co_await write_and_commit(*request);
+  while (result && !request->result && request->priority == IoPriority::client &&
+         std::exchange(request->is_superseded, false)) {
+    const Result<bool> is_stored = co_await compare_stored_blocks(*request);
+    if (!is_stored) result = std::unexpected(is_stored.error());
+    if (!is_stored || *is_stored) break;
+    request->next_block = 0;
+    result = co_await write_and_commit(*request);
   }
   if (request->blocks.size() == 1) {
     const auto streak = rewrite_streaks_.find({request->extent, request->blocks[0].index});
@@ -161,6 +164,37 @@ Task<void> BlockWriter::run_request(std::shared_ptr<Request> request) {
   if (!request->result) request->result = std::move(result);
   request->completed.notify_all();
   request->unlink();
+}
+
+Task<Result<void>> BlockWriter::write_and_commit(Request& request) {
+  JournalWriter& journal = metadata_.get_journal();
+  const Result<void> written = co_await write_and_flush(request);
+  if (journal.is_durable(request.position)) co_return written;
+  const int32_t waiter_count = request.priority == IoPriority::client ? 1 : 0;
+  scheduler_.add_commit_waiters(waiter_count);
+  const ScopeExit leave([&] { scheduler_.add_commit_waiters(-waiter_count); });
+  const Result<void> committed = co_await journal.commit(request.position);
+  co_return written ? committed : written;
+}
+
+Task<Result<bool>> BlockWriter::compare_stored_blocks(const Request& request) {
+  const BlockIndex& index = metadata_.get_index();
+  for (const Block& block : request.blocks) {
+    const BlockKey key{request.extent, block.index};
+    const IndexEntry entry = index.get_entry(key);
+    const bool is_floor = !entry.has_data() && entry.version == index.get_floor(key.extent);
+    if (entry.version != block.version || is_floor) continue;
+    const Result<Block> stored = co_await reader_.read_block(key, request.priority);
+    if (!stored && index.is_corrupt(key)) co_return false;
+    if (!stored) co_return make_error(ErrorCode::io_error, "{}", stored.error().message);
+    if (stored->version == block.version &&
+        to_text(stored->data.get_span()) != to_text(block.data.get_span())) {
+      co_return make_error(ErrorCode::conflict,
+                           "write refused: extent={} index={} has other contents at version={}",
+                           key.extent, key.index, block.version);
+    }
+  }
+  co_return true;
 }
 
 Task<Result<void>> BlockWriter::write_and_flush(Request& request) {
@@ -242,6 +276,8 @@ Task<Result<void>> BlockWriter::write_next_chunk(Request& request, IoStream& str
 void BlockWriter::end_claims(Request& request, std::span<const SlotClaim> claims, bool is_durable) {
   for (const SlotClaim& claim : claims) {
     if (is_durable && !request.result) {
+      request.is_superseded |=
+          metadata_.find_superseding_write(claim.key, claim.entry.version).has_value();
       request.position = std::max(request.position, metadata_.complete_claim(claim));
     } else {
       metadata_.abandon_claim(claim);
@@ -277,6 +313,7 @@ bool BlockWriter::skip_if_superseded(Request& request) const {
   const std::optional<JournalPosition> position =
       metadata_.find_superseding_write({request.extent, block.index}, block.version);
   if (!position) return false;
+  request.is_superseded = true;
   request.position = std::max(request.position, *position);
   ++request.next_block;
   return true;
@@ -284,9 +321,9 @@ bool BlockWriter::skip_if_superseded(Request& request) const {
 
 Result<std::vector<SlotClaim>> BlockWriter::claim_chunk(Request& request, uint32_t chunk_slots,
                                                         std::vector<Buffer>& buffers) {
-  // A client's range takes armed slots too, which are mostly adjacent, and so needs no commit.
-  Placement placement = request.is_volatile() ? Placement::batch : Placement::single;
-  if (request.consecutive_error_count >= kRelocationErrorCount) placement = Placement::random;
+  const Placement placement = request.consecutive_error_count < kRelocationErrorCount
+                                  ? Placement::clustered
+                                  : Placement::random;
   std::vector<SlotClaim> claims;
   while (request.next_block < request.blocks.size() && claims.size() < chunk_slots) {
     if (skip_if_superseded(request)) continue;
@@ -296,11 +333,14 @@ Result<std::vector<SlotClaim>> BlockWriter::claim_chunk(Request& request, uint32
     const Result<uint32_t> slot = metadata_.find_slot(key, placement);
     if (!claims.empty() && slot != claims.back().entry.slot + 1) break;
     const Result<SlotClaim> claim =
-        metadata_.claim_slot(key, {block.version, EVAC_TRY(slot)}, request.space_class, placement);
+        metadata_.claim_slot(key, {block.version, EVAC_TRY(slot)}, request.space_class);
     if (!claim && !claims.empty()) break;
     claims.push_back(EVAC_TRY(claim));
-    buffers.push_back(
-        build_slot_header(layout_.uuid, {key, block.version, block.checksum, claim->arm_sequence}));
+    const uint64_t hash = block.hash != 0 ? block.hash : compute_hash(block.data.get_span());
+    buffers.push_back(build_slot_header(layout_.uuid, {.key = key,
+                                                       .version = block.version,
+                                                       .data_checksum = block.checksum,
+                                                       .data_hash = hash}));
     const bool is_aligned = reinterpret_cast<uintptr_t>(block.data.data()) % kPageSize == 0;
     buffers.push_back(is_aligned ? block.data : Buffer::copy_from(block.data.get_span()));
     ++request.next_block;

@@ -1,8 +1,8 @@
 #pragma once
 
 #include "base/batch_allocator.h"
+#include "disk/engine/block_reader.h"
 #include "disk/engine/cache_flusher.h"
-#include "disk/engine/metadata.h"
 
 namespace evac::store {
 
@@ -14,7 +14,8 @@ namespace evac::store {
 /// other write and free no slot.
 class BlockWriter {
  public:
-  BlockWriter(const Layout& layout, IoScheduler& scheduler, Metadata& metadata);
+  BlockWriter(const Layout& layout, IoScheduler& scheduler, Metadata& metadata,
+              BlockReader& reader);
 
   /// Implements BlockStore::write_blocks.
   Task<Result<void>> write_blocks(ExtentId extent, std::vector<Block> blocks, IoPriority priority,
@@ -39,6 +40,8 @@ class BlockWriter {
     /// The blocks before this index are done once `position` is durable.
     size_t next_block = 0;
     JournalPosition position = 0;
+    /// Another write has stored the version of one of the blocks, or a higher one.
+    bool is_superseded = false;
     uint32_t consecutive_error_count = 0;
     std::vector<SlotClaim> unflushed_claims;
     /// IoScheduler::get_cache_epoch before the first of `unflushed_claims` was written.
@@ -72,6 +75,10 @@ class BlockWriter {
   bool record_rewrite(const Request& request);
 
   Task<void> run_request(std::shared_ptr<Request> request);
+  Task<Result<void>> write_and_commit(Request& request);
+  /// Reads the stored blocks that have the versions of `request`. Returns false if one is corrupt,
+  /// and fails with ErrorCode::conflict if one has other contents.
+  Task<Result<bool>> compare_stored_blocks(const Request& request);
   Task<Result<void>> write_and_flush(Request& request);
   Task<Result<void>> write_all_blocks(Request& request, IoStream& stream);
   /// Advances by a zero block or by one device request. Fails with ErrorCode::retry if other writes
@@ -91,6 +98,7 @@ class BlockWriter {
   const Layout& layout_;
   IoScheduler& scheduler_;
   Metadata& metadata_;
+  BlockReader& reader_;
   CacheFlusher flusher_;
   IntrusiveList<Request> requests_;
   /// The single-block requests that have not reached the device.

@@ -5,7 +5,7 @@
 namespace evac::store {
 
 /// Shares flushes of the drive's cache among the batches of copies. A flush is timed so that the
-/// commit that follows it replaces the one that client writes have scheduled.
+/// commit that follows it replaces one that is already scheduled.
 class CacheFlusher {
  public:
   CacheFlusher(IoScheduler& scheduler, const JournalWriter& journal)

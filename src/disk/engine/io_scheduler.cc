@@ -47,7 +47,8 @@ constexpr Duration kMaximumClientWait = 200ms;
 /// writes, which the larger value beside copies evens out.
 constexpr double kWriteHandicap = 0.5;
 constexpr double kWriteHandicapBesideCopies = 0.6;
-constexpr double kUnawaitedCommitHandicap = 4;
+/// The writes that overtake a commit share it, which keeps a busy disk stable.
+constexpr double kCommitHandicap = 7;
 /// Bounds the cost of a decision in a volume's deep queue, whose later streams have later
 /// deadlines.
 constexpr size_t kExaminedStreamCount = 8;
@@ -239,8 +240,7 @@ Duration IoScheduler::get_client_wait(IoPriority priority, IoKind kind) const {
 Duration IoScheduler::get_queueing_handicap(IoKind kind) const {
   if (!is_rotational() || kind == IoKind::read) return 0s;
   double handicap = shares_[0].stream_count > 0 ? kWriteHandicapBesideCopies : kWriteHandicap;
-  if (kind == IoKind::journal_commit)
-    handicap = commit_waiter_count_ > 0 ? 0 : kUnawaitedCommitHandicap;
+  if (kind == IoKind::journal_commit) handicap = kCommitHandicap;
   return from_seconds(handicap * to_seconds(service_time_));
 }
 

@@ -15,7 +15,7 @@ enum class RecordType : uint8_t {
   snapshot = 1,
   /// Erases `extent` and sets `arm_sequence`.
   drop = 2,
-  /// Adds `slots` to the armed set.
+  /// Adds `slots` to the armed set. Only releases 0.1 and 0.2 write it; see recover_state.
   arm = 3,
   disarm = 4,
   /// Sets `arm_sequence`.
@@ -121,6 +121,12 @@ struct PageRepair {
 
 /// The position of the next page, and what it must continue.
 struct JournalTail {
+  void start_other_half() {
+    older_half = std::exchange(half, {half.index ^ 1U});
+    page_index = 0;
+    snapshot_cursor = SnapshotCursor{};
+  }
+
   JournalHalf half;
   uint32_t page_index = 0;
   uint64_t sequence = 0;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <deque>
 
+#include "disk/engine/device_probe.h"
 #include "disk/engine/journal_page.h"
 #include "disk/engine/startup_io.h"
 #include "runtime/task_scope.h"
@@ -33,15 +34,21 @@ struct PageCopy {
 };
 
 struct FirstPage {
+  bool operator==(const FirstPage& other) const { return header.sequence == other.header.sequence; }
+
   JournalHalf half;
   JournalPageHeader header;
 };
+
+/// Of the newer and of the older half.
+using FirstPages = std::pair<std::optional<FirstPage>, std::optional<FirstPage>>;
 
 class JournalReader {
  public:
   JournalReader(Device& device, const Layout& layout) : device_(device), layout_(layout) {}
 
   Task<Result<JournalState>> replay();
+  Task<Result<void>> check_reads() { return check_device_reads(device_, layout_, read_fault_); }
 
  private:
   /// Returns one copy of up to kChunkPages pages below `page_limit`, or no page if one is
@@ -50,6 +57,9 @@ class JournalReader {
                                                uint32_t page_limit);
   Task<Result<PageCopy>> read_copy(JournalHalf half, uint32_t page_index, uint32_t copy);
   Task<Result<std::optional<FirstPage>>> read_first_page(uint32_t half_index);
+  Task<Result<FirstPages>> read_first_pages();
+  /// Repeats, after a probe of the device, the reads that have found no further page.
+  Task<Result<void>> confirm_end(FirstPages first_pages);
   Task<Result<void>> replay_needed_halves(std::optional<FirstPage> older, FirstPage newer);
   Task<Result<void>> replay_both_halves(FirstPage older, FirstPage newer);
   Task<Result<void>> replay_half(FirstPage first_page);
@@ -68,14 +78,35 @@ class JournalReader {
   const Layout& layout_;
   JournalState state_;
   std::vector<StoredPage> last_commit_pages_;
+  ReadFault read_fault_ = ReadFault::stable;
 };
 
-Task<Result<JournalState>> JournalReader::replay() {
+Task<Result<FirstPages>> JournalReader::read_first_pages() {
   std::optional<FirstPage> newer = EVAC_CO_TRY(co_await read_first_page(0));
   std::optional<FirstPage> older = EVAC_CO_TRY(co_await read_first_page(1));
   if (older && (!newer || older->header.sequence > newer->header.sequence)) std::swap(newer, older);
+  co_return FirstPages{newer, older};
+}
+
+Task<Result<void>> JournalReader::confirm_end(FirstPages first_pages) {
+  EVAC_CO_TRY(co_await check_reads());
+  const FirstPages reread_pages = EVAC_CO_TRY(co_await read_first_pages());
+  std::optional<StoredPage> next_page;
+  if (state_.tail.page_index < layout_.half_page_count) {
+    next_page = EVAC_CO_TRY(co_await read_next_page());
+  }
+  if (reread_pages == first_pages && !next_page) co_return {};
+  co_return make_error(ErrorCode::unavailable,
+                       "two reads of the journal differ: disk_uuid={} sequence={}", layout_.uuid,
+                       state_.tail.sequence);
+}
+
+Task<Result<JournalState>> JournalReader::replay() {
+  const FirstPages first_pages = EVAC_CO_TRY(co_await read_first_pages());
+  const auto& [newer, older] = first_pages;
   if (!newer && layout_.format_version > 1) co_return make_damage_error();
   if (newer) EVAC_CO_TRY(co_await replay_needed_halves(older, *newer));
+  EVAC_CO_TRY(co_await confirm_end(first_pages));
   EVAC_CO_TRY(co_await check_for_later_commits(state_.tail.half, state_.tail.page_index));
   EVAC_CO_TRY(co_await check_for_later_commits({state_.tail.half.index ^ 1U}, 0));
   if (older) state_.tail.older_half = older->half;
@@ -110,6 +141,7 @@ Task<Result<PageCopy>> JournalReader::read_copy(JournalHalf half, uint32_t page_
   const uint64_t offset = get_copy_offset(layout_, half, page_index, copy);
   const Buffer bytes = EVAC_CO_TRY(accept_media_error(
       device_, co_await read_until_stable(device_, offset, kPageSize, is_valid)));
+  if (bytes.empty()) read_fault_ = ReadFault::unstable;
   co_return PageCopy{offset, bytes,
                      bytes.empty() ? std::nullopt : parse_journal_page(layout_.uuid, bytes)};
 }
@@ -291,7 +323,10 @@ Result<Buffer> accept_media_error(const Device& device, Result<Buffer> bytes) {
 
 Task<Result<JournalState>> replay_journal(Device& device, const Layout& layout) {
   JournalReader reader(device, layout);
-  co_return co_await reader.replay();
+  Result<JournalState> state = co_await reader.replay();
+  if (!state && state.error().code == ErrorCode::corrupt)
+    EVAC_CO_TRY(co_await reader.check_reads());
+  co_return state;
 }
 
 }  // namespace evac::store

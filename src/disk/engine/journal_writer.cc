@@ -152,7 +152,6 @@ Task<void> JournalWriter::write_repairs(IoStream& stream) {
 }
 
 Task<bool> JournalWriter::write_commit(IoStream& stream) {
-  source_.prepare_commit();
   rotate_if_due();
   advance_snapshot();
   const size_t page_count = std::min<size_t>(
@@ -237,9 +236,7 @@ void JournalWriter::rotate_if_due() {
       std::min<uint64_t>(std::max(useful_pages, kMinimumRotationPages), layout_.half_page_count);
   if (tail_.page_index < page_limit && !is_rewriting()) return;
   is_rewrite_requested_ = false;
-  tail_.older_half = std::exchange(tail_.half, {tail_.half.index ^ 1U});
-  tail_.page_index = 0;
-  tail_.snapshot_cursor = SnapshotCursor{};
+  tail_.start_other_half();
 }
 
 void JournalWriter::advance_snapshot() {

@@ -28,8 +28,6 @@ class JournalWriter {
   class Source {
    public:
     virtual ~Source() = default;
-    /// Called before each write; can append records.
-    virtual void prepare_commit() = 0;
     /// Called when the durable position has advanced, before any waiter resumes.
     virtual void complete_commit() = 0;
     /// An upper bound of the encoded size of a snapshot.

@@ -22,6 +22,8 @@ struct Layout : Superblock {
 
   uint32_t half_page_count;
   uint32_t slot_count;
+  /// Of a superblock copy that was valid when the disk was opened.
+  uint64_t valid_copy_offset = 0;
 };
 
 }  // namespace evac::store

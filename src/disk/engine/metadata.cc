@@ -20,15 +20,16 @@ Metadata::Metadata(const Layout& layout, IoScheduler& scheduler, RecoveredState 
       space_(layout, index_),
       journal_(layout, scheduler, *this, std::move(state.tail)),
       records_(layout, journal_, std::move(state.records)),
-      armed_slots_(layout, allocator_, journal_),
-      durable_arm_sequence_(state.arm_sequence),
-      arm_sequence_(state.arm_sequence + 1) {
-  for (const BlockKey key : state.unjournaled_blocks) append_put(key, index_.get_entry(key));
+      arm_sequence_(state.arm_sequence) {
+  for (const BlockKey key : state.unjournaled_blocks) {
+    recovery_position_ = append_put(key, index_.get_entry(key));
+  }
+  if (state.has_unreadable_armed_slot) {
+    journal_.append_record(
+        {.type = RecordType::value, .chunk = ValueChunk{std::string(kSalvagedKey)}});
+  }
   const std::vector<uint32_t> slots = state.list_armed_slots();
   journal_.append_slots(RecordType::disarm, slots);
-  pending_drops_.push_back(
-      {journal_.append_record({.type = RecordType::arm_sequence, .arm_sequence = arm_sequence_}),
-       arm_sequence_});
   if (!slots.empty()) journal_.request_commit();
 }
 
@@ -36,7 +37,7 @@ std::optional<JournalPosition> Metadata::find_superseding_write(BlockKey key,
                                                                 Version version) const {
   const IndexEntry durable = index_.get_entry(key);
   if (version < durable.version || (version == durable.version && !index_.is_corrupt(key))) {
-    return 0;
+    return recovery_position_;
   }
   const auto pending = pending_versions_.find(key);
   const bool is_pending = pending != pending_versions_.end();
@@ -66,25 +67,18 @@ Result<uint32_t> Metadata::find_slot(BlockKey key, Placement placement) {
     return allocator_.find_next_free(
         static_cast<uint32_t>(get_random().draw_below(layout_.slot_count)));
   }
-  const uint32_t zone = allocator_.select_zone(key.extent, index_.get_entry(key));
-  if (placement == Placement::single) {
-    if (const std::optional<uint32_t> slot = armed_slots_.find_free_slot(zone)) return *slot;
-  }
-  return allocator_.find_first_free(zone);
+  return allocator_.find_first_free(allocator_.select_zone(key.extent, index_.get_entry(key)));
 }
 
-Result<SlotClaim> Metadata::claim_slot(BlockKey key, IndexEntry entry, SpaceClass space_class,
-                                       Placement placement) {
+Result<SlotClaim> Metadata::claim_slot(BlockKey key, IndexEntry entry, SpaceClass space_class) {
   const bool is_new = EVAC_TRY(charge_if_new(key, space_class));
   allocator_.take_slot(entry.slot);
-  armed_slots_.begin_write(entry.slot, placement == Placement::batch);
   ++claim_count_;
-  return SlotClaim{key, entry, durable_arm_sequence_, is_new};
+  return SlotClaim{key, entry, is_new};
 }
 
 void Metadata::abandon_claim(const SlotClaim& claim) {
   --claim_count_;
-  armed_slots_.end_write(claim.entry.slot);
   allocator_.free_slot(claim.entry.slot);
   if (claim.is_charged) space_.release_charge();
 }
@@ -95,18 +89,7 @@ JournalPosition Metadata::complete_claim(const SlotClaim& claim) {
     return *position;
   }
   --claim_count_;
-  // Recovery takes an armed slot only if its version is higher than that of the journal.
-  const bool is_recoverable = armed_slots_.end_write(claim.entry.slot) &&
-                              claim.arm_sequence == arm_sequence_ &&
-                              !pending_versions_.contains(claim.key) &&
-                              claim.entry.version > index_.get_entry(claim.key).version;
-  if (!is_recoverable) return queue_put(claim);
-  append_put(claim.key, claim.entry);
-  apply_claim(claim);
-  // Until then, recovery would take damage to the slot for a torn write.
-  journal_.schedule_commit();
-  if (armed_slots_.needs_refill(claim.entry.slot)) journal_.request_commit();
-  return 0;
+  return queue_put(claim);
 }
 
 Result<JournalPosition> Metadata::write_zero(BlockKey key, Version version,
@@ -163,13 +146,6 @@ TrimPressure Metadata::get_trim_pressure() const {
                                                                  : TrimPressure::none;
 }
 
-void Metadata::arm_home_zone(ExtentId extent) {
-  if (allocator_.get_free_count() == 0) return;
-  armed_slots_.begin_copy(allocator_.select_zone(extent, {}));
-  armed_slots_.refill_zones();
-  journal_.request_commit();
-}
-
 void Metadata::drop_extent(ExtentId extent) {
   allocator_.erase_home_zone(extent);
   PendingDrop drop;
@@ -193,9 +169,7 @@ void Metadata::drop_extent(ExtentId extent) {
     if (put.claim.entry.has_slot()) drop.slots.push_back(put.claim.entry.slot);
     if (put.claim.is_charged) space_.release_charge();
   }
-  // An incomplete write of the extent can still reach an armed slot.
-  if (!has_records && claim_count_ == 0) return;
-  drop.arm_sequence = ++arm_sequence_;
+  if (!has_records) return;
   drop.position = journal_.append_record(
       {.type = RecordType::drop, .extent = extent, .arm_sequence = arm_sequence_});
   pending_drops_.push_back(std::move(drop));
@@ -217,7 +191,6 @@ void Metadata::complete_commit() {
   }
   for (; !pending_drops_.empty() && journal_.is_durable(pending_drops_.front().position);
        pending_drops_.pop_front()) {
-    durable_arm_sequence_ = pending_drops_.front().arm_sequence;
     for (const uint32_t slot : pending_drops_.front().slots) allocator_.free_slot(slot);
   }
 }
@@ -242,7 +215,6 @@ std::optional<SnapshotCursor> Metadata::append_snapshot_record(const SnapshotCur
     journal_.append_record(record);
     return SnapshotCursor{{}, {}, {record.extent, record.entries.back().index + 1}};
   }
-  armed_slots_.append_snapshot();
   journal_.append_record({.type = RecordType::arm_sequence, .arm_sequence = arm_sequence_});
   return std::nullopt;
 }

@@ -2,7 +2,6 @@
 
 #include <deque>
 
-#include "disk/engine/armed_slots.h"
 #include "disk/engine/record_table.h"
 #include "disk/engine/recovery.h"
 #include "disk/engine/space_account.h"
@@ -10,10 +9,8 @@
 namespace evac::store {
 
 enum class Placement : uint8_t {
-  /// An armed slot of the extent's zone, if there is one.
-  single,
   /// The first free slot of the extent's zone, so that consecutive blocks are adjacent.
-  batch,
+  clustered,
   /// Any slot, after writes to the preferred one have failed.
   random,
 };
@@ -22,19 +19,17 @@ enum class Placement : uint8_t {
 struct SlotClaim {
   BlockKey key;
   IndexEntry entry;
-  uint64_t arm_sequence = 0;
   /// The block is new, and holds a charge in the SpaceAccount.
   bool is_charged = false;
 };
 
 /// Keeps the index, the free slots and the journal consistent. Invariants:
 ///
-/// - The index holds only what recovery would find: by the journal, or in an armed slot.
-/// - Every change of the index has a journal record in the queue, which precedes the record that
-///   disarms its slot. The records of one block have non-decreasing versions.
+/// - The index changes only when the journal record of the change is durable, and a record is
+///   appended only when its slot is durable. So a slot that the journal names was written whole,
+///   and any other slot was never acknowledged.
+/// - The records of one block have non-decreasing versions.
 /// - A slot is freed only when recovery would no longer take it for the latest copy of a block.
-/// - Recovery accepts an armed slot only if it has the journal's arm generation. Each drop and each
-///   start raises the generation, so the slots of a dropped extent never return.
 class Metadata final : private JournalWriter::Source {
  public:
   Metadata(const Layout& layout, IoScheduler& scheduler, RecoveredState state);
@@ -54,8 +49,7 @@ class Metadata final : private JournalWriter::Source {
 
   /// Fails with ErrorCode::retry if no slot is free until other writes and commits complete.
   Result<uint32_t> find_slot(BlockKey key, Placement placement);
-  Result<SlotClaim> claim_slot(BlockKey key, IndexEntry entry, SpaceClass space_class,
-                               Placement placement);
+  Result<SlotClaim> claim_slot(BlockKey key, IndexEntry entry, SpaceClass space_class);
   /// Ends a claim whose write failed or is not needed.
   void abandon_claim(const SlotClaim& claim);
   /// Ends a claim whose slot is durable. Returns the position at which the write is complete.
@@ -71,8 +65,6 @@ class Metadata final : private JournalWriter::Source {
   bool has_pending_put(ExtentId extent, Version highest_version) const;
   TrimPressure get_trim_pressure() const;
 
-  /// Arms slots for the client writes to `extent`, which a copy is about to fill.
-  void arm_home_zone(ExtentId extent);
   void drop_extent(ExtentId extent);
 
  private:
@@ -93,11 +85,9 @@ class Metadata final : private JournalWriter::Source {
   };
   struct PendingDrop {
     JournalPosition position = 0;
-    uint64_t arm_sequence = 0;
     std::vector<uint32_t> slots;
   };
 
-  void prepare_commit() override { armed_slots_.refill_zones(); }
   void complete_commit() override;
   uint64_t get_snapshot_size() const override {
     return index_.get_snapshot_size() + records_.get_snapshot_size();
@@ -121,10 +111,10 @@ class Metadata final : private JournalWriter::Source {
   SpaceAccount space_;
   JournalWriter journal_;
   RecordTable records_;
-  ArmedSlots armed_slots_;
-  uint64_t durable_arm_sequence_;
-  /// Includes the records that are not durable yet.
-  uint64_t arm_sequence_;
+  /// Kept in the journal for release 0.2, which can still open a disk of format 2.
+  const uint64_t arm_sequence_;
+  /// Of the records for the blocks that recovery has found in armed slots.
+  JournalPosition recovery_position_ = 0;
   uint32_t claim_count_ = 0;
   std::deque<PendingPut> pending_puts_;
   /// The last element of `pending_puts_` for each block.

@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "disk/engine/block_store.h"
+#include "disk/engine/device_probe.h"
 #include "disk/engine/journal_page.h"
 #include "disk/engine/slot.h"
 #include "disk/engine/startup_io.h"
@@ -10,6 +11,7 @@ namespace evac::store {
 namespace {
 
 constexpr uint64_t kChunkSize = 2 * kMiB;
+constexpr uint32_t kChunkSlots = kChunkSize / kSlotSize;
 /// A device with a larger unreadable share is failing as a whole, which can end.
 constexpr uint64_t kUnreadableDivisor = 8;
 /// The damage that is always tolerated, in slots.
@@ -22,7 +24,16 @@ class Salvage {
   Salvage(Device& device, const Layout& layout) : device_(device), layout_(layout) {}
 
   Task<Result<RecoveredState>> run() {
-    EVAC_CO_TRY(co_await scan_slots());
+    std::vector<uint32_t> incomplete_chunks;
+    for (uint32_t first = 0; first < layout_.slot_count; first += kChunkSlots) {
+      if (!EVAC_CO_TRY(co_await scan_slots(first))) incomplete_chunks.push_back(first);
+    }
+    EVAC_CO_TRY(co_await scan_journal());
+    // A fault of the whole device can have hidden blocks and pages from the first pass.
+    const ReadFault fault =
+        std::exchange(unreadable_count_, 0) > 0 ? ReadFault::unstable : ReadFault::stable;
+    EVAC_CO_TRY(co_await check_device_reads(device_, layout_, fault));
+    for (const uint32_t first : incomplete_chunks) EVAC_CO_TRY(co_await scan_slots(first));
     EVAC_CO_TRY(co_await scan_journal());
     // A wrong key makes a disk look like this, and a new journal would destroy it.
     if (state_.tail.sequence == 0 && state_.index.get_data_block_count() == 0) {
@@ -68,21 +79,20 @@ class Salvage {
     co_return {};
   }
 
-  Task<Result<void>> scan_slots() {
-    constexpr uint32_t kChunkSlots = kChunkSize / kSlotSize;
-    for (uint32_t first = 0; first < layout_.slot_count; first += kChunkSlots) {
-      const uint32_t count = std::min(kChunkSlots, layout_.slot_count - first);
-      const Buffer chunk =
-          EVAC_CO_TRY(co_await read_chunk(layout_.get_slot_offset(first), count * kSlotSize));
-      for (uint32_t position = 0; position < count; ++position) {
-        Buffer bytes = chunk.empty() ? Buffer() : chunk.slice(position * kSlotSize, kSlotSize);
-        if (bytes.empty() || !is_conclusive(bytes)) {
-          bytes = EVAC_CO_TRY(co_await read_slot_again(first + position));
-        }
-        if (!bytes.empty()) add_slot(first + position, bytes);
+  /// Scans the chunk that starts at slot `first`. Returns true if each slot has an intact block.
+  Task<Result<bool>> scan_slots(uint32_t first) {
+    const uint32_t count = std::min(kChunkSlots, layout_.slot_count - first);
+    const Buffer chunk =
+        EVAC_CO_TRY(co_await read_chunk(layout_.get_slot_offset(first), count * kSlotSize));
+    bool is_complete = true;
+    for (uint32_t position = 0; position < count; ++position) {
+      Buffer bytes = chunk.empty() ? Buffer() : chunk.slice(position * kSlotSize, kSlotSize);
+      if (bytes.empty() || !is_conclusive(bytes)) {
+        bytes = EVAC_CO_TRY(co_await read_slot_again(first + position));
       }
+      is_complete &= !bytes.empty() && add_slot(first + position, bytes);
     }
-    co_return {};
+    co_return is_complete;
   }
 
   /// True for an intact block, and for a slot that was never written.
@@ -103,16 +113,18 @@ class Salvage {
     if (++unreadable_count_ <= kMinimumUnreadableLimit + slot / kUnreadableDivisor) {
       co_return Buffer();
     }
+    EVAC_CO_TRY(co_await check_device_reads(device_, layout_, ReadFault::unstable));
     co_return make_error(ErrorCode::io_error,
                          "cannot salvage disk_uuid={}: {} of the first {} slots are unreadable",
                          layout_.uuid, unreadable_count_, slot + 1);
   }
 
-  /// A damaged block still outranks its older versions, so that reading it fails.
-  void add_slot(uint32_t slot, const Buffer& bytes) {
+  /// A damaged block still outranks its older versions, so that reading it fails. Returns true for
+  /// an intact block.
+  bool add_slot(uint32_t slot, const Buffer& bytes) {
     const std::optional<SlotHeader> header = parse_slot_header(layout_.uuid, bytes);
     if (!header || header->key.index >= layout_.extent_blocks || header->version == Version{}) {
-      return;
+      return false;
     }
     state_.arm_sequence = std::max(state_.arm_sequence, header->arm_sequence);
     const Version known = state_.index.get_entry(header->key).version;
@@ -123,6 +135,7 @@ class Salvage {
       // stored.
       state_.index.set_corrupt(header->key, !is_intact);
     }
+    return is_intact;
   }
 
   Device& device_;

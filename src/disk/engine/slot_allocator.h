@@ -24,9 +24,6 @@ class SlotAllocator {
   uint32_t get_zone(uint32_t slot) const {
     return std::min(slot / zone_size_, get_zone_count() - 1);
   }
-  uint32_t get_last_slot(uint32_t zone) const {
-    return zone * zone_size_ + get_zone_capacity(zone) - 1;
-  }
   uint32_t get_free_count() const { return free_count_; }
   uint32_t get_free_count(uint32_t zone) const { return zones_[zone].free_count; }
   bool is_free(uint32_t slot) const { return free_slots_[slot]; }

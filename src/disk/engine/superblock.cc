@@ -53,9 +53,12 @@ Result<void> check_geometry(const Superblock& superblock, uint64_t device_size) 
 Task<Result<void>> check_blank(Device& device) {
   const uint64_t size = device.get_properties().size_bytes / kPageSize * kPageSize;
   for (const uint64_t offset : {uint64_t{0}, size - kBlankCheckSize}) {
-    const Buffer bytes =
-        EVAC_CO_TRY(co_await read_until_stable(device, offset, kBlankCheckSize, is_all_zero));
-    if (!is_all_zero(bytes)) {
+    const auto bytes = co_await read_until_stable(device, offset, kBlankCheckSize, is_all_zero);
+    if (!bytes) {
+      co_return make_error(device.is_dead() ? ErrorCode::io_error : ErrorCode::unavailable, "{}",
+                           bytes.error().message);
+    }
+    if (!is_all_zero(*bytes)) {
       co_return make_error(ErrorCode::corrupt,
                            "the device has no valid superblock and is not blank at offset={}; to "
                            "use it as a new disk, overwrite its first and last MiB with zeros",
@@ -68,8 +71,17 @@ Task<Result<void>> check_blank(Device& device) {
 }  // namespace
 
 std::vector<uint64_t> Superblock::list_copy_offsets() const {
-  if (has_end_copy) return {0, kPageSize, get_data_end()};
-  return {0, kPageSize};
+  std::vector<uint64_t> offsets{0, kPageSize};
+  if (has_end_copy) offsets.push_back(get_data_end());
+  if (grown_size_bytes > size_bytes) offsets.push_back(grown_size_bytes - kPageSize);
+  return offsets;
+}
+
+uint64_t get_grown_size(const Superblock& superblock, uint64_t device_size) {
+  // Release 0.2 would leave retired keys in the fourth copy.
+  const uint64_t size = get_usable_size(device_size);
+  return superblock.format_version > kSecondFormatVersion && size > superblock.size_bytes ? size
+                                                                                          : 0;
 }
 
 Superblock make_superblock(Uuid cluster_id, uint32_t extent_blocks, uint64_t device_size) {
@@ -88,7 +100,9 @@ bool is_superblock_page(const Buffer& page) {
   return get_page_payload(page, PageType::superblock, {}).has_value();
 }
 
-Task<Result<std::optional<Superblock>>> read_superblock(Device& device) {
+namespace {
+
+Task<Result<std::optional<Superblock>>> find_current_copy(Device& device, uint64_t* copy_offset) {
   if (device.is_dead()) co_return make_error(ErrorCode::io_error, "the device is dead");
   const uint64_t device_size = device.get_properties().size_bytes;
   if (device_size < kMinimumDeviceSize) {
@@ -106,7 +120,9 @@ Task<Result<std::optional<Superblock>>> read_superblock(Device& device) {
       co_return {};
     }
     EVAC_CO_TRY(check_geometry(copy, device_size));
+    if (copy.grown_size_bytes > device_size) copy.grown_size_bytes = 0;
     current = std::move(copy);
+    if (copy_offset != nullptr) *copy_offset = offset;
     co_return {};
   };
   EVAC_CO_TRY(co_await read_copy(0));
@@ -115,7 +131,19 @@ Task<Result<std::optional<Superblock>>> read_superblock(Device& device) {
     const uint64_t size = current ? current->size_bytes : get_usable_size(device_size);
     EVAC_CO_TRY(co_await read_copy(size - kPageSize));
   }
-  if (!current) EVAC_CO_TRY(co_await check_blank(device));
+  co_return current;
+}
+
+}  // namespace
+
+Task<Result<std::optional<Superblock>>> read_superblock(Device& device, uint64_t* copy_offset) {
+  auto current = EVAC_CO_TRY(co_await find_current_copy(device, copy_offset));
+  if (current) co_return current;
+  const Result<void> blank = co_await check_blank(device);
+  if (!blank && blank.error().code != ErrorCode::corrupt) co_return std::unexpected(blank.error());
+  // A fault of the whole device can have ended meanwhile.
+  current = EVAC_CO_TRY(co_await find_current_copy(device, copy_offset));
+  if (!current) EVAC_CO_TRY(blank);
   co_return current;
 }
 

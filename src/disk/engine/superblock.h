@@ -7,7 +7,9 @@
 namespace evac::store {
 
 inline constexpr uint32_t kFirstFormatVersion = 1;
-inline constexpr uint32_t kFormatVersion = 2;
+/// The format of a disk until its cluster has switched to format 3.
+inline constexpr uint32_t kSecondFormatVersion = 2;
+inline constexpr uint32_t kFormatVersion = 3;
 inline constexpr uint64_t kMinimumDeviceSize = 8 * kMiB;
 inline constexpr uint32_t kMaximumExtentBlocks = 1U << 24U;
 /// The two copies at the start of a disk.
@@ -53,16 +55,23 @@ struct Superblock {
   std::vector<KeySlot> key_slots;
   /// With kErasureFeature, the offset up to which the data has been overwritten.
   uint64_t erased_end = 0;
+  /// If not 0, the device has grown to this size, and its last page holds a fourth copy.
+  uint64_t grown_size_bytes = 0;
   UnknownFields unknown_fields;
 };
 
 /// Returns the superblock of a new, unencrypted disk with a random uuid.
 Superblock make_superblock(Uuid cluster_id, uint32_t extent_blocks, uint64_t device_size);
+/// Returns the value of `grown_size_bytes` that `superblock` needs on a device of `device_size`.
+uint64_t get_grown_size(const Superblock& superblock, uint64_t device_size);
 Buffer build_superblock_page(const Superblock& superblock);
 bool is_superblock_page(const Buffer& page);
 
 /// Returns the current superblock, or nothing if the device is blank. Writes nothing. Any other
 /// contents are ErrorCode::corrupt, and a newer format is ErrorCode::invalid_argument.
-Task<Result<std::optional<Superblock>>> read_superblock(Device& device);
+/// An unreadable device is ErrorCode::unavailable, unless it is dead.
+/// `copy_offset`, if not null, receives the offset of the returned copy.
+Task<Result<std::optional<Superblock>>> read_superblock(Device& device,
+                                                        uint64_t* copy_offset = nullptr);
 
 }  // namespace evac::store

@@ -183,6 +183,9 @@ Task<Result<void>> DiskOpener::format_device(DiskSpecification specification,
   store::Superblock& superblock = disk.superblock.emplace(
       store::make_superblock(shard_.view.get_cluster().id, shard_.view.get_cluster().extent_blocks,
                              properties.size_bytes));
+  if (!shard_.view.get_cluster().uses_format_3()) {
+    superblock.format_version = store::kSecondFormatVersion;
+  }
   if (cluster_key && !properties.is_compact) {
     const std::string disk_key = Runtime::get_current().draw_secret(kDiskKeySize);
     superblock.required_features |= store::kEncryptionFeature;

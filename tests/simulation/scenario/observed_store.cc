@@ -34,6 +34,7 @@ class ObservedStore final : public BlockStore {
   Task<Result<void>> write_key_slots(std::vector<store::KeySlot> key_slots) override {
     return inner_->write_key_slots(std::move(key_slots));
   }
+  Task<Result<void>> upgrade_format() override { return inner_->upgrade_format(); }
   Task<store::SuperblockRepair> scrub_superblock() override { return inner_->scrub_superblock(); }
   std::vector<ExtentId> list_extents() const override { return inner_->list_extents(); }
   std::vector<ExtentId> list_corrupt_extents() const override {

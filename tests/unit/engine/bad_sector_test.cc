@@ -20,11 +20,11 @@ class BadSectorTest : public testing::TestWithParam<DiskModel>, protected StoreF
     start_time_ = get_now();
   }
 
-  void damage_block(uint32_t index) {
+  void damage_block(uint32_t index, Duration delay = kDelay) {
     for (const auto& [page_index, page] : disk->pages) {
       const auto header = store::parse_slot_header(store->get_uuid(), page);
       if (!header || header->key.index != index) continue;
-      const BadSectors sector{.offset = (page_index + 3) * kPageSize};
+      const BadSectors sector{.offset = (page_index + 3) * kPageSize, .delay = delay};
       ASSERT_TRUE(store->get_device().inject_faults({.bad_sectors = sector}));
     }
   }
@@ -46,6 +46,15 @@ TEST_P(BadSectorTest, IsReadTwiceByBatchesAndCountedOnce) {
   EXPECT_EQ(count_readable_blocks(), kBlockCount);
   EXPECT_EQ(count_failed_reads(), 2);
   EXPECT_EQ(store->get_statistics().faults.read_errors, 1);
+}
+
+TEST_P(BadSectorTest, IsCountedOnceIfItFailsFast) {
+  damage_block(20, 20ms);
+  EXPECT_EQ(count_readable_blocks(), kBlockCount - 1);
+  EXPECT_EQ(store->get_statistics().faults.read_errors, 1);
+  damage_block(50, 20ms);
+  EXPECT_FALSE(read(extent_, 50));
+  EXPECT_EQ(store->get_statistics().faults.read_errors, 2);
 }
 
 TEST_P(BadSectorTest, IsReadOnceByConcurrentClients) {

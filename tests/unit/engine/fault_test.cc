@@ -169,22 +169,6 @@ TEST_F(StoreFaultTest, OpensAndServesNoWrongDataUnderSilentCorruption) {
   EXPECT_GT(readable_count, 30 * 64 / 3);
 }
 
-TEST_F(StoreFaultTest, MarksBlockCorruptWhenDamagedArmedWriteExposesReusedSlot) {
-  for (uint64_t counter = 1; counter <= 2; ++counter) {
-    ASSERT_TRUE(write(extent_, make_data_block(0, counter)));
-  }
-  ASSERT_TRUE(write(extent_, make_zero_block(9, 1)));
-  const uint64_t journaled_offset = find_slot_offset(0, 2);
-  ASSERT_TRUE(write(extent_, make_data_block(0, 3)));
-  disk->corrupt_byte(find_slot_offset(0, 3) + 10000);
-  ASSERT_TRUE(write_batch(extent_, make_data_blocks(1, 2, 1)));
-  ASSERT_EQ(find_slot_offset(2, 1), journaled_offset);
-  store.reset();
-  ASSERT_TRUE(reopen());
-  EXPECT_EQ(read(extent_, 0).error().code, ErrorCode::corrupt);
-  EXPECT_TRUE(has_expected_data(read(extent_, 2).value()));
-}
-
 TEST_F(StoreFaultTest, AvoidsSlotThatCannotBeWritten) {
   intercept_request = [&](bool is_write, uint64_t offset, uint64_t /*size*/) -> Result<void> {
     if (is_write && offset == layout_.get_slot_offset(0)) {
@@ -283,8 +267,8 @@ TEST_F(StoreFaultTest, RefusesOtherClusterExtentSizeDeviceSizeAndFormat) {
   options.cluster_id = {9, 9};
   expect_refusal("cluster_id=");
   disk->pages[0] = store::build_page(store::PageType::superblock, {},
-                                     encode_value(store::Superblock{.format_version = 3}));
-  expect_refusal("format_version=3");
+                                     encode_value(store::Superblock{.format_version = 4}));
+  expect_refusal("format_version=4");
   disk->size_bytes = kMiB;
   expect_refusal("below the minimum");
 }

@@ -49,7 +49,8 @@ class JournalTest : public testing::Test, protected StoreFixture {
     store::IoScheduler scheduler(device);
     store::Metadata metadata(layout, scheduler,
                              runtime.run(store::recover_state(device, layout)).value());
-    store::BlockWriter writer(layout, scheduler, metadata);
+    store::BlockReader reader(layout, scheduler, metadata);
+    store::BlockWriter writer(layout, scheduler, metadata, reader);
     const auto write_blocks = [&](ExtentId extent, std::vector<Block> blocks) {
       ASSERT_TRUE(runtime.run(
           writer.write_blocks(extent, std::move(blocks), IoPriority::client, SpaceClass::client)));
@@ -67,14 +68,11 @@ class JournalTest : public testing::Test, protected StoreFixture {
   uint64_t counter_ = 0;
 };
 
-TEST_F(JournalTest, FailsReadOfWriteThatIsDamagedAfterOneSecond) {
+TEST_F(JournalTest, FailsReadOfWriteThatIsDamagedDirectlyAfterItsAcknowledgement) {
   model = DiskModel::hdd;
   ASSERT_TRUE(reopen());
   ASSERT_TRUE(write(extent_, make_data_block(5, 1)));
-  write_request_count = 0;
   ASSERT_TRUE(write(extent_, make_data_block(5, 2)));
-  EXPECT_EQ(write_request_count, 1);
-  runtime.run_for(1s);
   corrupt_block(5, 2);
   ASSERT_TRUE(reopen());
   EXPECT_EQ(read(extent_, 5).error().code, ErrorCode::corrupt);

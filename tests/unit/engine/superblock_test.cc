@@ -72,9 +72,42 @@ TEST_F(SuperblockTest, UpgradesFormat1InPlaceAndAddsAnEndCopy) {
   const uint64_t capacity_bytes = store->get_usage().capacity_bytes;
   disk->unreadable_pages = {0, 1};
   ASSERT_TRUE(reopen());
-  EXPECT_EQ(store->get_superblock().format_version, store::kFormatVersion);
+  EXPECT_EQ(store->get_superblock().format_version, store::kSecondFormatVersion);
   EXPECT_EQ(store->get_usage().capacity_bytes, capacity_bytes);
   EXPECT_TRUE(has_expected_data(read(extent_, 0).value()));
+}
+
+TEST_F(SuperblockTest, KeepsFormat2UntilAnUpgradeThatSurvivesPowerLosses) {
+  install_superblock({store::kFirstFormatVersion, kTestClusterId, {3, 4}, 64 * kMiB, 64});
+  device_options.maximum_latency = 1ms;
+  ASSERT_TRUE(reopen());
+  ASSERT_TRUE(write(extent_, make_data_block(0, 1)));
+  const MemoryDisk image = *disk;
+  bool is_complete = false;
+  for (Duration timeout = 100us; !is_complete; timeout += 100us) {
+    store.reset();
+    *disk = image;
+    ASSERT_TRUE(reopen());
+    ASSERT_EQ(store->get_superblock().format_version, store::kSecondFormatVersion);
+    is_complete = runtime.run(run_with_timeout(timeout, store->upgrade_format())).has_value();
+    ASSERT_TRUE(reopen());
+    ASSERT_TRUE(has_expected_data(read(extent_, 0).value()));
+  }
+  EXPECT_EQ(store->get_superblock().format_version, store::kFormatVersion);
+}
+
+TEST_F(SuperblockTest, OpensAGrownDeviceFromItsLastPage) {
+  ASSERT_TRUE(reopen());
+  ASSERT_TRUE(write(extent_, make_data_block(0, 1)));
+  for (const uint64_t size : {128 * kMiB, 256 * kMiB, 96 * kMiB}) {
+    disk->size_bytes = size;
+    ASSERT_TRUE(reopen());
+    for (const uint64_t page_index : {0, 1}) disk->pages.erase(page_index);
+    ASSERT_TRUE(reopen());
+    EXPECT_TRUE(has_expected_data(read(extent_, 0).value()));
+    EXPECT_EQ(runtime.run(store->scrub_superblock()).damaged_count, 2);
+  }
+  EXPECT_FALSE(store::is_superblock_page(disk->pages.at(128 * kMiB / kPageSize - 1)));
 }
 
 TEST_F(SuperblockTest, PreservesUnknownFieldsAndRefusesUnknownFeatures) {

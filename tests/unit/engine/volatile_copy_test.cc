@@ -11,10 +11,9 @@ class VolatileCopyTest : public testing::Test, protected StoreFixture {
  protected:
   VolatileCopyTest() : StoreFixture(4 * kGiB, 4096, DiskModel::nearline) { EVAC_CHECK(reopen()); }
 
-  /// Returns when the batch is in the drive's cache, and waits for the commit of a client's write.
+  /// Returns when the batch is in the drive's cache, and waits for a scheduled commit.
   void start_batch(uint32_t first_index) {
-    ASSERT_TRUE(write(make_extent(9), make_data_block(0, ++client_counter_)));
-    ASSERT_TRUE(write(make_extent(9), make_data_block(0, ++client_counter_)));
+    ASSERT_TRUE(store->get_records().put_record("key", std::to_string(first_index)));
     is_written_ = false;
     tasks_.spawn(copy_batch(first_index));
     for (int count = 0; count < 1000 && !is_written_; ++count) runtime.run_for(1ms);
@@ -48,7 +47,6 @@ class VolatileCopyTest : public testing::Test, protected StoreFixture {
   }
 
   const ExtentId extent_ = make_extent(0);
-  uint64_t client_counter_ = 0;
   bool is_written_ = false;
   std::vector<Result<void>> results_;
   TaskScope tasks_;
@@ -111,23 +109,6 @@ TEST_F(VolatileCopyTest, RewritesSmallBatchAfterFailedFlush) {
   ASSERT_TRUE(write_batch(extent_, make_data_blocks(0, 8, 5)));
   cut_power();
   for (uint32_t index = 0; index < 8; ++index) expect_block(index, 5);
-}
-
-TEST_F(VolatileCopyTest, ClientWriteBeforeFirstBatchNeedsNoCommit) {
-  const auto reservation = store->reserve_space(extent_, 4096, SpaceClass::planned_move);
-  runtime.run_for(200ms);
-  write_request_count = 0;
-  ASSERT_TRUE(write(extent_, make_data_block(4000, 6)));
-  EXPECT_EQ(write_request_count, 1);
-}
-
-TEST_F(VolatileCopyTest, ClientWriteToCopiedExtentNeedsNoCommit) {
-  start_batch(0);
-  runtime.run_for(1s);
-  start_batch(kBatchBlocks);
-  write_request_count = 0;
-  ASSERT_TRUE(write(extent_, make_data_block(4000, 6)));
-  EXPECT_EQ(write_request_count, 1);
 }
 
 }  // namespace
