@@ -2,6 +2,7 @@
 
 #include "server/disks/controller_call.h"
 #include "server/disks/device_inspector.h"
+#include "server/disks/disk_format_upgrade.h"
 #include "server/position_file.h"
 #include "server/replica/disk_maintenance.h"
 
@@ -215,6 +216,7 @@ Result<DiskId> DiskRegistrar::host_disk(PendingDisk& disk, DiskId id, Revision s
   shard_.directory.add_locations({{id, options_.advertised_address}});
   HostedDisk& hosted = shard_.disks.add_disk(id, std::move(disk.store), start_revision);
   hosted.maintenance.spawn(maintain_disk(shard_, hosted));
+  hosted.maintenance.spawn(upgrade_disk_format(shard_.view, *hosted.store));
   return id;
 }
 
