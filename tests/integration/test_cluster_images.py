@@ -16,7 +16,9 @@ from pathlib import Path
 import pytest
 
 from harness.cluster import BLOCK_SIZE, MIB
+from harness.polling import wait_until
 from harness.programs import REPOSITORY_ROOT, run_program
+from upgrade_steps import finish_upgrade
 from volume_data import assert_contents, assert_three_copies
 
 IMAGE_OPTIONS = {"servers": 5, "disks_per_server": 1, "racks": 5, "extent_size": "1MiB"}
@@ -41,6 +43,8 @@ IMAGES = {
     "format-2": Image(("ordinary", "shared", "striped")),
     # Encrypted blocks cannot be compressed, so this image has few.
     "format-2-encrypted": Image(("striped",), block_count=1, is_encrypted=True),
+    "format-3": Image(("ordinary", "shared", "striped")),
+    "format-3-encrypted": Image(("striped",), block_count=1, is_encrypted=True),
 }
 
 
@@ -65,6 +69,15 @@ def compute_contents(volume, block_count):
     for offset, data in list_changes(volume, block_count):
         contents[offset:offset + len(data)] = data
     return bytes(contents)
+
+
+def read_disk_formats(cluster):
+    """The version is the first byte of the superblock's payload."""
+    versions = set()
+    for process in cluster.list_processes("storage"):
+        with open(Path(process["data_directory"]) / "slot-0.img", "rb") as disk_file:
+            versions.add(disk_file.read(17)[16])
+    return versions
 
 
 def restore_etcd_member(process, snapshot_path):
@@ -121,3 +134,14 @@ def test_image_opens_with_its_data_and_stays_writable(start_cluster, tmp_path, n
         assert_contents(handle, compute_contents(volume, IMAGES[name].block_count))
         handle.pwrite(make_block("new"), 0)
         assert_contents(cluster.connect(volume, gateway=1), make_block("new"))
+
+    if not name.startswith("format-3"):
+        assert read_disk_formats(cluster) == {2}
+        finish_upgrade(cluster)
+    wait_until(lambda: read_disk_formats(cluster) == {3}, "every disk has format 3")
+    cluster.kill_processes(*cluster.list_process_names("storage"))
+    cluster.start_all()
+    assert_three_copies(cluster)
+    for volume in IMAGES[name].volumes:
+        contents = compute_contents(volume, IMAGES[name].block_count)
+        assert_contents(cluster.connect(volume), make_block("new") + contents[BLOCK_SIZE:])
