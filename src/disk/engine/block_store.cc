@@ -59,6 +59,9 @@ class DiskStore final : public BlockStore {
   BlockInfo get_block_info(ExtentId extent, uint32_t index) const override {
     return get_index().get_block_info({extent, index});
   }
+  bool has_slot(ExtentId extent, uint32_t index) const override {
+    return get_index().get_entry({extent, index}).has_slot();
+  }
   std::vector<BlockInfo> get_table(ExtentId extent, uint32_t first_index,
                                    uint32_t count) const override {
     return get_index().get_table(extent, first_index, count);
@@ -92,6 +95,9 @@ class DiskStore final : public BlockStore {
   Task<Result<void>> write_lost_block(ExtentId extent, uint32_t index, Version version,
                                       SpaceClass space_class) override {
     return writer_.write_lost_block({extent, index}, version, space_class);
+  }
+  Task<Result<void>> revert_block(ExtentId extent, Block block, Version corrupt_version) override {
+    return writer_.revert_block(extent, std::move(block), corrupt_version);
   }
   Result<std::unique_ptr<Reservation>> reserve_space(ExtentId extent, uint32_t block_count,
                                                      SpaceClass space_class) override {

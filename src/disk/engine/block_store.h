@@ -56,6 +56,8 @@ class BlockStore {
   /// Constant time.
   virtual ExtentSummary get_summary(ExtentId extent) const = 0;
   virtual BlockInfo get_block_info(ExtentId extent, uint32_t index) const = 0;
+  /// True if the disk stores bytes for the block, which tells a corrupt block from a lost one.
+  virtual bool has_slot(ExtentId extent, uint32_t index) const = 0;
   /// Returns the blocks in [first_index, first_index + count) that have a record, in the order
   /// of their position on the disk.
   virtual std::vector<BlockInfo> get_table(ExtentId extent, uint32_t first_index,
@@ -95,6 +97,11 @@ class BlockStore {
   /// BlockState::corrupt, also after a restart, until it is replaced.
   virtual Task<Result<void>> write_lost_block(ExtentId extent, uint32_t index, Version version,
                                               SpaceClass space_class) = 0;
+  /// Atomically replaces a block that is corrupt at `corrupt_version` with `block`, whose version
+  /// is lower. Does nothing if the block is repaired or overwritten first. Version 0 needs
+  /// format 3.
+  virtual Task<Result<void>> revert_block(ExtentId extent, Block block,
+                                          Version corrupt_version) = 0;
   virtual Result<std::unique_ptr<Reservation>> reserve_space(ExtentId extent, uint32_t block_count,
                                                              SpaceClass space_class) = 0;
   /// Holds space for `extent` to reach `block_count` data blocks, which only SpaceClass::lost_copy

@@ -63,10 +63,22 @@ Task<Result<void>> BlockWriter::write_lost_block(BlockKey key, Version version,
   return submit_request(std::move(request));
 }
 
+Task<Result<void>> BlockWriter::revert_block(ExtentId extent, Block block,
+                                             Version corrupt_version) {
+  auto request = std::make_shared<Request>();
+  request->extent = extent;
+  request->blocks = {std::move(block)};
+  request->priority = IoPriority::repair;
+  request->reverted_version = corrupt_version;
+  return submit_request(std::move(request));
+}
+
 Task<Result<void>> BlockWriter::submit_request(std::shared_ptr<Request> request,
                                                std::function<void()> on_written) {
   EVAC_CO_TRY(validate_blocks(request->blocks));
-  if (request->blocks.size() == 1 && !request->is_lost) request = merge_request(request);
+  if (request->blocks.size() == 1 && !request->is_lost && !request->reverted_version) {
+    request = merge_request(request);
+  }
   if (!request->is_linked()) {
     requests_.push_back(*request);
     tasks_.spawn(run_request(request));
@@ -275,9 +287,8 @@ Task<Result<void>> BlockWriter::write_next_chunk(Request& request, IoStream& str
 
 void BlockWriter::end_claims(Request& request, std::span<const SlotClaim> claims, bool is_durable) {
   for (const SlotClaim& claim : claims) {
-    if (is_durable && !request.result) {
-      request.is_superseded |=
-          metadata_.find_superseding_write(claim.key, claim.entry.version).has_value();
+    if (is_durable && !request.result &&
+        !join_superseding_write(request, claim.key.index, claim.entry.version)) {
       request.position = std::max(request.position, metadata_.complete_claim(claim));
     } else {
       metadata_.abandon_claim(claim);
@@ -308,13 +319,18 @@ Result<void> BlockWriter::write_zero_block(Request& request) {
   return {};
 }
 
-bool BlockWriter::skip_if_superseded(Request& request) const {
-  const Block& block = request.blocks[request.next_block];
-  const std::optional<JournalPosition> position =
-      metadata_.find_superseding_write({request.extent, block.index}, block.version);
+bool BlockWriter::join_superseding_write(Request& request, uint32_t index, Version version) const {
+  const std::optional<JournalPosition> position = metadata_.find_superseding_write(
+      {request.extent, index}, request.reverted_version.value_or(version));
   if (!position) return false;
   request.is_superseded = true;
   request.position = std::max(request.position, *position);
+  return true;
+}
+
+bool BlockWriter::skip_if_superseded(Request& request) const {
+  const Block& block = request.blocks[request.next_block];
+  if (!join_superseding_write(request, block.index, block.version)) return false;
   ++request.next_block;
   return true;
 }

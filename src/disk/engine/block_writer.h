@@ -21,6 +21,7 @@ class BlockWriter {
   Task<Result<void>> write_blocks(ExtentId extent, std::vector<Block> blocks, IoPriority priority,
                                   SpaceClass space_class, std::function<void()> on_written = {});
   Task<Result<void>> write_lost_block(BlockKey key, Version version, SpaceClass space_class);
+  Task<Result<void>> revert_block(ExtentId extent, Block block, Version corrupt_version);
   /// True if a block of `extent` with a version up to `highest_version` is still being written.
   bool has_request(ExtentId extent, Version highest_version) const;
   /// Fails the incomplete requests of `extent`.
@@ -36,6 +37,8 @@ class BlockWriter {
     SpaceClass space_class = SpaceClass::client;
     /// The blocks have no data because it is lost, not because they are zeros.
     bool is_lost = false;
+    /// If set, the request is ordered among other writes as one of this version.
+    std::optional<Version> reverted_version;
 
     /// The blocks before this index are done once `position` is durable.
     size_t next_block = 0;
@@ -90,6 +93,8 @@ class BlockWriter {
   /// Ends the unflushed claims after a flush. Fails with ErrorCode::retry if they can be lost.
   Task<Result<void>> flush_claims(Request& request, bool is_urgent);
   Result<void> write_zero_block(Request& request);
+  /// Returns true, and makes `request` await the other write, if `version` need not be stored.
+  bool join_superseding_write(Request& request, uint32_t index, Version version) const;
   bool skip_if_superseded(Request& request) const;
   /// Claims adjacent slots for the next data blocks, and appends their pages to `buffers`.
   Result<std::vector<SlotClaim>> claim_chunk(Request& request, uint32_t chunk_slots,

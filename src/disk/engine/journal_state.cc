@@ -9,7 +9,8 @@ std::unexpected<Error> make_record_error(const Layout& layout, const JournalReco
 }
 
 bool is_valid_entry(const Layout& layout, uint64_t index, IndexEntry entry) {
-  return index < layout.extent_blocks && entry.version != Version{} &&
+  // Zeros at version 0 revert a block to a hole.
+  return index < layout.extent_blocks && (entry.version != Version{} || !entry.has_data()) &&
          (!entry.has_slot() || entry.slot < layout.slot_count);
 }
 

@@ -84,10 +84,6 @@ void Metadata::abandon_claim(const SlotClaim& claim) {
 }
 
 JournalPosition Metadata::complete_claim(const SlotClaim& claim) {
-  if (const auto position = find_superseding_write(claim.key, claim.entry.version)) {
-    abandon_claim(claim);
-    return *position;
-  }
   --claim_count_;
   return queue_put(claim);
 }

@@ -28,7 +28,7 @@ struct SlotClaim {
 /// - The index changes only when the journal record of the change is durable, and a record is
 ///   appended only when its slot is durable. So a slot that the journal names was written whole,
 ///   and any other slot was never acknowledged.
-/// - The records of one block have non-decreasing versions.
+/// - The records of one block have non-decreasing versions, unless one reverts a corrupt block.
 /// - A slot is freed only when recovery would no longer take it for the latest copy of a block.
 class Metadata final : private JournalWriter::Source {
  public:
@@ -53,6 +53,7 @@ class Metadata final : private JournalWriter::Source {
   /// Ends a claim whose write failed or is not needed.
   void abandon_claim(const SlotClaim& claim);
   /// Ends a claim whose slot is durable. Returns the position at which the write is complete.
+  /// Precondition: it is not superseded.
   JournalPosition complete_claim(const SlotClaim& claim);
   /// Returns the position at which the write is complete. Precondition: it is not superseded.
   Result<JournalPosition> write_zero(BlockKey key, Version version, SpaceClass space_class);

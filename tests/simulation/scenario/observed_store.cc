@@ -44,6 +44,9 @@ class ObservedStore final : public BlockStore {
   BlockInfo get_block_info(ExtentId extent, uint32_t index) const override {
     return inner_->get_block_info(extent, index);
   }
+  bool has_slot(ExtentId extent, uint32_t index) const override {
+    return inner_->has_slot(extent, index);
+  }
   std::vector<BlockInfo> get_table(ExtentId extent, uint32_t first_index,
                                    uint32_t count) const override {
     return inner_->get_table(extent, first_index, count);
@@ -92,6 +95,11 @@ class ObservedStore final : public BlockStore {
   Task<Result<void>> write_lost_block(ExtentId extent, uint32_t index, Version version,
                                       SpaceClass space_class) override {
     return observe_request(extent, inner_->write_lost_block(extent, index, version, space_class));
+  }
+
+  Task<Result<void>> revert_block(ExtentId extent, Block block, Version corrupt_version) override {
+    observer_.observe_write(extent, block);
+    return observe_request(extent, inner_->revert_block(extent, std::move(block), corrupt_version));
   }
 
   Result<std::unique_ptr<Reservation>> reserve_space(ExtentId extent, uint32_t block_count,
