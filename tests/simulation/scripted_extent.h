@@ -36,6 +36,19 @@ class ScriptedExtentTest : public ScriptedClusterTest {
     return call_replica(client, disk, generation, WriteBlockRequest{.block = block});
   }
 
+  /// Like write_block for each of `disks`.
+  Task<Result<void>> write_replicas(VolumeClient& client, ReplicaSet disks, Generation generation,
+                                    uint8_t value, uint64_t counter = 1) {
+    for (const DiskId disk : disks) {
+      EVAC_CO_TRY(co_await write_block(client, disk, generation, value, counter));
+    }
+    co_return {};
+  }
+
+  Task<Result<ReadBlockRequest::Response>> read_replica(VolumeClient& client, DiskId disk) {
+    return call_replica(client, disk, Generation::none, ReadBlockRequest{});
+  }
+
   /// Returns the last byte of a block of the volume.
   static Task<Result<uint8_t>> read_value(VolumeClient& client, uint64_t block_number = 0) {
     const auto volume = EVAC_CO_TRY(co_await client.open_volume("volume"));
@@ -87,6 +100,12 @@ class ScriptedExtentTest : public ScriptedClusterTest {
     }
   }
 
+  /// Returns a disk that is no member of `entry`.
+  DiskId find_other_disk() const {
+    const auto is_member = [&](const auto& disk) { return entry.has_member(disk.first); };
+    return std::ranges::find_if_not(map.get_disks(), is_member)->first;
+  }
+
   /// Opens a transition from `entry.current[0]` to another disk, which it returns. The evacuation
   /// is paused, so that no controller completes the transition.
   Task<Result<DiskId>> open_transition(VolumeClient& client) {
@@ -94,9 +113,7 @@ class ScriptedExtentTest : public ScriptedClusterTest {
     EVAC_CO_TRY(co_await controllers.call(UpdateSettingsRequest{.is_evacuation_paused = true}));
     EVAC_CO_TRY(
         co_await controllers.call(ChangeDisksRequest{DiskAction::drain, {entry.current[0]}}));
-    const DiskId target = std::ranges::find_if(map.get_disks(), [&](const auto& disk) {
-                            return !entry.has_member(disk.first);
-                          })->first;
+    const DiskId target = find_other_disk();
     EVAC_CO_TRY(co_await commit_entry(
         entry.start_transition({entry.current[1], entry.current[2], target})));
     co_await sleep_for(kStartTime);

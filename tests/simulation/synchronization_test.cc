@@ -16,14 +16,7 @@ class SynchronizationTest : public ScriptedExtentTest {
   /// Stores kSavedValue on all three replicas.
   Task<Result<void>> create_saved_block(VolumeClient& client) {
     EVAC_CO_TRY(co_await create_extent(client));
-    for (const DiskId disk : entry.current) {
-      EVAC_CO_TRY(co_await write_block(client, disk, kWriter, kSavedValue));
-    }
-    co_return {};
-  }
-
-  Task<Result<ReadBlockRequest::Response>> read_replica(VolumeClient& client, DiskId disk) {
-    return call_replica(client, disk, Generation::none, ReadBlockRequest{});
+    co_return co_await write_replicas(client, entry.current, kWriter, kSavedValue);
   }
 
   /// Writes kSavedValue to block 0 and kOtherValue to block 1. Block 0 then becomes unreadable on

@@ -78,7 +78,8 @@ void check_salvaged_disks(const ControllerState& controller, Checks& checks) {
     if (record.is_lost() || !controller.fleet.get_disk(id).report.is_salvaged) continue;
     checks.push_back(
         {"salvaged_disk", CheckSeverity::degraded,
-         fmt::format("{} lost its journal, and has salvaged blocks that no other copy confirms",
+         fmt::format("{} lost its journal, was rolled back or came from another server, and has "
+                     "blocks that no other copy confirms",
                      id),
          "Start the other disks of its extents. If they are gone, `evac disk accept-salvage` "
          "serves the blocks, some of which can be outdated."});

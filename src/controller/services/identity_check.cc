@@ -14,7 +14,27 @@ std::optional<ErrorCode> find_incumbent(const Fleet& fleet, const ShardIdentity&
   return std::nullopt;
 }
 
+bool has_last_copy(const ControllerState& controller, DiskId id) {
+  const MapState& state = controller.get_map();
+  const auto is_other_copy = [&](DiskId member) {
+    const FleetDisk& disk = controller.fleet.get_disk(member);
+    return member != id && !disk.record.is_lost() && !disk.report.has_failed;
+  };
+  const auto is_last_in_set = [&](const ReplicaSet& disks) {
+    return contains_disk(disks, id) && std::ranges::none_of(disks, is_other_copy);
+  };
+  return std::ranges::any_of(state.get_disk_extents(id), [&](ExtentId extent) {
+    return std::ranges::any_of(state.find_entry(extent)->get_copy_sets(), is_last_in_set);
+  });
+}
+
 }  // namespace
+
+bool is_disk_relocated(const MapState& state, const ShardIdentity& shard,
+                       const DiskRecord& record) {
+  return !state.get_cluster()->is_recovering && !record.server.empty() &&
+         record.server != shard.server;
+}
 
 Result<void> check_identity(const ControllerState& controller, const ShardIdentity& shard,
                             std::optional<Uuid> disk) {
@@ -33,6 +53,15 @@ Result<void> check_identity(const ControllerState& controller, const ShardIdenti
   if (const auto code = find_incumbent(controller.fleet, shard, *record)) {
     return make_error(*code, "the device is a copy of {}, which is in service at server={} path={}",
                       record->id, record->server, record->path);
+  }
+  // A copy that took the id would keep the original out.
+  if (is_disk_relocated(controller.get_map(), shard, *record) && !record->is_lost() &&
+      has_last_copy(controller, record->id)) {
+    return make_error(ErrorCode::already_exists,
+                      "the device can be an outdated copy of {}, which has the last copy of an "
+                      "extent at server={} path={}; start that server, or run `evac disk fail {}` "
+                      "first if the drive was taken from it",
+                      record->id, record->server, record->path, record->id);
   }
   return {};
 }

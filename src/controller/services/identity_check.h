@@ -11,4 +11,7 @@ namespace evac {
 Result<void> check_identity(const ControllerState& controller, const ShardIdentity& shard,
                             std::optional<Uuid> disk);
 
+/// True if the map records the disk that `shard` has found at another server.
+bool is_disk_relocated(const MapState& state, const ShardIdentity& shard, const DiskRecord& record);
+
 }  // namespace evac

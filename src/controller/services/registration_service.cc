@@ -118,8 +118,10 @@ Task<Result<CheckIdentityRequest::Response>> RegistrationService::verify_identit
   EVAC_CO_TRY(check_identity(controller_, request.shard, request.disk));
   const DiskRecord* record =
       request.disk ? controller_.get_map().find_disk(*request.disk) : nullptr;
-  co_return CheckIdentityRequest::Response{record != nullptr &&
-                                           record->presence == DiskPresence::removed};
+  if (record == nullptr) co_return CheckIdentityRequest::Response{};
+  co_return CheckIdentityRequest::Response{
+      record->presence == DiskPresence::removed,
+      is_disk_relocated(controller_.get_map(), request.shard, *record)};
 }
 
 Task<Result<RegisterDisksRequest::Response>> RegistrationService::register_disks(

@@ -1,5 +1,7 @@
 #include "disk/engine/record_table.h"
 
+#include "disk/engine/block_store.h"
+
 namespace evac::store {
 namespace {
 
@@ -30,12 +32,14 @@ Result<void> RecordTable::put_record(std::string key, std::string value) {
   const uint64_t size = get_record_size(key, value);
   const uint64_t previous_size =
       previous == records_.end() ? 0 : get_record_size(key, previous->second);
-  if (size > previous_size + get_free_bytes()) {
+  // Without this mark, outdated blocks would be served.
+  const bool is_limited = key != kSalvagedKey;
+  if (is_limited && size > previous_size + get_free_bytes()) {
     return make_error(ErrorCode::no_space,
                       "the disk's record space is full: record_bytes={} free_bytes={}", size,
                       get_free_bytes());
   }
-  if (journal_.get_queued_size() > journal_.get_record_size_limit()) {
+  if (is_limited && journal_.get_queued_size() > journal_.get_record_size_limit()) {
     return make_error(ErrorCode::retry, "queued_bytes={} are waiting for a journal commit",
                       journal_.get_queued_size());
   }

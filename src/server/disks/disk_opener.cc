@@ -76,8 +76,9 @@ Task<Result<std::unique_ptr<BlockStore>>> DiskOpener::open_disk(DiskSpecificatio
   const std::string& path = specification.path;
   IdentifiedDevice disk = EVAC_CO_TRY(co_await survey_path(specification));
   while (!is_name_verified_) co_await name_verified_.wait();
+  bool is_relocated = false;
   if (disk.superblock) {
-    EVAC_CO_TRY(co_await check_disk_identity(path, *disk.superblock));
+    is_relocated = EVAC_CO_TRY(co_await check_disk_identity(path, *disk.superblock));
   } else {
     if (!is_added) EVAC_CO_TRY(co_await check_first_use(path, disk.device != nullptr));
     EVAC_CO_TRY(co_await format_device(specification, disk));
@@ -89,7 +90,13 @@ Task<Result<std::unique_ptr<BlockStore>>> DiskOpener::open_disk(DiskSpecificatio
   StoreOptions options{disk.superblock->cluster_id, shard_.view.get_cluster().extent_blocks};
   if (disk.superblock->is_encrypted())
     options.disk_key = EVAC_CO_TRY(co_await keys_.unlock_disk(*disk.superblock));
-  co_return co_await context_.open_store(path, std::move(disk.device), options);
+  auto store = EVAC_CO_TRY(co_await context_.open_store(path, std::move(disk.device), options));
+  // The device can be an outdated copy, so its blocks prove nothing until a peer confirms them.
+  if (is_relocated) {
+    EVAC_CO_TRY(store->get_records().put_record(std::string(kSalvagedKey), ""));
+    EVAC_CO_TRY(co_await store->get_records().commit_records());
+  }
+  co_return store;
 }
 
 Task<Result<DiskOpener::IdentifiedDevice>> DiskOpener::identify_device(
@@ -138,26 +145,28 @@ Task<Result<DiskOpener::IdentifiedDevice>> DiskOpener::survey_path(
   co_return disk;
 }
 
-Task<Result<void>> DiskOpener::check_disk_identity(std::string path, store::Superblock superblock) {
+Task<Result<bool>> DiskOpener::check_disk_identity(std::string path, store::Superblock superblock) {
   if (!shard_.view.get_cluster().has_id(superblock.cluster_id)) {
     co_return make_error(ErrorCode::not_found, "the disk belongs to cluster_id={}, not to {}",
                          superblock.cluster_id, shard_.view.get_cluster().id);
   }
   const DiskRecord* record = find_record(superblock.uuid);
   if (record != nullptr && record->path != path) co_await context_.survey.wait_for_all_paths();
+  CheckIdentityRequest::Response identity;
   if (record == nullptr && shard_.view.get_cluster().is_upgraded()) {
     const CheckIdentityRequest request{get_identity(), superblock.uuid};
-    if (EVAC_CO_TRY(co_await call_until_answered(shard_.controllers, request)).is_disk_removed) {
-      co_return make_error(ErrorCode::already_exists,
-                           "the device holds a removed disk; overwrite its first and last MiB with "
-                           "zeros to add it again");
-    }
+    identity = EVAC_CO_TRY(co_await call_until_answered(shard_.controllers, request));
+  }
+  if (identity.is_disk_removed) {
+    co_return make_error(ErrorCode::already_exists,
+                         "the device holds a removed disk; overwrite its first and last MiB with "
+                         "zeros to add it again");
   }
   if (const std::string other = context_.survey.claim_disk(superblock.uuid, path); other != path) {
     co_return make_error(ErrorCode::already_exists,
                          "the device is a copy of the disk at path={} of the same server", other);
   }
-  co_return {};
+  co_return identity.is_disk_relocated;
 }
 
 /// A missing file is nobody else's, so it is created again unless its disk was removed.

@@ -1,0 +1,88 @@
+// A disk that appears at another server can be an outdated copy of the original.
+
+#include <gmock/gmock.h>
+
+#include "simulation/scripted_extent.h"
+
+namespace evac::simulation {
+namespace {
+
+constexpr Generation kWriter{5};
+constexpr uint8_t kOldValue = 1;
+constexpr uint8_t kNewValue = 2;
+
+class DiskRelocationTest : public ScriptedExtentTest {
+ protected:
+  /// Puts an outdated clone of the first member into another server, and stops the original.
+  Task<Result<void>> create_clone(VolumeClient& client) {
+    EVAC_CO_TRY(co_await create_extent(client));
+    EVAC_CO_TRY(co_await write_replicas(client, entry.current, kWriter, kOldValue));
+    neighbor = find_other_disk();
+    cluster.get_slots().push_back({get_slot(neighbor).server_index, "clone",
+                                   std::make_shared<MemoryDisk>(get_image(entry.current[0]))});
+    EVAC_CO_TRY(co_await write_replicas(client, entry.current, kWriter, kNewValue, 2));
+    original_server = &get_server(entry.current[0]);
+    original_server->stop_process(StopKind::kill);
+    co_await sleep_for(kStartTime);
+    co_return {};
+  }
+
+  Task<Result<AddDiskRequest::Response>> add_clone(VolumeClient& client) {
+    RpcClient& server = client.get_connections().get_client(map.find_disk(neighbor)->address);
+    co_return co_await server.call(AddDiskRequest{"clone"});
+  }
+
+  /// The other disk of the clone's server.
+  DiskId neighbor = DiskId::none;
+  Machine* original_server = nullptr;
+};
+
+class LastCopyRelocationTest : public DiskRelocationTest {
+ protected:
+  Task<Result<void>> create_clone_of_last_copy(VolumeClient& client) {
+    EVAC_CO_TRY(co_await create_clone(client));
+    for (const DiskId disk : {entry.current[1], entry.current[2]}) {
+      cluster.inject_faults(get_slot(disk), {.fail = true});
+    }
+    co_await sleep_for(kStartTime);
+    co_return {};
+  }
+};
+
+TEST_F(DiskRelocationTest, RelocatedDiskCatchesUpFromItsPeers) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await create_clone(client));
+    EXPECT_EQ(EVAC_CO_TRY(co_await add_clone(client)).disk, entry.current[0]);
+    co_await sleep_for(kStartTime);
+    EXPECT_EQ(EVAC_CO_TRY(co_await read_replica(client, entry.current[0])).block.version.minor, 2);
+    co_return {};
+  });
+}
+
+TEST_F(LastCopyRelocationTest, CloneDoesNotDisplaceOfflineOriginal) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await create_clone_of_last_copy(client));
+    const auto addition = co_await add_clone(client);
+    EXPECT_THAT(addition ? "" : addition.error().message, testing::HasSubstr("last copy"));
+    original_server->start_process();
+    EXPECT_EQ(EVAC_CO_TRY(co_await read_value(client)), kNewValue);
+    co_return {};
+  });
+}
+
+TEST_F(LastCopyRelocationTest, RelocatedLastCopyIsServedOnlyOnceAccepted) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await create_clone_of_last_copy(client));
+    const DiskId disk = entry.current[0];
+    EVAC_CO_TRY(co_await client.get_controllers().call(
+        ChangeDisksRequest{DiskAction::mark_failed, {disk}}));
+    EVAC_CO_TRY(co_await add_clone(client));
+    EXPECT_FALSE(co_await read_value(client));
+    EVAC_CO_TRY(co_await call_replica(client, disk, Generation::none, AcceptSalvageRequest{}));
+    EXPECT_EQ(EVAC_CO_TRY(co_await read_value(client)), kOldValue);
+    co_return {};
+  });
+}
+
+}  // namespace
+}  // namespace evac::simulation
