@@ -1,6 +1,7 @@
 #include "client/volume_client.h"
 
 #include "client/volume_handle.h"
+#include "map/volume_reference.h"
 
 namespace evac {
 namespace {
@@ -11,7 +12,16 @@ constexpr Duration kOpenTimeout = 10s;
 /// Connections that come and go within this time share a report.
 constexpr Duration kMinimumReportInterval = 10ms;
 
-/// What the handles of one volume share. It outlives them, so that reopening needs no controller.
+/// One creation of a volume, under one name.
+struct VolumeKey {
+  auto operator<=>(const VolumeKey&) const = default;
+
+  VolumeId id = VolumeId::none;
+  Uuid creation_id;
+  std::string name;
+};
+
+/// What the handles with one key share. It outlives them, so that reopening needs no controller.
 struct OpenedVolume {
   VolumeRecord record;
   /// The revision of `record`.
@@ -23,15 +33,17 @@ struct OpenedVolume {
 }  // namespace
 
 struct VolumeClient::State {
-  State(Network& network, const VolumeClientOptions& options) : context(network, options) {}
+  State(Network& network, const VolumeClientOptions& options,
+        std::shared_ptr<ClusterBinding> shared_binding)
+      : context(network, options), binding(std::move(shared_binding)) {}
 
   /// The first opened volume decides the client's cluster.
   Result<void> bind_cluster(Uuid cluster_id) {
-    if (const std::optional<Uuid>& bound_id = context.connections.get_cluster_id()) {
-      if (*bound_id == cluster_id) return {};
+    if (const Uuid bound_id = binding->bind_cluster(cluster_id); bound_id != cluster_id) {
       return make_error(ErrorCode::unavailable, "controllers answer for both cluster_id={} and {}",
-                        *bound_id, cluster_id);
+                        bound_id, cluster_id);
     }
+    if (context.connections.get_cluster_id()) return {};
     context.connections.bind_new_clients(cluster_id);
     instance = get_random().draw_uuid();
     for (size_t index = 0; RpcClient * controller : context.controllers.get_connections()) {
@@ -45,16 +57,30 @@ struct VolumeClient::State {
     context.is_cluster_upgraded |= response.cluster.is_upgraded();
     context.uses_format_3 |= response.cluster.uses_format_3();
     const VolumeRecord& record = response.volume;
-    OpenedVolume& volume = volumes[record.id];
+    const VolumeKey key{record.id, record.creation_id, record.name};
+    OpenedVolume& volume = volumes[key];
     if (!volume.blocks) {
       volume.blocks = std::make_shared<BlockRegister>(context, record.id,
                                                       VolumeLayout(response.cluster, record));
     }
-    if (volume.record.name != record.name) forget_names(record.id);
-    volume_ids[record.name] = record.id;
+    volume_keys[record.name] = key;
     if (response.revision < volume.revision) return;
+    volume.blocks->get_retrier().set_volume_name({record.name, response.revision});
+    volume.blocks->get_retrier().set_name_lost(false);
     volume.record = record;
     volume.revision = response.revision;
+  }
+
+  /// Asks a read quorum of the first extent whether the volume cached for `name` still has it. No
+  /// other volume gets the name while such a quorum can be unaware of its release.
+  Task<Result<void>> confirm_name(const std::string& name) {
+    const VolumeKey key = volume_keys.at(name);
+    const std::shared_ptr<BlockRegister> blocks = volumes.at(key).blocks;
+    const Result<Version> version =
+        co_await run_with_timeout(kOpenTimeout, blocks->query_version(0));
+    if (version && volume_keys.contains(name) && volume_keys.at(name) == key) co_return {};
+    co_return make_error(ErrorCode::unavailable, "opening volume '{}' needs a controller: {}", name,
+                         (version ? make_lost_name_error(name) : version.error()).message);
   }
 
   /// Tells one controller that the owners are reachable, and learns of fences and deletions.
@@ -80,11 +106,11 @@ struct VolumeClient::State {
   /// Also erases the sessions that have ended.
   std::vector<SessionReport> list_sessions() {
     std::vector<SessionReport> reports;
-    for (auto& [id, volume] : volumes) {
+    for (auto& [key, volume] : volumes) {
       std::erase_if(volume.sessions, [](const auto& session) {
         return !session.second->is_active() && !session.second->is_releasing();
       });
-      if (volume.sessions.empty()) reports.push_back({id});
+      if (volume.sessions.empty()) reports.push_back({key.id});
       for (const auto& [options, session] : volume.sessions) {
         reports.push_back(session->make_report());
       }
@@ -94,21 +120,32 @@ struct VolumeClient::State {
 
   void apply_status(VolumeId id, const SessionStatus& status,
                     const ReportSessionsRequest::Response& response) {
-    const auto found = volumes.find(id);
-    if (found == volumes.end() || response.revision < found->second.revision) return;
+    for (auto next = volumes.lower_bound({id}); next != volumes.end() && next->first.id == id;) {
+      apply_status(next++, status, response);
+    }
+  }
+
+  void apply_status(std::map<VolumeKey, OpenedVolume>::iterator found, const SessionStatus& status,
+                    const ReportSessionsRequest::Response& response) {
+    if (response.revision < found->second.revision) return;
     context.is_cluster_upgraded |= response.is_upgraded;
     context.uses_format_3 |= response.uses_format_3;
     OpenedVolume& volume = found->second;
-    if (status.is_deleted) {
+    volume.revision = response.revision;
+    const bool is_name_lost = status.is_deleted || status.name != volume.record.name;
+    volume.blocks->get_retrier().set_name_lost(is_name_lost);
+    if (is_name_lost) {
       // A volume can return from the trash, and must not get a second session for one client then.
       std::erase_if(volume.sessions,
                     [](const auto& session) { return !session.second->has_connections(); });
-      forget_names(id);
+      for (const auto& [options, session] : volume.sessions) {
+        session->observe_generation(status.generation);
+      }
+      std::erase_if(volume_keys, [&](const auto& name) { return name.second == found->first; });
       if (volume.sessions.empty()) volumes.erase(found);
       return;
     }
-    if (std::exchange(volume.record.name, status.name) != status.name) forget_names(id);
-    volume.revision = response.revision;
+    volume.blocks->get_retrier().set_volume_name({status.name, response.revision});
     volume.record.generation = status.generation;
     volume.record.settled_generation = status.settled_generation;
     volume.record.owner = status.owner;
@@ -120,21 +157,19 @@ struct VolumeClient::State {
     }
   }
 
-  void forget_names(VolumeId id) {
-    std::erase_if(volume_ids, [&](const auto& name) { return name.second == id; });
-  }
-
   ClientContext context;
+  std::shared_ptr<ClusterBinding> binding;
   /// Identifies this client's reports.
   Uuid instance;
-  std::map<VolumeId, OpenedVolume> volumes;
-  /// The ids in `volumes` to which names last referred.
-  std::map<std::string, VolumeId> volume_ids;
+  std::map<VolumeKey, OpenedVolume> volumes;
+  /// The keys in `volumes` to which names last referred.
+  std::map<std::string, VolumeKey> volume_keys;
   TaskScope reporters;
 };
 
-VolumeClient::VolumeClient(Network& network, const VolumeClientOptions& options)
-    : state_(std::make_unique<State>(network, options)) {}
+VolumeClient::VolumeClient(Network& network, const VolumeClientOptions& options,
+                           std::shared_ptr<ClusterBinding> binding)
+    : state_(std::make_unique<State>(network, options, std::move(binding))) {}
 
 VolumeClient::~VolumeClient() = default;
 
@@ -151,15 +186,24 @@ Task<Result<void>> VolumeClient::complete_releases() {
 }
 
 uint64_t VolumeClient::get_latest_size(VolumeId id) const {
-  const auto found = state_->volumes.find(id);
-  return found != state_->volumes.end() ? found->second.record.size_bytes : 0;
+  uint64_t size_bytes = 0;
+  for (const auto& [key, volume] : state_->volumes) {
+    if (key.id == id) size_bytes = std::max(size_bytes, volume.record.size_bytes);
+  }
+  return size_bytes;
 }
 
 bool VolumeClient::is_volume_known(const std::string& name) const {
-  return state_->volume_ids.contains(name);
+  return state_->volume_keys.contains(name);
 }
 
-ControllerClient& VolumeClient::get_controllers() { return state_->context.controllers; }
+ControllerClient& VolumeClient::get_controllers() {
+  // Another thread can have opened the first volume.
+  if (const auto cluster_id = state_->binding->get_cluster_id()) {
+    EVAC_CHECK(state_->bind_cluster(*cluster_id).has_value());
+  }
+  return state_->context.controllers;
+}
 
 RpcClientPool& VolumeClient::get_connections() { return state_->context.connections; }
 
@@ -168,8 +212,9 @@ Task<Result<std::shared_ptr<Volume>>> VolumeClient::open_volume(std::string name
   const bool is_known = is_volume_known(name);
   const auto request_volume = [&]() -> Task<Result<OpenVolumeRequest::Response>> {
     // A connection that saw the former owner would have to be opened again.
-    if (const auto id = state_->volume_ids.find(name); id != state_->volume_ids.end()) {
-      for (const auto& [key, session] : auto(state_->volumes.at(id->second).sessions)) {
+    if (is_volume_known(name)) {
+      for (const auto& [key, session] :
+           auto(state_->volumes.at(state_->volume_keys.at(name)).sessions)) {
         if (key.client != options.client) co_await session->wait_for_release();
       }
     }
@@ -193,12 +238,21 @@ Task<Result<std::shared_ptr<Volume>>> VolumeClient::open_volume(std::string name
     }
     state_->update_volume(*response);
     options.is_read_only |= response->is_read_only;
-  } else if (!is_transient(response.error().code) || !state_->volume_ids.contains(name)) {
-    if (response.error().code == ErrorCode::not_found) state_->volume_ids.erase(name);
+  } else if (!is_transient(response.error().code) || !is_volume_known(name)) {
+    if (response.error().code == ErrorCode::not_found) state_->volume_keys.erase(name);
     co_return std::unexpected(response.error());
+  } else {
+    EVAC_CO_TRY(co_await state_->confirm_name(name));
   }
 
-  OpenedVolume& volume = state_->volumes.at(state_->volume_ids.at(name));
+  OpenedVolume& volume = state_->volumes.at(state_->volume_keys.at(name));
+  const Uuid uuid = compute_volume_uuid(*state_->binding->get_cluster_id(), volume.record);
+  // The session is the same with and without this option.
+  if (const auto expected = std::exchange(options.volume_uuid, {}); expected && expected != uuid) {
+    co_return make_error(ErrorCode::not_found,
+                         "the name '{}' now belongs to another volume: uuid={} instead of {}", name,
+                         uuid, *expected);
+  }
   const std::shared_ptr<BlockRegister> blocks = volume.blocks;
   std::shared_ptr<VolumeSession>& session = volume.sessions[options];
   if (!session) {

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "client/cluster_binding.h"
 #include "client/volume.h"
 #include "protocol/controller_client.h"
 #include "protocol/ownership_messages.h"
@@ -23,16 +24,20 @@ struct OpenOptions {
 
   ClientIdentity client;
   bool is_read_only = false;
+  /// Refuses every volume with another result of compute_volume_uuid.
+  std::optional<Uuid> volume_uuid;
 };
 
 /// One thread's connection to a cluster. It must outlive its volumes and their requests.
 class VolumeClient {
  public:
-  VolumeClient(Network& network, const VolumeClientOptions& options);
+  VolumeClient(Network& network, const VolumeClientOptions& options,
+               std::shared_ptr<ClusterBinding> binding = std::make_shared<ClusterBinding>());
   ~VolumeClient();
 
   /// The handles with equal `options.client` share the ownership of a volume. Works without
-  /// controllers for a volume opened before.
+  /// controllers for a volume opened before, if its replicas confirm that it still has `name`. A
+  /// handle reads only while its volume has that name.
   Task<Result<std::shared_ptr<Volume>>> open_volume(std::string name, OpenOptions options = {});
 
   /// Waits up to the I/O timeout for the releases that closed handles have started, which the

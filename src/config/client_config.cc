@@ -14,7 +14,7 @@ std::string encode_uri_component(std::string_view text) {
   std::string encoded;
   for (const char letter : text) {
     const auto byte = static_cast<unsigned char>(letter);
-    if (std::isalnum(byte) != 0 || std::string_view("-._~/").contains(letter)) {
+    if (std::isalnum(byte) != 0 || std::string_view("-._~/@").contains(letter)) {
       encoded += letter;
     } else {
       encoded += fmt::format("%{:02X}", byte);

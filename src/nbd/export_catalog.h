@@ -8,9 +8,6 @@
 
 namespace evac::nbd {
 
-/// Appended to the name of a volume, it selects the read-only export.
-inline constexpr std::string_view kReadOnlySuffix = ":read-only";
-
 /// The volumes that a gateway exports, as seen from one of its threads.
 class ExportCatalog {
  public:

@@ -14,8 +14,9 @@ constexpr size_t kMaximumDefaultThreadCount = 16;
 
 class ClusterCatalog final : public nbd::ExportCatalog {
  public:
-  ClusterCatalog(Network& network, const VolumeClientOptions& options)
-      : client_(network, options) {}
+  ClusterCatalog(Network& network, const VolumeClientOptions& options,
+                 std::shared_ptr<ClusterBinding> binding)
+      : client_(network, options, std::move(binding)) {}
 
   Task<Result<std::vector<std::string>>> list_names() override {
     auto response = EVAC_CO_TRY(co_await client_.get_controllers().call(ListVolumesRequest{}));
@@ -49,8 +50,10 @@ Error run_gateway(const TransportSecurity& security, const GatewayOptions& optio
   const size_t thread_count =
       options.thread_count != 0 ? options.thread_count
                                 : std::min(get_available_core_count(), kMaximumDefaultThreadCount);
-  nbd::Server server(thread_count, options.negotiation_timeout,
-                     [&] { return std::make_unique<ClusterCatalog>(network, options.client); });
+  const auto binding = std::make_shared<ClusterBinding>();
+  nbd::Server server(thread_count, options.negotiation_timeout, [&] {
+    return std::make_unique<ClusterCatalog>(network, options.client, binding);
+  });
   const Result<void> status = server.listen(options.listen_address, security);
   if (!status) return status.error();
   log_message(LogLevel::info, "gateway listening: address={} thread_count={}",

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/log.h"
+#include "nbd/export_name.h"
 #include "protocol/access.h"
 #include "runtime/runtime.h"
 
@@ -94,8 +95,7 @@ Task<Result<std::string>> Negotiation::receive_export_request(ExportCatalog& cat
       case Option::info:
       case Option::go:
         if (parse_export_request(data)) {
-          std::string name = export_name_;
-          if (name.ends_with(kReadOnlySuffix)) name.resize(name.size() - kReadOnlySuffix.size());
+          std::string name = parse_export_name(export_name_).volume_name;
           const Result<void> access = authorize_export(name);
           if (access) co_return name;
           EVAC_CO_TRY(co_await answer_export_request(std::unexpected(access.error())));
@@ -152,8 +152,10 @@ Task<Result<std::optional<SessionFeatures>>> Negotiation::answer_export_request(
 }
 
 OpenOptions Negotiation::get_open_options(std::string host) const {
+  const ExportName name = parse_export_name(export_name_);
   return {{identity_ ? identity_->name : "", std::move(host)},
-          export_name_.ends_with(kReadOnlySuffix) || is_read_only(identity_)};
+          name.is_read_only || is_read_only(identity_),
+          name.volume_uuid};
 }
 
 Task<Result<void>> Negotiation::serve_plaintext_option(std::string_view data) {

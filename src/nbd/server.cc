@@ -148,9 +148,10 @@ class Server::Worker {
         requested_export.emplace(server_.assignment_, std::move(name));
       }
       if (requested_export->get_thread_index() != index_) co_return std::nullopt;
-      const auto volume = co_await catalog_->open_volume(
-          requested_export->get_name(), negotiation.get_open_options(connection.host));
-      if (volume || volume.error().code == ErrorCode::not_found) {
+      const OpenOptions options = negotiation.get_open_options(connection.host);
+      const auto volume = co_await catalog_->open_volume(requested_export->get_name(), options);
+      // The refusal of a UUID does not mean that the name is unused.
+      if (volume || (volume.error().code == ErrorCode::not_found && !options.volume_uuid)) {
         requested_export->set_persistent(volume.has_value());
       }
       if (volume && negotiation.is_info_request()) co_await (*volume)->close();

@@ -2,6 +2,7 @@
 
 #include <csignal>
 
+#include "nbd/export_name.h"
 #include "protocol/client_messages.h"
 #include "tools/cli/cluster_session.h"
 #include "tools/cli/commands.h"
@@ -116,10 +117,11 @@ Result<void> select_cluster_volumes(Invocation& invocation, BenchArguments& argu
 Result<void> select_uri_volumes(Invocation& invocation, BenchArguments& arguments) {
   std::vector<bench::BenchVolume>& volumes = arguments.options.volumes;
   for (const std::string& uri : arguments.uris) {
-    const Result<std::string> name = bench::parse_export_name(uri);
-    if (!name) return invocation.make_usage_error(name.error().message);
-    auto volume = std::ranges::find(volumes, *name, &bench::BenchVolume::name);
-    if (volume == volumes.end()) volume = volumes.insert(volume, {.name = *name});
+    const Result<std::string> export_name = bench::parse_export_name(uri);
+    if (!export_name) return invocation.make_usage_error(export_name.error().message);
+    const std::string name = nbd::parse_export_name(*export_name).volume_name;
+    auto volume = std::ranges::find(volumes, name, &bench::BenchVolume::name);
+    if (volume == volumes.end()) volume = volumes.insert(volume, {.name = name});
     volume->uris.push_back(uri);
   }
   return {};

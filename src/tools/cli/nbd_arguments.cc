@@ -49,7 +49,8 @@ std::vector<std::string> make_qemu_arguments(const fs::path& credential_director
   std::vector<std::string> arguments;
   if (!credential_directory.empty()) {
     // qemu refuses a second object with the same id, and one command can name several volumes.
-    const std::string id = "evac-" + boost::replace_all_copy(volume_name, ":", ".");
+    std::string id = "evac-" + volume_name;
+    for (const char separator : {':', '@'}) std::ranges::replace(id, separator, '.');
     file["tls-creds"] = id;
     // qemu-system does not accept the form --object=VALUE.
     arguments = {"--object",

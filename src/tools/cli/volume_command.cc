@@ -1,7 +1,7 @@
 #include <fmt/format.h>
 
 #include "map/volume_layout.h"
-#include "nbd/export_catalog.h"
+#include "nbd/export_name.h"
 #include "protocol/client_messages.h"
 #include "tools/cli/cluster_session.h"
 #include "tools/cli/commands.h"
@@ -89,18 +89,25 @@ Result<void> print_volume_uri(Invocation& invocation, ClusterSession& session,
                       "and INDEX starts at 0",
                       options.gateway_index, gateways.size());
   }
-  // The URI does not depend on the map, and gateways serve known volumes without controllers.
+  nbd::ExportName export_name{.volume_name = options.name, .is_read_only = options.is_read_only};
   const auto listing = session.call_controller(ListVolumesRequest{}, 3s);
   if (listing) {
-    EVAC_TRY(find_volume(*listing, options.name));
+    const VolumeRecord volume = EVAC_TRY(find_volume(*listing, options.name));
+    // Gateways below format 3 know only plain names.
+    if (listing->cluster.uses_format_3()) {
+      export_name.volume_uuid = compute_volume_uuid(listing->cluster.id, volume);
+    }
+  } else if (options.program == NbdProgram::qemu || options.program == NbdProgram::qemu_system) {
+    // These forms reconnect, which is unsafe with a plain name.
+    return std::unexpected(listing.error());
   } else {
+    // Gateways serve known volumes without controllers.
     fmt::print(stderr, "evac: warning: cannot check that volume '{}' exists: {}\n", options.name,
                listing.error().message);
   }
-  const std::vector<std::string> arguments = make_nbd_arguments(
-      session.get_config(), options.gateway_index,
-      options.name + std::string(options.is_read_only ? nbd::kReadOnlySuffix : ""),
-      options.program);
+  const std::vector<std::string> arguments =
+      make_nbd_arguments(session.get_config(), options.gateway_index,
+                         nbd::format_export_name(export_name), options.program);
   print_result(invocation, {{"uri", arguments.back()}, {"arguments", arguments}},
                fmt::to_string(fmt::join(arguments, "\n")));
   return {};
