@@ -42,7 +42,7 @@ void HostedDisk::apply_entry(ExtentId extent, const std::optional<ExtentEntry>& 
     found->second->entry = {};
     replicas.erase(found);
     unverified_extents.erase(extent);
-    store->drop_extent(extent);
+    if (!mirror.is_unassigned(extent)) store->drop_extent(extent);
     return;
   }
 

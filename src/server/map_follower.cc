@@ -65,7 +65,7 @@ HeartbeatRequest make_heartbeat(const ShardState& shard, bool includes_health) {
 }
 
 /// Drops the replicas that an earlier view of the same history has created and a snapshot omits.
-/// Any other data stays until the map proves that it was moved or purged.
+/// Their data stays until the map proves that it was moved or purged.
 void drop_unlisted_extents(HostedDisk& disk, const HeartbeatRequest::Response& snapshot) {
   boost::unordered_flat_set<ExtentId> listed;
   for (const ExtentUpdate& update : snapshot.extents) listed.insert(update.extent);
@@ -92,13 +92,19 @@ void apply_map_update(ShardState& shard, const HeartbeatRequest::Response& updat
       continue;
     }
     disk.store->raise_map_revision(update.revision);
-    for (const ExtentUpdate& extent : update.extents)
+    for (const ExtentUpdate& extent : update.extents) {
+      if (disk.mirror.find_lineage(extent) != Lineage::included) continue;
       prepare_entry_change(disk, extent, update.revision);
+    }
     for (const ExtentId extent : disk.mirror.apply_update(update)) {
       if (!disk.replicas.contains(extent)) disk.store->drop_extent(extent);
     }
     for (const ExtentUpdate& extent : update.extents) {
       if (extent.entry && extent.entry->is_unconfirmed) continue;
+      if (disk.mirror.is_unassigned(extent.extent)) {
+        disk.apply_entry(extent.extent, std::nullopt, update.revision, update.is_snapshot);
+        continue;
+      }
       if (extent.entry && disk.replicas.contains(extent.extent) &&
           !extent.entry->has_member(disk.id)) {
         disk.record_redirect(extent.extent, {*extent.entry, update.revision});

@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "map/map_keys.h"
+#include "map/volume_lineage.h"
 #include "protocol/recovery_messages.h"
 
 namespace evac {
@@ -56,8 +57,12 @@ auto list_records(const BlockStore& store, std::string_view prefix) {
   return std::ranges::subrange(records.lower_bound(prefix), records.lower_bound(end));
 }
 
+std::optional<StoredCopy> find_volume_copy(const BlockStore& store, VolumeId volume) {
+  return find_record<StoredCopy>(store, make_copy_key(make_volume_key(volume)));
+}
+
 Uuid find_creation_id(const BlockStore& store, VolumeId volume) {
-  const auto copy = find_record<StoredCopy>(store, make_copy_key(make_volume_key(volume)));
+  const auto copy = find_volume_copy(store, volume);
   if (!copy) return {};
   const Result<VolumeRecord> record = decode_record<VolumeRecord>(copy->value);
   return record && record->state != VolumeState::creating ? record->creation_id : Uuid();
@@ -79,7 +84,8 @@ void MapMirror::detect_conflict(const HeartbeatRequest::Response& update) {
   for (const RecordCopy& copy : update.copies->records) {
     if (has_conflict_ || !copy.key.starts_with(kVolumePrefix)) continue;
     const Result<VolumeRecord> volume = decode_record<VolumeRecord>(copy.value);
-    if (!volume || !has_volume(volume->id)) continue;
+    // A record that a rebuild has invented has no creation id.
+    if (!volume || volume->creation_id == Uuid() || !has_volume(volume->id)) continue;
     const Uuid creation_id = find_creation_id(store_, volume->id);
     if (creation_id == Uuid() || creation_id == volume->creation_id) continue;
     has_conflict_ = true;
@@ -120,6 +126,11 @@ void MapMirror::apply_extent(const ExtentUpdate& update, std::vector<ExtentId>& 
   if (!extents_.contains(extent)) return;
   const std::string key = make_entry_key(extent);
   const bool is_member = entry && entry->has_member(id_);
+  const Lineage lineage = find_lineage(update);
+  if (lineage == Lineage::missed || (lineage == Lineage::unknown && !is_member)) {
+    unassigned_extents_.insert(extent);
+    return;
+  }
   if (is_member) unassigned_extents_.erase(extent);
   if (entry && entry->is_unconfirmed) {
     // The former entry is the evidence with which a further reconciliation confirms the extent.
@@ -130,6 +141,7 @@ void MapMirror::apply_extent(const ExtentUpdate& update, std::vector<ExtentId>& 
   } else if (is_member) {
     put_record(key, encode_value(*entry));
     is_commit_urgent_ |= entry->epoch == Epoch::first;
+    if (is_enabled_ && entry->is_moving()) ++stored_transition_count_;
   } else {
     store_position();
     store_.get_records().erase_record(key);
@@ -143,6 +155,7 @@ void MapMirror::apply_extent(const ExtentUpdate& update, std::vector<ExtentId>& 
 void MapMirror::apply_records(const RecordUpdate& update) {
   for (const VolumeId volume : std::exchange(emptied_volumes_, {})) {
     if (has_volume(volume)) continue;
+    missed_volumes_.erase(volume);
     store_.get_records().erase_record(make_copy_key(make_volume_key(volume)));
   }
   const auto is_needed = [&](std::string_view key) {
@@ -160,6 +173,7 @@ void MapMirror::apply_records(const RecordUpdate& update) {
     const std::string key = make_copy_key(copy.key);
     const std::optional<StoredCopy> stored = find_record<StoredCopy>(store_, key);
     if (stored && stored->value == copy.value) continue;
+    if (stored && copy.key.starts_with(kVolumePrefix) && keeps_volume_copy(copy)) continue;
     put_record(key, encode_value(StoredCopy{copy.revision, copy.value}));
     is_commit_urgent_ |= stored || !copy.key.starts_with(kVolumePrefix);
   }
@@ -174,6 +188,32 @@ void MapMirror::apply_records(const RecordUpdate& update) {
 Epoch MapMirror::get_stored_epoch(ExtentId extent) const {
   const auto entry = find_record<ExtentEntry>(store_, make_entry_key(extent));
   return entry ? entry->epoch : Epoch::none;
+}
+
+Lineage MapMirror::find_lineage(const ExtentUpdate& update) const {
+  const auto& [extent, entry] = update;
+  if (!entry || entry->is_unconfirmed || !extents_.contains(extent)) return Lineage::included;
+  const auto stored = find_record<ExtentEntry>(store_, make_entry_key(extent));
+  const Lineage lineage = stored ? compare_lineage(*entry, *stored) : Lineage::included;
+  if (lineage == Lineage::included || store_.get_summary(extent).digest == 0) {
+    return Lineage::included;
+  }
+  // No rebuild takes in a salvaged disk.
+  return store_.is_salvaged() ? Lineage::unknown : lineage;
+}
+
+/// True if the next reconciliation needs the stored record that `copy` would replace.
+bool MapMirror::keeps_volume_copy(const RecordCopy& copy) {
+  const Result<VolumeRecord> volume = decode_record<VolumeRecord>(copy.value);
+  if (!volume) return false;
+  const StoredCopy stored = find_volume_copy(store_, volume->id).value_or(StoredCopy());
+  const Result<VolumeRecord> former = decode_record<VolumeRecord>(stored.value);
+  if (former && has_missed_change(*volume, *former, stored.revision)) {
+    missed_volumes_.insert(volume->id);
+    return true;
+  }
+  missed_volumes_.erase(volume->id);
+  return former && volume->is_layout_unknown && !former->is_layout_unknown;
 }
 
 bool MapMirror::has_volume(VolumeId volume) const {
@@ -216,8 +256,17 @@ Task<void> MapMirror::commit_urgent_records() {
   }
 }
 
+Task<Result<void>> MapMirror::commit_entries() {
+  const uint64_t transition_count = stored_transition_count_;
+  if (durable_transition_count_ == transition_count) co_return {};
+  EVAC_CO_TRY(co_await store_.get_records().commit_records());
+  durable_transition_count_ = std::max(durable_transition_count_, transition_count);
+  co_return {};
+}
+
 void MapMirror::extend_heartbeat(HeartbeatRequest& request) {
   HistoryReport& report = request.history;
+  report.missed_record_count += missed_volumes_.size();
   if (is_enabled_ && !is_complete_ && !store_.has_failed()) {
     ++report.undescribed_disk_count;
     request.needs_snapshot |= get_now() >= next_snapshot_time_ &&
@@ -231,7 +280,9 @@ void MapMirror::extend_heartbeat(HeartbeatRequest& request) {
     const auto entry = find_record<ExtentEntry>(store_, make_entry_key(extent));
     report.unassigned_extents.push_back(
         {extent, entry ? entry->epoch : Epoch::none, find_creation_id(store_, extent.volume),
-         store_.get_summary(extent).digest != 0 && (entry || !was_salvaged_)});
+         store_.get_summary(extent).digest != 0 && (entry || !was_salvaged_),
+         store_.is_salvaged() ? std::nullopt : entry,
+         find_volume_copy(store_, extent.volume).value_or(StoredCopy()).revision});
   }
 }
 

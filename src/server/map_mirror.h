@@ -3,6 +3,7 @@
 #include <set>
 
 #include "disk/engine/block_store.h"
+#include "map/entry_lineage.h"
 #include "protocol/shard_messages.h"
 #include "runtime/task_scope.h"
 
@@ -26,12 +27,19 @@ class MapMirror {
   std::vector<ExtentId> apply_update(const HeartbeatRequest::Response& update);
   /// Returns the epoch of the entry that the disk stores for `extent`, or Epoch::none.
   Epoch get_stored_epoch(ExtentId extent) const;
+  /// Completes when the entries of all transitions are durable.
+  Task<Result<void>> commit_entries();
+  /// Relates the entry of `update` to the data that the disk holds of the extent.
+  Lineage find_lineage(const ExtentUpdate& update) const;
+  /// True if the disk keeps a copy of `extent` that it neither serves nor may free.
+  bool is_unassigned(ExtentId extent) const { return unassigned_extents_.contains(extent); }
   /// Adds the disk's state to a heartbeat.
   void extend_heartbeat(HeartbeatRequest& request);
 
  private:
   void apply_extent(const ExtentUpdate& update, std::vector<ExtentId>& lost_extents);
   void apply_records(const RecordUpdate& update);
+  bool keeps_volume_copy(const RecordCopy& copy);
   bool has_volume(VolumeId volume) const;
   void put_record(const std::string& key, const std::string& value);
   void put_with_eviction(const std::string& key, const std::string& value);
@@ -46,6 +54,8 @@ class MapMirror {
   std::set<ExtentId> extents_;
   /// The part of `extents_` that no update has assigned to the disk.
   std::set<ExtentId> unassigned_extents_;
+  /// The volumes whose stored record has a change that the map's rebuild has missed.
+  std::set<VolumeId> missed_volumes_;
   /// The next update erases their records, so that data is never durable without its volume's.
   std::vector<VolumeId> emptied_volumes_;
   /// Where the next heartbeat continues in `unassigned_extents_`.
@@ -60,6 +70,9 @@ class MapMirror {
   uint32_t group_count_ = 0;
   /// A record has changed that an operator or owner may rely on at once.
   bool is_commit_urgent_ = false;
+  /// The entries of transitions that have been stored, and those of them known to be durable.
+  uint64_t stored_transition_count_ = 0;
+  uint64_t durable_transition_count_ = 0;
   TaskScope committer_;
 };
 

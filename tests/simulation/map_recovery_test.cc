@@ -2,69 +2,12 @@
 
 #include "protocol/client_messages.h"
 #include "protocol/ownership_messages.h"
-#include "simulation/recovery_fixture.h"
+#include "simulation/map_recovery_fixture.h"
 
 namespace evac::simulation {
 namespace {
 
 using testing::HasSubstr;
-
-class MapRecoveryTest : public RecoveryFixture {
- protected:
-  using RecoveryFixture::RecoveryFixture;
-
-  static constexpr size_t kExtentCount = 32;
-
-  /// Writes `value` to the first block of every extent.
-  Task<Result<VolumeRecord>> create_filled_volume(std::string name, uint8_t value,
-                                                  size_t extent_count = kExtentCount) {
-    const VolumeRecord record = EVAC_CO_TRY(co_await call_controller(
-        CreateVolumeRequest{name, extent_count * kExtentSize, false, get_random().draw_uuid()}));
-    const auto client = create_client();
-    const auto volume = EVAC_CO_TRY(co_await client->open_volume(name));
-    for (size_t index = 0; index < extent_count; ++index) {
-      EVAC_CO_TRY(co_await volume->write(index * kExtentSize, make_block(value)));
-    }
-    co_return record;
-  }
-
-  /// Counts the extents of a volume by their first byte, or under -1 if the read fails.
-  using ValueCounts = std::map<int, size_t>;
-  Task<Result<ValueCounts>> count_values(std::string name, size_t extent_count = kExtentCount) {
-    const auto client = create_client(15s);
-    const auto volume = EVAC_CO_TRY(co_await client->open_volume(name));
-    ValueCounts counts;
-    EVAC_CO_TRY(co_await run_concurrently(
-        extent_count, extent_count, [&](size_t index) -> Task<Result<void>> {
-          const auto data = co_await volume->read(index * kExtentSize, 1);
-          ++counts[data ? std::to_integer<int>((*data)[0].data()[0]) : -1];
-          co_return {};
-        }));
-    co_return counts;
-  }
-
-  Task<Result<void>> expect_value(std::string name, int value, size_t extent_count = kExtentCount) {
-    const ValueCounts counts = EVAC_CO_TRY(co_await count_values(name, extent_count));
-    EXPECT_EQ(counts, (ValueCounts{{value, extent_count}})) << name;
-    co_return {};
-  }
-
-  Task<Result<void>> expect_check(std::string code) {
-    const bool is_reported = EVAC_CO_TRY(co_await has_check(code));
-    EXPECT_TRUE(is_reported) << code;
-    co_return {};
-  }
-
-  std::vector<Machine*> stop_members(ExtentId extent) {
-    const MapState state = load_map();
-    std::vector<Machine*> servers;
-    for (const DiskId disk : state.find_entry(extent)->current) {
-      servers.push_back(&find_server(*state.find_disk(disk)));
-      servers.back()->stop_process(StopKind::kill);
-    }
-    return servers;
-  }
-};
 
 TEST_F(MapRecoveryTest, RecognizesRollbackAfterRevisionsHaveCaughtUpAndRemembersIt) {
   run_operator([&]() -> Task<Result<void>> {

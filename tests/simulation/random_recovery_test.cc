@@ -7,6 +7,9 @@ namespace evac::simulation {
 namespace {
 
 constexpr size_t kRoundCount = 3;
+/// From this seed on, two servers miss changes, clients write between the recovery steps, and a
+/// completion is interrupted too.
+constexpr uint64_t kFirstExtendedSeed = 1'000'000;
 constexpr std::array kVolumeNames = {"scans", "reports", "archive"};
 
 struct ExpectedVolume {
@@ -30,6 +33,12 @@ class RandomRecoveryTest : public RecoveryFixture, public testing::WithParamInte
     // This server misses the round's changes, so its disks bring outdated records.
     if (draw_bool(0.5)) stop_server(draw_server());
     for (size_t count = 0; count < 10; ++count) EVAC_CO_TRY(co_await change_cluster());
+    if (is_extended() && !stopped_servers_.empty()) {
+      EVAC_CO_TRY(co_await drain_disk());
+      co_await sleep_for(simulator.draw_duration(1ms, 2s));
+      stop_server(draw_server());
+      EVAC_CO_TRY(co_await rewrite_served_blocks());
+    }
     // A change is on the disks within a heartbeat and a commit.
     co_await sleep_for(500ms);
     const MapState before = load_map();
@@ -45,6 +54,7 @@ class RandomRecoveryTest : public RecoveryFixture, public testing::WithParamInte
     for (size_t count = draw_below(7); count > 0; --count) {
       co_await make_mistake();
       EVAC_CO_TRY(co_await check_blocks(/*allows_errors=*/true));
+      if (is_extended()) EVAC_CO_TRY(co_await rewrite_served_blocks());
     }
 
     log_step("documented recovery");
@@ -72,6 +82,7 @@ class RandomRecoveryTest : public RecoveryFixture, public testing::WithParamInte
   }
 
  private:
+  static bool is_extended() { return GetParam() >= kFirstExtendedSeed; }
   bool draw_bool(double probability) { return simulator.get_random().draw_bool(probability); }
   size_t draw_below(size_t limit) { return simulator.get_random().draw_below(limit); }
   size_t draw_server() { return draw_below(cluster.get_servers().size()); }
@@ -102,6 +113,21 @@ class RandomRecoveryTest : public RecoveryFixture, public testing::WithParamInte
       const uint64_t index = draw_below(expected.record.size_bytes / kBlockSize);
       const uint8_t value = expected.blocks[index] = 1 + write_count_++ % UINT8_MAX;
       EVAC_CO_TRY(co_await volume->write(index * kBlockSize, make_block(value)));
+    }
+    co_return {};
+  }
+
+  /// Changes a block of each volume, if a write of its present value succeeds.
+  Task<Result<void>> rewrite_served_blocks() {
+    for (auto& [name, expected] : volumes_) {
+      const auto client = create_client();
+      const auto volume = co_await run_with_timeout(1s, client->open_volume(name));
+      const uint64_t index = simulator.draw_element(expected.blocks).first;
+      uint8_t& value = expected.blocks.at(index);
+      if (!volume || !co_await (*volume)->write(index * kBlockSize, make_block(value))) continue;
+      log_step(fmt::format("rewriting block={} of {}", index, name));
+      value = 1 + write_count_++ % UINT8_MAX;
+      EVAC_CO_TRY(co_await (*volume)->write(index * kBlockSize, make_block(value)));
     }
     co_return {};
   }
@@ -207,6 +233,8 @@ class RandomRecoveryTest : public RecoveryFixture, public testing::WithParamInte
     } else if (kind == 4 && !stopped_servers_.empty()) {
       start_server(simulator.draw_element(stopped_servers_));
     } else if (kind == 5) {
+      // The next incomplete recovery then has other servers.
+      if (is_extended()) stop_server(draw_server());
       damage_map();
     } else {
       // The revisions of a rolled-back map catch up.
@@ -221,7 +249,8 @@ class RandomRecoveryTest : public RecoveryFixture, public testing::WithParamInte
     };
     const auto remaining_count = std::make_shared<int>(1 + draw_below(6));
     database.add_observer([remaining_count](const std::vector<KeyValue>& changes, Revision) {
-      *remaining_count -= changes.back().key == kSequenceKey ? 1 : 0;
+      const bool is_completion = is_extended() && changes.back().key.starts_with(kPagePrefix);
+      *remaining_count -= changes.back().key == kSequenceKey || is_completion ? 1 : 0;
     });
     TaskScope reconciliation;
     reconciliation.spawn(reconcile_map());
@@ -315,6 +344,8 @@ uint64_t get_seed_count() {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomRecoveryTest, testing::Range<uint64_t>(0, get_seed_count()));
+INSTANTIATE_TEST_SUITE_P(ExtendedSeeds, RandomRecoveryTest,
+                         testing::Range(kFirstExtendedSeed, kFirstExtendedSeed + get_seed_count()));
 
 }  // namespace
 }  // namespace evac::simulation

@@ -11,7 +11,6 @@ constexpr Duration kConflictDeliveryTimeout = 20ms;
 constexpr size_t kMaximumConflicts = 32;
 /// Accompanies each leader record, and holds a LeaderPosition.
 constexpr std::string_view kLeaderPositionKey = "leader_position";
-constexpr std::string_view kProbeKey = "probe";
 
 struct LeaderPosition {
   static constexpr size_t kPositionalFieldCount = 2;
@@ -183,8 +182,12 @@ Task<Result<void>> MapCache::catch_up_by_commit() {
 
 Task<Result<Revision>> MapCache::commit_probe() {
   const Revision known = state_.get_revision();
-  Transaction probe{.changes = {encode_record(kProbeKey, get_random().draw_uuid())}};
-  const Revision revision = EVAC_CO_TRY(co_await store_.commit(std::move(probe)));
+  // In a rolled-back map, any other commit would continue the timeline that was cut off.
+  Transaction probe;
+  add_guarded_change(probe, state_, encode_timeline(get_random().draw_uuid()));
+  const Result<Revision> result = co_await store_.commit(std::move(probe));
+  if (!result) co_return make_error(ErrorCode::retry, "{}", result.error().message);
+  const Revision revision = *result;
   if (revision > known) co_return revision;
   co_return std::unexpected(report_rollback(fmt::format(
       "etcd is at revision={}, but a controller has seen revision={}", revision, known)));

@@ -73,7 +73,7 @@ class MapCache {
 
  private:
   Task<void> follow_store();
-  /// Returns the revision of a commit without effect. Reports a rollback unless that is new.
+  /// Starts a timeline, and returns its revision. Reports a rollback unless that is new.
   Task<Result<Revision>> commit_probe();
   Task<Result<void>> record_rollback();
   void publish_revision(Revision revision);

@@ -20,6 +20,18 @@ bool is_in_history(const MapState& state, HistoryPosition position, Revision rev
 
 }  // namespace
 
+RecoveryMonitor::RecoveryMonitor(MapCache& cache) : cache_(cache) {
+  cache.set_confirmed(false);
+  // Disk ids are consecutive, unless the state mixes two histories.
+  cache.add_listener([&cache](const MapState::Changes& changes) {
+    const std::map<DiskId, DiskRecord>& disks = cache.get_state().get_disks();
+    if (changes.is_complete || disks.empty()) return;
+    if (const DiskId last = disks.rbegin()->first; std::to_underlying(last) != disks.size()) {
+      cache.report_rollback(fmt::format("a controller lacks a disk record before {}", last));
+    }
+  });
+}
+
 Task<void> RecoveryMonitor::run() {
   for (int silent_count = 0;;) {
     co_await sleep_for(kCensusInterval);

@@ -30,7 +30,7 @@ class RecoveryMonitor {
     bool is_map_foreign = false;
   };
 
-  explicit RecoveryMonitor(MapCache& cache) : cache_(cache) { cache.set_confirmed(false); }
+  explicit RecoveryMonitor(MapCache& cache);
 
   /// Keeps the census current.
   Task<void> run();

@@ -21,6 +21,7 @@ class Machine {
   Machine(const Machine&) = delete;
 
   const std::string& get_host() const { return host_; }
+  bool is_running() const { return stop_count_ == 0; }
 
   void stop_process(StopKind kind);
   /// Undoes one stop_process; the last one starts a new process.

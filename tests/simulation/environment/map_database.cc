@@ -48,7 +48,8 @@ class MapDatabase::Client : public MapStore, public ListHook {
   }
 
   Task<Result<Revision>> get_revision() override {
-    return execute_read([] {});
+    const Revision revision = EVAC_CO_TRY(co_await execute_read([] {}));
+    co_return database_.conditions_.stale_revision.value_or(revision);
   }
 
   Task<Result<Revision>> load_snapshot(KeyVisitor visitor) override {

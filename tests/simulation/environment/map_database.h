@@ -14,6 +14,8 @@ struct MapConditions {
   /// Probability that a watch stalls before a revision, for up to `maximum_watch_lag`.
   double watch_lag_probability = 0;
   Duration maximum_watch_lag = 2s;
+  /// If set, get_revision returns it, as a deposed etcd leader can.
+  std::optional<Revision> stale_revision;
 };
 
 /// An in-memory linearizable replacement of etcd. It is the host kHost of the network, so

@@ -1,0 +1,217 @@
+#include <gmock/gmock.h>
+
+#include "protocol/heartbeat_timing.h"
+#include "simulation/map_recovery_fixture.h"
+
+namespace evac::simulation {
+namespace {
+
+/// Disks return after the map has been rebuilt without them.
+class LateDiskTest : public MapRecoveryTest {
+ protected:
+  /// Keeps three servers from joining the cluster.
+  void stop_spare_servers() {
+    for (size_t index = 3; index < 6; ++index)
+      cluster.get_servers()[index].stop_process(StopKind::kill);
+  }
+
+  /// Fills "scans" with 1 in a cluster of three disks, replaces two of them, and fills it with 2.
+  /// Returns the two replaced servers, and one with a blank disk.
+  Task<Result<std::vector<Machine*>>> replace_two_servers() {
+    const VolumeId id = EVAC_CO_TRY(co_await create_filled_volume("scans", 1, 1)).id;
+    std::vector<Machine*> outdated = list_members({id, 0});
+    const std::vector<Machine*> spares = list_other_servers(outdated);
+    co_await sleep_for(2s);
+    outdated.pop_back();
+    for (Machine* server : outdated) server->stop_process(StopKind::kill);
+    co_await start_servers({spares[0], spares[1]});
+    EVAC_CO_TRY(co_await change_disks(DiskAction::mark_failed, outdated));
+    EVAC_CO_TRY(co_await fill_volume("scans", 2, 1));
+    outdated.push_back(spares[2]);
+    co_return outdated;
+  }
+
+  /// Returns the servers of a volume "scans" that the rebuilt map lacks.
+  Task<Result<std::vector<Machine*>>> rebuild_without_volume() {
+    const VolumeId id = EVAC_CO_TRY(co_await create_filled_volume("scans", 1, 1)).id;
+    std::vector<Machine*> members = list_members({id, 0});
+    EVAC_CO_TRY(co_await rebuild_from(list_other_servers(members)));
+    co_return members;
+  }
+
+  /// Starts a reconciliation, and restarts the controllers once it has committed an entry.
+  Task<void> interrupt_completion() {
+    const auto reconcile_map = [&]() -> Task<void> {
+      std::ignore = co_await call_controller(ReconcileMapRequest{});
+    };
+    TaskScope reconciliation;
+    reconciliation.spawn(reconcile_map());
+    while (load_map().get_extent_count() == 0) co_await sleep_for(20us);
+    reconciliation.cancel_all();
+    replace_map(database.save_image());
+    co_await sleep_for(kStartTime);
+    EXPECT_TRUE(load_map().get_volumes().empty());
+  }
+};
+
+TEST_F(LateDiskTest, TwoReplacedServersDoNotSufficeForARebuild) {
+  stop_spare_servers();
+  run_operator([&]() -> Task<Result<void>> {
+    const std::vector<Machine*> outdated = EVAC_CO_TRY(co_await replace_two_servers());
+    stop_running_servers();
+    replace_map();
+    co_await start_servers(outdated);
+    const auto refusal = co_await call_controller(ReconcileMapRequest{});
+    EXPECT_THAT(refusal ? "" : refusal.error().message, testing::HasSubstr("waiting for"));
+    co_return {};
+  });
+}
+
+TEST_F(LateDiskTest, LaterWritesStopTheRebuiltMapAndAreTakenIn) {
+  stop_spare_servers();
+  run_operator([&]() -> Task<Result<void>> {
+    const std::vector<Machine*> outdated = EVAC_CO_TRY(co_await replace_two_servers());
+    EVAC_CO_TRY(co_await rebuild_from(outdated));
+    co_await start_servers(list_other_servers(outdated));
+    EVAC_CO_TRY(co_await expect_check("map_recovering"));
+    EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{}));
+    EVAC_CO_TRY(co_await expect_value("scans", 2, 1));
+    co_return co_await wait_until_healthy();
+  });
+}
+
+TEST_F(LateDiskTest, VolumeOfAnotherIncompleteRebuildSurvivesAPurgeAndIsAdded) {
+  run_operator([&]() -> Task<Result<void>> {
+    const std::vector<Machine*> members = EVAC_CO_TRY(co_await rebuild_without_volume());
+    EVAC_CO_TRY(co_await create_filled_volume("reports", 2, 1));
+    EVAC_CO_TRY(co_await rebuild_from(members));
+    const VolumeId id = EVAC_CO_TRY(co_await create_filled_volume("probe", 3, 1)).id;
+    EVAC_CO_TRY(co_await purge_volume(id));
+    co_await start_servers(list_other_servers(members));
+    EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{}));
+    EVAC_CO_TRY(co_await expect_value("scans", 1, 1));
+    co_return co_await expect_value("reports", 2, 1);
+  });
+}
+
+TEST_F(LateDiskTest, RepeatedCompletionAddsTheVolumeOfAnInterruptedOne) {
+  run_operator([&]() -> Task<Result<void>> {
+    const std::vector<Machine*> members = EVAC_CO_TRY(co_await rebuild_without_volume());
+    co_await start_servers(members);
+    co_await interrupt_completion();
+    EVAC_CO_TRY(co_await expect_check("map_incomplete"));
+    EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{}));
+    EVAC_CO_TRY(co_await expect_value("scans", 1, 1));
+    co_return co_await wait_until_healthy();
+  });
+}
+
+TEST_F(LateDiskTest, ControllersSurviveTheLossOfAnExtentWithoutVolume) {
+  run_operator([&]() -> Task<Result<void>> {
+    const std::vector<Machine*> members = EVAC_CO_TRY(co_await rebuild_without_volume());
+    co_await start_servers(members);
+    co_await interrupt_completion();
+    stop_members({VolumeId{1}, 0});
+    co_await sleep_for(kStartTime);
+    EVAC_CO_TRY(co_await change_disks(DiskAction::mark_failed, members));
+    co_return co_await expect_check("map_incomplete");
+  });
+}
+
+TEST_F(LateDiskTest, DiskThatTheRebuildMissedIsRemovableOnlyOnceFailed) {
+  run_operator([&]() -> Task<Result<void>> {
+    const std::vector<Machine*> members = EVAC_CO_TRY(co_await rebuild_without_volume());
+    EVAC_CO_TRY(co_await change_disks(DiskAction::drain, members));
+    const Result<void> removal = co_await change_disks(DiskAction::remove, members);
+    EXPECT_THAT(removal ? "" : removal.error().message, testing::HasSubstr("only copies"));
+    const auto listing = EVAC_CO_TRY(co_await call_controller(ListDisksRequest{}));
+    for (const DiskSummary& disk : listing.disks) {
+      EXPECT_EQ(disk.record.is_unreconciled, disk.record.is_flagged());
+      EXPECT_FALSE(disk.record.is_drain_recorded);
+    }
+    EVAC_CO_TRY(co_await change_disks(DiskAction::mark_failed, members));
+    co_return co_await change_disks(DiskAction::remove, members);
+  });
+}
+
+TEST_F(LateDiskTest, OneReturningHolderConfirmsAnExtentWhileTwoServersAreAbsent) {
+  run_operator([&]() -> Task<Result<void>> {
+    const std::vector<Machine*> members = EVAC_CO_TRY(co_await rebuild_without_volume());
+    co_await start_servers({members[0]});
+    const auto report = EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{}));
+    EXPECT_TRUE(report.incomplete_volumes.empty());
+    EVAC_CO_TRY(co_await change_disks(DiskAction::mark_failed, {members[1], members[2]}));
+    co_return co_await expect_value("scans", 1, 1);
+  });
+}
+
+TEST_F(LateDiskTest, PurgedVolumeStaysPurgedAfterALaterPurgeWithTheSameKey) {
+  run_operator([&]() -> Task<Result<void>> {
+    const VolumeId id = EVAC_CO_TRY(co_await create_filled_volume("scans", 1, 1)).id;
+    co_await sleep_for(2s);
+    list_members({id, 0})[0]->stop_process(StopKind::kill);
+    EVAC_CO_TRY(co_await purge_volume(id));
+    const std::unique_ptr<MapStore> store = database.create_store("client");
+    EVAC_CO_TRY(
+        co_await store->commit({.changes = {encode_record(kVolumeCounterKey, VolumeId{256})}}));
+    const VolumeId later_id = EVAC_CO_TRY(co_await create_filled_volume("reports", 2, 1)).id;
+    EXPECT_EQ(make_purge_key(later_id), make_purge_key(id));
+    EVAC_CO_TRY(co_await purge_volume(later_id));
+    const auto report = EVAC_CO_TRY(co_await rebuild_from(list_other_servers({})));
+    EXPECT_EQ(report.volume_count, 0U);
+    co_return co_await wait_until_healthy();
+  });
+}
+
+TEST_F(LateDiskTest, CompletionDoesNotReviveAVolumeThatIsPurgedMeanwhile) {
+  run_operator([&]() -> Task<Result<void>> {
+    const VolumeId id = EVAC_CO_TRY(co_await create_filled_volume("scans", 1, 1)).id;
+    EVAC_CO_TRY(co_await create_filled_volume("reports", 2));
+    const std::vector<Machine*> members = list_members({id, 0});
+    EVAC_CO_TRY(co_await rebuild_from(members));
+    const std::vector<Machine*> others = list_other_servers(members);
+    co_await start_servers(others);
+    // The paused server delays its inventory, and the others answer before the purge.
+    const auto purge_during_collection = [&]() -> Task<void> {
+      co_await sleep_for(4 * kHeartbeatInterval);
+      others[0]->pause_process();
+      co_await sleep_for(2 * kHeartbeatInterval);
+      const auto purge = co_await purge_volume(id);
+      EXPECT_TRUE(purge);
+      others[0]->resume_process();
+    };
+    TaskScope tasks;
+    tasks.spawn(purge_during_collection());
+    EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{}));
+    EXPECT_TRUE(tasks.is_empty());
+    EXPECT_EQ(load_map().find_volume(id), nullptr);
+    co_return co_await expect_value("reports", 2);
+  });
+}
+
+TEST_F(LateDiskTest, FenceAndRestoreThatOnlyAbsentDisksRecordAreTakenIn) {
+  run_operator([&]() -> Task<Result<void>> {
+    const VolumeId id = EVAC_CO_TRY(co_await create_filled_volume("scans", 1, 1)).id;
+    EVAC_CO_TRY(co_await call_controller(DeleteVolumeRequest{.volume = id, .is_forced = true}));
+    co_await sleep_for(2s);
+    const std::vector<Machine*> members = list_members({id, 0});
+    members[0]->stop_process(StopKind::kill);
+    VolumeRecord expected = *load_map().find_volume(id);
+    expected.state = VolumeState::ready;
+    expected.fenced_owners = {"other-host"};
+    const std::unique_ptr<MapStore> store = database.create_store("client");
+    EVAC_CO_TRY(
+        co_await store->commit({.changes = {encode_record(make_volume_key(id), expected)}}));
+    const std::vector<Machine*> absent = {members[1], members[2]};
+    EVAC_CO_TRY(co_await rebuild_from(list_other_servers(absent)));
+    co_await start_servers(absent);
+    EVAC_CO_TRY(co_await expect_check("map_unknown_extents"));
+    EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{}));
+    EXPECT_EQ(load_map().find_volume(id)->fenced_owners, expected.fenced_owners);
+    EVAC_CO_TRY(co_await expect_value("scans", 1, 1));
+    co_return co_await wait_until_healthy();
+  });
+}
+
+}  // namespace
+}  // namespace evac::simulation

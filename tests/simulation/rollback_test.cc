@@ -1,0 +1,125 @@
+#include <gmock/gmock.h>
+
+#include "simulation/map_recovery_fixture.h"
+
+namespace evac::simulation {
+namespace {
+
+class RollbackTest : public MapRecoveryTest {
+ protected:
+  /// Returns an image of the present map, in which `change` has been applied to the volume.
+  MapDatabase::Image make_image(VolumeId id, const std::function<void(VolumeRecord&)>& change) {
+    VolumeRecord volume = *load_map().find_volume(id);
+    change(volume);
+    MapDatabase::Image image = database.save_image();
+    image.values.at(make_volume_key(id)).value = *encode_record("", volume).value;
+    return image;
+  }
+
+  /// Gives the running disks a later position than `image`, restores it, and starts only `server`.
+  Task<Result<void>> roll_back(MapDatabase::Image image, Machine& server) {
+    EVAC_CO_TRY(co_await call_controller(UpdateSettingsRequest{.is_rebalancing_enabled = false}));
+    co_await sleep_for(2s);
+    stop_running_servers();
+    replace_map(std::move(image));
+    co_await sleep_for(1min);
+    server.start_process();
+    co_await sleep_for(1min);
+    co_return {};
+  }
+
+  Task<Result<Revision>> commit_change(KeyValue change) {
+    const std::unique_ptr<MapStore> store = database.create_store("client");
+    co_return co_await store->commit({.changes = {std::move(change)}});
+  }
+};
+
+TEST_F(RollbackTest, DiskKeepsItsDataAgainstAnEntryOfALowerEpoch) {
+  run_operator([&]() -> Task<Result<void>> {
+    const VolumeId id = EVAC_CO_TRY(co_await create_filled_volume("scans", 1, 1)).id;
+    const ExtentPage first_page = *load_map().find_page({id, 0});
+    EVAC_CO_TRY(co_await change_disks(DiskAction::drain, list_members({id, 0})));
+    EVAC_CO_TRY(co_await fill_volume("scans", 2, 1));
+    EVAC_CO_TRY(co_await commit_change(encode_record(make_page_key({id, 0}), first_page)));
+    co_await sleep_for(kStartTime);
+    EVAC_CO_TRY(co_await expect_check("map_recovering"));
+    EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{}));
+    co_return co_await expect_value("scans", 2, 1);
+  });
+}
+
+TEST_F(RollbackTest, MapThatOneServerConfirmsAbandonsNoCreation) {
+  run_operator([&]() -> Task<Result<void>> {
+    const VolumeId id = EVAC_CO_TRY(co_await create_filled_volume("scans", 1, 1)).id;
+    Machine* outdated = list_other_servers(list_members({id, 0}))[0];
+    outdated->stop_process(StopKind::kill);
+    const auto undo_creation = [](VolumeRecord& volume) { volume.state = VolumeState::creating; };
+    EVAC_CO_TRY(co_await roll_back(make_image(id, undo_creation), *outdated));
+    EXPECT_NE(load_map().find_volume("scans"), nullptr);
+    co_await start_servers(list_other_servers({outdated}));
+    EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{}));
+    co_return co_await expect_value("scans", 1, 1);
+  });
+}
+
+TEST_F(RollbackTest, RecordOfTheRolledBackMapLosesDespiteItsHigherRevision) {
+  run_operator([&]() -> Task<Result<void>> {
+    const VolumeId id = EVAC_CO_TRY(co_await create_filled_volume("scans", 1, 1)).id;
+    Machine* outdated = list_members({id, 0})[0];
+    outdated->stop_process(StopKind::kill);
+    EVAC_CO_TRY(co_await roll_back(database.save_image(), *outdated));
+    VolumeRecord volume = *load_map().find_volume(id);
+    volume.name = "renamed";
+    EVAC_CO_TRY(co_await commit_change(encode_record(make_volume_key(id), volume)));
+    co_await sleep_for(2s);
+    co_await start_servers(list_other_servers({outdated}));
+    EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{}));
+    co_return co_await expect_value("scans", 1, 1);
+  });
+}
+
+TEST_F(RollbackTest, StaleReadOfEtcdIsNoRollback) {
+  run_operator([&]() -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await create_filled_volume("scans", 1, 1));
+    database.set_conditions({.stale_revision = database.get_revision()});
+    co_await sleep_for(kStartTime);
+    EVAC_CO_TRY(co_await expect_value("scans", 1, 1));
+    EXPECT_FALSE(load_map().get_cluster()->is_recovering);
+    co_return {};
+  });
+}
+
+TEST_F(RollbackTest, InterimClusterDoesNotOverwriteTheIntactMap) {
+  run_operator([&]() -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await create_filled_volume("scans", 1, 1));
+    co_await sleep_for(30s);
+    const Uuid cluster_id = load_map().get_cluster()->id;
+    const MapDatabase::Image image = database.save_image();
+    replace_map();
+    co_await sleep_for(kStartTime);
+    database.restore_image(image);
+    co_await sleep_for(kStartTime);
+    EXPECT_EQ(load_map().get_cluster()->id, cluster_id);
+    co_return co_await expect_value("scans", 1, 1);
+  });
+}
+
+TEST_F(RollbackTest, IsRecognizedInFormat1AfterTheRevisionsHaveCaughtUp) {
+  const ClusterRecord record{.id = {1, 1}, .extent_blocks = kExtentBlocks};
+  database.restore_image(
+      {Revision{2}, {{std::string(kClusterKey), {*encode_record("", record).value, Revision{2}}}}});
+  run_script([&](Network& network) -> Task<Result<void>> {
+    client_network = &network;
+    while (load_map().get_disks().size() < cluster.get_slots().size()) co_await sleep_for(10ms);
+    cluster.get_servers()[0].stop_process(StopKind::kill);
+    co_await sleep_for(kStartTime);
+    const MapDatabase::Image image = database.save_image();
+    EVAC_CO_TRY(co_await create_filled_volume("scans", 1, 1));
+    EVAC_CO_TRY(co_await roll_back(image, *list_members({VolumeId{1}, 0})[0]));
+    EXPECT_FALSE(load_map().is_upgraded());
+    co_return co_await expect_check("map_recovering");
+  });
+}
+
+}  // namespace
+}  // namespace evac::simulation
