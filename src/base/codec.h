@@ -14,6 +14,7 @@
 #include <vector>
 
 #include "base/buffer.h"
+#include "base/immortal.h"
 #include "base/result.h"
 
 /// The binary encoding of messages and records; see docs/wire-format.md.
@@ -108,9 +109,10 @@ struct Encoder {
       } else if constexpr (std::is_same_v<Field, UnknownFields>) {
         for (const auto& [index, bytes] : field.fields) add_tagged_field(number, index, bytes);
       } else {
-        static const std::string kDefaultBytes = encode_value(boost::pfr::get<kIndex>(T{}));
+        const std::string& default_bytes = get_immortal(
+            [] { return encode_value(boost::pfr::get<decltype(position)::value>(T{})); });
         const std::string bytes = encode_value(field);
-        if (bytes != kDefaultBytes) add_tagged_field(number, kIndex, bytes);
+        if (bytes != default_bytes) add_tagged_field(number, kIndex, bytes);
       }
     });
   }

@@ -8,6 +8,9 @@
 #include <atomic>
 #include <nlohmann/json.hpp>
 
+#include "base/fork_guard.h"
+#include "base/immortal.h"
+
 namespace evac {
 namespace {
 
@@ -27,8 +30,7 @@ spdlog::logger create_logger(const std::string& process_name) {
 }
 
 spdlog::logger& get_logger() {
-  static spdlog::logger logger = create_logger("evac");
-  return logger;
+  return get_immortal([] { return create_logger("evac"); });
 }
 
 std::string escape_control_characters(std::string_view text) {
@@ -92,6 +94,7 @@ bool is_log_enabled(LogLevel level) {
 void write_log(LogLevel level, fmt::string_view format, fmt::format_args arguments) {
   constexpr std::array kLevels = {spdlog::level::debug, spdlog::level::info, spdlog::level::warn,
                                   spdlog::level::err, spdlog::level::off};
+  const ForkGuard guard;
   spdlog::logger& logger = get_logger();
   logger.log(kLevels[static_cast<size_t>(level)],
              format_record(logger.name(), {format.data(), format.size()}, arguments));

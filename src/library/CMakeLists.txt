@@ -1,5 +1,5 @@
 # libevac.so exports only the declarations of include/evac/.
-add_library(evac_library SHARED c_api.cc client.cc executor.cc)
+add_library(evac_library SHARED c_api.cc client.cc executor.cc process_hooks.cc)
 set_target_properties(evac_library PROPERTIES
                       OUTPUT_NAME evac
                       VERSION ${PROJECT_VERSION}

@@ -1,9 +1,8 @@
 #include "library/executor.h"
 
-#include <pthread.h>
-
 #include "base/log.h"
 #include "base/signal_blocker.h"
+#include "library/process_hooks.h"
 
 namespace evacstore {
 
@@ -14,14 +13,6 @@ using evac::Task;
 using namespace std::chrono_literals;
 
 namespace {
-
-/// Changes in a forked child. Unlike getpid, it needs no system call.
-uint64_t get_fork_count() {
-  static uint64_t fork_count = 0;
-  [[maybe_unused]] static const int kStatus =
-      ::pthread_atfork(nullptr, nullptr, [] { ++fork_count; });
-  return fork_count;
-}
 
 Task<void> run_and_notify(Task<void> task, std::promise<void> completed) {
   // The task is destroyed first, so that the caller finds no reference to its volume.
@@ -60,6 +51,7 @@ evac::Result<std::shared_ptr<Executor>> Executor::create_shared(
 }
 
 evac::Result<void> Executor::check_process() const {
+  if (is_openssl_stopped()) return make_error(ErrorCode::unavailable, "the process is exiting");
   if (fork_count_ == get_fork_count()) return {};
   return make_error(ErrorCode::invalid_argument,
                     "the client was opened before a fork; open a new one in this process");

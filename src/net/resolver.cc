@@ -2,6 +2,8 @@
 
 #include <map>
 
+#include "base/fork_guard.h"
+#include "base/immortal.h"
 #include "runtime/event_loop.h"
 
 namespace evac {
@@ -14,11 +16,13 @@ constexpr Duration kRefreshTimeout = 50ms;
 class AddressCache {
  public:
   void store_list(const std::string& address, AddressList list) {
+    const ForkGuard guard;
     const std::scoped_lock lock(mutex_);
     lists_[address] = std::move(list);
   }
 
   AddressList find_list(const std::string& address) {
+    const ForkGuard guard;
     const std::scoped_lock lock(mutex_);
     return lists_[address];
   }
@@ -46,13 +50,13 @@ Result<AddressList> resolve_address(const std::string& address, int flags) {
 Task<Result<AddressList>> look_up_address(std::string address) {
   if (Result<AddressList> list = resolve_address(address, AI_NUMERICHOST)) co_return list;
   // Shared with the lookups, which can outlast the destruction of static objects.
-  static const auto kCache = std::make_shared<AddressCache>();
-  auto lookup = EventLoop::get_current().run_blocking([address, cache = kCache] {
+  AddressCache* const cache = &get_immortal([] { return AddressCache(); });
+  auto lookup = EventLoop::get_current().run_blocking([address, cache] {
     Result<AddressList> list = resolve_address(address, 0);
     if (list) cache->store_list(address, *list);
     return list;
   });
-  const AddressList previous = kCache->find_list(address);
+  const AddressList previous = cache->find_list(address);
   if (!previous) co_return co_await lookup;
   co_return (co_await run_with_timeout(kRefreshTimeout, std::move(lookup))).value_or(previous);
 }

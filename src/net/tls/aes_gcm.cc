@@ -7,6 +7,8 @@
 #include <intel-ipsec-mb.h>
 #include <openssl/evp.h>
 
+#include "base/fork_guard.h"
+
 namespace evac {
 namespace {
 
@@ -33,8 +35,12 @@ IMB_MGR* load_manager() {
 
 /// Only its table of functions is used, so threads may share it.
 IMB_MGR* find_manager() {
-  static IMB_MGR* const manager = load_manager();
-  return manager;
+  thread_local IMB_MGR* const cached = [] {
+    const ForkGuard guard;
+    static IMB_MGR* const manager = load_manager();
+    return manager;
+  }();
+  return cached;
 }
 
 const uint8_t* to_input(const std::byte* bytes) { return reinterpret_cast<const uint8_t*>(bytes); }

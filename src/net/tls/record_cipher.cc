@@ -17,6 +17,7 @@ OSSL_PARAM make_parameter(const char* name, const void* data, size_t size) {
 void expand_label(const TrafficSecret& secret, std::string_view label,
                   std::span<std::byte> destination) {
   constexpr std::string_view kPrefix = "tls13 ";
+  const ForkGuard guard;
   static EVP_KDF* const function = EVP_KDF_fetch(nullptr, OSSL_KDF_NAME_TLS1_3_KDF, nullptr);
   const OpensslPointer<EVP_KDF_CTX, EVP_KDF_CTX_free> context(EVP_KDF_CTX_new(function));
   int mode = EVP_KDF_HKDF_MODE_EXPAND_ONLY;

@@ -113,9 +113,10 @@ Task<Result<void>> establish_connection(TlsStream& stream, int socket,
 
 Result<TlsContext> TlsContext::load_files(const TlsFiles& files,
                                           std::shared_ptr<CertificateRegistry> registry) {
+  const ForkGuard guard;
   TlsContext result;
   result.registry_ = registry ? std::move(registry) : std::make_shared<CertificateRegistry>();
-  result.context_.reset(SSL_CTX_new(TLS_method()), SSL_CTX_free);
+  result.context_.reset(SSL_CTX_new(TLS_method()), OpensslDeleter<SSL_CTX_free>());
   SSL_CTX* context = result.context_.get();
   EVAC_CHECK(context != nullptr && SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1 &&
              SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384") ==

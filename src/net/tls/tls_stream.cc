@@ -4,6 +4,7 @@
 #include <array>
 
 #include "base/codec.h"
+#include "base/fork_guard.h"
 #include "base/ids.h"
 #include "net/tcp.h"
 
@@ -36,9 +37,15 @@ std::string get_subject_field(const X509& certificate, int field) {
 }  // namespace
 
 TlsStream::TlsStream(std::unique_ptr<Stream> inner, SSL_CTX& context, bool is_server)
-    : inner_(std::move(inner)), session_(SSL_new(&context)), input_(Buffer::allocate(kInputSize)) {
+    : inner_(std::move(inner)), input_(Buffer::allocate(kInputSize)) {
+  const ForkGuard guard;
+  session_.reset(SSL_new(&context));
   BIO* bio = BIO_new(get_bio_method());
-  EVAC_CHECK(session_ != nullptr && bio != nullptr);
+  if (session_ == nullptr || bio == nullptr) {
+    BIO_free(bio);
+    session_.reset();
+    return;
+  }
   BIO_set_data(bio, this);
   BIO_set_init(bio, 1);
   SSL_set_bio(session_.get(), bio, bio);
@@ -115,18 +122,25 @@ int TlsStream::write_ciphertext(BIO* bio, const char* source, size_t size, size_
   return 1;
 }
 
+Result<bool> TlsStream::advance_handshake() {
+  if (session_ == nullptr) return make_error(ErrorCode::unavailable, "cannot create a TLS session");
+  const ForkGuard guard;
+  ERR_clear_error();
+  const int status = SSL_do_handshake(session_.get());
+  if (status == 1 || SSL_get_error(session_.get(), status) == SSL_ERROR_WANT_READ)
+    return status == 1;
+  return std::unexpected(take_error());
+}
+
 Task<Result<void>> TlsStream::perform_handshake() {
   while (true) {
-    ERR_clear_error();
-    const int status = SSL_do_handshake(session_.get());
-    const bool is_complete = status == 1;
-    if (!is_complete && SSL_get_error(session_.get(), status) != SSL_ERROR_WANT_READ) {
-      Error error = take_error();
+    const Result<bool> is_complete = advance_handshake();
+    if (!is_complete) {
       std::ignore = co_await send_output();  // The alert tells the peer the reason.
-      co_return std::unexpected(std::move(error));
+      co_return std::unexpected(is_complete.error());
     }
     EVAC_CO_TRY(co_await send_output());
-    if (is_complete) break;
+    if (*is_complete) break;
     EVAC_CO_TRY(co_await receive_input());
   }
   install_record_layer();
@@ -150,6 +164,7 @@ Task<Result<size_t>> TlsStream::read_with_openssl(std::span<const iovec> buffers
 }
 
 size_t TlsStream::decrypt_input(std::span<const iovec> buffers) {
+  const ForkGuard guard;
   ERR_clear_error();
   size_t total_size = 0;
   for (const iovec& buffer : buffers) {
@@ -201,6 +216,7 @@ Result<size_t> TlsStream::encrypt_output(std::span<const iovec> buffers) {
 }
 
 Result<void> TlsStream::encrypt_record(std::span<const std::byte> plaintext) {
+  const ForkGuard guard;
   bytes_since_key_update_ += plaintext.size();
   if (bytes_since_key_update_ > kBytesPerKey) {
     bytes_since_key_update_ = 0;

@@ -25,7 +25,9 @@ class TlsStream final : public Stream {
   /// Lets the streams of `context` use a RecordLayer. Precondition: it sends no session tickets.
   static void prepare_context(SSL_CTX& context);
 
-  void accept_tls_1_2() { SSL_set_min_proto_version(session_.get(), TLS1_2_VERSION); }
+  void accept_tls_1_2() {
+    if (session_) SSL_set_min_proto_version(session_.get(), TLS1_2_VERSION);
+  }
   /// Must succeed before the first read or write.
   Task<Result<void>> perform_handshake();
 
@@ -50,6 +52,8 @@ class TlsStream final : public Stream {
   static int write_ciphertext(BIO* bio, const char* source, size_t size, size_t* written_size);
   static void store_secret(const SSL* session, const char* line);
 
+  /// Returns true once the handshake is complete, and false if it needs more input.
+  Result<bool> advance_handshake();
   void install_record_layer();
   Task<Result<size_t>> read_with_openssl(std::span<const iovec> buffers);
   Task<Result<size_t>> write_with_openssl(std::span<const iovec> buffers);

@@ -7,6 +7,7 @@
 #include <array>
 #include <memory>
 
+#include "base/fork_guard.h"
 #include "base/result.h"
 
 /// OpenSSL utilities.
@@ -14,7 +15,10 @@ namespace evac {
 
 template <auto Free>
 struct OpensslDeleter {
-  void operator()(auto* object) const { Free(object); }
+  void operator()(auto* object) const {
+    const ForkGuard guard;
+    Free(object);
+  }
 };
 
 template <typename T, auto Free>

@@ -1,0 +1,37 @@
+#include "library/process_hooks.h"
+
+#include <openssl/crypto.h>
+#include <pthread.h>
+
+#include <atomic>
+
+#include "base/fork_guard.h"
+
+namespace evacstore {
+namespace {
+
+using evac::ForkGuard;
+
+uint64_t fork_count = 0;
+std::atomic<bool> has_cleanup_started = false;
+
+[[gnu::constructor]] void install_hooks() {
+  // Static destructors of the application may still close volumes.
+  OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
+  OPENSSL_atexit([] {
+    has_cleanup_started = true;
+    ForkGuard::block_other_threads();
+  });
+  ::pthread_atfork(ForkGuard::block_other_threads, ForkGuard::unblock_in_parent, [] {
+    ForkGuard::unblock_in_child();
+    ++fork_count;
+  });
+}
+
+}  // namespace
+
+uint64_t get_fork_count() { return fork_count; }
+
+bool is_openssl_stopped() { return has_cleanup_started; }
+
+}  // namespace evacstore

@@ -1,0 +1,62 @@
+"""With TLS, libevac survives the exit and the forks of its process."""
+
+import pytest
+
+from conftest import open_cluster
+from harness.cluster import MIB
+from harness.programs import EVAC_BINARY, run_program
+from test_library_embedding import run_script
+
+
+@pytest.fixture(scope="module")
+def tls_cluster(tmp_path_factory):
+    with open_cluster(tmp_path_factory.mktemp("tls"), tls=True) as cluster:
+        cluster.create_volume("scans", 16 * MIB)
+        yield cluster
+
+
+def test_static_handle_completes_its_writes_at_exit(tls_cluster):
+    run_program(EVAC_BINARY.with_name("library_static_handle"), tls_cluster.directory, "scans")
+    assert tls_cluster.run_json("volume", "show", "scans")["owner"] is None
+    handle = tls_cluster.connect("scans")
+    assert [handle.pread(1, index * MIB) for index in range(16)] == [b"x"] * 16
+
+
+def test_requests_fail_after_the_cleanup_of_openssl(tls_cluster):
+    run_script(tls_cluster.directory, 0, """
+assert (open_client(), open_volume(b"scans")) == (0, 0)
+ctypes.CDLL("libcrypto.so.3").OPENSSL_cleanup()
+data = ctypes.create_string_buffer(512)
+assert library.evac_read(volume, ctypes.c_uint64(0), data, ctypes.c_size_t(512)) != 0
+assert b"exiting" in library.evac_get_error_message()
+library.evac_close_volume(volume)
+library.evac_close_client(client)
+""")
+
+
+def test_child_that_is_forked_during_handshakes_opens_a_client(tls_cluster):
+    run_script(tls_cluster.directory, 0, """
+import threading, time
+def read_with_new_client():
+    client, volume = ctypes.c_void_p(), ctypes.c_void_p()
+    data = ctypes.create_string_buffer(512)
+    status = (library.evac_open_client(sys.argv[2].encode(), 0, 0, ctypes.byref(client))
+              or library.evac_open_volume(client, b"scans", ctypes.byref(volume))
+              or library.evac_read(volume, ctypes.c_uint64(0), data, ctypes.c_size_t(512)))
+    library.evac_close_volume(volume)
+    library.evac_close_client(client)
+    return status
+def connect_repeatedly():
+    while not is_stopped.is_set():
+        read_with_new_client()
+is_stopped = threading.Event()
+for _ in range(4):
+    threading.Thread(target=connect_repeatedly).start()
+for _ in range(100):
+    if os.fork() == 0:
+        signal.alarm(60)
+        os._exit(read_with_new_client())
+    time.sleep(0.02)
+is_stopped.set()
+assert [os.wait()[1] for _ in range(100)] == [0] * 100
+""")
