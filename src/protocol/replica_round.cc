@@ -10,6 +10,19 @@ Task<void> ReplicaRound::wait_for_responses() {
   while (!pending_.empty() && !redirect_) co_await wait_for_progress();
 }
 
+void ReplicaRound::record_failure(DiskId disk, Error error) {
+  const auto is_rejected = [&](DiskId member) {
+    const RpcClient* connection = directory_.find_connection(member);
+    return connection != nullptr && connection->is_rejected();
+  };
+  // Unless all members reject the handshake, the fault is that server's clock or certificate.
+  if (error.code == ErrorCode::permission_denied && is_rejected(disk) &&
+      !std::ranges::all_of(entry_.get_active_members(), is_rejected)) {
+    error.code = ErrorCode::unavailable;
+  }
+  failures_.push_back({disk, std::move(error)});
+}
+
 const ReplicaRound::Failure* ReplicaRound::find_failure(DiskId disk) const {
   const auto found = std::ranges::find(failures_, disk, &Failure::disk);
   return found != failures_.end() ? &*found : nullptr;

@@ -63,13 +63,15 @@ class ReplicaRound {
     pending_.erase(std::ranges::find(pending_, disk));
     progress_.notify_all();
     if (!response) {
-      failures_.push_back({disk, std::move(response).error()});
+      record_failure(disk, std::move(response).error());
     } else if (!response->status.is_stale) {
       on_response(*response);
     } else if (!redirect_ || response->status.newer_entry) {
       redirect_ = std::move(response->status);
     }
   }
+
+  void record_failure(DiskId disk, Error error);
 
   DiskDirectory& directory_;
   const ExtentEntry& entry_;

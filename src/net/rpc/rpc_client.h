@@ -51,6 +51,10 @@ class RpcClient {
   uint8_t get_version() const { return get_carrier().version_; }
   /// True from a failure of the connection until the server answers again.
   bool is_down() const { return get_carrier().down_since_.has_value(); }
+  /// True if it is down because one side has refused the other's certificate or version.
+  bool is_rejected() const {
+    return is_down() && get_carrier().last_error_.code == ErrorCode::permission_denied;
+  }
   /// The time that a message spends in the network and in the queues of both ends, but not in a
   /// handler: the round trip of a ping, or the time since the connection failed.
   Duration get_delay() const {
