@@ -84,7 +84,7 @@ def compute_features(days: Array, counters: Array) -> Array:
     for index, elapsed_days in enumerate(np.diff(days, prepend=days[0])):
         growth *= 0.5 ** (elapsed_days / GROWTH_HALF_LIFE_DAYS)
         growth += np.fmax(counters[index] - level, 0)
-        if counters[index, REALLOCATED] < level[REALLOCATED] // 2:
+        if counters[index, REALLOCATED] < level[REALLOCATED] / 2:
             growth[:] = 0
         level = np.where(np.isnan(counters[index]), level, counters[index])
         features[index] = np.log1p(np.concatenate([np.nan_to_num(level), growth]))

@@ -70,6 +70,43 @@ def test_variant_gives_same_result(score, variant):
     assert score(VARIANTS[variant]) == score(SERIES)
 
 
+@pytest.mark.parametrize("times", [
+    (" 01:00:00", " 23:00:00"), (" 12:30 AM", " 1:15 PM"), ("T09:00:00.5+05:00", "T08:00:00.5Z"),
+])
+@pytest.mark.parametrize("counts", [(0, 900), (900, 0)])
+def test_time_of_day_orders_the_records(score, times, counts):
+    rows = [f"2024-01-31{time},A,{count}" for time, count in zip(times, counts)]
+    for order in (rows, rows[::-1]):
+        scores = score("\n".join(["date,drive,smart_5_raw", *order]))
+        assert scores["A"]["flagged"] == (counts[-1] > 0)
+
+
+def test_order_of_simultaneous_records_hides_no_drive(score):
+    assert score("day,drive,smart_5_raw\n1,A,900\n1,A,0\n")["A"]["flagged"]
+
+
+@pytest.mark.parametrize("contents, cause", [
+    ("date,drive,smart_5_raw\n24/01/31,A,0\n24/02/01,A,900\n", "ambiguous"),
+    ('drive,smart_5_raw,note\nA,0,"old" batch\nB,900,\nC,0,"bay 1, left"\n', "further rows"),
+    ('drive,smart_5_raw,note\nA,0,"old\nB,900,\nC,0,3.5"\n', "further rows"),
+    ("drive,smart_5_raw\nA,0\nB\nC,0\n", "the row starts 'B'"),
+    ("drive,smart_5_raw\nA,0\nB\n", "the row starts 'B'"),
+    ("drive,smart_5_raw\nA,0\nB;900\ndrive,smart_5_raw\nC,0\n", "the row starts 'B;900'"),
+])
+def test_row_that_could_be_misread_is_refused(score, contents, cause):
+    assert cause in score(contents, expected_status=1)
+
+
+@pytest.mark.parametrize("contents, expected_flags", [
+    ("model,drive,smart_5_raw\nm,A,200\n,Total,400\n", {"A": False}),
+    ("May\nday,drive,smart_5_raw\n1,A,0\nJune\nday,drive,smart_5_raw\n40,A,900\n", {"A": True}),
+    ("day,drive,smart_5_raw,smart_187_raw\n1,A,1,50\n2,A,0,0\n", {"A": False}),
+    ('drive,smart_5_raw,note\nA,0,"bay 1,\nleft"\nB,900,3.5" drive\n', {"A": False, "B": True}),
+])
+def test_file_as_users_save_it(score, contents, expected_flags):
+    assert {drive: row["flagged"] for drive, row in score(contents).items()} == expected_flags
+
+
 def test_rows_span_read_chunks(score):
     rows = score("\n".join([HEADER, *(f"d{index % 100},{'M' * 90},{index // 100},0,0,0,0,0"
                                       for index in range(60000)), *ROWS]))

@@ -5,6 +5,25 @@
 #include <utility>
 
 namespace evac {
+namespace {
+
+/// A stray quote joins all rows up to the next quote into one field.
+Result<void> check_quotes(std::span<const std::string> fields, char delimiter) {
+  for (const std::string& field : fields) {
+    if (fields.size() == 1 || field.size() < fields.size() ||
+        field.find_first_of("\r\n") == std::string::npos ||
+        std::ranges::count(field, delimiter) < std::ssize(fields) - 1) {
+      continue;
+    }
+    return make_error(ErrorCode::invalid_argument,
+                      "the quoted field that starts with '{:.60}' seems to contain further rows; "
+                      "correct its quotes, or remove its line breaks",
+                      field.substr(0, field.find_first_of("\r\n")));
+  }
+  return {};
+}
+
+}  // namespace
 
 CsvParser::CsvParser(char delimiter, RowHandler handle_row) : handle_row_(std::move(handle_row)) {
   EVAC_CHECK(csv_init(&parser_, CSV_REPALL_NL) == 0);
@@ -34,7 +53,10 @@ void CsvParser::end_row(int terminator, void* context) {
   const auto fields = std::span(self.fields_).first(std::exchange(self.field_count_, 0));
   const bool follows_carriage_return = std::exchange(self.last_terminator_, terminator) == '\r';
   if (fields.empty() && follows_carriage_return && terminator == '\n') return;
-  if (!std::ranges::all_of(fields, &std::string::empty)) self.status_ = self.handle_row_(fields);
+  self.status_ = check_quotes(fields, static_cast<char>(csv_get_delim(&self.parser_)));
+  if (self.status_ && !std::ranges::all_of(fields, &std::string::empty)) {
+    self.status_ = self.handle_row_(fields);
+  }
   if (self.status_) ++self.row_number_;
 }
 

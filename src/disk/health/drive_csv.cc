@@ -13,6 +13,7 @@ namespace evac {
 namespace {
 
 constexpr size_t kChunkBytes = size_t{1} << 20U;
+constexpr size_t kMaximumCachedDates = 65536;
 constexpr std::array kDelimiters = {',', ';', '\t', '|'};
 
 using Fields = std::span<const std::string>;
@@ -95,14 +96,32 @@ class RecordCollector {
 
   Result<void> add_row(Fields fields) {
     // A spreadsheet's row of sums would otherwise be scored as a drive.
-    if (boost::iequals(fields.front(), "total")) return {};
+    if (boost::iequals(fields.front(), "total") ||
+        (columns_ && columns_->drive < fields.size() &&
+         boost::iequals(fields[columns_->drive], "total"))) {
+      return {};
+    }
     Result<void> result = columns_ ? add_record(fields) : Result<void>();
-    if (columns_ && result) return {};
+    if (columns_ && result) return check_titles();
     // Titles precede the first header. Concatenated files repeat it, possibly with other columns.
     const std::optional<Columns> header = EVAC_TRY(parse_header(fields));
-    if (!header) return result;
-    columns_ = header;
+    if (header) {
+      columns_ = header;
+      pending_title_.reset();
+    } else if (!result && std::ranges::all_of(fields.subspan(1), &std::string::empty) &&
+               fields.front().find_first_of(kDelimiters.data(), 0, kDelimiters.size()) ==
+                   std::string::npos) {
+      if (!pending_title_) pending_title_ = result.error();
+    } else {
+      return result;
+    }
     return {};
+  }
+
+  /// Fails if a row that is no record has not turned out to be the title of another header.
+  Result<void> check_titles() const {
+    if (!pending_title_) return {};
+    return make_error(pending_title_->code, "in the preceding row, {}", pending_title_->message);
   }
 
   std::vector<DriveScore> compute_scores() const {
@@ -151,13 +170,14 @@ class RecordCollector {
     return counters;
   }
 
-  Result<int64_t> parse_date(const std::string& text) {
-    if (const auto entry = days_by_date_.find(text); entry != days_by_date_.end()) {
+  Result<RecordTime> parse_date(const std::string& text) {
+    if (const auto entry = times_by_date_.find(text); entry != times_by_date_.end()) {
       return entry->second;
     }
-    const Result<int64_t> day = parse_date_field(text, date_format_);
-    if (!day) return make_field_error("date", text, day.error().message);
-    return days_by_date_[text] = *day;
+    const Result<RecordTime> time = parse_date_field(text, date_format_);
+    if (!time) return make_field_error("date", text, time.error().message);
+    if (times_by_date_.size() == kMaximumCachedDates) times_by_date_.clear();
+    return times_by_date_[text] = *time;
   }
 
   static Result<int64_t> parse_day(const std::string& text) {
@@ -170,21 +190,23 @@ class RecordCollector {
   Result<void> add_record(Fields fields) {
     EVAC_TRY(check_field_count(fields));
     const DriveSeries::Counters counters = EVAC_TRY(parse_counters(fields));
-    std::optional<int64_t> day;
-    if (columns_->date) day = EVAC_TRY(parse_date(fields[*columns_->date]));
-    if (columns_->day) day = EVAC_TRY(parse_day(fields[*columns_->day]));
+    std::optional<RecordTime> time;
+    if (columns_->date) time = EVAC_TRY(parse_date(fields[*columns_->date]));
+    if (columns_->day) time = RecordTime{EVAC_TRY(parse_day(fields[*columns_->day]))};
     const std::string& name = fields[columns_->drive];
     if (name.empty()) return make_field_error("drive", name, "expected an identifier");
     Drive& drive = drives_[name];
-    drive.series.add_record(day.value_or(std::min(drive.record_count, DriveSeries::kMaximumDay)),
-                            counters);
+    drive.series.add_record(
+        time.value_or(RecordTime{std::min(drive.record_count, DriveSeries::kMaximumDay)}),
+        counters);
     ++drive.record_count;
     return {};
   }
 
   std::string date_format_;
   std::optional<Columns> columns_;
-  boost::unordered_flat_map<std::string, int64_t> days_by_date_;
+  std::optional<Error> pending_title_;
+  boost::unordered_flat_map<std::string, RecordTime> times_by_date_;
   boost::unordered_flat_map<std::string, Drive> drives_;
 };
 
@@ -200,6 +222,9 @@ Result<std::vector<DriveScore>> score_drive_csv(std::string_view first_chunk, In
     chunk = EVAC_TRY(file.read_bytes(kChunkBytes));
   }
   EVAC_TRY(parser.finish_input());
+  if (const Result<void> titles = collector.check_titles(); !titles) {
+    return make_error(titles.error().code, "end of the file: {}", titles.error().message);
+  }
   return collector.compute_scores();
 }
 

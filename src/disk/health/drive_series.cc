@@ -1,13 +1,14 @@
 #include "disk/health/drive_series.h"
 
 #include <algorithm>
+#include <tuple>
 #include <utility>
 
 namespace evac {
 
-void DriveSeries::add_record(int64_t day, const Counters& counters) {
-  const auto run_day = static_cast<int32_t>(day);
-  if (!runs_.empty() && runs_.back().counters == counters) {
+void DriveSeries::add_record(RecordTime time, const Counters& counters) {
+  const auto run_day = static_cast<int32_t>(time.day);
+  if (!runs_.empty() && runs_.back().second == time.second && runs_.back().counters == counters) {
     Run& run = runs_.back();
     if (run_day >= run.first_day - 1 && run_day <= run.last_day + 1) {
       run.first_day = std::min(run.first_day, run_day);
@@ -15,7 +16,7 @@ void DriveSeries::add_record(int64_t day, const Counters& counters) {
       return;
     }
   }
-  runs_.push_back({run_day, run_day, counters});
+  runs_.push_back({run_day, run_day, time.second, counters});
 }
 
 DriveScore DriveSeries::compute_score(std::string drive) const {
@@ -26,7 +27,10 @@ DriveScore DriveSeries::compute_score(std::string drive) const {
       records.emplace_back(day, index);
     }
   }
-  std::ranges::sort(records);
+  std::ranges::sort(records, {}, [&](const auto& record) {
+    const Run& run = runs_[record.second];
+    return std::tie(record.first, run.second, run.counters);
+  });
 
   DriveScore score{.drive = std::move(drive)};
   HealthHistory history;

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "disk/health/field_parsers.h"
 #include "disk/health/risk.h"
 
 namespace evac {
@@ -29,14 +30,15 @@ class DriveSeries {
   /// Indexed like kMediaCounters.
   using Counters = std::array<std::optional<uint64_t>, kMediaCounterCount>;
 
-  void add_record(int64_t day, const Counters& counters);
-  /// Replays the records through update_history, by day and then in the order of addition.
+  void add_record(RecordTime time, const Counters& counters);
+  /// Replays the records through update_history, by time and then by ascending counters.
   DriveScore compute_score(std::string drive) const;
 
  private:
   struct Run {
     int32_t first_day = 0;
     int32_t last_day = 0;
+    int32_t second = 0;
     Counters counters;
   };
 

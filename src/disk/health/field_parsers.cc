@@ -6,9 +6,10 @@
 #include <charconv>
 #include <chrono>
 #include <cmath>
+#include <cstring>
 #include <ctime>
+#include <map>
 #include <regex>
-#include <set>
 
 namespace evac {
 namespace {
@@ -22,7 +23,9 @@ constexpr std::array kMissingMarkers = {"", "-", "na", "n/a", "#n/a", "nan", "nu
 constexpr std::array kDateFormats = {"%Y-%m-%d",  "%Y/%m/%d", "%Y.%m.%d", "%Y%m%d",   "%m/%d/%Y",
                                      "%d/%m/%Y",  "%m/%d/%y", "%d/%m/%y", "%m-%d-%Y", "%d-%m-%Y",
                                      "%d.%m.%Y",  "%d.%m.%y", "%d %b %Y", "%d-%b-%Y", "%d-%b-%y",
-                                     "%b %d, %Y", "%b %d %Y"};
+                                     "%b %d, %Y", "%b %d %Y", "%y/%m/%d", "%y.%m.%d"};
+/// The first that matches applies.
+constexpr std::array kTimeFormats = {"%I:%M:%S %p", "%I:%M %p", "%H:%M:%S", "%H:%M"};
 
 template <typename T>
 std::optional<T> convert_number(std::string_view text) {
@@ -51,14 +54,32 @@ Result<std::string> normalize_number(std::string text) {
   return text;
 }
 
-std::optional<int64_t> convert_date(const std::string& text, const char* format) {
+int32_t get_second_of_day(const std::tm& fields) {
+  return static_cast<int32_t>((fields.tm_hour * 60 + fields.tm_min) * 60 + fields.tm_sec -
+                              fields.tm_gmtoff);
+}
+
+/// Returns 0 for an unknown spelling.
+int32_t convert_time(const char* text) {
+  for (const char* format : kTimeFormats) {
+    std::tm fields{};
+    const char* end = ::strptime(text, format, &fields);
+    if (end == nullptr) continue;
+    ::strptime(end + std::strspn(end, ".,0123456789"), " %z", &fields);
+    return get_second_of_day(fields);
+  }
+  return 0;
+}
+
+std::optional<RecordTime> convert_date(const std::string& text, const char* format) {
   std::tm fields{};
   const char* end = ::strptime(text.c_str(), format, &fields);
   if (end == nullptr || (*end != '\0' && *end != ' ' && *end != 'T')) return std::nullopt;
   const auto date = std::chrono::year(fields.tm_year + 1900) / (fields.tm_mon + 1) / fields.tm_mday;
   // %Y also matches a day or a two-digit year.
   if (!date.ok() || fields.tm_year < 70 || fields.tm_year > 300) return std::nullopt;
-  return std::chrono::sys_days(date).time_since_epoch().count();
+  return RecordTime{std::chrono::sys_days(date).time_since_epoch().count(),
+                    get_second_of_day(fields) + (*end == '\0' ? 0 : convert_time(end + 1))};
 }
 
 }  // namespace
@@ -78,21 +99,22 @@ Result<std::optional<int64_t>> parse_integer_field(std::string_view text) {
   return make_error(ErrorCode::invalid_argument, "expected an integer");
 }
 
-Result<int64_t> parse_date_field(const std::string& text, const std::string& date_format) {
+Result<RecordTime> parse_date_field(const std::string& text, const std::string& date_format) {
   if (!date_format.empty()) {
-    if (const auto day = convert_date(text, date_format.c_str())) return *day;
+    if (const auto time = convert_date(text, date_format.c_str())) return *time;
     return make_error(ErrorCode::invalid_argument, "expected a date in --date-format '{}'",
                       date_format);
   }
-  std::set<int64_t> days;
+  std::map<int64_t, RecordTime> days;
   for (const char* format : kDateFormats) {
-    if (const auto day = convert_date(text, format)) days.insert(*day);
+    if (const auto time = convert_date(text, format)) days.emplace(time->day, *time);
   }
-  if (days.size() == 1) return *days.begin();
+  if (days.size() == 1) return days.begin()->second;
   return make_error(ErrorCode::invalid_argument, "{}",
-                    days.empty() ? "expected a date such as 2024-01-31, or pass --date-format"
-                                 : "the order of day and month is ambiguous; pass --date-format, "
-                                   "such as '%m/%d/%Y' or '%d/%m/%y'");
+                    days.empty()
+                        ? "expected a date such as 2024-01-31, or pass --date-format"
+                        : "the order of day, month and year is ambiguous; pass --date-format, "
+                          "such as '%m/%d/%Y' or '%d/%m/%y'");
 }
 
 }  // namespace evac

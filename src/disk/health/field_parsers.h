@@ -15,9 +15,15 @@ namespace evac {
 /// empty field or a marker such as "NA" or "null".
 Result<std::optional<int64_t>> parse_integer_field(std::string_view text);
 
-/// Returns the number of days since 1970-01-01, ignoring a time of day. If `date_format` is empty,
-/// accepts every common spelling that has only one interpretation; otherwise it is a strptime
-/// format.
-Result<int64_t> parse_date_field(const std::string& text, const std::string& date_format);
+struct RecordTime {
+  /// Days since 1970-01-01.
+  int64_t day = 0;
+  /// Orders the records of one day: the time of day in seconds, less its offset from UTC.
+  int32_t second = 0;
+};
+
+/// If `date_format` is empty, accepts every common spelling that has only one interpretation;
+/// otherwise it is a strptime format.
+Result<RecordTime> parse_date_field(const std::string& text, const std::string& date_format);
 
 }  // namespace evac

@@ -48,7 +48,8 @@ bool advance_time(HealthHistory& history, WallTime time) {
 /// restarted and that earlier readings no longer describe the device.
 bool is_counter_reset(const HealthSample& previous, const HealthSample& sample) {
   return previous.reallocated_sectors && sample.reallocated_sectors &&
-         *sample.reallocated_sectors < *previous.reallocated_sectors / 2;
+         *sample.reallocated_sectors <
+             *previous.reallocated_sectors - *previous.reallocated_sectors / 2;
 }
 
 /// Assigns `source` unless it is unknown. Returns true if `target` changed.

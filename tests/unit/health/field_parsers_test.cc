@@ -27,15 +27,15 @@ TEST(FieldParsersTest, RejectsAmbiguousOrMalformedInteger) {
 TEST(FieldParsersTest, AcceptsUnambiguousDates) {
   for (const char* text : {"2024-01-13", "2024/1/13", "20240113", "1/13/24", "13/01/2024",
                            "13.01.2024", "13-Jan-24", "January 13, 2024", "2024-01-13T08:00:00Z"}) {
-    EXPECT_EQ(parse_date_field(text, "").value(), 19735) << text;
+    EXPECT_EQ(parse_date_field(text, "").value().day, 19735) << text;
   }
 }
 
 TEST(FieldParsersTest, AmbiguousDateNeedsFormat) {
   EXPECT_FALSE(parse_date_field("01/02/2024", ""));
   EXPECT_FALSE(parse_date_field("2024-02-30", ""));
-  EXPECT_EQ(parse_date_field("01/02/2024", "%m/%d/%Y").value(), 19724);
-  EXPECT_EQ(parse_date_field("01/02/2024", "%d/%m/%Y").value(), 19754);
+  EXPECT_EQ(parse_date_field("01/02/2024", "%m/%d/%Y").value().day, 19724);
+  EXPECT_EQ(parse_date_field("01/02/2024", "%d/%m/%Y").value().day, 19754);
 }
 
 }  // namespace
