@@ -22,9 +22,12 @@ struct MaintenanceWindow {
   static constexpr size_t kPositionalFieldCount = 3;
 
   MaintenanceTarget target;
+  /// An estimate for operators.
   WallTime end_time;
   /// The name in the certificate of the operator; empty without TLS.
   std::string operator_name;
+  /// Leaders count it down, so no wall clock ends a window. Absent in a window of release 0.2.
+  std::optional<Duration> time_left;
   UnknownFields unknown_fields;
 };
 

@@ -41,9 +41,7 @@ class DiskSupervisor {
     const MapState& state = controller_.get_map();
     Transaction transaction;
     pending_log_events_.clear();
-    close_windows(state, "expired", transaction, [](const MaintenanceWindow& window) {
-      return get_wall_time() >= window.end_time;
-    });
+    countdown_.add_changes(state, transaction);
     LoopSlicer slicer(kDisksPerRound);
     for (size_t index = 0; index < fleet_.get_disks().size(); ++index) {
       if (slicer.add_steps(1)) co_await yield_round();
@@ -101,6 +99,7 @@ class DiskSupervisor {
                           to_seconds(disk.history.get_absence_balance())));
   }
 
+  WindowCountdown countdown_;
   ControllerState& controller_;
   const Fleet& fleet_;
   std::vector<KeyValue> events_;

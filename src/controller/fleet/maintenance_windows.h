@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 
 #include "map/map_state.h"
 
@@ -10,5 +11,18 @@ namespace evac {
 /// starts with `verb`.
 void close_windows(const MapState& state, std::string_view verb, Transaction& transaction,
                    const std::function<bool(const MaintenanceWindow&)>& is_selected);
+
+Duration get_time_left(const MaintenanceWindow& window);
+
+/// Expires the maintenance windows by the monotonic clock of one leader.
+class WindowCountdown {
+ public:
+  /// Adds the removal of expired windows, or now and then the time that is left of the others.
+  void add_changes(const MapState& state, Transaction& transaction);
+
+ private:
+  /// By the encoding of a window, without its `time_left`.
+  std::map<std::string, TimePoint> deadlines_;
+};
 
 }  // namespace evac

@@ -20,11 +20,21 @@ struct Outage {
 };
 
 Outage expand_targets(const MapState& state, const std::vector<MaintenanceTarget>& targets) {
+  std::set<std::string_view> hosts_with_disks;
+  for (const auto& [id, disk] : state.get_disks()) {
+    if (!disk.is_lost()) hosts_with_disks.insert(get_host(disk.address));
+  }
   Outage outage;
   for (const MaintenanceTarget& target : targets) {
     if (target.scope == MaintenanceScope::host) outage.hosts.insert(target.name);
     for (const auto& [id, disk] : state.get_disks()) {
-      if (disk.is_lost() || !covers_disk(target, disk)) continue;
+      if (!covers_disk(target, disk)) continue;
+      if (disk.is_lost()) {
+        // A machine without working disks can still run etcd or a controller.
+        const std::string_view host = get_host(disk.address);
+        if (!hosts_with_disks.contains(host)) outage.hosts.emplace(host);
+        continue;
+      }
       outage.disks.insert(id);
       outage.servers.insert(disk.server);
       outage.racks.insert(disk.rack);

@@ -84,7 +84,8 @@ Task<Result<StartMaintenanceRequest::Response>> MaintenanceService::start_mainte
         MaintenanceRecord maintenance = state.get_maintenance();
         for (const MaintenanceTarget& target : request.targets) {
           remove_window(maintenance, target);
-          maintenance.windows.push_back({target, *response.end_time, operator_name});
+          maintenance.windows.push_back(
+              {target, *response.end_time, operator_name, request.duration});
           transaction.changes.push_back(encode_event(
               "maintenance", DiskId::none,
               fmt::format("started for {} with duration={}{}", describe_target(target),
@@ -122,9 +123,8 @@ Task<Result<MaintenanceRecord>> MaintenanceService::list_maintenance(
 void check_maintenance(const MapState& state, std::vector<HealthCheck>& checks) {
   std::vector<std::string> windows;
   for (const MaintenanceWindow& window : state.get_maintenance().windows) {
-    windows.push_back(
-        fmt::format("{} for another {}", describe_target(window.target),
-                    format_duration(std::max(window.end_time - get_wall_time(), Duration(0)))));
+    windows.push_back(fmt::format("{} for another {}", describe_target(window.target),
+                                  format_duration(get_time_left(window))));
   }
   if (windows.empty()) return;
   checks.push_back({"maintenance", CheckSeverity::info,
