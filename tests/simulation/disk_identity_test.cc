@@ -99,6 +99,28 @@ TEST_P(DiskIdentityTest, RenamedDisksKeepTheirIdsAndNeverFail) {
   });
 }
 
+TEST_P(DiskIdentityTest, CopiesThatADiskBringsToOneServerCountAsOne) {
+  run_with_volume([&](VolumeClient& client) -> Task<Result<void>> {
+    // With two servers left, no move can separate the copies.
+    const auto swap_disks = [&] { std::swap(slots[1].image, slots[2].image); };
+    std::deque<Machine>& servers = cluster.get_servers();
+    for (const size_t index : {2, 3}) servers[index].stop_process(StopKind::kill);
+    co_await restart_machines({&servers[0], &servers[1]}, swap_disks);
+    const auto has_shared_server = [](const ClusterStatus& status) {
+      return std::ranges::count(status.checks, "shared_server", &HealthCheck::code) > 0;
+    };
+    auto status = EVAC_CO_TRY(co_await client.get_controllers().call(GetStatusRequest{}));
+    EXPECT_TRUE(has_shared_server(status));
+    for (DiskSlot& slot : slots) cluster.inject_faults(slot, {.latency = 50ms});
+    for (const size_t index : {2, 3}) servers[index].start_process();
+    for (; has_shared_server(status); co_await sleep_for(10ms)) {
+      EXPECT_LT(status.min_copies, kReplicaCount);
+      status = EVAC_CO_TRY(co_await client.get_controllers().call(GetStatusRequest{}));
+    }
+    co_return {};
+  });
+}
+
 TEST_P(DiskIdentityTest, FormatsABlankDeviceAtAUsedPathOnlyWhenItIsAdded) {
   run_with_volume([&](VolumeClient& client) -> Task<Result<void>> {
     co_await restart_server(0, [&] { slots[0].image->pages.clear(); });

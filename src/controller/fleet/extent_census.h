@@ -19,6 +19,7 @@ class ExtentCensus {
   /// Returns the extents by their number of copies in a batch; element 0 is unused.
   Histogram get_batch_histogram(size_t batch) const;
   /// Each returns a number of extents.
+  uint64_t count_single_servers() const { return server_counts_[1]; }
   uint64_t count_shared_servers() const { return server_counts_[1] + server_counts_[2]; }
   uint64_t count_missing_racks(const FailureDomains& domains) const;
   uint64_t count_wholly_suspect(const FailureDomains& domains) const;

@@ -115,9 +115,19 @@ bool is_client_transition(const ExtentEntry& entry) {
 }  // namespace
 
 uint32_t count_copies(const Fleet& fleet, ExtentId extent, const ExtentEntry& entry) {
-  return count_in_worst_set(fleet, entry, [&](const FleetDisk& disk) {
-    return fleet.is_readable(disk) && !disk.is_degraded(extent);
-  });
+  size_t count = kReplicaCount;
+  for (const ReplicaSet& disks : entry.get_copy_sets()) {
+    boost::container::small_vector<uint32_t, kReplicaCount> servers;
+    for (const DiskId id : disks) {
+      const FleetDisk& disk = fleet.get_disk(id);
+      if (fleet.is_readable(disk) && !disk.is_degraded(extent) &&
+          std::ranges::count(servers, disk.server_number) == 0) {
+        servers.push_back(disk.server_number);
+      }
+    }
+    count = std::min(count, servers.size());
+  }
+  return count;
 }
 
 bool is_at_risk(const Fleet& fleet, const ExtentEntry& entry) {

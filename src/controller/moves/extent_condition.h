@@ -33,6 +33,7 @@ struct Urgency {
 };
 
 /// Returns the lowest number of available, verified and intact copies of any acknowledged write.
+/// The copies on one server count as one.
 uint32_t count_copies(const Fleet& fleet, ExtentId extent, const ExtentEntry& entry);
 
 /// True if two or more of `current` are flagged or lost.

@@ -5,6 +5,7 @@
 #include <bitset>
 
 #include "controller/moves/extent_condition.h"
+#include "controller/moves/placement.h"
 #include "controller/services/health_checks.h"
 #include "controller/services/placement_status.h"
 
@@ -43,6 +44,10 @@ Task<void> count_degraded_and_at_risk_extents(const ControllerState& controller,
                                               ClusterStatus& status) {
   const Fleet& fleet = controller.fleet;
   const MapState& state = controller.get_map();
+  status.extents_degraded = fleet.get_census().count_shared_servers();
+  if (status.extents_degraded > 0) {
+    status.min_copies = fleet.get_census().count_single_servers() > 0 ? 1 : 2;
+  }
   ExtentBitmap visited;
   ExtentBitmap failing;
   ExtentBitmap at_risk;
@@ -52,7 +57,9 @@ Task<void> count_degraded_and_at_risk_extents(const ControllerState& controller,
     if (entry == nullptr) return;
     const uint32_t copy_count = count_copies(fleet, extent, *entry);
     status.min_copies = std::min(status.min_copies, copy_count);
-    status.extents_degraded += copy_count < kReplicaCount ? 1 : 0;
+    if (copy_count < kReplicaCount && !Placement(fleet, state).has_shared_server(entry->current)) {
+      ++status.extents_degraded;
+    }
   };
   const auto count_at_risk = [&](ExtentId extent) {
     // The first visit stands for one failing copy, which saves reading most entries.

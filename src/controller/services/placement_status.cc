@@ -38,6 +38,12 @@ void check_blocked_extents(const ClusterStatus& status, Checks& checks) {
 }
 
 void check_racks(const Fleet& fleet, const MapState& state, Checks& checks) {
+  if (const uint64_t count = fleet.get_census().count_shared_servers(); count > 0) {
+    checks.push_back(
+        {"shared_server", CheckSeverity::degraded,
+         fmt::format("{} extents have several copies on one server", count),
+         "Stop no server until their moves have ended. They need another server with free space."});
+  }
   const uint32_t rack_count = fleet.get_domains().get_expected_rack_count();
   if (const uint64_t count = fleet.get_census().count_missing_racks(fleet.get_domains());
       count > 0) {

@@ -35,6 +35,10 @@ class ClusterChecker {
     const ClusterStatus status =
         EVAC_CO_TRY(co_await controllers_.call(GetStatusRequest{.allows_outdated_map = false}));
     for (const HealthCheck& check : status.checks) {
+      if (check.code == "shared_server") {
+        add_error(check.message);
+        report_.min_copies = std::min(report_.min_copies, status.min_copies);
+      }
       if (check.code.starts_with("map_") && check.severity == CheckSeverity::critical) {
         add_error(fmt::format("{}. {}", check.message, check.action));
         report_.min_copies = 0;
