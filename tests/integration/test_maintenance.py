@@ -5,6 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from harness.cluster import MIB
 from harness.polling import wait_until
+from installed_fleet import install_fleet
 from volume_data import assert_contents, assert_three_copies, create_filled_volume
 
 GRACE_PERIOD = 1
@@ -76,6 +77,18 @@ def test_stop_is_refused_while_another_copy_is_missing_or_flagged(start_cluster)
     cluster.run("maintenance", "end", "--server", first)
     cluster.run("evacuation", "resume")
     assert_three_copies(cluster)
+
+
+def test_machine_without_working_disks_still_counts(tmp_path):
+    with install_fleet(tmp_path) as fleet:
+        fleet.stop_roles("server-1", "storage")
+        disk_ids = fleet.list_disk_ids("server-1")
+        wait_until(
+            lambda: fleet.run("disk", "fail", *disk_ids, expected_status=None).returncode == 0,
+            "`disk fail` to accept the offline disks",
+        )
+        result = fleet.run_json("maintenance", "check", "--rack", "rack-1")
+        assert [name.split()[0] for name in result["processes"]] == ["etcd", "controller"]
 
 
 def test_invalid_or_blocking_requests_start_no_window(start_cluster):

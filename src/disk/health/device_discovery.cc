@@ -152,6 +152,13 @@ Result<DiscoveredDevice> describe_path(const std::string& path) {
   return make_error(ErrorCode::not_found, "lsblk does not list path={}", path);
 }
 
+/// The result is equal for two device nodes of the same sectors.
+std::string make_medium_key(const DiscoveredDevice& device, const fs::path& node, bool is_named) {
+  const std::optional<std::string> part = is_named ? find_drive_part(node.filename()) : "";
+  if (device.label.serial.empty() || !part) return node;
+  return fmt::format("{}/{}/{}", device.model, device.label.serial, *part);
+}
+
 }  // namespace
 
 Result<Devices> parse_block_devices(std::string_view output, bool is_named) try {
@@ -190,10 +197,8 @@ Result<Devices> discover_devices(const std::vector<std::string>& paths) {
     std::error_code ignored_error;
     const fs::path node = fs::canonical(device.path, ignored_error);
     if (stable_paths.contains(node)) device.path = stable_paths.at(node);
-    const auto [first, is_first] = first_paths.emplace(
-        device.label.serial.empty() || !paths.empty() ? node.string()
-                                                      : device.model + "/" + device.label.serial,
-        device.path);
+    const auto [first, is_first] =
+        first_paths.emplace(make_medium_key(device, node, !paths.empty()), device.path);
     if (device.is_blank() && !is_first) device.refusal = "the same drive as " + first->second;
     if (device.is_blank()) device.refusal = probe_device(device);
   }

@@ -67,6 +67,16 @@ DriveLabel read_drive_label(const std::string& device_name, const fs::path& sysf
   return {serial, find_slot(directory / "device", sysfs_root)};
 }
 
+std::optional<std::string> find_drive_part(const std::string& device_name,
+                                           const fs::path& sysfs_root) {
+  const fs::path directory = sysfs_root / "class/block" / device_name;
+  if (!list_directory(directory / "slaves").empty()) return std::nullopt;
+  const std::string partition = read_attribute(directory / "partition");
+  const fs::path drive = partition.empty() ? directory : directory / "..";
+  // NVMe namespaces, and the logical units of a SCSI array, can share a serial number.
+  return read_attribute(drive / "nsid") + read_attribute(drive / "device/wwid") + "/" + partition;
+}
+
 DriveLabel find_drive_label(const fs::path& path) {
   std::error_code ignored_error;
   if (!fs::is_block_file(path, ignored_error)) return {};

@@ -2,6 +2,7 @@
 
 #include "keys/cipher.h"
 #include "server/disks/controller_call.h"
+#include "server/disks/device_inspector.h"
 
 namespace evac {
 namespace {
@@ -186,8 +187,29 @@ Task<Result<void>> DiskOpener::format_device(DiskSpecification specification,
                                              IdentifiedDevice& disk) {
   std::optional<ClusterKey> cluster_key;
   if (options_.encrypts_new_disks) cluster_key = EVAC_CO_TRY(co_await keys_.wait_for_current_key());
-  if (!disk.device) disk = EVAC_CO_TRY(co_await identify_device(specification));
-  if (disk.superblock) co_return make_error(ErrorCode::retry, "the file has just appeared");
+  std::optional<std::string> locked_serial;
+  const ScopeExit unlock([&] {
+    if (locked_serial) context_.survey.end_formatting(*locked_serial);
+  });
+  if (disk.device) {
+    // Since it was found blank, the drive can have been formatted through another path.
+    DriveLabel label;
+    if (context_.inspector != nullptr)
+      label = co_await context_.inspector->read_label(specification.path);
+    for (const TimePoint deadline = get_now() + kIdentificationTimeout;
+         !context_.survey.start_formatting(label.serial); co_await sleep_for(10ms)) {
+      if (get_now() < deadline) continue;
+      co_return make_error(ErrorCode::retry,
+                           "another device with serial='{}' is still being formatted",
+                           label.serial);
+    }
+    locked_serial = label.serial;
+    disk.superblock = EVAC_CO_TRY(co_await store::read_superblock(*disk.device));
+  } else {
+    disk = EVAC_CO_TRY(co_await identify_device(specification));
+  }
+  if (disk.superblock)
+    co_return make_error(ErrorCode::retry, "a disk has just appeared at the path");
   const DeviceProperties& properties = disk.device->get_properties();
   store::Superblock& superblock = disk.superblock.emplace(
       store::make_superblock(shard_.view.get_cluster().id, shard_.view.get_cluster().extent_blocks,

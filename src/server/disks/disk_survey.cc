@@ -59,4 +59,14 @@ std::string DiskSurvey::claim_disk(Uuid disk, const std::string& path) {
   return claims_.try_emplace(disk, path).first->second;
 }
 
+bool DiskSurvey::start_formatting(const std::string& serial) {
+  const std::scoped_lock lock(mutex_);
+  return formatting_serials_.insert(serial).second;
+}
+
+void DiskSurvey::end_formatting(const std::string& serial) {
+  const std::scoped_lock lock(mutex_);
+  formatting_serials_.erase(serial);
+}
+
 }  // namespace evac

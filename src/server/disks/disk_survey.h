@@ -35,6 +35,11 @@ class DiskSurvey {
   /// Returns the path at which the server uses `disk`, which is `path` if it is the first to ask.
   std::string claim_disk(Uuid disk, const std::string& path);
 
+  /// Returns false while another device with that serial number, which may be empty, is being
+  /// formatted. It can be another path of the same drive.
+  bool start_formatting(const std::string& serial);
+  void end_formatting(const std::string& serial);
+
  private:
   bool is_complete() const;
 
@@ -45,6 +50,7 @@ class DiskSurvey {
   std::set<std::string> unknown_paths_;
   std::map<std::string, std::optional<Uuid>> contents_;
   std::map<Uuid, std::string> claims_;
+  std::set<std::string> formatting_serials_;
 };
 
 }  // namespace evac

@@ -100,5 +100,23 @@ TEST_F(DriveLabelTest, ReadsSerialAndPciSlotOfNvmeDrive) {
   EXPECT_EQ(read_drive_label("absent", directory).serial, "");
 }
 
+TEST_F(DriveLabelTest, TellsPathsOfOneDriveFromItsParts) {
+  for (const std::string name : {"sda", "sdb"}) {
+    write_file("class/block/" + name + "/device/wwid", "naa.5000c5001\n");
+  }
+  write_file("class/block/sdc/device/wwid", "naa.5000c5002\n");
+  write_file("class/block/sda/sda1/partition", "1\n");
+  std::filesystem::create_directory_symlink("sda/sda1", directory / "class/block/sda1");
+  write_file("class/block/nvme0n1/nsid", "1\n");
+  write_file("class/block/nvme0n2/nsid", "2\n");
+  write_file("class/block/dm-0/slaves/sda", "");
+  const auto find_part = [&](const std::string& name) { return find_drive_part(name, directory); };
+  EXPECT_EQ(find_part("sda").value(), find_part("sdb"));
+  EXPECT_NE(find_part("sda"), find_part("sdc"));
+  EXPECT_NE(find_part("sda"), find_part("sda1"));
+  EXPECT_NE(find_part("nvme0n1"), find_part("nvme0n2"));
+  EXPECT_EQ(find_part("dm-0"), std::nullopt);
+}
+
 }  // namespace
 }  // namespace evac
