@@ -2,10 +2,14 @@
 
 #include "client/range_request.h"
 #include "client/read_attempt.h"
-#include "client/replica_comparison.h"
+#include "client/settling_request.h"
+#include "client/write_outcome.h"
 
 namespace evac {
 namespace {
+
+/// How long a refused write waits for the other replicas, which may all refuse it.
+constexpr Duration kRefusalTimeout = 1s;
 
 Task<Result<Version>> attempt_version_query(ReplicaRound& round, uint32_t index,
                                             uint32_t block_count) {
@@ -86,25 +90,44 @@ Task<Result<std::vector<Block>>> BlockRegister::read(uint64_t first_block_number
             .run(destination, prefetching_disk);
       });
   // A refusal is that of a write-back.
-  const bool needs_repair = result ? result->empty()
-                                   : (result.error().code == ErrorCode::fenced ||
-                                      result.error().code == ErrorCode::permission_denied);
+  const bool needs_repair = result ? result->empty() : is_refusal(result.error().code);
   if (needs_repair && range.count_blocks() > 1) {
     co_return co_await read_separately(first_block_number, generation, range);
   }
-  if (needs_repair) {
-    const Block block =
-        EVAC_CO_TRY(co_await retrier_.retry_attempts<Block>(operation, [&](ReplicaRound& round) {
-          return attempt_repairing_read(round, context_.directory, operation.index);
-        }));
-    result = std::vector{block};
-  }
+  if (needs_repair) result = std::vector{EVAC_CO_TRY(co_await repair_block(operation))};
   std::vector<Block> blocks = EVAC_CO_TRY(std::move(result));
   for (uint32_t position = 0; Block & block : blocks) {
     const BlockRange part = range.get_part(position++);
     if (block.data.size() > part.length) block.data = block.data.slice(part.offset, part.length);
   }
   co_return blocks;
+}
+
+Task<Result<Block>> BlockRegister::repair_block(BlockOperation& operation) {
+  if (!can_settle()) {
+    Result<Block> block =
+        co_await retrier_.retry_attempts<Block>(operation, [&](ReplicaRound& round) {
+          return attempt_repairing_read(round, context_.directory, operation.index);
+        });
+    // Only a replica of format 3 refuses this.
+    if (block || block.error().code != ErrorCode::fenced) co_return block;
+  }
+  co_return EVAC_CO_TRY(co_await retry_settling(operation, SettlingGoal::visible)).block;
+}
+
+Task<Result<SettleBlockRequest::Response>> BlockRegister::settle_block(uint64_t block_number,
+                                                                       Generation generation,
+                                                                       SettlingGoal goal) {
+  BlockOperation operation = start_operation(block_number, generation, false);
+  co_return co_await retry_settling(operation, goal);
+}
+
+Task<Result<SettleBlockRequest::Response>> BlockRegister::retry_settling(BlockOperation& operation,
+                                                                         SettlingGoal goal) {
+  co_return co_await retrier_.retry_attempts<SettleBlockRequest::Response>(
+      operation, [&](ReplicaRound& round) {
+        return request_settling(round, context_.selector, operation.index, goal);
+      });
 }
 
 Task<Result<Block>> BlockRegister::find_highest_block(uint64_t block_number, Generation generation,
@@ -131,14 +154,11 @@ Task<Result<Version>> BlockRegister::query_version(uint64_t first_block_number,
   });
 }
 
-Task<Result<std::optional<Version>>> BlockRegister::query_final_version(uint64_t block_number,
-                                                                        Generation generation) {
+Task<Result<Finality>> BlockRegister::query_finality(uint64_t block_number, Generation generation) {
   BlockOperation operation = start_operation(block_number, generation, false);
-  co_return co_await retrier_.retry_attempts<std::optional<Version>>(
-      operation, [&](ReplicaRound& round) {
-        return attempt_final_version_query(round, operation.index,
-                                           context_.selector.get_hedge_delay());
-      });
+  co_return co_await retrier_.retry_attempts<Finality>(operation, [&](ReplicaRound& round) {
+    return attempt_finality_query(round, operation.index, context_.selector.get_hedge_delay());
+  });
 }
 
 Task<Result<std::vector<uint64_t>>> BlockRegister::find_divergent_blocks(uint32_t extent_index,
@@ -168,7 +188,8 @@ Task<Result<HoleMap>> BlockRegister::find_holes(ExtentRange range, Generation ge
 }
 
 Task<Result<void>> BlockRegister::write(uint64_t first_block_number, uint32_t block_count,
-                                        Version version, Buffer data, Generation generation) {
+                                        Version version, Buffer data, Generation generation,
+                                        std::optional<Version>* sent_version) {
   const bool is_shared = Generation{version.major} != generation;
   BlockOperation operation =
       start_operation(first_block_number, is_shared ? Generation::none : generation, true);
@@ -182,24 +203,47 @@ Task<Result<void>> BlockRegister::write(uint64_t first_block_number, uint32_t bl
     block.data = data.slice(position * kBlockSize, kBlockSize);
     set_checksums(block);
   }
-  EVAC_CO_TRY(co_await retrier_.retry_attempts<void>(
-      operation, [&](ReplicaRound& round) { return attempt_write(operation, round, request); }));
-  co_return {};
+  bool can_be_stored = false;
+  const Result<void> result = co_await retrier_.retry_attempts<void>(
+      operation,
+      [&](ReplicaRound& round) { return attempt_write(operation, round, request, can_be_stored); });
+  if (can_be_stored && sent_version != nullptr && !*sent_version) *sent_version = version;
+  co_return result;
+}
+
+size_t BlockRegister::count_refusals(const ReplicaRound& round) const {
+  return std::ranges::count_if(round.get_failures(), [&](const ReplicaRound::Failure& failure) {
+    // Before wire format 3, a replica also refuses a write that it has stored.
+    const RpcClient* connection = context_.directory.find_connection(failure.disk);
+    return failure.error.code == ErrorCode::fenced
+               ? connection != nullptr && connection->get_version() >= 3
+               : is_refusal(failure.error.code);
+  });
 }
 
 Task<Result<void>> BlockRegister::attempt_write(BlockOperation& operation, ReplicaRound& round,
-                                                const WriteRangeRequest& request) {
+                                                const WriteRangeRequest& request,
+                                                bool& can_be_stored) {
   // A replica acknowledges all blocks or none, so their quorums are equal.
   const Block& block = request.blocks.front();
   const ExtentEntry& entry = round.get_entry();
   Quorum quorum(entry);
-  for (const DiskId disk : retrier_.choose_recipients(entry)) {
+  const DiskList recipients = retrier_.choose_recipients(entry);
+  for (const DiskId disk : recipients) {
     send_range_write(round, disk, request, [&, disk](const WriteBlockRequest::Response& response) {
       context_.selector.record_status(disk, response.status);
       quorum.record_answer(make_answer(disk, response.status, block.version));
     });
   }
-  co_return co_await retrier_.wait_for_write_set(operation, round, quorum, block.version);
+  const Result<void> result =
+      co_await retrier_.wait_for_write_set(operation, round, quorum, block.version);
+  if (result) co_return result;
+  const TimePoint deadline = get_now() + kRefusalTimeout;
+  while (!can_be_stored && count_refusals(round) > 0 && !round.get_pending_disks().empty() &&
+         co_await round.wait_for_progress(deadline)) {
+  }
+  can_be_stored |= count_refusals(round) < recipients.size();
+  co_return result;
 }
 
 }  // namespace evac

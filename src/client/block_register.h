@@ -3,7 +3,9 @@
 #include "client/hole_query.h"
 #include "client/operation_retrier.h"
 #include "client/read_ahead.h"
+#include "client/replica_comparison.h"
 #include "protocol/range_messages.h"
+#include "protocol/settling_messages.h"
 
 namespace evac {
 
@@ -46,24 +48,35 @@ class BlockRegister {
   /// Returns a version that is at least that of every completed operation on a run's blocks.
   Task<Result<Version>> query_version(uint64_t first_block_number, uint32_t block_count = 1);
   /// Returns the block's version if no write below `generation` can replace it any more.
-  Task<Result<std::optional<Version>>> query_final_version(uint64_t block_number,
-                                                           Generation generation);
+  Task<Result<Finality>> query_finality(uint64_t block_number, Generation generation);
+  bool can_settle() const { return context_.uses_format_3; }
+  /// Precondition: `can_settle()`.
+  Task<Result<SettleBlockRequest::Response>> settle_block(uint64_t block_number,
+                                                          Generation generation, SettlingGoal goal);
   /// Returns the blocks of an extent on whose version below `generation` its replicas disagree.
   /// ErrorCode::retry while the extent moves, or a replica is unreachable or unverified.
   Task<Result<std::vector<uint64_t>>> find_divergent_blocks(uint32_t extent_index,
                                                             Generation generation);
   /// Writes a run. `data` is `block_count` blocks, or empty for zeros. The volume is shared unless
   /// `version` is of `generation`. After a failure, any of the blocks can have `version`.
+  /// It is then stored in an empty `sent_version`, unless every replica has refused it.
   Task<Result<void>> write(uint64_t first_block_number, uint32_t block_count, Version version,
-                           Buffer data, Generation generation);
+                           Buffer data, Generation generation,
+                           std::optional<Version>* sent_version = nullptr);
   Task<Result<HoleMap>> find_holes(ExtentRange range, Generation generation);
 
  private:
   BlockOperation start_operation(uint64_t block_number, Generation generation, bool is_write) const;
   Task<Result<std::vector<Block>>> read_separately(uint64_t first_block_number,
                                                    Generation generation, BlockRange range);
+  /// Reads a block that a ReadAttempt could not write back.
+  Task<Result<Block>> repair_block(BlockOperation& operation);
+  Task<Result<SettleBlockRequest::Response>> retry_settling(BlockOperation& operation,
+                                                            SettlingGoal goal);
+  /// Returns how many replicas have refused a write without storing it.
+  size_t count_refusals(const ReplicaRound& round) const;
   Task<Result<void>> attempt_write(BlockOperation& operation, ReplicaRound& round,
-                                   const WriteRangeRequest& request);
+                                   const WriteRangeRequest& request, bool& can_be_stored);
 
   ClientContext& context_;
   VolumeId volume_;

@@ -1,6 +1,7 @@
 #include "client/read_attempt.h"
 
 #include "client/range_request.h"
+#include "client/write_outcome.h"
 
 namespace evac {
 
@@ -65,6 +66,7 @@ Task<Result<std::vector<Block>>> ReadAttempt::run(std::span<std::byte> destinati
     if (is_overdue) {
       // A replica that hangs must not keep the read from a newer entry.
       if (get_now() - start_time > std::max<Duration>(5s, 8 * selector_.get_hedge_delay())) break;
+      if (has_refused_write_back()) break;
       overdue_ = round_.get_pending_disks();
       // A disk that is busy with scattered prefetches must still get its share of the next ones.
       for (const DiskId disk : overdue_) {
@@ -128,6 +130,12 @@ bool ReadAttempt::is_waiting_only_for_silent_disks() const {
   const BlockRead& block = blocks_.front();
   return block.content && !pending.empty() && std::ranges::all_of(pending, [&](DiskId disk) {
            return contains_disk(overdue_, disk) && block.quorum.find_answer(disk) == nullptr;
+         });
+}
+
+bool ReadAttempt::has_refused_write_back() const {
+  return has_written_back_ && std::ranges::any_of(round_.get_failures(), [](const auto& failure) {
+           return is_refusal(failure.error.code);
          });
 }
 
@@ -249,15 +257,17 @@ void ReadAttempt::write_back() {
     Block& content = *block.content;
     // A connection can reference the data after the read has given the destination back.
     content.data = Buffer::copy_from(content.data.get_span());
+    const bool is_agreed = block.quorum.is_agreed(content.version);
     for (const DiskId disk : ranking_) {
       if (block.quorum.is_holder(disk, content.version)) continue;
-      round_.send(disk, WriteBlockRequest{.block = content, .is_write_back = true},
-                  [&block, disk, version = content.version](WriteBlockRequest::Response& response) {
-                    // The replica may hold a higher version, so this answer must not lower the
-                    // floor.
-                    response.status.is_verified = false;
-                    block.quorum.record_answer(make_answer(disk, response.status, version));
-                  });
+      round_.send(
+          disk, WriteBlockRequest{.block = content, .is_write_back = true, .is_agreed = is_agreed},
+          [&block, disk, version = content.version](WriteBlockRequest::Response& response) {
+            // The replica may hold a higher version, so this answer must not lower the
+            // floor.
+            response.status.is_verified = false;
+            block.quorum.record_answer(make_answer(disk, response.status, version));
+          });
     }
   }
 }

@@ -18,7 +18,7 @@ class ReadAttempt {
   ~ReadAttempt();
 
   /// The data of each block is its part of the range, the whole block, or empty for zeros. The
-  /// result is empty if a block needs attempt_repairing_read.
+  /// result is empty if a block has to be settled.
   /// ErrorCode::corrupt if all of `current` are verified and no member could supply a block.
   /// The data can be a view of `destination`, which is written until the round is destroyed.
   Task<Result<std::vector<Block>>> run(std::span<std::byte> destination, DiskId prefetching_disk);
@@ -37,6 +37,7 @@ class ReadAttempt {
   std::vector<Block> take_contents();
   Error describe_failure() const;
   bool is_waiting_only_for_silent_disks() const;
+  bool has_refused_write_back() const;
   bool is_content_pending() const;
   bool can_supply_content(DiskId disk) const;
   void request_range(DiskId disk, bool is_version_only, std::span<std::byte> destination = {},

@@ -4,9 +4,8 @@
 
 namespace evac {
 
-Task<Result<std::optional<Version>>> attempt_final_version_query(ReplicaRound& round,
-                                                                 uint32_t index,
-                                                                 Duration straggler_timeout) {
+Task<Result<Finality>> attempt_finality_query(ReplicaRound& round, uint32_t index,
+                                              Duration straggler_timeout) {
   Quorum quorum(round.get_entry());
   for (const DiskId disk : round.get_entry().get_members()) {
     round.send(disk, ReadBlockRequest{.index = index, .is_version_only = true},
@@ -19,7 +18,8 @@ Task<Result<std::optional<Version>>> attempt_final_version_query(ReplicaRound& r
                                                                    : TimePoint::max())) {
   }
   if (round.get_redirect()) co_return std::unexpected(round.describe_failure());
-  co_return quorum.is_final() ? std::optional(quorum.get_highest_version()) : std::nullopt;
+  co_return Finality{quorum.is_final() ? std::optional(quorum.get_highest_version()) : std::nullopt,
+                     quorum.has_all_answers()};
 }
 
 Task<Result<std::optional<std::vector<uint32_t>>>> attempt_table_comparison(ReplicaRound& round,

@@ -8,11 +8,15 @@
 /// not deliver responses after its task completes.
 namespace evac {
 
-/// Returns the version of the block if it is final (Quorum::is_final), and otherwise nothing. Once
-/// a read quorum has answered, the other members get `straggler_timeout`.
-Task<Result<std::optional<Version>>> attempt_final_version_query(ReplicaRound& round,
-                                                                 uint32_t index,
-                                                                 Duration straggler_timeout);
+struct Finality {
+  /// Absent unless the version is final (Quorum::is_final).
+  std::optional<Version> final_version;
+  bool has_all_answers = false;
+};
+
+/// Once a read quorum has answered, the other members get `straggler_timeout`.
+Task<Result<Finality>> attempt_finality_query(ReplicaRound& round, uint32_t index,
+                                              Duration straggler_timeout);
 
 /// Returns the indices of the blocks on whose version below `generation` the members disagree, or
 /// nothing if their answers cannot be unanimous (Quorum::is_unanimous).
@@ -21,7 +25,7 @@ Task<Result<std::optional<std::vector<uint32_t>>>> attempt_table_comparison(Repl
                                                                             Generation generation);
 
 /// Reads the lowest version of a block that a read may return. Instead of writing it back, asks the
-/// replicas to fetch it from their peer.
+/// replicas to fetch it from their peer. From format 3 on, SettleBlockRequest replaces it.
 Task<Result<Block>> attempt_repairing_read(ReplicaRound& round, const DiskDirectory& directory,
                                            uint32_t index);
 

@@ -1,5 +1,7 @@
 #include "client/volume_handle.h"
 
+#include "client/write_outcome.h"
+
 namespace evac {
 namespace {
 
@@ -125,7 +127,7 @@ Task<Result<void>> VolumeHandle::run_write(uint64_t offset, uint64_t length,
 }
 
 Task<Result<void>> VolumeHandle::write_runs(RunList runs, Buffer data) {
-  co_return co_await run_concurrently(runs.size(), kRunsInParallel, [&](size_t index) {
+  co_return co_await run_write_parts(runs.size(), kRunsInParallel, [&](size_t index) {
     const ByteRange run = runs[index];
     const BlockRange range = make_block_range(run);
     return connection_->writer->write(
@@ -151,7 +153,7 @@ Task<Result<void>> VolumeHandle::write_zeroes(uint64_t offset, uint64_t length) 
       offset, length, [this, bytes = ByteRange{offset, length}]() -> Task<Result<void>> {
         const std::vector<ExtentRange> ranges =
             blocks_.get_layout().split_by_extent(get_first_block(bytes), count_blocks(bytes));
-        co_return co_await run_concurrently(ranges.size(), kExtentsInParallel, [&](size_t index) {
+        co_return co_await run_write_parts(ranges.size(), kExtentsInParallel, [&](size_t index) {
           return zero_extent_range(ranges[index], bytes);
         });
       });

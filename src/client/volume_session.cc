@@ -32,6 +32,7 @@ VolumeSession::Connection VolumeSession::add_connection(const VolumeRecord& reco
     replace_settler(record.generation, is_candidate ? Role::candidate : Role::reader,
                     record.is_settled());
   }
+  observe_owner(record.owner);
   settler_->start_sweep(size_bytes_);
   const bool is_fenced = std::ranges::count(record.fenced_owners, client_name_) > 0;
   if (!is_shared_) return {{generation, record.generation, record.owner, is_fenced}};
@@ -236,6 +237,12 @@ void VolumeSession::observe_generation(Generation generation) {
   if (!writer_ || writer_->get_generation() >= generation) return;
   std::exchange(writer_, nullptr)->fence(make_superseded_error());
   settler_->resign();
+}
+
+void VolumeSession::observe_owner(const std::string& owner) {
+  if (!owner.empty() && (owner == client_name_ || client_name_.empty())) {
+    settler_->observe_other_writer();
+  }
 }
 
 void VolumeSession::observe_upgrade() {

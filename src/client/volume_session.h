@@ -56,6 +56,7 @@ class VolumeSession {
   SessionReport make_report() const;
   /// Fences the writer if the map has a higher generation.
   void observe_generation(Generation generation);
+  void observe_owner(const std::string& owner);
   /// Records the owner of a generation that was attached before the map could store owners.
   void observe_upgrade();
 

@@ -12,9 +12,9 @@ constexpr Duration kRewriteTimeout = 2s;
 constexpr Duration kFirstSweepDelay = 100ms;
 constexpr Backoff::Growth kSweepDelayGrowth{10s};
 
-/// The version of a hole rises with the version floor.
-Version identify_contents(const Block& block) {
-  return block.data.empty() ? Version{} : block.version;
+/// Settling changes the version of a block, but not this.
+uint64_t hash_contents(const Block& block) {
+  return compute_hash((block.data.empty() ? get_zero_block() : block.data).get_span());
 }
 
 }  // namespace
@@ -35,13 +35,14 @@ VolumeSettler::ProvisionalReads VolumeSettler::resign() {
 }
 
 bool VolumeSettler::is_extent_settled(uint64_t block_number) const {
+  if (has_other_writer_) return false;
   if (is_volume_settled_) return true;
   const uint32_t extent_index = blocks_->get_layout().locate_block(block_number).extent_index;
   return extent_index < settled_extents_.size() && settled_extents_[extent_index];
 }
 
 bool VolumeSettler::is_settling(uint64_t block_number) const {
-  return provisional_reads_.contains(block_number) || locked_blocks_.contains(block_number);
+  return is_provisional(block_number) || block_locks_.is_locked(block_number);
 }
 
 bool VolumeSettler::is_settled(uint64_t block_number) const {
@@ -90,23 +91,50 @@ Task<Result<std::vector<Block>>> VolumeSettler::read_unsettled_blocks(
   co_return blocks;
 }
 
+bool VolumeSettler::is_decided(Version version) const {
+  return !has_other_writer_ && version >= make_first_ballot(generation_, Revision::none);
+}
+
 Task<Result<Block>> VolumeSettler::settle_read(uint64_t block_number, BlockRange range,
                                                Block block) {
-  if (Generation{block.version.major} >= generation_) co_return block;
+  if (is_decided(block.version) && !is_provisional(block_number)) co_return block;
 
-  co_await lock_block(block_number);
-  const ScopeExit unlock([&] { unlock_block(block_number); });
-  const bool is_final = EVAC_CO_TRY(co_await blocks_->query_final_version(
-                            block_number, generation_)) == block.version;
-  if (role_ == Role::candidate && !is_final)
-    provisional_reads_.emplace(block_number, identify_contents(block));
-  if (role_ != Role::owner) co_return block;
-  if (is_final) {
-    EVAC_CO_TRY(check_unchanged(block_number, identify_contents(block)));
-    co_return block;
-  }
-  block = EVAC_CO_TRY(co_await rewrite_block(block_number));
+  const KeyLocks::Lock lock = co_await block_locks_.lock_key(block_number);
+  const Finality finality =
+      EVAC_CO_TRY(co_await blocks_->query_finality(block_number, generation_));
+  if (role_ == Role::reader) co_return block;
+  const bool needs_comparison = role_ == Role::owner && is_provisional(block_number);
+  if (finality.final_version == block.version && !needs_comparison) co_return block;
+  block = EVAC_CO_TRY(co_await (role_ == Role::owner
+                                    ? settle_as_owner(block_number)
+                                    : read_as_candidate(block_number, finality.has_all_answers)));
   if (!block.data.empty()) block.data = block.data.slice(range.offset, range.length);
+  co_return block;
+}
+
+Task<Result<Block>> VolumeSettler::read_as_candidate(uint64_t block_number, bool has_all_answers) {
+  // While a member is silent, settling would rewrite every block that is merely read.
+  if (has_all_answers && blocks_->can_settle()) {
+    const auto settlement = co_await run_with_timeout(
+        kRewriteTimeout, blocks_->settle_block(block_number, generation_, SettlingGoal::complete));
+    if (settlement && settlement->is_final) co_return settlement->block;
+  }
+  const Block block = EVAC_CO_TRY(co_await blocks_->read(block_number, generation_))[0];
+  if (role_ == Role::candidate) provisional_reads_.emplace(block_number, hash_contents(block));
+  co_return block;
+}
+
+Task<Result<Block>> VolumeSettler::settle_as_owner(uint64_t block_number) {
+  if (!blocks_->can_settle()) co_return co_await rewrite_block(block_number);
+  const auto settlement =
+      EVAC_CO_TRY(co_await blocks_->settle_block(block_number, generation_, SettlingGoal::decided));
+  const Block& block = settlement.block;
+  EVAC_CO_TRY(check_unchanged(block_number, block));
+  if (settlement.is_final || is_decided(block.version)) {
+    provisional_reads_.erase(block_number);
+  } else if (role_ == Role::owner) {
+    provisional_reads_.emplace(block_number, hash_contents(block));
+  }
   co_return block;
 }
 
@@ -114,8 +142,8 @@ Task<Result<Block>> VolumeSettler::rewrite_block(uint64_t block_number) {
   const Block block = EVAC_CO_TRY(co_await blocks_->read(block_number, generation_))[0];
   if (role_ == Role::owner && Generation{block.version.major} < generation_) {
     // Every attempt has the same version, which precedes all writes, so it needs the same contents.
-    EVAC_CO_TRY(check_unchanged(block_number, identify_contents(block)));
-    provisional_reads_.emplace(block_number, identify_contents(block));
+    EVAC_CO_TRY(check_unchanged(block_number, block));
+    provisional_reads_.emplace(block_number, hash_contents(block));
     const Result<void> result = co_await run_with_timeout(
         kRewriteTimeout, blocks_->write(block_number, 1, {std::to_underlying(generation_), 0},
                                         block.data, generation_));
@@ -127,13 +155,15 @@ Task<Result<Block>> VolumeSettler::rewrite_block(uint64_t block_number) {
   co_return block;
 }
 
-Result<void> VolumeSettler::check_unchanged(uint64_t block_number, Version version) const {
+Result<void> VolumeSettler::check_unchanged(uint64_t block_number, const Block& block) const {
   const auto read = provisional_reads_.find(block_number);
-  if (read == provisional_reads_.end() || read->second == version) return {};
+  if (read == provisional_reads_.end() || !is_fenced_version(block.version, generation_) ||
+      read->second == hash_contents(block)) {
+    return {};
+  }
   return make_error(ErrorCode::io_error,
-                    "a former writer's version={} has replaced version={} of block={} since it was "
-                    "read",
-                    version, read->second, block_number);
+                    "a former writer's version={} has changed block={} since it was read",
+                    block.version, block_number);
 }
 
 Task<Result<void>> VolumeSettler::confirm_provisional_reads() {
@@ -146,15 +176,6 @@ Task<Result<void>> VolumeSettler::confirm_provisional_reads() {
       });
   if (!result) resign();
   co_return result;
-}
-
-Task<void> VolumeSettler::lock_block(uint64_t block_number) {
-  while (!locked_blocks_.insert(block_number).second) co_await block_unlocked_.wait();
-}
-
-void VolumeSettler::unlock_block(uint64_t block_number) {
-  locked_blocks_.erase(block_number);
-  block_unlocked_.notify_all();
 }
 
 Task<void> VolumeSettler::sweep_extents() {
@@ -179,17 +200,17 @@ Task<void> VolumeSettler::sweep_extents() {
 Task<Result<void>> VolumeSettler::settle_extent(uint32_t extent_index) {
   const std::vector<uint64_t> block_numbers =
       EVAC_CO_TRY(co_await blocks_->find_divergent_blocks(extent_index, generation_));
-  co_return co_await run_concurrently(
+  EVAC_CO_TRY(co_await run_concurrently(
       block_numbers.size(), kBlocksInParallel, [&](size_t index) -> Task<Result<void>> {
         const uint64_t block_number = block_numbers[index];
         if (role_ == Role::owner) {
-          co_await lock_block(block_number);
-          const ScopeExit unlock([&] { unlock_block(block_number); });
-          EVAC_CO_TRY(co_await rewrite_block(block_number));
-          if (!provisional_reads_.contains(block_number)) co_return {};
+          const KeyLocks::Lock lock = co_await block_locks_.lock_key(block_number);
+          EVAC_CO_TRY(co_await settle_as_owner(block_number));
         }
-        co_return make_error(ErrorCode::retry, "block={} has not been rewritten", block_number);
-      });
+        co_return {};
+      }));
+  if (block_numbers.empty()) co_return {};
+  co_return make_error(ErrorCode::retry, "extent_index={} has to be compared again", extent_index);
 }
 
 }  // namespace evac

@@ -1,14 +1,14 @@
 #pragma once
 
 #include <map>
-#include <set>
 
 #include "client/block_register.h"
+#include "runtime/key_locks.h"
 
 namespace evac {
 
 /// Reads a volume at one generation, and keeps the unacknowledged writes of lower generations from
-/// changing a block that the owner has read; see "Settling" in docs/protocol.md.
+/// changing a block that the owner has read; see docs/takeover.md.
 class VolumeSettler {
  public:
   enum class Role : uint8_t {
@@ -18,8 +18,8 @@ class VolumeSettler {
     candidate,
     owner,
   };
-  /// By block number, the versions that were read although a higher one can still appear.
-  using ProvisionalReads = std::map<uint64_t, Version>;
+  /// By block number, the hash of the contents that were read although others can still appear.
+  using ProvisionalReads = std::map<uint64_t, uint64_t>;
 
   VolumeSettler(ControllerClient& controllers, std::shared_ptr<BlockRegister> blocks,
                 Generation generation, Role role, bool is_settled,
@@ -39,6 +39,11 @@ class VolumeSettler {
   void start_sweep(uint64_t size_bytes);
   /// Takes note that the map records `generation` as settled.
   void observe_settled(Generation generation) { is_volume_settled_ |= generation == generation_; }
+  /// Takes note that a candidate's client owns the volume through another writer, which can have
+  /// left unfinished writes of the present generation.
+  void observe_other_writer() {
+    has_other_writer_ |= role_ == Role::candidate && blocks_->can_settle();
+  }
   /// Continues as a reader.
   ProvisionalReads resign();
 
@@ -49,6 +54,9 @@ class VolumeSettler {
   Task<Result<HoleMap>> find_holes(ExtentRange range);
   /// True if only a write of this generation can change the block.
   bool is_settled(uint64_t block_number) const;
+  bool is_provisional(uint64_t block_number) const {
+    return provisional_reads_.contains(block_number);
+  }
   bool has_provisional_reads() const { return !provisional_reads_.empty(); }
   /// Fails, and forgets the provisional reads, unless their blocks are unchanged.
   Task<Result<void>> confirm_provisional_reads();
@@ -63,12 +71,17 @@ class VolumeSettler {
   /// Returns `block`, which a read of `range` has returned, or the contents with which it is
   /// settled.
   Task<Result<Block>> settle_read(uint64_t block_number, BlockRange range, Block block);
-  /// Stores the block's contents under this generation, and returns them. Precondition: the block
-  /// is locked.
+  /// True if no write of another writer that is stored already can replace `version`.
+  bool is_decided(Version version) const;
+
+  // These return the whole block, which must be locked.
+  Task<Result<Block>> read_as_candidate(uint64_t block_number, bool has_all_answers);
+  Task<Result<Block>> settle_as_owner(uint64_t block_number);
+  /// Until the cluster has format 3, the owner stores the contents under its generation.
   Task<Result<Block>> rewrite_block(uint64_t block_number);
-  Result<void> check_unchanged(uint64_t block_number, Version version) const;
-  Task<void> lock_block(uint64_t block_number);
-  void unlock_block(uint64_t block_number);
+
+  /// Fails if `block` is no write of the owner, and differs from its provisional read.
+  Result<void> check_unchanged(uint64_t block_number, const Block& block) const;
 
   Task<void> sweep_extents();
   Task<Result<void>> settle_extent(uint32_t extent_index);
@@ -78,13 +91,13 @@ class VolumeSettler {
   Generation generation_;
   Role role_;
   bool is_volume_settled_;
+  bool has_other_writer_ = false;
   /// Covers the extents of the sweep.
   std::vector<bool> settled_extents_;
   ProvisionalReads provisional_reads_;
-  std::set<uint64_t> locked_blocks_;
+  KeyLocks block_locks_;
   /// The rewrites that have ended.
   uint64_t rewrite_count_ = 0;
-  Signal block_unlocked_;
   TaskScope sweep_;
 };
 

@@ -2,6 +2,8 @@
 
 #include <ranges>
 
+#include "client/write_outcome.h"
+
 namespace evac {
 namespace {
 
@@ -13,6 +15,9 @@ constexpr size_t kMaximumFailedContents = 256;
 
 /// Each further attempt needs a write fence that has overtaken the previous one.
 constexpr size_t kMaximumVersionAttempts = 8;
+
+/// How long a fenced write waits for the replicas to discard it.
+constexpr Duration kDiscardTimeout = 5s;
 
 bool covers_block(const VolumeWriter::Patch& patch) { return patch.length >= kBlockSize; }
 
@@ -74,12 +79,16 @@ Task<Result<void>> VolumeWriter::write_shared_blocks(uint64_t block_number, Patc
   // A version chosen after the connection has closed could exceed that of its client's later write.
   if (gate) co_await gate();
   EVAC_CO_TRY(status_);
-  const Result<void> result =
-      co_await blocks_.write(block_number, patch.count_blocks(), version, patch.data, generation_);
-  if (!result && result.error().code == ErrorCode::fenced) status_ = result;
+  std::optional<Version> sent_version;
+  const Result<void> result = co_await blocks_.write(block_number, patch.count_blocks(), version,
+                                                     patch.data, generation_, &sent_version);
+  if (is_refusal(result)) {
+    co_return co_await resolve_refusal(result.error(), block_number, patch.count_blocks(),
+                                       sent_version);
+  }
   // The version that a write fence has overtaken can have been read and overwritten already.
   if (!result && result.error().code == ErrorCode::conflict) {
-    co_return make_error(ErrorCode::io_error, "{}", result.error().message);
+    co_return make_unknown_outcome(result.error());
   }
   co_return result;
 }
@@ -100,12 +109,12 @@ Task<Result<void>> VolumeWriter::queue_patch(uint64_t block_number, Patch patch,
                                    {0, kBlockSize, get_block_data(patch.data, position)}));
     }
   }
-  Result<void> result;
+  WriteOutcome outcome;
   for (const std::shared_ptr<Batch>& batch : batches) {
     if (!batch->result) co_await batch->completed.wait();
-    if (result) result = *batch->result;
+    outcome.add_part(*batch->result);
   }
-  co_return result;
+  co_return outcome.get_result();
 }
 
 std::shared_ptr<VolumeWriter::Batch> VolumeWriter::join_batch(uint64_t block_number, Patch patch) {
@@ -153,37 +162,68 @@ Task<void> VolumeWriter::run_batch(uint64_t first_block_number, std::shared_ptr<
 
 Task<Result<void>> VolumeWriter::save_batch(uint64_t block_number, const Batch& batch) {
   const uint32_t block_count = batch.patches.front().count_blocks();
+  std::optional<Version> sent_version;
   Buffer data = EVAC_CO_TRY(co_await merge_patches(block_number, batch));
-  const Result<void> result = co_await write_above_fence(block_number, block_count, data);
-  for (uint32_t position = 0; position < block_count; ++position) {
+  Result<void> result;
+  for (size_t attempt = 0; attempt < kMaximumVersionAttempts; ++attempt) {
+    const Version version{std::to_underlying(generation_), ++write_count_};
+    result = co_await blocks_.write(block_number, block_count, version, data, generation_,
+                                    &sent_version);
+    if (result || result.error().code != ErrorCode::conflict) break;
+    // A writer that was restored from a snapshot reuses a version, and has an outdated base.
+    Result<Buffer> merged = co_await merge_patches(block_number, batch);
+    if (!merged) {
+      result = std::unexpected(merged.error());
+      break;
+    }
+    data = *std::move(merged);
+    result.error().code = ErrorCode::io_error;
+  }
+  if (is_refusal(result)) {
+    result = co_await resolve_refusal(result.error(), block_number, block_count, sent_version);
+  }
+  if (!is_refusal(result)) record_result(block_number, batch, std::move(data), result.has_value());
+  co_return result;
+}
+
+void VolumeWriter::record_result(uint64_t block_number, const Batch& batch, Buffer data,
+                                 bool is_saved) {
+  for (uint32_t position = 0; position < batch.patches.front().count_blocks(); ++position) {
     const uint64_t number = block_number + position;
     take_cached_block(number);
     if (failed_blocks_.erase(number) > 0) failed_contents_.erase(number);
-    if (result) continue;
+    if (is_saved) continue;
     failed_blocks_.insert(number);
     if (failed_contents_.size() < kMaximumFailedContents) {
       // The caller's buffer is copied, so that the caller can reuse it.
       failed_contents_[number] = Buffer::copy_from(get_block_data(data, position).get_span());
     }
   }
-  if (result && !covers_block(batch.patches.front())) {
+  if (is_saved && !covers_block(batch.patches.front())) {
     if (cached_blocks_.size() == kMaximumCachedBlocks) cached_blocks_.erase(cached_blocks_.begin());
     cached_blocks_.push_back({block_number, std::move(data), blocks_.get_epoch(block_number)});
   }
-  co_return result;
 }
 
-Task<Result<void>> VolumeWriter::write_above_fence(uint64_t first_block_number,
-                                                   uint32_t block_count, Buffer data) {
-  for (size_t attempt = 1;; ++attempt) {
-    const Version version{std::to_underlying(generation_), ++write_count_};
-    const Result<void> result =
-        co_await blocks_.write(first_block_number, block_count, version, data, generation_);
-    if (result || result.error().code != ErrorCode::conflict) co_return result;
-    if (attempt == kMaximumVersionAttempts) {
-      co_return make_error(ErrorCode::io_error, "{}", result.error().message);
-    }
+Task<Result<void>> VolumeWriter::resolve_refusal(Error refusal, uint64_t block_number,
+                                                 uint32_t block_count,
+                                                 std::optional<Version> sent_version) {
+  if (refusal.code == ErrorCode::fenced) fence(refusal);
+  if (!sent_version) co_return std::unexpected(refusal);
+  if (is_shared_ || refusal.code != ErrorCode::fenced || !blocks_.can_settle()) {
+    co_return make_unknown_outcome(refusal);
   }
+  EVAC_CO_TRY(co_await run_concurrently(
+      block_count, block_count, [&](size_t position) -> Task<Result<void>> {
+        const auto settlement = co_await run_with_timeout(
+            kDiscardTimeout,
+            blocks_.settle_block(block_number + position, generation_, SettlingGoal::decided));
+        if (settlement && settlement->is_final && settlement->source_version < *sent_version) {
+          co_return {};
+        }
+        co_return make_unknown_outcome(refusal);
+      }));
+  co_return std::unexpected(refusal);
 }
 
 Task<Result<Buffer>> VolumeWriter::read_base(uint64_t block_number) {
@@ -198,6 +238,11 @@ Task<Result<Buffer>> VolumeWriter::read_base(uint64_t block_number) {
                          "write refused: another writer has written block={} of volume={} "
                          "(generation={} is below {}); reconnect to write",
                          block_number, blocks_.get_volume(), generation_, block.version.major);
+  }
+  if (blocks_.can_settle() && settler_->is_provisional(block_number)) {
+    co_return make_error(ErrorCode::no_space,
+                         "no index space to settle block={} of volume={} for a partial write",
+                         block_number, blocks_.get_volume());
   }
   if (failed_blocks_.contains(block_number)) {
     block = EVAC_CO_TRY(co_await blocks_.find_highest_block(block_number, generation_, block));

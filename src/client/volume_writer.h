@@ -62,9 +62,12 @@ class VolumeWriter {
   /// Saves `batch`, or without one the block's next batch, and then starts those that follow it.
   Task<void> run_batch(uint64_t first_block_number, std::shared_ptr<Batch> batch);
   Task<Result<void>> save_batch(uint64_t block_number, const Batch& batch);
-  /// Takes a new version if the extent's write fence overtakes the write.
-  Task<Result<void>> write_above_fence(uint64_t first_block_number, uint32_t block_count,
-                                       Buffer data);
+  /// Updates what the writer knows about the blocks after their write of `data` has ended.
+  void record_result(uint64_t block_number, const Batch& batch, Buffer data, bool is_saved);
+  /// Returns `refusal` if the write never takes effect, and otherwise an unknown outcome.
+  /// `sent_version` is its lowest version that a replica can have stored.
+  Task<Result<void>> resolve_refusal(Error refusal, uint64_t block_number, uint32_t block_count,
+                                     std::optional<Version> sent_version);
   /// Returns the contents to which a partial write applies; see "Partial writes" in
   /// docs/protocol.md.
   Task<Result<Buffer>> read_base(uint64_t block_number);

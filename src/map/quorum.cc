@@ -1,13 +1,6 @@
 #include "map/quorum.h"
 
 namespace evac {
-namespace {
-
-/// The major part of a shared volume's version is a time in nanoseconds, and no generation, which
-/// is a map revision, comes near this. A wrong clock that is below it only causes a repeated read.
-constexpr uint64_t kMinimumSharedMajor = uint64_t{1} << 48U;
-
-}  // namespace
 
 bool share_majority(const ReplicaSet& first, const ReplicaSet& second) {
   const size_t shared_count =
@@ -73,10 +66,33 @@ bool Quorum::has_lowest_read_floor() const {
   return sort_answers(entry_.current, true).size() == kReplicaCount;
 }
 
-bool Quorum::is_final() const {
-  return get_read_floor() && is_visible(get_highest_version()) &&
-         std::ranges::all_of(entry_.get_members(),
+bool Quorum::is_agreed(Version version) const {
+  const auto is_agreeing = [&](DiskId disk) {
+    if (!is_holder(disk, version)) return false;
+    const Version held = find_answer(disk)->version;
+    return held == version || (held.major == version.major && !is_ballot(held));
+  };
+  return std::cmp_greater_equal(std::ranges::count_if(entry_.current, is_agreeing), kMajority);
+}
+
+bool Quorum::permits_fenced_copy(Version version) const {
+  // Under the union rule, too few members are verified for a ballot.
+  const std::optional<Version> floor = get_read_floor();
+  return !floor || version < *floor || is_agreed(version);
+}
+
+Version Quorum::get_proposal_floor() const {
+  // A version that two of `next` hold is agreed after the cutover.
+  return std::max(*get_read_floor(), sort_answers(entry_.get_write_set(), false)[1].version);
+}
+
+bool Quorum::has_all_answers() const {
+  return std::ranges::all_of(entry_.get_members(),
                              [&](DiskId disk) { return is_holder(disk, Version{}); });
+}
+
+bool Quorum::is_final() const {
+  return get_read_floor() && is_visible(get_highest_version()) && has_all_answers();
 }
 
 bool Quorum::depends_on_later_owner(Version version) const {

@@ -3,6 +3,7 @@
 #include <functional>
 #include <optional>
 
+#include "map/ballot.h"
 #include "map/extent_entry.h"
 #include "map/records.h"
 
@@ -21,8 +22,11 @@ struct ReplicaResponse {
   bool is_salvaged = false;
 };
 
-/// True for a version with which an owner settles a block; its writes have counters from 1.
-inline bool is_settling_version(Version version) { return version.minor == 0; }
+/// True for a ballot, and for the version with which an owner settles a block before format 3. Its
+/// writes have counters from 1.
+inline bool is_settling_version(Version version) {
+  return version.minor == 0 || is_ballot(version);
+}
 
 /// True if every majority of one set includes a member of the other.
 bool share_majority(const ReplicaSet& first, const ReplicaSet& second);
@@ -51,13 +55,22 @@ class Quorum {
   std::optional<Version> get_read_floor() const;
   /// True if three verified members of `current` answered, so that no answer can lower the floor.
   bool has_lowest_read_floor() const;
+  /// True if a majority of `current` holds `version`, or a later write of its writer. No ballot can
+  /// then discard it.
+  bool is_agreed(Version version) const;
+  /// True if a synchronization may copy `version` although its generation is fenced.
+  bool permits_fenced_copy(Version version) const;
+  /// Returns the lowest version whose contents a ballot may have. Precondition:
+  /// `has_read_quorum()`.
+  Version get_proposal_floor() const;
+  bool has_all_answers() const;
   /// True if every member has answered and the highest version is visible, so that only a write
   /// that no member has admitted yet can change what reads return.
   bool is_final() const;
   /// True if `version` is visible only through the writes of a later owner, who may have
   /// discarded it.
   bool depends_on_later_owner(Version version) const;
-  /// Returns the highest reported version with which an owner has settled the block, or zero. It
+  /// Returns the highest reported version under which the block was settled, or zero. It
   /// may have discarded a lower one that is visible.
   Version get_settling_version() const;
   /// True if the extent is not moving, and its three members are verified and hold one version.

@@ -26,6 +26,7 @@ bool is_permitted(std::string_view role, Method method) {
       return is_writer;
     case Method::read_block:
     case Method::read_range:
+    case Method::settle_block:
     case Method::prefetch_blocks:
     case Method::await_read_start:
     case Method::cancel_read:
@@ -41,6 +42,8 @@ bool is_permitted(std::string_view role, Method method) {
     case Method::get_table:
       return is_volume_user || is_storage || is_controller;
     case Method::fetch_blocks:
+    case Method::prepare_block:
+    case Method::accept_block:
     case Method::pull_chunk:
     case Method::retain_batches:
     case Method::get_cluster:

@@ -34,6 +34,9 @@ enum class Method : uint16_t {
   discover_devices = 60,
   measure_volumes = 65,
   check_reservation = 66,
+  settle_block = 90,
+  prepare_block = 91,
+  accept_block = 92,
 
   // Served by controllers, for storage shards.
   get_cluster = 100,

@@ -92,6 +92,8 @@ struct WriteBlockRequest {
   bool is_write_back = false;
   /// The generation that a shared volume had when the sender opened it.
   std::optional<Generation> shared_generation;
+  /// The version of a write-back is agreed (Quorum::is_agreed), so a further copy decides nothing.
+  bool is_agreed = false;
 };
 
 /// A write-back for which the replica fetches the block from `source`, a member that holds

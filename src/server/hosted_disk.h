@@ -7,6 +7,7 @@
 
 #include "disk/engine/block_store.h"
 #include "protocol/shard_messages.h"
+#include "runtime/key_locks.h"
 #include "server/map_mirror.h"
 #include "server/replica/disk_monitor.h"
 
@@ -71,6 +72,10 @@ struct Replica {
   std::optional<Version> reverted_version;
   /// Above the revision of every answer that can have reported a reverted version.
   Revision reversion_revision = Revision::none;
+  /// By index, the highest ballots that were promised and have not been stored or overwritten.
+  std::map<uint32_t, Version> promises;
+  /// By index, the blocks that this replica is settling.
+  KeyLocks settling_locks;
   /// Oldest first.
   IntrusiveList<AdmittedWrite> admitted_writes;
   Signal write_completed;

@@ -15,6 +15,7 @@ VOLUME_METHODS = {
     "lookup_disks", "replace_replica", "report_latency", "list_volumes", "offer_entry",
     "await_read_start", "cancel_read", "repair_block", "release_volume", "mark_settled",
     "report_sessions", "read_range", "write_range", "prefetch_blocks", "list_volume_usage",
+    "settle_block",
 }
 WRITER_METHODS = {
     "write_block", "attach_volume", "replace_replica", "offer_entry", "release_volume",
@@ -23,6 +24,7 @@ WRITER_METHODS = {
 SHARD_METHODS = {
     "fetch_blocks", "pull_chunk", "retain_batches", "get_cluster", "register_disks", "heartbeat",
     "check_identity", "exchange_keys", "record_disk_key", "raise_fence", "append_audit",
+    "prepare_block", "accept_block",
 }
 SERVER_METHODS = {"watch_revocations", "report_process"}
 CONTROLLER_METHODS = {

@@ -21,7 +21,6 @@ Operation make_write(WriteId id, int start, int end, SegmentRange range = {}) {
 Operation make_failed_write(WriteId id, int start, int end) {
   Operation write = make_write(id, start, end);
   write.is_successful = false;
-  write.is_missable = true;
   return write;
 }
 
@@ -33,12 +32,8 @@ Operation make_read(WriteId id, int start, int end) {
   return make_read({id, id, id, id}, start, end);
 }
 
-/// Also checks that both models of partial writes agree.
 bool is_linearizable(const std::vector<Operation>& operations) {
-  const bool is_valid = check_linearizability(operations, PartialWrites::atomic).has_value();
-  EXPECT_EQ(check_linearizability(operations, PartialWrites::read_then_write).has_value(),
-            is_valid);
-  return is_valid;
+  return check_linearizability(operations).has_value();
 }
 
 TEST(LinearizabilityTest, AcceptsEitherOrderOfConcurrentWrites) {
@@ -82,15 +77,10 @@ TEST(LinearizabilityTest, AcceptsLateEffectOfFailedWriteOnlyOnSharedVolume) {
   EXPECT_FALSE(is_linearizable(history));
 }
 
-TEST(LinearizabilityTest, LetsPartialWriteUndoOnlyFailedWriteFirstReadDuringIt) {
+TEST(LinearizabilityTest, RejectsPartialWriteThatUndoesAWriteWhichWasRead) {
   const std::vector undone = {make_failed_write(1, 1, 2), make_write(2, 5, 8, {0, 1}),
                               make_read(1, 6, 7), make_read({2, 0, 0, 0}, 9, 10)};
-  EXPECT_FALSE(check_linearizability(undone, PartialWrites::atomic));
-  EXPECT_TRUE(check_linearizability(undone, PartialWrites::read_then_write));
-
-  std::vector within_write_set = undone;
-  within_write_set[0].is_missable = false;
-  EXPECT_FALSE(is_linearizable(within_write_set));
+  EXPECT_FALSE(is_linearizable(undone));
   std::vector read_earlier = undone;
   read_earlier[2] = make_read(1, 3, 4);
   EXPECT_FALSE(is_linearizable(read_earlier));
@@ -100,8 +90,7 @@ TEST(LinearizabilityTest, LetsPartialWriteUndoOnlyFailedWriteFirstReadDuringIt) 
 }
 
 bool is_valid_with_double_loss(const std::vector<Operation>& operations, int loss_time) {
-  return check_history(operations, PartialWrites::read_then_write, std::array{Duration(loss_time)})
-      .has_value();
+  return check_history(operations, std::array{Duration(loss_time)}).has_value();
 }
 
 TEST(DoubleLossTest, AcceptsLossOfUnacknowledgedWriteOnlyAtThatInstant) {
@@ -158,7 +147,6 @@ TEST(CheckerExceptionsTest, RejectEveryRandomHistoryWithStaleRead) {
       const int start = draw_integer(16);
       writes.push_back(make_write(id, start, start + draw_integer(6), kRanges[draw_integer(3)]));
       writes.back().is_successful = random.draw_bool(0.5);
-      writes.back().is_missable = true;
     }
     std::vector history = writes;
     bool has_stale_read = false;
@@ -172,7 +160,7 @@ TEST(CheckerExceptionsTest, RejectEveryRandomHistoryWithStaleRead) {
     const bool is_valid = is_valid_with_double_loss(history, draw_integer(30));
     ASSERT_FALSE(is_valid && has_stale_read) << "trial=" << trial;
     stale_count += has_stale_read ? 1 : 0;
-    exception_count += is_valid && !check_linearizability(history, PartialWrites::atomic) ? 1 : 0;
+    exception_count += is_valid && !check_linearizability(history) ? 1 : 0;
   }
   EXPECT_GT(stale_count, 0);
   EXPECT_GT(exception_count, 0);
@@ -190,8 +178,8 @@ TEST(LinearizabilityTest, UsesEachOfManyFailedTrimsOnce) {
 }
 
 TEST(LinearizabilityTest, NamesFirstViolatingOperation) {
-  const Result<void> result = check_linearizability(
-      {make_write(1, 1, 2), make_read(5, 3, 4), make_read(6, 5, 6)}, PartialWrites::atomic);
+  const Result<void> result =
+      check_linearizability({make_write(1, 1, 2), make_read(5, 3, 4), make_read(6, 5, 6)});
   ASSERT_FALSE(result);
   EXPECT_TRUE(result.error().message.contains("[5, 5, 5, 5]")) << result.error().message;
 }

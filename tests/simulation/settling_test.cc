@@ -1,40 +1,13 @@
-// The rules of "Settling" in docs/protocol.md.
+// How an owner settles blocks before the switch to format 3; see docs/takeover.md.
 
-#include "simulation/scripted_gateways.h"
+#include "simulation/scripted_takeover.h"
 
 namespace evac::simulation {
 namespace {
 
-class SettlingTest : public ScriptedGatewaysTest {
+class SettlingTest : public ScriptedTakeoverTest {
  protected:
-  static constexpr int kAcknowledgedValue = 1;
-  static constexpr int kAbandonedValue = 7;
-
-  /// Runs `script` after the eviction of an owner whose last write reached only `get_holder()`.
-  void run_after_eviction(const std::function<Task<Result<void>>(VolumeClient&)>& script) {
-    run_gateways([&](VolumeClient& gateway, VolumeClient& other) -> Task<Result<void>> {
-      const Connection owner = co_await connect(gateway, "a");
-      EVAC_CO_TRY(co_await owner->write(0, make_block(kAcknowledgedValue)));
-      abandoned_version_ = {std::to_underlying(get_record().generation), 2};
-      EVAC_CO_TRY(co_await write_block(gateway, entry.current[0], get_record().generation,
-                                       kAbandonedValue, abandoned_version_.minor));
-      co_await fence_volume(other);
-      co_return co_await script(other);
-    });
-  }
-
-  Machine& get_holder() { return get_server(entry.current[0]); }
-
-  /// Copies the abandoned write to a second replica, as a synchronization can.
-  Task<void> spread_abandoned_write() {
-    VolumeClient client(*client_network, {.controllers = cluster.get_controller_addresses()});
-    std::ignore = co_await call_replica(
-        client, entry.current[1], Generation::none,
-        RepairBlockRequest{.version = abandoned_version_, .source = entry.current[0]});
-  }
-
- private:
-  Version abandoned_version_;
+  SettlingTest() { create_cluster_of_format_2(); }
 };
 
 TEST_F(SettlingTest, NoReadSpreadsAWriteThatOnlyOneReplicaHolds) {
@@ -53,14 +26,7 @@ TEST_F(SettlingTest, OwnerRewritesDivergentBlocksWithoutReadingThem) {
     co_await sleep_for(kStartTime);
     EXPECT_FALSE(get_record().is_settled());
     EVAC_CO_TRY(co_await owner->write(kBlockSize, make_block(2)));
-    co_await sleep_for(kStartTime);
-    EXPECT_TRUE(get_record().is_settled());
-    for (const DiskId disk : entry.current) {
-      const auto read =
-          EVAC_CO_TRY(co_await call_replica(gateway, disk, Generation::none, ReadBlockRequest{}));
-      EXPECT_EQ(read.block.data.get_span().back(), std::byte{kAcknowledgedValue});
-    }
-    co_return {};
+    co_return co_await expect_settled(gateway);
   });
 }
 

@@ -35,7 +35,6 @@ struct Progress {
   std::atomic<uint64_t> started_count;
   std::atomic<uint64_t> passed_count;
   std::atomic<uint64_t> failed_count;
-  std::atomic<uint64_t> undone_write_count;
   std::atomic<uint64_t> request_count;
   std::atomic<uint64_t> cutover_count;
   std::atomic<uint64_t> floor_count;
@@ -55,7 +54,6 @@ void run_seed(const Options& options, Progress& progress, uint64_t seed) {
     result.failure = "a second run has another trace hash";
   }
   if (options.seed_count == 1) fmt::print("seed={} trace_hash={:016x}\n", seed, result.trace_hash);
-  progress.undone_write_count += result.has_undone_write ? 1 : 0;
   progress.request_count += result.request_count;
   progress.cutover_count += result.cutover_count;
   progress.floor_count += result.floor_count;
@@ -82,10 +80,9 @@ void print_summary(const Progress& progress) {
   rusage usage{};
   ::getrusage(RUSAGE_CHILDREN, &usage);
   fmt::print(
-      "passed={} failed={} undone_write={} requests={} cutovers={} floors={} virtual_seconds={} "
+      "passed={} failed={} requests={} cutovers={} floors={} virtual_seconds={} "
       "cpu_seconds={}\n",
-      progress.passed_count.load(), progress.failed_count.load(),
-      progress.undone_write_count.load(), progress.request_count.load(),
+      progress.passed_count.load(), progress.failed_count.load(), progress.request_count.load(),
       progress.cutover_count.load(), progress.floor_count.load(),
       progress.virtual_milliseconds / 1000, usage.ru_utime.tv_sec + usage.ru_stime.tv_sec);
 }

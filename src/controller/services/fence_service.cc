@@ -83,22 +83,16 @@ Task<Result<FenceVolumeRequest::Response>> FenceService::fence_volume(
       }));
 
   std::vector<std::string> servers = co_await wait_for_fence(controller_, request.volume, revision);
-  if (servers.empty()) co_await wait_for_writers(request.volume, revision);
+  if (servers.empty()) co_await wait_for_writers(request.volume);
   // A purged volume has no entries, although lagging servers can still serve it.
   EVAC_CO_TRY(find_ready_volume(controller_.get_map(), request.volume));
   co_return FenceVolumeRequest::Response{std::move(servers)};
 }
 
-Task<void> FenceService::wait_for_writers(VolumeId id, Revision revision) const {
-  const auto is_lagging = [&](const FleetDisk& disk) {
-    return !disk.record.is_lost() && disk.session->revision < revision;
-  };
+Task<void> FenceService::wait_for_writers(VolumeId id) const {
   for (const TimePoint deadline = get_now() + kReportLifetime; get_now() < deadline;) {
     const VolumeRecord* volume = controller_.get_map().find_volume(id);
-    if (volume == nullptr || !sessions_.has_fenced_writer(*volume) ||
-        std::ranges::none_of(controller_.fleet.get_disks(), is_lagging)) {
-      break;
-    }
+    if (volume == nullptr || !sessions_.has_fenced_writer(*volume)) break;
     co_await sleep_for(kWriterCheckInterval);
   }
 }

@@ -17,9 +17,9 @@ class FenceService {
   Task<Result<EmptyResponse>> unfence_volume(const UnfenceVolumeRequest& request,
                                              const RpcServer::Peer& peer);
 
-  /// While a server lacks `revision`, and so would store their writes, waits briefly until the
-  /// evicted writers have learned of the fence, and refuse writes without sending them.
-  Task<void> wait_for_writers(VolumeId id, Revision revision) const;
+  /// Waits briefly until the evicted writers have learned of the fence. They then refuse writes
+  /// without sending them, so that no later write has an unknown outcome.
+  Task<void> wait_for_writers(VolumeId id) const;
 
   ControllerState& controller_;
   const SessionTable& sessions_;

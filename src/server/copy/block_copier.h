@@ -9,10 +9,18 @@ namespace evac {
 /// The source reads one batch while this disk writes the previous ones.
 class BlockCopier {
  public:
+  /// Called right before a block is stored. The block is skipped unless it returns true.
+  using BlockFilter = std::function<bool(const Block&)>;
+
   /// The arguments must outlive this object.
   BlockCopier(ShardState& shard, HostedDisk& disk, ExtentId extent, const ObservedEntry& observed,
-              SynchronizationJob& job)
-      : shard_(shard), disk_(disk), extent_(extent), observed_(observed), job_(job) {}
+              SynchronizationJob& job, BlockFilter filter)
+      : shard_(shard),
+        disk_(disk),
+        extent_(extent),
+        observed_(observed),
+        job_(job),
+        filter_(std::move(filter)) {}
 
   /// Fetches `indices` in order and stores them durably, except those that `source` cannot read.
   /// Fails with ErrorCode::retry if the job is paused, has no waiter or prefers another source, and
@@ -38,6 +46,7 @@ class BlockCopier {
   ExtentId extent_;
   const ObservedEntry& observed_;
   SynchronizationJob& job_;
+  BlockFilter filter_;
   /// The last batch shared a slow link with a more urgent copy.
   size_t batch_blocks_ = shard_.copy_target.get_first_batch_blocks();
   bool is_yielding_ = false;

@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "server/copy/block_copier.h"
 #include "server/copy/copy_space.h"
+#include "server/copy/disputed_blocks.h"
 #include "server/copy/read_back.h"
 #include "server/replica/refusal_record.h"
 
@@ -34,7 +35,8 @@ class Synchronization {
         replica_(replica),
         job_(job),
         observed_{replica.entry, std::max(shard.view.get_revision(), replica.offer_revision)},
-        copier_(shard, disk, replica.extent, observed_, job) {}
+        copier_(shard, disk, replica.extent, observed_, job,
+                [this](const Block& block) { return disputes_.admit_block(block); }) {}
 
   Task<Result<void>> run() {
     const ExtentEntry& entry = observed_.entry;
@@ -118,6 +120,7 @@ class Synchronization {
       if (result.error().code != ErrorCode::unavailable) co_return result;
       source_status = std::move(result);
     }
+    EVAC_CO_TRY(co_await disputes_.settle_blocks(missing_));
     // The blocks of a source that failed are not unreadable, so they must not lower the floor.
     if (source_status || (!is_exhaustive && check_missing_blocks(false))) co_return {};
     co_return source_status;
@@ -331,8 +334,9 @@ class Synchronization {
   Replica& replica_;
   SynchronizationJob& job_;
   ObservedEntry observed_;
-  BlockCopier copier_;
   TableSet tables_;
+  DisputedBlocks disputes_{shard_, disk_, replica_, tables_};
+  BlockCopier copier_;
   std::vector<MissingBlock> missing_;
   /// The highest version that this disk had no space for.
   Version omitted_version_;

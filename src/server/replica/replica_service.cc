@@ -6,6 +6,8 @@
 #include "protocol/heartbeat_timing.h"
 #include "server/copy/synchronizer.h"
 #include "server/membership.h"
+#include "server/replica/block_promise.h"
+#include "server/replica/block_settler.h"
 #include "server/replica/name_check.h"
 #include "server/replica/refusal_record.h"
 #include "server/replica/scrubber.h"
@@ -28,6 +30,12 @@ Result<void> validate_range(BlockRange range) {
   return make_error(ErrorCode::invalid_argument,
                     "offset={} length={} is no range that starts within a block", range.offset,
                     range.length);
+}
+
+Result<void> check_intact(const Block& block) {
+  if (is_intact(block)) return {};
+  return make_error(ErrorCode::retry, "block of size={} does not match checksum={:#x}",
+                    block.data.size(), block.checksum);
 }
 
 /// The store has verified the whole block, so the new checksum only has to cover the transfer.
@@ -63,6 +71,9 @@ ReplicaService::ReplicaService(ShardState& shard, RpcServer& server)
   disk_requests_.add_method(*this, &ReplicaService::write_range);
   disk_requests_.add_method(*this, &ReplicaService::prefetch_blocks);
   disk_requests_.add_method(*this, &ReplicaService::repair_block);
+  server.add_method(*this, &ReplicaService::settle_block);
+  server.add_method(*this, &ReplicaService::prepare_block);
+  disk_requests_.add_method(*this, &ReplicaService::accept_block);
   server.add_method(*this, &ReplicaService::offer_entry);
   server.add_method(tied_reads_, &TiedReads::await_start);
   server.add_method(tied_reads_, &TiedReads::cancel_read);
@@ -267,10 +278,7 @@ Task<Result<WriteBlockRequest::Response>> ReplicaService::write_blocks(
   for (const WriteBlockRequest& request : writes) {
     const WriteRules rules{shard_, *target.disk, *target.replica, request};
     EVAC_CO_TRY(rules.check_admission());
-    if (!is_intact(request.block)) {
-      co_return make_error(ErrorCode::retry, "block of size={} does not match checksum={:#x}",
-                           request.block.data.size(), request.block.checksum);
-    }
+    EVAC_CO_TRY(check_intact(request.block));
     // A reader of wire format 1 knows no RepairBlockRequest.
     if (request.is_write_back && peer.version > kFirstWireFormatVersion) {
       EVAC_CO_TRY(rules.check_write_back());
@@ -283,6 +291,10 @@ Task<Result<WriteBlockRequest::Response>> ReplicaService::write_blocks(
                           (!is_write_back || peer.version > kFirstWireFormatVersion);
   auto response =
       co_await store_blocks(target, writes, is_limited ? SpaceClass::client : SpaceClass::repair);
+  // The blocks are stored, so this is no refusal. The writer's next attempt gets one.
+  if (!response && response.error().code == ErrorCode::fenced && peer.version >= 3) {
+    response.error().code = ErrorCode::conflict;
+  }
   if (response || response.error().code != ErrorCode::no_space) co_return response;
   // This code makes the reader ask all members, after which it can return a lower version.
   if (is_write_back && is_limited) response.error().code = ErrorCode::fenced;
@@ -313,7 +325,52 @@ Task<Result<RepairBlockRequest::Response>> ReplicaService::repair_block(
                          request.version);
   }
   const WriteBlockRequest write{request.header, fetched.blocks[0], true};
+  if (shard_.view.get_cluster().uses_format_3()) {
+    EVAC_CO_TRY(WriteRules{shard_, *target.disk, *target.replica, write}.check_write_back());
+  }
   co_return co_await store_blocks(target, {&write, 1}, SpaceClass::repair);
+}
+
+Task<Result<SettleBlockRequest::Response>> ReplicaService::settle_block(
+    const SettleBlockRequest& request, const RpcServer::Peer& peer) {
+  const Target target = EVAC_CO_TRY(co_await admit_request(request.header, peer.get()));
+  EVAC_CO_TRY(validate_index(request.index));
+  if (request.goal >= SettlingGoal::local) {
+    co_return make_error(ErrorCode::invalid_argument, "goal={} is no goal of a client",
+                         std::to_underlying(request.goal));
+  }
+  if (target.is_stale()) co_return SettleBlockRequest::Response{make_status(target)};
+  auto response = co_await settle_replica_block(shard_, target.disk->id, *target.replica,
+                                                request.index, request.goal);
+  EVAC_CO_TRY(check_volume_name(shard_.view, request.header));
+  if (target.is_stale()) co_return SettleBlockRequest::Response{make_status(target)};
+  if (response) response->status = make_status(target);
+  co_return response;
+}
+
+Task<Result<PrepareBlockRequest::Response>> ReplicaService::prepare_block(
+    const PrepareBlockRequest& request) {
+  const Target target = EVAC_CO_TRY(co_await admit_request(request.header));
+  EVAC_CO_TRY(validate_index(request.index));
+  if (target.is_stale()) co_return PrepareBlockRequest::Response{make_status(target)};
+  const Version promise = EVAC_CO_TRY(co_await promise_ballot(
+      shard_.view, *target.disk, *target.replica, request.index, request.ballot));
+  EVAC_CO_TRY(find_serving_disk(request.header.disk));
+  co_return PrepareBlockRequest::Response{
+      make_status(target), target.disk->store->get_block_info(target.extent, request.index).version,
+      promise};
+}
+
+Task<Result<AcceptBlockRequest::Response>> ReplicaService::accept_block(
+    const AcceptBlockRequest& request) {
+  const Target target = EVAC_CO_TRY(co_await admit_request(request.header));
+  EVAC_CO_TRY(validate_index(request.block.index));
+  if (target.is_stale()) co_return AcceptBlockRequest::Response{make_status(target)};
+  EVAC_CO_TRY(check_intact(request.block));
+  const WriteBlockRequest write{request.header, request.block, true, {}, request.is_agreed};
+  EVAC_CO_TRY(WriteRules{shard_, *target.disk, *target.replica, write}.check_write_back());
+  co_return co_await store_blocks(target, {&write, 1},
+                                  request.is_optional ? SpaceClass::client : SpaceClass::repair);
 }
 
 Task<Result<WriteBlockRequest::Response>> ReplicaService::store_blocks(
@@ -342,6 +399,7 @@ Task<Result<WriteBlockRequest::Response>> ReplicaService::store_blocks(
   EVAC_CO_TRY(find_serving_disk(request.header.disk));
   EVAC_CO_TRY(result);
   for (const WriteBlockRequest& write : writes) {
+    erase_fulfilled_promise(replica, write.block);
     EVAC_CO_TRY(WriteRules{shard_, *target.disk, replica, write}.check_completion());
   }
   co_return WriteBlockRequest::Response{make_current_status(target)};

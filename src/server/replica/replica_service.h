@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/range_messages.h"
+#include "protocol/settling_messages.h"
 #include "server/replica/disk_request_runner.h"
 #include "server/replica/read_ahead_cache.h"
 #include "server/replica/tied_reads.h"
@@ -50,6 +51,10 @@ class ReplicaService {
       const PrefetchBlocksRequest& request, const RpcServer::Peer& peer);
   Task<Result<RepairBlockRequest::Response>> repair_block(const RepairBlockRequest& request,
                                                           const RpcServer::Peer& peer);
+  Task<Result<SettleBlockRequest::Response>> settle_block(const SettleBlockRequest& request,
+                                                          const RpcServer::Peer& peer);
+  Task<Result<PrepareBlockRequest::Response>> prepare_block(const PrepareBlockRequest& request);
+  Task<Result<AcceptBlockRequest::Response>> accept_block(const AcceptBlockRequest& request);
   Task<Result<OfferEntryRequest::Response>> offer_entry(const OfferEntryRequest& request,
                                                         const RpcServer::Peer& peer);
   Task<Result<GetTableRequest::Response>> get_table(const GetTableRequest& request,

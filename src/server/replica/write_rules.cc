@@ -1,6 +1,7 @@
 #include "server/replica/write_rules.h"
 
 #include "map/quorum.h"
+#include "server/replica/block_promise.h"
 
 namespace evac {
 
@@ -28,14 +29,16 @@ Result<void> WriteRules::check_completion() const {
 
 Result<void> WriteRules::check_write_back() const {
   const Version version = request.block.version;
+  const Generation generation = shard.view.get_generation(replica.extent.volume);
+  if (version <= get_stored_version() || !is_fenced_version(version, generation)) return {};
   const bool has_all_writes = replica.is_verified &&
                               contains_disk(replica.entry.current, disk.id) &&
                               contains_disk(replica.entry.get_write_set(), disk.id);
-  const Generation generation = shard.view.get_generation(replica.extent.volume);
-  if (!has_all_writes || version <= get_stored_version() ||
-      Generation{version.major} >= generation) {
-    return {};
-  }
+  const bool is_permitted =
+      shard.view.get_cluster().uses_format_3() || is_ballot(version)
+          ? is_ballot_promised(shard.view, disk, replica, request.block.index, version)
+          : !has_all_writes;
+  if (is_permitted || request.is_agreed) return {};
   return make_error(ErrorCode::fenced, "write-back refused: version={} is fenced", version);
 }
 

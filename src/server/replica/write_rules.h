@@ -8,7 +8,7 @@ namespace evac {
 struct WriteRules {
   Result<void> check_admission() const;
   Result<void> check_completion() const;
-  /// Refuses the write-back of a version whose writer may have been told that it was refused.
+  /// Refuses the write-back of a fenced version that a takeover may have discarded.
   Result<void> check_write_back() const;
 
   ShardState& shard;

@@ -65,23 +65,10 @@ void CopyMonitor::check_all_blocks() {
   for (auto& [address, block] : blocks_) check_block(address, block);
 }
 
-bool CopyMonitor::is_missable(BlockAddress address, WriteId id, Duration start) const {
-  // The versions of a deleted volume are forgotten.
-  if (deleted_volumes_.contains(address.extent.volume)) return true;
-  const auto block = blocks_.find(address);
-  return block != blocks_.end() &&
-         std::ranges::any_of(block->second.versions, [&](const auto& version) {
-           const WrittenVersion& written = version.second;
-           return written.is_missable && written.time >= start &&
-                  std::ranges::count(written.value, id) > 0;
-         });
-}
-
 void CopyMonitor::exempt_disk(Uuid disk) {
   DiskContents& contents = disks_.at(disk);
   if (!contents.exempt_versions) contents.exempt_versions.emplace();
   update_exempt_versions(contents);
-  for (auto& [address, block] : blocks_) mark_missable_versions(address, block);
 }
 
 void CopyMonitor::record_data_loss(Uuid disk) {
@@ -223,28 +210,7 @@ size_t CopyMonitor::count_copies(BlockAddress address, Version version, bool cou
   return copy_count;
 }
 
-void CopyMonitor::mark_missable_versions(BlockAddress address, BlockRecord& block) {
-  const ExtentEntry* entry = map_.find_entry(address.extent);
-  if (entry == nullptr || block.versions.rbegin()->first <= block.acknowledged_version) return;
-  Version certain_version;
-  std::vector<Version> other_versions;
-  for (const DiskId id : entry->get_members()) {
-    const DiskContents& disk = disks_.at(map_.get_disks().at(id).uuid);
-    const Version version = get_durable_version(disk, address);
-    if (!disk.exempt_versions && contains_disk(entry->current, id) &&
-        contains_disk(entry->get_write_set(), id)) {
-      certain_version = std::max(certain_version, version);
-    } else {
-      other_versions.push_back(version);
-    }
-  }
-  for (const Version version : other_versions) {
-    if (version > certain_version) block.versions.at(version).is_missable = true;
-  }
-}
-
 void CopyMonitor::check_block(BlockAddress address, BlockRecord& block) {
-  mark_missable_versions(address, block);
   const size_t copy_count = count_copies(address, block.acknowledged_version, true);
   if (copy_count >= kReplicaCount) return;
   simulator_.report_failure(

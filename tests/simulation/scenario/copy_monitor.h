@@ -33,9 +33,6 @@ class CopyMonitor : public StoreObserver {
   std::optional<Version> find_first_version(BlockAddress address, WriteId id) const;
   void remove_volume(VolumeId volume);
   void check_all_blocks();
-  /// True if the write `id` (0 for zeros), started at `start`, was once stored but on no intact
-  /// disk of both `current` and the write set. Only those disks must answer before a partial write.
-  bool is_missable(BlockAddress address, WriteId id, Duration start) const;
 
   void exempt_disk(Uuid disk);
   /// From now on the disk holds nothing, unless a store opens it again.
@@ -64,7 +61,6 @@ class CopyMonitor : public StoreObserver {
     BlockValue value{};
     /// When a higher version was first acknowledged.
     Duration superseded_time;
-    bool is_missable = false;
   };
   struct BlockRecord {
     std::map<Version, WrittenVersion> versions = {{Version{}, {0s, {}, Duration::max()}}};
@@ -88,7 +84,6 @@ class CopyMonitor : public StoreObserver {
   }
   void update_exempt_versions(DiskContents& disk);
   size_t count_copies(BlockAddress address, Version version, bool counts_exempt);
-  void mark_missable_versions(BlockAddress address, BlockRecord& block);
   void check_block(BlockAddress address, BlockRecord& block);
 
   Simulator& simulator_;

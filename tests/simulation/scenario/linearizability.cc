@@ -18,10 +18,6 @@ BlockValue apply_value(const Operation& operation, BlockValue value) {
   return value;
 }
 
-bool is_partial_write(const Operation& operation) {
-  return operation.is_write && operation.range.get_size() < kBlockSize;
-}
-
 bool supersedes(const Operation& write, const Operation& abandoned) {
   return write.is_write && write.is_successful && !abandoned.is_successful && write.attachment &&
          abandoned.end < write.start && write.attachment->is_at_least(*abandoned.attachment);
@@ -31,7 +27,6 @@ bool supersedes(const Operation& write, const Operation& abandoned) {
 bool can_replace(const Operation& first, const Operation& second) {
   return first.is_write && !first.is_successful && first.value == second.value &&
          first.range.first == second.range.first && first.range.end == second.range.end &&
-         first.is_missable == second.is_missable &&
          (!first.attachment ||
           (first.end <= second.end && first.attachment->open_end == second.attachment->open_end));
 }
@@ -40,8 +35,8 @@ bool can_replace(const Operation& first, const Operation& second) {
 /// value that a remaining read returned is never overwritten for good.
 class LinearizationSearch {
  public:
-  LinearizationSearch(std::vector<Operation> operations, PartialWrites model)
-      : operations_(std::move(operations)), model_(model) {
+  explicit LinearizationSearch(std::vector<Operation> operations)
+      : operations_(std::move(operations)) {
     std::erase_if(operations_,
                   [](const auto& read) { return !read.is_write && !read.is_successful; });
     for (const Operation& operation : operations_) count_reads(operation, 1);
@@ -53,77 +48,49 @@ class LinearizationSearch {
   bool find_linearization() { return search_from({}); }
 
  private:
-  /// A value that only unsuccessful writes have replaced, and the latest time of that.
-  struct Base {
-    BlockValue value;
-    Duration replacement_time;
-  };
-  struct State {
-    BlockValue value{};
-    /// What a partial write may have read, apart from `value`.
-    std::vector<Base> bases;
-  };
   /// The operations that may come next, the successful ones first, and the time by which one must.
   struct Frontier {
     std::vector<size_t> indices;
     Duration deadline = Duration::max();
   };
 
-  bool search_from(const State& state) {
+  bool search_from(const BlockValue& state) {
     if (!visited_.insert(compute_hash(state)).second) return false;
     const Frontier frontier = find_frontier();
     if (frontier.deadline == Duration::max()) return true;
     for (const size_t index : frontier.indices) {
       const Operation& read = operations_[index];
-      if (!read.is_write && apply_value(read, state.value) == state.value) {
+      if (!read.is_write && apply_value(read, state) == state) {
         return try_operation(index, state);
       }
     }
     return std::ranges::any_of(frontier.indices, [&](size_t index) {
-      const Operation& write = operations_[index];
-      if (!write.is_write) return false;
-      if (!is_unread_[index] && !is_redundant(index, state, frontier) &&
-          try_write(index, state.value, state, frontier)) {
-        return true;
-      }
-      return is_partial_write(write) && std::ranges::any_of(state.bases, [&](const Base& base) {
-               return write.start <= base.replacement_time &&
-                      try_write(index, base.value, state, frontier);
-             });
+      return operations_[index].is_write && !is_unread_[index] &&
+             !is_redundant(index, state, frontier) && try_write(index, state);
     });
   }
 
   /// True for an unsuccessful write that changes nothing, or for which an earlier one can stand in.
   /// Unsuccessful trims are all alike, so the search would otherwise try every subset of them.
-  bool is_redundant(size_t index, const State& state, const Frontier& frontier) const {
+  bool is_redundant(size_t index, const BlockValue& state, const Frontier& frontier) const {
     const Operation& write = operations_[index];
     if (write.is_successful) return false;
-    return apply_value(write, state.value) == state.value ||
+    return apply_value(write, state) == state ||
            std::ranges::any_of(frontier.indices, [&](size_t other) {
              return other < index && can_replace(operations_[other], write);
            });
   }
 
-  bool try_write(size_t index, const BlockValue& base, const State& state,
-                 const Frontier& frontier) {
-    State next{apply_value(operations_[index], base)};
-    if (!operations_[index].is_successful && operations_[index].is_missable &&
-        model_ == PartialWrites::read_then_write &&
-        std::ranges::any_of(frontier.indices, [&](size_t other) {
-          return other != index && is_partial_write(operations_[other]);
-        })) {
-      next.bases = state.bases;
-      next.bases.push_back({state.value, frontier.deadline});
-      return try_operation(index, next);
-    }
+  bool try_write(size_t index, const BlockValue& state) {
+    const BlockValue next = apply_value(operations_[index], state);
     for (size_t segment = 0; segment < kSegmentCount; ++segment) {
-      const WriteId id = state.value[segment];
-      if (id != 0 && id != next.value[segment] && remaining_reads_[{id, segment}] > 0) return false;
+      const WriteId id = state[segment];
+      if (id != 0 && id != next[segment] && remaining_reads_[{id, segment}] > 0) return false;
     }
     return try_operation(index, next);
   }
 
-  bool try_operation(size_t index, const State& next) {
+  bool try_operation(size_t index, const BlockValue& next) {
     const Operation& operation = operations_[index];
     std::vector<size_t> removed = {index};
     for (size_t earlier = 0; earlier < index; ++earlier) {
@@ -176,19 +143,13 @@ class LinearizationSearch {
     }
   }
 
-  uint64_t compute_hash(const State& state) const {
+  uint64_t compute_hash(const BlockValue& state) const {
     uint64_t hash = removed_hash_;
-    for (const WriteId id : state.value) hash = mix_bits(hash + id + 1);
-    for (const Base& base : state.bases) {
-      for (const WriteId id : base.value) {
-        hash = mix_bits(hash + id + base.replacement_time.count());
-      }
-    }
+    for (const WriteId id : state) hash = mix_bits(hash + id + 1);
     return hash;
   }
 
   std::vector<Operation> operations_;
-  PartialWrites model_;
   std::vector<bool> is_unread_;
   std::vector<bool> is_removed_;
   uint64_t removed_hash_ = 0;
@@ -228,9 +189,9 @@ std::string format_operation(const Operation& operation) {
                      to_seconds(operation.end), operation.is_successful);
 }
 
-Result<void> check_linearizability(std::vector<Operation> operations, PartialWrites model) {
+Result<void> check_linearizability(std::vector<Operation> operations) {
   const auto is_linearizable = [&](std::vector<Operation> history) {
-    return LinearizationSearch(std::move(history), model).find_linearization();
+    return LinearizationSearch(std::move(history)).find_linearization();
   };
   if (is_linearizable(operations)) return {};
   std::ranges::sort(operations, {}, &Operation::end);
@@ -241,12 +202,12 @@ Result<void> check_linearizability(std::vector<Operation> operations, PartialWri
                     format_operation(*first_violation));
 }
 
-Result<void> check_history(std::vector<Operation> operations, PartialWrites model,
+Result<void> check_history(std::vector<Operation> operations,
                            std::span<const Duration> double_loss_times) {
   for (const Duration time : double_loss_times) {
     std::vector<Operation> before_loss = operations;
     std::erase_if(before_loss, [&](const auto& read) { return !read.is_write && read.end > time; });
-    EVAC_TRY(check_linearizability(before_loss, model));
+    EVAC_TRY(check_linearizability(before_loss));
 
     const auto is_exempt = [&](const Operation& read) {
       return !read.is_write && read.start <= time &&
@@ -258,11 +219,11 @@ Result<void> check_history(std::vector<Operation> operations, PartialWrites mode
       std::vector<Operation> history = before_loss;
       std::erase_if(history, is_exempt);
       history.push_back(read);
-      EVAC_TRY(check_linearizability(std::move(history), model));
+      EVAC_TRY(check_linearizability(std::move(history)));
     }
     std::erase_if(operations, is_exempt);
   }
-  return check_linearizability(std::move(operations), model);
+  return check_linearizability(std::move(operations));
 }
 
 }  // namespace evac::simulation

@@ -30,30 +30,21 @@ struct Operation {
   Duration end = Duration::max();
   /// Otherwise a read says nothing, and a write may or may not take effect.
   bool is_successful = false;
-  /// A write that a partial write could miss; see CopyMonitor::is_missable.
-  bool is_missable = false;
   /// Absent on a shared volume.
   std::optional<Attachment> attachment;
 };
 
 std::string format_operation(const Operation& operation);
 
-enum class PartialWrites : uint8_t {
-  atomic,
-  /// A partial write reads the block at one instant and writes it at a later one. No successful
-  /// write comes in between, but an unsuccessful one that `is_missable` can, and is then undone.
-  read_then_write,
-};
-
 /// Checks that the operations on one block, initially zeros, are linearizable. An unsuccessful
 /// write can take effect at any later time, except that on an ordinary volume it cannot overwrite a
 /// write that the same or a later attachment started after its end.
-Result<void> check_linearizability(std::vector<Operation> operations, PartialWrites model);
+Result<void> check_linearizability(std::vector<Operation> operations);
 
 /// Like check_linearizability for a run in which two disks died at each of `double_loss_times`,
 /// which ascend. Both copies of a write that was not acknowledged by then may be gone, so a read
 /// that returned such a write does not constrain the reads that end after the loss.
-Result<void> check_history(std::vector<Operation> operations, PartialWrites model,
+Result<void> check_history(std::vector<Operation> operations,
                            std::span<const Duration> double_loss_times);
 
 }  // namespace evac::simulation

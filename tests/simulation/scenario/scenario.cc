@@ -155,11 +155,8 @@ ScenarioResult run_scenario(uint64_t seed) {
   uint64_t cutover_count = 0;
   for (const auto& [key, totals] : testbed.map.get_totals()) cutover_count += totals.cutover_count;
   // A wrong answer is the more informative failure, so it takes precedence.
-  const Result<void> atomic = testbed.workload.check_histories(PartialWrites::atomic);
-  const Result<void> histories =
-      atomic ? atomic : testbed.workload.check_histories(PartialWrites::read_then_write);
+  const Result<void> histories = testbed.workload.check_histories();
   return {.failure = histories ? simulator.get_failure() : histories.error().message,
-          .has_undone_write = histories && !atomic,
           .trace_hash = simulator.get_trace_hash(),
           .request_count = testbed.workload.get_successful_count(),
           .cutover_count = cutover_count,

@@ -9,8 +9,6 @@ namespace evac::simulation {
 struct ScenarioResult {
   /// The first violated check.
   std::optional<std::string> failure;
-  /// A partial write undid an unacknowledged write that had been read; see docs/protocol.md.
-  bool has_undone_write = false;
   uint64_t trace_hash = 0;
   uint64_t request_count = 0;
   uint64_t cutover_count = 0;

@@ -210,7 +210,11 @@ Task<Result<void>> Workload::execute_request(Session& session, Request request) 
   } else if (!ranges->front().is_hole) {
     co_return {};
   }
-  for (Operation* operation : operations) operation->is_successful = result.has_value();
+  for (Operation* operation : operations) {
+    operation->is_successful = result.has_value();
+    // No read may return the bytes of a refused write.
+    if (!result && result.error().code == ErrorCode::fenced) operation->is_write = false;
+  }
   // Closing a connection ends its ownership, also if the map does not show that yet.
   const bool needs_ownership_check = result && (request.is_write || !session.is_closed);
   for (size_t index = 0; needs_ownership_check && index < operations.size(); ++index) {
@@ -226,8 +230,12 @@ void Workload::check_error(Session& session, const Request& request, const Error
                            bool is_success_required) {
   log_message(LogLevel::debug, "request failed: {}", error.message);
   const TestVolume& volume = session.volume;
-  const bool is_fenced = error.code == ErrorCode::fenced && request.is_write &&
-                         ownership_.can_be_refused(session.connection);
+  // The unknown outcome of a write that a takeover has interrupted quotes the refusal.
+  const bool has_refusal =
+      error.code == ErrorCode::fenced ||
+      (error.code == ErrorCode::unavailable && error.message.contains("write refused"));
+  const bool is_fenced =
+      has_refusal && request.is_write && ownership_.can_be_refused(session.connection);
   const bool is_unavailable = is_transient(error.code) || error.code == ErrorCode::io_error ||
                               error.code == ErrorCode::no_space;
   session.is_fenced |= is_fenced;
@@ -317,16 +325,11 @@ Task<void> Workload::verify_volumes(Network& network) {
   }
 }
 
-Result<void> Workload::check_histories(PartialWrites model) const {
+Result<void> Workload::check_histories() const {
   for (const TestVolume& volume : volumes_) {
     for (size_t block = 0; const std::deque<Operation>& history : volume.histories) {
-      std::vector<Operation> operations(history.begin(), history.end());
-      for (Operation& write : operations) {
-        write.is_missable =
-            write.is_write && !write.is_successful &&
-            monitor_.is_missable(get_address(volume, block), write.value[0], write.start);
-      }
-      if (const Result<void> result = check_history(operations, model, double_loss_times_);
+      if (const Result<void> result =
+              check_history({history.begin(), history.end()}, double_loss_times_);
           !result) {
         return make_error(ErrorCode::corrupt, "volume={} block={}: {}", volume.record.id, block,
                           result.error().message);

@@ -44,7 +44,7 @@ class Workload {
   void observe_commit() { ownership_.observe_commit(); }
   /// Two disks died at this instant; see check_history.
   void record_double_loss() { double_loss_times_.push_back(simulator_.get_elapsed()); }
-  Result<void> check_histories(PartialWrites model) const;
+  Result<void> check_histories() const;
   uint64_t get_successful_count() const { return successful_count_; }
 
  private:

@@ -1,0 +1,54 @@
+#pragma once
+
+#include "runtime/task_scope.h"
+
+/// A refusal tells its caller that no byte of the write ever takes effect; see "Refused writes" in
+/// docs/takeover.md.
+namespace evac {
+
+inline bool is_refusal(ErrorCode code) {
+  return code == ErrorCode::fenced || code == ErrorCode::permission_denied;
+}
+
+inline bool is_refusal(const Result<void>& result) {
+  return !result && is_refusal(result.error().code);
+}
+
+/// Returns the error of a write that can take effect despite `cause`.
+inline std::unexpected<Error> make_unknown_outcome(const Error& cause) {
+  return make_error(ErrorCode::unavailable, "the write was interrupted, and can take effect: {}",
+                    cause.message);
+}
+
+/// Combines the results of the parts of one write, which is refused only if every part is.
+class WriteOutcome {
+ public:
+  void add_part(const Result<void>& part) {
+    can_take_effect_ |= !is_refusal(part);
+    if (result_) result_ = part;
+  }
+  Result<void> get_result() const {
+    if (can_take_effect_ && is_refusal(result_)) return make_unknown_outcome(result_.error());
+    return result_;
+  }
+
+ private:
+  Result<void> result_;
+  bool can_take_effect_ = false;
+};
+
+/// Like run_concurrently, but returns the WriteOutcome of the parts that were started.
+template <typename Function>
+Task<Result<void>> run_write_parts(size_t count, size_t concurrency, Function write_part) {
+  if (count == 1) co_return co_await write_part(size_t{0});
+  WriteOutcome outcome;
+  std::ignore =
+      co_await run_concurrently(count, concurrency, [&](size_t index) -> Task<Result<void>> {
+        const Result<void> part = co_await write_part(index);
+        outcome.add_part(part);
+        co_return part;
+      });
+  co_return outcome.get_result();
+}
+
+}  // namespace evac

@@ -1,0 +1,49 @@
+#include "server/copy/disputed_blocks.h"
+
+#include "server/replica/block_settler.h"
+
+namespace evac {
+namespace {
+
+constexpr size_t kBlocksInParallel = 16;
+
+}  // namespace
+
+BlockInfo DisputedBlocks::get_local_block(uint32_t index) const {
+  return disk_.store->get_block_info(replica_.extent, index);
+}
+
+bool DisputedBlocks::admit_block(const Block& block) {
+  const ShardView& view = shard_.view;
+  if (!view.get_cluster().uses_format_3() ||
+      !is_fenced_version(block.version, view.get_generation(replica_.extent.volume)) ||
+      block.version <= get_local_block(block.index).version ||
+      tables_.get_quorum(replica_.entry, block.index).permits_fenced_copy(block.version)) {
+    return true;
+  }
+  indices_.insert(block.index);
+  return false;
+}
+
+Task<Result<void>> DisputedBlocks::settle_blocks(const std::vector<MissingBlock>& missing_blocks) {
+  std::vector<const MissingBlock*> blocks;
+  for (const MissingBlock& block : missing_blocks) {
+    if (indices_.erase(block.index) > 0 && !block.is_acceptable(get_local_block(block.index))) {
+      blocks.push_back(&block);
+    }
+  }
+  co_return co_await run_concurrently(blocks.size(), kBlocksInParallel,
+                                      [&](size_t index) { return settle_block(*blocks[index]); });
+}
+
+Task<Result<void>> DisputedBlocks::settle_block(const MissingBlock& block) {
+  const auto settlement =
+      co_await settle_replica_block(shard_, disk_.id, replica_, block.index, SettlingGoal::local);
+  if (!settlement && settlement.error().code == ErrorCode::corrupt) co_return {};
+  EVAC_CO_TRY(settlement);
+  if (block.is_acceptable(get_local_block(block.index))) co_return {};
+  co_return make_error(ErrorCode::retry, "the floor of extent={} block_index={} has fallen",
+                       replica_.extent, block.index);
+}
+
+}  // namespace evac

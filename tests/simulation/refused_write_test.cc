@@ -1,0 +1,116 @@
+// A write that is refused as fenced never takes effect; see docs/takeover.md.
+
+#include "simulation/scripted_takeover.h"
+
+namespace evac::simulation {
+namespace {
+
+class RefusedWriteTest : public ScriptedTakeoverTest {
+ protected:
+  /// Fences the volume without the knowledge of the gateways of the script.
+  Task<void> fence_from_another_host() {
+    for (const Machine& controller : cluster.get_controllers()) {
+      fabric.block_link(controller.get_host(), "client");
+    }
+    bool is_fenced = false;
+    const Machine host(simulator, fabric, "operator", [&](Network& network) -> Task<void> {
+      VolumeClient client(network, {.controllers = cluster.get_controller_addresses()});
+      EXPECT_THAT(co_await fence_volume(client), testing::IsEmpty());
+      is_fenced = true;
+    });
+    while (!is_fenced) co_await sleep_for(1ms);
+  }
+
+  /// Tells the replicas of `extent` of a later writer, as its read does.
+  Task<Result<void>> fence_replicas(VolumeClient& client) {
+    co_return co_await run_concurrently(
+        kReplicaCount, kReplicaCount, [&](size_t index) -> Task<Result<void>> {
+          EVAC_CO_TRY(co_await call_replica(client, entry.current[index], Generation{1'000'000},
+                                            ReadBlockRequest{.is_version_only = true}));
+          co_return {};
+        });
+  }
+
+  static std::optional<ErrorCode> get_error_code(const Result<void>& result) {
+    return result ? std::nullopt : std::optional(result.error().code);
+  }
+};
+
+TEST_F(RefusedWriteTest, WriteThatTheReplicasAreStoringHasAnUnknownOutcome) {
+  run_gateways([&](VolumeClient& gateway, VolumeClient&) -> Task<Result<void>> {
+    const Connection owner = co_await connect(gateway, "a");
+    EVAC_CO_TRY(co_await owner->write(0, make_block(1)));
+    std::optional<Result<void>> result;
+    TaskScope write;
+    write.spawn(internal::store_result(owner->write(0, make_block(2)), result));
+    co_await sleep_for(1us);
+    EVAC_CO_TRY(co_await fence_replicas(gateway));
+    co_await write.join();
+    EXPECT_EQ(co_await read_block(owner), 2);
+    EXPECT_EQ(get_error_code(*result), ErrorCode::unavailable);
+    EXPECT_THAT(co_await get_refusal(owner), testing::HasSubstr("refused"));
+    co_return {};
+  });
+}
+
+TEST_F(RefusedWriteTest, WriteOfWhichOnlyAPartIsRefusedHasAnUnknownOutcome) {
+  run_gateways([&](VolumeClient& gateway, VolumeClient&) -> Task<Result<void>> {
+    constexpr uint64_t kSize = 32 * kExtentSize;
+    EVAC_CO_TRY(co_await gateway.get_controllers().call(GrowVolumeRequest{extent.volume, kSize}));
+    const Connection owner = co_await connect(gateway, "a");
+    const Buffer data = Buffer::copy_from(std::vector(kSize, std::byte{1}));
+    EVAC_CO_TRY(co_await owner->write(0, data));
+    EVAC_CO_TRY(co_await fence_replicas(gateway));
+    EXPECT_EQ(get_error_code(co_await owner->write(0, data)), ErrorCode::unavailable);
+    co_return {};
+  });
+}
+
+TEST_F(RefusedWriteTest, WriteThatALaggingReplicaStoresIsDiscardedBeforeItIsRefused) {
+  run_gateways([&](VolumeClient& gateway, VolumeClient& other) -> Task<Result<void>> {
+    const Connection owner = co_await connect(gateway, "a");
+    const Connection reader = co_await connect(other, "b", true);
+    EVAC_CO_TRY(co_await owner->write(0, make_block(1)));
+    // Only the fenced gateway reaches this server.
+    for (const auto* machines : {&cluster.get_controllers(), &cluster.get_servers()}) {
+      for (const Machine& machine : *machines) {
+        if (&machine != &get_holder())
+          fabric.block_link(machine.get_host(), get_holder().get_host());
+      }
+    }
+    co_await fence_from_another_host();
+    EXPECT_THAT(co_await get_refusal(owner), testing::HasSubstr("refused"));
+    const auto stored = EVAC_CO_TRY(
+        co_await call_replica(gateway, entry.current[0], Generation::none, ReadBlockRequest{}));
+    EXPECT_NE(stored.block.data.get_span().back(), std::byte{1});
+
+    get_server(entry.current[1]).stop_process(StopKind::kill);
+    for (const Machine& server : cluster.get_servers()) {
+      if (&server != &get_holder()) fabric.unblock_link(server.get_host(), get_holder().get_host());
+    }
+    co_await expect_reads(reader, 1);
+    co_return {};
+  });
+}
+
+TEST_F(RefusedWriteTest, WriteToASharedVolumeAfterTheFenceIsNotSentToALaggingServer) {
+  run_client([&](VolumeClient& gateway) -> Task<Result<void>> {
+    const CreateVolumeRequest request{"volume", kExtentSize, true};
+    extent.volume = EVAC_CO_TRY(co_await gateway.get_controllers().call(request)).id;
+    entry = *map.find_entry(extent);
+    const Connection writer = co_await connect(gateway, "a");
+    EVAC_CO_TRY(co_await writer->write(0, make_block(1)));
+    for (const Machine& controller : cluster.get_controllers()) {
+      fabric.block_link(controller.get_host(), get_holder().get_host());
+    }
+    co_await fence_volume(gateway);
+    EXPECT_THAT(co_await get_refusal(writer), testing::HasSubstr("refused"));
+    get_server(entry.current[1]).stop_process(StopKind::kill);
+    co_await sleep_for(100ms);
+    co_await expect_reads(writer, 1);
+    co_return {};
+  });
+}
+
+}  // namespace
+}  // namespace evac::simulation
