@@ -46,7 +46,7 @@ Result<void> MapState::apply(const KeyValue& change, Revision revision) {
   }
   const bool is_copied = is_copied_to_all_disks(change.key);
   if (is_copied || change.key.starts_with(kBackupPrefix) ||
-      change.key.starts_with(kMonitoringPrefix)) {
+      change.key.starts_with(kMonitoringPrefix) || change.key.starts_with(kReleasedNamePrefix)) {
     stored_values_[change.key] = *change.value;
   }
   if (is_copied) changes_.copied_keys.insert(change.key);

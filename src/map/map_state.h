@@ -53,8 +53,8 @@ class MapState {
   /// Returns the condition that `key` has not changed since this state.
   Transaction::Condition make_condition(std::string_view key) const;
   std::vector<std::string> list_keys() const;
-  /// Returns the stored value of a key that is copied to all disks, or has kBackupPrefix or
-  /// kMonitoringPrefix.
+  /// Returns the stored value of a key that is copied to all disks, or has kBackupPrefix,
+  /// kMonitoringPrefix or kReleasedNamePrefix.
   const std::string* find_stored_value(std::string_view key) const;
   /// Returns the keys with `prefix` and their values, in the order of the keys. See
   /// find_stored_value.

@@ -2,6 +2,7 @@
 
 #include "controller/map/volume_entries.h"
 #include "controller/map/volume_update.h"
+#include "controller/services/released_names.h"
 #include "controller/services/session_table.h"
 #include "map/names.h"
 #include "map/ownership.h"
@@ -36,12 +37,14 @@ Result<void> check_no_owner(const VolumeRecord& volume, std::string_view remedy)
                     volume.owner, remedy);
 }
 
-Result<void> assign_name(Transaction& transaction, const MapState& state, VolumeRecord& volume,
-                         const std::string& name) {
+Result<void> assign_name(Transaction& transaction, const ControllerState& controller,
+                         VolumeRecord& volume, const std::string& name) {
   EVAC_TRY(validate_name("volume", name, kMaximumVolumeNameLength));
+  const MapState& state = controller.get_map();
   if (state.find_volume(name) != nullptr) {
     return make_error(ErrorCode::already_exists, "volume '{}' already exists", name);
   }
+  EVAC_TRY(check_name_released(controller, name));
   volume.name = name;
   volume.name_revision = state.get_revision();
   // Conflicts with every other transaction that takes a name.
@@ -123,6 +126,7 @@ Task<Result<EmptyResponse>> TrashService::delete_volume(const DeleteVolumeReques
         volume.name_revision = state.get_revision();
         if (!request.is_forced) EVAC_TRY(check_no_owner(volume, "add --force"));
         evict_owner(volume, state.get_revision());
+        add_name_release(transaction, state, volume);
         volume.state = request.is_purge ? VolumeState::deleting : VolumeState::trashed;
         volume.trash_time_left = kTrashRetention;
         add_audited_change(transaction, state, volume, request.is_purge ? "purged" : "deleted",
@@ -174,7 +178,7 @@ Task<Result<EmptyResponse>> TrashService::restore_volume(const RestoreVolumeRequ
         }
         EVAC_TRY(check_reference(*stored, request.reference));
         VolumeRecord volume = *stored;
-        EVAC_TRY(assign_name(transaction, state, volume, request.name));
+        EVAC_TRY(assign_name(transaction, controller_, volume, request.name));
         volume.state = VolumeState::ready;
         volume.trash_time_left = {};
         add_audited_change(transaction, state, volume, "restored", resolve_client_name(*peer));
@@ -195,7 +199,8 @@ Task<Result<EmptyResponse>> TrashService::rename_volume(const RenameVolumeReques
             check_reference(volume, request.reference.value_or(VolumeReference{
                                         request.name, volume.creation_id, volume.name_revision})));
         EVAC_TRY(check_no_owner(volume, "run `evac volume fence`"));
-        EVAC_TRY(assign_name(transaction, state, volume, request.new_name));
+        add_name_release(transaction, state, volume);
+        EVAC_TRY(assign_name(transaction, controller_, volume, request.new_name));
         // The open connections were authorized for the former name.
         evict_owner(volume, state.get_revision());
         add_volume_change(transaction, state, volume);

@@ -4,6 +4,7 @@
 #include "controller/map/volume_entries.h"
 #include "controller/map/volume_update.h"
 #include "controller/moves/volume_placement.h"
+#include "controller/services/released_names.h"
 #include "controller/services/volume_reservation.h"
 #include "map/names.h"
 
@@ -50,6 +51,21 @@ bool is_resumable(const VolumeRecord& existing, const CreateVolumeRequest& reque
          (request.is_reserved || existing.reserved_bytes == 0);
 }
 
+/// A delayed duplicate of a creation must not put an empty volume under a name that its volume has
+/// given up.
+Result<void> check_not_superseded(const MapState& state, const CreateVolumeRequest& request) {
+  const auto is_renamed = [&](const auto& element) {
+    const VolumeRecord& volume = element.second;
+    return volume.creation_id == request.creation_id && volume.name != request.name;
+  };
+  if (std::ranges::count(state.get_deleted_creations(), request.creation_id) == 0 &&
+      (request.creation_id == Uuid() || std::ranges::none_of(state.get_volumes(), is_renamed))) {
+    return {};
+  }
+  return make_error(ErrorCode::not_found,
+                    "volume '{}' was created and has been deleted or renamed since", request.name);
+}
+
 void add_abandonment(Transaction& transaction, const MapState& state, VolumeRecord volume) {
   volume.state = VolumeState::deleting;
   add_volume_change(transaction, state, volume);
@@ -73,10 +89,7 @@ Task<Result<VolumeRecord>> VolumeService::create_volume(const CreateVolumeReques
   EVAC_CO_TRY(co_await controller_.update_map(
       peer, [&](const MapState& state, Transaction& transaction) -> Result<void> {
         EVAC_TRY(controller_.check_reconciled());
-        if (std::ranges::count(state.get_deleted_creations(), request.creation_id) > 0) {
-          return make_error(ErrorCode::not_found,
-                            "volume '{}' was created and has been deleted since", request.name);
-        }
+        EVAC_TRY(check_not_superseded(state, request));
         if (const VolumeRecord* existing = state.find_volume(request.name)) {
           id = existing->id;
           if (existing->creation_id == request.creation_id) return {};
@@ -90,6 +103,7 @@ Task<Result<VolumeRecord>> VolumeService::create_volume(const CreateVolumeReques
           add_volume_change(transaction, state, volume);
           return {};
         }
+        EVAC_TRY(check_name_released(controller_, request.name));
         id = VolumeId{std::to_underlying(state.get_last_volume_id()) + 1};
         VolumeRecord volume{.id = id,
                             .name = request.name,
@@ -234,6 +248,7 @@ Task<void> VolumeService::collect_garbage() {
   std::map<VolumeId, std::pair<uint32_t, int>> creations;
   while (true) {
     co_await sleep_for(kGarbageInterval);
+    co_await erase_released_names(controller_);
     Transaction abandonment;
     const MapState& state = controller_.get_map();
     const auto previous_creations = std::exchange(creations, {});

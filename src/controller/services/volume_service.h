@@ -12,7 +12,7 @@ class VolumeService {
  public:
   VolumeService(ControllerState& controller, RpcServer& server);
 
-  /// Abandons the creations that a controller left unfinished.
+  /// Abandons the creations that a controller left unfinished, and erases released names.
   Task<void> collect_garbage();
 
  private:
