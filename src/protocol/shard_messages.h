@@ -118,7 +118,7 @@ struct DiskReport {
   std::optional<WallTime> last_scrub_time;
   /// The disk has salvaged blocks that no peer has confirmed yet.
   bool is_salvaged = false;
-  /// The cluster uses format 1, but all controllers and all peers of this server know format 2.
+  /// The cluster uses an older format than all controllers and all peers of this server know.
   bool is_ready_for_upgrade = false;
 };
 

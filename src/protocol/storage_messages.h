@@ -221,6 +221,7 @@ struct ListExtentsRequest {
 
 struct AddDiskRequest {
   static constexpr Method kMethod = Method::add_disk;
+  static constexpr size_t kPositionalFieldCount = 2;
   struct Response {
     DiskId disk = DiskId::none;
   };
@@ -228,6 +229,8 @@ struct AddDiskRequest {
   std::string path;
   /// Size of the file to create if `path` does not exist.
   uint64_t size_bytes = 0;
+  /// Any other server refuses the request. Empty from earlier releases.
+  std::string server;
 };
 
 /// ErrorCode::retry until the shard has registered its disks and loaded their map entries.
