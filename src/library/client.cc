@@ -135,9 +135,18 @@ evac::Result<evac::VolumeRecord> find_volume(const VolumeListing& listing,
   return make_error(ErrorCode::not_found, "volume '{}' does not exist", name);
 }
 
+/// Uses connections of its own. Once they are closed, a controller discards a delayed copy of the
+/// request, which could otherwise take effect long after the call has failed.
 template <typename Request>
 ResultTask<void> change_volume(Executor& executor, Request request) {
-  evac::ControllerClient& controllers = executor.get_client().get_controllers();
+  evac::VolumeClient& client = executor.get_client();
+  evac::RpcClientPool connections(executor.get_network());
+  if (const auto& id = client.get_connections().get_cluster_id()) connections.bind_new_clients(*id);
+  std::vector<std::string> addresses;
+  for (const evac::RpcClient* controller : client.get_controllers().get_connections()) {
+    addresses.push_back(controller->get_address());
+  }
+  evac::ControllerClient controllers(connections, addresses);
   EVAC_CO_TRY(co_await controllers.call(std::move(request), executor.get_io_timeout()));
   co_return {};
 }

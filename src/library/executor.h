@@ -24,6 +24,7 @@ class Executor {
 
   /// Only for use within tasks.
   evac::VolumeClient& get_client() { return *client_; }
+  evac::Network& get_network() { return network_; }
 
   /// Precondition: `check_process` succeeds.
   void submit_task(evac::Task<void> task);
