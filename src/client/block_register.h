@@ -32,6 +32,7 @@ class BlockRegister {
   /// Returns the latest known epoch of the block's extent.
   Epoch get_epoch(uint64_t block_number) const;
 
+  ExtentCache& get_cache() { return cache_; }
   OperationRetrier& get_retrier() { return retrier_; }
   ReadAhead& get_read_ahead() { return read_ahead_; }
   /// Returns the longest prefix of `bytes` that one operation can cover.

@@ -43,7 +43,7 @@ Task<Result<void>> ExtentCache::share_lookup(LookupKey key, Request request) {
 }
 
 Task<Result<void>> ExtentCache::preload(uint64_t extent_count, Revision revision) {
-  volume_revision_ = std::max(volume_revision_, revision);
+  require_revision(revision);
   constexpr uint32_t kCount = LookupExtentsRequest::kMaximumCount;
   for (uint32_t first = 0; first < std::min(extent_count, kMaximumPreloadedEntries);
        first += kCount) {
