@@ -118,6 +118,8 @@ bool Quorum::is_unanimous() const {
 
 bool Quorum::can_synchronize(const PresenceLookup& get_presence) const {
   if (get_read_floor()) return true;
+  const size_t complete_current_count =
+      std::ranges::count(sort_answers(entry_.current, false), false, &ReplicaResponse::is_salvaged);
   return std::ranges::all_of(entry_.get_copy_sets(), [&](const ReplicaSet& disks) {
     size_t missing_count = 0;
     size_t failed_count = 0;
@@ -132,6 +134,8 @@ bool Quorum::can_synchronize(const PresenceLookup& get_presence) const {
       ++missing_count;
       failed_count += presence >= DiskPresence::failed ? 1 : 0;
     }
+    // Each write that a lost set has saved is also on two members of `current`.
+    if (failed_count == kReplicaCount) return complete_current_count >= kMajority;
     return has_complete_answer && (missing_count <= 1 || (missing_count == 2 && failed_count == 2));
   });
 }

@@ -9,7 +9,7 @@ constexpr Duration kDeliveryTimeout = 10min;
 
 bool is_command(Method method) {
   return method == Method::add_disk || method == Method::accept_salvage ||
-         method == Method::inject_faults;
+         method == Method::accept_block_loss || method == Method::inject_faults;
 }
 
 }  // namespace

@@ -43,6 +43,13 @@ class SynchronizationTest : public ScriptedExtentTest {
     co_return {};
   }
 
+  /// Gives up the unreadable blocks of `disk` whenever they delay its drain.
+  Task<void> accept_loss_until_replaced(VolumeClient& client, DiskId disk) {
+    for (; map.find_entry(extent)->has_member(disk); co_await sleep_for(1s)) {
+      std::ignore = co_await call_replica(client, disk, Generation::none, AcceptBlockLossRequest{});
+    }
+  }
+
   /// Ends the read errors of `entry.current[0]`, and expects block 0 to survive its drain.
   Task<Result<void>> expect_recovery(VolumeClient& client) {
     get_image(entry.current[0]).unreadable_pages.clear();
@@ -178,9 +185,9 @@ TEST_F(SynchronizationTest, KeepsDrainingMembersWhileAllTheirReadsFail) {
   });
 }
 
-TEST_F(SynchronizationTest, KeepsUnreadableLastCopyForGracePeriod) {
+TEST_F(SynchronizationTest, KeepsUnreadableLastCopyBeyondGracePeriod) {
   run_client([&](VolumeClient& client) -> Task<Result<void>> {
-    EVAC_CO_TRY(co_await drain_unreadable_survivor(client, 100s));
+    EVAC_CO_TRY(co_await drain_unreadable_survivor(client, 1s));
     co_await sleep_for(90s);
     co_return co_await expect_recovery(client);
   });
@@ -213,10 +220,10 @@ TEST_F(SynchronizationTest, ServesOtherBlocksAcrossRestartsBesideUnreadableLastC
   });
 }
 
-TEST_F(SynchronizationTest, DrainsLastCopyThatStaysUnreadable) {
+TEST_F(SynchronizationTest, DrainsUnreadableLastCopyOnceItsLossIsAccepted) {
   run_client([&](VolumeClient& client) -> Task<Result<void>> {
     EVAC_CO_TRY(co_await drain_unreadable_survivor(client, 1s));
-    co_await wait_until_replaced(entry.current[0]);
+    co_await accept_loss_until_replaced(client, entry.current[0]);
     EXPECT_EQ(EVAC_CO_TRY(co_await read_value(client, 1)), kOtherValue);
     const Result<uint8_t> value = co_await read_value(client);
     EXPECT_TRUE(!value && value.error().code == ErrorCode::corrupt);
@@ -267,7 +274,7 @@ TEST_F(SynchronizationTest, KeepsUnreadableLastCopyWhileItsServerIsOffline) {
   });
 }
 
-TEST_F(SynchronizationTest, DrainsTwoLastCopiesThatStayUnreadable) {
+TEST_F(SynchronizationTest, DrainsTwoUnreadableLastCopiesOnceTheirLossIsAccepted) {
   run_client([&](VolumeClient& client) -> Task<Result<void>> {
     ControllerClient& controllers = client.get_controllers();
     EVAC_CO_TRY(co_await controllers.call(UpdateSettingsRequest{.grace_period = 1s}));
@@ -277,8 +284,10 @@ TEST_F(SynchronizationTest, DrainsTwoLastCopiesThatStayUnreadable) {
     for (const DiskId disk : {entry.current[0], entry.current[1]}) {
       EVAC_CO_TRY(co_await controllers.call(ChangeDisksRequest{DiskAction::drain, {disk}}));
     }
-    co_await wait_until_replaced(entry.current[0]);
-    co_await wait_until_replaced(entry.current[1]);
+    TaskScope acceptances;
+    acceptances.spawn(accept_loss_until_replaced(client, entry.current[0]));
+    acceptances.spawn(accept_loss_until_replaced(client, entry.current[1]));
+    co_await acceptances.join();
     EXPECT_EQ(EVAC_CO_TRY(co_await read_value(client, 1)), kOtherValue);
     co_return {};
   });

@@ -132,6 +132,9 @@ class Describer {
   Description operator()(const AddDiskRequest& request) const {
     return {"disk add", "", "path=" + request.path};
   }
+  Description operator()(const AcceptBlockLossRequest& request) const {
+    return {"disk accept-loss", "", fmt::format("{}", request.header.disk)};
+  }
   Description operator()(const AcceptSalvageRequest& request) const {
     return {"disk accept-salvage", "", fmt::format("{}", request.header.disk)};
   }
@@ -198,7 +201,7 @@ RequestDescription describe_request(const MapState& state, Method method, std::s
       EndMaintenanceRequest, RevokeCertificatesRequest, AcceptLossRequest, ChangeDisksRequest,
       SetDiskRiskRequest, UpdateSettingsRequest, BackupMapRequest, RestoreMapRequest,
       ReconcileMapRequest, RotateKeyRequest, FinishUpgradeRequest, ForgetProcessRequest,
-      AddDiskRequest, AcceptSalvageRequest, InjectFaultsRequest>(
+      AddDiskRequest, AcceptSalvageRequest, AcceptBlockLossRequest, InjectFaultsRequest>(
       state, method, body.size() <= kMaximumDecodedSize ? body : "");
 }
 

@@ -2,9 +2,11 @@
 
 #include "base/log.h"
 #include "server/copy/block_copier.h"
+#include "server/copy/block_reversion.h"
 #include "server/copy/copy_space.h"
 #include "server/copy/disputed_blocks.h"
 #include "server/copy/read_back.h"
+#include "server/replica/last_copy.h"
 #include "server/replica/refusal_record.h"
 
 namespace evac {
@@ -45,7 +47,10 @@ class Synchronization {
       replica_.unread_blocks.assign(shard_.view.get_cluster().extent_blocks,
                                     copier_.is_new_member());
     }
+    EVAC_CO_TRY(co_await complete_reversion(shard_, disk_, replica_));
     EVAC_CO_TRY(co_await copy_from_peers());
+    replica_.retained_blocks.clear();
+    if (contains_disk(entry.get_write_set(), disk_.id)) replica_.accepted_losses.clear();
     disk_.mark_verified(replica_);
     if (omitted_version_ != Version{})
       co_await record_refusal(*disk_.store, replica_, omitted_version_);
@@ -88,6 +93,10 @@ class Synchronization {
     }
     EVAC_CO_TRY(co_await collect_whole_tables());
     EVAC_CO_TRY(co_await copy_missing_blocks(false));
+    if (EVAC_CO_TRY(co_await revert_corrupt_blocks(shard_, disk_, replica_, observed_, tables_))) {
+      co_return make_error(ErrorCode::retry, "{} has reverted a block of extent={}", disk_.id,
+                           replica_.extent);
+    }
     if (!check_missing_blocks(false)) {
       const Result<void> result = co_await resolve_unreadable_blocks();
       // The floor of a read needs only versions, so the other blocks do not wait for this data.
@@ -156,10 +165,17 @@ class Synchronization {
       if (block.is_acceptable(local) && !(needs_data && local.state == BlockState::corrupt))
         continue;
       return make_error(ErrorCode::corrupt,
-                        "no readable copy of extent={} block_index={} at version={}",
-                        replica_.extent, block.index, block.floor);
+                        "no readable copy of extent={} block_index={} at version={}; overwrite the "
+                        "block, or give it up with `evac disk accept-loss {}`",
+                        replica_.extent, block.index, block.floor, find_retaining_disk(block));
     }
     return {};
+  }
+
+  DiskId find_retaining_disk(const MissingBlock& block) const {
+    const auto source = std::ranges::find(block.sources, BlockState::data,
+                                          [](const auto& other) { return other.block.state; });
+    return source != block.sources.end() ? source->disk : disk_.id;
   }
 
   /// Once no member is left to ask, takes a lower version in place of one that was never saved, and
@@ -170,8 +186,15 @@ class Synchronization {
       co_return check_missing_blocks(false);
     }
     EVAC_CO_TRY(co_await copy_missing_blocks(true));
+    replica_.retained_blocks.clear();
     for (const MissingBlock& block : missing_) {
-      if (!block.is_lost(get_local_block(block.index))) continue;
+      const BlockInfo local = get_local_block(block.index);
+      if (!block.is_lost(local)) continue;
+      // Unless this replica was rolled back, it has the latest acknowledged version.
+      if (is_block_retained(*disk_.store, replica_, local)) {
+        replica_.retained_blocks.push_back(local);
+        continue;
+      }
       log_message(LogLevel::error, "no intact copy: disk={} extent={} block_index={} version={}",
                   disk_.id, replica_.extent, block.index, block.floor);
       EVAC_CO_TRY(co_await disk_.store->write_lost_block(replica_.extent, block.index, block.floor,
@@ -230,10 +253,11 @@ class Synchronization {
     const ExtentEntry& entry = observed_.entry;
     tables_ = {};
     ReplicaRound round(shard_.directory, replica_.extent, observed_);
+    const Revision start_revision = replica_.is_verified ? Revision::none : disk_.start_revision;
     tables_.request_tables(
         round, entry.get_members(),
         {.block_count = block_count,
-         .peer_start_revision = replica_.is_verified ? Revision::none : disk_.start_revision});
+         .peer_start_revision = std::max(start_revision, replica_.reversion_revision)});
     while (!round.get_pending_disks().empty() && !round.get_redirect()) {
       const Quorum quorum = tables_.get_quorum(entry);
       const bool can_proceed = quorum.get_read_floor() && quorum.find_answer(disk_.id) != nullptr;

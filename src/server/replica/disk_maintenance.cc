@@ -12,6 +12,8 @@ namespace {
 constexpr size_t kExtentsInParallel = 16;
 constexpr Duration kFirstRetryDelay = 20ms;
 constexpr Duration kMaximumRetryDelay = 500ms;
+/// A prefetch, or a read whose caller has gone, marks a block as corrupt without a notification.
+constexpr Duration kDamagePollInterval = 5s;
 
 Task<void> clear_salvage_mark(HostedDisk& disk) {
   // The first entries can show that the disk was rolled back, which also sets the mark.
@@ -24,11 +26,14 @@ Task<void> clear_salvage_mark(HostedDisk& disk) {
 
 Task<void> synchronize_degraded_replicas(ShardState& shard, HostedDisk& disk) {
   Backoff backoff(kFirstRetryDelay);
+  // A failure can last until an operator acts, so its repetitions are not logged.
+  std::map<ExtentId, std::string> logged_errors;
   while (!disk.store->has_failed()) {
     const std::vector<ExtentId> extents = disk.list_degraded_extents();
     if (extents.empty()) {
       backoff = Backoff(kFirstRetryDelay);
-      co_await disk.degraded.wait();
+      logged_errors.clear();
+      co_await disk.degraded.wait_for(kDamagePollInterval);
       continue;
     }
     std::ignore = co_await run_concurrently(
@@ -37,11 +42,13 @@ Task<void> synchronize_degraded_replicas(ShardState& shard, HostedDisk& disk) {
           if (found == disk.replicas.end()) co_return {};
           const auto result = co_await synchronize_replica(
               shard, disk, found->second, IoPriority::repair, DiskId::none, TimePoint::max());
-          if (!result) {
-            log_message(is_transient(result.error().code) ? LogLevel::debug : LogLevel::warning,
-                        "synchronization failed: disk={} cause={}", disk.id,
-                        result.error().message);
-          }
+          if (result) co_return {};
+          const Error& error = result.error();
+          const bool is_warning =
+              !is_transient(error.code) &&
+              std::exchange(logged_errors[extents[index]], error.message) != error.message;
+          log_message(is_warning ? LogLevel::warning : LogLevel::debug,
+                      "synchronization failed: disk={} cause={}", disk.id, error.message);
           co_return {};
         });
     if (disk.unverified_extents.empty()) shard.view.get_report_signal().notify_all();

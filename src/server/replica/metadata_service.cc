@@ -1,6 +1,7 @@
 #include "server/replica/metadata_service.h"
 
 #include "base/log.h"
+#include "server/replica/last_copy.h"
 #include "server/replica/scrubber.h"
 
 namespace evac {
@@ -9,6 +10,7 @@ MetadataService::MetadataService(ShardState& shard, RpcServer& server)
     : shard_(shard), disk_requests_(shard, server) {
   disk_requests_.add_method(*this, &MetadataService::check_metadata);
   disk_requests_.add_method(*this, &MetadataService::accept_salvage);
+  disk_requests_.add_method(*this, &MetadataService::accept_block_loss);
 }
 
 Result<std::shared_ptr<HostedDisk>> MetadataService::find_disk(DiskId id) const {
@@ -35,6 +37,16 @@ Task<Result<EmptyResponse>> MetadataService::accept_salvage(const AcceptSalvageR
   RecordStore& records = disk->store->get_records();
   records.erase_record(kSalvagedKey);
   EVAC_CO_TRY(co_await records.commit_records());
+  co_return EmptyResponse{};
+}
+
+Task<Result<EmptyResponse>> MetadataService::accept_block_loss(
+    const AcceptBlockLossRequest& request) {
+  const std::shared_ptr<HostedDisk> disk = EVAC_CO_TRY(find_disk(request.header.disk));
+  if (accept_block_losses(*disk, shard_.view.get_cluster().extent_blocks) == 0) {
+    co_return make_error(ErrorCode::conflict,
+                         "{} has no block that delays a move or a verification", disk->id);
+  }
   co_return EmptyResponse{};
 }
 

@@ -4,7 +4,7 @@
 
 namespace evac {
 
-/// Serves the operator's requests about the superblocks and journals of a shard's disks.
+/// Serves the operator's requests about the metadata of a shard's disks, and their damage.
 class MetadataService {
  public:
   MetadataService(ShardState& shard, RpcServer& server);
@@ -13,6 +13,7 @@ class MetadataService {
   Result<std::shared_ptr<HostedDisk>> find_disk(DiskId id) const;
   Task<Result<CheckMetadataRequest::Response>> check_metadata(const CheckMetadataRequest& request);
   Task<Result<EmptyResponse>> accept_salvage(const AcceptSalvageRequest& request);
+  Task<Result<EmptyResponse>> accept_block_loss(const AcceptBlockLossRequest& request);
 
   ShardState& shard_;
   DiskRequestRunner disk_requests_;

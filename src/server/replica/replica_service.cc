@@ -8,6 +8,7 @@
 #include "server/membership.h"
 #include "server/replica/block_promise.h"
 #include "server/replica/block_settler.h"
+#include "server/replica/last_copy.h"
 #include "server/replica/name_check.h"
 #include "server/replica/refusal_record.h"
 #include "server/replica/scrubber.h"
@@ -15,9 +16,6 @@
 
 namespace evac {
 namespace {
-
-/// Applies if the grace period is shorter.
-constexpr Duration kMinimumReadErrorTimeout = 1min;
 
 Result<void> validate_priority(IoPriority priority) {
   if (get_copy_rank(priority) < kCopyPriorities.size()) return {};
@@ -44,17 +42,6 @@ Block slice_block(Block block, BlockRange range) {
   block.data = block.data.slice(range.offset, range.length);
   set_checksums(block);
   return block;
-}
-
-/// Reports a block as intact until its read errors have lasted for `timeout`. Without another copy,
-/// the peers then cannot complete the synchronization whose cutover would free the block.
-void mask_recent_read_errors(std::span<BlockInfo> table, const BlockStore& store, ExtentId extent,
-                             Duration timeout) {
-  for (BlockInfo& block : table) {
-    if (block.state != BlockState::corrupt) continue;
-    const std::optional<Duration> duration = store.get_read_error_duration(extent, block.index);
-    if (duration && *duration < timeout) block.state = BlockState::data;
-  }
 }
 
 }  // namespace
@@ -487,11 +474,7 @@ Task<Result<GetTableRequest::Response>> ReplicaService::get_table(const GetTable
                         std::min(request.block_count,
                                  shard_.view.get_cluster().extent_blocks - request.first_index));
   }
-  if (!contains_disk(target.replica->entry.get_write_set(), target.disk->id)) {
-    mask_recent_read_errors(
-        response.blocks, store, request.header.extent,
-        std::max(shard_.view.get_settings().grace_period, kMinimumReadErrorTimeout));
-  }
+  mask_retained_blocks(response.blocks, *target.disk, *target.replica);
   co_return response;
 }
 

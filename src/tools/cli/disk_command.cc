@@ -171,13 +171,27 @@ Result<void> wait_for_disks(Invocation& invocation, ClusterSession& session,
   return {};
 }
 
+/// Sends a `Request` to the shard of each disk.
+template <typename Request>
+Result<void> call_disk_shards(ClusterSession& session, const DiskOptions& options) {
+  for (const DiskSummary& disk : EVAC_TRY(session.find_disks(options.ids))) {
+    EVAC_TRY(
+        session.get_loop().run(session.call_shard(disk.record.address, Request{{disk.record.id}})));
+  }
+  return {};
+}
+
 Result<void> accept_salvage(Invocation& invocation, ClusterSession& session,
                             const DiskOptions& options) {
-  for (const DiskSummary& disk : EVAC_TRY(session.find_disks(options.ids))) {
-    EVAC_TRY(session.get_loop().run(
-        session.call_shard(disk.record.address, AcceptSalvageRequest{{disk.record.id}})));
-  }
+  EVAC_TRY(call_disk_shards<AcceptSalvageRequest>(session, options));
   print_change(invocation, "Salvaged blocks accepted", options.ids);
+  return {};
+}
+
+Result<void> accept_block_loss(Invocation& invocation, ClusterSession& session,
+                               const DiskOptions& options) {
+  EVAC_TRY(call_disk_shards<AcceptBlockLossRequest>(session, options));
+  print_change(invocation, "Retained blocks given up", options.ids);
   return {};
 }
 
@@ -288,6 +302,8 @@ void register_disk_commands(Command root) {
                    make_change_function(DiskAction::mark_failed, "Marked as failed"));
   add_list_command("accept-salvage", "Serve salvaged blocks that no other copy can confirm",
                    "evac disk accept-salvage disk-1", accept_salvage);
+  add_list_command("accept-loss", "Give up the unreadable last copies that block a drain or repair",
+                   "evac disk accept-loss disk-1", accept_block_loss);
   group
       .add_command("set-risk", "Set a risk score from an external health model",
                    {"evac disk set-risk disk-1 0.9", "evac disk set-risk disk-1 none"},

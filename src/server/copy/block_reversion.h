@@ -1,0 +1,19 @@
+#pragma once
+
+#include "protocol/table_set.h"
+#include "server/shard_state.h"
+
+/// A reversion replaces a corrupt version that was neither saved nor visible with the version at
+/// the read floor; see "Reversion" in docs/protocol.md.
+namespace evac {
+
+/// Reverts the corrupt blocks of `replica` for which `tables`, all of `observed`, permit it.
+/// Returns true if there was one. The replica is then unverified, and must synchronize again.
+Task<Result<bool>> revert_corrupt_blocks(ShardState& shard, HostedDisk& disk, Replica& replica,
+                                         const ObservedEntry& observed, const TableSet& tables);
+
+/// Sets the `reversion_revision` of `replica` once its reversions have ended. A synchronization
+/// calls it before it requests tables.
+Task<Result<void>> complete_reversion(ShardState& shard, const HostedDisk& disk, Replica& replica);
+
+}  // namespace evac

@@ -1,0 +1,48 @@
+#include "server/replica/last_copy.h"
+
+#include "base/log.h"
+
+namespace evac {
+namespace {
+
+bool is_leaving(const HostedDisk& disk, const Replica& replica) {
+  return !contains_disk(replica.entry.get_write_set(), disk.id);
+}
+
+}  // namespace
+
+bool is_block_retained(const BlockStore& store, const Replica& replica, const BlockInfo& block) {
+  const auto accepted = replica.accepted_losses.find(block.index);
+  return store.has_slot(replica.extent, block.index) &&
+         (accepted == replica.accepted_losses.end() || accepted->second != block.version);
+}
+
+void mask_retained_blocks(std::span<BlockInfo> table, const HostedDisk& disk,
+                          const Replica& replica) {
+  if (!is_leaving(disk, replica)) return;
+  for (BlockInfo& block : table) {
+    if (block.state == BlockState::corrupt && is_block_retained(*disk.store, replica, block)) {
+      block.state = BlockState::data;
+    }
+  }
+}
+
+size_t accept_block_losses(HostedDisk& disk, uint32_t extent_blocks) {
+  size_t block_count = 0;
+  for (const auto& [extent, replica] : disk.replicas) {
+    std::vector<BlockInfo> blocks = replica->retained_blocks;
+    if (is_leaving(disk, *replica) && disk.store->get_summary(extent).corrupt_block_count > 0) {
+      std::ranges::copy_if(
+          disk.store->get_table(extent, 0, extent_blocks), std::back_inserter(blocks),
+          [](const BlockInfo& block) { return block.state == BlockState::corrupt; });
+    }
+    if (blocks.empty()) continue;
+    log_message(LogLevel::warning, "giving up blocks: disk={} extent={} block_count={}", disk.id,
+                extent, blocks.size());
+    for (const BlockInfo& block : blocks) replica->accepted_losses[block.index] = block.version;
+    block_count += blocks.size();
+  }
+  return block_count;
+}
+
+}  // namespace evac

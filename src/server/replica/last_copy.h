@@ -1,0 +1,21 @@
+#pragma once
+
+#include "server/hosted_disk.h"
+
+/// No timeout tells a passing fault from damage, so only an operator gives up a block that can be
+/// the last intact copy; see "Unreadable blocks" in docs/protocol.md.
+namespace evac {
+
+/// True if `store` has bytes for `block` of `replica`, and no operator has given them up.
+bool is_block_retained(const BlockStore& store, const Replica& replica, const BlockInfo& block);
+
+/// If the cutover would free `replica`, makes `table` show its retained corrupt blocks as intact.
+/// Without another copy, the peers then cannot complete their synchronization.
+void mask_retained_blocks(std::span<BlockInfo> table, const HostedDisk& disk,
+                          const Replica& replica);
+
+/// Gives up the blocks that `disk` masks or has not replaced with lost blocks, and returns their
+/// number.
+size_t accept_block_losses(HostedDisk& disk, uint32_t extent_blocks);
+
+}  // namespace evac
