@@ -20,15 +20,21 @@ bool MemoryBudget::try_acquire(size_t byte_count) {
   return false;
 }
 
-Task<RequestMemory::Permit> RequestMemory::acquire_bytes(size_t byte_count) {
-  while (used_bytes_ + byte_count > kConnectionMemoryLimit) co_await released_.wait();
-  while (true) {
-    const size_t excess = get_shared_part(used_bytes_ + byte_count) - get_shared_part(used_bytes_);
-    if (excess == 0 || budget_->try_acquire(excess)) break;
+Task<RequestMemory::Permit> RequestMemory::acquire_bytes(size_t byte_count,
+                                                         std::function<bool()> is_cancelled) {
+  while (!try_acquire(byte_count)) {
+    if (is_cancelled && is_cancelled()) co_return Permit();
     co_await released_.wait_for(kBudgetPollInterval);
   }
-  used_bytes_ += byte_count;
   co_return Permit(this, {byte_count});
+}
+
+bool RequestMemory::try_acquire(size_t byte_count) {
+  if (used_bytes_ + byte_count > kConnectionMemoryLimit) return false;
+  const size_t excess = get_shared_part(used_bytes_ + byte_count) - get_shared_part(used_bytes_);
+  if (excess > 0 && !budget_->try_acquire(excess)) return false;
+  used_bytes_ += byte_count;
+  return true;
 }
 
 void RequestMemory::release_bytes(size_t byte_count) {

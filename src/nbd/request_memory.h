@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <memory>
 
 #include "base/ids.h"
@@ -37,10 +38,12 @@ class RequestMemory {
 
   explicit RequestMemory(std::shared_ptr<MemoryBudget> budget) : budget_(std::move(budget)) {}
 
-  /// Precondition: `byte_count` is at most kConnectionMemoryLimit.
-  Task<Permit> acquire_bytes(size_t byte_count);
+  /// Returns null instead of waiting once `is_cancelled` holds. Precondition: `byte_count` is at
+  /// most kConnectionMemoryLimit.
+  Task<Permit> acquire_bytes(size_t byte_count, std::function<bool()> is_cancelled = {});
 
  private:
+  bool try_acquire(size_t byte_count);
   void release_bytes(size_t byte_count);
 
   std::shared_ptr<MemoryBudget> budget_;

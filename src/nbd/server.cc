@@ -2,7 +2,6 @@
 
 #include <netinet/in.h>
 #include <netinet/tcp.h>
-#include <poll.h>
 
 #include "base/log.h"
 #include "nbd/negotiation.h"
@@ -13,6 +12,7 @@ namespace evac::nbd {
 namespace {
 
 constexpr Duration kForgetInterval = 5s;
+constexpr Duration kLingerTimeout = 30s;
 
 /// Linux's NBD driver resends a request on another connection after 30 s. Its first copy must not
 /// be accepted after that, so a connection whose peer is unreachable ends within half that time.
@@ -22,12 +22,6 @@ void limit_peer_silence(const FileDescriptor& socket) {
   for (const auto& [name, value] : kOptions) {
     ::setsockopt(socket.get(), IPPROTO_TCP, name, &value, sizeof value);
   }
-}
-
-/// Asks the kernel, because the event loop's state is outdated after a pause of the process.
-bool has_peer_shut_down(const FileDescriptor& socket) {
-  pollfd request{.fd = socket.get(), .events = POLLRDHUP};
-  return ::poll(&request, 1, 0) > 0;
 }
 
 /// Everything that moves between threads with a connection.
@@ -54,7 +48,16 @@ struct Connection {
 struct Selection {
   std::shared_ptr<Volume> volume;
   SessionFeatures features;
+  std::unique_ptr<WriteOrder> write_order;
 };
+
+/// Closing a socket with unread input, such as TLS's closure alert, would drop its unsent replies.
+Task<Result<void>> shut_down_connection(Connection& connection) {
+  ::shutdown(connection.socket.get_socket().get(), SHUT_WR);
+  std::array<std::byte, 64> discarded{};
+  const iovec buffer{discarded.data(), discarded.size()};
+  while (true) EVAC_CO_TRY(co_await connection.negotiation.get_stream().read_some({&buffer, 1}));
+}
 
 void log_abnormal_end(const Connection& connection, const Error& error) {
   if (error.code == ErrorCode::unavailable) return;
@@ -113,11 +116,12 @@ class Server::Worker {
       co_await sleep_for(kForgetInterval);
       server_.assignment_.forget_names(
           index_, [&](const std::string& name) { return catalog_->is_volume_known(name); });
+      std::erase_if(write_groups_, [](const auto& group) { return group.second.use_count() == 1; });
     }
   }
 
   Task<void> serve_connection(std::unique_ptr<Connection> connection) {
-    const Result<std::optional<Selection>> selection = co_await run_with_timeout(
+    Result<std::optional<Selection>> selection = co_await run_with_timeout(
         connection->negotiation_deadline - get_now(), negotiate(*connection));
     if (!selection) {
       co_return log_abnormal_end(
@@ -128,11 +132,25 @@ class Server::Worker {
       connection->socket.detach();
       co_return owner.adopt_connection(std::move(connection));
     }
-    const Result<void> result = co_await serve_requests(
-        connection->negotiation.get_stream(), *(*selection)->volume, (*selection)->features,
-        {[&] { return has_peer_shut_down(connection->socket.get_socket()); },
-         server_.memory_budget_});
-    if (!result) log_abnormal_end(*connection, result.error());
+    const FileDescriptor& socket = connection->socket.get_socket();
+    SessionContext context{[&] { return has_peer_shut_down(socket); }, server_.memory_budget_,
+                           [&] { return get_send_progress(socket); },
+                           std::move((*selection)->write_order)};
+    const Result<void> result =
+        co_await serve_requests(connection->negotiation.get_stream(), *(*selection)->volume,
+                                (*selection)->features, std::move(context));
+    if (!result) co_return log_abnormal_end(*connection, result.error());
+    selection->reset();
+    std::ignore = co_await run_with_timeout(kLingerTimeout, shut_down_connection(*connection));
+  }
+
+  /// Ownership orders the clients of an ordinary volume, so none has to wait for another.
+  std::unique_ptr<WriteOrder> create_write_order(const std::string& name, const Volume& volume,
+                                                 const ClientIdentity& client) {
+    if (volume.is_read_only()) return std::make_unique<WriteOrder>();
+    auto& group = write_groups_[{name, volume.is_shared() ? ClientIdentity() : client}];
+    if (!group) group = std::make_shared<WriteOrder::Group>();
+    return std::make_unique<WriteOrder>(group, volume.is_shared());
   }
 
   /// Returns nothing if the handshake must continue on the thread of the requested export.
@@ -155,14 +173,20 @@ class Server::Worker {
         requested_export->set_persistent(volume.has_value());
       }
       if (volume && negotiation.is_info_request()) co_await (*volume)->close();
+      // It must exist before the client can send a request.
+      auto write_order =
+          volume ? create_write_order(requested_export->get_name(), **volume, options.client)
+                 : nullptr;
       const auto features = EVAC_CO_TRY(co_await negotiation.answer_export_request(volume));
-      if (features) co_return Selection{*volume, *features};
+      if (features) co_return Selection{*volume, *features, std::move(write_order)};
     }
   }
 
   Server& server_;
   size_t index_;
   std::unique_ptr<ExportCatalog> catalog_;
+  std::map<std::pair<std::string, ClientIdentity>, std::shared_ptr<WriteOrder::Group>>
+      write_groups_;
   TaskScope tasks_;
   EventLoopThread thread_;
 };

@@ -1,5 +1,7 @@
 #include "nbd/transmission.h"
 
+#include <deque>
+
 #include "base/log.h"
 #include "nbd/request_validation.h"
 #include "net/stream_reader.h"
@@ -14,9 +16,20 @@ constexpr size_t kMaximumSkippedPayloadSize = size_t{2} * kMaximumPayloadSize;
 /// Bounds the replies without block data that wait for a client which does not receive.
 constexpr size_t kMaximumQueuedReplyBytes = kConnectionMemoryLimit + kMiB;
 constexpr Duration kFinalReplyTimeout = 30s;
-/// The input of a peer that has shut down is read in this time, unless it exceeds the memory limit.
+/// How long a peer that has not shut down is read after a reply has failed.
 constexpr Duration kFinalInputTimeout = 1s;
 constexpr Duration kFailureLogInterval = 1s;
+constexpr Duration kMinimumProbePollInterval = 20us;
+constexpr Duration kMaximumProbePollInterval = 5ms;
+/// Linux delays its acknowledgement of one small segment, but not of two.
+constexpr size_t kProbeSegmentCount = 2;
+
+/// The volume keeps the payload of a cancelled write, which counts for as long.
+struct AccountedPayload {
+  std::shared_ptr<RequestMemory> memory;
+  RequestMemory::Permit permit;
+  Buffer payload;
+};
 
 /// The client library transfers whole blocks, so a request holds memory for each that it touches.
 size_t get_memory_cost(const Request& request) {
@@ -31,7 +44,9 @@ class Session {
       : volume_(volume),
         features_(features),
         has_peer_shut_down_(std::move(context.has_peer_shut_down)),
-        memory_(std::move(context.memory_budget)),
+        get_send_progress_(std::move(context.get_send_progress)),
+        write_order_(std::move(context.write_order)),
+        memory_(std::make_shared<RequestMemory>(std::move(context.memory_budget))),
         reader_(stream),
         writer_(stream) {
     volume_.set_write_gate([this] { return hold_abandoned_write(); });
@@ -71,16 +86,18 @@ class Session {
 
   /// Ends the session with `error`, and never completes, if the input has no disconnect request.
   Task<void> wait_for_disconnect_request(Error error) {
-    if (co_await disconnect_requested_.wait_until(get_now() + kFinalInputTimeout,
-                                                  [&] { return is_disconnect_requested_; })) {
-      co_return;
-    }
+    const TimePoint deadline =
+        has_peer_shut_down_() ? TimePoint::max() : get_now() + kFinalInputTimeout;
+    co_await input_ended_.wait_until(deadline, [&] { return has_input_ended_; });
+    if (is_disconnect_requested_) co_return;
     end_session(std::unexpected(std::move(error)));
     co_await sleep_until(TimePoint::max());
   }
 
   Task<void> receive_until_disconnect() {
     Result<void> result = co_await receive_requests();
+    has_input_ended_ = true;
+    input_ended_.notify_all();
     if (result || result.error().code != ErrorCode::unavailable) {
       co_await complete_requests();
       std::ignore = co_await run_with_timeout(kFinalReplyTimeout, flush_replies());
@@ -106,21 +123,38 @@ class Session {
       }
       if (request.get_command() == Command::disconnect) {
         is_disconnect_requested_ = true;
-        disconnect_requested_.notify_all();
+        requests_.spawn(serve_deferred_requests());
         co_return {};
       }
       if (const Result<void> validity = validate_request(request, volume_, features_); !validity) {
         EVAC_CO_TRY(co_await reject_request(request, validity.error()));
         continue;
       }
-      RequestMemory::Permit memory = co_await memory_.acquire_bytes(get_memory_cost(request));
+      // The writes that hold the memory can be waiting for the end of the input.
+      RequestMemory::Permit memory;
+      if (deferred_requests_.empty()) {
+        memory = co_await memory_->acquire_bytes(get_memory_cost(request), has_peer_shut_down_);
+      }
       Buffer payload;
       if (request.get_command() == Command::write) {
         payload = Buffer::allocate(request.length);
         EVAC_CO_TRY(co_await reader_.read_exact(payload.get_span()));
       }
       if (result_) co_return {};
-      requests_.spawn(serve_request(request, std::move(payload), std::move(memory)));
+      if (memory) {
+        requests_.spawn(serve_request(request, std::move(payload), std::move(memory)));
+      } else {
+        deferred_requests_.emplace_back(
+            request, std::vector(payload.data(), payload.data() + payload.size()));
+      }
+    }
+  }
+
+  Task<void> serve_deferred_requests() {
+    for (; !deferred_requests_.empty(); deferred_requests_.pop_front()) {
+      const auto& [request, payload] = deferred_requests_.front();
+      RequestMemory::Permit memory = co_await memory_->acquire_bytes(get_memory_cost(request));
+      requests_.spawn(serve_request(request, Buffer::copy_from(payload), std::move(memory)));
     }
   }
 
@@ -146,11 +180,12 @@ class Session {
         co_return send_data(request, co_await volume_.read(request.offset, request.length),
                             std::move(memory));
       case Command::write:
-        co_return send_status(request, co_await volume_.write(request.offset, std::move(payload)));
+        co_return co_await serve_write(
+            request, write_payload(request.offset, std::move(payload), std::move(memory)));
       case Command::trim:
       case Command::write_zeroes:
-        co_return send_status(request,
-                              co_await volume_.write_zeroes(request.offset, request.length));
+        co_return co_await serve_write(request,
+                                       volume_.write_zeroes(request.offset, request.length));
       case Command::block_status:
         co_return send_allocation(request,
                                   co_await volume_.get_allocation(request.offset, request.length));
@@ -160,9 +195,52 @@ class Session {
     }
   }
 
+  Task<void> serve_write(Request request, Task<Result<void>> write) {
+    send_status(request, co_await write_order_->run_write(
+                             request.offset, request.length, [this] { return probe_peer(); },
+                             std::move(write)));
+  }
+
+  Task<Result<void>> write_payload(uint64_t offset, Buffer payload, RequestMemory::Permit memory) {
+    const auto owner = std::make_shared<AccountedPayload>(memory_, std::move(memory), payload);
+    const Buffer accounted_payload(owner, payload.get_span());
+    const Result<void> result = co_await volume_.write(offset, accounted_payload);
+    owner->permit.reset();
+    co_return result;
+  }
+
+  /// A closed socket answers data with a reset, even while its FIN waits behind unsent requests.
+  /// NBD has no ping, so the data is the start of the next reply.
+  Task<bool> probe_peer() {
+    if (!get_send_progress_) co_return true;
+    const uint64_t written_bytes = get_send_progress_().written_bytes;
+    size_t segment_count = 0;
+    for (Duration interval = kMinimumProbePollInterval;;
+         interval = std::min(2 * interval, kMaximumProbePollInterval)) {
+      const SendProgress progress = get_send_progress_();
+      if (progress.acknowledged_bytes > written_bytes) co_return true;
+      if (progress.is_closed) co_return false;
+      const Uint32 magic =
+          features_.has_structured_replies ? kStructuredReplyMagic : kSimpleReplyMagic;
+      if (segment_count < kProbeSegmentCount && sent_magic_size_ < sizeof magic &&
+          writer_.get_queued_bytes() == 0) {
+        ++segment_count;
+        writer_.append_copy(get_bytes(magic).subspan(sent_magic_size_++, 1));
+      }
+      co_await sleep_for(interval);
+    }
+  }
+
+  void send_reply_header(std::span<const std::byte> header) {
+    writer_.append_copy(header.subspan(std::exchange(sent_magic_size_, 0)));
+  }
+
   void send_status(const Request& request, const Result<void>& status) {
     if (!status) return report_failure(request, status.error());
-    writer_.append_copy(get_bytes(SimpleReply{.cookie = request.cookie}));
+    if (features_.has_structured_replies && sent_magic_size_ > 0) {
+      return send_chunk_header(request, ChunkType::none, 0);
+    }
+    send_reply_header(get_bytes(SimpleReply{.cookie = request.cookie}));
   }
 
   void send_data(const Request& request, Result<std::vector<Buffer>> chunks,
@@ -208,7 +286,7 @@ class Session {
   void send_error(const Request& request, const Error& error) {
     const uint32_t number = std::to_underlying(to_error_number(error.code));
     if (!features_.has_structured_replies) {
-      return writer_.append_copy(get_bytes(SimpleReply{.error = number, .cookie = request.cookie}));
+      return send_reply_header(get_bytes(SimpleReply{.error = number, .cookie = request.cookie}));
     }
     const auto message = std::as_bytes(
         std::span(error.message).first(std::min(error.message.size(), kMaximumStringSize)));
@@ -220,20 +298,27 @@ class Session {
 
   /// Every structured reply is a single chunk, which also satisfies the do-not-fragment flag.
   void send_chunk_header(const Request& request, ChunkType type, size_t length) {
-    writer_.append_copy(get_bytes(ChunkHeader{.type = std::to_underlying(type),
-                                              .cookie = request.cookie,
-                                              .length = static_cast<uint32_t>(length)}));
+    send_reply_header(get_bytes(ChunkHeader{.type = std::to_underlying(type),
+                                            .cookie = request.cookie,
+                                            .length = static_cast<uint32_t>(length)}));
   }
 
   Volume& volume_;
   SessionFeatures features_;
   std::function<bool()> has_peer_shut_down_;
+  std::function<SendProgress()> get_send_progress_;
+  std::unique_ptr<WriteOrder> write_order_;
   bool is_disconnect_requested_ = false;
-  Signal disconnect_requested_;
+  bool has_input_ended_ = false;
+  Signal input_ended_;
+  /// What was read without memory after the peer had shut down. The receive buffer bounds it.
+  std::deque<std::pair<Request, std::vector<std::byte>>> deferred_requests_;
   /// Declared before the writer, whose queue holds permits.
-  RequestMemory memory_;
+  std::shared_ptr<RequestMemory> memory_;
   StreamReader reader_;
   StreamWriter writer_;
+  /// How much of the next reply the probes have sent.
+  size_t sent_magic_size_ = 0;
   TimePoint next_log_time_;
   std::optional<Result<void>> result_;
   Signal ended_;

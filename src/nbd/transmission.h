@@ -2,6 +2,8 @@
 
 #include "client/volume.h"
 #include "nbd/request_memory.h"
+#include "nbd/socket_state.h"
+#include "nbd/write_order.h"
 #include "net/network.h"
 
 namespace evac::nbd {
@@ -16,6 +18,9 @@ struct SessionFeatures {
 struct SessionContext {
   std::function<bool()> has_peer_shut_down = [] { return false; };
   std::shared_ptr<MemoryBudget> memory_budget = std::make_shared<MemoryBudget>();
+  /// Absent if no input can arrive after the peer has closed the stream.
+  std::function<SendProgress()> get_send_progress;
+  std::unique_ptr<WriteOrder> write_order = std::make_unique<WriteOrder>();
 };
 
 /// Serves the requests of one connection concurrently, until the client disconnects (success), the

@@ -164,7 +164,7 @@ struct SimpleReply {
   Uint64 cookie = 0;
 };
 
-enum class ChunkType : uint16_t { offset_data = 1, block_status = 5, error = 0x8001 };
+enum class ChunkType : uint16_t { none = 0, offset_data = 1, block_status = 5, error = 0x8001 };
 
 inline constexpr uint16_t kFinalChunkFlag = 1U << 0U;
 

@@ -35,6 +35,7 @@ class MemoryVolume final : public Volume {
 
   Task<Result<void>> write(uint64_t offset, Buffer data) override {
     EVAC_CO_TRY(co_await begin_request(offset, data.size()));
+    if (retains_payload) retained_payload = data;
     if (!drops_writes) std::ranges::copy(data.get_span(), bytes.data() + offset);
     if (after_request) co_await after_request();
     co_return {};
@@ -69,6 +70,9 @@ class MemoryVolume final : public Volume {
   size_t close_count = 0;
   /// Writes succeed without effect.
   bool drops_writes = false;
+  /// The data of the latest write stays referenced in `retained_payload`.
+  bool retains_payload = false;
+  Buffer retained_payload;
 
  private:
   Task<Result<void>> begin_request(uint64_t offset, uint64_t length) {

@@ -1,0 +1,165 @@
+#include <gtest/gtest.h>
+
+#include "messages.h"
+#include "nbd/transmission.h"
+#include "runtime/event_loop.h"
+#include "support/memory_volume.h"
+#include "support/scripted_stream.h"
+
+namespace evac::nbd {
+namespace {
+
+struct TestConnection {
+  ScriptedStream stream;
+  bool has_shut_down = false;
+  /// The peer answers output with a reset.
+  bool is_closed = false;
+  size_t acknowledged_bytes = 0;
+  std::optional<Result<void>> result;
+};
+
+class ConnectionOrderTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    const auto group = std::make_shared<WriteOrder::Group>();
+    for (TestConnection* connection : {&first, &second}) {
+      const auto get_progress = [connection] {
+        const size_t written_bytes = connection->stream.output.size();
+        if (!connection->is_closed) connection->acknowledged_bytes = written_bytes;
+        return SendProgress{written_bytes, connection->acknowledged_bytes,
+                            written_bytes > connection->acknowledged_bytes};
+      };
+      tasks_.spawn(internal::store_result(
+          serve_requests(connection->stream, volume, {},
+                         {[connection] { return connection->has_shut_down; }, budget, get_progress,
+                          std::make_unique<WriteOrder>(group)}),
+          connection->result));
+    }
+    run_until([&] { return !loop_.has_ready(); });
+  }
+
+  void run_until(const std::function<bool()>& predicate) {
+    while (loop_.has_ready() || !predicate()) loop_.run_round();
+  }
+
+  /// Returns the error number of the next reply.
+  uint32_t receive_reply(TestConnection& connection) {
+    const std::string& output = connection.stream.output;
+    const size_t start = output.size() / sizeof(SimpleReply) * sizeof(SimpleReply);
+    run_until([&] { return output.size() >= start + sizeof(SimpleReply); });
+    std::string bytes = output.substr(start);
+    const auto reply = take_message<SimpleReply>(bytes);
+    EXPECT_EQ(reply.magic, kSimpleReplyMagic);
+    return reply.error;
+  }
+
+  uint32_t write_byte(TestConnection& connection, uint64_t offset, char value) {
+    connection.stream.append_input(encode_request(Command::write, offset, 1) + value);
+    return receive_reply(connection);
+  }
+
+ private:
+  EventLoop loop_;
+
+ protected:
+  MemoryVolume volume{8 * kMiB};
+  std::shared_ptr<MemoryBudget> budget = std::make_shared<MemoryBudget>(kConnectionMemoryLimit);
+  TestConnection first;
+  TestConnection second;
+
+ private:
+  TaskScope tasks_;
+};
+
+TEST_F(ConnectionOrderTest, OpenConnectionsOverwriteEachOther) {
+  for (char value = 'a'; value <= 'h'; ++value) {
+    EXPECT_EQ(write_byte(value % 2 == 0 ? first : second, 0, value), 0);
+    EXPECT_EQ(volume.bytes[0], static_cast<std::byte>(value));
+  }
+}
+
+TEST_F(ConnectionOrderTest, BacklogOfClosedConnectionChangesOnlyRangesWithoutLaterWrite) {
+  ASSERT_EQ(write_byte(first, 0, 'o'), 0);
+  first.is_closed = true;
+  ASSERT_EQ(write_byte(second, 0, 'l'), 0);
+  EXPECT_EQ(write_byte(first, 0, 'a'), EIO);
+  EXPECT_EQ(write_byte(first, 1, 'a'), 0);
+  EXPECT_EQ(write_byte(first, 0, 'a'), EIO);
+  EXPECT_EQ(volume.bytes[0], std::byte{'l'});
+}
+
+TEST_F(ConnectionOrderTest, ManyLaterWritesStayProtected) {
+  ASSERT_EQ(write_byte(first, 0, 'o'), 0);
+  first.is_closed = true;
+  for (uint64_t offset = 0; offset < 20'000; offset += 2) {
+    ASSERT_EQ(write_byte(second, offset, 'l'), 0);
+  }
+  EXPECT_EQ(write_byte(first, 2, 'a'), EIO);
+}
+
+TEST_F(ConnectionOrderTest, WriteWaitsForOverlappingTrimOfAnotherConnection) {
+  Signal trim_resumed;
+  bool has_trim_started = false;
+  volume.before_request = [&](uint64_t offset) -> Task<Result<void>> {
+    has_trim_started = true;
+    if (offset == 0) co_await trim_resumed.wait();
+    co_return {};
+  };
+  first.stream.append_input(encode_request(Command::trim, 0, kMiB) +
+                            encode_request(Command::disconnect));
+  run_until([&] { return has_trim_started; });
+  second.stream.append_input(encode_request(Command::write, 1, 1) + "l");
+  EXPECT_EQ(write_byte(second, kMiB, 'x'), 0);
+  trim_resumed.notify_all();
+  run_until([&] { return second.stream.output.size() == 2 * sizeof(SimpleReply); });
+  EXPECT_EQ(volume.bytes[1], std::byte{'l'});
+}
+
+TEST_F(ConnectionOrderTest, DisconnectCompletesMoreRequestsThanFitInMemory) {
+  constexpr size_t kRequestCount = 3000;
+  volume.before_request = [&](uint64_t) -> Task<Result<void>> {
+    co_await volume.write_gate();
+    co_return {};
+  };
+  for (size_t offset = 0; offset < kRequestCount; ++offset) {
+    second.stream.append_input(encode_request(Command::write, offset, 1) + "n");
+  }
+  second.stream.append_input(encode_request(Command::disconnect));
+  second.has_shut_down = true;
+  run_until([&] { return second.result.has_value(); });
+  EXPECT_EQ(std::ranges::count(volume.bytes, std::byte{'n'}), kRequestCount);
+  EXPECT_EQ(volume.close_count, 1);
+}
+
+TEST_F(ConnectionOrderTest, PayloadOfCancelledWriteCountsUntilItIsFreed) {
+  volume.after_request = []() -> Task<void> { co_await sleep_until(TimePoint::max()); };
+  volume.retains_payload = true;
+  first.stream.append_input(encode_request(Command::write, 0, 8 * kMiB) +
+                            std::string(8 * kMiB, 'a'));
+  run_until([&] { return volume.bytes[0] == std::byte{'a'}; });
+  first.stream.close_input();
+  run_until([&] { return first.result.has_value(); });
+  ASSERT_FALSE(budget->try_acquire(kConnectionMemoryLimit));
+  volume.retained_payload = {};
+  EXPECT_TRUE(budget->try_acquire(kConnectionMemoryLimit));
+}
+
+TEST(WriteOrderTest, ProbesBeforeWritesThatCanFollowOneThroughAnotherGateway) {
+  EventLoop loop;
+  MemoryVolume volume(kBlockSize);
+  for (const bool is_shared : {false, true}) {
+    WriteOrder order(std::make_shared<WriteOrder::Group>(), is_shared);
+    size_t probe_count = 0;
+    const auto probe_peer = [&]() -> Task<bool> {
+      ++probe_count;
+      co_return true;
+    };
+    for (size_t write_count = 1; write_count <= 3; ++write_count) {
+      EXPECT_TRUE(loop.run(order.run_write(0, 1, probe_peer, volume.write_zeroes(0, 1))));
+      EXPECT_EQ(probe_count, is_shared ? write_count : 1);
+    }
+  }
+}
+
+}  // namespace
+}  // namespace evac::nbd
