@@ -3,7 +3,8 @@
 namespace evac::store {
 namespace {
 
-// Shares of the index, in quarters. One quarter holds a data block for every slot.
+// Shares of the index, in quarters. One quarter holds a data block for every slot, and so
+// an entry for every reserved block, which can therefore use the whole index.
 constexpr uint64_t kReclamationQuarters = 1;
 /// For trim records of blocks that have no entry.
 constexpr uint64_t kTrimQuarters = 2;
@@ -93,8 +94,10 @@ Result<JournalPosition> Metadata::write_zero(BlockKey key, Version version,
   const IndexEntry previous = index_.get_entry(key);
   if (!previous.has_data()) {
     const bool is_new = previous.version == index_.get_floor(key.extent);
-    EVAC_TRY(check_index_space(is_new && space_class != SpaceClass::repair ? kTrimQuarters
-                                                                           : kAllQuarters));
+    EVAC_TRY(check_index_space(is_new && space_class != SpaceClass::repair &&
+                                       !space_.has_quota(key.extent)
+                                   ? kTrimQuarters
+                                   : kAllQuarters));
   }
   return queue_put({key, {version, kZeroSlot}});
 }
@@ -109,7 +112,9 @@ Result<JournalPosition> Metadata::write_lost(BlockKey key, Version version,
 
 Result<bool> Metadata::charge_if_new(BlockKey key, SpaceClass space_class) {
   if (index_.get_entry(key).has_data()) return false;
-  EVAC_TRY(check_index_space(space_class == SpaceClass::repair ? kAllQuarters : kDataQuarters));
+  EVAC_TRY(check_index_space(space_class == SpaceClass::repair || space_.has_quota(key.extent)
+                                 ? kAllQuarters
+                                 : kDataQuarters));
   EVAC_TRY(space_.charge_block(key.extent, space_class));
   return true;
 }

@@ -31,6 +31,7 @@ class SpaceAccount {
 
   /// Holds space for `extent` to reach `block_count` data blocks, even beyond the limits.
   void set_quota(ExtentId extent, uint32_t block_count);
+  bool has_quota(ExtentId extent) const { return holds_.contains(extent); }
   /// Call it after each change of the data blocks of `extent`.
   void update_hold(ExtentId extent);
 
