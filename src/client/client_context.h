@@ -30,6 +30,8 @@ struct ClientContext {
   RpcClientPool connections;
   ControllerClient controllers;
   ReportProgress reports{controllers};
+  /// By controller. An element is empty until that controller has answered a report.
+  SenderHosts hosts = SenderHosts(controllers.get_connections().size());
   DiskDirectory directory;
   ReplicaSelector selector;
   LatencyReporter latency;

@@ -87,9 +87,11 @@ struct VolumeClient::State {
   Task<void> report_sessions(RpcClient& controller, size_t controller_index) {
     while (true) {
       const uint64_t change_count = context.reports.get_change_count();
-      const ReportSessionsRequest request{instance, list_sessions(), context.is_polled};
+      const ReportSessionsRequest request{instance, list_sessions(), context.is_polled,
+                                          context.hosts};
       const TimePoint next_time = get_now() + kSessionReportInterval;
       const auto response = co_await controller.call(request);
+      if (response) context.hosts[controller_index] = response->sender_host;
       if (response && response->statuses.size() == request.sessions.size()) {
         for (size_t index = 0; index < request.sessions.size(); ++index) {
           apply_status(request.sessions[index].volume, response->statuses[index], *response);
@@ -152,6 +154,7 @@ struct VolumeClient::State {
     volume.record.size_bytes = status.size_bytes;
     for (const auto& [options, session] : volume.sessions) {
       session->observe_generation(status.generation);
+      session->observe_owner(status.owner);
       session->get_settler()->observe_settled(status.settled_generation);
       if (response.is_upgraded) session->observe_upgrade();
     }

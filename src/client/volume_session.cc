@@ -58,7 +58,8 @@ void VolumeSession::remove_connection(bool is_clean) {
   ReleaseVolumeRequest request{.volume = blocks_->get_volume(),
                                .client = options_.client,
                                .instance = instance_,
-                               .latest_claim = latest_claim_};
+                               .latest_claim = latest_claim_,
+                               .hosts = context_.hosts};
   if (generation == Generation::none || is_interrupted_) {
     close_report_.cancel_all();
     is_reporting_close_ = true;
@@ -151,7 +152,8 @@ Task<Result<void>> VolumeSession::acquire_writer(Connection& connection, const W
         context_.controllers.call(
             AttachVolumeRequest{blocks_->get_volume(), claim.generation, claim.observed_generation,
                                 claim.observed_owner, options_.client,
-                                held ? held->get_generation() : Generation::none, claim.was_fenced},
+                                held ? held->get_generation() : Generation::none, claim.was_fenced,
+                                context_.hosts},
             context_.io_timeout));
     if (grant && !grant->is_held) {
       EVAC_CO_TRY(co_await start_writer(claim, *grant));
@@ -240,7 +242,11 @@ void VolumeSession::observe_generation(Generation generation) {
 }
 
 void VolumeSession::observe_owner(const std::string& owner) {
-  if (!owner.empty() && (owner == client_name_ || client_name_.empty())) {
+  const auto is_own_host = [&](const std::string& host) {
+    return host == std::string_view(owner).substr(owner.rfind('@') + 1);
+  };
+  if (!owner.empty() && (owner == client_name_ || client_name_.empty() ||
+                         std::ranges::any_of(context_.hosts, is_own_host))) {
     settler_->observe_other_writer();
   }
 }

@@ -20,6 +20,10 @@ struct ClientIdentity {
   std::string host;
 };
 
+/// The addresses under which the controllers see a sender, which differ on a host with several
+/// interfaces.
+using SenderHosts = std::vector<std::string>;
+
 /// Takes the ownership of an ordinary volume. A refusal is ErrorCode::fenced.
 struct AttachVolumeRequest {
   static constexpr Method kMethod = Method::attach_volume;
@@ -44,6 +48,7 @@ struct AttachVolumeRequest {
   /// one, the request only checks it.
   Generation held_generation = Generation::none;
   bool was_fenced = false;
+  SenderHosts hosts;
 };
 
 /// The sender's last writable connection of `client` has closed cleanly. Ends the writer of
@@ -60,6 +65,7 @@ struct ReleaseVolumeRequest {
   /// The connections that `instance` has reported with up to this `latest_claim` are closed.
   Uuid instance;
   Generation latest_claim = Generation::none;
+  SenderHosts hosts;
 };
 
 /// Records that the replicas of every extent agree on the versions below `generation`. Has no
@@ -119,6 +125,8 @@ struct ReportSessionsRequest {
     Revision revision = Revision::none;
     bool is_upgraded = false;
     bool uses_format_3 = false;
+    /// The address under which this controller sees the sender.
+    std::string sender_host;
   };
 
   Uuid instance;
@@ -126,6 +134,7 @@ struct ReportSessionsRequest {
   /// The sender runs only within its application's calls, so the report stays valid for as long as
   /// its connection is open.
   bool is_polled = false;
+  SenderHosts hosts;
 };
 
 struct ConnectionInfo {

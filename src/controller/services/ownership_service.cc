@@ -110,7 +110,7 @@ Task<Result<AttachVolumeRequest::Response>> OwnershipService::attach_volume(
     const AttachVolumeRequest& request, const RpcServer::Peer& peer) {
   EVAC_CO_TRY(controller_.recovery.check_confirmed());
   Semaphore::Permit permit = EVAC_CO_TRY(co_await volume_requests_.admit_request());
-  const std::string client = resolve_client_name(*peer, request.client);
+  std::string client;
   const OwnershipClaim claim{request.generation, request.observed_generation,
                              request.observed_owner, request.was_fenced};
   VolumeRecord previous;
@@ -125,6 +125,7 @@ Task<Result<AttachVolumeRequest::Response>> OwnershipService::attach_volume(
                         volume.name);
     }
     previous = volume;
+    client = resolve_owner_name(volume, *peer, request.client, request.hosts);
     response = {.is_held = request.held_generation != Generation::none};
     if (response.is_held) {
       if (request.held_generation == volume.generation) return {};
@@ -161,7 +162,9 @@ Task<Result<AttachVolumeRequest::Response>> OwnershipService::attach_volume(
   const Fleet& fleet = controller_.fleet;
   const bool has_previous_writer =
       !response.is_held && previous.generation != Generation::none && previous.former_owner.empty();
-  for (size_t index = 0; has_previous_writer && index < fleet.get_disks().size(); ++index) {
+  // Replicas take the generation of a restricted client only from the map.
+  const bool needs_propagation = has_previous_writer || is_restricted(peer->identity);
+  for (size_t index = 0; needs_propagation && index < fleet.get_disks().size(); ++index) {
     const FleetDisk& disk = fleet.get_disks()[index];
     if (disk.session->revision >= *revision) continue;
     co_await fleet.wait_for_view(disk.record.id, *revision, deadline);
@@ -173,15 +176,15 @@ Task<Result<AttachVolumeRequest::Response>> OwnershipService::attach_volume(
 Task<Result<EmptyResponse>> OwnershipService::release_volume(const ReleaseVolumeRequest& request,
                                                              const RpcServer::Peer& peer) {
   const Semaphore::Permit permit = EVAC_CO_TRY(co_await volume_requests_.admit_request());
-  const std::string client = resolve_client_name(*peer, request.client);
   VolumeRecord pending;
   std::set<Uuid> instances;
   EVAC_CO_TRY(co_await update_volume(
       controller_.cache, request.volume, [&](VolumeRecord& volume, Transaction&) -> Result<void> {
         EVAC_TRY(check_volume_access(peer->identity, volume.name));
         instances.clear();
-        const bool is_owner = close_writer(volume, request.generation, request.has_failed_write) ||
-                              volume.owner == client;
+        const bool is_owner =
+            close_writer(volume, request.generation, request.has_failed_write) ||
+            volume.owner == resolve_owner_name(volume, *peer, request.client, request.hosts);
         if (!is_owner || !is_release_pending(volume)) return {};
         pending = volume;
         instances = sessions_.find_owner_instances(volume, request);

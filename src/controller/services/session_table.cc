@@ -1,19 +1,23 @@
 #include "controller/services/session_table.h"
 
+#include <ranges>
+
 #include "protocol/access.h"
 
 namespace evac {
 namespace {
 
+/// Bounds the work for one session of a report.
+constexpr size_t kMaximumSenderHosts = 16;
+
 std::string normalize_host(const std::string& host) { return host == "::1" ? "127.0.0.1" : host; }
 
 bool is_loopback_host(std::string_view host) { return host.starts_with("127."); }
 
-}  // namespace
-
-std::string resolve_client_name(const RpcPeer& peer, const ClientIdentity& client) {
+std::string format_client_name(const RpcPeer& peer, const std::string& peer_host,
+                               const ClientIdentity& client) {
   std::string name = peer.identity ? peer.identity->name : "";
-  std::string host = normalize_host(peer.host);
+  std::string host = normalize_host(peer_host);
   if (!client.host.empty() && !is_restricted(peer.identity)) {
     name = client.certificate_name;
     // Every gateway has its own loopback network, whose clients run on the gateway's host.
@@ -21,6 +25,24 @@ std::string resolve_client_name(const RpcPeer& peer, const ClientIdentity& clien
     if (!is_loopback_host(client_host) || is_loopback_host(host)) host = client_host;
   }
   return name.empty() ? host : name + "@" + host;
+}
+
+}  // namespace
+
+std::string resolve_client_name(const RpcPeer& peer, const ClientIdentity& client) {
+  return format_client_name(peer, peer.host, client);
+}
+
+std::string resolve_owner_name(const VolumeRecord& volume, const RpcPeer& peer,
+                               const ClientIdentity& client, const SenderHosts& hosts) {
+  std::vector<std::string> names = {resolve_client_name(peer, client)};
+  for (const std::string& host : hosts | std::views::take(kMaximumSenderHosts)) {
+    if (!host.empty()) names.push_back(format_client_name(peer, host, client));
+  }
+  return *std::ranges::max_element(names, {}, [&](const std::string& name) {
+    return std::pair(std::ranges::count(volume.fenced_owners, name),
+                     name == volume.owner || name == volume.former_owner);
+  });
 }
 
 void SessionTable::advance_time(const MapState& state, Duration elapsed) {
@@ -43,7 +65,7 @@ void SessionTable::record_report(const MapState& state, const RpcServer::Peer& p
       continue;
     }
     ConnectionInfo connection{
-        .client = resolve_client_name(*peer, session.client),
+        .client = resolve_owner_name(*volume, *peer, session.client, request.hosts),
         .gateway = session.client.host.empty() ? "" : resolve_client_name(*peer),
         .is_read_only = session.is_read_only || is_read_only(peer->identity),
         .connection_count = session.connection_count};

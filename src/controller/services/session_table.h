@@ -12,6 +12,11 @@ namespace evac {
 /// Returns the name under which `client`, for which `peer` acts, owns volumes.
 std::string resolve_client_name(const RpcPeer& peer, const ClientIdentity& client = {});
 
+/// Like resolve_client_name, but prefers the one of the peer's `hosts` that `volume` records as
+/// fenced, or else as its owner or former owner.
+std::string resolve_owner_name(const VolumeRecord& volume, const RpcPeer& peer,
+                               const ClientIdentity& client, const SenderHosts& hosts);
+
 /// What one controller has heard from the clients of each volume. Its clock is the time for which
 /// the controller has seen the cluster serve.
 class SessionTable {
