@@ -107,7 +107,9 @@ Task<Result<bool>> prepare_fleet_read(ControllerState& controller, bool allows_o
   } else {
     EVAC_CO_TRY(co_await controller.prepare_read());
   }
-  if (controller.fleet.has_all_heartbeats() && !is_view_disjoint(controller)) co_return is_current;
+  if (controller.fleet.has_all_heartbeats() && !controller.fleet.has_unconfirmed_outage() &&
+      !is_view_disjoint(controller))
+    co_return is_current;
   co_return std::unexpected(controller.fleet.describe_missing_heartbeats());
 }
 
