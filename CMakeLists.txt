@@ -15,7 +15,7 @@ evac_add_component(map DIRECTORIES map LINKS evac_runtime)
 evac_add_component(protocol DIRECTORIES protocol LINKS evac_map evac_net)
 evac_add_component(config DIRECTORIES config LINKS evac_protocol tomlplusplus::tomlplusplus)
 evac_add_component(keys DIRECTORIES keys LINKS evac_config PkgConfig::gcrypt)
-evac_add_component(etcd DIRECTORIES etcd/client etcd/launcher LINKS evac_map evac_net)
+evac_add_component(etcd DIRECTORIES etcd/client etcd/launcher LINKS evac_config)
 evac_add_component(health DIRECTORIES disk/health LINKS evac_config ZLIB::ZLIB ${CSV_LIBRARY}
                    PkgConfig::blkid)
 evac_add_component(device DIRECTORIES disk/device LINKS evac_health evac_keys PkgConfig::uring)

@@ -7,6 +7,9 @@
 #include <chrono>
 #include <thread>
 
+#include "config/text_file.h"
+#include "runtime/runtime.h"
+
 namespace evac {
 namespace {
 
@@ -44,6 +47,15 @@ Result<void> DataDirectory::discard_data() const {
   if (!error) return {};
   return make_system_error(ErrorCode::io_error, "cannot clear data_directory=" + path_.string(),
                            error.value());
+}
+
+Result<std::string> DataDirectory::load_bootstrap_token() const {
+  const std::filesystem::path path = path_ / "member/bootstrap-token";
+  if (Result<std::string> token = read_text_file(path, kKiB)) return token;
+  std::string token = fmt::format("{}", get_random().draw_uuid());
+  EVAC_TRY(create_private_directory(path.parent_path()));
+  EVAC_TRY(write_text_file(path, token));
+  return token;
 }
 
 bool DataDirectory::take_force_start() const {

@@ -16,6 +16,9 @@ class DataDirectory {
   /// Deletes etcd's files. After a crash they are either complete or gone.
   Result<void> discard_data() const;
 
+  /// Returns a random token that lasts as long as etcd's files. Call it only for an empty member.
+  Result<std::string> load_bootstrap_token() const;
+
   /// An operator creates this file to start a member without verification.
   std::filesystem::path get_force_start_path() const { return path_ / "force-start"; }
   /// Deletes that file, and returns whether it existed.

@@ -67,7 +67,7 @@ Result<std::string> choose_listen_address(const std::string& configured,
                     address);
 }
 
-std::vector<std::string> build_arguments(const EtcdMemberOptions& options, bool is_new_cluster) {
+std::vector<std::string> build_arguments(const EtcdMemberOptions& options, const EtcdStart& start) {
   std::vector<std::string> cluster;
   cluster.reserve(options.members.size());
   for (const EtcdMemberAddresses& member : options.members) {
@@ -83,8 +83,8 @@ std::vector<std::string> build_arguments(const EtcdMemberOptions& options, bool 
       "--advertise-client-urls=" + format_url(options, self.client_address),
       "--initial-advertise-peer-urls=" + format_url(options, self.peer_address),
       fmt::format("--initial-cluster={}", fmt::join(cluster, ",")),
-      fmt::format("--initial-cluster-state={}", is_new_cluster ? "new" : "existing"),
-      "--initial-cluster-token=evacstore",
+      fmt::format("--initial-cluster-state={}", start.is_new_cluster ? "new" : "existing"),
+      "--initial-cluster-token=evacstore" + start.bootstrap_token,
       fmt::format("--election-timeout={}", kElectionTimeout / 1ms),
       fmt::format("--heartbeat-interval={}", kElectionTimeout / 10ms),
       "--pre-vote=true",
@@ -186,8 +186,8 @@ std::string format_url(const EtcdMemberOptions& options, const std::string& addr
   return (options.tls ? "https://" : "http://") + address;
 }
 
-Error execute_etcd(const EtcdMemberOptions& options, bool is_new_cluster) {
-  std::vector<std::string> arguments = build_arguments(options, is_new_cluster);
+Error execute_etcd(const EtcdMemberOptions& options, const EtcdStart& start) {
+  std::vector<std::string> arguments = build_arguments(options, start);
   if (options.tls) {
     const Result<void> appended = append_tls_arguments(options, arguments);
     if (!appended) return appended.error();

@@ -13,7 +13,13 @@ Result<EtcdMemberOptions> normalize_options(EtcdMemberOptions options);
 
 std::string format_url(const EtcdMemberOptions& options, const std::string& address);
 
+struct EtcdStart {
+  bool is_new_cluster = false;
+  /// Gives a new cluster another id than an earlier one at the same addresses.
+  std::string bootstrap_token;
+};
+
 /// Replaces the process with etcd. `options` are normalized. Returns only on failure.
-Error execute_etcd(const EtcdMemberOptions& options, bool is_new_cluster);
+Error execute_etcd(const EtcdMemberOptions& options, const EtcdStart& start);
 
 }  // namespace evac

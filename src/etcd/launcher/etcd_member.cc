@@ -19,9 +19,9 @@ Result<void> launch_member(const EtcdMemberOptions& raw_options) {
                 std::vector<std::string>{kEtcdRole});
   }
   Network& network = tls ? static_cast<Network&>(*tls) : tcp;
-  const StartDecision decision =
+  const EtcdStart start =
       EVAC_TRY(EventLoop().run(wait_until_safe_to_start(network, options, directory)));
-  return std::unexpected(execute_etcd(options, decision == StartDecision::bootstrap));
+  return std::unexpected(execute_etcd(options, start));
 }
 
 }  // namespace

@@ -15,7 +15,9 @@ std::string format_position(const StartEvidence& evidence) {
   return boost::json::serialize(Json{{"version", kProbeFormatVersion},
                                      {"name", evidence.name},
                                      {"term", evidence.log.position.term},
-                                     {"index", evidence.log.position.index}});
+                                     {"index", evidence.log.position.index},
+                                     {"cluster_id", std::to_string(evidence.log.cluster_id)},
+                                     {"bootstrap_token", evidence.bootstrap_token}});
 }
 
 /// Returns false if `message` is not a position of `peer`.
@@ -25,6 +27,8 @@ bool record_position(const Json& message, PeerState& peer) {
     return false;
   }
   peer.stopped_position = LogPosition{get_integer(message, "term"), get_integer(message, "index")};
+  peer.cluster_id = get_integer(message, "cluster_id");
+  peer.bootstrap_token = get_text(message, "bootstrap_token");
   return true;
 }
 

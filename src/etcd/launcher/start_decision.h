@@ -23,6 +23,9 @@ struct PeerState {
   std::optional<LogPosition> stopped_position;
   /// The member's view of the cluster, if its etcd answered the last probe.
   std::optional<std::vector<MemberEntry>> running_view;
+  /// Reported with `stopped_position`. Zero and empty from a launcher of an earlier release.
+  uint64_t cluster_id = 0;
+  std::string bootstrap_token;
 };
 
 /// What a launcher knows while the other two members have no quorum.
@@ -33,6 +36,8 @@ struct StartEvidence {
   /// A leader that was running when this launcher started has stepped down by now. It would
   /// otherwise count on the entries that this member acknowledged before a rollback.
   bool has_leader_expired = false;
+  /// This member's proposal, if it is empty.
+  std::string bootstrap_token;
 };
 
 enum class StartDecision : uint8_t {
@@ -46,5 +51,9 @@ enum class StartDecision : uint8_t {
 /// Decides whether a member whose data may be old can vote. With at most one old or empty member,
 /// every quorum of started members includes one with all committed entries; see docs/etcd.md.
 StartDecision decide_start(const StartEvidence& evidence);
+
+/// Returns the token from which all three members derive the id of a new cluster: that of the first
+/// by name. It is empty if a launcher of an earlier release takes part.
+std::string choose_bootstrap_token(const StartEvidence& evidence);
 
 }  // namespace evac

@@ -19,8 +19,8 @@ constexpr Duration kReportInterval = 30s;
 std::string describe_peer(const PeerState& peer) {
   if (peer.running_view) return peer.name + " is running";
   if (!peer.stopped_position) return peer.name + " is unreachable at " + peer.peer_url;
-  return fmt::format("{} reported term={} index={}", peer.name, peer.stopped_position->term,
-                     peer.stopped_position->index);
+  return fmt::format("{} reported cluster_id={:x} term={} index={}", peer.name, peer.cluster_id,
+                     peer.stopped_position->term, peer.stopped_position->index);
 }
 
 class StartGuard {
@@ -34,8 +34,13 @@ class StartGuard {
         membership_(network, {options.members[1].client_address, options.members[2].client_address},
                     format_url(options, options.members[0].peer_address)) {}
 
-  Task<Result<StartDecision>> run() {
+  Task<Result<EtcdStart>> run() {
     const auto listener = EVAC_CO_TRY(network_.listen(options_.listen_peer_address));
+    // The file applies to the wait in which it is created, and not to a later incident.
+    directory_.take_force_start();
+    if (evidence_.log.position == LogPosition{}) {
+      evidence_.bootstrap_token = EVAC_CO_TRY(directory_.load_bootstrap_token());
+    }
     TaskScope background;
     background.spawn(serve_probes(*listener, evidence_));
     for (size_t index = 0; index < evidence_.peers.size(); ++index) {
@@ -44,7 +49,7 @@ class StartGuard {
       background.spawn(poll_peer(member.peer_address, evidence_.peers[index]));
     }
     background.spawn(report_waiting());
-    std::vector<Task<Result<StartDecision>>> tasks;
+    std::vector<Task<Result<EtcdStart>>> tasks;
     tasks.push_back(compare_logs());
     tasks.push_back(rejoin_cluster());
     co_return co_await wait_for_first(std::move(tasks));
@@ -80,24 +85,25 @@ class StartGuard {
     }
   }
 
-  Task<Result<StartDecision>> compare_logs() {
+  Task<Result<EtcdStart>> compare_logs() {
     for (const TimePoint start_time = get_now();; co_await sleep_for(kPollInterval)) {
       evidence_.has_leader_expired = get_now() - start_time >= kLeaderExpiry;
       if (const StartDecision decision = decide_start(evidence_); decision != StartDecision::wait) {
         log_message(LogLevel::info, "starting etcd after comparing logs: term={} index={}; {}; {}",
                     evidence_.log.position.term, evidence_.log.position.index,
                     describe_peer(evidence_.peers[0]), describe_peer(evidence_.peers[1]));
-        co_return decision;
+        if (decision == StartDecision::resume) co_return EtcdStart{};
+        co_return EtcdStart{true, choose_bootstrap_token(evidence_)};
       }
       if (evidence_.has_leader_expired && directory_.take_force_start()) {
         log_message(LogLevel::warning, "starting etcd unverified, as an operator requested");
-        co_return StartDecision::resume;
+        co_return EtcdStart{};
       }
     }
   }
 
   /// Every step follows from the cluster's state, so a killed launcher's successor completes it.
-  Task<Result<StartDecision>> rejoin_cluster() {
+  Task<Result<EtcdStart>> rejoin_cluster() {
     for (uint64_t added_id = 0;; co_await sleep_for(kPollInterval)) {
       const Result<Membership::Status> status = co_await membership_.read_members();
       if (!status) continue;
@@ -107,7 +113,7 @@ class StartGuard {
       if (own_entry && own_entry->id == added_id) {
         if (!is_known_to_peers(added_id)) continue;
         log_message(LogLevel::info, "starting etcd as a new member: member_id={:x}", added_id);
-        co_return StartDecision::resume;
+        co_return EtcdStart{};
       }
       if (own_entry && !co_await membership_.remove_member(own_entry->id)) continue;
       added_id = (co_await membership_.add_member()).value_or(0);
@@ -178,9 +184,8 @@ class StartGuard {
 
 }  // namespace
 
-Task<Result<StartDecision>> wait_until_safe_to_start(Network& network,
-                                                     const EtcdMemberOptions& options,
-                                                     const DataDirectory& directory) {
+Task<Result<EtcdStart>> wait_until_safe_to_start(Network& network, const EtcdMemberOptions& options,
+                                                 const DataDirectory& directory) {
   const LogSummary log = EVAC_CO_TRY(read_log_summary(options.data_directory));
   StartGuard guard(network, options, directory, log);
   co_return co_await guard.run();

@@ -81,7 +81,7 @@ void EtcdClusterTest::start_member(size_t index) {
 }
 
 void EtcdClusterTest::start_unguarded_member(size_t index) {
-  fork_member(index, [&] { return execute_etcd(*normalize_options(get_options(index)), false); });
+  fork_member(index, [&] { return execute_etcd(*normalize_options(get_options(index)), {}); });
 }
 
 void EtcdClusterTest::start_cluster() {

@@ -105,7 +105,7 @@ TEST_F(EtcdMemberTest, ReplacementAtNewAddressTakesOverTheVote) {
 
   former_options.data_directory += ".former";
   const auto former_directory = DataDirectory::lock_directory(former_options.data_directory);
-  const Result<StartDecision> former_start = loop.run(
+  const Result<EtcdStart> former_start = loop.run(
       wait_until_safe_to_start(tcp, *normalize_options(former_options), *former_directory));
   ASSERT_FALSE(former_start);
   EXPECT_THAT(former_start.error().message, HasSubstr(replacement.peer_address));
@@ -258,7 +258,6 @@ TEST_F(EtcdMemberTest, KeepsDataDirectoryOfAnotherCluster) {
   save_data(0);
   for (size_t index = 0; index < kMemberCount; ++index) {
     std::filesystem::remove_all(get_data_directory(index));
-    common_options.members[index].peer_address = find_free_address();
   }
   start_cluster();
   kill_member(0);
@@ -267,6 +266,34 @@ TEST_F(EtcdMemberTest, KeepsDataDirectoryOfAnotherCluster) {
   wait_until([&] { return has_exited(0); });
   EXPECT_THAT(read_log(0), HasSubstr("belongs to etcd cluster_id="));
   EXPECT_NE(read_log_summary(get_data_directory(0))->cluster_id, 0);
+}
+
+TEST_F(EtcdMemberTest, ColdStartIgnoresTheLongerLogOfAnotherCluster) {
+  start_cluster();
+  for (size_t index = 0; index < 50; ++index) ASSERT_TRUE(put_value("key", "old"));
+  kill_cluster();
+  save_data(0);
+  for (size_t index = 0; index < kMemberCount; ++index) {
+    std::filesystem::remove_all(get_data_directory(index));
+  }
+  start_cluster();
+  ASSERT_TRUE(put_value("key", "new"));
+  kill_cluster();
+  restore_data(0);
+  for (size_t index = 0; index < kMemberCount; ++index) start_member(index);
+  EXPECT_EQ(load_values()["key"], "new");
+  wait_until([&] { return has_exited(0); });
+  EXPECT_THAT(read_log(0), HasSubstr("belongs to etcd cluster_id="));
+}
+
+TEST_F(EtcdMemberTest, ForceStartFileOfAnEarlierWaitHasNoEffect) {
+  prepare_rollback();
+  for (const size_t index : {kRolledBack, kLagging}) {
+    std::ofstream(get_data_directory(index) / "force-start").close();
+  }
+  start_stale_members();
+  start_member(kCurrent);
+  expect_value_on_all_members("new");
 }
 
 TEST_F(EtcdMemberTest, LogSummaryMatchesEtcdAndStopsAtDamage) {
