@@ -33,8 +33,12 @@ Result<std::string> read_text_file(const std::filesystem::path& path, size_t max
                     path.string(), maximum_size);
 }
 
+std::string make_temporary_path(const std::filesystem::path& path) {
+  return path.string() + ".evac-incomplete.tmp";
+}
+
 Result<void> write_text_file(const std::filesystem::path& path, std::string_view text) {
-  const std::string temporary_path = path.string() + ".tmp";
+  const std::string temporary_path = make_temporary_path(path);
   const FileDescriptor file(
       ::open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600));
   if (!file.is_valid()) return make_file_error("write", path);

@@ -16,4 +16,8 @@ Result<void> write_text_file(const std::filesystem::path& path, std::string_view
 /// Creates the directory with mode 0700, and any missing parents. An existing one is unchanged.
 Result<void> create_private_directory(const std::filesystem::path& path);
 
+/// Returns the path at which the contents of `path` are prepared. It is overwritten without a
+/// check, so it has a suffix that no user's file has.
+std::string make_temporary_path(const std::filesystem::path& path);
+
 }  // namespace evac

@@ -223,13 +223,15 @@ Task<Result<Settings>> AdminService::update_settings(const UpdateSettingsRequest
                                                      const RpcServer::Peer& peer) {
   EVAC_CO_TRY(co_await controller_.update_map(
       peer, [&](const MapState& state, Transaction& transaction) -> Result<void> {
+        EVAC_TRY(controller_.check_reconciled());
         const Settings& stored = state.get_settings();
         const Settings settings{
             request.is_evacuation_paused.value_or(stored.is_evacuation_paused),
             request.is_rebalancing_enabled.value_or(stored.is_rebalancing_enabled),
             request.latency_ratio.value_or(stored.latency_ratio),
             request.grace_period.value_or(stored.grace_period),
-            request.scrub_period.value_or(stored.scrub_period)};
+            request.scrub_period.value_or(stored.scrub_period),
+            stored.unknown_fields};
         EVAC_TRY(validate_settings(settings));
         if (encode_value(settings) != encode_value(stored)) {
           add_guarded_change(transaction, state, encode_record(kSettingsKey, settings));

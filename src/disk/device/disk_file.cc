@@ -16,6 +16,7 @@
 
 #include "base/ids.h"
 #include "base/memory_pool.h"
+#include "config/text_file.h"
 #include "disk/device/compact_device.h"
 #include "runtime/signal.h"
 
@@ -94,7 +95,7 @@ Result<void> write_zeros(int descriptor, uint64_t size, const std::string& path)
 
 Result<void> create_file(const DeviceOptions& options) {
   const std::string& path = options.path;
-  const std::string temporary_path = path + ".new";
+  const std::string temporary_path = make_temporary_path(path);
   const FileDescriptor file(
       ::open(temporary_path.c_str(), O_RDWR | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0600));
   if (!file.is_valid()) return make_file_error("create", path);

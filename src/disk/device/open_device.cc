@@ -8,6 +8,7 @@
 
 #include "base/codec.h"
 #include "base/log.h"
+#include "config/text_file.h"
 #include "disk/device/compact_device.h"
 #include "disk/device/file_device.h"
 #include "disk/device/simulated_device.h"
@@ -47,7 +48,7 @@ SimulatedFaults load_faults(const std::string& disk_path, const DiskFile& disk) 
 
 Result<void> store_faults(const std::string& disk_path, const SimulatedFaults& faults) {
   const std::string path = get_fault_path(disk_path);
-  const std::string temporary_path = path + ".new";
+  const std::string temporary_path = make_temporary_path(path);
   std::ofstream stream(temporary_path, std::ios::binary);
   stream << encode_value(FaultFile{.faults = faults});
   stream.close();

@@ -221,6 +221,10 @@ Result<DiskId> DiskRegistrar::host_disk(PendingDisk& disk, DiskId id, Revision s
 }
 
 Task<Result<AddDiskRequest::Response>> DiskRegistrar::add_disk(const AddDiskRequest& request) {
+  if (!request.server.empty() && request.server != options_.server) {
+    co_return make_error(ErrorCode::invalid_argument, "address={} belongs to server {}",
+                         options_.advertised_address, options_.server);
+  }
   if (!is_started_) co_return make_error(ErrorCode::retry, "the server is still starting");
   // An interrupted addition can have registered the path after this process listed its disks.
   EVAC_CO_TRY(co_await opener_.load_records());

@@ -55,7 +55,8 @@ Result<std::string> select_shard(const Invocation& invocation, ClusterSession& s
 }
 
 Result<std::string> add_path(const Invocation& invocation, ClusterSession& session,
-                             const AddOptions& options, const AddDiskRequest& request) {
+                             const AddOptions& options, AddDiskRequest request) {
+  request.server = options.server;
   const std::string address = EVAC_TRY(select_shard(invocation, session, options));
   const auto response = session.get_loop().run(session.call_shard(address, request));
   if (response) return fmt::format("{}", response->disk);

@@ -1,3 +1,4 @@
+#include "protocol/client_messages.h"
 #include "tools/cli/cluster_session.h"
 #include "tools/cli/commands.h"
 #include "tools/cli/output.h"
@@ -13,6 +14,8 @@ void append_requests(const RequestStatistics& requests, TableRow& row) {
 
 Result<void> show_statistics(Invocation& invocation, ClusterSession& session,
                              const std::optional<std::string>& name) {
+  // Unlike the statistics, which monitoring needs in any state, this fails while the map is lost.
+  EVAC_TRY(session.call_controller(ListVolumesRequest{}));
   Json document = Json::array();
   std::vector<TableRow> rows = {{"NAME", "SIZE", "USED", "RESERVED", "READS/S", "READ", "READ P99",
                                  "WRITES/S", "WRITTEN", "WRITE P99", "FAILED", "STALLED"}};
