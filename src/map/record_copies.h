@@ -32,8 +32,14 @@ struct DiskCopy {
 };
 
 /// A disk stores the records of the disks in its own group.
-constexpr uint32_t get_disk_group(DiskId disk, uint32_t group_count) {
-  return std::to_underlying(disk) % group_count;
-}
+struct DiskGrouping {
+  bool operator==(const DiskGrouping&) const = default;
+
+  uint32_t get_group(DiskId disk) const;
+
+  uint32_t group_count = 1;
+  /// Disks are added to the servers in turn, so unshuffled ids can put a group on two servers.
+  bool is_shuffled = false;
+};
 
 }  // namespace evac

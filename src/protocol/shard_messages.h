@@ -189,6 +189,8 @@ struct RecordUpdate {
   uint32_t disk_group_count = 1;
   /// The changed records, and those of the volumes of the update's extents.
   std::vector<RecordCopy> records;
+  /// Set in format 3; see DiskGrouping.
+  bool has_shuffled_groups = false;
 };
 
 /// A long poll that reports the shard's state, and returns when the shard's part of the map changes

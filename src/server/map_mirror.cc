@@ -158,16 +158,15 @@ void MapMirror::apply_records(const RecordUpdate& update) {
     missed_volumes_.erase(volume);
     store_.get_records().erase_record(make_copy_key(make_volume_key(volume)));
   }
+  const DiskGrouping grouping{std::max(update.disk_group_count, 1U), update.has_shuffled_groups};
   const auto is_needed = [&](std::string_view key) {
     if (key.starts_with(kVolumePrefix)) {
       return has_volume(parse_volume_key(key).value_or(VolumeId::none));
     }
     return !key.starts_with(kDiskPrefix) ||
-           get_disk_group(parse_disk_key(key).value_or(id_), group_count_) ==
-               get_disk_group(id_, group_count_);
+           grouping.get_group(parse_disk_key(key).value_or(id_)) == grouping.get_group(id_);
   };
-  const uint32_t group_count = std::max(update.disk_group_count, 1U);
-  const bool is_regrouped = std::exchange(group_count_, group_count) != group_count;
+  const bool is_regrouped = std::exchange(grouping_, grouping) != grouping;
   for (const RecordCopy& copy : update.records) {
     if (!is_needed(copy.key)) continue;
     const std::string key = make_copy_key(copy.key);

@@ -67,7 +67,7 @@ class MapMirror {
   /// Every record of the view has been stored.
   bool is_complete_ = false;
   TimePoint next_snapshot_time_;
-  uint32_t group_count_ = 0;
+  std::optional<DiskGrouping> grouping_;
   /// A record has changed that an operator or owner may rely on at once.
   bool is_commit_urgent_ = false;
   /// The entries of transitions that have been stored, and those of them known to be durable.

@@ -151,9 +151,7 @@ TEST_F(LateDiskTest, PurgedVolumeStaysPurgedAfterALaterPurgeWithTheSameKey) {
     co_await sleep_for(2s);
     list_members({id, 0})[0]->stop_process(StopKind::kill);
     EVAC_CO_TRY(co_await purge_volume(id));
-    const std::unique_ptr<MapStore> store = database.create_store("client");
-    EVAC_CO_TRY(
-        co_await store->commit({.changes = {encode_record(kVolumeCounterKey, VolumeId{256})}}));
+    EVAC_CO_TRY(co_await commit_change(encode_record(kVolumeCounterKey, VolumeId{256})));
     const VolumeId later_id = EVAC_CO_TRY(co_await create_filled_volume("reports", 2, 1)).id;
     EXPECT_EQ(make_purge_key(later_id), make_purge_key(id));
     EVAC_CO_TRY(co_await purge_volume(later_id));
@@ -199,9 +197,7 @@ TEST_F(LateDiskTest, FenceAndRestoreThatOnlyAbsentDisksRecordAreTakenIn) {
     VolumeRecord expected = *load_map().find_volume(id);
     expected.state = VolumeState::ready;
     expected.fenced_owners = {"other-host"};
-    const std::unique_ptr<MapStore> store = database.create_store("client");
-    EVAC_CO_TRY(
-        co_await store->commit({.changes = {encode_record(make_volume_key(id), expected)}}));
+    EVAC_CO_TRY(co_await commit_change(encode_record(make_volume_key(id), expected)));
     const std::vector<Machine*> absent = {members[1], members[2]};
     EVAC_CO_TRY(co_await rebuild_from(list_other_servers(absent)));
     co_await start_servers(absent);
@@ -210,6 +206,50 @@ TEST_F(LateDiskTest, FenceAndRestoreThatOnlyAbsentDisksRecordAreTakenIn) {
     EXPECT_EQ(load_map().find_volume(id)->fenced_owners, expected.fenced_owners);
     EVAC_CO_TRY(co_await expect_value("scans", 1, 1));
     co_return co_await wait_until_healthy();
+  });
+}
+
+TEST_F(LateDiskTest, RemovedDiskWithoutRecordsTakesNoPartInARebuild) {
+  use_format_1();
+  run_script([&](Network& network) -> Task<Result<void>> {
+    client_network = &network;
+    while (load_map().get_disks().size() < cluster.get_slots().size()) co_await sleep_for(10ms);
+    const VolumeId id = EVAC_CO_TRY(co_await create_filled_volume("scans", 1, 1)).id;
+    const std::vector<Machine*> retired = {list_members({id, 0})[0]};
+    retired[0]->stop_process(StopKind::kill);
+    EXPECT_FALSE(load_map().is_upgraded());
+    co_await sleep_for(kStartTime);
+    EVAC_CO_TRY(co_await change_disks(DiskAction::mark_failed, retired));
+    EVAC_CO_TRY(co_await change_disks(DiskAction::remove, retired));
+    ClusterRecord record = *load_map().get_cluster();
+    record.set_format_version(kMapFormatVersion);
+    EVAC_CO_TRY(co_await commit_change(encode_record(kClusterKey, record)));
+    co_await sleep_for(kStartTime);
+    replace_map();
+    co_await start_servers(retired);
+    EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{}));
+    co_return co_await expect_value("scans", 1, 1);
+  });
+}
+
+class UnevenServerTest : public MapRecoveryTest {
+ protected:
+  UnevenServerTest() : MapRecoveryTest({.disks_per_server = 2, .extent_blocks = kExtentBlocks}) {}
+};
+
+TEST_F(UnevenServerTest, RebuildProceedsWithoutTwoServersThatHoldHalfOfTheDisks) {
+  run_operator([&]() -> Task<Result<void>> {
+    const std::vector<Machine*> absent = {&cluster.get_servers().front(),
+                                          &cluster.get_servers().back()};
+    EVAC_CO_TRY(co_await change_disks(DiskAction::drain, list_other_servers(absent)));
+    EVAC_CO_TRY(co_await change_disks(DiskAction::remove, list_other_servers(absent)));
+    EVAC_CO_TRY(co_await create_filled_volume("scans", 1));
+    for (Machine* server : absent) server->stop_process(StopKind::kill);
+    replace_map();
+    const auto report = EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{}));
+    EXPECT_EQ(report.offline_disk_count, report.online_disk_count);
+    EXPECT_TRUE(report.incomplete_volumes.empty());
+    co_return {};
   });
 }
 

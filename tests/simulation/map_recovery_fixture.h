@@ -72,6 +72,14 @@ class MapRecoveryTest : public RecoveryFixture {
     return servers;
   }
 
+  /// Precondition: no controller has run yet.
+  void use_format_1() {
+    const ClusterRecord record{.id = {1, 1}, .extent_blocks = kExtentBlocks};
+    database.restore_image(
+        {Revision{2},
+         {{std::string(kClusterKey), {*encode_record("", record).value, Revision{2}}}}});
+  }
+
   void stop_running_servers() {
     for (Machine& server : cluster.get_servers()) {
       if (server.is_running()) server.stop_process(StopKind::kill);
@@ -109,6 +117,11 @@ class MapRecoveryTest : public RecoveryFixture {
     EVAC_CO_TRY(co_await call_controller(request));
     co_await sleep_for(kStartTime);
     co_return {};
+  }
+
+  Task<Result<Revision>> commit_change(KeyValue change) {
+    const std::unique_ptr<MapStore> store = database.create_store("client");
+    co_return co_await store->commit({.changes = {std::move(change)}});
   }
 
   Task<Result<EmptyResponse>> purge_volume(VolumeId id) {

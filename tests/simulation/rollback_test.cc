@@ -27,11 +27,6 @@ class RollbackTest : public MapRecoveryTest {
     co_await sleep_for(1min);
     co_return {};
   }
-
-  Task<Result<Revision>> commit_change(KeyValue change) {
-    const std::unique_ptr<MapStore> store = database.create_store("client");
-    co_return co_await store->commit({.changes = {std::move(change)}});
-  }
 };
 
 TEST_F(RollbackTest, DiskKeepsItsDataAgainstAnEntryOfALowerEpoch) {
@@ -104,10 +99,38 @@ TEST_F(RollbackTest, InterimClusterDoesNotOverwriteTheIntactMap) {
   });
 }
 
+TEST_F(RollbackTest, UnconfirmedMapGivesNoBackup) {
+  run_operator([&]() -> Task<Result<void>> {
+    stop_running_servers();
+    replace_map(database.save_image());
+    const auto backup = co_await call_controller(BackupMapRequest{});
+    EXPECT_THAT(backup ? "" : backup.error().message, testing::HasSubstr("not confirmed"));
+    co_return {};
+  });
+}
+
+TEST_F(RollbackTest, ClusterWithoutVolumesRefusesAForeignBackup) {
+  run_operator([&]() -> Task<Result<void>> {
+    MapBackup backup = EVAC_CO_TRY(co_await call_controller(BackupMapRequest{}));
+    backup.cluster.id = get_random().draw_uuid();
+    const auto result = co_await call_controller(RestoreMapRequest{backup});
+    EXPECT_THAT(result ? "" : result.error().message, testing::HasSubstr("the disks belong to"));
+    co_return co_await wait_until_healthy();
+  });
+}
+
+TEST_F(RollbackTest, OneBlankDiskBesideOneOldDiskDoesNotHideALostMap) {
+  run_operator([&]() -> Task<Result<void>> {
+    stop_running_servers();
+    replace_map();
+    cluster.replace_disk(cluster.get_slots()[0]);
+    co_await start_servers({&cluster.get_servers().front(), &cluster.get_servers().back()});
+    co_return co_await expect_check("map_lost");
+  });
+}
+
 TEST_F(RollbackTest, IsRecognizedInFormat1AfterTheRevisionsHaveCaughtUp) {
-  const ClusterRecord record{.id = {1, 1}, .extent_blocks = kExtentBlocks};
-  database.restore_image(
-      {Revision{2}, {{std::string(kClusterKey), {*encode_record("", record).value, Revision{2}}}}});
+  use_format_1();
   run_script([&](Network& network) -> Task<Result<void>> {
     client_network = &network;
     while (load_map().get_disks().size() < cluster.get_slots().size()) co_await sleep_for(10ms);

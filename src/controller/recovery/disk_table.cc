@@ -91,6 +91,11 @@ void DiskEvidence::add_present_disk(const DiskRecord& registration, DiskId recor
   record.id = recorded_id;
 }
 
+bool DiskEvidence::is_retired(Uuid disk) const {
+  const DiskCopy& copy = disks_.at(disk).copy;
+  return is_removed(copy.record) || (copy.record.is_lost() && copy.is_empty);
+}
+
 DiskTable DiskEvidence::build_table(DiskId last_member, std::vector<std::string>& notes) const {
   std::multimap<size_t, DiskTable::Disk, std::greater<>> disks_by_copy_count;
   const auto make_disk = [](const KnownDisk& known) {

@@ -58,6 +58,8 @@ class DiskEvidence {
   void add_copy(DiskCopy copy, Revision revision);
   /// `registration` describes a disk whose inventory was read, and which had `recorded_id`.
   void add_present_disk(const DiskRecord& registration, DiskId recorded_id);
+  /// True if the disk is recorded as removed, or as failed and empty.
+  bool is_retired(Uuid disk) const;
   /// `last_member` is the highest id in any entry. Adds a line to `notes` for each changed id.
   DiskTable build_table(DiskId last_member, std::vector<std::string>& notes) const;
 

@@ -45,7 +45,8 @@ void RecordFeed::apply_changes(const MapState::Changes& changes) {
   }
   const auto group_count = static_cast<uint32_t>(
       std::bit_floor(std::max<size_t>(live_disks_.size() / kMinimumGroupSize, 1)));
-  if (std::exchange(group_count_, group_count) != group_count) {
+  const DiskGrouping grouping{group_count, group_count > 1 && state.uses_format_3()};
+  if (std::exchange(grouping_, grouping) != grouping) {
     regrouping_revision_ = state.get_revision();
   }
 }
@@ -87,9 +88,9 @@ void RecordFeed::update_disk(DiskId id) {
 }
 
 void RecordFeed::add_group_records(const std::set<uint32_t>& groups, RecordUpdate& update) const {
-  for (const uint32_t group : groups) {
-    for (size_t number = group; number <= disks_.size(); number += group_count_) {
-      if (number > 0) update.records.push_back(disks_[number - 1]);
+  for (uint32_t number = 1; number <= disks_.size(); ++number) {
+    if (groups.contains(grouping_.get_group(DiskId{number}))) {
+      update.records.push_back(disks_[number - 1]);
     }
   }
 }
@@ -98,11 +99,13 @@ std::optional<RecordUpdate> RecordFeed::make_update(
     const HeartbeatRequest& request, bool is_snapshot,
     const boost::unordered_flat_set<VolumeId>& volumes) const {
   const MapState& state = cache_.get_state();
-  RecordUpdate update{state.find_timeline(state.get_revision()), group_count_};
+  RecordUpdate update{.timeline = state.find_timeline(state.get_revision()),
+                      .disk_group_count = grouping_.group_count,
+                      .has_shuffled_groups = grouping_.is_shuffled};
   if (!state.is_upgraded() || update.timeline == Uuid()) return std::nullopt;
   std::set<uint32_t> groups;
   for (const DiskReport& report : request.disks) {
-    groups.insert(get_disk_group(report.disk, group_count_));
+    groups.insert(grouping_.get_group(report.disk));
   }
   for (const VolumeId id : volumes) {
     const auto found = volumes_.find(id);
@@ -117,7 +120,7 @@ std::optional<RecordUpdate> RecordFeed::make_update(
   const auto is_needed = [&](const std::string& key) {
     if (key.starts_with(kVolumePrefix)) return !volumes.contains(*parse_volume_key(key));
     if (!key.starts_with(kDiskPrefix)) return true;
-    return !has_whole_groups && groups.contains(get_disk_group(*parse_disk_key(key), group_count_));
+    return !has_whole_groups && groups.contains(grouping_.get_group(*parse_disk_key(key)));
   };
   for (const auto& [order, copy] : std::views::reverse(changes_)) {
     if (copy->revision <= request.revision) break;

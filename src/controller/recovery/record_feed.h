@@ -31,7 +31,7 @@ class RecordFeed {
   std::map<std::pair<Revision, std::string>, const RecordCopy*> changes_;
   /// The disks that are not lost.
   std::set<DiskId> live_disks_;
-  uint32_t group_count_ = 1;
+  DiskGrouping grouping_;
   Revision regrouping_revision_ = Revision::none;
 };
 

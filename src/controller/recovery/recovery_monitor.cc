@@ -66,9 +66,10 @@ void RecoveryMonitor::update_census() {
     }
   }
   census_.is_map_foreign =
-      (cluster.is_recovering || state.get_last_volume_id() == VolumeId::none) &&
-      census_.foreign_disk_count >
-          (cluster.is_recovering ? waiting_disks_.size() : state.get_disks().size());
+      cluster.is_recovering
+          ? census_.foreign_disk_count > waiting_disks_.size()
+          : state.get_last_volume_id() == VolumeId::none &&
+                census_.foreign_disk_count >= std::max<size_t>(state.get_disks().size(), 1);
 }
 
 Result<void> RecoveryMonitor::verify_history(HistoryPosition position, Revision revision,

@@ -26,7 +26,8 @@ class RecoveryMonitor {
     size_t undescribed_disk_count = 0;
     /// Copies of extents that the map does not account for, and records that it has missed.
     size_t unknown_extent_count = 0;
-    /// The map has no volume or is recovering, and most disks belong to `foreign_cluster`.
+    /// The map has no volume and half of the disks belong to `foreign_cluster`, or it is recovering
+    /// and most do.
     bool is_map_foreign = false;
   };
 

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "base/log.h"
+#include "controller/recovery/completion_plan.h"
 #include "controller/recovery/map_writer.h"
 #include "controller/recovery/recovery_checks.h"
 #include "map/volume_layout.h"
@@ -99,6 +100,7 @@ Task<Result<MapBackup>> RecoveryService::back_up_map(const BackupMapRequest& /*r
     co_return make_error(ErrorCode::conflict,
                          "the map records no disk, so it is not worth a backup");
   }
+  EVAC_CO_TRY(controller_.cache.check_confirmed());
   MapBackup backup{.cluster = *state.get_cluster(),
                    .settings = state.get_settings(),
                    .last_volume_id = state.get_last_volume_id(),
@@ -151,7 +153,10 @@ Task<Result<EmptyResponse>> RecoveryService::restore_map(const RestoreMapRequest
   }
   const RecoveryMonitor::Census& census = controller_.recovery.get_census();
   Uuid expected_id = backup.cluster.id;
-  if (!controller_.recovery.list_waiting_disks().empty()) expected_id = cluster.id;
+  if (cluster.is_recovering ? !controller_.recovery.list_waiting_disks().empty()
+                            : !state.get_disks().empty()) {
+    expected_id = cluster.id;
+  }
   if (census.is_map_foreign) expected_id = census.foreign_cluster.cluster_id;
   if (backup.cluster.id != expected_id) {
     co_return make_error(ErrorCode::conflict,
@@ -215,9 +220,20 @@ Task<Result<void>> RecoveryService::rebuild_map(bool allows_incomplete,
   if (get_now() < arrival_time + kObservationTime) co_return wait_for_servers();
 
   const TimePoint start_time = get_now();
-  MapEvidence evidence = EVAC_CO_TRY(co_await MapEvidence::collect_inventories(
-      controller_.connections, state.get_cluster()->id, std::move(disks),
-      controller_.recovery.rank_waiting_disks()));
+  const auto collect_evidence = [&] {
+    return MapEvidence::collect_inventories(controller_.connections, state.get_cluster()->id, disks,
+                                            controller_.recovery.rank_waiting_disks());
+  };
+  MapEvidence evidence = EVAC_CO_TRY(co_await collect_evidence());
+  // A disk that was retired before it stored records holds extents of volumes deleted since.
+  std::set<Uuid> retired_disks;
+  for (const DiskRecord& disk : evidence.undescribed_disks) {
+    if (evidence.disks.is_retired(disk.uuid)) retired_disks.insert(disk.uuid);
+  }
+  if (!retired_disks.empty()) {
+    std::erase_if(disks, [&](const DiskRecord& disk) { return retired_disks.contains(disk.uuid); });
+    evidence = EVAC_CO_TRY(co_await collect_evidence());
+  }
   if (evidence.sources.empty()) co_return wait_for_servers();
   if (const auto cluster = find_further_ids(evidence, *state.get_cluster())) {
     // The evidence is outdated if another controller has completed the rebuild meanwhile.

@@ -1,0 +1,176 @@
+#include "controller/recovery/completion_plan.h"
+
+#include "controller/moves/placement.h"
+#include "controller/recovery/planner.h"
+#include "controller/recovery/unassigned_extents.h"
+#include "map/ownership.h"
+#include "map/purge_record.h"
+
+namespace evac {
+namespace {
+
+/// Derives its changes from the map and the disks alone, so it also completes an interrupted plan.
+class CompletionPlanner {
+ public:
+  CompletionPlanner(const MapEvidence& evidence, const Fleet& fleet, const MapState& state,
+                    const std::set<VolumeId>& accepted_volumes)
+      : evidence_(evidence),
+        state_(state),
+        accepted_volumes_(accepted_volumes),
+        plan_{.table = DiskTable(state, evidence.sources), .cluster = *state.get_cluster()},
+        placement_(fleet, state) {}
+
+  Result<MapPlan> build_plan() {
+    for (const ExtentId extent : state_.get_unconfirmed_extents()) {
+      const VolumeRecord* volume = state_.find_volume(extent.volume);
+      if (volume == nullptr || volume->state == VolumeState::deleting) continue;
+      ExtentEntry entry = EVAC_TRY(resolve_entry(extent, volume->is_layout_unknown));
+      if (!entry.is_unconfirmed)
+        get_page(extent)[extent.index % kEntriesPerPage] = std::move(entry);
+    }
+    for (const auto& [id, found] : evidence_.volumes) {
+      const VolumeRecord* stored = state_.find_volume(id);
+      std::optional<VolumeRecord> volume =
+          stored != nullptr ? update_volume(*stored, found) : find_new_volume(id, found);
+      if (volume) EVAC_TRY(add_volume(*std::move(volume), stored));
+    }
+    for (const auto& [start, page] : pages_) {
+      plan_.pages.push_back(encode_record(make_page_key(start), page));
+    }
+    if (!plan_.pages.empty() || !plan_.volumes.empty()) {
+      planner_.add_records(state_.get_disks().size());
+    }
+    for (const DiskRecord& source : evidence_.sources) {
+      DiskRecord record = *state_.find_disk(source.id);
+      if (plan_.needs_repetition || !std::exchange(record.is_unreconciled, false)) continue;
+      plan_.reconciled_disks.push_back(encode_record(make_disk_key(record.id), record));
+    }
+    return std::move(plan_);
+  }
+
+ private:
+  ExtentPage& get_page(ExtentId extent) {
+    const auto [page, is_new] = pages_.try_emplace(get_page_start(extent));
+    if (is_new && state_.find_page(extent) != nullptr) page->second = *state_.find_page(extent);
+    return page->second;
+  }
+
+  bool has_recorded_layout(VolumeId id) const {
+    const auto found = evidence_.volumes.find(id);
+    return found != evidence_.volumes.end() && found->second.record &&
+           !found->second.record->is_layout_unknown;
+  }
+
+  Result<ExtentEntry> resolve_entry(ExtentId extent, bool is_layout_unknown) {
+    const bool is_accepted = accepted_volumes_.contains(extent.volume);
+    ExtentEntry entry =
+        planner_.resolve_entry(extent, is_layout_unknown, state_.find_entry(extent));
+    if (!entry.is_unconfirmed || !is_accepted) return entry;
+    entry.is_unconfirmed = false;
+    // A disk that returns after all keeps its copy, but does not stop the cluster.
+    for (EntryOrigin& origin : entry.origins) origin.holders.clear();
+    const auto is_lost = [&](DiskId disk) { return plan_.table.get_disk(disk).record.is_lost(); };
+    if (std::ranges::all_of(entry.current, is_lost)) {
+      entry.current = EVAC_TRY(placement_.place_new_extent());
+    }
+    return entry;
+  }
+
+  std::optional<VolumeRecord> find_new_volume(VolumeId id, const VolumeEvidence& found) {
+    if (was_purged_since_rebuild(state_, id, found.latest_copy.revision)) return std::nullopt;
+    std::optional<VolumeRecord> volume = planner_.resolve_volume(id, found);
+    if (volume || !found.record) return volume;
+    if (state_.get_extent_count(id) == 0) {
+      plan_.volumes.push_back(encode_purge(state_, *found.record));
+    } else {
+      // The leader erases the entries that an interrupted completion has added.
+      VolumeRecord purged = *found.record;
+      purged.state = VolumeState::deleting;
+      plan_.volumes.push_back(encode_record(make_volume_key(id), purged));
+    }
+    return std::nullopt;
+  }
+
+  /// Returns nothing if `stored` needs no change.
+  std::optional<VolumeRecord> update_volume(const VolumeRecord& stored,
+                                            const VolumeEvidence& found) {
+    if (stored.state == VolumeState::deleting || stored.state == VolumeState::creating) {
+      return std::nullopt;
+    }
+    if (stored.is_layout_unknown && has_recorded_layout(stored.id)) {
+      return planner_.resolve_volume(stored.id, found);
+    }
+    if (found.record && stored.creation_id != Uuid() &&
+        found.record->creation_id != stored.creation_id) {
+      return std::nullopt;
+    }
+    VolumeRecord volume = stored;
+    if (accepted_volumes_.contains(stored.id)) volume.is_layout_unknown = false;
+    if (merge_missed_changes(volume, found) && !volume.has_owner()) {
+      evict_owner(volume, state_.get_revision());
+    }
+    if (found.record) volume.size_bytes = std::max(volume.size_bytes, found.record->size_bytes);
+    planner_.extend_to_data(volume, found);
+    return encode_value(volume) != encode_value(stored) ? std::optional(volume) : std::nullopt;
+  }
+
+  Result<void> add_volume(VolumeRecord volume, const VolumeRecord* stored) {
+    const VolumeRecord* namesake = state_.find_volume(volume.name);
+    if (volume.state == VolumeState::ready &&
+        ((namesake != nullptr && namesake != stored) || !added_names_.insert(volume.name).second)) {
+      planner_.rename_volume(volume, fmt::format("another volume is named '{}'", volume.name));
+    }
+    const uint32_t entry_count = state_.get_extent_count(volume.id);
+    // The entries precede the record, and must not be served with the layout that it replaces.
+    const bool is_layout_unknown = (stored != nullptr ? *stored : volume).is_layout_unknown;
+    plan_.needs_repetition |= stored != nullptr ? is_layout_unknown : entry_count > 0;
+    for (ExtentId extent{volume.id, entry_count}; extent.index < planner_.count_extents(volume);
+         ++extent.index) {
+      get_page(extent).push_back(EVAC_TRY(resolve_entry(extent, is_layout_unknown)));
+    }
+    plan_.volumes.push_back(encode_record(make_volume_key(volume.id), volume));
+    return {};
+  }
+
+  const MapEvidence& evidence_;
+  const MapState& state_;
+  const std::set<VolumeId>& accepted_volumes_;
+  MapPlan plan_;
+  Planner planner_{evidence_, plan_, {}};
+  Placement placement_;
+  std::map<ExtentId, ExtentPage> pages_;
+  std::set<std::string> added_names_;
+};
+
+}  // namespace
+
+std::optional<ExtentId> find_unmerged_extent(const MapEvidence& evidence, const MapState& state) {
+  std::optional<ExtentId> unmerged;
+  for (const auto& [id, found] : evidence.volumes) {
+    const VolumeRecord* volume = state.find_volume(id);
+    if (volume == nullptr || volume->state == VolumeState::deleting) continue;
+    for (const auto& [index, holdings] : found.extents) {
+      const ExtentId extent{id, index};
+      const ExtentEntry* entry = state.find_entry(extent);
+      if (entry == nullptr || entry->is_unconfirmed) continue;
+      holdings->visit_data_holders([&](uint32_t source_index, const ExtentEntry* stored) {
+        const DiskRecord& disk = evidence.sources[source_index];
+        if (entry->has_member(disk.id)) return;
+        UnassignedExtent copy{.extent = extent, .has_data = true};
+        if (stored != nullptr) {
+          copy.epoch = stored->epoch;
+          copy.entry = *stored;
+        }
+        if (!is_accounted_for(state, copy, disk.is_unreconciled)) unmerged = extent;
+      });
+    }
+  }
+  return unmerged;
+}
+
+Result<MapPlan> plan_completion(const MapEvidence& evidence, const Fleet& fleet,
+                                const MapState& state, const std::set<VolumeId>& accepted_volumes) {
+  return CompletionPlanner(evidence, fleet, state, accepted_volumes).build_plan();
+}
+
+}  // namespace evac

@@ -1,0 +1,145 @@
+#include "controller/recovery/planner.h"
+
+#include "map/purge_record.h"
+#include "map/volume_layout.h"
+#include "map/volume_lineage.h"
+
+namespace evac {
+namespace {
+
+/// Returns the number of extents up to the last one with data.
+uint32_t count_data_extents(const VolumeEvidence& found) {
+  uint32_t extent_count = 0;
+  for (const auto& [index, extent] : found.extents) {
+    if (extent->has_data()) extent_count = std::max(extent_count, index + 1);
+  }
+  return extent_count;
+}
+
+}  // namespace
+
+bool merge_missed_changes(VolumeRecord& volume, const VolumeEvidence& found) {
+  std::map<Revision, VolumeRecord> copies = found.earlier_records;
+  if (found.record) copies[found.latest_copy.revision] = *found.record;
+  for (const auto& [revision, copy] : std::views::reverse(copies)) {
+    if (!has_missed_change(volume, copy, revision)) continue;
+    merge_missed_change(volume, copy, revision);
+    return true;
+  }
+  return false;
+}
+
+Planner::Planner(const MapEvidence& evidence, MapPlan& plan, std::vector<std::string> notes)
+    : evidence_(evidence), plan_(plan), notes_(std::move(notes)) {
+  std::map<Uuid, DiskId> ids;
+  for (const DiskTable::Disk& disk : plan.table.get_disks()) {
+    ids[disk.record.uuid] = disk.record.id;
+  }
+  for (const DiskRecord& source : evidence.sources) source_ids_.push_back(ids.at(source.uuid));
+  context_.source_ids = source_ids_;
+  // Disks without records leave the list of disks incomplete.
+  context_.has_copy_of_unconfirmed_writes =
+      evidence.undescribed_disks.empty() && plan.table.count_absent_servers() < kReplicaCount;
+}
+
+uint32_t Planner::count_extents(const VolumeRecord& volume) const {
+  return static_cast<uint32_t>(
+      VolumeLayout(plan_.cluster, volume).count_extents(volume.size_bytes));
+}
+
+std::optional<VolumeRecord> Planner::resolve_volume(VolumeId id, const VolumeEvidence& found) {
+  // A shared volume orders its writes after any stored version, whichever kind the volume was.
+  VolumeRecord volume = found.record.value_or(VolumeRecord{.id = id, .is_shared = true});
+  uint32_t intact_extent_count = 0;
+  for (const auto& [index, extent] : found.extents) {
+    if (index < count_extents(volume) && extent->is_intact()) ++intact_extent_count;
+  }
+  const bool is_intact = found.record && intact_extent_count == count_extents(volume);
+  // A purge that no member has acted on may be from a rolled-back map. Disks keep its record, so
+  // it must not apply to a volume that has changed since.
+  const bool is_purged =
+      found.record && find_purge(volume) > found.latest_copy.revision && !is_intact;
+  if (is_purged || volume.state == VolumeState::deleting) return std::nullopt;
+  if (volume.state == VolumeState::creating) {
+    if (!is_intact && count_data_extents(found) == 0) return std::nullopt;
+    volume.state = VolumeState::ready;
+  }
+  if (!found.record) {
+    rename_volume(volume, "nothing records its name or any stripes");
+    volume.is_layout_unknown = found.has_described_holder;
+  }
+  merge_missed_changes(volume, found);
+  volume.origin = {};
+  if (context_.has_missing_disk) {
+    volume.origin = {found.latest_copy.revision, plan_.cluster.revision_base,
+                     compute_access_digest(volume)};
+  }
+  extend_to_data(volume, found);
+  // The latest writer may be unknown to the disks, so all of them are fenced.
+  volume.generation = Generation{std::to_underlying(plan_.cluster.revision_base)};
+  return volume;
+}
+
+void Planner::extend_to_data(VolumeRecord& volume, const VolumeEvidence& found) {
+  if (const uint32_t data_extent_count = count_data_extents(found);
+      data_extent_count > count_extents(volume)) {
+    const VolumeLayout layout(plan_.cluster, volume);
+    volume.size_bytes = divide_rounding_up(data_extent_count, layout.get_stripe_width()) *
+                        layout.get_group_blocks() * kBlockSize;
+    notes_.push_back(fmt::format("volume '{}' now ends with its last written extent, at {} bytes",
+                                 volume.name, volume.size_bytes));
+  }
+  if (volume.reserved_bytes > 0) {
+    volume.reserved_bytes = std::max(volume.reserved_bytes, volume.size_bytes);
+  }
+}
+
+void Planner::rename_volume(VolumeRecord& volume, std::string_view cause) {
+  volume.name = fmt::format("recovered-{}", volume.id);
+  notes_.push_back(
+      fmt::format("volume id={} is now named '{}', because {}", volume.id, volume.name, cause));
+}
+
+ExtentEntry Planner::resolve_entry(ExtentId extent, bool is_layout_unknown,
+                                   const ExtentEntry* previous) {
+  static const ExtentEvidence kNoEvidence;
+  const ExtentEvidence* found = &kNoEvidence;
+  if (const auto volume = evidence_.volumes.find(extent.volume);
+      volume != evidence_.volumes.end() && volume->second.extents.contains(extent.index)) {
+    found = volume->second.extents.at(extent.index).get();
+  }
+  context_.is_layout_unknown = is_layout_unknown;
+  ExtentEntry entry = found->resolve_entry(context_, previous);
+  // Clients may remember epochs of the former map, all of which are below the base.
+  entry.epoch = Epoch{previous != nullptr ? std::to_underlying(previous->epoch) + 1
+                                          : std::to_underlying(plan_.cluster.revision_base)};
+  return entry;
+}
+
+void Planner::add_records(size_t first_index) {
+  const std::deque<DiskTable::Disk>& disks = plan_.table.get_disks();
+  for (size_t index = first_index; index < disks.size(); ++index) {
+    DiskRecord record = disks[index].record;
+    // Any shard answers that it does not serve the disk.
+    if (record.address.empty() && !evidence_.sources.empty()) {
+      record.address = evidence_.sources.front().address;
+      record.rack = evidence_.sources.front().rack;
+    }
+    plan_.records.push_back(encode_record(make_disk_key(record.id), record));
+  }
+  for (const std::string& note : notes_) {
+    plan_.records.push_back(encode_event(kRecoveryNoteKind, DiskId::none, note));
+  }
+}
+
+Revision Planner::find_purge(const VolumeRecord& volume) const {
+  const auto purge = evidence_.purges.find(volume.creation_id);
+  if (volume.creation_id != Uuid() && purge != evidence_.purges.end()) return purge->second;
+  const auto copy = evidence_.common_records.find(make_purge_key(volume.id));
+  return copy != evidence_.common_records.end() &&
+                 PurgeRecord::parse_value(&copy->second.value).has_id(volume.id)
+             ? copy->second.revision
+             : Revision::none;
+}
+
+}  // namespace evac

@@ -1,0 +1,43 @@
+#pragma once
+
+#include "controller/recovery/map_plan.h"
+
+namespace evac {
+
+/// Applies the changes that an earlier rebuild has missed, and returns whether there were any.
+bool merge_missed_changes(VolumeRecord& volume, const VolumeEvidence& found);
+
+/// The steps that a rebuild and a completion share.
+class Planner {
+ public:
+  Planner(const MapEvidence& evidence, MapPlan& plan, std::vector<std::string> notes);
+
+  ExtentEvidence::Context& get_context() { return context_; }
+
+  uint32_t count_extents(const VolumeRecord& volume) const;
+
+  /// Returns nothing if the volume was purged or its creation was interrupted.
+  std::optional<VolumeRecord> resolve_volume(VolumeId id, const VolumeEvidence& found);
+
+  /// Makes the size and any reservation cover the volume's last written extent.
+  void extend_to_data(VolumeRecord& volume, const VolumeEvidence& found);
+
+  void rename_volume(VolumeRecord& volume, std::string_view cause);
+
+  ExtentEntry resolve_entry(ExtentId extent, bool is_layout_unknown, const ExtentEntry* previous);
+
+  /// Adds the disks from index `first_index` on, and the notes.
+  void add_records(size_t first_index);
+
+ private:
+  /// Returns the revision of a record of the volume's purge, or Revision::none.
+  Revision find_purge(const VolumeRecord& volume) const;
+
+  const MapEvidence& evidence_;
+  MapPlan& plan_;
+  std::vector<std::string> notes_;
+  std::vector<DiskId> source_ids_;
+  ExtentEvidence::Context context_{plan_.table};
+};
+
+}  // namespace evac
