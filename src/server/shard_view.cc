@@ -1,5 +1,6 @@
 #include "server/shard_view.h"
 
+#include "map/map_keys.h"
 #include "protocol/heartbeat_timing.h"
 
 namespace evac {
@@ -7,6 +8,11 @@ namespace evac {
 const std::string* ShardView::find_volume_name(VolumeId volume) const {
   const auto found = volume_names_.find(volume);
   return found != volume_names_.end() ? &found->second : nullptr;
+}
+
+const VolumeOwnership* ShardView::find_ownership(VolumeId volume) const {
+  const auto found = ownerships_.find(volume);
+  return found != ownerships_.end() ? &found->second : nullptr;
 }
 
 Generation ShardView::get_generation(VolumeId volume) const {
@@ -20,6 +26,14 @@ void ShardView::apply_records(const HeartbeatRequest::Response& update) {
   for (const VolumeName& volume : update.volume_names) volume_names_[volume.volume] = volume.name;
   for (const VolumeGeneration& volume : update.generations) {
     raise_generation(volume.volume, volume.generation);
+  }
+  if (!update.copies) return;
+  for (const RecordCopy& copy : update.copies->records) {
+    if (!copy.key.starts_with(kVolumePrefix)) continue;
+    if (const Result<VolumeRecord> volume = decode_record<VolumeRecord>(copy.value)) {
+      ownerships_[volume->id] = {volume->is_shared, volume->generation, volume->owner,
+                                 volume->fenced_owners};
+    }
   }
 }
 

@@ -7,6 +7,14 @@
 
 namespace evac {
 
+/// The fields of a VolumeRecord that say who may write.
+struct VolumeOwnership {
+  bool is_shared = false;
+  Generation generation = Generation::none;
+  std::string owner;
+  std::vector<std::string> fenced_owners;
+};
+
 /// A shard's view of the part of the map that is not specific to a disk.
 class ShardView {
  public:
@@ -18,6 +26,8 @@ class ShardView {
   TimePoint get_advance_time() const { return advance_time_; }
   /// Covers the volumes of all replicas, except those of offered entries; otherwise null.
   const std::string* find_volume_name(VolumeId volume) const;
+  /// Like `find_volume_name`, but always null at format 1.
+  const VolumeOwnership* find_ownership(VolumeId volume) const;
   Generation get_generation(VolumeId volume) const;
 
   void join_cluster(ClusterRecord cluster) { cluster_ = std::move(cluster); }
@@ -46,6 +56,7 @@ class ShardView {
   Signal advanced_;
   Signal report_changed_;
   boost::unordered_flat_map<VolumeId, Generation> generations_;
+  boost::unordered_flat_map<VolumeId, VolumeOwnership> ownerships_;
   boost::unordered_flat_map<VolumeId, std::string> volume_names_;
 };
 

@@ -196,7 +196,7 @@ def test_storage_server_checks_volume(tls_cluster, volume, expected):
     connection, header = connect_replica(tls_cluster, volume, "alice")
     assert connection.call(METHODS["read_block"], *header, 0, False, 0, 4096) == expected
     assert connection.call(METHODS["get_table"], *header, 0, 16, 0) == expected
-    zero_block = (0, 1, 1, 0, 0)
+    zero_block = (0, 0, 1, 0, 0)
     assert connection.call(METHODS["write_block"], *header, *zero_block, True) == expected
     tls_cluster.run("volume", "delete", volume, "--purge")
 

@@ -13,6 +13,7 @@
 #include "server/replica/refusal_record.h"
 #include "server/replica/scrubber.h"
 #include "server/replica/write_rules.h"
+#include "server/replica/writer_check.h"
 
 namespace evac {
 namespace {
@@ -122,6 +123,9 @@ Task<Result<ReplicaService::Target>> ReplicaService::admit_request(const Replica
       (target.replica || target.disk->redirects.contains(header.extent))) {
     const std::string* name = shard_.view.find_volume_name(header.extent.volume);
     EVAC_CO_TRY(check_volume_access(peer->identity, name != nullptr ? *name : std::string_view()));
+  }
+  if (!target.is_stale() && peer != nullptr && is_untrusted_writer(*peer)) {
+    EVAC_CO_TRY(co_await confirm_generation(shard_.view, header.extent.volume, header.generation));
   }
   if (!target.is_stale() && (peer == nullptr || !is_read_only(peer->identity))) {
     shard_.view.raise_generation(header.extent.volume, header.generation);
@@ -261,6 +265,10 @@ Task<Result<WriteBlockRequest::Response>> ReplicaService::write_blocks(
     std::span<const WriteBlockRequest> writes, const RpcPeer& peer) {
   const Target target = EVAC_CO_TRY(co_await admit_request(writes[0].header, &peer));
   EVAC_CO_TRY(validate_blocks(writes[0].block.index, writes.size(), kMaximumRangeBlocks));
+  for (const WriteBlockRequest& request : writes) {
+    if (!is_untrusted_writer(peer) || target.is_stale()) break;
+    EVAC_CO_TRY(co_await check_writer(shard_.view, peer, request));
+  }
   if (target.is_stale()) co_return WriteBlockRequest::Response{make_status(target)};
   for (const WriteBlockRequest& request : writes) {
     const WriteRules rules{shard_, *target.disk, *target.replica, request};

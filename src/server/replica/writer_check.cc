@@ -1,0 +1,62 @@
+#include "server/replica/writer_check.h"
+
+#include "protocol/access.h"
+#include "protocol/heartbeat_timing.h"
+
+namespace evac {
+namespace {
+
+bool may_write(const VolumeOwnership& volume, const RpcPeer& peer) {
+  // The controllers can see the peer under another address.
+  const std::string prefix = peer.identity->name + "@";
+  const auto has_certificate = [&](const std::string& owner) { return owner.starts_with(prefix); };
+  // A writer that attached at format 1 is not recorded as the owner.
+  if (volume.owner.empty()) return std::ranges::none_of(volume.fenced_owners, has_certificate);
+  return has_certificate(volume.owner) &&
+         std::ranges::count(volume.fenced_owners, prefix + peer.host) == 0;
+}
+
+}  // namespace
+
+bool is_untrusted_writer(const RpcPeer& peer) {
+  return peer.identity && peer.identity->role == kClientRole;
+}
+
+Task<Result<void>> confirm_generation(ShardView& view, VolumeId volume, Generation generation) {
+  const TimePoint deadline = get_now() + kRevisionDeliveryTimeout;
+  while (true) {
+    const VolumeOwnership* ownership = view.find_ownership(volume);
+    if (ownership == nullptr || generation <= ownership->generation) co_return {};
+    if (get_now() >= deadline) {
+      co_return make_error(ErrorCode::unavailable,
+                           "map revision={} lacks generation={} of volume={}", view.get_revision(),
+                           generation, volume);
+    }
+    co_await view.wait_for_revision(Revision{std::to_underlying(view.get_revision()) + 1});
+  }
+}
+
+Task<Result<void>> check_writer(ShardView& view, const RpcPeer& peer,
+                                const WriteBlockRequest& request) {
+  const VolumeId id = request.header.extent.volume;
+  const Generation generation = request.shared_generation.value_or(request.header.generation);
+  EVAC_CO_TRY(co_await confirm_generation(view, id, generation));
+  const VolumeOwnership* volume = view.find_ownership(id);
+  if (volume == nullptr) co_return {};
+  const Generation major{request.block.version.major};
+  bool is_valid =
+      request.is_write_back || request.shared_generation.has_value() == volume->is_shared;
+  if (!volume->is_shared) {
+    is_valid &= may_write(*volume, peer) &&
+                (request.is_write_back ? major <= volume->generation
+                                       : major == generation && generation != Generation::none);
+  }
+  if (is_valid) co_return {};
+  co_return make_error(
+      ErrorCode::fenced,
+      "write refused: name={} is fenced from volume={} or does not own version={}; "
+      "reconnect to write",
+      peer.identity->name, id, request.block.version);
+}
+
+}  // namespace evac
