@@ -1,0 +1,27 @@
+# Writes that got EPERM took effect
+
+**Found by** the project, as a documented limit; an independent tester (a model) who recorded histories showed that it
+needs no fault.
+
+**Symptom.** Under load, 474 of 495 writes that `volume fence` had refused were read afterwards.
+
+**Cause.** One replica's refusal became the result of the request. Other replicas could have stored the write, other
+parts of it could have succeeded, and a replica also refused a write after storing it.
+
+**Fix.** A request is refused only if each part was never sent, was refused by every replica before it was stored, or
+has been discarded by a [ballot](journal-1-takeover-read-inversion.md). Any other has an unknown outcome. `volume
+fence` waits until the evicted clients know of the fence, so that later writes are not sent at all, also on shared
+volumes.
+
+**Test.** `RefusedWriteTest`. The simulation now also fails if a read returns the bytes of a refused write.
+
+**Cost.** Writes in progress at a takeover get `EIO` or `EVAC_UNAVAILABLE`. `volume fence` takes up to one report
+interval (2 s) longer, or 4 s if the client is silent.
+
+Reasoned through, but not built:
+
+| Option | Why not |
+|---|---|
+| Refuse once a majority has refused | If one of them then fails, nobody can tell the remaining copy from a write that was read. |
+| Acknowledge a write that all replicas had admitted | `volume fence` promises that no further write is acknowledged. |
+| Close the NBD connection instead of sending `EIO` | The client reconnects, repeats the write, and gets `EPERM` for bytes that are stored. |
