@@ -50,7 +50,8 @@ class CopyPriorityTest : public ScriptedClusterTest {
 
 struct OvertakingCase {
   double link_bytes_per_second;
-  Duration time_limit;
+  /// Only where the link, and not the disks, determines the time.
+  Duration time_limit = Duration::max();
 };
 
 class OvertakingTest : public CopyPriorityTest,
@@ -74,15 +75,22 @@ TEST_P(OvertakingTest, RunningMoveOvertakesOthersWhenItsExtentIsAtRisk) {
     EVAC_CO_TRY(co_await controllers.call(ChangeDisksRequest{DiskAction::drain, {second}}));
     const TimePoint start_time = get_now();
     while (count_shared_extents(first, second) > 0) co_await sleep_for(10ms);
-    EXPECT_LE((get_now() - start_time) / 1ms, GetParam().time_limit / 1ms);
+    const Duration overtaking_time = get_now() - start_time;
+    EXPECT_LE(overtaking_time / 1ms, GetParam().time_limit / 1ms);
     EXPECT_GE(map.get_disk_extents(first).size(), 20);
+
+    // Without overtaking, the last extent at risk would end close to the whole drain.
+    for (const DiskId disk : {first, second}) {
+      while (!map.get_disk_extents(disk).empty()) co_await sleep_for(10ms);
+    }
+    EXPECT_LE(to_seconds(overtaking_time), 0.6 * to_seconds(get_now() - start_time));
     co_return {};
   });
 }
 
 // The busiest source supplies 12 MiB of extents at risk, which take the slower link 1.6 s.
 INSTANTIATE_TEST_SUITE_P(Links, OvertakingTest,
-                         testing::Values(OvertakingCase{8e6, 7s}, OvertakingCase{40e6, 1s}));
+                         testing::Values(OvertakingCase{8e6, 7s}, OvertakingCase{40e6}));
 
 TEST_F(CopyPriorityTest, RepairOnFullLinksStallsNoReadAndLosesNoHeartbeat) {
   run_client([&](VolumeClient& client) -> Task<Result<void>> {

@@ -1,0 +1,28 @@
+# Refused writes blocked verification and repair (engine-8, media-6)
+
+**Found by** independent testers (models) of the disk engine and of faulty media.
+
+**Symptom.** After ENOSPC and a restart of all servers, 848 of 896 acknowledged blocks were unreadable.
+Without a restart, a dead disk was not repaired onto its replacement.
+
+**Cause.** A refused write stays on the replica that had room. The full ones had to copy it to complete a
+synchronization, and failed for ever.
+
+**Fix.** A member of `current` leaves a hole unfilled if the block does not fit and each copy set has a
+verified member that lacks it. After a restart of all servers nobody is verified, so a replica records the
+highest version that it refused, with its epoch, before it answers ENOSPC. That record shows that its disk
+was not rolled back to before the write. New members copy as before, so a visible version stays visible.
+
+**Rejected on paper.**
+
+| Option | Flaw |
+|---|---|
+| Omit whatever two members lack | Two full disks that were rolled back would lose acknowledged writes |
+| Store the version without data | A refused write would leave its block with one copy and `health` critical |
+| One record for each volume | It would excuse a rolled-back disk from an extent that moved to it later |
+
+**Tests.** `FullReplicaTest.ServesAcknowledgedBlocksAfterAllServersRestart` and
+`RepairsFailedDiskBesideFullMember`; both fail without the fix. The rule is not in the Spin model.
+
+**Cost.** A refusal waits for a journal commit, and takes one record for each extent. Writes that 0.2
+refused have no record until a synchronization has omitted them, as in a rolling upgrade.
