@@ -1,5 +1,6 @@
 #include "server/disks/disk_registrar.h"
 
+#include "server/disks/absence_recheck.h"
 #include "server/disks/controller_call.h"
 #include "server/disks/device_inspector.h"
 #include "server/disks/disk_format_upgrade.h"
@@ -95,7 +96,8 @@ Task<void> DiskRegistrar::run_attachment(DiskSpecification specification) {
         co_await sleep_for(kRetryInterval);
       shard_.disks.remove_foreign_disk(*foreign);
     } else if (is_disk_absent(id.error())) {
-      co_return;
+      if (!co_await recheck_absent_disk(context_, specification, opener_.get_records().disks))
+        co_return;
     } else {
       co_await sleep_for(kRetryInterval);
     }

@@ -1,0 +1,27 @@
+#include "server/disks/absence_recheck.h"
+
+namespace evac {
+namespace {
+
+constexpr Duration kFirstDelay = 1s;
+constexpr Duration kMaximumDelay = 1h;
+
+}  // namespace
+
+Task<bool> recheck_absent_disk(ServerContext& context, DiskSpecification specification,
+                               std::vector<DiskRecord> records) {
+  std::erase_if(records, [&](const DiskRecord& record) {
+    return record.path != specification.path || context.survey.has_found_disk(record.uuid);
+  });
+  specification.size_bytes = 0;
+  for (Duration delay = kFirstDelay; !records.empty() && delay < kMaximumDelay; delay *= 2) {
+    co_await sleep_for(delay);
+    const auto device = co_await context.open_device(specification);
+    if (!device || (*device)->is_dead()) break;
+    const auto superblock = (co_await store::read_superblock(**device)).value_or(std::nullopt);
+    if (superblock) co_return std::ranges::count(records, superblock->uuid, &DiskRecord::uuid) > 0;
+  }
+  co_return false;
+}
+
+}  // namespace evac
