@@ -10,18 +10,18 @@ from pathlib import Path
 def list_process_tree(pid: int) -> list[int]:
     """Returns `pid` and its descendants."""
     pids = [pid]
-    for status_path in Path("/proc").glob("[0-9]*/status"):
+    for name in filter(str.isdigit, os.listdir("/proc")):
         with contextlib.suppress(OSError):
-            if f"\nPPid:\t{pid}\n" in status_path.read_text():
-                pids += list_process_tree(int(status_path.parent.name))
+            if f"\nPPid:\t{pid}\n" in Path("/proc", name, "status").read_text():
+                pids += list_process_tree(int(name))
     return pids
 
 
 def has_running_thread(pid: int) -> bool:
     """Returns whether a thread of `pid` has neither stopped nor exited."""
-    for status_path in Path(f"/proc/{pid}/task").glob("*/status"):
+    for directory in Path(f"/proc/{pid}/task").iterdir():
         with contextlib.suppress(OSError):
-            if status_path.read_text().partition("\nState:\t")[2][:1] not in "TZX":
+            if (directory / "status").read_text().partition("\nState:\t")[2][:1] not in "TZX":
                 return True
     return False
 

@@ -72,6 +72,7 @@ Task<void> EventLoop::run_on_new_thread(std::move_only_function<void()> function
     std::mutex mutex;
     /// Null once the caller has been cancelled, after which the loop may be destroyed.
     EventLoop* loop = nullptr;
+    std::move_only_function<void()> function;
     Signal completed;
   };
   const auto call = std::make_shared<Call>();
@@ -80,15 +81,24 @@ Task<void> EventLoop::run_on_new_thread(std::move_only_function<void()> function
     const std::scoped_lock lock(call->mutex);
     call->loop = nullptr;
   });
-  {
+  call->function = std::move(function);
+  const auto start_thread = [&] {
     const SignalBlocker blocker;
-    std::thread([call, function = std::move(function)]() mutable {
-      // Whatever the function holds, such as a file's lock, is released before the caller resumes.
-      std::exchange(function, nullptr)();
-      const std::scoped_lock lock(call->mutex);
-      if (call->loop != nullptr) call->loop->post([call] { call->completed.notify_all(); });
-    }).detach();
-  }
+    try {
+      std::thread([call] {
+        // Whatever the function holds, such as a file's lock, is released before the caller
+        // resumes.
+        std::exchange(call->function, nullptr)();
+        const std::scoped_lock lock(call->mutex);
+        if (call->loop != nullptr) call->loop->post([call] { call->completed.notify_all(); });
+      }).detach();
+    } catch (const std::system_error&) {
+      return false;
+    }
+    return true;
+  };
+  // At the process's limit of threads, the caller's timeout ends the wait.
+  while (!start_thread()) co_await sleep_for(10ms);
   co_await call->completed.wait();
 }
 

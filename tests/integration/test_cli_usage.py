@@ -5,7 +5,7 @@ import shlex
 
 import pytest
 
-from harness.programs import run_evac
+from harness.programs import EVAC_BINARY, run_evac, run_program
 
 
 def list_commands(*prefix):
@@ -91,3 +91,7 @@ def test_invalid_cluster_options_create_nothing(tmp_path, arguments, expected_te
                       expected_status=2)
     assert expected_text in result.stderr
     assert not directory.exists()
+
+
+def test_unwritable_stderr_keeps_the_exit_status():
+    run_program("sh", "-c", 'exec "$0" disk --unknown 2>/dev/full', EVAC_BINARY, expected_status=2)

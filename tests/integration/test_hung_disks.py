@@ -15,6 +15,15 @@ def list_check_codes(cluster):
     return [check["code"] for check in cluster.get_status()["checks"]]
 
 
+def test_fsck_names_a_stalled_disk(start_cluster):
+    cluster = start_cluster(servers=4, racks=4, disks_per_server=1)
+    cluster.run("sim", "hang", "disk-1")
+    create_filled_volume(cluster, "volume", 8 * MIB)
+    wait_until(lambda: "stalled_disks" in list_check_codes(cluster), "the check stalled_disks")
+    errors = cluster.run_json("fsck", expected_status=1)["errors"]
+    assert any("metadata of disk-1" in error and "stalled" in error for error in errors)
+
+
 def test_hung_disks_are_drained_and_repaired_under_load(start_cluster):
     cluster = start_cluster(**LAYOUT)
     with record_load(cluster) as load:

@@ -77,6 +77,18 @@ for call in (open_volume, create_volume):
 """)
 
 
+def test_host_name_lookup_fails_at_the_thread_limit(tmp_path, base_port, flags):
+    config_path = tmp_path / "client.toml"
+    config_path.write_text(f'controllers = ["localhost:{base_port}"]\n')
+    run_script(config_path, flags, """
+assert open_client(timeout_ms=300) == 0
+resource.setrlimit(resource.RLIMIT_NPROC, (1, 1))
+if os.getuid() == 0:
+    os.setuid(65534)  # The limit does not apply to root.
+assert open_volume(b"scans") != 0
+""")
+
+
 @pytest.fixture(scope="module")
 def cluster_with_24_shards(tmp_path_factory):
     with open_cluster(tmp_path_factory.mktemp("shards"), disks_per_server=4, threads=4,

@@ -15,8 +15,11 @@ MetadataService::MetadataService(ShardState& shard, RpcServer& server)
 
 Result<std::shared_ptr<HostedDisk>> MetadataService::find_disk(DiskId id) const {
   std::shared_ptr<HostedDisk> disk = shard_.disks.find_disk(id);
-  if (disk != nullptr && disk->is_serving()) return disk;
-  return make_error(ErrorCode::unavailable, "{} is not served at this address", id);
+  if (disk == nullptr || !disk->is_serving()) {
+    return make_error(ErrorCode::unavailable, "{} is not served at this address", id);
+  }
+  EVAC_TRY(disk->monitor.check_admission());
+  return disk;
 }
 
 Task<Result<CheckMetadataRequest::Response>> MetadataService::check_metadata(

@@ -191,7 +191,7 @@ Result<void> run_benchmark(Invocation& invocation, BenchArguments& arguments) {
   options.processes = EVAC_TRY(find_local_processes(invocation));
   if (!arguments.is_quiet) {
     options.report_progress = [](const bench::Statistics& statistics, Duration duration) {
-      fmt::print(stderr, "{}\n", bench::format_progress(statistics, duration));
+      print_diagnostic("{}\n", bench::format_progress(statistics, duration));
     };
   }
   for (const int signal_number : {SIGINT, SIGTERM}) {

@@ -24,8 +24,8 @@ Result<std::optional<ClientConfig>> make_client_config(const Invocation& invocat
   const char* const default_path = std::getenv("EVAC_CLUSTER");
   if (!config && config.error().code == ErrorCode::not_found && default_path != nullptr &&
       invocation.cluster_path == default_path) {
-    fmt::print(stderr, "evac: warning: EVAC_CLUSTER={} holds no cluster, so {} is not written\n",
-               default_path, kClientConfigName);
+    print_diagnostic("evac: warning: EVAC_CLUSTER={} holds no cluster, so {} is not written\n",
+                     default_path, kClientConfigName);
     return std::nullopt;
   }
   if (config) config->certificates = ".";

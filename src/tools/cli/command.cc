@@ -41,8 +41,8 @@ std::pair<const CLI::App*, std::string> find_named_command(const CLI::App& root)
 }
 
 int report_usage_error(const CLI::App& root, std::string_view message) {
-  fmt::print(stderr, "evac: {}\nRun `{} --help` for usage and examples.\n", message,
-             find_named_command(root).second);
+  print_diagnostic("evac: {}\nRun `{} --help` for usage and examples.\n", message,
+                   find_named_command(root).second);
   return kExitUsage;
 }
 
@@ -138,7 +138,7 @@ int run_command_line(int argument_count, char** arguments,
     return report_parse_error(app, error);
   }
   if (!action) {
-    fmt::print(stderr, "evac: expected a command\n\n{}", app.help());
+    print_diagnostic("evac: expected a command\n\n{}", app.help());
     return kExitUsage;
   }
   Result<void> result = action(invocation);
@@ -147,7 +147,7 @@ int run_command_line(int argument_count, char** arguments,
   }
   if (result) return 0;
   if (invocation.has_usage_error) return report_usage_error(app, result.error().message);
-  fmt::print(stderr, "evac: {}\n", result.error().message);
+  print_diagnostic("evac: {}\n", result.error().message);
   return kExitFailure;
 }
 

@@ -90,4 +90,10 @@ using CommandRegistrar = void (*)(Command root);
 int run_command_line(int argument_count, char** arguments,
                      std::span<const CommandRegistrar> registrars);
 
+/// Unlike fmt::print, does not throw if stderr is a closed pipe or on a full disk.
+template <typename... Args>
+void print_diagnostic(fmt::format_string<Args...> format, Args&&... args) {
+  std::fputs(fmt::format(format, std::forward<Args>(args)...).c_str(), stderr);
+}
+
 }  // namespace evac

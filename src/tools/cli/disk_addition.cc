@@ -86,12 +86,12 @@ Result<void> preview_devices(Invocation& invocation, ClusterSession& session,
 Result<void> add_discovered_devices(Invocation& invocation, ClusterSession& session,
                                     const AddOptions& options) {
   const auto devices = EVAC_TRY(request_discovery(invocation, session, options));
-  fmt::print(stderr, "{}\n", format_devices(devices));
+  print_diagnostic("{}\n", format_devices(devices));
   std::vector<std::string> ids;
   for (const DiscoveredDevice& device : devices) {
     if (!device.is_blank()) continue;
     ids.push_back(EVAC_TRY(add_path(invocation, session, options, {device.path})));
-    fmt::print(stderr, "Added {} as {}\n", device.path, ids.back());
+    print_diagnostic("Added {} as {}\n", device.path, ids.back());
   }
   if (ids.empty()) {
     return make_error(ErrorCode::not_found, "server {} has no blank device", options.server);

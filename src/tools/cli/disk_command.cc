@@ -156,10 +156,10 @@ Result<void> undrain_disks(Invocation& invocation, ClusterSession& session,
   print_change(invocation, "Returned to service", options.ids);
   for (const DiskSummary& disk : disks) {
     if (!disk.record.health.is_flagged) continue;
-    fmt::print(stderr,
-               "Warning: the telemetry of {0} predicts a failure ({1}); `evac disk drain {0}` "
-               "resumes its drain\n",
-               disk.record.id, assess_risk(disk.record.health, {}).reasons.front());
+    print_diagnostic(
+        "Warning: the telemetry of {0} predicts a failure ({1}); `evac disk drain {0}` "
+        "resumes its drain\n",
+        disk.record.id, assess_risk(disk.record.health, {}).reasons.front());
   }
   return {};
 }
@@ -219,7 +219,7 @@ Result<void> import_risk_scores(Invocation& invocation, ClusterSession& session,
                                    [](const DiskSummary& disk) { return disk.record.id; })) {
       ++score_count;
     } else {
-      fmt::print(stderr, "Warning: ignored the score of {}, which was removed\n", score.disk);
+      print_diagnostic("Warning: ignored the score of {}, which was removed\n", score.disk);
     }
   }
   print_result(invocation, {{"score_count", score_count}},

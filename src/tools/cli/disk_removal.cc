@@ -41,8 +41,8 @@ Task<Result<void>> erase_plaintext(ClusterSession& session, DiskSummary disk) {
     deadline = get_now() + kStallTimeout;
     if (get_now() < next_print_time) continue;
     next_print_time = get_now() + kProgressInterval;
-    fmt::print(stderr, "Erasing {}: {} of {}\n", record.id, format_size(erased_bytes),
-               format_size(progress->size_bytes));
+    print_diagnostic("Erasing {}: {} of {}\n", record.id, format_size(erased_bytes),
+                     format_size(progress->size_bytes));
   }
   co_return make_error(ErrorCode::timeout,
                        "its erasure has stalled ({}); repeat the command to resume it",

@@ -24,9 +24,8 @@ Result<std::vector<Machine>> load_inventory(const std::string& path) {
   for (const Machine& machine : *machines) {
     if (machine.has_role(kEtcdRole) && !machine.rack.empty() &&
         !etcd_racks.insert(machine.rack).second) {
-      fmt::print(stderr,
-                 "Warning: the rack '{}' has two etcd members, so its outage stops the map\n",
-                 machine.rack);
+      print_diagnostic("Warning: the rack '{}' has two etcd members, so its outage stops the map\n",
+                       machine.rack);
     }
   }
   return machines;

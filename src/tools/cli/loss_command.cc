@@ -60,8 +60,8 @@ Result<void> accept_loss(Invocation& invocation, ClusterSession& session,
         ReconcileMapRequest{.allows_incomplete = true, .accepted_volumes = {volume.id}},
         kVolumeChangeTimeout));
   }
-  fmt::print(stderr, "These ranges of volume '{}' now hold zeros or older data. Restore them.\n",
-             volume.name);
+  print_diagnostic("These ranges of volume '{}' now hold zeros or older data. Restore them.\n",
+                   volume.name);
   return {};
 }
 

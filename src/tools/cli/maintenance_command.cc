@@ -62,7 +62,7 @@ Result<StartMaintenanceRequest::Response> request_assessment(ClusterSession& ses
     auto response = EVAC_TRY(session.call_controller(request, kAssessmentTimeout));
     if (!is_waiting || response.hazards.empty() || response.end_time) return response;
     if (std::exchange(printed_hazards, response.hazards) != response.hazards) {
-      fmt::print(stderr, "Waiting: {}\n", response.hazards.front());
+      print_diagnostic("Waiting: {}\n", response.hazards.front());
     }
   }
 }
@@ -104,8 +104,8 @@ Result<void> end_maintenance(Invocation& invocation, ClusterSession& session,
     if (std::ranges::count(before.windows, target, &MaintenanceWindow::target) > 0) {
       ended.push_back(target);
     } else {
-      fmt::print(stderr, "Warning: {} was not under maintenance; see `evac maintenance list`\n",
-                 describe_target(target));
+      print_diagnostic("Warning: {} was not under maintenance; see `evac maintenance list`\n",
+                       describe_target(target));
     }
   }
   print_result(invocation, {{"ended_count", ended.size()}},

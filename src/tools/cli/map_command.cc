@@ -97,7 +97,7 @@ Result<ReconcileMapRequest::Response> wait_for_reconciliation(ClusterSession& se
                                           std::min(interval, deadline - get_now()));
     if (report || !is_transient(report.error().code) || get_now() >= deadline) return report;
     const std::string& message = report.error().message;
-    fmt::print(stderr, "In progress:{}\n", message.substr(message.find(':') + 1));
+    print_diagnostic("In progress:{}\n", message.substr(message.find(':') + 1));
   }
 }
 

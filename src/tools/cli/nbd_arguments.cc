@@ -7,6 +7,7 @@
 #include <cstdlib>
 
 #include "controller/web/admin_json.h"
+#include "tools/cli/command.h"
 
 namespace evac {
 namespace {
@@ -27,11 +28,11 @@ std::string quote_for_shell(const fs::path& path) {
 void warn_unless_default_credentials(const fs::path& credential_directory) {
   const fs::path link = get_default_credential_directory();
   if (std::error_code absence; fs::equivalent(link, credential_directory, absence)) return;
-  fmt::print(stderr,
-             "evac: warning: fio reads its credentials only from {}; link these with:\n"
-             "mkdir -p {} && ln -sT {} {}\n",
-             link.string(), quote_for_shell(link.parent_path()),
-             quote_for_shell(credential_directory), quote_for_shell(link));
+  print_diagnostic(
+      "evac: warning: fio reads its credentials only from {}; link these with:\n"
+      "mkdir -p {} && ln -sT {} {}\n",
+      link.string(), quote_for_shell(link.parent_path()), quote_for_shell(credential_directory),
+      quote_for_shell(link));
 }
 
 std::vector<std::string> make_qemu_arguments(const fs::path& credential_directory,

@@ -74,8 +74,7 @@ Result<std::vector<DiscoveredDevice>> select_devices(const MachineSetup& setup,
                                                      const SetupOptions& options) {
   if (!EVAC_TRY(setup.needs_disks())) {
     if (!options.devices.empty()) {
-      fmt::print(
-          stderr,
+      print_diagnostic(
           "Warning: --device is ignored; `evac disk add` adds disks to a server that is set up\n");
     }
     return {};
@@ -84,9 +83,9 @@ Result<std::vector<DiscoveredDevice>> select_devices(const MachineSetup& setup,
   for (std::string& path : paths) path = fs::absolute(path).lexically_normal();
   std::vector<DiscoveredDevice> devices = EVAC_TRY(discover_devices(paths));
   if (std::ranges::none_of(devices, &DiscoveredDevice::is_blank)) {
-    fmt::print(stderr,
-               "Warning: no drive is blank, so the server gets only the disks that the map records "
-               "for it\n");
+    print_diagnostic(
+        "Warning: no drive is blank, so the server gets only the disks that the map records "
+        "for it\n");
   }
   return devices;
 }

@@ -137,7 +137,7 @@ Result<void> wait_until_ready(ClusterSession& session, Duration timeout) {
       return make_error(ErrorCode::timeout, "the cluster is not ready after --timeout {}: {}",
                         format_exact_duration(timeout), cause);
     }
-    if (std::exchange(shown_cause, cause) != cause) fmt::print(stderr, "Waiting: {}\n", cause);
+    if (std::exchange(shown_cause, cause) != cause) print_diagnostic("Waiting: {}\n", cause);
   }
 }
 

@@ -36,7 +36,7 @@ Result<VolumeRecord> fetch_trashed_volume(ClusterSession& session, const std::st
 VolumeUsageTable fetch_usage(ClusterSession& session) {
   const auto rows = session.call_controller(ListVolumeUsageRequest{}, 3s);
   if (!rows) {
-    fmt::print(stderr, "evac: warning: cannot measure the used space: {}\n", rows.error().message);
+    print_diagnostic("evac: warning: cannot measure the used space: {}\n", rows.error().message);
     return {};
   }
   VolumeUsageTable table;
