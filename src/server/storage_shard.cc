@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "net/rpc/rpc_server_group.h"
+#include "protocol/request_limits.h"
 #include "server/audit_forwarder.h"
 #include "server/disks/disk_registrar.h"
 #include "server/inventory_service.h"
@@ -34,6 +35,7 @@ class ShardInstance {
 
   /// Succeeds when the shard has to register again.
   Task<Result<void>> run() {
+    server_.set_body_limit(get_maximum_body_size);
     add_inventory_service(shard_, server_);
     add_volume_space_service(shard_, server_);
     server_.start(EVAC_CO_TRY(network_.listen(options_.listen_address)));

@@ -25,17 +25,26 @@ def compute_crc32c(data: bytes) -> int:
     return checksum ^ 0xFFFFFFFF
 
 
-def encode_fields(*fields: int | str) -> bytes:
+def encode_fields(*fields: int | str | bytes) -> bytes:
     body = bytearray()
     for field in fields:
         if isinstance(field, str):
-            body += encode_fields(len(field)) + field.encode()
+            field = field.encode()
+        if isinstance(field, bytes):
+            body += encode_fields(len(field)) + field
             continue
         while field >= 0x80:
             body.append(field & 0x7F | 0x80)
             field >>= 7
         body.append(field)
     return bytes(body)
+
+
+def encode_header(method: int, body_size: int, body_checksum: int) -> bytes:
+    header = struct.pack(
+        HEADER_FORMAT, b"EVAC", 3, REQUEST_KIND, method, 1, body_size, 0, body_checksum
+    )
+    return header + struct.pack("<I", compute_crc32c(header))
 
 
 def create_tls_context(authority_directory: Path, identity: Path | None) -> ssl.SSLContext:
@@ -60,12 +69,15 @@ class RpcConnection:
         with connection:
             self._stream = connection.makefile("rwb")
 
-    def send_request(self, method: int, *fields: int | str) -> None:
+    def send_header(self, method: int, body_size: int, body_checksum: int) -> None:
+        self._send_bytes(encode_header(method, body_size, body_checksum))
+
+    def send_request(self, method: int, *fields: int | str | bytes) -> None:
         body = encode_fields(*fields)
-        header = struct.pack(
-            HEADER_FORMAT, b"EVAC", 3, REQUEST_KIND, method, 1, len(body), 0, compute_crc32c(body)
-        )
-        self._stream.write(header + struct.pack("<I", compute_crc32c(header)) + body)
+        self._send_bytes(encode_header(method, len(body), compute_crc32c(body)) + body)
+
+    def _send_bytes(self, data: bytes) -> None:
+        self._stream.write(data)
         self._stream.flush()
 
     def receive_status(self) -> int:
@@ -79,6 +91,6 @@ class RpcConnection:
             if kind != KEEPALIVE_KIND:
                 return body[0] if kind == ERROR_KIND else SUCCESS
 
-    def call(self, method: int, *fields: int | str) -> int:
+    def call(self, method: int, *fields: int | str | bytes) -> int:
         self.send_request(method, *fields)
         return self.receive_status()

@@ -118,7 +118,8 @@ def test_requests_of_foreign_pages_are_refused(interface):
         (b"HEAD / HTTP/1.1\r\nHost: localhost\r\n\r\n", b"HTTP/1.1 200", b"\r\n\r\n"),
         (b"not HTTP\r\n\r\n", b"HTTP/1.1 400", b"}\n"),
         (b"GET / HTTP/1.1\r\nName: " + b"a" * 10000 + b"\r\n\r\n", b"HTTP/1.1 400", b"}\n"),
-        (b"POST /api/v1/risk HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: 2\r\n\r\n",
+        (b"POST /api/v1/risk HTTP/1.1\r\nHost: localhost\r\n"
+         b"Expect: 100-continue\r\nContent-Length: 2\r\n\r\n",
          b"HTTP/1.1 100", b"}\n"),
     ],
     ids=["head", "malformed", "long-header", "continue"],

@@ -1,6 +1,7 @@
 #include "controller/services/lookup_service.h"
 
 #include "protocol/access.h"
+#include "protocol/request_limits.h"
 
 namespace evac {
 namespace {
@@ -15,6 +16,7 @@ constexpr size_t kSmallLookupSize = 16;
 LookupService::LookupService(MapView& view, RpcServer& server) : view_(view) {
   server.set_cluster_source(
       [this] { return ServedCluster{view_.get_cluster_id(), view_.get_format_version()}; });
+  server.set_body_limit(get_maximum_body_size);
   server.add_method(*this, &LookupService::lookup_extents);
   server.add_method(*this, &LookupService::lookup_disks);
   server.set_low_priority<OpenVolumeRequest>();
@@ -54,7 +56,10 @@ Task<Result<LookupDisksRequest::Response>> LookupService::lookup_disks(
     const LookupDisksRequest& request) {
   EVAC_CO_TRY(co_await wait_for_map(Revision::none));
   const Semaphore::Permit permit = EVAC_CO_TRY(co_await admit_lookup(request.disks.size()));
-  co_return LookupDisksRequest::Response{view_.locate_disks(request.disks)};
+  std::vector<DiskId> disks = request.disks;
+  std::ranges::sort(disks);
+  disks.erase(std::ranges::unique(disks).begin(), disks.end());
+  co_return LookupDisksRequest::Response{view_.locate_disks(disks)};
 }
 
 }  // namespace evac

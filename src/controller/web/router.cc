@@ -73,6 +73,17 @@ Result<void> check_origin(const WebRequest& request) {
                     "a request with an Origin header cannot change scores");
 }
 
+Result<void> check_role(const std::optional<PeerIdentity>& identity, Method method) {
+  RpcPeer peer;
+  peer.identity = identity;
+  return check_method_access(peer, std::to_underlying(method));
+}
+
+std::string_view get_path(const WebRequest& request) {
+  const std::string_view target = request.target();
+  return target.substr(0, target.find('?'));
+}
+
 bool is_push_path(std::string_view path) {
   return path == kBulkRiskPath ||
          (path.starts_with(kDiskPrefix) && path.substr(kDiskPrefix.size()).ends_with(kRiskSuffix));
@@ -94,21 +105,23 @@ HttpResponse make_error_response(http::status status, std::string_view message) 
   return response;
 }
 
+bool has_web_access(const std::optional<PeerIdentity>& identity) {
+  return check_role(identity, Method::get_status).has_value();
+}
+
+Result<void> Router::authorize_request(const WebRequest& request,
+                                       const std::optional<PeerIdentity>& identity) const {
+  const bool is_push = is_push_path(get_path(request));
+  EVAC_TRY(check_role(identity, is_push ? Method::set_disk_risk : Method::get_status));
+  if (!identity) EVAC_TRY(check_host(request[http::field::host], options_));
+  return is_push ? check_origin(request) : Result<void>();
+}
+
 Task<HttpResponse> Router::handle_request(const WebRequest& request,
                                           const std::optional<PeerIdentity>& identity,
                                           std::string host) {
-  const std::string_view target = request.target();
-  const std::string_view path = target.substr(0, target.find('?'));
+  const std::string_view path = get_path(request);
   const bool is_push = is_push_path(path);
-
-  RpcPeer peer;
-  peer.identity = identity;
-  Result<void> access = check_method_access(
-      peer, std::to_underlying(is_push ? Method::set_disk_risk : Method::get_status));
-  if (access && !identity) access = check_host(request[http::field::host], options_);
-  if (access && is_push) access = check_origin(request);
-  if (!access) co_return convert_to_response(access.error());
-
   const http::verb method = request.method();
   if (is_push ? method != http::verb::post && method != http::verb::put
               : method != http::verb::get && method != http::verb::head) {

@@ -14,12 +14,16 @@ namespace http = boost::beast::http;
 
 /// Further connections wait in the listener's backlog.
 constexpr size_t kMaximumConnectionCount = 64;
+/// Of those, from roles that can only be refused. Further ones are closed without a response.
+constexpr size_t kMaximumForbiddenConnectionCount = 8;
 constexpr Duration kReceiveTimeout = 10s;
 constexpr Duration kSendTimeout = 30s;
 constexpr Duration kLingerTimeout = 2s;
 
-Task<Result<void>> receive_request(Stream& stream, HttpRequestReader& reader) {
+Task<Result<void>> receive_request(Stream& stream, HttpRequestReader& reader,
+                                   const Router& router) {
   while (!reader.is_header_complete()) EVAC_CO_TRY(co_await reader.receive_some(stream));
+  EVAC_CO_TRY(router.authorize_request(reader.get_message(), stream.get_peer_identity()));
   const std::string_view expectation = reader.get_message()[http::field::expect];
   if (!reader.is_complete() && boost::iequals(expectation, "100-continue")) {
     EVAC_CO_TRY(co_await write_all(stream, to_bytes("HTTP/1.1 100 Continue\r\n\r\n")));
@@ -28,6 +32,9 @@ Task<Result<void>> receive_request(Stream& stream, HttpRequestReader& reader) {
 }
 
 HttpResponse describe_receive_error(const HttpRequestReader& reader, const Error& error) {
+  if (error.code == ErrorCode::permission_denied) {
+    return make_error_response(http::status::forbidden, error.message);
+  }
   if (reader.is_body_too_large()) {
     return make_error_response(
         http::status::payload_too_large,
@@ -75,9 +82,15 @@ class WebServer::Service {
 
   /// Serves one request. A client that has disconnected needs no report of a failed send.
   Task<void> serve_connection(std::unique_ptr<Stream> stream, Semaphore::Permit /*permit*/) {
+    const bool is_forbidden = !has_web_access(stream->get_peer_identity());
+    if (is_forbidden && forbidden_count_ == kMaximumForbiddenConnectionCount) co_return;
+    if (is_forbidden) ++forbidden_count_;
+    const ScopeExit end_connection([&] {
+      if (is_forbidden) --forbidden_count_;
+    });
     HttpRequestReader reader(kMaximumRiskScoreBytes);
     const Result<void> received =
-        co_await run_with_timeout(kReceiveTimeout, receive_request(*stream, reader));
+        co_await run_with_timeout(kReceiveTimeout, receive_request(*stream, reader, router_));
     HttpResponse response;
     if (received) {
       response = co_await router_.handle_request(reader.get_message(), stream->get_peer_identity(),
@@ -95,6 +108,7 @@ class WebServer::Service {
   ClusterMonitor monitor_;
   Router router_;
   Semaphore connection_permits_{kMaximumConnectionCount};
+  size_t forbidden_count_ = 0;
   TaskScope tasks_;
 };
 

@@ -9,6 +9,8 @@ namespace {
 
 constexpr size_t kMaximumIdleStreams = 64;
 constexpr size_t kReadSize = 64 * kKiB;
+/// The parser applies its own limit to each call, not to a header that arrives in parts.
+constexpr size_t kMaximumHeaderSize = 8 * kKiB;
 
 }  // namespace
 
@@ -46,8 +48,17 @@ Result<void> HttpReader<IsRequest>::parse_input() {
   boost::beast::error_code error;
   while (!input.empty() && !is_complete() && !error) {
     // The header is parsed alone, because the body reserves its declared length.
-    parser_.eager(is_header_complete());
-    input.remove_prefix(parser_.put(boost::asio::buffer(input.data(), input.size()), error));
+    const bool is_body = is_header_complete();
+    parser_.eager(is_body);
+    try {
+      const size_t size = parser_.put(boost::asio::buffer(input.data(), input.size()), error);
+      input.remove_prefix(size);
+      if (!is_body) header_size_ += size;
+    } catch (const std::exception& exception) {
+      // The header limit does not cover a trailer, whose fields throw from 64 KiB on.
+      return make_error(ErrorCode::unavailable, "malformed HTTP message: {}", exception.what());
+    }
+    if (header_size_ > kMaximumHeaderSize) error = boost::beast::http::error::header_limit;
     if (is_body_too_large()) error = boost::beast::http::error::body_limit;
   }
   unparsed_.erase(0, unparsed_.size() - input.size());

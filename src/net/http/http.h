@@ -36,6 +36,7 @@ class HttpReader {
 
   boost::beast::http::parser<IsRequest, boost::beast::http::string_body> parser_;
   size_t maximum_body_size_;
+  size_t header_size_ = 0;
   std::string unparsed_;
 };
 

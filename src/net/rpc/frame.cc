@@ -25,14 +25,15 @@ uint32_t compute_header_checksum(const FrameHeader& header) {
       std::as_bytes(std::span(&header, 1)).first(offsetof(FrameHeader, header_checksum)));
 }
 
-Result<void> check_frame_size(size_t body_size, size_t payload_size) {
-  if (body_size <= kMaximumBodySize && payload_size <= kMaximumPayloadSize) return {};
+Result<void> check_frame_size(size_t body_size, size_t payload_size,
+                              size_t body_limit = kMaximumBodySize) {
+  if (body_size <= body_limit && payload_size <= kMaximumPayloadSize) return {};
   return make_error(ErrorCode::invalid_argument,
                     "frame too large: body_size={} (limit {}) payload_size={} (limit {})",
-                    body_size, kMaximumBodySize, payload_size, kMaximumPayloadSize);
+                    body_size, body_limit, payload_size, kMaximumPayloadSize);
 }
 
-Result<void> validate_header(const FrameHeader& header) {
+Result<void> validate_header(const FrameHeader& header, size_t body_limit) {
   if (header.magic != kMagic) {
     return make_error(ErrorCode::invalid_argument, "malformed frame: magic={:#x}, expected {:#x}",
                       header.magic, kMagic);
@@ -45,15 +46,17 @@ Result<void> validate_header(const FrameHeader& header) {
   if (header.header_checksum != compute_header_checksum(header)) {
     return make_error(ErrorCode::invalid_argument, "malformed frame: header checksum mismatch");
   }
-  return check_frame_size(header.body_size, header.payload_size);
+  return check_frame_size(header.body_size, header.payload_size, body_limit);
 }
 
 }  // namespace
 
-Task<Result<Frame>> read_frame(StreamReader& reader, PayloadAllocator allocate_payload) {
+Task<Result<Frame>> read_frame(StreamReader& reader, PayloadAllocator allocate_payload,
+                               BodySizeLimit get_body_limit) {
   FrameHeader header{};
   EVAC_CO_TRY(co_await reader.read_exact(std::as_writable_bytes(std::span(&header, 1))));
-  EVAC_CO_TRY(validate_header(header));
+  EVAC_CO_TRY(
+      validate_header(header, get_body_limit ? get_body_limit(header.method) : kMaximumBodySize));
   Frame frame{.kind = header.kind,
               .method = header.method,
               .call_id = header.call_id,

@@ -66,8 +66,12 @@ struct Greeting {
 /// Returns `size` bytes of memory for the payload of a frame with `call_id`.
 using PayloadAllocator = std::function<Buffer(uint64_t call_id, size_t size)>;
 
+/// Returns the largest body that a frame with `method` may have.
+using BodySizeLimit = std::function<size_t(uint16_t method)>;
+
 /// Reads and validates one frame. A malformed frame is ErrorCode::invalid_argument.
-Task<Result<Frame>> read_frame(StreamReader& reader, PayloadAllocator allocate_payload = {});
+Task<Result<Frame>> read_frame(StreamReader& reader, PayloadAllocator allocate_payload = {},
+                               BodySizeLimit get_body_limit = {});
 
 size_t get_payload_size(const Encoder& message);
 /// Fails with ErrorCode::invalid_argument if the receiver would refuse `message` for its size.

@@ -164,12 +164,13 @@ Task<void> RpcServer::serve_connection(std::shared_ptr<Connection> connection) {
     return connection->active_requests >= factor * kMaximumActiveRequests ||
            connection->active_bytes >= factor * kMaximumBufferedBytes;
   };
+  const auto get_limit = [&](uint16_t method) { return get_body_limit_(*connection, method); };
   while (true) {
     while (is_full()) co_await connection->request_completed.wait();
     if (connection->writer.get_queued_bytes() > kMaximumBufferedBytes) {
       co_await connection->writer.wait_until_at_most(kMaximumBufferedBytes);
     }
-    Result<Frame> frame = co_await read_frame(connection->reader);
+    Result<Frame> frame = co_await read_frame(connection->reader, {}, get_limit);
     if (frame) connection->version.store(frame->version, std::memory_order_relaxed);
     if (frame && frame->version < kWireFormatVersion && !std::exchange(is_old_peer, true)) {
       ++old_peer_count;

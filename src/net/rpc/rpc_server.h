@@ -80,6 +80,10 @@ class RpcServer {
   using Authorizer = std::function<Result<void>(const RpcPeer& peer, uint16_t method)>;
   void set_authorizer(Authorizer authorizer) { authorizer_ = std::move(authorizer); }
 
+  /// Runs before a request's body is read. A larger body gets an error and ends the connection.
+  using BodyLimit = size_t (*)(const RpcPeer& peer, uint16_t method);
+  void set_body_limit(BodyLimit source) { get_body_limit_ = source; }
+
   /// Runs around every request. Awaiting `handling` authorizes and handles it.
   using Interceptor = std::function<Task<Result<Encoder>>(const Frame&, const Peer&,
                                                           Task<Result<Encoder>> handling)>;
@@ -133,6 +137,7 @@ class RpcServer {
   boost::unordered_flat_map<uint16_t, FrameHandler> handlers_;
   FrameHandler default_handler_;
   Authorizer authorizer_;
+  BodyLimit get_body_limit_ = [](const RpcPeer&, uint16_t) { return kMaximumBodySize; };
   Interceptor interceptor_;
   std::function<ServedCluster()> get_cluster_;
   boost::unordered_flat_set<uint16_t> low_priority_methods_;

@@ -1,0 +1,23 @@
+#include "protocol/request_limits.h"
+
+#include "protocol/access.h"
+#include "protocol/method.h"
+
+namespace evac {
+
+size_t get_maximum_body_size(const RpcPeer& peer, uint16_t method) {
+  if (!is_restricted(peer.identity) && !(peer.identity && peer.identity->role == kMonitorRole)) {
+    return kMaximumBodySize;
+  }
+  switch (Method{method}) {
+    case Method::report_latency:
+      return kMiB;
+    case Method::lookup_disks:
+    case Method::report_sessions:
+      return 128 * kKiB;
+    default:
+      return 16 * kKiB;
+  }
+}
+
+}  // namespace evac
