@@ -52,7 +52,6 @@ class Controller {
         state_(network, store, revision_base,
                thread_options != nullptr ? create_threaded_shard_caller(network)
                                          : create_shard_caller(network)),
-        key_service_(state_, *server_, options.state_directory, options.name),
         registration_service_(state_, *server_),
         floor_service_(state_, *server_),
         shard_service_(state_, *server_),
@@ -64,11 +63,12 @@ class Controller {
         admin_service_(state_, *server_),
         loss_service_(state_, *server_),
         recovery_service_(state_, *server_),
-        revocation_service_(state_, *server_, options),
         maintenance_service_(state_, *server_),
         upgrade_service_(state_, *server_),
         volume_usage_service_(state_, *server_),
         status_service_(state_, *server_, options, volume_usage_service_),
+        revocation_service_(state_, *server_, options, status_service_.get_processes()),
+        key_service_(state_, *server_, revocation_service_, options.state_directory, options.name),
         audit_service_(state_, *server_) {}
   /// The handlers' tasks refer to the services, so they end first.
   ~Controller() {
@@ -114,7 +114,6 @@ class Controller {
   ControllerState state_;
   CommitRateLimiter rate_limiter_;
   std::optional<RpcServer> server_{std::in_place};
-  KeyService key_service_;
   RegistrationService registration_service_;
   FloorService floor_service_;
   ShardService shard_service_;
@@ -126,11 +125,12 @@ class Controller {
   AdminService admin_service_;
   LossService loss_service_;
   RecoveryService recovery_service_;
-  RevocationService revocation_service_;
   MaintenanceService maintenance_service_;
   UpgradeService upgrade_service_;
   VolumeUsageService volume_usage_service_;
   StatusService status_service_;
+  RevocationService revocation_service_;
+  KeyService key_service_;
   AuditService audit_service_;
   std::optional<ConnectionThreads> threads_;
 };

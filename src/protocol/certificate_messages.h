@@ -11,6 +11,14 @@ namespace evac {
 
 inline constexpr Duration kRevocationPollInterval = 500ms;
 
+/// The digest in the latest answer of the controller at `address`; absent before the first.
+struct ControllerDigest {
+  static constexpr size_t kPositionalFieldCount = 2;
+
+  std::string address;
+  std::optional<uint64_t> digest;
+};
+
 /// Storage servers and gateways send this to every controller, every kRevocationPollInterval.
 struct WatchRevocationsRequest {
   static constexpr Method kMethod = Method::watch_revocations;
@@ -23,8 +31,14 @@ struct WatchRevocationsRequest {
     std::vector<std::string> serials;
   };
 
-  /// That of the latest answer of this controller, which the sender enforces.
+  /// That of the latest answer of this controller, which the sender has stored and enforces.
   std::optional<uint64_t> digest;
+  /// The name of the process. Several gateways can share a certificate.
+  std::string name;
+  /// All serials that a storage server knows, unless they have `digest`.
+  std::vector<std::string> serials;
+  /// Controllers do not connect to each other, so they confirm a revocation through this.
+  std::vector<ControllerDigest> controllers;
 };
 
 struct RevokeCertificatesRequest {
@@ -35,7 +49,7 @@ struct RevokeCertificatesRequest {
   struct Response {
     static constexpr size_t kPositionalFieldCount = 1;
 
-    /// The storage servers and gateways that have not confirmed the revocation yet.
+    /// The processes that have not confirmed the revocation yet.
     std::vector<std::string> unconfirmed_names;
   };
 

@@ -6,6 +6,7 @@
 #include "base/codec.h"
 #include "base/ids.h"
 #include "base/time.h"
+#include "map/record_copies.h"
 #include "protocol/method.h"
 
 /// Requests to controllers that concern the cluster keys; see docs/encryption.md.
@@ -61,6 +62,10 @@ struct ExchangeKeysRequest {
   /// The controller creates the cluster's first key if neither side has one.
   bool needs_key = false;
   std::optional<KeyFileReport> server_file;
+  /// See CertificateRegistry::get_revocation_digest. Absent without TLS.
+  std::optional<uint64_t> revocation_digest;
+  /// That of the sender's view of the map.
+  HistoryPosition position;
 };
 
 /// Sets DiskRecord::key_id.

@@ -12,6 +12,7 @@
 
 namespace evac {
 
+class CertificateRegistry;
 class DeviceInspector;
 class RpcServerGroup;
 
@@ -39,6 +40,8 @@ struct ServerContext {
   const DeviceInspector* inspector = nullptr;
   /// Lets one connection reach all shards. Absent in a simulation.
   RpcServerGroup* server_group = nullptr;
+  /// Null without TLS.
+  const CertificateRegistry* certificates = nullptr;
 };
 
 struct ShardOptions {

@@ -233,7 +233,7 @@ Result<RoleConfig> load_role_config(const std::filesystem::path& path) {
       make_enumeration_parser<LogLevel>({"debug", "info", "warning", "error", "off"}));
   // systemd sets the variable, and makes the directory of the file read-only.
   if (const char* directory = ::secure_getenv("STATE_DIRECTORY");
-      directory != nullptr && role == Role::controller) {
+      directory != nullptr && (role == Role::controller || role == Role::gateway)) {
     config.data_directory = directory;
   }
   table.read_optional("data_directory", config.data_directory, parse_text);
@@ -254,7 +254,7 @@ Result<RoleConfig> load_role_config(const std::filesystem::path& path) {
       config.role = read_etcd_config(table, config);
       break;
     case Role::gateway:
-      config.role = read_gateway_config(table, config);
+      config.role = GatewayConfig{read_gateway_config(table, config), config.data_directory};
       break;
   }
   EVAC_TRY(table.finish());

@@ -47,6 +47,11 @@ struct ControllerConfig {
   std::filesystem::path etcd_certificates;
 };
 
+struct GatewayConfig {
+  GatewayOptions options;
+  std::filesystem::path data_directory;
+};
+
 struct RoleConfig {
   std::string name;
   LogLevel log_level = LogLevel::info;
@@ -57,7 +62,7 @@ struct RoleConfig {
   std::filesystem::path certificates;
   /// Without TLS, listeners accept every connection.
   bool is_network_trusted = false;
-  std::variant<StorageConfig, ControllerConfig, EtcdMemberOptions, GatewayOptions> role;
+  std::variant<StorageConfig, ControllerConfig, EtcdMemberOptions, GatewayConfig> role;
 };
 
 Result<RoleConfig> load_role_config(const std::filesystem::path& path);

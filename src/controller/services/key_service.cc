@@ -2,9 +2,12 @@
 
 namespace evac {
 
-KeyService::KeyService(ControllerState& controller, RpcServer& server, StateDirectory* directory,
+KeyService::KeyService(ControllerState& controller, RpcServer& server,
+                       RevocationService& revocations, StateDirectory* directory,
                        const std::string& name)
-    : controller_(controller), keys_(directory, {&KeyDescription::controllers, name}) {
+    : controller_(controller),
+      revocations_(revocations),
+      keys_(directory, {&KeyDescription::controllers, name}) {
   server.add_method(*this, &KeyService::exchange_keys);
   server.add_method(*this, &KeyService::record_disk_key);
   server.add_method(*this, &KeyService::list_keys);
@@ -12,15 +15,20 @@ KeyService::KeyService(ControllerState& controller, RpcServer& server, StateDire
 }
 
 Task<Result<ExchangeKeysRequest::Response>> KeyService::exchange_keys(
-    const ExchangeKeysRequest& request) {
+    const ExchangeKeysRequest& request, const RpcServer::Peer& peer) {
   if (const std::optional<KeyFileReport>& file = request.server_file;
       file && !controller_.get_map().list_server_disks(file->process).empty()) {
     server_files_[file->process] = *file;
+  }
+  const auto is_new = [&](const ClusterKey& key) { return !keys_.find_key(key.description.id); };
+  if (std::ranges::any_of(request.keys, is_new)) {
+    EVAC_CO_TRY(co_await revocations_.check_key_source(request));
   }
   co_await keys_.merge_keys(request.keys);
   if (request.needs_key && !request.cluster_ids.empty()) {
     co_await keys_.create_key(request.cluster_ids.front(), 0);
   }
+  EVAC_CO_TRY(revocations_.check_key_receiver(request, *peer));
   co_return ExchangeKeysRequest::Response{keys_.list_keys(request.cluster_ids)};
 }
 

@@ -1,7 +1,9 @@
 #include "controller/services/revocation_service.h"
 
+#include <ranges>
+
 #include "base/log.h"
-#include "config/state_directory.h"
+#include "config/revocation_file.h"
 #include "net/tls/certificate_registry.h"
 #include "net/tls/tls_files.h"
 #include "protocol/access.h"
@@ -9,9 +11,10 @@
 namespace evac {
 namespace {
 
-constexpr const char* kRevocationFileName = "revoked-serials";
-constexpr Duration kConfirmationTimeout = 4 * kRevocationPollInterval;
-/// A gateway that has been silent for longer counts as decommissioned.
+constexpr Duration kConfirmationTimeout = 8 * kRevocationPollInterval;
+/// A check visits every disk of the map.
+constexpr Duration kConfirmationCheckInterval = 50ms;
+/// For a follower that the map does not list.
 constexpr Duration kFollowerRetention = 1h;
 /// RFC 5280 limits a serial number to 20 bytes.
 constexpr size_t kMaximumSerialLength = 40;
@@ -24,6 +27,11 @@ std::string make_revocation_key(std::string_view serial) {
   return fmt::format("{}{}", kRevocationPrefix, serial);
 }
 
+bool is_valid_serial(const std::string& serial) {
+  return !serial.empty() && serial.size() <= kMaximumSerialLength &&
+         serial.find_first_not_of("0123456789ABCDEF") == std::string::npos;
+}
+
 Result<void> validate_request(const RevokeCertificatesRequest& request) {
   if (request.certificates.size() > RevokeCertificatesRequest::kMaximumCertificateCount) {
     return make_error(ErrorCode::invalid_argument, "certificate_count={} exceeds {}",
@@ -31,8 +39,7 @@ Result<void> validate_request(const RevokeCertificatesRequest& request) {
                       RevokeCertificatesRequest::kMaximumCertificateCount);
   }
   for (const auto& [serial, role, name, expiry_time] : request.certificates) {
-    if (serial.empty() || serial.size() > kMaximumSerialLength ||
-        serial.find_first_not_of("0123456789ABCDEF") != std::string::npos ||
+    if (!is_valid_serial(serial) ||
         std::max(role.size(), name.size()) > kMaximumSubjectFieldLength) {
       return make_error(ErrorCode::invalid_argument,
                         "the certificate with serial={:.64} has an invalid serial, role or name",
@@ -46,6 +53,12 @@ Result<void> validate_request(const RevokeCertificatesRequest& request) {
     }
   }
   return {};
+}
+
+/// A server of an earlier release sends no digest.
+bool has_other_revocations(const ExchangeKeysRequest& request, const ControllerOptions& options) {
+  return options.certificates && request.revocation_digest &&
+         request.revocation_digest != options.certificates->get_revocation_digest();
 }
 
 bool has_working_disk(const MapState& state, const std::string& server) {
@@ -66,24 +79,10 @@ bool may_be_needed(const MapState& state, const CertificateSummary& certificate,
 
 }  // namespace
 
-Task<Result<void>> merge_revocation_file(StateDirectory& directory, CertificateRegistry& registry) {
-  using Serials = std::vector<std::string>;
-  const auto add_serials =
-      [known = registry.list_revoked_serials()](const std::string& content) -> Result<std::string> {
-    const Serials stored = content.empty() ? Serials() : EVAC_TRY(decode_value<Serials>(content));
-    Serials merged;
-    std::ranges::set_union(stored, known, std::back_inserter(merged));
-    return merged.empty() ? "" : encode_value(merged);
-  };
-  const std::string content =
-      EVAC_CO_TRY(co_await directory.update_file(kRevocationFileName, add_serials));
-  if (!content.empty()) registry.revoke_serials(EVAC_CO_TRY(decode_value<Serials>(content)));
-  co_return {};
-}
-
 RevocationService::RevocationService(ControllerState& controller, RpcServer& server,
-                                     const ControllerOptions& options)
-    : controller_(controller), options_(options) {
+                                     const ControllerOptions& options,
+                                     const ProcessMonitor& processes)
+    : controller_(controller), options_(options), processes_(processes) {
   server.add_method(*this, &RevocationService::watch_revocations);
   server.add_method(*this, &RevocationService::revoke_certificates);
   server.add_method(*this, &RevocationService::list_certificates);
@@ -102,12 +101,13 @@ void RevocationService::apply_changes(const MapState::Changes& changes) {
   }
   if (serials.empty()) return;
   options_.certificates->revoke_serials(serials);
-  if (options_.state_directory != nullptr) tasks_.spawn(store_revocations());
+  tasks_.spawn(store_revocations());
 }
 
-Task<void> RevocationService::store_revocations() {
-  const Result<void> stored =
-      co_await merge_revocation_file(*options_.state_directory, *options_.certificates);
+Task<void> RevocationService::store_revocations(std::vector<std::string> serials) {
+  if (options_.state_directory == nullptr) co_return options_.certificates->revoke_serials(serials);
+  const Result<void> stored = co_await merge_revocation_file(
+      *options_.state_directory, *options_.certificates, std::move(serials));
   if (stored) co_return;
   log_message(LogLevel::error, "cannot store the revoked serials: cause={}",
               stored.error().message);
@@ -118,13 +118,54 @@ Result<void> RevocationService::check_tls() const {
   return make_error(ErrorCode::invalid_argument, "the cluster does not use TLS");
 }
 
+Task<bool> RevocationService::is_map_authoritative() {
+  if (!controller_.cache.is_fresh()) co_return false;
+  if (!co_await controller_.prepare_read()) co_return false;
+  co_return !controller_.get_map().get_disks().empty() && controller_.check_reconciled();
+}
+
+Task<Result<void>> RevocationService::check_key_source(const ExchangeKeysRequest& request) {
+  if (!has_other_revocations(request, options_)) co_return {};
+  // The sender can know serials that the map has never held, such as those of a former cluster.
+  const bool is_authoritative = co_await is_map_authoritative();
+  const MapState& state = controller_.get_map();
+  const auto [timeline, revision] = request.position;
+  if (is_authoritative && revision != Revision::none && revision <= state.get_revision() &&
+      state.find_timeline(revision) == timeline) {
+    co_return {};
+  }
+  co_return make_error(ErrorCode::retry, "the controller lacks revocations of the sender");
+}
+
+Result<void> RevocationService::check_key_receiver(const ExchangeKeysRequest& request,
+                                                   const RpcPeer& peer) const {
+  if (!has_other_revocations(request, options_)) return {};
+  const auto follower = followers_.find({kStorageRole, peer.identity->name});
+  if (follower != followers_.end() &&
+      follower->second.digest == options_.certificates->get_revocation_digest()) {
+    return {};
+  }
+  return make_error(ErrorCode::retry, "server name={} has not confirmed the revocations",
+                    peer.identity->name);
+}
+
 Task<Result<WatchRevocationsRequest::Response>> RevocationService::watch_revocations(
     const WatchRevocationsRequest& request, const RpcServer::Peer& peer) {
   EVAC_CO_TRY(check_tls());
+  const auto& [role, certificate_name, volumes] = *peer->identity;
+  std::vector<std::string> serials = request.serials;
+  std::erase_if(serials, [&](const std::string& serial) {
+    return !is_valid_serial(serial) || options_.certificates->is_revoked(serial);
+  });
+  // While the map can tell, a stolen storage certificate must not revoke others.
+  if (role == kStorageRole && !serials.empty() && !co_await is_map_authoritative()) {
+    co_await store_revocations(std::move(serials));
+  }
   // The first answer lets its receiver accept connections, so it must not be outdated.
   if (!request.digest) EVAC_CO_TRY(co_await controller_.prepare_read());
-  followers_[peer->identity->name] = {request.digest, get_now()};
-  follower_changed_.notify_all();
+  const bool has_own_name = role == kGatewayRole && !request.name.empty();
+  followers_[{role, has_own_name ? request.name : certificate_name}] = {request.digest, get_now(),
+                                                                        request.controllers};
   WatchRevocationsRequest::Response response{options_.certificates->get_revocation_digest()};
   if (response.digest != request.digest) {
     response.serials = options_.certificates->list_revoked_serials();
@@ -195,28 +236,53 @@ Task<Result<RevokeCertificatesRequest::Response>> RevocationService::revoke_cert
         }
         return {};
       }));
-  // A restarted controller has not heard from every server yet.
-  for (const auto& [id, disk] : controller_.get_map().get_disks()) {
-    if (!disk.is_lost()) followers_.try_emplace(disk.server, Follower{.request_time = get_now()});
-  }
   // A server that this request cuts off cannot confirm it.
   for (const CertificateSummary& certificate : request.certificates) {
-    if (request.is_forced) followers_.erase(certificate.name);
+    if (request.is_forced) followers_.erase({certificate.role, certificate.name});
   }
-  co_await follower_changed_.wait_until(get_now() + kConfirmationTimeout,
-                                        [&] { return list_unconfirmed_names().empty(); });
-  co_return RevokeCertificatesRequest::Response{list_unconfirmed_names()};
+  const TimePoint deadline = get_now() + kConfirmationTimeout;
+  while (get_now() < deadline && !list_unconfirmed_names(request).empty()) {
+    co_await sleep_for(kConfirmationCheckInterval);
+  }
+  co_return RevokeCertificatesRequest::Response{list_unconfirmed_names(request)};
 }
 
-std::vector<std::string> RevocationService::list_unconfirmed_names() const {
-  std::vector<std::string> names;
-  for (const auto& [name, follower] : followers_) {
-    if (follower.digest != options_.certificates->get_revocation_digest() &&
-        get_now() < follower.request_time + kFollowerRetention) {
-      names.push_back(name);
+std::vector<std::string> RevocationService::list_unconfirmed_names(
+    const RevokeCertificatesRequest& request) const {
+  const uint64_t digest = options_.certificates->get_revocation_digest();
+  // The map also lists the processes that this controller has never heard from.
+  std::set<std::pair<std::string, std::string>> unconfirmed;
+  for (const auto& [id, disk] : controller_.get_map().get_disks()) {
+    if (!disk.is_lost()) unconfirmed.emplace(kStorageRole, disk.server);
+  }
+  std::map<std::string, std::string> controller_names;
+  for (const ProcessSummary& process : processes_.list_processes()) {
+    if (process.role == kGatewayRole) unconfirmed.emplace(kGatewayRole, process.name);
+    if (process.role == kControllerRole) controller_names[process.address] = process.name;
+  }
+  std::map<std::string, bool> is_confirmed_by_address;
+  for (const auto& [process, follower] : followers_) {
+    if (get_now() >= follower.request_time + kFollowerRetention) continue;
+    if (follower.digest == digest) {
+      unconfirmed.erase(process);
+    } else {
+      unconfirmed.insert(process);
+    }
+    for (const ControllerDigest& controller : follower.controllers) {
+      is_confirmed_by_address[controller.address] |= controller.digest == digest;
     }
   }
-  return names;
+  for (const auto& [address, is_confirmed] : is_confirmed_by_address) {
+    const std::string& name = controller_names[address];
+    if (!is_confirmed && name != options_.name) {
+      unconfirmed.emplace(kControllerRole, name.empty() ? address : name);
+    }
+  }
+  for (const CertificateSummary& certificate : request.certificates) {
+    if (request.is_forced) unconfirmed.erase({certificate.role, certificate.name});
+  }
+  const auto names = std::views::values(unconfirmed);
+  return {names.begin(), names.end()};
 }
 
 Task<Result<ListCertificatesRequest::Response>> RevocationService::list_certificates(

@@ -2,7 +2,9 @@
 
 #include "controller/controller.h"
 #include "controller/controller_state.h"
+#include "controller/fleet/process_monitor.h"
 #include "protocol/certificate_messages.h"
+#include "protocol/key_messages.h"
 
 namespace evac {
 
@@ -11,12 +13,18 @@ namespace evac {
 class RevocationService {
  public:
   RevocationService(ControllerState& controller, RpcServer& server,
-                    const ControllerOptions& options);
+                    const ControllerOptions& options, const ProcessMonitor& processes);
+
+  /// ErrorCode::retry if this controller may lack a revocation that the sender knows.
+  Task<Result<void>> check_key_source(const ExchangeKeysRequest& request);
+  /// ErrorCode::retry if the sender may lack a revocation that this controller knows.
+  Result<void> check_key_receiver(const ExchangeKeysRequest& request, const RpcPeer& peer) const;
 
  private:
   struct Follower {
     std::optional<uint64_t> digest;
     TimePoint request_time;
+    std::vector<ControllerDigest> controllers;
   };
 
   Task<Result<WatchRevocationsRequest::Response>> watch_revocations(
@@ -30,21 +38,19 @@ class RevocationService {
   /// Refuses a request that would lock out its sender, the last controller or a running server.
   Result<void> check_lockout(const RevokeCertificatesRequest& request, const RpcPeer& peer) const;
   void apply_changes(const MapState::Changes& changes);
-  Task<void> store_revocations();
-  std::vector<std::string> list_unconfirmed_names() const;
+  Task<void> store_revocations(std::vector<std::string> serials = {});
+  /// False if etcd does not confirm the map, or if it may have replaced a lost one.
+  Task<bool> is_map_authoritative();
+  std::vector<std::string> list_unconfirmed_names(const RevokeCertificatesRequest& request) const;
 
   ControllerState& controller_;
   const ControllerOptions& options_;
+  const ProcessMonitor& processes_;
   /// By serial.
   std::map<std::string, CertificateSummary> revoked_;
-  /// By certificate name.
-  std::map<std::string, Follower> followers_;
-  Signal follower_changed_;
+  /// By role and process name.
+  std::map<std::pair<std::string, std::string>, Follower> followers_;
   TaskScope tasks_;
 };
-
-/// Makes `registry` and a file in `directory` hold the revoked serials of both. The file covers the
-/// time before the map is loaded, and a loss of the map.
-Task<Result<void>> merge_revocation_file(StateDirectory& directory, CertificateRegistry& registry);
 
 }  // namespace evac

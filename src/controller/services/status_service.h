@@ -13,6 +13,8 @@ class StatusService {
   StatusService(ControllerState& controller, RpcServer& server, const ControllerOptions& options,
                 VolumeUsageService& usage);
 
+  const ProcessMonitor& get_processes() const { return processes_; }
+
  private:
   Task<Result<ClusterStatus>> get_status(const GetStatusRequest& request,
                                          const RpcServer::Peer& peer);

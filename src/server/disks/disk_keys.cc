@@ -80,8 +80,13 @@ Task<void> DiskKeys::exchange_keys(RpcClient& controller) {
   while (true) {
     const std::vector<Uuid> cluster_ids = shard_.view.get_cluster().list_ids();
     const KeyFileReport file = ring_.describe_file();
-    const auto response = co_await controller.call(ExchangeKeysRequest{
-        cluster_ids, ring_.list_keys(cluster_ids), should_create_key(controller), file});
+    ExchangeKeysRequest request{cluster_ids, ring_.list_keys(cluster_ids),
+                                should_create_key(controller), file};
+    if (certificates_ != nullptr) {
+      request.revocation_digest = certificates_->get_revocation_digest();
+      request.position = shard_.view.get_position();
+    }
+    const auto response = co_await controller.call(request);
     if (response) co_await ring_.merge_keys(response->keys);
     exchange_results_[controller.get_address()] = response.has_value();
     exchange_ended_.notify_all();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "keys/key_ring.h"
+#include "net/tls/certificate_registry.h"
 #include "server/shard_state.h"
 
 namespace evac {
@@ -11,8 +12,11 @@ Uuid get_key_id(const store::Superblock& superblock);
 /// Exchanges the cluster keys of a shard with the controllers, and wraps its disks' keys with them.
 class DiskKeys {
  public:
-  DiskKeys(ShardState& shard, StateDirectory& directory, const std::string& server)
-      : shard_(shard), ring_(&directory, {&KeyDescription::servers, server}) {}
+  DiskKeys(ShardState& shard, StateDirectory& directory, const std::string& server,
+           const CertificateRegistry* certificates)
+      : shard_(shard),
+        certificates_(certificates),
+        ring_(&directory, {&KeyDescription::servers, server}) {}
 
   /// `records` are the disks of the server in the map.
   void start(const std::vector<DiskRecord>& records);
@@ -32,6 +36,8 @@ class DiskKeys {
   Task<Result<void>> update_key_slots(HostedDisk& disk);
 
   ShardState& shard_;
+  /// Null without TLS.
+  const CertificateRegistry* certificates_;
   KeyRing ring_;
   size_t waiter_count_ = 0;
   bool needs_first_key_ = false;

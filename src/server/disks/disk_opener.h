@@ -18,7 +18,7 @@ class DiskOpener {
       : shard_(shard),
         context_(context),
         options_(options),
-        keys_(shard, context.state_directory, options.server) {}
+        keys_(shard, context.state_directory, options.server, context.certificates) {}
 
   /// Reads the cluster record and the records of this server's disks from the map.
   Task<Result<void>> load_records();

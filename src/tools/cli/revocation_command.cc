@@ -95,7 +95,7 @@ Result<void> revoke_certificates(Invocation& invocation, ClusterSession& session
                                 certificate.name, certificate.serial));
   }
   if (!unconfirmed_names.empty()) {
-    lines.push_back(fmt::format("Stopped or unreachable, and informed when they return: {}",
+    lines.push_back(fmt::format("Not confirmed; any of these that runs may still accept it: {}",
                                 fmt::join(unconfirmed_names, " ")));
   }
   if (certificates.front().role == kControllerRole) {

@@ -8,11 +8,11 @@
 
 #include "config/credentials.h"
 #include "config/numeric_hosts.h"
+#include "config/revocation_file.h"
 #include "config/roles/added_disks.h"
 #include "config/roles/role_config.h"
 #include "config/text_file.h"
 #include "controller/services/connection_threads.h"
-#include "controller/services/revocation_service.h"
 #include "controller/web/web_server.h"
 #include "etcd/client/etcd_store.h"
 #include "etcd/client/threaded_map_store.h"
@@ -47,6 +47,18 @@ Task<Result<std::unique_ptr<BlockStore>>> open_store(const StorageConfig& config
   co_return store;
 }
 
+/// Returns null without TLS.
+Result<std::unique_ptr<RevocationFollower>> follow_revocations(
+    const TransportSecurity& security, const std::vector<std::string>& controllers,
+    const std::string& name, StateDirectory& directory) {
+  if (!security.tls) return nullptr;
+  CertificateRegistry& registry = *security.tls->get_registry();
+  EVAC_TRY(EventLoop().run(merge_revocation_file(directory, registry)));
+  return std::make_unique<RevocationFollower>(
+      security, controllers, name,
+      std::bind_front(merge_revocation_file, std::ref(directory), std::ref(registry)));
+}
+
 /// A fatal error of one shard ends the process, without waiting for the other threads.
 [[noreturn]] void run_shard(Network& network, ServerContext& context, const StorageConfig& config,
                             uint32_t shard_index) {
@@ -60,16 +72,19 @@ Error run_role(const TransportSecurity& security, const std::string& name, Stora
   const Result<void> added = append_added_disks(config.data_directory, config.first_shard.disks);
   if (!added) return added.error();
   ClusterNetwork network(security, config.first_shard.controllers);
-  const RevocationFollower revocations(security, config.first_shard.controllers);
   const ProcessReporter reporter(network, config.first_shard.controllers, name,
                                  /*is_gateway=*/false);
   const auto state_directory = open_state_directory(config.data_directory);
+  const auto revocations =
+      follow_revocations(security, config.first_shard.controllers, name, *state_directory);
+  if (!revocations) return revocations.error();
   ServerContext context{
       [&](const DiskSpecification& disk) { return open_device(config.get_device_options(disk)); },
       std::bind_front(open_store, std::cref(config)), *state_directory,
       DiskSurvey(config.first_shard.shard_count), EventLoop().get_random()()};
   const DeviceInspector inspector(config.simulation_model.has_value());
   context.inspector = &inspector;
+  if (security.tls) context.certificates = security.tls->get_registry().get();
   RpcServerGroup server_group(config.first_shard.shard_count);
   context.server_group = &server_group;
   std::vector<std::jthread> threads;
@@ -138,10 +153,14 @@ Error run_role(const TransportSecurity& /*security*/, const std::string& /*name*
 }
 
 Error run_role(const TransportSecurity& security, const std::string& name,
-               const GatewayOptions& options) {
+               const GatewayConfig& config) {
+  const GatewayOptions& options = config.options;
   ClusterNetwork network(security, options.client.controllers);
   const ProcessReporter reporter(network, options.client.controllers, name, /*is_gateway=*/true);
-  const RevocationFollower revocations(security, options.client.controllers);
+  const auto state_directory = open_state_directory(config.data_directory);
+  const auto revocations =
+      follow_revocations(security, options.client.controllers, name, *state_directory);
+  if (!revocations) return revocations.error();
   return run_gateway(security, options);
 }
 
