@@ -1,5 +1,6 @@
 // Connections that must not write, and the commands that promise it.
 
+#include "protocol/trash_messages.h"
 #include "simulation/scripted_gateways.h"
 
 namespace evac::simulation {
@@ -7,7 +8,18 @@ namespace {
 
 using testing::HasSubstr;
 
-using EvictionTest = ScriptedGatewaysTest;
+class EvictionTest : public ScriptedGatewaysTest {
+ protected:
+  /// Expects `make_request()` to fail while no server learns of it.
+  void expect_failure_with_lagging_servers(const auto& make_request) {
+    run_gateways([&](VolumeClient& gateway, VolumeClient&) -> Task<Result<void>> {
+      for (Machine& server : cluster.get_servers()) server.pause_process();
+      const auto response = co_await gateway.get_controllers().call(make_request());
+      EXPECT_THAT(response ? "" : response.error().message, HasSubstr("can acknowledge"));
+      co_return {};
+    });
+  }
+};
 
 TEST_F(EvictionTest, ConnectionOpenedWithoutControllersUnderAnotherOwnerNeverWrites) {
   run_gateways([&](VolumeClient& gateway, VolumeClient& other) -> Task<Result<void>> {
@@ -40,6 +52,31 @@ TEST_F(EvictionTest, ConnectionOpenedWhileItsHostWasFencedNeverWrites) {
   });
 }
 
+TEST_F(EvictionTest, HostWithTwoAddressesIsOneOwner) {
+  run_gateways([&](VolumeClient& client, VolumeClient&) -> Task<Result<void>> {
+    const auto attach_from = [&](std::string host) -> Task<Result<AttachVolumeRequest::Response>> {
+      std::optional<Result<AttachVolumeRequest::Response>> grant;
+      const Machine machine(simulator, fabric, host, [&](Network& network) -> Task<void> {
+        VolumeClient sender(network, {.controllers = cluster.get_controller_addresses()});
+        const auto open = co_await sender.get_controllers().call(OpenVolumeRequest{"volume"});
+        grant = co_await sender.get_controllers().call(
+            AttachVolumeRequest{.volume = extent.volume,
+                                .generation = open.value().generation,
+                                .observed_generation = open->volume.generation,
+                                .observed_owner = open->volume.owner,
+                                .hosts = {"first", "second"}});
+      });
+      while (!grant) co_await sleep_for(1ms);
+      co_return *grant;
+    };
+    EVAC_CO_TRY(co_await attach_from("first"));
+    EXPECT_EQ(EVAC_CO_TRY(co_await attach_from("second")).owner, "first");
+    co_await fence_volume(client);
+    EXPECT_FALSE(co_await attach_from("second"));
+    co_return {};
+  });
+}
+
 TEST_F(EvictionTest, FenceFailsIfItNamesAnotherOwner) {
   run_gateways([&](VolumeClient& gateway, VolumeClient&) -> Task<Result<void>> {
     const FenceVolumeRequest outdated{extent.volume, map.get_revision(), ""};
@@ -48,6 +85,20 @@ TEST_F(EvictionTest, FenceFailsIfItNamesAnotherOwner) {
     EXPECT_TRUE(!response && response.error().code == ErrorCode::conflict);
     co_return {};
   });
+}
+
+TEST_F(EvictionTest, DeleteFailsWhileServersCanAcknowledgeWrites) {
+  expect_failure_with_lagging_servers([&] { return DeleteVolumeRequest{extent.volume, true}; });
+}
+
+TEST_F(EvictionTest, PurgingDeleteFailsWhileServersCanAcknowledgeWrites) {
+  expect_failure_with_lagging_servers(
+      [&] { return DeleteVolumeRequest{extent.volume, true, true}; });
+}
+
+TEST_F(EvictionTest, RenameFailsWhileServersCanAcknowledgeWrites) {
+  expect_failure_with_lagging_servers(
+      [&] { return RenameVolumeRequest{extent.volume, "volume", "archive"}; });
 }
 
 }  // namespace

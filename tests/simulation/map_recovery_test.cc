@@ -147,8 +147,9 @@ TEST_F(MapRecoveryTest, PurgeThatOneRebuildHasOverruledFreesNothingInTheNext) {
     const VolumeId id = EVAC_CO_TRY(co_await create_filled_volume("scans", 1, 1)).id;
     co_await sleep_for(1s);
     const std::vector<Machine*> servers = stop_members({id, 0});
-    EVAC_CO_TRY(co_await call_controller(
-        DeleteVolumeRequest{.volume = id, .is_forced = true, .is_purge = true}));
+    // The purge takes effect, but reports that the stopped servers have not learned of it.
+    EXPECT_FALSE(co_await purge_volume(id));
+    EXPECT_EQ(load_map().find_volume(id), nullptr);
     co_await sleep_for(kStartTime);
     replace_map();
     for (Machine* server : servers) server->start_process();

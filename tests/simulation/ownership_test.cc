@@ -196,8 +196,9 @@ TEST_F(OwnershipTest, FenceFailsIfVolumeIsPurgedBeforeItsServersAreFenced) {
     for (Machine& server : cluster.get_servers()) server.pause_process();
     const auto purge_volume = [&]() -> Task<void> {
       while (get_record().has_owner()) co_await sleep_for(1ms);
-      EXPECT_TRUE(co_await other.get_controllers().call(
+      EXPECT_FALSE(co_await other.get_controllers().call(
           DeleteVolumeRequest{.volume = extent.volume, .is_purge = true}));
+      EXPECT_EQ(map.find_volume(extent.volume), nullptr);
     };
     TaskScope purge;
     purge.spawn(purge_volume());

@@ -14,7 +14,7 @@ constexpr Duration kFenceTimeout = 5s;
 
 /// Returns the servers that have not reported `revision`, if they suffice to acknowledge a write.
 std::vector<std::string> list_unfenced_servers(const ControllerState& controller, VolumeId id,
-                                               Revision revision) {
+                                               Revision revision, std::vector<SharedPage> pages) {
   // A lost disk is served again only at a later revision.
   const auto is_unfenced = [&](DiskId disk_id) {
     const FleetDisk& disk = controller.fleet.get_disk(disk_id);
@@ -24,30 +24,44 @@ std::vector<std::string> list_unfenced_servers(const ControllerState& controller
   for (const FleetDisk& disk : controller.fleet.get_disks()) {
     if (is_unfenced(disk.record.id)) servers.insert(disk.record.server);
   }
+  if (servers.empty()) return {};
   const MapState& state = controller.get_map();
   // A purge erases the entries, although lagging servers can still serve them.
   const VolumeRecord* volume = state.find_volume(id);
-  if (volume == nullptr || volume->state == VolumeState::deleting) {
-    if (servers.size() < kReplicaCount) servers.clear();
+  if (volume != nullptr && volume->state != VolumeState::deleting) {
+    pages = share_volume_pages(state, id);
+  } else if (pages.empty() && servers.size() >= kReplicaCount) {
     return {servers.begin(), servers.end()};
   }
-  for (uint32_t index = 0; !servers.empty() && index < state.get_extent_count(id); ++index) {
-    const ExtentEntry& entry = *state.find_entry({id, index});
+  const auto can_acknowledge = [&](const ExtentEntry& entry) {
     const bool has_unfenced_set = std::ranges::any_of(
         entry.get_copy_sets(),
         [&](const ReplicaSet& disks) { return std::ranges::all_of(disks, is_unfenced); });
     // A write also needs only a majority of `current` if a new write set is offered to its members.
     const bool can_form_set = servers.size() >= kReplicaCount &&
                               std::ranges::count_if(entry.current, is_unfenced) >= int{kMajority};
-    if (has_unfenced_set || can_form_set) return {servers.begin(), servers.end()};
+    return has_unfenced_set || can_form_set;
+  };
+  for (const SharedPage& page : pages) {
+    if (std::ranges::any_of(*page, can_acknowledge)) return {servers.begin(), servers.end()};
   }
   return {};
 }
 
 }  // namespace
 
+std::vector<SharedPage> share_volume_pages(const MapState& state, VolumeId volume) {
+  std::vector<SharedPage> pages;
+  for (uint32_t index = 0; SharedPage page = state.share_page({volume, index});
+       index += kEntriesPerPage) {
+    pages.push_back(std::move(page));
+  }
+  return pages;
+}
+
 Task<std::vector<std::string>> wait_for_fence(const ControllerState& controller, VolumeId volume,
-                                              Revision revision) {
+                                              Revision revision,
+                                              std::vector<SharedPage> purged_pages) {
   // A server that lags behind could still store a write, although it is refused.
   const TimePoint deadline = get_now() + kFenceTimeout;
   const Fleet& fleet = controller.fleet;
@@ -55,16 +69,17 @@ Task<std::vector<std::string>> wait_for_fence(const ControllerState& controller,
     co_await fleet.wait_for_view(fleet.get_disks()[index].record.id, revision, deadline);
   }
   while (true) {
-    std::vector<std::string> servers = list_unfenced_servers(controller, volume, revision);
+    std::vector<std::string> servers =
+        list_unfenced_servers(controller, volume, revision, purged_pages);
     if (servers.empty() || get_now() >= deadline) co_return servers;
     co_await sleep_for(kHeartbeatInterval);
   }
 }
 
 Task<Result<void>> confirm_eviction(const ControllerState& controller, VolumeId volume,
-                                    std::string action) {
-  const std::vector<std::string> servers =
-      co_await wait_for_fence(controller, volume, controller.get_map().get_revision());
+                                    std::string action, std::vector<SharedPage> purged_pages) {
+  const std::vector<std::string> servers = co_await wait_for_fence(
+      controller, volume, controller.get_map().get_revision(), std::move(purged_pages));
   if (servers.empty()) co_return {};
   co_return make_error(ErrorCode::io_error,
                        "volume={} has been {}, but these unreachable servers can acknowledge the "

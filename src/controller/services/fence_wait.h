@@ -4,14 +4,18 @@
 
 namespace evac {
 
+std::vector<SharedPage> share_volume_pages(const MapState& state, VolumeId volume);
+
 /// Waits until the writers of `volume` that were evicted up to `revision` can get no further
 /// acknowledgement. After a timeout, returns the servers that can together still give one.
+/// `purged_pages` are the entries that a purge has erased, if they are known.
 Task<std::vector<std::string>> wait_for_fence(const ControllerState& controller, VolumeId volume,
-                                              Revision revision);
+                                              Revision revision,
+                                              std::vector<SharedPage> purged_pages = {});
 
 /// Like wait_for_fence at the present revision. A timeout is ErrorCode::io_error, whose message
 /// says that the volume has been `action`, such as "renamed".
 Task<Result<void>> confirm_eviction(const ControllerState& controller, VolumeId volume,
-                                    std::string action);
+                                    std::string action, std::vector<SharedPage> purged_pages = {});
 
 }  // namespace evac

@@ -2,6 +2,7 @@
 
 #include "controller/map/volume_entries.h"
 #include "controller/map/volume_update.h"
+#include "controller/services/fence_wait.h"
 #include "controller/services/released_names.h"
 #include "controller/services/session_table.h"
 #include "map/names.h"
@@ -102,6 +103,7 @@ TrashService::TrashService(ControllerState& controller, RpcServer& server)
 
 Task<Result<EmptyResponse>> TrashService::delete_volume(const DeleteVolumeRequest& request,
                                                         const RpcServer::Peer& peer) {
+  std::vector<SharedPage> pages;
   EVAC_CO_TRY(co_await controller_.update_map(
       peer, [&](const MapState& state, Transaction& transaction) -> Result<void> {
         EVAC_TRY(controller_.check_reconciled());
@@ -129,6 +131,7 @@ Task<Result<EmptyResponse>> TrashService::delete_volume(const DeleteVolumeReques
         add_name_release(transaction, state, volume);
         volume.state = request.is_purge ? VolumeState::deleting : VolumeState::trashed;
         volume.trash_time_left = kTrashRetention;
+        pages = share_volume_pages(state, volume.id);
         add_audited_change(transaction, state, volume, request.is_purge ? "purged" : "deleted",
                            resolve_client_name(*peer));
         std::vector<Uuid> creations = state.get_deleted_creations();
@@ -138,6 +141,7 @@ Task<Result<EmptyResponse>> TrashService::delete_volume(const DeleteVolumeReques
         return {};
       }));
   EVAC_CO_TRY(co_await erase_volume(controller_.cache, request.volume));
+  EVAC_CO_TRY(co_await confirm_eviction(controller_, request.volume, "deleted", std::move(pages)));
   co_return EmptyResponse{};
 }
 
@@ -210,6 +214,7 @@ Task<Result<EmptyResponse>> TrashService::rename_volume(const RenameVolumeReques
                                      request.name, volume.name)));
         return {};
       }));
+  EVAC_CO_TRY(co_await confirm_eviction(controller_, request.volume, "renamed"));
   co_return EmptyResponse{};
 }
 
