@@ -11,7 +11,7 @@ the grace period for read errors. Its peers then stored lost blocks, and the cut
 **Fix.** [The earlier design](unreadable-blocks.md) rejected the operator's confirmation so that drains
 end unattended. Any timeout only moves the loss, so that option is now chosen. A leaving member hides every
 corrupt block that has a slot, until `evac disk accept-loss`. A lost block has no slot and blocks nothing.
-The acceptance names the blocks and versions that are corrupt at that time, so it covers no later fault.
+The acceptance names the blocks and versions that are corrupt at that time, so it covers no others.
 The other members of a blocked move finish their copies.
 
 **Tests.** `LastCopyTest.KeepsDrainingMembersWhileTheyReturnWrongBytes` and

@@ -168,6 +168,8 @@ def test_block_without_an_intact_copy_moves_with_its_extent_and_stays_an_error(s
     original_ids = cluster.locate_block("volume", 0)["disks"]
     damage_copies(cluster, contents, 3)
     cluster.run("disk", "drain", *original_ids)
+    wait_until(lambda: cluster.get_status()["extents_blocked"] > 0, "a blocked drain")
+    cluster.run("disk", "accept-loss", *original_ids)
     for disk_id in original_ids:
         cluster.wait_for_disk_state(disk_id, "drained")
     cluster.stop_all()

@@ -50,7 +50,9 @@ class Synchronization {
     EVAC_CO_TRY(co_await complete_reversion(shard_, disk_, replica_));
     EVAC_CO_TRY(co_await copy_from_peers());
     replica_.retained_blocks.clear();
-    if (contains_disk(entry.get_write_set(), disk_.id)) replica_.accepted_losses.clear();
+    std::erase_if(replica_.accepted_losses, [&](const auto& loss) {
+      return get_local_block(loss.first).state != BlockState::corrupt;
+    });
     disk_.mark_verified(replica_);
     if (omitted_version_ != Version{})
       co_await record_refusal(*disk_.store, replica_, omitted_version_);

@@ -31,7 +31,9 @@ size_t accept_block_losses(HostedDisk& disk, uint32_t extent_blocks) {
   size_t block_count = 0;
   for (const auto& [extent, replica] : disk.replicas) {
     std::vector<BlockInfo> blocks = replica->retained_blocks;
-    if (is_leaving(disk, *replica) && disk.store->get_summary(extent).corrupt_block_count > 0) {
+    // The extents of a draining disk do not all move at once.
+    const bool will_leave = is_leaving(disk, *replica) || disk.instruction.is_flagged;
+    if (will_leave && disk.store->get_summary(extent).corrupt_block_count > 0) {
       std::ranges::copy_if(
           disk.store->get_table(extent, 0, extent_blocks), std::back_inserter(blocks),
           [](const BlockInfo& block) { return block.state == BlockState::corrupt; });

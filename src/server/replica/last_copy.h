@@ -14,8 +14,8 @@ bool is_block_retained(const BlockStore& store, const Replica& replica, const Bl
 void mask_retained_blocks(std::span<BlockInfo> table, const HostedDisk& disk,
                           const Replica& replica);
 
-/// Gives up the blocks that `disk` masks or has not replaced with lost blocks, and returns their
-/// number.
+/// Gives up the blocks that `disk` masks, will mask in its drain, or has not replaced with lost
+/// blocks, and returns their number.
 size_t accept_block_losses(HostedDisk& disk, uint32_t extent_blocks);
 
 }  // namespace evac
