@@ -15,10 +15,10 @@ passed for proof of a move.
 
 ## Fix
 
-A rebuild needs three servers, which without `--allow-incomplete` must be recorded ones. A member
-answers the table request of a transition only once the entry is durable. A rebuilt entry lists its
-origins. A returning disk whose entry they do not cover keeps its data, the map becomes
-`map_recovering`, and the next rebuild merges both.
+A rebuild needs three servers, which without `--allow-incomplete` must be recorded ones. A member that
+stays reports its synchronization only once the entry is durable; if two members leave, all commit the
+entry at once, without being awaited. A rebuilt entry lists its origins. A returning disk whose entry
+they do not cover keeps its data, the map becomes `map_recovering`, and the next rebuild merges both.
 
 ## Test
 
@@ -28,11 +28,12 @@ origins. A returning disk whose entry they do not cover keeps its data, the map 
 
 ## Cost and limits
 
-Up to one journal commit on each source of a move (not measured), and a larger entry after a rebuild. A
-cluster of three servers that has lost one needs a new one before a rebuild. Writes to the outdated
-copies are merged by version.
+Up to one journal commit on each member that stays in a move (not measured), and a larger entry after a
+rebuild. A cluster of three servers that has lost one needs a new one before a rebuild. Writes to the
+outdated copies are merged by version.
 
 ## Rejected
 
 Declaring a rollback for every disk that returns with a later position than the rebuild saw: that is
-normal for a disk that was stopped last, and would stop a cluster that lacks nothing.
+normal for a disk that was stopped last, and would stop a cluster that lacks nothing. Waiting for the
+commit in every table request: hung disks must answer from memory, and five simulation tests failed.

@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "map/map_keys.h"
+#include "map/quorum.h"
 #include "map/volume_lineage.h"
 #include "protocol/recovery_messages.h"
 
@@ -140,7 +141,9 @@ void MapMirror::apply_extent(const ExtentUpdate& update, std::vector<ExtentId>& 
     }
   } else if (is_member) {
     put_record(key, encode_value(*entry));
-    is_commit_urgent_ |= entry->epoch == Epoch::first;
+    // A cutover waits only for the records of the members that stay.
+    is_commit_urgent_ |=
+        entry->epoch == Epoch::first || !share_majority(entry->current, entry->get_write_set());
     if (is_enabled_ && entry->is_moving()) ++stored_transition_count_;
   } else {
     store_position();

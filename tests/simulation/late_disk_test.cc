@@ -80,6 +80,26 @@ TEST_F(LateDiskTest, LaterWritesStopTheRebuiltMapAndAreTakenIn) {
   });
 }
 
+TEST_F(LateDiskTest, MemberThatCrashesAtACutoverDoesNotConfirmTheFormerEntry) {
+  run_operator([&]() -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await call_controller(UpdateSettingsRequest{.grace_period = 1s}));
+    const VolumeId id = EVAC_CO_TRY(co_await create_filled_volume("scans", 1, 1)).id;
+    co_await sleep_for(kStartTime);
+    const std::vector<Machine*> members = list_members({id, 0});
+    members[0]->stop_process(StopKind::kill);
+    while (list_members({id, 0}) == members) co_await sleep_for(1ms);
+    members[1]->stop_process(StopKind::kill);
+    co_await sleep_for(2 * kStartTime);
+    EVAC_CO_TRY(co_await fill_volume("scans", 2, 1));
+    const std::vector<Machine*> holders = list_members({id, 0});
+    EVAC_CO_TRY(co_await rebuild_from(list_other_servers(holders)));
+    EVAC_CO_TRY(co_await expect_value("scans", -1, 1));
+    co_await start_servers(holders);
+    EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{}));
+    co_return co_await expect_value("scans", 2, 1);
+  });
+}
+
 TEST_F(LateDiskTest, VolumeOfAnotherIncompleteRebuildSurvivesAPurgeAndIsAdded) {
   run_operator([&]() -> Task<Result<void>> {
     const std::vector<Machine*> members = EVAC_CO_TRY(co_await rebuild_without_volume());

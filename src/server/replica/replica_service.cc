@@ -529,9 +529,15 @@ Task<Result<SynchronizeRequest::Response>> ReplicaService::synchronize(
                          shard_.view.get_revision());
   }
   if (target.is_stale()) co_return SynchronizeRequest::Response{make_status(target)};
-  const Result<SynchronizationProgress> progress = co_await synchronize_replica(
+  Result<SynchronizationProgress> progress = co_await synchronize_replica(
       shard_, *target.disk, target.replica, request.priority, request.preferred_source,
       get_now() + kSynchronizePollInterval, request.keeps_reserve);
+  // After a crash, a member with the former entry would confirm it to a rebuild of the map.
+  if (progress && progress->is_complete &&
+      contains_disk(target.replica->entry.current, target.disk->id) &&
+      !co_await run_with_timeout(kSynchronizePollInterval, target.disk->mirror.commit_entries())) {
+    progress->is_complete = false;
+  }
   if (target.is_stale()) co_return SynchronizeRequest::Response{make_status(target)};
   EVAC_CO_TRY(find_serving_disk(request.header.disk));
   EVAC_CO_TRY(progress);
