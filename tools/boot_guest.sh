@@ -2,20 +2,24 @@
 # Usage: tools/boot_guest.sh EMPTY_DIRECTORY [QEMU_ARGUMENT...]
 # Boots an emulated machine with Debian's kernel, which has the NBD driver, and runs a root shell on
 # standard input and output, as process 1. The guest sees this machine's loopback ports and files. Its
-# changes to the files stay in its memory.
+# changes to the files stay in its memory. EVAC_GUEST_KERNEL=VERSION, such as 6.12, selects the
+# package linux-image-VERSION-amd64.
 set -euo pipefail
 root=$(realpath "$1")/root
 cd "$(dirname "$0")/.."
-readonly directory=$PWD/build-guest
+readonly version=${EVAC_GUEST_KERNEL:-}
+readonly directory=$PWD${version:+/build-guest-$version}/build-guest
 
 mkdir -p "$directory"
 exec {lock}<"$directory"
 flock "$lock"
 if [[ ! -f $directory/vmlinuz ]]; then
   rm -rf "${directory:?}"/*
-  package=$(apt-cache depends linux-image-amd64 | awk '/Depends:/ {print $2}')
+  package=$(apt-cache depends "linux-image-${version:+$version-}amd64" |
+    awk 'NR == 1 || /Depends: linux-image/ {name = $NF} END {print name}')
   (cd "$directory" && apt-get -o APT::Sandbox::User="$(id -un)" download "$package")
   dpkg-deb --extract "$directory"/*.deb "$directory/kernel"
+  [[ -d $directory/kernel/lib ]] || ln -s usr/lib "$directory/kernel/lib"
   /sbin/depmod --basedir "$directory/kernel" "${package#linux-image-}"
   cp "$directory"/kernel/boot/vmlinuz-* "$directory/vmlinuz"
 fi
@@ -29,8 +33,9 @@ cp /bin/busybox "$root"
     --show-depends --all virtio_pci virtio_net virtio_blk 9pnet_virtio 9p overlay crc32c_generic \
     nbd ext4 xfs |
     awk '$1 == "insmod" && !seen[$2]++ {print $2}' | while read -r module; do
-    cp "$module" "$root"
-    echo "/busybox insmod ${module##*/}"
+    name=$(basename "$module" .xz)
+    if [[ $module == *.xz ]]; then /bin/busybox xzcat "$module"; else cat "$module"; fi >"$root/$name"
+    echo "/busybox insmod $name"
   done
   cat <<END
 /busybox mount -t 9p -o ro,trans=virtio,cache=loose,msize=512000 host /lower

@@ -250,12 +250,13 @@ Task<Result<std::shared_ptr<Volume>>> VolumeClient::open_volume(std::string name
 
   OpenedVolume& volume = state_->volumes.at(state_->volume_keys.at(name));
   const Uuid uuid = compute_volume_uuid(*state_->binding->get_cluster_id(), volume.record);
-  // The session is the same with and without this option.
+  // The session is the same with and without a UUID and a generation limit.
   if (const auto expected = std::exchange(options.volume_uuid, {}); expected && expected != uuid) {
     co_return make_error(ErrorCode::not_found,
                          "the name '{}' now belongs to another volume: uuid={} instead of {}", name,
                          uuid, *expected);
   }
+  const Generation generation_limit = std::exchange(options.generation_limit, Generation::none);
   const std::shared_ptr<BlockRegister> blocks = volume.blocks;
   std::shared_ptr<VolumeSession>& session = volume.sessions[options];
   if (!session) {
@@ -265,6 +266,7 @@ Task<Result<std::shared_ptr<Volume>>> VolumeClient::open_volume(std::string name
   auto handle =
       response ? std::make_shared<VolumeHandle>(session, response->volume, response->generation)
                : std::make_shared<VolumeHandle>(session, volume.record, Generation::none);
+  handle->set_generation_limit(generation_limit);
   if (response) {
     // Entries that fail to load here are looked up by the requests that need them.
     std::ignore = co_await blocks->preload_map(handle->get_size(), response->revision);

@@ -26,6 +26,8 @@ struct OpenOptions {
   bool is_read_only = false;
   /// Refuses every volume with another result of compute_volume_uuid.
   std::optional<Uuid> volume_uuid;
+  /// See compute_generation_limit.
+  Generation generation_limit = Generation::none;
 };
 
 /// One thread's connection to a cluster. It must outlive its volumes and their requests.

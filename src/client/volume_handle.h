@@ -21,6 +21,12 @@ class VolumeHandle final : public Volume {
   /// Precondition: the volume has grown to `size_bytes`.
   void raise_size(uint64_t size_bytes) { record_.size_bytes = size_bytes; }
 
+  /// Precondition: the handle has neither written nor been closed.
+  void set_generation_limit(Generation limit) {
+    connection_->claim.generation_limit = limit;
+    apply_generation_limit(connection_->claim, record_);
+  }
+
   uint64_t get_size() const override { return record_.size_bytes; }
   bool is_shared() const override { return record_.is_shared; }
   bool is_read_only() const override { return session_->is_read_only(); }

@@ -189,6 +189,7 @@ Task<Result<void>> VolumeSession::allocate_generation(OwnershipClaim& claim) {
       (record.generation != claim.observed_generation && !is_own_generation)) {
     co_return std::unexpected(make_superseded_error());
   }
+  apply_generation_limit(claim, record);
   claim.generation = response.generation;
   latest_claim_ = std::max(latest_claim_, claim.generation);
   co_return {};

@@ -33,11 +33,26 @@ Result<void> check_claim(const VolumeRecord& volume, const std::string& client,
 
 }  // namespace
 
+Generation compute_generation_limit(const VolumeRecord& volume) {
+  return Generation{std::to_underlying(volume.generation) + (volume.has_owner() ? 0 : 1)};
+}
+
+void apply_generation_limit(OwnershipClaim& claim, const VolumeRecord& volume) {
+  const Generation limit = claim.generation_limit;
+  if (limit == Generation::none || volume.generation < limit) return;
+  claim.observed_owner = volume.has_owner() ? volume.owner : volume.former_owner;
+  claim.was_fenced |= claim.observed_owner.empty() || volume.preceding_generation >= limit;
+}
+
 Result<void> take_ownership(VolumeRecord& volume, const std::string& client,
                             const OwnershipClaim& claim) {
   EVAC_TRY(check_claim(volume, client, claim));
   const bool has_no_writer = volume.generation == Generation::none || !volume.former_owner.empty();
   if (has_no_writer && volume.is_settled()) volume.settled_generation = claim.generation;
+  if (!volume.has_owner() && volume.former_owner != client &&
+      claim.generation > volume.generation) {
+    volume.preceding_generation = volume.generation;
+  }
   volume.generation = claim.generation;
   volume.owner = client;
   volume.former_owner.clear();

@@ -18,7 +18,16 @@ struct OwnershipClaim {
   Generation observed_generation = Generation::none;
   std::string observed_owner;
   bool was_fenced = false;
+  /// Set if the connection continues an earlier one; see compute_generation_limit.
+  Generation generation_limit = Generation::none;
 };
+
+/// Returns the lowest generation at which `volume` can change from now on. A host that starts to
+/// cache the volume presents it at each reconnection.
+Generation compute_generation_limit(const VolumeRecord& volume);
+
+/// Makes `claim` permit writes only to a client that had every generation from its limit onwards.
+void apply_generation_limit(OwnershipClaim& claim, const VolumeRecord& volume);
 
 /// Makes `client` the owner at `claim.generation`. Repeating it changes nothing. A refusal is
 /// ErrorCode::fenced.

@@ -186,6 +186,8 @@ struct VolumeRecord {
   bool is_layout_unknown = false;
   /// Set if disks were missing in the latest rebuild.
   VolumeOrigin origin;
+  /// The value of `generation` when the latest owner followed another owner, or none.
+  Generation preceding_generation = Generation::none;
   UnknownFields unknown_fields;
 };
 

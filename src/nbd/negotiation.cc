@@ -155,7 +155,8 @@ OpenOptions Negotiation::get_open_options(std::string host) const {
   const ExportName name = parse_export_name(export_name_);
   return {{identity_ ? identity_->name : "", std::move(host)},
           name.is_read_only || is_read_only(identity_),
-          name.volume_uuid};
+          name.volume_uuid,
+          name.generation_limit};
 }
 
 Task<Result<void>> Negotiation::serve_plaintext_option(std::string_view data) {

@@ -1,6 +1,7 @@
 """A shell in an emulated machine, for tests that need the kernel's NBD driver."""
 
 import contextlib
+import os
 import subprocess
 import threading
 from collections.abc import Iterator
@@ -65,10 +66,12 @@ class Guest:
 
 
 @contextlib.contextmanager
-def boot_guest(directory: Path, *qemu_arguments: str) -> Iterator[Guest]:
+def boot_guest(directory: Path, *qemu_arguments: str, kernel: str = "") -> Iterator[Guest]:
+    """EVAC_GUEST_KERNEL overrides `kernel`; see tools/boot_guest.sh."""
     directory.mkdir()
     command = [str(REPOSITORY_ROOT / "tools/boot_guest.sh"), str(directory), *qemu_arguments]
     with subprocess.Popen(command, text=True, errors="replace",
+                          env={"EVAC_GUEST_KERNEL": kernel, **os.environ},
                           stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
         watchdog = threading.Timer(GUEST_TIMEOUT, process.kill)
         watchdog.start()

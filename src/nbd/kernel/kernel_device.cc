@@ -49,11 +49,24 @@ Result<uint32_t> send_command(uint8_t command, const std::function<void(nl_msg*)
                     command, nl_geterror(status));
 }
 
-void add_configuration(nl_msg* message, const DeviceConfiguration& configuration,
-                       const FileDescriptor& socket) {
-  nla_put_string(message, NBD_ATTR_BACKEND_IDENTIFIER, configuration.backend.c_str());
-  nla_put_u64(message, NBD_ATTR_SIZE_BYTES, configuration.size_bytes);
-  if (!socket.is_valid()) return;
+Result<void> reconfigure_device(uint32_t index, const std::string& backend,
+                                const std::function<void(nl_msg*)>& add_attributes) {
+  EVAC_TRY(send_command(NBD_CMD_RECONFIGURE, [&](nl_msg* message) {
+    nla_put_u32(message, NBD_ATTR_INDEX, index);
+    nla_put_string(message, NBD_ATTR_BACKEND_IDENTIFIER, backend.c_str());
+    add_attributes(message);
+  }));
+  return {};
+}
+
+/// Returns an empty string if the device lacks the attribute.
+std::string read_attribute(uint32_t index, std::string_view name) {
+  std::string value;
+  std::getline(std::ifstream(fmt::format("/sys/block/nbd{}/{}", index, name)), value);
+  return value;
+}
+
+void add_socket(nl_msg* message, const FileDescriptor& socket) {
   nlattr* sockets = nla_nest_start(message, NBD_ATTR_SOCKETS);
   nlattr* item = nla_nest_start(message, NBD_SOCK_ITEM);
   nla_put_u32(message, NBD_SOCK_FD, socket.get());
@@ -65,17 +78,21 @@ void add_configuration(nl_msg* message, const DeviceConfiguration& configuration
 
 std::string make_device_path(uint32_t index) { return fmt::format("/dev/nbd{}", index); }
 
-bool is_device_read_only(uint32_t index) {
-  return std::ifstream(fmt::format("/sys/block/nbd{}/ro", index)).get() == '1';
+bool is_device_read_only(uint32_t index) { return read_attribute(index, "ro") == "1"; }
+
+uint64_t read_device_size(uint32_t index) {
+  return std::strtoull(read_attribute(index, "size").c_str(), nullptr, 10) * kSectorSize;
 }
+
+std::string read_device_backend(uint32_t index) { return read_attribute(index, "backend"); }
 
 std::optional<uint32_t> find_device(const std::string& prefix) {
   std::error_code ignored_error;
   for (const auto& entry : std::filesystem::directory_iterator("/sys/block", ignored_error)) {
     const std::string name = entry.path().filename();
-    std::string backend;
-    std::getline(std::ifstream(entry.path() / "backend"), backend);
-    if (name.starts_with("nbd") && backend.starts_with(prefix)) return std::stoul(name.substr(3));
+    if (!name.starts_with("nbd")) continue;
+    const uint32_t index = std::stoul(name.substr(3));
+    if (read_device_backend(index).starts_with(prefix)) return index;
   }
   return std::nullopt;
 }
@@ -83,7 +100,9 @@ std::optional<uint32_t> find_device(const std::string& prefix) {
 Result<uint32_t> create_device(const DeviceConfiguration& configuration,
                                const FileDescriptor& socket) {
   return send_command(NBD_CMD_CONNECT, [&](nl_msg* message) {
-    add_configuration(message, configuration, socket);
+    add_socket(message, socket);
+    nla_put_string(message, NBD_ATTR_BACKEND_IDENTIFIER, configuration.backend.c_str());
+    nla_put_u64(message, NBD_ATTR_SIZE_BYTES, configuration.size_bytes);
     nla_put_u64(message, NBD_ATTR_BLOCK_SIZE_BYTES, kSectorSize);
     nla_put_u64(message, NBD_ATTR_TIMEOUT, 0);
     nla_put_u64(message, NBD_ATTR_DEAD_CONN_TIMEOUT, kReconnectTimeout / 1s);
@@ -94,16 +113,25 @@ Result<uint32_t> create_device(const DeviceConfiguration& configuration,
   });
 }
 
-Result<void> reconfigure_device(uint32_t index, const DeviceConfiguration& configuration,
-                                const FileDescriptor& socket) {
-  EVAC_TRY(send_command(NBD_CMD_RECONFIGURE, [&](nl_msg* message) {
-    nla_put_u32(message, NBD_ATTR_INDEX, index);
-    add_configuration(message, configuration, socket);
-  }));
-  return {};
+Result<void> reconnect_device(uint32_t index, const std::string& backend,
+                              const FileDescriptor& socket) {
+  return reconfigure_device(index, backend, [&](nl_msg* message) { add_socket(message, socket); });
+}
+
+Result<void> set_disconnect_on_close(uint32_t index, const std::string& backend, bool is_enabled) {
+  return reconfigure_device(index, backend, [&](nl_msg* message) {
+    nla_put_u64(message, NBD_ATTR_CLIENT_FLAGS, is_enabled ? NBD_CFLAG_DISCONNECT_ON_CLOSE : 0);
+  });
+}
+
+Result<void> resize_device(uint32_t index, const std::string& backend, uint64_t size_bytes) {
+  return reconfigure_device(index, backend, [&](nl_msg* message) {
+    nla_put_u64(message, NBD_ATTR_SIZE_BYTES, size_bytes);
+  });
 }
 
 Result<void> shorten_resend_interval(uint32_t index) {
+  if (read_attribute(index, "queue/io_timeout") == std::to_string(kResendInterval / 1ms)) return {};
   // NBD_ATTR_TIMEOUT would also close a live connection at each expiry.
   const std::string path = fmt::format("/sys/block/nbd{}/queue/io_timeout", index);
   if (std::ofstream(path) << kResendInterval / 1ms << std::flush) return {};

@@ -18,6 +18,8 @@ struct DeviceConfiguration {
 
 std::string make_device_path(uint32_t index);
 bool is_device_read_only(uint32_t index);
+uint64_t read_device_size(uint32_t index);
+std::string read_device_backend(uint32_t index);
 /// Returns the index of a connected device whose backend starts with `prefix`.
 std::optional<uint32_t> find_device(const std::string& prefix);
 
@@ -25,11 +27,18 @@ std::optional<uint32_t> find_device(const std::string& prefix);
 /// time out, and wait while it has no connection.
 Result<uint32_t> create_device(const DeviceConfiguration& configuration,
                                const FileDescriptor& socket);
-/// Updates the size, and replaces the lost connection with `socket` if that is valid.
-Result<void> reconfigure_device(uint32_t index, const DeviceConfiguration& configuration,
-                                const FileDescriptor& socket = FileDescriptor());
+/// Replaces the lost connection.
+Result<void> reconnect_device(uint32_t index, const std::string& backend,
+                              const FileDescriptor& socket);
+Result<void> disconnect_device(uint32_t index);
+/// While this is enabled, the last close of the device disconnects it.
+Result<void> set_disconnect_on_close(uint32_t index, const std::string& backend, bool is_enabled);
+
+// The kernel can make the following functions wait for the device's outstanding requests, so the
+// thread that serves those must not call them.
+
+Result<void> resize_device(uint32_t index, const std::string& backend, uint64_t size_bytes);
 /// Lowers from 30 s the time until the kernel sends a request of a lost connection to the next one.
 Result<void> shorten_resend_interval(uint32_t index);
-Result<void> disconnect_device(uint32_t index);
 
 }  // namespace evac::nbd

@@ -1,5 +1,4 @@
 #include <fcntl.h>
-#include <sys/file.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
 
@@ -10,9 +9,12 @@
 #include "base/log.h"
 #include "config/text_file.h"
 #include "map/names.h"
+#include "map/ownership.h"
 #include "nbd/gateway.h"
 #include "nbd/kernel/attachment.h"
 #include "nbd/kernel/kernel_device.h"
+#include "tools/cli/attachment_lock.h"
+#include "tools/cli/cluster_session.h"
 #include "tools/cli/commands.h"
 #include "tools/cli/output.h"
 
@@ -23,7 +25,12 @@ namespace fs = std::filesystem;
 
 constexpr Duration kPollInterval = 20ms;
 constexpr Duration kRestartDelay = 200ms;
+constexpr Duration kStartTimeout = 60s;
 constexpr Duration kExitTimeout = 30s;
+/// udev opens a device briefly after each change.
+constexpr Duration kLastCloseTimeout = 5s;
+/// The descriptor of the lock file in a supervisor.
+constexpr int kLockDescriptor = STDERR_FILENO + 1;
 
 struct AttachOptions {
   std::string name;
@@ -38,95 +45,98 @@ fs::path make_state_path(const std::string& name, std::string_view extension) {
       .replace_filename(fmt::format("{}.{}", name, extension));
 }
 
-bool has_link(const std::string& name) {
-  std::error_code ignored_error;
-  return fs::is_symlink(nbd::make_link_path(name), ignored_error);
+/// Returns false if `predicate` did not hold within `timeout`.
+bool wait_until(Duration timeout, const std::function<bool()>& predicate) {
+  const auto deadline = std::chrono::steady_clock::now() + timeout;
+  for (; !predicate(); std::this_thread::sleep_for(kPollInterval)) {
+    if (std::chrono::steady_clock::now() > deadline) return false;
+  }
+  return true;
 }
 
-/// The processes of an attachment hold the lock of this file.
-Result<FileDescriptor> open_lock_file(const std::string& name) {
+Result<AttachmentLock> open_lock(const std::string& name) {
   EVAC_TRY(validate_name("volume", name, kMaximumVolumeNameLength));
   if (::geteuid() != 0) {
     return make_error(ErrorCode::permission_denied, "only root can attach and detach volumes");
   }
   std::error_code ignored_error;
   fs::create_directories(nbd::kAttachmentDirectory, ignored_error);
-  const fs::path path = make_state_path(name, "lock");
-  FileDescriptor file(::open(path.c_str(), O_RDWR | O_CREAT, 0600));
-  if (file.is_valid()) return file;
-  return make_system_error(ErrorCode::io_error, "open " + path.string(), errno);
+  return AttachmentLock::open_file(make_state_path(name, "lock"));
 }
 
-bool try_lock(const FileDescriptor& file) { return ::flock(file.get(), LOCK_EX | LOCK_NB) == 0; }
-
-/// The serving process also holds a record lock, which tells its pid. Returns 0 if there is none.
-pid_t find_serving_process(const FileDescriptor& lock_file) {
-  struct flock lock{.l_type = F_WRLCK};
-  return ::fcntl(lock_file.get(), F_GETLK, &lock) == 0 && lock.l_type != F_UNLCK ? lock.l_pid : 0;
+Result<void> check_device_mode(const AttachOptions& options) {
+  const std::optional<uint32_t> index = nbd::find_attached_device(options.name);
+  if (!index || !options.is_read_only || nbd::is_device_read_only(*index)) return {};
+  return make_error(ErrorCode::conflict, "volume '{}' is already attached for writing as {}",
+                    options.name, nbd::make_device_path(*index));
 }
 
-Result<void> serve_device(const ClientConfig& config, const AttachOptions& options,
-                          const FileDescriptor& lock_file) {
-  if (struct flock lock{.l_type = F_WRLCK}; ::fcntl(lock_file.get(), F_SETLK, &lock) != 0) {
-    return make_error(ErrorCode::conflict, "pid={} already serves volume '{}'",
-                      find_serving_process(lock_file), options.name);
+Result<void> serve_device(const ClientConfig& config, const AttachOptions& options) {
+  // A supervisor of version 0.2 or earlier passes its lock on, and does not pass --restart.
+  std::error_code ignored_error;
+  const bool has_inherited_lock =
+      fs::equivalent(fmt::format("/proc/self/fd/{}", kLockDescriptor),
+                     make_state_path(options.name, "lock"), ignored_error);
+  if (has_inherited_lock) ::close(kLockDescriptor);
+  const AttachmentLock lock = EVAC_TRY(open_lock(options.name));
+  if (!lock.try_lock_as_server()) {
+    return make_error(ErrorCode::conflict, "pid={} already serves volume '{}'", lock.find_server(),
+                      options.name);
   }
+  EVAC_TRY(check_device_mode(options));
   configure_log("attachment", LogLevel::info);
   // The kernel needs this process to free memory, so it must neither wait for that nor be killed.
   ::prctl(PR_SET_IO_FLUSHER, 1UL, 0UL, 0UL, 0UL);
   std::ofstream("/proc/self/oom_score_adj") << -1000;
-  // A link without a device means that the device was detached while no process served it.
-  if (!has_link(options.name) || nbd::find_attached_device(options.name)) {
-    EventLoop loop;
-    ClusterNetwork network(config.security, config.controllers);
-    VolumeClient client(network, {config.controllers, GatewayOptions().client.io_timeout});
-    EVAC_TRY(loop.run(nbd::serve_attachment(client, options.name, options.is_read_only)));
-  }
-  ::unlink(nbd::make_link_path(options.name).c_str());
-  return {};
+  EventLoop loop;
+  ClusterNetwork network(config.security, config.controllers);
+  return loop.run(nbd::serve_attachment(
+      network, {config.controllers, GatewayOptions().client.io_timeout},
+      {options.name, options.is_read_only, options.is_restart || has_inherited_lock,
+       [&] { lock.mark_server_ready(); }}));
 }
 
 /// Restarts the serving process for as long as the device exists. It runs `program` by its path, so
 /// a restart after an upgrade starts the new version.
 [[noreturn]] void run_supervisor(const std::string& program, const std::string& cluster_path,
-                                 const AttachOptions& options, const FileDescriptor& lock_file) {
-  constexpr int kLockDescriptor = STDERR_FILENO + 1;
+                                 const AttachOptions& options, int lock_descriptor) {
   ::setsid();
+  const int truncation = nbd::has_link(options.name) ? 0 : O_TRUNC;
   const int log = ::open(make_state_path(options.name, "log").c_str(),
-                         O_WRONLY | O_CREAT | O_TRUNC | O_APPEND, 0600);
+                         O_WRONLY | O_CREAT | O_APPEND | truncation, 0600);
   ::dup2(::open("/dev/null", O_RDONLY), STDIN_FILENO);
   ::dup2(log, STDOUT_FILENO);
   ::dup2(log, STDERR_FILENO);
-  ::dup2(lock_file.get(), kLockDescriptor);
+  const AttachmentLock lock(FileDescriptor(::dup2(lock_descriptor, kLockDescriptor)));
+  ::fcntl(kLockDescriptor, F_SETFD, FD_CLOEXEC);
   ::close_range(kLockDescriptor + 1, ~0U, 0);
   std::ignore = ::chdir("/");
-  for (int status = 0;; std::this_thread::sleep_for(kRestartDelay)) {
+  for (bool is_restart = false;; is_restart = true) {
+    // The process of an earlier supervisor can still be serving.
+    for (; lock.find_server() != 0; is_restart = true) std::this_thread::sleep_for(kRestartDelay);
+    if (is_restart && !nbd::has_link(options.name)) std::_Exit(EXIT_SUCCESS);
+    if (is_restart) std::this_thread::sleep_for(kRestartDelay);
     if (::fork() == 0) {
-      ::execl(program.c_str(), program.c_str(), "volume", "attach", options.name.c_str(),
-              "--cluster", cluster_path.c_str(), "--foreground",
-              options.is_read_only ? "--read-only" : nullptr, nullptr);
+      std::vector<const char*> arguments = {program.c_str(),      "volume",    "attach",
+                                            options.name.c_str(), "--cluster", cluster_path.c_str(),
+                                            "--foreground"};
+      if (options.is_read_only) arguments.push_back("--read-only");
+      if (is_restart) arguments.push_back("--restart");
+      arguments.push_back(nullptr);
+      ::execv(program.c_str(), const_cast<char* const*>(arguments.data()));
       std::_Exit(EXIT_FAILURE);
     }
-    ::wait(&status);
-    if (!has_link(options.name)) std::_Exit(EXIT_SUCCESS);
+    ::wait(nullptr);
   }
 }
 
-Result<void> start_supervisor(const std::string& cluster_path, const AttachOptions& options,
-                              const FileDescriptor& lock_file) {
+Result<pid_t> start_supervisor(const std::string& cluster_path, const AttachOptions& options,
+                               const AttachmentLock& lock) {
   if (!nbd::find_attached_device(options.name)) ::unlink(nbd::make_link_path(options.name).c_str());
   const pid_t pid = ::fork();
   if (pid < 0) return make_system_error(ErrorCode::io_error, "fork", errno);
-  if (pid == 0)
-    run_supervisor(fs::read_symlink("/proc/self/exe"), cluster_path, options, lock_file);
-  for (; !has_link(options.name); std::this_thread::sleep_for(kPollInterval)) {
-    if (::waitpid(pid, nullptr, WNOHANG) == 0) continue;
-    std::string cause;
-    std::ifstream log(make_state_path(options.name, "log"));
-    for (std::string line; std::getline(log, line);) cause = line;
-    return make_error(ErrorCode::io_error, "cannot attach volume '{}': {}", options.name, cause);
-  }
-  return {};
+  if (pid > 0) return pid;
+  run_supervisor(fs::read_symlink("/proc/self/exe"), cluster_path, options, lock.get_descriptor());
 }
 
 Result<uint32_t> find_device_index(const std::string& name) {
@@ -134,35 +144,50 @@ Result<uint32_t> find_device_index(const std::string& name) {
   return make_error(ErrorCode::not_found, "volume '{}' is not attached to this host", name);
 }
 
-/// Returns once the supervisor has started another process, or has turned out to be gone.
-Result<void> end_serving_process(const std::string& name, const FileDescriptor& lock_file) {
-  EVAC_TRY(find_device_index(name));
-  const pid_t old_pid = find_serving_process(lock_file);
+/// Returns once a supervised process serves the device; a new one if `options.is_restart`.
+Result<void> start_processes(const std::string& cluster_path, const AttachOptions& options,
+                             const AttachmentLock& lock) {
+  if (options.is_restart) EVAC_TRY(find_device_index(options.name));
+  const pid_t old_pid = options.is_restart ? lock.find_server() : 0;
   if (old_pid > 0) ::kill(old_pid, SIGTERM);
-  for (Duration waited{}; waited < kExitTimeout; waited += kPollInterval) {
-    const pid_t pid = find_serving_process(lock_file);
-    if ((pid != 0 && pid != old_pid) || try_lock(lock_file)) return {};
-    std::this_thread::sleep_for(kPollInterval);
+  const auto is_served = [&] {
+    const pid_t pid = lock.find_ready_server();
+    return pid != 0 && pid != old_pid && nbd::has_link(options.name);
+  };
+  wait_until(kStartTimeout, [&] { return lock.try_lock_as_supervisor() || is_served(); });
+  if (lock.try_lock_as_supervisor()) {
+    const pid_t pid = EVAC_TRY(start_supervisor(cluster_path, options, lock));
+    wait_until(kStartTimeout, [&] { return is_served() || ::waitpid(pid, nullptr, WNOHANG) != 0; });
   }
-  return make_error(ErrorCode::timeout, "no new process serves volume '{}'; see {}", name,
-                    make_state_path(name, "log").string());
+  if (is_served()) return {};
+  std::string cause;
+  std::ifstream log(make_state_path(options.name, "log"));
+  for (std::string line; std::getline(log, line);) cause = line;
+  return make_error(ErrorCode::io_error, "no new process serves volume '{}'; its log ends with: {}",
+                    options.name, cause);
+}
+
+/// Succeeds if the name has no device, or one as the command requests it.
+Result<void> check_existing_device(const AttachOptions& options,
+                                   const OpenVolumeRequest::Response& lookup) {
+  if (const std::optional<uint32_t> index = nbd::find_attached_device(options.name)) {
+    EVAC_TRY(nbd::check_device_volume(nbd::read_device_backend(*index), lookup));
+  }
+  return check_device_mode(options);
 }
 
 Result<void> attach_volume(Invocation& invocation, const AttachOptions& options) {
   const ClientConfig config = EVAC_TRY(invocation.load_client_config());
-  const FileDescriptor lock_file = EVAC_TRY(open_lock_file(options.name));
-  if (options.is_foreground) return serve_device(config, options, lock_file);
-  if (options.is_restart) EVAC_TRY(end_serving_process(options.name, lock_file));
-  if (try_lock(lock_file)) {
-    EVAC_TRY(start_supervisor(fs::absolute(EVAC_TRY(invocation.get_cluster_path())), options,
-                              lock_file));
-  }
+  if (options.is_foreground) return serve_device(config, options);
+  const AttachmentLock lock = EVAC_TRY(open_lock(options.name));
+  const auto lookup =
+      EVAC_TRY(ClusterSession(config).call_controller(nbd::make_lookup_request(options.name)));
+  EVAC_TRY(check_existing_device(options, lookup));
+  EVAC_TRY(start_processes(fs::absolute(EVAC_TRY(invocation.get_cluster_path())), options, lock));
   const uint32_t index = EVAC_TRY(find_device_index(options.name));
+  // A concurrent command can have created the device.
+  EVAC_TRY(check_existing_device(options, lookup));
   const std::string path = nbd::make_device_path(index);
-  if (options.is_read_only && !nbd::is_device_read_only(index)) {
-    return make_error(ErrorCode::conflict, "volume '{}' is already attached for writing as {}",
-                      options.name, path);
-  }
   print_result(invocation,
                {{"device", path},
                 {"link", nbd::make_link_path(options.name)},
@@ -171,24 +196,81 @@ Result<void> attach_volume(Invocation& invocation, const AttachOptions& options)
   return {};
 }
 
-Result<void> flush_unused_device(const std::string& path) {
-  const FileDescriptor device(::open(path.c_str(), O_RDONLY | O_EXCL | O_CLOEXEC));
-  if (!device.is_valid() && errno == EBUSY) {
-    return make_error(ErrorCode::conflict, "{} is in use; unmount it, or add --force", path);
+/// Only the kernel knows all openers of a device, so it is left to disconnect at the last close.
+Result<void> disconnect_unused_device(uint32_t index, const std::string& backend) {
+  const std::string path = nbd::make_device_path(index);
+  const auto refuse_used_device = [&] {
+    return make_error(ErrorCode::conflict, "{} is in use; unmount or close it, or add --force",
+                      path);
+  };
+  {
+    const FileDescriptor device(::open(path.c_str(), O_RDONLY | O_EXCL | O_CLOEXEC));
+    if (!device.is_valid() && errno == EBUSY) return refuse_used_device();
+    if (::fsync(device.get()) != 0) {
+      return make_system_error(ErrorCode::io_error, "cannot flush " + path, errno);
+    }
+    EVAC_TRY(nbd::set_disconnect_on_close(index, backend, true));
   }
-  if (::fsync(device.get()) == 0) return {};
-  return make_system_error(ErrorCode::io_error, "cannot flush " + path, errno);
+  const auto is_disconnected = [&] { return nbd::read_device_backend(index) != backend; };
+  if (wait_until(kLastCloseTimeout, is_disconnected)) return {};
+  const Result<void> disabled = nbd::set_disconnect_on_close(index, backend, false);
+  if (is_disconnected()) return {};
+  EVAC_TRY(disabled);
+  return refuse_used_device();
+}
+
+/// A process that was killed, or that has not written since its restart, releases nothing.
+Result<void> check_release(Invocation& invocation, const std::string& name,
+                           const std::string& backend) {
+  const Result<ClientConfig> config = invocation.load_client_config();
+  if (!config) return {};
+  const auto lookup = ClusterSession(*config).call_controller(nbd::make_lookup_request(name));
+  if (!lookup && is_transient(lookup.error().code)) return std::unexpected(lookup.error());
+  if (!lookup || !nbd::check_device_volume(backend, *lookup) ||
+      lookup->volume.owner != lookup->client_name || !lookup->volume.has_owner() ||
+      is_release_pending(lookup->volume)) {
+    return {};
+  }
+  return make_error(ErrorCode::conflict,
+                    "another connection or an interrupted process has written last; see `evac "
+                    "volume show {}`",
+                    name);
 }
 
 Result<void> detach_volume(Invocation& invocation, const AttachOptions& options) {
-  const FileDescriptor lock_file = EVAC_TRY(open_lock_file(options.name));
+  const AttachmentLock lock = EVAC_TRY(open_lock(options.name));
   const uint32_t index = EVAC_TRY(find_device_index(options.name));
   const std::string path = nbd::make_device_path(index);
-  if (!options.is_forced) EVAC_TRY(flush_unused_device(path));
-  EVAC_TRY(nbd::disconnect_device(index));
+  const std::string backend = nbd::read_device_backend(index);
+  const bool is_read_only = nbd::is_device_read_only(index);
+  const auto have_processes_ended = [&] {
+    return lock.find_server() == 0 && lock.try_lock_as_supervisor();
+  };
+  if (!options.is_forced) {
+    wait_until(kExitTimeout,
+               [&] { return lock.find_ready_server() != 0 || have_processes_ended(); });
+    if (lock.find_ready_server() == 0) {
+      return make_error(
+          ErrorCode::unavailable,
+          "no process serves {}, so it cannot be flushed; run `evac volume attach {}` "
+          "first, or add --force",
+          path, options.name);
+    }
+    EVAC_TRY(disconnect_unused_device(index, backend));
+  }
+  ::unlink(nbd::make_link_path(options.name).c_str());
+  if (options.is_forced) EVAC_TRY(nbd::disconnect_device(index));
   // The process releases the volume's ownership before it exits.
-  for (Duration waited{}; !try_lock(lock_file) && waited < kExitTimeout; waited += kPollInterval) {
-    std::this_thread::sleep_for(kPollInterval);
+  Result<void> release;
+  if (!wait_until(kExitTimeout, have_processes_ended)) {
+    release = make_error(ErrorCode::timeout, "its process is still waiting for the cluster");
+  } else if (!is_read_only) {
+    release = check_release(invocation, options.name, backend);
+  }
+  if (!release) {
+    return make_error(release.error().code,
+                      "detached {}, but this host can still be the owner of volume '{}': {}", path,
+                      options.name, release.error().message);
   }
   print_result(invocation, {{"device", path}}, fmt::format("Detached {}", path));
   return {};

@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include "map/ownership.h"
 #include "map/volume_layout.h"
 #include "nbd/export_name.h"
 #include "protocol/client_messages.h"
@@ -89,6 +90,8 @@ Result<void> print_volume_uri(Invocation& invocation, ClusterSession& session,
                       "and INDEX starts at 0",
                       options.gateway_index, gateways.size());
   }
+  const bool is_reconnecting =
+      options.program == NbdProgram::qemu || options.program == NbdProgram::qemu_system;
   nbd::ExportName export_name{.volume_name = options.name, .is_read_only = options.is_read_only};
   const auto listing = session.call_controller(ListVolumesRequest{}, 3s);
   if (listing) {
@@ -96,8 +99,11 @@ Result<void> print_volume_uri(Invocation& invocation, ClusterSession& session,
     // Gateways below format 3 know only plain names.
     if (listing->cluster.uses_format_3()) {
       export_name.volume_uuid = compute_volume_uuid(listing->cluster.id, volume);
+      if (is_reconnecting && !volume.is_shared && !options.is_read_only) {
+        export_name.generation_limit = compute_generation_limit(volume);
+      }
     }
-  } else if (options.program == NbdProgram::qemu || options.program == NbdProgram::qemu_system) {
+  } else if (is_reconnecting) {
     // These forms reconnect, which is unsafe with a plain name.
     return std::unexpected(listing.error());
   } else {
