@@ -7,14 +7,17 @@ server. All 32 blocks read their old version with `health` `ok`, and the origina
 
 **Cause.** A clone has the uuid of its original, and the union rule trusts a sole survivor.
 
-**Fix.** A disk that the map records at another server gets the salvage mark before it registers, so its
-blocks prove nothing until a peer or the operator confirms them. If it has a last copy, it is refused until
-the original is `failed`.
+**Fix.** A disk that the map records at another server gets a durable mark before it registers, unless its
+serial number is the recorded one. Until a peer or the operator confirms its blocks, it cannot be the only
+answer of a copy set. If it has a last copy, it is refused until the original is `failed`.
+
+**Failed attempt.** The first version used the salvage mark. When all disks changed servers at once, none
+could confirm another, and `test_swapped_disks_are_recognised_or_refused_but_never_reformatted` hung.
 
 **Rejected on paper.** A start counter misses a clone of a running disk. A commit counter in the heartbeats
 misses the writes after the last one. A flag for every moved disk would burden the usual, safe case.
 
 **Tests.** `LastCopyRelocationTest`; both fail without the fix.
 
-**Cost.** Moving a last copy to another server needs `disk fail` and `disk accept-salvage`. Moving all three
-disks of an extent at once needs the latter. A clone on the original's own server still counts as a rollback.
+**Cost.** Moving a last copy without a serial number to another server needs `disk fail` and
+`disk accept-salvage`. A clone on the original's own server still counts as a rollback.

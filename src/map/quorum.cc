@@ -123,9 +123,12 @@ bool Quorum::can_synchronize(const PresenceLookup& get_presence) const {
   return std::ranges::all_of(entry_.get_copy_sets(), [&](const ReplicaSet& disks) {
     size_t missing_count = 0;
     size_t failed_count = 0;
+    size_t relocated_count = 0;
     bool has_complete_answer = false;
     for (const DiskId disk : disks) {
       if (const ReplicaResponse* answer = find_answer(disk)) {
+        // One outdated copy is like one rollback, so a second answer makes up for it.
+        if (answer->is_relocated && !answer->is_salvaged && ++relocated_count == 1) continue;
         has_complete_answer |= !answer->is_salvaged;
         continue;
       }

@@ -20,6 +20,8 @@ struct ReplicaResponse {
   Revision peer_start_revision = Revision::none;
   /// The version comes from a slot header, and later writes can be missing.
   bool is_salvaged = false;
+  /// The disk can be an outdated copy, so it must not be the only answer of a copy set.
+  bool is_relocated = false;
 };
 
 /// True for a ballot, and for the version with which an owner settles a block before format 3. Its

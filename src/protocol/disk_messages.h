@@ -28,6 +28,7 @@ struct ShardIdentity {
 /// written. ErrorCode::already_exists if a live process has either.
 struct CheckIdentityRequest {
   static constexpr Method kMethod = Method::check_identity;
+  static constexpr size_t kPositionalFieldCount = 2;
   struct Response {
     static constexpr size_t kPositionalFieldCount = 1;
 
@@ -38,6 +39,8 @@ struct CheckIdentityRequest {
 
   ShardIdentity shard;
   std::optional<Uuid> disk;
+  /// Of the drive; empty if the system reports none.
+  std::string serial;
 };
 
 /// Starts or resumes overwriting a disk that was drained and removed, and returns the progress.

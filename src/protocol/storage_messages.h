@@ -137,6 +137,8 @@ struct GetTableRequest {
     bool has_write_below_fence = false;
     /// The volume has a higher generation than the request.
     bool is_fenced = false;
+    /// The replica is unverified, and its disk came from another server.
+    bool is_relocated = false;
   };
 
   ReplicaHeader header;

@@ -22,7 +22,7 @@ DiskReport make_disk_report(HostedDisk& disk, bool includes_health) {
                     .client_request_count = disk.client_request_count};
   report.statistics.service_time = disk.monitor.get_service_time();
   report.last_scrub_time = disk.last_scrub_time;
-  report.is_salvaged = disk.store->is_salvaged();
+  report.is_salvaged = disk.store->has_unconfirmed_blocks();
   if (includes_health) report.health = disk.store->get_device().get_health_sample();
   if (!disk.is_loaded) {
     report.degraded_extent_count = UINT32_MAX;

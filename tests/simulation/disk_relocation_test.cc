@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "protocol/disk_messages.h"
 #include "simulation/scripted_extent.h"
 
 namespace evac::simulation {
@@ -55,6 +56,35 @@ TEST_F(DiskRelocationTest, RelocatedDiskCatchesUpFromItsPeers) {
     EXPECT_EQ(EVAC_CO_TRY(co_await add_clone(client)).disk, entry.current[0]);
     co_await sleep_for(kStartTime);
     EXPECT_EQ(EVAC_CO_TRY(co_await read_replica(client, entry.current[0])).block.version.minor, 2);
+    co_return {};
+  });
+}
+
+TEST_F(DiskRelocationTest, RelocatedDisksConfirmEachOther) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await create_extent(client));
+    EVAC_CO_TRY(co_await write_replicas(client, entry.current, kWriter, kNewValue));
+    for (Machine& server : cluster.get_servers()) server.stop_process(StopKind::kill);
+    for (DiskSlot& slot : cluster.get_slots()) slot.image.swap(cluster.get_slots().front().image);
+    for (Machine& server : cluster.get_servers()) server.start_process();
+    EXPECT_EQ(EVAC_CO_TRY(co_await read_value(client)), kNewValue);
+    co_return {};
+  });
+}
+
+TEST_F(DiskRelocationTest, SerialNumberTellsMovedDriveFromClone) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await create_clone(client));
+    DiskRecord record = *map.find_disk(entry.current[0]);
+    record.serial = "original";
+    const std::unique_ptr<MapStore> store = database.create_store("client");
+    EVAC_CO_TRY(
+        co_await store->commit({.changes = {encode_record(make_disk_key(record.id), record)}}));
+    for (const std::string serial : {"original", "clone", ""}) {
+      const CheckIdentityRequest request{{.server = "other"}, record.uuid, serial};
+      EXPECT_EQ(EVAC_CO_TRY(co_await client.get_controllers().call(request)).is_disk_relocated,
+                serial != record.serial);
+    }
     co_return {};
   });
 }

@@ -30,10 +30,19 @@ bool has_last_copy(const ControllerState& controller, DiskId id) {
 
 }  // namespace
 
-bool is_disk_relocated(const MapState& state, const ShardIdentity& shard,
-                       const DiskRecord& record) {
-  return !state.get_cluster()->is_recovering && !record.server.empty() &&
-         record.server != shard.server;
+Result<bool> check_relocation(const ControllerState& controller,
+                              const CheckIdentityRequest& request, const DiskRecord& record) {
+  if (controller.get_map().get_cluster()->is_recovering || record.server.empty() ||
+      record.server == request.shard.server ||
+      (!record.serial.empty() && record.serial == request.serial)) {
+    return false;
+  }
+  if (record.is_lost() || !has_last_copy(controller, record.id)) return true;
+  return make_error(ErrorCode::conflict,
+                    "the device can be an outdated copy of {}, which has the last copy of an "
+                    "extent at server={} path={}; start that server, or run `evac disk fail {}` "
+                    "first if the drive was taken from it",
+                    record.id, record.server, record.path, record.id);
 }
 
 Result<void> check_identity(const ControllerState& controller, const ShardIdentity& shard,
@@ -53,15 +62,6 @@ Result<void> check_identity(const ControllerState& controller, const ShardIdenti
   if (const auto code = find_incumbent(controller.fleet, shard, *record)) {
     return make_error(*code, "the device is a copy of {}, which is in service at server={} path={}",
                       record->id, record->server, record->path);
-  }
-  // A copy that took the id would keep the original out.
-  if (is_disk_relocated(controller.get_map(), shard, *record) && !record->is_lost() &&
-      has_last_copy(controller, record->id)) {
-    return make_error(ErrorCode::already_exists,
-                      "the device can be an outdated copy of {}, which has the last copy of an "
-                      "extent at server={} path={}; start that server, or run `evac disk fail {}` "
-                      "first if the drive was taken from it",
-                      record->id, record->server, record->path, record->id);
   }
   return {};
 }

@@ -11,7 +11,10 @@ namespace evac {
 Result<void> check_identity(const ControllerState& controller, const ShardIdentity& shard,
                             std::optional<Uuid> disk);
 
-/// True if the map records the disk that `shard` has found at another server.
-bool is_disk_relocated(const MapState& state, const ShardIdentity& shard, const DiskRecord& record);
+/// Returns true if the device of `request` can be an outdated copy of the disk of `record`: it is
+/// at another server, and no serial number shows it to be the same drive. Fails with
+/// ErrorCode::conflict if it would then displace an offline disk with the last copy of an extent.
+Result<bool> check_relocation(const ControllerState& controller,
+                              const CheckIdentityRequest& request, const DiskRecord& record);
 
 }  // namespace evac

@@ -121,7 +121,7 @@ Task<Result<CheckIdentityRequest::Response>> RegistrationService::verify_identit
   if (record == nullptr) co_return CheckIdentityRequest::Response{};
   co_return CheckIdentityRequest::Response{
       record->presence == DiskPresence::removed,
-      is_disk_relocated(controller_.get_map(), request.shard, *record)};
+      EVAC_CO_TRY(check_relocation(controller_, request, *record))};
 }
 
 Task<Result<RegisterDisksRequest::Response>> RegistrationService::register_disks(

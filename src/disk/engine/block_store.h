@@ -17,6 +17,8 @@ namespace evac {
 /// The key of a record that marks a disk whose index was rebuilt from its slot headers. Its blocks
 /// can be outdated, so they prove nothing until a peer has confirmed them.
 inline constexpr std::string_view kSalvagedKey = "scrub-salvaged";
+/// Likewise for a disk that came from another server, and so can be an outdated copy.
+inline constexpr std::string_view kRelocatedKey = "relocated";
 
 /// What the trim records of a disk are about to exhaust.
 enum class TrimPressure : uint8_t { none, memory, index_space };
@@ -125,6 +127,12 @@ class BlockStore {
   virtual RecordStore& get_records() = 0;
   virtual const RecordStore& get_records() const = 0;
   bool is_salvaged() const { return get_records().list_records().contains(kSalvagedKey); }
+  bool is_relocated() const { return get_records().list_records().contains(kRelocatedKey); }
+  bool has_unconfirmed_blocks() const { return is_salvaged() || is_relocated(); }
+  void confirm_blocks() {
+    for (const std::string_view key : {kSalvagedKey, kRelocatedKey})
+      get_records().erase_record(key);
+  }
   /// Verifies both copies of the journal and repairs them. Returns the number of damaged pages.
   virtual Task<Result<uint32_t>> scrub_journal() = 0;
 

@@ -32,8 +32,8 @@ Result<void> RecordTable::put_record(std::string key, std::string value) {
   const uint64_t size = get_record_size(key, value);
   const uint64_t previous_size =
       previous == records_.end() ? 0 : get_record_size(key, previous->second);
-  // Without this mark, outdated blocks would be served.
-  const bool is_limited = key != kSalvagedKey;
+  // Without these marks, outdated blocks would be served.
+  const bool is_limited = key != kSalvagedKey && key != kRelocatedKey;
   if (is_limited && size > previous_size + get_free_bytes()) {
     return make_error(ErrorCode::no_space,
                       "the disk's record space is full: record_bytes={} free_bytes={}", size,

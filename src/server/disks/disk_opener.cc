@@ -94,7 +94,7 @@ Task<Result<std::unique_ptr<BlockStore>>> DiskOpener::open_disk(DiskSpecificatio
   auto store = EVAC_CO_TRY(co_await context_.open_store(path, std::move(disk.device), options));
   // The device can be an outdated copy, so its blocks prove nothing until a peer confirms them.
   if (is_relocated) {
-    EVAC_CO_TRY(store->get_records().put_record(std::string(kSalvagedKey), ""));
+    EVAC_CO_TRY(store->get_records().put_record(std::string(kRelocatedKey), ""));
     EVAC_CO_TRY(co_await store->get_records().commit_records());
   }
   co_return store;
@@ -155,7 +155,9 @@ Task<Result<bool>> DiskOpener::check_disk_identity(std::string path, store::Supe
   if (record != nullptr && record->path != path) co_await context_.survey.wait_for_all_paths();
   CheckIdentityRequest::Response identity;
   if (record == nullptr && shard_.view.get_cluster().is_upgraded()) {
-    const CheckIdentityRequest request{get_identity(), superblock.uuid};
+    CheckIdentityRequest request{get_identity(), superblock.uuid};
+    if (context_.inspector != nullptr)
+      request.serial = (co_await context_.inspector->read_label(path)).serial;
     identity = EVAC_CO_TRY(co_await call_until_answered(shard_.controllers, request));
   }
   if (identity.is_disk_removed) {

@@ -19,8 +19,7 @@ Task<void> clear_salvage_mark(HostedDisk& disk) {
   // The first entries can show that the disk was rolled back, which also sets the mark.
   while (!disk.store->has_failed()) {
     co_await sleep_for(kMaximumRetryDelay);
-    if (disk.is_loaded && disk.unverified_extents.empty())
-      disk.store->get_records().erase_record(kSalvagedKey);
+    if (disk.is_loaded && disk.unverified_extents.empty()) disk.store->confirm_blocks();
   }
 }
 

@@ -31,15 +31,14 @@ Task<Result<CheckMetadataRequest::Response>> MetadataService::check_metadata(
 
 Task<Result<EmptyResponse>> MetadataService::accept_salvage(const AcceptSalvageRequest& request) {
   const std::shared_ptr<HostedDisk> disk = EVAC_CO_TRY(find_disk(request.header.disk));
-  if (!disk->store->is_salvaged()) {
+  if (!disk->store->has_unconfirmed_blocks()) {
     co_return make_error(ErrorCode::conflict, "{} has no unconfirmed salvaged blocks",
                          request.header.disk);
   }
   log_message(LogLevel::warning, "accepting salvaged blocks as current: disk={}",
               request.header.disk);
-  RecordStore& records = disk->store->get_records();
-  records.erase_record(kSalvagedKey);
-  EVAC_CO_TRY(co_await records.commit_records());
+  disk->store->confirm_blocks();
+  EVAC_CO_TRY(co_await disk->store->get_records().commit_records());
   co_return EmptyResponse{};
 }
 

@@ -472,6 +472,7 @@ Task<Result<GetTableRequest::Response>> ReplicaService::get_table(const GetTable
   const BlockStore& store = *target.disk->store;
   response.summary = store.get_summary(request.header.extent);
   response.is_salvaged = !target.replica->is_verified && store.is_salvaged();
+  response.is_relocated = !target.replica->is_verified && store.is_relocated();
   const Version fence = target.replica->entry.fence.version;
   response.has_write_below_fence = fence > response.summary.version_floor &&
                                    store.has_incomplete_write(request.header.extent, fence);
