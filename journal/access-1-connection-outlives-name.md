@@ -15,6 +15,9 @@ has told it. A replica that has not learned a new name serves no request for it:
 would store the new data and be a read quorum for the former name. Closing connections in the
 gateway alone was rejected, because a gateway can be cut off from the controllers.
 
+`rename` and `delete` exit 1 while a read quorum of any extent has not learned of them. Waiting only
+for the servers that can acknowledge a write would leave two lagging replicas serving the former name.
+
 **Tests.** `VolumeNameTest.ConnectionReadsNeitherTheTrashNorAnotherName`,
 `VolumeNameTest.ServersWithTheFormerNameStoreNothingForTheNewOne` and `RandomNameTest`.
 

@@ -85,7 +85,7 @@ TEST_F(VolumeNameTest, NameIsNotReusedWhileAReadQuorumIsUnawareOfItsRelease) {
                        Connection reader) -> Task<Result<void>> {
     const std::vector<std::string> hosts = isolate_read_quorum();
     co_await sleep_for(kStartTime);
-    EVAC_CO_TRY(co_await rename_volume(client));
+    EXPECT_FALSE(co_await rename_volume(client));
     EXPECT_FALSE(co_await create_shared_volume(client));
     EXPECT_EQ(co_await read_block(reader), -1);
     for (const std::string& host : hosts) set_controllers_reachable(host, true);
@@ -102,7 +102,7 @@ TEST_F(VolumeNameTest, ServersWithTheFormerNameStoreNothingForTheNewOne) {
     set_controllers_reachable(kGatewayHost, false);
     isolate_read_quorum();
     co_await sleep_for(kStartTime);
-    EVAC_CO_TRY(co_await rename_volume(client));
+    EXPECT_FALSE(co_await rename_volume(client));
     const Connection writer = EVAC_CO_TRY(co_await client.open_volume("archive"));
     std::ignore = co_await writer->write(0, make_block(2));
     EXPECT_NE(co_await read_block(reader), 2);

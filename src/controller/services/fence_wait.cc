@@ -12,9 +12,10 @@ namespace {
 /// How long a fence waits for the servers that it needs.
 constexpr Duration kFenceTimeout = 5s;
 
-/// Returns the servers that have not reported `revision`, if they suffice to acknowledge a write.
+/// Returns the servers that have not reported `revision`, if they suffice to serve a request.
 std::vector<std::string> list_unfenced_servers(const ControllerState& controller, VolumeId id,
-                                               Revision revision, std::vector<SharedPage> pages) {
+                                               Revision revision, std::vector<SharedPage> pages,
+                                               size_t quorum_size) {
   // A lost disk is served again only at a later revision.
   const auto is_unfenced = [&](DiskId disk_id) {
     const FleetDisk& disk = controller.fleet.get_disk(disk_id);
@@ -30,15 +31,15 @@ std::vector<std::string> list_unfenced_servers(const ControllerState& controller
   const VolumeRecord* volume = state.find_volume(id);
   if (volume != nullptr && volume->state != VolumeState::deleting) {
     pages = share_volume_pages(state, id);
-  } else if (pages.empty() && servers.size() >= kReplicaCount) {
+  } else if (pages.empty() && servers.size() >= quorum_size) {
     return {servers.begin(), servers.end()};
   }
   const auto can_acknowledge = [&](const ExtentEntry& entry) {
     const bool has_unfenced_set = std::ranges::any_of(
         entry.get_copy_sets(),
         [&](const ReplicaSet& disks) { return std::ranges::all_of(disks, is_unfenced); });
-    // A write also needs only a majority of `current` if a new write set is offered to its members.
-    const bool can_form_set = servers.size() >= kReplicaCount &&
+    // A read needs only a majority of `current`, as does a write if a new write set is offered.
+    const bool can_form_set = servers.size() >= quorum_size &&
                               std::ranges::count_if(entry.current, is_unfenced) >= int{kMajority};
     return has_unfenced_set || can_form_set;
   };
@@ -61,7 +62,8 @@ std::vector<SharedPage> share_volume_pages(const MapState& state, VolumeId volum
 
 Task<std::vector<std::string>> wait_for_fence(const ControllerState& controller, VolumeId volume,
                                               Revision revision,
-                                              std::vector<SharedPage> purged_pages) {
+                                              std::vector<SharedPage> purged_pages,
+                                              size_t quorum_size) {
   // A server that lags behind could still store a write, although it is refused.
   const TimePoint deadline = get_now() + kFenceTimeout;
   const Fleet& fleet = controller.fleet;
@@ -70,7 +72,7 @@ Task<std::vector<std::string>> wait_for_fence(const ControllerState& controller,
   }
   while (true) {
     std::vector<std::string> servers =
-        list_unfenced_servers(controller, volume, revision, purged_pages);
+        list_unfenced_servers(controller, volume, revision, purged_pages, quorum_size);
     if (servers.empty() || get_now() >= deadline) co_return servers;
     co_await sleep_for(kHeartbeatInterval);
   }
@@ -79,11 +81,11 @@ Task<std::vector<std::string>> wait_for_fence(const ControllerState& controller,
 Task<Result<void>> confirm_eviction(const ControllerState& controller, VolumeId volume,
                                     std::string action, std::vector<SharedPage> purged_pages) {
   const std::vector<std::string> servers = co_await wait_for_fence(
-      controller, volume, controller.get_map().get_revision(), std::move(purged_pages));
+      controller, volume, controller.get_map().get_revision(), std::move(purged_pages), kMajority);
   if (servers.empty()) co_return {};
   co_return make_error(ErrorCode::io_error,
                        "volume={} has been {}, but these unreachable servers can acknowledge the "
-                       "writes of its open connections until they are back: {}",
+                       "writes or serve the reads of its open connections until they are back: {}",
                        volume, action, fmt::join(servers, ", "));
 }
 

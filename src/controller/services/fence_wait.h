@@ -8,13 +8,15 @@ std::vector<SharedPage> share_volume_pages(const MapState& state, VolumeId volum
 
 /// Waits until the writers of `volume` that were evicted up to `revision` can get no further
 /// acknowledgement. After a timeout, returns the servers that can together still give one.
-/// `purged_pages` are the entries that a purge has erased, if they are known.
+/// `purged_pages` are the entries that a purge has erased, if they are known. A request needs
+/// `quorum_size` servers.
 Task<std::vector<std::string>> wait_for_fence(const ControllerState& controller, VolumeId volume,
                                               Revision revision,
-                                              std::vector<SharedPage> purged_pages = {});
+                                              std::vector<SharedPage> purged_pages = {},
+                                              size_t quorum_size = kReplicaCount);
 
-/// Like wait_for_fence at the present revision. A timeout is ErrorCode::io_error, whose message
-/// says that the volume has been `action`, such as "renamed".
+/// Like wait_for_fence at the present revision, and also for readers. A timeout is
+/// ErrorCode::io_error, whose message says that the volume has been `action`, such as "renamed".
 Task<Result<void>> confirm_eviction(const ControllerState& controller, VolumeId volume,
                                     std::string action, std::vector<SharedPage> purged_pages = {});
 
