@@ -8,6 +8,25 @@ namespace {
 
 using testing::HasSubstr;
 
+/// Connects to `second_route` through `second`, and to all other addresses through `first`.
+class TwoAddressNetwork final : public Network {
+ public:
+  TwoAddressNetwork(Network& first, std::unique_ptr<Network> second, std::string second_route)
+      : first_(first), second_(std::move(second)), second_route_(std::move(second_route)) {}
+
+  Task<Result<std::unique_ptr<Stream>>> connect(std::string address) override {
+    return (address == second_route_ ? *second_ : first_).connect(address);
+  }
+  Result<std::unique_ptr<Listener>> listen(const std::string& address) override {
+    return first_.listen(address);
+  }
+
+ private:
+  Network& first_;
+  std::unique_ptr<Network> second_;
+  std::string second_route_;
+};
+
 class EvictionTest : public ScriptedGatewaysTest {
  protected:
   /// Expects `make_request()` to fail while no server learns of it.
@@ -54,25 +73,17 @@ TEST_F(EvictionTest, ConnectionOpenedWhileItsHostWasFencedNeverWrites) {
 
 TEST_F(EvictionTest, HostWithTwoAddressesIsOneOwner) {
   run_gateways([&](VolumeClient& client, VolumeClient&) -> Task<Result<void>> {
-    const auto attach_from = [&](std::string host) -> Task<Result<AttachVolumeRequest::Response>> {
-      std::optional<Result<AttachVolumeRequest::Response>> grant;
-      const Machine machine(simulator, fabric, host, [&](Network& network) -> Task<void> {
-        VolumeClient sender(network, {.controllers = cluster.get_controller_addresses()});
-        const auto open = co_await sender.get_controllers().call(OpenVolumeRequest{"volume"});
-        grant = co_await sender.get_controllers().call(
-            AttachVolumeRequest{.volume = extent.volume,
-                                .generation = open.value().generation,
-                                .observed_generation = open->volume.generation,
-                                .observed_owner = open->volume.owner,
-                                .hosts = {"first", "second"}});
-      });
-      while (!grant) co_await sleep_for(1ms);
-      co_return *grant;
+    TwoAddressNetwork network(*client_network, fabric.create_network("second"),
+                              cluster.get_controller_addresses()[0]);
+    const auto write_and_crash = [&]() -> Task<Result<void>> {
+      VolumeClient program(network, {.controllers = cluster.get_controller_addresses()});
+      const Connection volume = EVAC_CO_TRY(co_await program.open_volume("volume"));
+      co_return co_await volume->write(0, make_block(1));
     };
-    EVAC_CO_TRY(co_await attach_from("first"));
-    EXPECT_EQ(EVAC_CO_TRY(co_await attach_from("second")).owner, "first");
+    // Each program prefers a random controller.
+    for (int count = 0; count < 20; ++count) EVAC_CO_TRY(co_await write_and_crash());
     co_await fence_volume(client);
-    EXPECT_FALSE(co_await attach_from("second"));
+    for (int count = 0; count < 20; ++count) EXPECT_FALSE(co_await write_and_crash());
     co_return {};
   });
 }

@@ -102,6 +102,7 @@ TEST_F(RefusedWriteTest, WriteToASharedVolumeAfterTheFenceIsNotSentToALaggingSer
     EVAC_CO_TRY(co_await writer->write(0, make_block(1)));
     for (const Machine& controller : cluster.get_controllers()) {
       fabric.block_link(controller.get_host(), get_holder().get_host());
+      fabric.block_link(get_holder().get_host(), controller.get_host());
     }
     co_await fence_volume(gateway);
     EXPECT_THAT(co_await get_refusal(writer), testing::HasSubstr("refused"));

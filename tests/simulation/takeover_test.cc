@@ -91,12 +91,15 @@ TEST_F(TakeoverTest, ReplicaStoresOnlyTheBallotThatItHasLastPromised) {
 
 TEST_F(TakeoverTest, BlockThatAReconnectedOwnerReadsBeforeItsFirstWriteStaysUnchanged) {
   run_gateways([&](VolumeClient& gateway, VolumeClient& other) -> Task<Result<void>> {
-    EVAC_CO_TRY(co_await abandon_write(gateway));
-    const Connection reconnected = co_await connect(other, "a");
-    const int value = co_await read_block(reconnected);
-    co_await spread_abandoned_write();
-    EVAC_CO_TRY(co_await reconnected->write(kBlockSize, make_block(2)));
-    co_await expect_reads(reconnected, value);
+    // The first read of some round uses the two replicas without the abandoned write.
+    for (int round = 0; round < 10; ++round) {
+      EVAC_CO_TRY(co_await abandon_write(gateway));
+      const Connection reconnected = co_await connect(other, "a");
+      const int value = co_await read_block(reconnected);
+      co_await spread_abandoned_write();
+      EVAC_CO_TRY(co_await reconnected->write(kBlockSize, make_block(2)));
+      co_await expect_reads(reconnected, value);
+    }
     co_return {};
   });
 }

@@ -249,7 +249,7 @@ Task<Result<ReportSessionsRequest::Response>> OwnershipService::report_sessions(
   const MapState& state = controller_.get_map();
   sessions_.record_report(state, peer, request);
   ReportSessionsRequest::Response response{
-      {}, state.get_revision(), state.is_upgraded(), state.uses_format_3()};
+      {}, state.get_revision(), state.is_upgraded(), state.uses_format_3(), peer->host};
   for (const SessionReport& session : request.sessions) {
     const VolumeRecord* volume = state.find_volume(session.volume);
     response.statuses.push_back(volume != nullptr && volume->state == VolumeState::ready &&
