@@ -19,8 +19,7 @@ Task<void> maintain_position_file(StateDirectory& directory, const ShardView& vi
   for (std::string last_error; !view.get_cluster().is_upgraded();
        co_await sleep_for(kStoreInterval)) {
     if (view.get_position().timeline == Uuid()) continue;
-    const std::string content =
-        encode_value(PositionFile{view.get_cluster().id, view.get_position()});
+    std::string content = encode_value(PositionFile{view.get_cluster().id, view.get_position()});
     const StateDirectory::Update update = [content](const std::string&) { return content; };
     const Result<std::string> result = co_await directory.update_file(kFileName, update);
     if (!result && std::exchange(last_error, result.error().message) != result.error().message) {
