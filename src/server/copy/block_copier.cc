@@ -17,6 +17,13 @@ constexpr Duration kMaximumPullTime = 2 * kPullTime;
 constexpr Duration kMaximumYieldTime = 15 * kPullTime;
 /// A source of wire format 1 sends a batch whole, outside the window.
 constexpr size_t kUnstagedBatchBlocks = 16;
+/// The longest time for which a copy holds the buffers of one disk while it waits for the other.
+constexpr Duration kBufferHoldTimeout = 5s;
+
+Task<void> expire_lease(BufferBudget::Lease& lease) {
+  co_await sleep_for(kBufferHoldTimeout);
+  lease.reset();
+}
 
 }  // namespace
 
@@ -65,6 +72,15 @@ Task<Result<void>> BlockCopier::copy_batch(DiskId source, std::span<const uint32
     co_await shard_.copy_target.wait_for_more_urgent_pulls(job_.priority,
                                                            get_now() + kMaximumYieldTime);
   }
+  BufferBudget& buffers = shard_.copy_target.get_buffers(disk_.id);
+  BufferBudget::Lease lease;
+  TaskScope lease_expiry;
+  if (is_backlogged_) {
+    const TimePoint deadline = get_now() + kBufferHoldTimeout;
+    lease = co_await buffers.acquire_lease(job_.priority, std::min(indices.size(), batch_blocks_));
+    is_backlogged_ = get_now() >= deadline;
+    lease_expiry.spawn(expire_lease(lease));
+  }
   EVAC_CO_TRY(check_continuation());
   // The source has sent its table, so its location and its wire format are known.
   const RpcClient* route = shard_.directory.find_connection(source);
@@ -83,11 +99,15 @@ Task<Result<void>> BlockCopier::copy_batch(DiskId source, std::span<const uint32
   if (!staged_count) co_return blame_source(staged_count.error());
   const std::span all_indices = std::exchange(indices, indices.subspan(*staged_count));
 
-  // Buffers are leased only now, so that none is held while waiting for the source's disk.
+  lease_expiry.cancel_all();
   const bool is_rotational = disk_.store->get_device().get_properties().is_rotational;
   while (batch.get_remaining_count() > 0) {
-    BufferBudget::Lease lease = co_await shard_.copy_target.get_buffers(disk_.id).acquire_lease(
-        job_.priority, batch.get_remaining_count());
+    if (!lease) {
+      lease = co_await buffers.acquire_lease(job_.priority, batch.get_remaining_count(),
+                                             get_now() + kBufferHoldTimeout);
+      is_backlogged_ = !lease;
+      if (!lease) break;
+    }
     EVAC_CO_TRY(check_continuation());
     disk_.last_copy_time = get_now();
     const TimePoint start_time = get_now();
@@ -98,15 +118,15 @@ Task<Result<void>> BlockCopier::copy_batch(DiskId source, std::span<const uint32
     if (!blocks) co_return blame_source(blocks.error());
     const Duration pull_time = get_now() - start_time;
     adjust_batch_size(blocks->size(), pull_time);
-    writes_.spawn(write_part(std::move(*blocks), std::move(lease)));
+    writes_.spawn(write_part(std::move(*blocks), std::exchange(lease, {})));
     is_yielding_ =
         pull_time >= kPullTime / 2 && shard_.copy_target.has_more_urgent_pull(job_.priority);
-    if (is_yielding_ && batch.get_remaining_count() > 0) {
-      // The rest is given up, because the urgent copies also need the buffers of the source.
-      indices = all_indices.subspan(std::ranges::find(all_indices, batch.get_next_index()) -
-                                    all_indices.begin());
-      break;
-    }
+    if (is_yielding_) break;
+  }
+  // The rest is given up, because other copies need the buffers of the source.
+  if (batch.get_remaining_count() > 0) {
+    indices = all_indices.subspan(std::ranges::find(all_indices, batch.get_next_index()) -
+                                  all_indices.begin());
   }
   co_return {};
 }

@@ -47,9 +47,11 @@ class BlockCopier {
   const ObservedEntry& observed_;
   SynchronizationJob& job_;
   BlockFilter filter_;
-  /// The last batch shared a slow link with a more urgent copy.
   size_t batch_blocks_ = shard_.copy_target.get_first_batch_blocks();
+  /// The last batch shared a slow link with a more urgent copy.
   bool is_yielding_ = false;
+  /// The last wait for this disk's buffers was long, so the next one precedes the staging.
+  bool is_backlogged_ = false;
   /// The first error of `writes_`.
   Result<void> write_status_;
   TaskScope writes_;

@@ -10,15 +10,17 @@ void BufferBudget::Releaser::operator()(BufferBudget* budget) const {
   budget->changed_.notify_all();
 }
 
-Task<BufferBudget::Lease> BufferBudget::acquire_lease(IoPriority priority, size_t block_count) {
+Task<BufferBudget::Lease> BufferBudget::acquire_lease(IoPriority priority, size_t block_count,
+                                                      TimePoint deadline) {
   const size_t rank = get_copy_rank(priority);
   block_count = std::clamp<size_t>(block_count, 1, kBatchBlocks);
   Request request;
   queues_[rank].push_back(request);
   const ScopeExit wake_others([&] { changed_.notify_all(); });
   while (compute_grant(request, rank, block_count) == 0) {
-    co_await changed_.wait_until(get_now() < request.reserve_time ? request.reserve_time
-                                                                  : TimePoint::max());
+    if (get_now() >= deadline) co_return Lease();
+    co_await changed_.wait_until(
+        get_now() < request.reserve_time ? std::min(request.reserve_time, deadline) : deadline);
   }
   const size_t granted_count = compute_grant(request, rank, block_count);
   leased_blocks_[rank] += granted_count;

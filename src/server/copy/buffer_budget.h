@@ -44,8 +44,9 @@ class BufferBudget {
   using Lease = std::unique_ptr<BufferBudget, Releaser>;
 
   static size_t get_block_count(const Lease& lease) { return lease.get_deleter().block_count; }
-  /// Leases at least 1 and at most `block_count` blocks.
-  Task<Lease> acquire_lease(IoPriority priority, size_t block_count);
+  /// Leases at least 1 and at most `block_count` blocks. Returns null at `deadline`.
+  Task<Lease> acquire_lease(IoPriority priority, size_t block_count,
+                            TimePoint deadline = TimePoint::max());
 
  private:
   struct Request : ListHook {

@@ -43,22 +43,26 @@ Task<SourceBatch> SharedScan::read_batch(uint64_t reader, const FetchBlocksReque
   const TimePoint deadline = get_now() + kReaderTimeout;
   SourceBatch batch;
   while ((batch = find_prefix(request, store)).index_count == 0) {
-    if (get_now() >= deadline) {
-      batch = co_await read_source_batch(request, budget, store);
-      break;
-    }
-    if (is_reading_ || std::ranges::any_of(readers_, is_behind)) {
-      co_await advanced_.wait_until(deadline);
+    if (is_reading_ || (get_now() < deadline && std::ranges::any_of(readers_, is_behind))) {
+      co_await advanced_.wait_until(is_reading_ ? TimePoint::max() : deadline);
       continue;
     }
+    // Scans that waited for buffers while they held some would deadlock.
     last_batch_ = {};
     is_reading_ = true;
     const ScopeExit end_reading([&] { is_reading_ = false; });
     batch = last_batch_ = co_await read_source_batch(request, budget, store);
+    expiry_.cancel_all();
+    expiry_.spawn(expire_last_batch());
     break;
   }
   self.remaining_count -= std::min(self.remaining_count, batch.index_count);
   co_return batch;
+}
+
+Task<void> SharedScan::expire_last_batch() {
+  co_await sleep_for(kReaderTimeout);
+  last_batch_ = {};
 }
 
 bool SharedScan::is_idle() const {

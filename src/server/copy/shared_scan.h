@@ -4,6 +4,7 @@
 
 #include "disk/engine/block_store.h"
 #include "protocol/copy_messages.h"
+#include "runtime/task_scope.h"
 #include "server/copy/buffer_budget.h"
 
 namespace evac {
@@ -43,11 +44,13 @@ class SharedScan {
 
   /// Returns the longest prefix of `request.indices` that `last_batch_` has in its stored version.
   SourceBatch find_prefix(const FetchBlocksRequest& request, const BlockStore& store) const;
+  Task<void> expire_last_batch();
 
   std::map<uint64_t, Reader> readers_;
   SourceBatch last_batch_;
   bool is_reading_ = false;
   Signal advanced_;
+  TaskScope expiry_;
 };
 
 }  // namespace evac
