@@ -3,8 +3,10 @@
 #include <sys/uio.h>
 
 #include <atomic>
+#include <thread>
 
 #include "base/log.h"
+#include "base/signal_blocker.h"
 
 namespace evac {
 namespace {
@@ -54,6 +56,29 @@ ssize_t execute_system_call(const FileTransfer& transfer) {
   std::unreachable();
 }
 
+/// Returns the number of transfers that it has given their result.
+size_t complete_transfers(io_uring& ring) {
+  size_t transfer_count = 0;
+  for (io_uring_cqe* completion = nullptr; io_uring_peek_cqe(&ring, &completion) == 0;
+       ++transfer_count) {
+    const std::shared_ptr<FileTransfer> transfer =
+        std::move(static_cast<FileTransfer*>(io_uring_cqe_get_data(completion))->self);
+    transfer->result = completion->res;
+    transfer->completed.notify_all();
+    io_uring_cqe_seen(&ring, completion);
+  }
+  return transfer_count;
+}
+
+void close_ring(io_uring ring, size_t transfer_count) {
+  while (transfer_count > 0) {
+    io_uring_submit_and_wait(&ring, 1);
+    transfer_count -= complete_transfers(ring);
+  }
+  order_ring_mappings();
+  io_uring_queue_exit(&ring);
+}
+
 }  // namespace
 
 FileTransfer::FileTransfer(std::shared_ptr<FileDescriptor> file, FileOperation operation,
@@ -93,12 +118,12 @@ IoRing::IoRing(const io_uring& ring) : ring_(ring) {
 
 IoRing::~IoRing() {
   tasks_.cancel_all();
-  while (transfer_count_ > 0) {
-    io_uring_submit_and_wait(&ring_, 1);
-    reap_completions();
+  if (transfer_count_ == 0) {
+    close_ring(ring_, 0);
+    return;
   }
-  order_ring_mappings();
-  io_uring_queue_exit(&ring_);
+  const SignalBlocker blocker;
+  std::thread(close_ring, ring_, transfer_count_).detach();
 }
 
 Task<void> IoRing::execute(std::shared_ptr<FileTransfer> transfer) {
@@ -137,16 +162,6 @@ Task<void> IoRing::run_completions() {
   }
 }
 
-void IoRing::reap_completions() {
-  io_uring_cqe* completion = nullptr;
-  while (io_uring_peek_cqe(&ring_, &completion) == 0) {
-    const std::shared_ptr<FileTransfer> transfer =
-        std::move(static_cast<FileTransfer*>(io_uring_cqe_get_data(completion))->self);
-    transfer->result = completion->res;
-    transfer->completed.notify_all();
-    io_uring_cqe_seen(&ring_, completion);
-    --transfer_count_;
-  }
-}
+void IoRing::reap_completions() { transfer_count_ -= complete_transfers(ring_); }
 
 }  // namespace evac

@@ -47,7 +47,7 @@ class IoRing {
 
   explicit IoRing(const io_uring& ring);
   IoRing(const IoRing&) = delete;
-  /// Waits for the transfers that the kernel is executing.
+  /// Leaves incomplete transfers to another thread, because a hung device never completes them.
   ~IoRing();
 
   /// Completes when `transfer` has its result.
