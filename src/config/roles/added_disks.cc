@@ -20,8 +20,13 @@ bool contains_disk_path(const std::vector<DiskSpecification>& disks, const std::
 
 Result<void> record_added_disk(const std::filesystem::path& data_directory, Uuid disk,
                                const std::string& path) {
-  EVAC_TRY(create_private_directory(data_directory / kDirectoryName));
-  return write_text_file(data_directory / kDirectoryName / fmt::format("{}", disk), path);
+  const std::filesystem::path file = data_directory / kDirectoryName / fmt::format("{}", disk);
+  if (read_text_file(file, path.size()) == path) return {};
+  Result<void> result = create_private_directory(file.parent_path());
+  if (result) result = write_text_file(file, path);
+  // A fault of the data directory is none of the drive, so the opening is repeated.
+  if (!result) result.error().code = ErrorCode::unavailable;
+  return result;
 }
 
 Result<void> record_first_disks(const std::filesystem::path& data_directory,
