@@ -8,6 +8,8 @@
 /// The comparison behind all failure detection; see docs/failure-detection.md.
 namespace evac {
 
+inline constexpr int kOutlierFactor = 8;
+
 /// Returns the highest delay that more than half of `delays`, and at least two, have reached.
 /// Reorders `delays`.
 inline Duration find_median_delay(std::span<Duration> delays) {
@@ -19,7 +21,6 @@ inline Duration find_median_delay(std::span<Duration> delays) {
 
 /// Returns the delay above which a disk or peer is an outlier among those with `median_delay`.
 inline Duration get_outlier_threshold(Duration median_delay, Duration minimum) {
-  constexpr int kOutlierFactor = 8;
   return std::max(minimum, kOutlierFactor * median_delay);
 }
 

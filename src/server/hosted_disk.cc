@@ -30,6 +30,7 @@ void Replica::cancel_synchronization() {
 HostedDisk::~HostedDisk() {
   maintenance.cancel_all();
   for (const auto& [extent, replica] : replicas) replica->cancel_synchronization();
+  if (on_close) on_close();
 }
 
 void HostedDisk::apply_entry(ExtentId extent, const std::optional<ExtentEntry>& entry,

@@ -129,6 +129,8 @@ struct HostedDisk {
 
   uint64_t copied_block_count = 0;
   uint64_t client_request_count = 0;
+  /// Called when the last request has ended and the disk closes.
+  std::function<void()> on_close;
   TaskScope maintenance;
 };
 

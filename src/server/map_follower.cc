@@ -21,6 +21,7 @@ DiskReport make_disk_report(HostedDisk& disk, bool includes_health) {
                     .copied_block_count = disk.copied_block_count,
                     .client_request_count = disk.client_request_count};
   report.statistics.service_time = disk.monitor.get_service_time();
+  report.statistics.faults.read_errors += disk.monitor.get_probe_error_count();
   report.last_scrub_time = disk.last_scrub_time;
   report.is_salvaged = disk.store->has_unconfirmed_blocks();
   if (includes_health) report.health = disk.store->get_device().get_health_sample();
@@ -83,8 +84,9 @@ void apply_map_update(ShardState& shard, const HeartbeatRequest::Response& updat
   for (size_t index = 0; index < shard.disks.get_hosted_disks().size(); ++index) {
     HostedDisk& disk = *shard.disks.get_hosted_disks()[index];
     disk.instruction = update.disks[index];
-    // An operator has declared a stalled disk as failed. The other disks need not reopen for that.
-    disk.instruction.is_removed |= disk.instruction.is_revoked && disk.monitor.is_stalled();
+    // A failed disk is closed, so that it can be added again. The other disks need not reopen.
+    disk.instruction.is_removed |=
+        disk.instruction.is_revoked && (disk.monitor.is_stalled() || disk.store->has_failed());
     disk.mirror.detect_conflict(update);
     if (disk.mirror.has_conflict()) {
       disk.instruction.is_removed |= disk.instruction.is_revoked;
@@ -176,6 +178,8 @@ Task<void> follow_controller(ShardState& shard, RpcClient& controller) {
         !std::ranges::equal(update.disks, disks, {}, &DiskInstruction::disk, &HostedDisk::id)) {
       continue;
     }
+    // A disk that was added again since the request has the id of the one that the update covers.
+    if (!disks.empty() && request.revision < disks.back()->start_revision) continue;
     for (size_t index = 0; index < disks.size(); ++index) {
       const DiskInstruction& instruction = update.disks[index];
       if (instruction.is_revoked && !instruction.is_removed && !disks[index]->store->has_failed() &&

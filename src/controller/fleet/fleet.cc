@@ -69,10 +69,14 @@ void Fleet::update_record(const DiskRecord& record) {
   if (get_condition(previous) != get_condition(record)) ++condition_changes_;
   if (is_absent(record) && !is_absent(previous)) disk.absence_start = get_now();
   if (previous.shard_instance != record.shard_instance) {
-    // Until its first heartbeat, the new process counts as just heard from and wholly unverified.
-    disk.registration_time = get_now();
+    // Until its first heartbeat, the new process counts as just heard from.
     disk.session = std::make_shared<ShardSession>();
     disk.session->heartbeat_tick = tick_;
+  }
+  // A failed disk can return to the same process, and is then wholly unverified too.
+  if (previous.shard_instance != record.shard_instance ||
+      (previous.is_lost() && !record.is_lost())) {
+    disk.registration_time = get_now();
     disk.report = {.usage = disk.report.usage, .degraded_extent_count = UINT32_MAX};
   }
   disk.record = record;

@@ -53,8 +53,7 @@ class RiskSupervisor {
       if (disk.record.is_lost() && (disk.record.incident_time || !state_.is_upgraded())) continue;
       const size_t first_event = events_.size();
       DiskRecord record = disk.record;
-      bool has_changed =
-          record.is_online() && fleet_.is_responsive(disk) && update_risk(disk, record);
+      bool has_changed = update_risk(disk, record);
       has_changed |= update_incident_time(record);
       if (record.is_flagged() && !record.is_lost() && controller_.check_reconciled()) {
         update_drain_state(record);
@@ -88,8 +87,12 @@ class RiskSupervisor {
   /// Returns true if the history in `record` has changed.
   bool update_risk(const FleetDisk& disk, DiskRecord& record) {
     const DiskReport& report = disk.report;
+    // A pushed score needs no report of the disk.
+    const bool is_reporting = record.is_online() && fleet_.is_responsive(disk);
+    if (!is_reporting && (record.is_lost() || record.external_risk < kFlagRisk)) return false;
     const bool has_changed =
-        report.health && update_history(record.health, *report.health, report.statistics.faults);
+        is_reporting && report.health &&
+        update_history(record.health, *report.health, report.statistics.faults);
     if (has_changed) update_firmware(disk.record.health.latest, record);
     if (record.is_flagged() || (!has_changed && !disk.risk.is_flagged)) return has_changed;
     const RiskAssessment risk = assess_disk(record, fleet_.get_risk_context(disk));

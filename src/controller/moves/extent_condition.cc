@@ -99,7 +99,17 @@ std::optional<MoveKind> find_repair_kind(const Fleet& fleet, const Settings& set
   // Writes need two of `current`, so they wait for this cutover.
   if (count_disks(fleet, entry.current, is_absent) >= kMajority) return MoveKind::repair;
   const bool has_only_suspects = !has_safe_copy(fleet, entry) && has_disk(std::not_fn(is_absent));
-  if (has_disk(is_unreliable) || has_only_suspects) return MoveKind::early_repair;
+  // A substitute holds the third copy of the writes that the absent member has missed.
+  const auto has_substitute = [&](auto predicate) {
+    return std::ranges::any_of(entry.get_members(), [&](DiskId disk) {
+      return !contains_disk(entry.current, disk) &&
+             std::invoke(predicate, fleet.get_disk(disk).record);
+    });
+  };
+  if (has_substitute(&DiskRecord::is_lost)) return MoveKind::repair;
+  if (has_disk(is_unreliable) || has_only_suspects || has_substitute(&DiskRecord::is_flagged)) {
+    return MoveKind::early_repair;
+  }
   if (has_disk(is_flagged) && count_disks(fleet, entry.current, is_absent) == 1) {
     return MoveKind::drain;
   }

@@ -63,13 +63,21 @@ ReplicaSet ExtentMove::choose_disks(DiskId excluded_disk) const {
       is_leaving_unreachable_rack(controller_, entry)) {
     return *entry.next;
   }
-  switch (urgency_.kind) {
-    case MoveKind::repair:
+  // A slow member that has no replacement must not block the drain of another member.
+  const auto repair_or_drain = [&](SpaceClass space_class) {
+    const ReplicaSet disks =
+        placement.choose_write_set(entry, {*size_bytes_, space_class, excluded_disk});
+    return disks != entry.current || controller_.get_map().get_settings().is_evacuation_paused
+               ? disks
+               : placement.choose_drain_set(entry, *size_bytes_, excluded_disk);
+  };
+  switch (has_failed_member_ ? MoveKind::completion : urgency_.kind) {
     case MoveKind::completion:
       return placement.choose_write_set(entry, {*size_bytes_, SpaceClass::repair, excluded_disk});
+    case MoveKind::repair:
+      return repair_or_drain(SpaceClass::repair);
     case MoveKind::early_repair:
-      return placement.choose_write_set(entry,
-                                        {*size_bytes_, SpaceClass::planned_move, excluded_disk});
+      return repair_or_drain(SpaceClass::planned_move);
     case MoveKind::drain:
       return placement.choose_drain_set(entry, *size_bytes_, excluded_disk);
     case MoveKind::rack_restoration:
@@ -121,7 +129,8 @@ bool ExtentMove::is_plan_valid() const {
   };
   const auto has_recovered = [&](DiskId disk) {
     if (contains_disk(*target_, disk) || !placement.is_usable(entry, disk)) return false;
-    if (urgency_.kind == MoveKind::drain) return !fleet.get_disk(disk).record.is_flagged();
+    if (fleet.get_disk(disk).record.is_flagged()) return false;
+    if (urgency_.kind == MoveKind::drain) return true;
     return !is_planned(urgency_.kind) && !placement.has_shared_server(entry.current);
   };
   return std::ranges::none_of(copies_, is_bad_target) &&
@@ -145,7 +154,12 @@ Task<Result<void>> ExtentMove::execute() {
       co_return std::unexpected(failure->error);
     }
     evicted_disk = failure->disk;
-    EVAC_CO_TRY(choose_target(evicted_disk));
+    has_failed_member_ |=
+        code == ErrorCode::io_error && contains_disk(observed_.entry.current, evicted_disk);
+    if (const Result<void> chosen = choose_target(evicted_disk); !chosen) {
+      co_return make_error(chosen.error().code, "{}; {} failed its synchronization: {}",
+                           chosen.error().message, evicted_disk, failure->error.message);
+    }
   }
   std::ranges::for_each(copies_, &MoveLedger::Reservation::complete_copy);
   co_return co_await controller_.committer.commit(
@@ -193,6 +207,11 @@ Task<Result<void>> ExtentMove::synchronize_member(DiskId disk) {
     }
     const auto response =
         EVAC_CO_TRY(co_await controller_.replicas.call_replica(disk, extent_, observed_, request));
+    // The move must free its slot. The member keeps what it has copied.
+    if (!response.is_complete && controller_.fleet.is_stalled(controller_.fleet.get_disk(disk))) {
+      co_return make_error(ErrorCode::retry, "{} is stalled, and cannot synchronize extent={}",
+                           disk, extent_);
+    }
     if (!response.is_complete) continue;
     copied_block_count_ += response.copied_block_count;
     co_return {};

@@ -51,6 +51,8 @@ class ExtentMove {
   std::optional<uint64_t> size_bytes_;
   ObservedEntry observed_;
   std::optional<ReplicaSet> target_;
+  /// A member of `current` cannot store its blocks, so the move replaces it whatever its kind.
+  bool has_failed_member_ = false;
   /// One for each new member.
   std::list<MoveLedger::Reservation> copies_;
   uint64_t copied_block_count_ = 0;

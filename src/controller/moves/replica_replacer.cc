@@ -1,6 +1,7 @@
 #include "controller/moves/replica_replacer.h"
 
 #include "base/log.h"
+#include "base/outlier.h"
 
 namespace evac {
 namespace {
@@ -24,6 +25,22 @@ bool are_members_opening(const Fleet& fleet, ExtentId extent, const ReplicaSet& 
     has_recent_member |= get_now() < disk.registration_time + kOpeningSpread;
   }
   return has_recent_member;
+}
+
+/// True if the queue of `disk` is an outlier beside that of a member which stays, and beside that
+/// of every new member of `target`. A busy extent or cluster gains nothing from a replacement.
+bool is_bottleneck(const Fleet& fleet, DiskId disk, const ReplicaSet& write_set,
+                   const ReplicaSet& target) {
+  const auto get_queue_length = [&](DiskId id) {
+    return std::max<int64_t>(fleet.get_disk(id).report.statistics.client_queue_length, 1);
+  };
+  bool has_faster_peer = false;
+  for (const DiskId other : target) {
+    const bool is_faster = get_queue_length(disk) >= kOutlierFactor * get_queue_length(other);
+    if (!contains_disk(write_set, other) && !is_faster) return false;
+    has_faster_peer |= contains_disk(write_set, other) && is_faster;
+  }
+  return has_faster_peer;
 }
 
 void evict_server(const MapState& state, DiskId disk, ExtentEntry& entry) {
@@ -124,8 +141,7 @@ Task<Result<void>> ReplicaReplacer::start_replacement(const ReplaceReplicaReques
   const bool is_busy =
       request.cause == ErrorCode::timeout || request.cause == ErrorCode::overloaded;
   const bool is_refusing = request.cause == ErrorCode::no_space ||
-                           request.cause == ErrorCode::io_error ||
-                           (!is_busy && request.is_persistent);
+                           request.cause == ErrorCode::io_error || request.is_persistent;
   if (is_writable && !is_refusing && !request.is_unreachable) co_return {};
   // No write set helps without a majority of `current`. After a power loss, the first servers to
   // return would otherwise be given every extent, and beside two hung disks a new target would
@@ -149,6 +165,10 @@ Task<Result<void>> ReplicaReplacer::start_replacement(const ReplaceReplicaReques
     target = EVAC_CO_TRY(co_await choose_set_with_space(request, observed, entry));
   } else {
     target = is_partition ? choose_reachable_set(entry, placement) : choose_set(entry, placement);
+  }
+  if (is_writable && is_busy && !request.is_unreachable &&
+      !(target && is_bottleneck(fleet, request.disk, entry.get_write_set(), *target))) {
+    co_return {};
   }
   if (!target && fleet.get_detector().has_unheard_disks())
     target.error().code = ErrorCode::unavailable;

@@ -9,6 +9,11 @@ namespace evac {
 /// must keep a write's slot and buffers until the device has completed it.
 class MonitoredDevice final : public ForwardingDevice {
  public:
+  struct ReadCounts {
+    uint64_t success_count = 0;
+    uint64_t failure_count = 0;
+  };
+
   using ForwardingDevice::ForwardingDevice;
 
   Task<Result<void>> read(uint64_t offset, Buffer destination) override;
@@ -21,6 +26,8 @@ class MonitoredDevice final : public ForwardingDevice {
   /// Returns the lowest latency, less the time for its transfer, of the reads and durable writes
   /// that have completed since the last call.
   std::optional<Duration> take_lowest_latency() { return std::exchange(lowest_latency_, {}); }
+  /// Returns the reads that have ended since the last call.
+  ReadCounts take_read_counts() { return std::exchange(read_counts_, {}); }
   Signal& get_request_signal() { return request_started_; }
 
  private:
@@ -35,6 +42,7 @@ class MonitoredDevice final : public ForwardingDevice {
   IntrusiveList<Request> requests_;
   uint64_t request_count_ = 0;
   std::optional<Duration> lowest_latency_;
+  ReadCounts read_counts_;
   Signal request_started_;
 };
 

@@ -79,6 +79,11 @@ Task<Result<std::unique_ptr<BlockStore>>> DiskOpener::open_disk(DiskSpecificatio
   while (!is_name_verified_) co_await name_verified_.wait();
   bool is_relocated = false;
   if (disk.superblock) {
+    // A drive that was reset or plugged in again can have another path.
+    if (const DiskRecord* record = find_record(disk.superblock->uuid);
+        is_added && record != nullptr && record->is_lost()) {
+      context_.survey.release_closed_disk(record->uuid);
+    }
     is_relocated = EVAC_CO_TRY(co_await check_disk_identity(path, *disk.superblock));
   } else {
     if (!is_added) EVAC_CO_TRY(co_await check_first_use(path, disk.device != nullptr));
@@ -239,8 +244,10 @@ Task<Result<std::vector<std::string>>> DiskOpener::update_used_paths(
     if (added_path && std::ranges::count(paths, *added_path) == 0) paths.push_back(*added_path);
     return encode_value(paths);
   };
-  co_return decode_value<Paths>(
-      EVAC_CO_TRY(co_await context_.state_directory.update_file(kPathFileName, update)));
+  const auto content = co_await context_.state_directory.update_file(kPathFileName, update);
+  // A fault of the state directory is none of the drive, so the opening is repeated.
+  if (!content) co_return make_error(ErrorCode::unavailable, "{}", content.error().message);
+  co_return decode_value<Paths>(*content);
 }
 
 Task<bool> DiskOpener::has_recorded_disk_moved(std::string path, std::optional<Uuid> uuid) {

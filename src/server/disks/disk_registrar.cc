@@ -63,21 +63,19 @@ Task<Result<void>> DiskRegistrar::start() {
 std::vector<DiskSpecification> DiskRegistrar::list_own_disks() const {
   std::vector<DiskSpecification> disks;
   std::set<std::string> paths;
+  const auto add_if_owned = [&](const DiskSpecification& disk, size_t default_index) {
+    const uint32_t shard_index = context_.survey.find_assigned_shard(disk.path).value_or(
+        default_index % options_.shard_count);
+    if (paths.insert(disk.path).second && shard_index == options_.shard_index)
+      disks.push_back(disk);
+  };
   for (size_t index = 0; index < options_.disks.size(); ++index) {
-    paths.insert(options_.disks[index].path);
-    if (index % options_.shard_count == options_.shard_index) {
-      disks.push_back(options_.disks[index]);
-    }
+    add_if_owned(options_.disks[index], index);
   }
   for (const DiskRecord& record : opener_.get_records().disks) {
-    if (record.shard_index % options_.shard_count == options_.shard_index &&
-        paths.insert(record.path).second) {
-      disks.push_back({.path = record.path});
-    }
+    add_if_owned({.path = record.path}, record.shard_index);
   }
-  for (const std::string& path : added_paths_) {
-    if (paths.insert(path).second) disks.push_back({.path = path});
-  }
+  for (const std::string& path : added_paths_) add_if_owned({.path = path}, options_.shard_index);
   return disks;
 }
 
@@ -130,6 +128,15 @@ Task<Result<DiskId>> DiskRegistrar::attach_disk(DiskSpecification specification,
       label = co_await context_.inspector->read_label(path);
   }
   if (store) {
+    for (const auto& hosted : shard_.disks.get_hosted_disks()) {
+      if (hosted->store->get_uuid() != (*store)->get_uuid()) continue;
+      // A dead disk is closed as soon as the map records its failure.
+      co_return make_error(
+          hosted->store->has_failed() ? ErrorCode::retry : ErrorCode::already_exists,
+          "the device holds {0}, which is still open; if that is stalled, run `evac disk fail {0}` "
+          "first",
+          hosted->id);
+    }
     disk->registration = describe_disk(specification, **store);
     if (DiskRegistration& registration = disk->registration;
         registration.map_revision != Revision::none && registration.position.timeline == Uuid()) {
@@ -140,8 +147,12 @@ Task<Result<DiskId>> DiskRegistrar::attach_disk(DiskSpecification specification,
     disk->registration.slot = label.slot;
     disk->store = std::move(*store);
     // If this instance ends before the answer arrives, the next one registers the disk.
-    if (is_added) added_paths_.insert(path);
+    if (is_added) {
+      added_paths_.insert(path);
+      context_.survey.assign_path(path, options_.shard_index);
+    }
   } else {
+    if (is_disk_absent(store.error())) context_.survey.record_closing(path);
     if (!is_added) disk->registration.foreign = opener_.find_foreign_disk(path);
     const bool is_recorded =
         std::ranges::count(opener_.get_records().disks, path, &DiskRecord::path) > 0;
@@ -217,6 +228,8 @@ Result<DiskId> DiskRegistrar::host_disk(PendingDisk& disk, DiskId id, Revision s
   attached_paths_.insert(disk.registration.path);
   shard_.directory.add_locations({{id, options_.advertised_address}});
   HostedDisk& hosted = shard_.disks.add_disk(id, std::move(disk.store), start_revision);
+  hosted.on_close =
+      std::bind_front(&DiskSurvey::record_closing, &context_.survey, disk.registration.path);
   hosted.maintenance.spawn(maintain_disk(shard_, hosted));
   hosted.maintenance.spawn(upgrade_disk_format(shard_.view, *hosted.store));
   return id;

@@ -20,6 +20,7 @@ void DiskSurvey::record_contents(const std::string& path, std::optional<Uuid> di
   const std::scoped_lock lock(mutex_);
   untried_paths_.erase(path);
   unknown_paths_.erase(path);
+  closed_paths_.erase(path);
   contents_[path] = disk;
   std::erase_if(claims_,
                 [&](const auto& claim) { return claim.second == path && claim.first != disk; });
@@ -57,6 +58,28 @@ bool DiskSurvey::may_hold_disk(Uuid disk, const std::string& excluded_path) cons
 std::string DiskSurvey::claim_disk(Uuid disk, const std::string& path) {
   const std::scoped_lock lock(mutex_);
   return claims_.try_emplace(disk, path).first->second;
+}
+
+void DiskSurvey::record_closing(const std::string& path) {
+  const std::scoped_lock lock(mutex_);
+  closed_paths_.insert(path);
+}
+
+void DiskSurvey::release_closed_disk(Uuid disk) {
+  const std::scoped_lock lock(mutex_);
+  const auto claim = claims_.find(disk);
+  if (claim != claims_.end() && closed_paths_.contains(claim->second)) claims_.erase(claim);
+}
+
+void DiskSurvey::assign_path(const std::string& path, uint32_t shard_index) {
+  const std::scoped_lock lock(mutex_);
+  assigned_shards_[path] = shard_index;
+}
+
+std::optional<uint32_t> DiskSurvey::find_assigned_shard(const std::string& path) const {
+  const std::scoped_lock lock(mutex_);
+  const auto found = assigned_shards_.find(path);
+  return found != assigned_shards_.end() ? std::optional(found->second) : std::nullopt;
 }
 
 bool DiskSurvey::start_formatting(const std::string& serial) {

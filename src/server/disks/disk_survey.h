@@ -34,6 +34,14 @@ class DiskSurvey {
   bool may_hold_disk(Uuid disk, const std::string& excluded_path) const;
   /// Returns the path at which the server uses `disk`, which is `path` if it is the first to ask.
   std::string claim_disk(Uuid disk, const std::string& path);
+  /// For a path whose disk the server no longer has open.
+  void record_closing(const std::string& path);
+  /// Lets another path claim `disk`, unless the disk is still open.
+  void release_closed_disk(Uuid disk);
+
+  /// Records that a shard has taken `path` at run time.
+  void assign_path(const std::string& path, uint32_t shard_index);
+  std::optional<uint32_t> find_assigned_shard(const std::string& path) const;
 
   /// Returns false while another device with that serial number, which may be empty, is being
   /// formatted. It can be another path of the same drive.
@@ -50,6 +58,8 @@ class DiskSurvey {
   std::set<std::string> unknown_paths_;
   std::map<std::string, std::optional<Uuid>> contents_;
   std::map<Uuid, std::string> claims_;
+  std::set<std::string> closed_paths_;
+  std::map<std::string, uint32_t> assigned_shards_;
   std::set<std::string> formatting_serials_;
 };
 

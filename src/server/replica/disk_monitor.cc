@@ -22,10 +22,12 @@ Task<void> DiskMonitor::run(Signal& report_changed) {
     // A single slow request and the end of a stall need a second opinion now.
     const bool is_settled =
         !is_stalled() && latest_latency_ <= kMinimumSlowServiceTime + service_time_;
-    if (device_.get_oldest_request() == 0 &&
-        (!is_settled || !co_await device_.get_request_signal().wait_for(kProbeInterval))) {
-      probes.spawn(probe_device());
+    // Reads can fail at a few bad sectors alone, so a busy disk is then probed too.
+    bool needs_probe = read_failure_time_ > 0s && probes.is_empty();
+    if (!needs_probe && device_.get_oldest_request() == 0) {
+      needs_probe = !is_settled || !co_await device_.get_request_signal().wait_for(kProbeInterval);
     }
+    if (needs_probe) probes.spawn(probe_device());
     co_await sleep_for(kTickInterval);
 
     const bool was_stalled = is_stalled();
@@ -48,7 +50,13 @@ void DiskMonitor::record_tick() {
   const bool is_waiting = oldest_request_ != 0 && oldest_request_ == previous_request;
   oldest_age_ = is_waiting ? oldest_age_ + kTickInterval : Duration(0);
   latest_latency_ = device_.take_lowest_latency().value_or(latest_latency_);
-  if (oldest_age_ >= kDeviceDeadline) service_time_ = latest_latency_ = kDeviceDeadline;
+  const MonitoredDevice::ReadCounts reads = device_.take_read_counts();
+  const bool is_failing =
+      reads.success_count == 0 && (reads.failure_count > 0 || read_failure_time_ > 0s);
+  read_failure_time_ = is_failing ? read_failure_time_ + kTickInterval : Duration(0);
+  if (std::max(oldest_age_, read_failure_time_) >= kDeviceDeadline) {
+    service_time_ = latest_latency_ = kDeviceDeadline;
+  }
   std::ranges::rotate(window_, window_.begin() + 1);
   window_.back() = std::max(oldest_age_, latest_latency_);
   if (is_stalled() && latest_latency_ >= kDeviceDeadline) return;
@@ -58,8 +66,9 @@ void DiskMonitor::record_tick() {
 /// A drive would answer a repeated offset from its cache.
 Task<void> DiskMonitor::probe_device() {
   const uint64_t page_count = device_.get_properties().size_bytes / kPageSize;
-  std::ignore = co_await device_.read(get_random().draw_below(page_count) * kPageSize,
-                                      Buffer::allocate(kPageSize));
+  const Result<void> result = co_await device_.read(get_random().draw_below(page_count) * kPageSize,
+                                                    Buffer::allocate(kPageSize));
+  if (!result && read_failure_time_ >= kDeviceDeadline) ++probe_error_count_;
 }
 
 Result<void> DiskMonitor::check_admission() const {
@@ -70,9 +79,9 @@ Result<void> DiskMonitor::check_admission() const {
 }
 
 Error DiskMonitor::make_stall_error() {
-  return {ErrorCode::timeout,
-          fmt::format("the disk is stalled: a device request exceeded deadline={}s",
-                      to_seconds(kDeviceDeadline))};
+  return {ErrorCode::timeout, fmt::format("the disk is stalled: a device request has waited, or "
+                                          "all reads have failed, for deadline={}s",
+                                          to_seconds(kDeviceDeadline))};
 }
 
 }  // namespace evac

@@ -36,9 +36,12 @@ class DiskMonitor {
   /// See StoreStatistics::service_time.
   Duration get_service_time() const { return service_time_; }
   /// True from when a device request passes kDeviceDeadline, until that request has ended and
-  /// another one has completed in time.
+  /// another one has completed in time. Also true while all reads have failed for that long.
   bool is_stalled() const { return service_time_ >= kDeviceDeadline; }
   uint64_t get_stall_count() const { return stall_count_; }
+  /// Returns the probes that have failed while read errors stalled the disk. The store then gets no
+  /// requests, and so counts no errors.
+  uint64_t get_probe_error_count() const { return probe_error_count_; }
   /// Fails with ErrorCode::timeout while the disk is stalled, and with ErrorCode::overloaded while
   /// it has more than kMaximumRequests.
   Result<void> check_admission() const;
@@ -54,6 +57,9 @@ class DiskMonitor {
   uint64_t oldest_request_ = 0;
   Duration oldest_age_{};
   Duration latest_latency_{};
+  /// The time since the first failed read that no successful one has followed.
+  Duration read_failure_time_{};
+  uint64_t probe_error_count_ = 0;
   /// For each of the latest ticks, the larger of `oldest_age_` and `latest_latency_`.
   std::array<Duration, kWindowTicks> window_{};
   Duration service_time_{};
