@@ -151,7 +151,9 @@ struct VolumeClient::State {
     volume.record.generation = status.generation;
     volume.record.settled_generation = status.settled_generation;
     volume.record.owner = status.owner;
-    volume.record.size_bytes = status.size_bytes;
+    if (std::exchange(volume.record.size_bytes, status.size_bytes) != status.size_bytes) {
+      volume.blocks->get_cache().require_revision(response.revision);
+    }
     for (const auto& [options, session] : volume.sessions) {
       session->observe_generation(status.generation);
       session->observe_owner(status.owner);
