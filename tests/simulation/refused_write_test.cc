@@ -104,6 +104,8 @@ TEST_F(RefusedWriteTest, WriteToASharedVolumeAfterTheFenceIsNotSentToALaggingSer
       fabric.block_link(controller.get_host(), get_holder().get_host());
       fabric.block_link(get_holder().get_host(), controller.get_host());
     }
+    // The fence does not wait for a server that is silent already.
+    co_await sleep_for(700ms);
     co_await fence_volume(gateway);
     EXPECT_THAT(co_await get_refusal(writer), testing::HasSubstr("refused"));
     get_server(entry.current[1]).stop_process(StopKind::kill);
