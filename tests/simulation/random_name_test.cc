@@ -151,7 +151,9 @@ class RandomNameTest : public ScriptedClusterTest, public testing::WithParamInte
             ? history_.get_state(volume->id) == VolumeState::deleting
             : history_.has_state_since(start, volume->id, command.new_name, command.new_state))
         << "a command has succeeded without its effect";
-    if (command.state == VolumeState::ready) {
+    // A rename to the same name releases nothing.
+    if (command.state == VolumeState::ready &&
+        (command.new_state != command.state || command.new_name != command.name)) {
       history_.end_access(volume->id, command.name, start, database.get_revision());
     }
     co_return {};
