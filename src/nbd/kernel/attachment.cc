@@ -105,7 +105,7 @@ Task<Result<std::shared_ptr<Volume>>> open_device_volume(VolumeClient& client,
 
 Task<Result<void>> serve_device(VolumeClient& client, VolumeHandle& volume,
                                 const AttachmentOptions& options, std::optional<uint32_t> index,
-                                std::string backend) {
+                                const std::string& backend) {
   auto [kernel_end, own_end] = EVAC_CO_TRY(create_socket_pair());
   if (index) {
     EVAC_CO_TRY(reconnect_device(*index, backend, kernel_end));
