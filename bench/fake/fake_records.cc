@@ -9,7 +9,7 @@ namespace evac::fake {
 void FakeRecords::apply_update(const HeartbeatRequest::Response& update) {
   if (!update.copies) return;
   revision_ = update.revision;
-  group_count_ = update.copies->disk_group_count;
+  grouping_ = {update.copies->disk_group_count, update.copies->has_shuffled_groups};
   for (const RecordCopy& copy : update.copies->records) records_[copy.key] = copy;
   if (update.is_snapshot) entries_.clear();
   for (const auto& [uuid, id] : ids_) {
@@ -34,8 +34,8 @@ DiskInventory FakeRecords::read_inventory(Uuid uuid) const {
   }
   const auto is_stored = [&](const std::string& key) {
     if (key.starts_with(kVolumePrefix)) return volumes.contains(*parse_volume_key(key));
-    return !key.starts_with(kDiskPrefix) || get_disk_group(*parse_disk_key(key), group_count_) ==
-                                                get_disk_group(inventory.id, group_count_);
+    return !key.starts_with(kDiskPrefix) ||
+           grouping_.get_group(*parse_disk_key(key)) == grouping_.get_group(inventory.id);
   };
   for (const auto& [key, copy] : records_) {
     if (is_stored(key)) inventory.records.push_back(copy);

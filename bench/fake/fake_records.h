@@ -18,7 +18,7 @@ class FakeRecords {
  private:
   std::map<Uuid, DiskId> ids_;
   Revision revision_ = Revision::none;
-  uint32_t group_count_ = 1;
+  DiskGrouping grouping_;
   std::map<std::string, RecordCopy> records_;
   /// Encoded, which takes a third of the memory.
   std::map<DiskId, boost::unordered_flat_map<ExtentId, std::string>> entries_;

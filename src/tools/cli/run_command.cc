@@ -170,8 +170,8 @@ Result<void> check_config(const Invocation& invocation, const RoleConfig& config
   if (config.certificates.empty() || std::filesystem::exists(config.certificates, ignored_error)) {
     EVAC_TRY(load_role_credentials(config));
   } else {
-    fmt::print(stderr, "evac: warning: certificates={} does not exist\n",
-               config.certificates.string());
+    print_diagnostic("evac: warning: certificates={} does not exist\n",
+                     config.certificates.string());
   }
   print_result(invocation, {{"name", config.name}},
                fmt::format("The configuration of {} is valid", config.name));

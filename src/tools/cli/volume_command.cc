@@ -108,8 +108,8 @@ Result<void> print_volume_uri(Invocation& invocation, ClusterSession& session,
     return std::unexpected(listing.error());
   } else {
     // Gateways serve known volumes without controllers.
-    fmt::print(stderr, "evac: warning: cannot check that volume '{}' exists: {}\n", options.name,
-               listing.error().message);
+    print_diagnostic("evac: warning: cannot check that volume '{}' exists: {}\n", options.name,
+                     listing.error().message);
   }
   const std::vector<std::string> arguments =
       make_nbd_arguments(session.get_config(), options.gateway_index,
