@@ -264,10 +264,18 @@ TEST_F(UnevenServerTest, RebuildProceedsWithoutTwoServersThatHoldHalfOfTheDisks)
     EVAC_CO_TRY(co_await change_disks(DiskAction::drain, list_other_servers(absent)));
     EVAC_CO_TRY(co_await change_disks(DiskAction::remove, list_other_servers(absent)));
     EVAC_CO_TRY(co_await create_filled_volume("scans", 1));
-    for (Machine* server : absent) server->stop_process(StopKind::kill);
+    co_await sleep_for(2s);
+    stop_running_servers();
+    const MapState state = load_map();
+    for (DiskSlot& slot : cluster.get_slots()) {
+      const std::string& host = cluster.get_servers()[slot.server_index].get_host();
+      const DiskRecord& disk = *state.list_server_disks(host).back();
+      if (disk.is_lost() && disk.path == slot.path) cluster.replace_disk(slot);
+    }
     replace_map();
+    co_await start_servers(list_other_servers(absent));
     const auto report = EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{}));
-    EXPECT_EQ(report.offline_disk_count, report.online_disk_count);
+    EXPECT_EQ(report.offline_disk_count, 4U);
     EXPECT_TRUE(report.incomplete_volumes.empty());
     co_return {};
   });

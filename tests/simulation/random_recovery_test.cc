@@ -43,6 +43,8 @@ class RandomRecoveryTest : public RecoveryFixture, public testing::WithParamInte
     co_await sleep_for(500ms);
     const MapState before = load_map();
 
+    if (is_extended() && stopped_servers_.empty())
+      EVAC_CO_TRY(co_await recover_from_three_servers());
     const double stop_probability = static_cast<double>(draw_below(3)) / 2;
     for (size_t index = 0; index < cluster.get_servers().size(); ++index) {
       if (draw_bool(stop_probability)) stop_server(index);
@@ -211,6 +213,20 @@ class RandomRecoveryTest : public RecoveryFixture, public testing::WithParamInte
                          restarts_controllers));
     if (restarts_controllers) return replace_map(std::move(image));
     database.restore_image(std::move(image));
+  }
+
+  /// The other servers then return, and the completion is interrupted.
+  Task<Result<void>> recover_from_three_servers() {
+    while (stopped_servers_.size() < kReplicaCount) stop_server(draw_server());
+    log_step("incomplete recovery");
+    replace_map();
+    EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{true}));
+    EVAC_CO_TRY(co_await check_blocks(/*allows_errors=*/true));
+    EVAC_CO_TRY(co_await rewrite_served_blocks());
+    while (!stopped_servers_.empty()) start_server(*stopped_servers_.begin());
+    co_await sleep_for(kStartTime);
+    co_await interrupt_reconciliation();
+    co_return {};
   }
 
   /// Any of these requests may fail.
