@@ -14,6 +14,7 @@ SUCCESS = -1
 INVALID_ARGUMENT = 0
 RETRY = 8
 PERMISSION_DENIED = 11
+OVERLOADED = 12
 
 
 def compute_crc32c(data: bytes) -> int:
@@ -47,6 +48,11 @@ def encode_header(method: int, body_size: int, body_checksum: int) -> bytes:
     return header + struct.pack("<I", compute_crc32c(header))
 
 
+def encode_request(method: int, *fields: int | str | bytes) -> bytes:
+    body = encode_fields(*fields)
+    return encode_header(method, len(body), compute_crc32c(body)) + body
+
+
 def create_tls_context(authority_directory: Path, identity: Path | None) -> ssl.SSLContext:
     """Trusts the authority of `authority_directory`, and presents the certificate of `identity`."""
     context = ssl.create_default_context(cafile=authority_directory / "ca-cert.pem")
@@ -73,8 +79,12 @@ class RpcConnection:
         self._send_bytes(encode_header(method, body_size, body_checksum))
 
     def send_request(self, method: int, *fields: int | str | bytes) -> None:
-        body = encode_fields(*fields)
-        self._send_bytes(encode_header(method, len(body), compute_crc32c(body)) + body)
+        self._send_bytes(encode_request(method, *fields))
+
+    def call_concurrently(self, requests: list[tuple]) -> list[int]:
+        """Each request is a method and its fields. Returns the statuses in order of arrival."""
+        self._send_bytes(b"".join(encode_request(*request) for request in requests))
+        return [self.receive_status() for _ in requests]
 
     def _send_bytes(self, data: bytes) -> None:
         self._stream.write(data)

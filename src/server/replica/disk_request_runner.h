@@ -1,7 +1,9 @@
 #pragma once
 
 #include "net/rpc/rpc_server.h"
+#include "protocol/access.h"
 #include "protocol/range_messages.h"
+#include "server/replica/view_wait.h"
 #include "server/shard_state.h"
 
 namespace evac {
@@ -21,14 +23,17 @@ class DiskRequestRunner {
   void add_method(Object& object,
                   Task<Result<Response>> (Object::*method)(const Request&, PeerParameter...)) {
     server_.add_handler<Request>(
-        [this, &object, method](const Request& request, PeerParameter... peer) {
-          return await_handler<Response>(shard_.disks.find_disk(request.header.disk),
-                                         count_blocks(request),
-                                         std::bind_front(method, &object, request, peer...));
+        [this, &object, method](const Request& request, const RpcServer::Peer& peer) {
+          return await_handler<Response>(
+              request.header, *peer, count_blocks(request),
+              std::bind_front(method, &object, request, static_cast<PeerParameter>(peer)...));
         });
   }
 
  private:
+  /// The part of a disk's requests that the certificates of one client or reader may hold.
+  static constexpr size_t kMaximumShare = DiskMonitor::kMaximumRequests / 2;
+
   /// Returns how many blocks of memory a request can hold. An invalid count is refused later.
   static size_t count_blocks(const auto& /*request*/) { return 1; }
   static size_t count_blocks(const WriteRangeRequest& request) {
@@ -42,11 +47,23 @@ class DiskRequestRunner {
 
   template <typename Response>
   struct Call {
-    Call(std::shared_ptr<HostedDisk> target, size_t block_count)
-        : disk(std::move(target)), request(disk->monitor, block_count) {}
+    Call(std::shared_ptr<HostedDisk> target, size_t count, size_t* client_share)
+        : disk(std::move(target)),
+          request(disk->monitor, count),
+          block_count(count),
+          share(client_share) {
+      if (share != nullptr) *share += block_count;
+    }
+    Call(const Call&) = delete;
+    ~Call() {
+      if (share != nullptr) *share -= block_count;
+    }
 
     std::shared_ptr<HostedDisk> disk;
     DiskMonitor::Request request;
+    size_t block_count;
+    /// Null unless the sender is restricted.
+    size_t* share;
     std::optional<Result<Response>> response;
   };
 
@@ -57,11 +74,21 @@ class DiskRequestRunner {
   }
 
   template <typename Response, typename Handler>
-  Task<Result<Response>> await_handler(std::shared_ptr<HostedDisk> disk, size_t block_count,
-                                       Handler handler) {
+  Task<Result<Response>> await_handler(const ReplicaHeader& header, const RpcPeer& peer,
+                                       size_t block_count, Handler handler) {
+    // The revisions may not exist, so the request does not count for the disk while it waits.
+    EVAC_CO_TRY(co_await wait_for_view(shard_, header));
+    const std::shared_ptr<HostedDisk> disk = shard_.disks.find_disk(header.disk);
     if (disk == nullptr) co_return co_await handler();
+    size_t* share =
+        is_restricted(peer.identity) ? &shares_[peer.identity->name][disk->id] : nullptr;
+    if (share != nullptr && *share + block_count > kMaximumShare) {
+      EVAC_CO_TRY(disk->monitor.check_admission());
+      co_return make_error(ErrorCode::overloaded, "client name={} exceeds request_count={} on {}",
+                           peer.identity->name, kMaximumShare, disk->id);
+    }
     const uint64_t stall_count = disk->monitor.get_stall_count();
-    const auto call = std::make_shared<Call<Response>>(disk, block_count);
+    const auto call = std::make_shared<Call<Response>>(disk, block_count, share);
     handlers_.spawn(run_handler(call, std::move(handler)));
     co_await call->request.changed.wait();
     // Tables do not wait for the writes from before a stall, so these must never be acknowledged.
@@ -71,6 +98,8 @@ class DiskRequestRunner {
 
   ShardState& shard_;
   RpcServer& server_;
+  /// The blocks of the requests in progress, by certificate name and disk.
+  std::map<std::string, std::map<DiskId, size_t>> shares_;
   TaskScope handlers_;
 };
 

@@ -10,8 +10,10 @@
 #include "server/replica/block_settler.h"
 #include "server/replica/last_copy.h"
 #include "server/replica/name_check.h"
+#include "server/replica/offer_confirmation.h"
 #include "server/replica/refusal_record.h"
 #include "server/replica/scrubber.h"
+#include "server/replica/view_wait.h"
 #include "server/replica/write_rules.h"
 #include "server/replica/writer_check.h"
 
@@ -101,23 +103,10 @@ Result<void> ReplicaService::validate_blocks(uint32_t first_index, size_t block_
 
 Task<Result<ReplicaService::Target>> ReplicaService::admit_request(const ReplicaHeader& header,
                                                                    const RpcPeer* peer) {
-  // A shard that stored data for a name that it has yet to learn would serve it to the former name.
-  if (!check_volume_name(shard_.view, header) &&
-      !co_await shard_.view.wait_for_revision(header.volume_name->revision)) {
-    co_return make_error(ErrorCode::unavailable, "map revision={} is behind name revision={}",
-                         shard_.view.get_revision(), header.volume_name->revision);
-  }
+  EVAC_CO_TRY(co_await wait_for_view(shard_, header));
   Target target{EVAC_CO_TRY(find_serving_disk(header.disk)), header.extent, nullptr, header.epoch};
-  while (true) {
-    const auto found = target.disk->replicas.find(header.extent);
-    target.replica = found != target.disk->replicas.end() ? found->second : nullptr;
-    const bool is_behind = !target.replica || target.replica->entry.epoch < header.epoch;
-    if (!is_behind || shard_.view.get_revision() >= header.map_revision) break;
-    if (!co_await shard_.view.wait_for_revision(header.map_revision)) {
-      co_return make_error(ErrorCode::retry, "map revision={} is behind request revision={}",
-                           shard_.view.get_revision(), header.map_revision);
-    }
-  }
+  const auto found = target.disk->replicas.find(header.extent);
+  if (found != target.disk->replicas.end()) target.replica = found->second;
   // A former replica answers with the newer entry, which is also for the volume's users only.
   if (peer != nullptr && is_restricted(peer->identity) &&
       (target.replica || target.disk->redirects.contains(header.extent))) {
@@ -402,39 +391,46 @@ Task<Result<WriteBlockRequest::Response>> ReplicaService::store_blocks(
 
 Task<Result<OfferEntryRequest::Response>> ReplicaService::offer_entry(
     const OfferEntryRequest& request, const RpcServer::Peer& peer) {
-  const ReplicaHeader& header = request.header;
-  const std::shared_ptr<HostedDisk> disk = EVAC_CO_TRY(find_serving_disk(header.disk));
-  const std::string* name = shard_.view.find_volume_name(header.extent.volume);
-  if (name != nullptr) {
-    EVAC_CO_TRY(check_volume_access(peer->identity, *name));
+  if (!is_restricted(peer->identity)) co_return accept_offer(request);
+  const std::string* name = shard_.view.find_volume_name(request.header.extent.volume);
+  if (name == nullptr) {
+    co_return make_error(ErrorCode::retry, "the volume of extent={} has to come from the map",
+                         request.header.extent);
   }
+  EVAC_CO_TRY(check_volume_access(peer->identity, *name));
+  const OfferEntryRequest confirmed = EVAC_CO_TRY(co_await confirm_offer(shard_, request));
+  co_return accept_offer(confirmed);
+}
+
+Result<OfferEntryRequest::Response> ReplicaService::accept_offer(const OfferEntryRequest& request) {
+  const ReplicaHeader& header = request.header;
+  const std::shared_ptr<HostedDisk> disk = EVAC_TRY(find_serving_disk(header.disk));
   // An entry that is not newer than the view could create a replica again that the map has dropped.
   if (get_now() < shard_.view.get_advance_time() + kMapOutageTimeout ||
-      header.map_revision <= shard_.view.get_revision() ||
-      (name == nullptr && is_restricted(peer->identity))) {
-    co_return make_error(ErrorCode::retry, "the entry of extent={} has to come from the map",
-                         header.extent);
+      header.map_revision <= shard_.view.get_revision()) {
+    return make_error(ErrorCode::retry, "the entry of extent={} has to come from the map",
+                      header.extent);
   }
   if (request.entry.epoch != header.epoch || !request.entry.has_member(disk->id)) {
-    co_return make_error(ErrorCode::invalid_argument, "the entry does not name {} at epoch={}",
-                         disk->id, header.epoch);
+    return make_error(ErrorCode::invalid_argument, "the entry does not name {} at epoch={}",
+                      disk->id, header.epoch);
   }
   // An offer lacks the volume's generation, so a former writer must still need a member that the
   // latest writer's reads have fenced.
   if (const auto found = disk->replicas.find(header.extent);
       found != disk->replicas.end() &&
       !share_majority(request.entry.current, found->second->entry.current)) {
-    co_return make_error(ErrorCode::retry, "the cutover of extent={} has to come from the map",
-                         header.extent);
+    return make_error(ErrorCode::retry, "the cutover of extent={} has to come from the map",
+                      header.extent);
   }
   if (has_former_membership(*disk, header.extent, request.entry)) {
-    co_return make_error(ErrorCode::retry, "the rejoin of extent={} has to come from the map",
-                         header.extent);
+    return make_error(ErrorCode::retry, "the rejoin of extent={} has to come from the map",
+                      header.extent);
   }
   disk->apply_entry(header.extent, request.entry, header.map_revision, true);
   Replica& replica = *disk->replicas.at(header.extent);
   replica.offer_revision = std::max(replica.offer_revision, header.map_revision);
-  co_return OfferEntryRequest::Response{};
+  return OfferEntryRequest::Response{};
 }
 
 Task<Result<GetTableRequest::Response>> ReplicaService::get_table(const GetTableRequest& request,

@@ -57,6 +57,7 @@ class ReplicaService {
   Task<Result<AcceptBlockRequest::Response>> accept_block(const AcceptBlockRequest& request);
   Task<Result<OfferEntryRequest::Response>> offer_entry(const OfferEntryRequest& request,
                                                         const RpcServer::Peer& peer);
+  Result<OfferEntryRequest::Response> accept_offer(const OfferEntryRequest& request);
   Task<Result<GetTableRequest::Response>> get_table(const GetTableRequest& request,
                                                     const RpcServer::Peer& peer);
   Task<Result<FetchBlocksRequest::Response>> fetch_blocks(const FetchBlocksRequest& request,
