@@ -13,6 +13,25 @@ size_t get_shared_part(size_t used_bytes) {
 }  // namespace
 
 bool MemoryBudget::try_acquire(size_t byte_count) {
+  if (!try_subtract(byte_count)) return false;
+  if (parent_ == nullptr || parent_->try_subtract(byte_count)) return true;
+  free_bytes_ += byte_count;
+  return false;
+}
+
+void MemoryBudget::release_bytes(size_t byte_count) {
+  free_bytes_ += byte_count;
+  if (parent_ != nullptr) parent_->free_bytes_ += byte_count;
+}
+
+MemoryBudget& MemoryBudget::get_share(const std::string& client_name) {
+  const std::lock_guard lock(mutex_);
+  std::unique_ptr<MemoryBudget>& share = shares_[client_name];
+  if (!share) share = std::make_unique<MemoryBudget>(kShareBytes, this);
+  return *share;
+}
+
+bool MemoryBudget::try_subtract(size_t byte_count) {
   size_t free_bytes = free_bytes_;
   while (free_bytes >= byte_count) {
     if (free_bytes_.compare_exchange_weak(free_bytes, free_bytes - byte_count)) return true;

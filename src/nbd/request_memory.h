@@ -2,7 +2,9 @@
 
 #include <atomic>
 #include <functional>
+#include <map>
 #include <memory>
+#include <mutex>
 
 #include "base/ids.h"
 #include "runtime/signal.h"
@@ -17,14 +19,25 @@ inline constexpr size_t kReservedConnectionMemory = 4 * kMiB + kBlockSize;
 /// The memory from which all connections of a gateway take what exceeds their reservations.
 class MemoryBudget {
  public:
-  explicit MemoryBudget(size_t byte_count = 512 * kMiB) : free_bytes_(byte_count) {}
+  static constexpr size_t kShareBytes = 128 * kMiB;
 
-  /// Both are thread-safe.
+  explicit MemoryBudget(size_t byte_count = 512 * kMiB, MemoryBudget* parent = nullptr)
+      : free_bytes_(byte_count), parent_(parent) {}
+
+  /// All three are thread-safe.
   bool try_acquire(size_t byte_count);
-  void release_bytes(size_t byte_count) { free_bytes_ += byte_count; }
+  void release_bytes(size_t byte_count);
+  /// Returns the budget through which the connections of `client_name` take at most kShareBytes of
+  /// this one. It lives as long as this one.
+  MemoryBudget& get_share(const std::string& client_name);
 
  private:
+  bool try_subtract(size_t byte_count);
+
   std::atomic<size_t> free_bytes_;
+  MemoryBudget* parent_;
+  std::mutex mutex_;
+  std::map<std::string, std::unique_ptr<MemoryBudget>> shares_;
 };
 
 /// Accounts for the memory of one connection. It must outlive its permits.

@@ -6,6 +6,7 @@
 #include "base/log.h"
 #include "nbd/negotiation.h"
 #include "net/tcp.h"
+#include "protocol/access.h"
 #include "runtime/event_loop_thread.h"
 
 namespace evac::nbd {
@@ -133,7 +134,10 @@ class Server::Worker {
       co_return owner.adopt_connection(std::move(connection));
     }
     const FileDescriptor& socket = connection->socket.get_socket();
-    SessionContext context{[&] { return has_peer_shut_down(socket); }, server_.memory_budget_,
+    std::shared_ptr<MemoryBudget> budget = server_.memory_budget_;
+    const auto identity = connection->negotiation.get_stream().get_peer_identity();
+    if (is_restricted(identity)) budget = {budget, &budget->get_share(identity->name)};
+    SessionContext context{[&] { return has_peer_shut_down(socket); }, std::move(budget),
                            [&] { return get_send_progress(socket); },
                            std::move((*selection)->write_order)};
     const Result<void> result =
