@@ -45,7 +45,8 @@ Task<void> ensure_cluster(MapCache& cache, const ControllerOptions& options) {
 class Controller {
  public:
   Controller(Network& network, MapStore& store, const ControllerOptions& options,
-             const ConnectionThreadOptions* thread_options, Revision revision_base)
+             const ConnectionThreadOptions* thread_options, Revision revision_base,
+             std::shared_ptr<AuditQueues> audit_queues)
       : options_(options),
         network_(network),
         thread_options_(thread_options),
@@ -69,7 +70,7 @@ class Controller {
         status_service_(state_, *server_, options, volume_usage_service_),
         revocation_service_(state_, *server_, options, status_service_.get_processes()),
         key_service_(state_, *server_, revocation_service_, options.state_directory, options.name),
-        audit_service_(state_, *server_) {}
+        audit_service_(state_, *server_, std::move(audit_queues)) {}
   /// The handlers' tasks refer to the services, so they end first.
   ~Controller() {
     threads_.reset();
@@ -139,8 +140,10 @@ class Controller {
 
 Task<Error> run_controller(Network& network, MapStore& store, ControllerOptions options,
                            const ConnectionThreadOptions* threads) {
+  const auto audit_queues = std::make_shared<AuditQueues>();
   for (Result<Revision> revision_base = Revision::none;;) {
-    revision_base = co_await Controller(network, store, options, threads, *revision_base).run();
+    revision_base =
+        co_await Controller(network, store, options, threads, *revision_base, audit_queues).run();
     if (!revision_base) co_return revision_base.error();
   }
 }

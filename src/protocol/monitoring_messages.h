@@ -122,6 +122,8 @@ struct ListVolumeStatisticsRequest {
 
 struct AuditRecord {
   static constexpr size_t kPositionalFieldCount = 8;
+  /// The `error` of a command that is running, or whose controller ended during it.
+  static constexpr const char* kUnknownOutcome = "outcome unknown";
 
   /// When the request arrived, by the clock of a controller.
   WallTime time;

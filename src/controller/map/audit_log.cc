@@ -24,46 +24,91 @@ void truncate_text(std::string& text, size_t maximum_size) {
   if (text.size() > maximum_size) text.replace(maximum_size, std::string::npos, "...");
 }
 
-}  // namespace
-
-AuditLog::AuditLog(MapCache& cache, size_t maximum_record_count)
-    : cache_(cache), maximum_record_count_(maximum_record_count) {
-  committer_.spawn(commit_records());
-}
-
-void AuditLog::append_record(AuditClass audit_class, AuditRecord record) {
+void truncate_record(AuditRecord& record) {
   for (std::string* name : {&record.client, &record.via, &record.volume}) {
     truncate_text(*name, kMaximumNameSize);
   }
   for (std::string* text : {&record.details, &record.error}) truncate_text(*text, kMaximumTextSize);
-  // The repetitions that are dropped have equal keys, on all controllers.
-  const bool is_unique = audit_class == AuditClass::command && record.error.empty();
+}
+
+/// Unless `is_unique`, the repetitions within a minute have equal keys, on all controllers.
+std::string make_key(AuditClass audit_class, const AuditRecord& record, bool is_unique) {
   const WallTime key_time =
       is_unique ? record.time : std::chrono::floor<std::chrono::minutes>(record.time);
-  const std::string key = fmt::format(
-      "{}{:016x}{:016x}{:d}", make_key_prefix(audit_class), key_time.time_since_epoch().count(),
-      record.request_hash ^ std::hash<std::string>()(record.client), record.error.empty());
-  auto& queue = queues_[std::to_underlying(audit_class)];
-  if (queue.contains(key) || cache_.get_state().find_stored_value(key) != nullptr) return;
-  log_message(LogLevel::info, "audit: client={} via={} action={} volume={} details={} error={}",
-              record.client, record.via, record.action, record.volume, record.details,
-              record.error);
-  if (queue.size() >= maximum_record_count_) return;
-  queue[key] = *encode_record(key, record).value;
+  return fmt::format("{}{:016x}{:016x}{:d}", make_key_prefix(audit_class),
+                     key_time.time_since_epoch().count(),
+                     record.request_hash ^ std::hash<std::string>()(record.client),
+                     is_unique || record.error.empty());
+}
+
+std::string format_request(const AuditRecord& record) {
+  return fmt::format("client={} via={} action={} volume={} details={}", record.client, record.via,
+                     record.action, record.volume, record.details);
+}
+
+}  // namespace
+
+AuditLog::AuditLog(MapCache& cache, size_t maximum_record_count,
+                   std::shared_ptr<AuditQueues> queues)
+    : cache_(cache), maximum_record_count_(maximum_record_count), queues_(std::move(queues)) {
+  committer_.spawn(commit_records());
+}
+
+void AuditLog::enqueue_record(AuditClass audit_class, const std::string& key,
+                              const AuditRecord& record) {
+  auto& queue = get_queue(audit_class);
+  if (queue.size() >= maximum_record_count_ && !queue.contains(key)) return;
+  queue[key] = encode_record(key, record).value;
   appended_.notify_all();
 }
 
+void AuditLog::begin_command(AuditRecord record) {
+  truncate_record(record);
+  log_message(LogLevel::info, "command started: {}", format_request(record));
+  record.error = AuditRecord::kUnknownOutcome;
+  enqueue_record(AuditClass::command, make_key(AuditClass::command, record, true), record);
+}
+
+void AuditLog::end_command(AuditClass audit_class, AuditRecord record) {
+  truncate_record(record);
+  if (!record.error.empty()) {
+    // A failure has another key. The retries during an outage of the map must not fill the queue.
+    auto& queue = get_queue(AuditClass::command);
+    const std::string key = make_key(AuditClass::command, record, true);
+    queue[key].reset();
+    if (is_failing_ && cache_.get_state().find_stored_value(key) == nullptr) queue.erase(key);
+    appended_.notify_all();
+  }
+  append_record(audit_class, std::move(record));
+}
+
+void AuditLog::append_record(AuditClass audit_class, AuditRecord record) {
+  truncate_record(record);
+  const bool is_unique = audit_class == AuditClass::command && record.error.empty();
+  const std::string key = make_key(audit_class, record, is_unique);
+  if (!is_unique && (get_queue(audit_class).contains(key) ||
+                     cache_.get_state().find_stored_value(key) != nullptr)) {
+    return;
+  }
+  log_message(LogLevel::info, "audit: {} error={}", format_request(record), record.error);
+  enqueue_record(audit_class, key, record);
+}
+
 Task<void> AuditLog::wait_for_commands() {
-  const auto& queue = queues_[std::to_underlying(AuditClass::command)];
-  if (queue.empty()) co_return;
-  const std::string last_key = queue.rbegin()->first;
-  while (!is_failing_ && queue.contains(last_key)) co_await commit_ended_.wait();
+  if (is_failing_) co_return;
+  const auto& queue = get_queue(AuditClass::command);
+  const auto changes = queue;
+  const auto is_pending = [&](const auto& change) {
+    const auto queued = queue.find(change.first);
+    return queued != queue.end() && *queued == change;
+  };
+  while (!is_failing_ && std::ranges::any_of(changes, is_pending)) co_await commit_ended_.wait();
 }
 
 Task<void> AuditLog::commit_records() {
   while (true) {
-    const auto audit_class = std::ranges::find_if(
-        kClasses, [&](AuditClass value) { return !queues_[std::to_underlying(value)].empty(); });
+    const auto audit_class =
+        std::ranges::find_if(kClasses, [&](AuditClass value) { return !get_queue(value).empty(); });
     if (audit_class == kClasses.end()) {
       co_await appended_.wait();
       continue;
@@ -79,24 +124,29 @@ Task<void> AuditLog::commit_records() {
       co_await sleep_for(kRetryDelay);
       continue;
     }
+    auto& queue = get_queue(*audit_class);
     for (const KeyValue& change : changes) {
-      queues_[std::to_underlying(*audit_class)].erase(change.key);
+      const auto queued = queue.find(change.key);
+      if (queued != queue.end() && queued->second == change.value) queue.erase(queued);
     }
-    co_await appended_.wait_until(get_now() + kAccessCommitInterval, [&] {
-      return !queues_[std::to_underlying(AuditClass::command)].empty();
-    });
+    co_await appended_.wait_until(get_now() + kAccessCommitInterval,
+                                  [&] { return !get_queue(AuditClass::command).empty(); });
   }
 }
 
 std::vector<KeyValue> AuditLog::list_changes(AuditClass audit_class, const MapState& state) const {
   std::vector<KeyValue> changes;
-  const auto& queue = queues_[std::to_underlying(audit_class)];
+  const auto& queue = get_queue(audit_class);
   for (const auto& [key, value] : queue) {
     if (changes.size() == kRecordsPerTransaction) break;
     changes.push_back({key, value});
   }
   const auto stored = state.list_stored_values(make_key_prefix(audit_class));
-  size_t record_count = std::ranges::distance(stored) + changes.size();
+  size_t record_count = std::ranges::distance(stored);
+  for (const KeyValue& change : changes) {
+    if (change.value) ++record_count;
+    if (state.find_stored_value(change.key) != nullptr) --record_count;
+  }
   for (const auto& [key, value] : stored) {
     if (record_count-- <= maximum_record_count_) break;
     if (changes.size() == Transaction::kMaximumSize) break;
@@ -106,33 +156,43 @@ std::vector<KeyValue> AuditLog::list_changes(AuditClass audit_class, const MapSt
 }
 
 std::vector<AuditRecord> AuditLog::list_records() const {
-  std::vector<AuditRecord> attempts;
-  const auto add_attempts = [&](const auto& values) {
-    for (const auto& [key, value] : values) {
-      Result<AuditRecord> record = decode_record<AuditRecord>(value);
-      if (record) attempts.push_back(*std::move(record));
-    }
-  };
+  std::vector<std::pair<AuditRecord, AuditClass>> attempts;
   for (const AuditClass audit_class : kClasses) {
-    add_attempts(cache_.get_state().list_stored_values(make_key_prefix(audit_class)));
-    add_attempts(queues_[std::to_underlying(audit_class)]);
+    const auto add_attempt = [&](const std::string& value) {
+      Result<AuditRecord> record = decode_record<AuditRecord>(value);
+      if (record) attempts.emplace_back(*std::move(record), audit_class);
+    };
+    const auto& queue = get_queue(audit_class);
+    const auto stored = cache_.get_state().list_stored_values(make_key_prefix(audit_class));
+    for (const auto& [key, value] : stored) {
+      if (!queue.contains(key)) add_attempt(value);
+    }
+    for (const auto& [key, value] : queue) {
+      if (value) add_attempt(*value);
+    }
   }
-  std::ranges::sort(attempts, {}, &AuditRecord::time);
+  std::ranges::sort(attempts, {}, [](const auto& attempt) { return attempt.first.time; });
 
   std::vector<AuditRecord> records;
   std::map<std::string, size_t> latest_indices;
-  for (AuditRecord& attempt : attempts) {
+  size_t latest_command_index = 0;
+  for (auto& [attempt, audit_class] : attempts) {
+    const bool is_successful_command = audit_class == AuditClass::command && attempt.error.empty();
     const auto [latest, is_first] = latest_indices.try_emplace(attempt.client);
-    if (!is_first) {
-      AuditRecord& previous = records[latest->second];
-      if (previous.request_hash == attempt.request_hash &&
-          attempt.time < previous.time + kRetryWindow) {
-        if (!previous.error.empty()) previous.error = std::move(attempt.error);
-        continue;
-      }
+    AuditRecord* previous = is_first ? nullptr : &records[latest->second];
+    // The command between them can have undone the first one.
+    const bool is_repeated = previous != nullptr && previous->error.empty() &&
+                             is_successful_command && latest_command_index > latest->second;
+    if (previous == nullptr || is_repeated || previous->request_hash != attempt.request_hash ||
+        attempt.time >= previous->time + kRetryWindow) {
+      latest->second = records.size();
+      records.push_back(std::move(attempt));
+    } else if (attempt.error.empty() ||
+               (!previous->error.empty() && previous->error != AuditRecord::kUnknownOutcome)) {
+      previous->error = std::move(attempt.error);
     }
-    latest->second = records.size();
-    records.push_back(std::move(attempt));
+    if (is_successful_command)
+      latest_command_index = std::max(latest_command_index, latest->second);
   }
   return records;
 }

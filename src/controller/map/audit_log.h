@@ -10,6 +10,9 @@ namespace evac {
 /// Each class has its own limit of records, so that programs cannot displace operators' commands.
 enum class AuditClass : uint8_t { command = 0, access = 1 };
 
+/// By AuditClass: the changes of keys that are not known to be committed. No value is a deletion.
+using AuditQueues = std::array<std::map<std::string, std::optional<std::string>>, 2>;
+
 /// Keeps the latest audit records in the map, one in each key. Records wait in memory while the map
 /// cannot change, and are also written to the process's log.
 class AuditLog {
@@ -17,25 +20,33 @@ class AuditLog {
   /// Of each class, in the map and again in memory.
   static constexpr size_t kMaximumRecordCount = 20'000;
 
-  explicit AuditLog(MapCache& cache, size_t maximum_record_count = kMaximumRecordCount);
+  /// `queues` can come from the log of an earlier `cache`.
+  explicit AuditLog(MapCache& cache, size_t maximum_record_count = kMaximumRecordCount,
+                    std::shared_ptr<AuditQueues> queues = std::make_shared<AuditQueues>());
 
+  /// Appends `record` with an unknown outcome, until `end_command` replaces it.
+  void begin_command(AuditRecord record);
+  void end_command(AuditClass audit_class, AuditRecord record);
   /// Repetitions within a minute are dropped, except those of a successful command.
   void append_record(AuditClass audit_class, AuditRecord record);
   /// Waits until the commands appended so far are in the map, unless a commit fails.
   Task<void> wait_for_commands();
   /// Oldest first. The retries of a request appear once, with the outcome of the last one, or
-  /// as a success if one has succeeded.
+  /// as a success if one has succeeded. A repetition after another successful command is no retry.
   std::vector<AuditRecord> list_records() const;
 
  private:
+  auto& get_queue(AuditClass audit_class) const {
+    return queues_->at(std::to_underlying(audit_class));
+  }
+  void enqueue_record(AuditClass audit_class, const std::string& key, const AuditRecord& record);
   Task<void> commit_records();
   /// Returns the next records to store, and the deletions of those that they displace.
   std::vector<KeyValue> list_changes(AuditClass audit_class, const MapState& state) const;
 
   MapCache& cache_;
   size_t maximum_record_count_;
-  /// By AuditClass: the keys and values that are not known to be committed.
-  std::array<std::map<std::string, std::string>, 2> queues_;
+  std::shared_ptr<AuditQueues> queues_;
   bool is_failing_ = false;
   Signal appended_;
   Signal commit_ended_;

@@ -2,11 +2,14 @@
 
 #include "controller/services/audit_description.h"
 #include "controller/services/session_table.h"
+#include "protocol/access.h"
 
 namespace evac {
 
-AuditService::AuditService(ControllerState& controller, RpcServer& server)
-    : controller_(controller), log_(controller.cache) {
+AuditService::AuditService(ControllerState& controller, RpcServer& server,
+                           std::shared_ptr<AuditQueues> queues)
+    : controller_(controller),
+      log_(controller.cache, AuditLog::kMaximumRecordCount, std::move(queues)) {
   server.add_method(*this, &AuditService::append_audit);
   server.add_method(*this, &AuditService::list_audit);
   server.set_interceptor(
@@ -35,6 +38,12 @@ Task<Result<Encoder>> AuditService::record_request(AuditClass audit_class, const
                                                    const RpcServer::Peer& peer,
                                                    Task<Result<Encoder>> handling) {
   AuditRecord record = make_record(*peer, frame.method, frame.body);
+  const bool is_command =
+      audit_class == AuditClass::command && check_method_access(*peer, frame.method);
+  if (is_command) {
+    log_.begin_command(record);
+    co_await log_.wait_for_commands();
+  }
   Result<Encoder> response = co_await handling;
   if (!response) {
     const ErrorCode code = response.error().code;
@@ -43,8 +52,12 @@ Task<Result<Encoder>> AuditService::record_request(AuditClass audit_class, const
     if (code == ErrorCode::permission_denied) audit_class = AuditClass::access;
     record.error = response.error().message;
   }
-  log_.append_record(audit_class, std::move(record));
-  if (response && audit_class == AuditClass::command) co_await log_.wait_for_commands();
+  if (is_command) {
+    log_.end_command(audit_class, std::move(record));
+    co_await log_.wait_for_commands();
+  } else {
+    log_.append_record(audit_class, std::move(record));
+  }
   co_return response;
 }
 

@@ -6,10 +6,10 @@
 namespace evac {
 
 /// Records who has opened a volume or run a command, around all handlers of a server. It never
-/// changes the response to a request, and delays only that to a successful command.
+/// changes the response to a request, and delays only commands.
 class AuditService {
  public:
-  AuditService(ControllerState& controller, RpcServer& server);
+  AuditService(ControllerState& controller, RpcServer& server, std::shared_ptr<AuditQueues> queues);
 
  private:
   Task<Result<Encoder>> record_request(AuditClass audit_class, const Frame& frame,

@@ -10,6 +10,11 @@ struct AuditOptions {
   std::optional<Duration> maximum_age;
 };
 
+std::string format_outcome(const AuditRecord& record) {
+  if (record.error.empty()) return "ok";
+  return record.error == AuditRecord::kUnknownOutcome ? record.error : "failed: " + record.error;
+}
+
 Result<void> list_audit(Invocation& invocation, ClusterSession& session,
                         const AuditOptions& options) {
   Json document = Json::array();
@@ -28,8 +33,7 @@ Result<void> list_audit(Invocation& invocation, ClusterSession& session,
                         {"details", record.details},
                         {"error", record.error.empty() ? Json() : Json(record.error)}});
     rows.push_back({time, record.client, record.via, record.action, record.volume,
-                    fmt::format("{:.60}", record.details),
-                    record.error.empty() ? "ok" : "failed: " + record.error});
+                    fmt::format("{:.60}", record.details), format_outcome(record)});
   }
   print_result(invocation, document, format_table(rows));
   return {};
