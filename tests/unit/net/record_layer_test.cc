@@ -216,6 +216,30 @@ TEST_F(RecordLayerTest, ReturnsNothingOfAChangedReplayedOrReorderedRecord) {
   }
 }
 
+TEST_F(RecordLayerTest, ReturnsOnlyApplicationDataOfRandomAuthenticRecords) {
+  constexpr char kApplicationData = 0x17;
+  tickets.clear();
+  size_t accepted_count = 0;
+  for (size_t round = 0; round < 1000; ++round) {
+    std::vector<std::string> records;
+    std::string expected;
+    while (records.size() <= round % 6) {
+      const std::string content = draw_text(random.draw_below(size_t{1} << random.draw_below(16)));
+      const char type = random.draw_below(4) > 0 ? kApplicationData
+                                                 : static_cast<char>(0x14 + random.draw_below(5));
+      const size_t padding_size = random.draw_below(size_t{1} << random.draw_below(15));
+      records.push_back(content + type + std::string(padding_size, '\0'));
+      if (type == kApplicationData) expected += content;
+    }
+    options.is_server = random.draw_below(2) == 0;
+    restart_layer();
+    const std::string received = decrypt_at_layer(seal_records(records));
+    ASSERT_TRUE(error ? expected.starts_with(received) : received == expected) << "round=" << round;
+    if (!error) ++accepted_count;
+  }
+  EXPECT_GT(accepted_count, 100U);
+}
+
 TEST_F(RecordLayerTest, RefusesAuthenticRecordsThatViolateTheProtocol) {
   using namespace std::string_literals;
   tickets.clear();
