@@ -52,7 +52,7 @@ Result<void> check_rotation_step(const fs::path& directory, RotationStep step) {
 
 Result<size_t> take_rotation_step(const fs::path& directory, RotationStep step) {
   EVAC_TRY(check_rotation_step(directory, step));
-  const std::vector<std::string> names = EVAC_TRY(list_credential_names(directory));
+  const std::vector<std::string> names = EVAC_TRY(list_unrevoked_names(directory));
   const fs::path other_authorities = directory / kOtherAuthoritiesName;
   if (step == RotationStep::trust && !has_path(other_authorities)) {
     EVAC_TRY(

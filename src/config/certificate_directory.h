@@ -16,6 +16,8 @@ inline constexpr std::string_view kEtcdAuthorityName = "etcd";
 inline constexpr std::string_view kClusterAuthorityName = "cluster";
 /// Holds NAME/SERIAL.pem for each certificate, so that it can be revoked after its renewal.
 inline constexpr std::string_view kIssuedCertificatesName = ".issued";
+/// Holds an empty file for each revoked serial number.
+inline constexpr std::string_view kRevokedSerialsName = ".revoked";
 
 /// Creates the authorities of the cluster and of etcd in `directory`.
 Result<void> create_authorities(const std::filesystem::path& directory);

@@ -35,6 +35,10 @@ fs::path get_record_path(const fs::path& certificate_directory,
          (certificate.serial + ".pem");
 }
 
+fs::path get_revocation_path(const fs::path& certificate_directory, const std::string& serial) {
+  return certificate_directory / kRevokedSerialsName / fs::path(serial).filename();
+}
+
 Result<void> record_certificate(const fs::path& certificate_directory,
                                 const fs::path& credential_directory) {
   const fs::path source = get_credential_files(credential_directory).certificate;
@@ -239,6 +243,12 @@ Result<std::vector<CertificateSummary>> list_issued_certificates(
   std::vector<fs::path> paths(
       fs::directory_iterator(certificate_directory / kIssuedCertificatesName / name, absence), {});
   paths.push_back(get_credential_files(certificate_directory / name).certificate);
+  // Version 0.1 kept no record, but a renamed credential directory still has the certificate.
+  for (const fs::path& directory : fs::directory_iterator(certificate_directory, absence)) {
+    const fs::path path = get_credential_files(directory).certificate;
+    const Result<IssuedCertificate> issued = read_certificate(path);
+    if (issued && issued->summary.name == name) paths.push_back(path);
+  }
   std::map<std::string, CertificateSummary> by_serial;
   for (const fs::path& path : paths) {
     if (path.extension() != ".pem" || !fs::exists(path, absence)) continue;
@@ -247,6 +257,27 @@ Result<std::vector<CertificateSummary>> list_issued_certificates(
   }
   const auto certificates = std::views::values(by_serial);
   return std::vector(certificates.begin(), certificates.end());
+}
+
+Result<void> record_revocations(const fs::path& certificate_directory,
+                                const std::vector<CertificateSummary>& certificates) {
+  EVAC_TRY(create_private_directory(certificate_directory / kRevokedSerialsName));
+  for (const CertificateSummary& certificate : certificates) {
+    EVAC_TRY(write_text_file(get_revocation_path(certificate_directory, certificate.serial), ""));
+  }
+  return {};
+}
+
+Result<std::vector<std::string>> list_unrevoked_names(const fs::path& certificate_directory) {
+  std::vector<std::string> names = EVAC_TRY(list_credential_names(certificate_directory));
+  std::erase_if(names, [&](const std::string& name) {
+    const auto issued =
+        read_certificate(get_credential_files(certificate_directory / name).certificate);
+    std::error_code absence;
+    return issued &&
+           fs::exists(get_revocation_path(certificate_directory, issued->summary.serial), absence);
+  });
+  return names;
 }
 
 bool is_from_current_authority(const fs::path& certificate_directory,

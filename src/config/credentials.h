@@ -54,4 +54,10 @@ bool is_from_current_authority(const std::filesystem::path& certificate_director
 Result<bool> has_current_authority(const std::filesystem::path& certificate_directory,
                                    const std::string& name);
 
+Result<void> record_revocations(const std::filesystem::path& certificate_directory,
+                                const std::vector<CertificateSummary>& certificates);
+/// Like list_credential_names, without those whose present certificate is recorded as revoked.
+Result<std::vector<std::string>> list_unrevoked_names(
+    const std::filesystem::path& certificate_directory);
+
 }  // namespace evac

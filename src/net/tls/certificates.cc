@@ -188,6 +188,20 @@ Result<IssuedCertificate> read_certificate(const Path& path) {
       summarize_certificate(*certificate)};
 }
 
+bool is_trusted_peer_certificate(const Path& path, const Path& authorities_path) {
+  const Certificate certificate = load_certificate(path);
+  const OpensslPointer<X509_STORE, X509_STORE_free> store(X509_STORE_new());
+  const OpensslPointer<X509_STORE_CTX, X509_STORE_CTX_free> context(X509_STORE_CTX_new());
+  const bool is_trusted =
+      certificate && store && context && X509_check_ca(certificate.get()) == 0 &&
+      X509_STORE_load_file(store.get(), authorities_path.c_str()) == 1 &&
+      X509_STORE_set_flags(store.get(), X509_V_FLAG_NO_CHECK_TIME) == 1 &&
+      X509_STORE_CTX_init(context.get(), store.get(), certificate.get(), nullptr) == 1 &&
+      X509_verify_cert(context.get()) == 1;
+  ERR_clear_error();
+  return is_trusted;
+}
+
 bool is_issued_by(const Path& path, const Path& authority_directory) {
   const Certificate certificate = load_certificate(path);
   const Certificate authority = load_certificate(authority_directory / "ca.crt");

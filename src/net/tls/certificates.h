@@ -32,6 +32,10 @@ Result<IssuedCertificate> read_certificate(const std::filesystem::path& path);
 /// True if the authority in `authority_directory` has issued the certificate at `path`.
 bool is_issued_by(const std::filesystem::path& path,
                   const std::filesystem::path& authority_directory);
+/// True if the certificate at `path` is no authority, and one of those in the PEM file at
+/// `authorities_path` has issued it. It may have expired.
+bool is_trusted_peer_certificate(const std::filesystem::path& path,
+                                 const std::filesystem::path& authorities_path);
 
 /// Writes a new authority, valid for 20 years, to `directory` as ca.crt and ca.key.
 Result<void> create_certificate_authority(const std::filesystem::path& directory);

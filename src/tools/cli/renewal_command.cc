@@ -35,7 +35,8 @@ Result<void> renew_certificates(Invocation& invocation, const RenewalOptions& op
     return invocation.make_usage_error("pass either names or --all");
   const fs::path directory = EVAC_TRY(select_certificate_directory(invocation, options.directory));
   const std::vector<std::string> all_names = EVAC_TRY(list_credential_names(directory));
-  const std::vector<std::string>& names = options.renews_all ? all_names : options.names;
+  std::vector<std::string> names = options.names;
+  if (options.renews_all) names = EVAC_TRY(list_unrevoked_names(directory));
   for (const std::string& name : names) {
     if (std::ranges::binary_search(all_names, name)) continue;
     return make_error(ErrorCode::not_found, "{} has no credentials with name={}",
@@ -117,6 +118,9 @@ Result<std::set<std::string>> list_outdated_peers(ClusterSession& session,
 Result<void> check_previous_step_installed(Invocation& invocation, const fs::path& directory,
                                            RotationStep step) {
   ClusterSession session(EVAC_TRY(invocation.load_client_config()));
+  // A revocation needs no certificate directory.
+  const auto certificates = EVAC_TRY(session.call_controller(ListCertificatesRequest{}));
+  EVAC_TRY(record_revocations(directory, certificates.revoked));
   const std::set<std::string> names =
       EVAC_TRY(step == RotationStep::reissue ? list_distrusting_servers(session, directory)
                                              : list_outdated_peers(session, directory));
@@ -151,7 +155,7 @@ void register_renewal_commands(Command certificates_group) {
           {"evac certificates renew radiology --directory pki", "evac certificates renew --all"},
           [options](Invocation& invocation) { return renew_certificates(invocation, *options); })
       .add_list({"NAME", "", "Names of credential directories in DIR"}, options->names)
-      .add_flag("--all", "All credentials in DIR", options->renews_all)
+      .add_flag("--all", "All credentials in DIR that are not revoked", options->renews_all)
       .add_option(make_certificate_directory_option(), options->directory, parse_text)
       .add_option({"--lifetime", "DURATION", "Period of validity (default: as before)"},
                   options->lifetime, parse_positive_duration);

@@ -78,6 +78,15 @@ Result<void> revoke_certificates(Invocation& invocation, ClusterSession& session
   const std::optional<TlsContext>& tls = session.get_config().security.tls;
   if (!tls) return make_error(ErrorCode::invalid_argument, "the cluster does not use TLS");
   const auto certificates = EVAC_TRY(select_certificates(invocation, options));
+  const auto authorities =
+      get_credential_files(session.get_config().certificates).authority_certificate;
+  if (options.name.empty() && !is_trusted_peer_certificate(options.certificate_path, authorities)) {
+    return make_error(ErrorCode::invalid_argument,
+                      "certificate={} is an authority, or is from another one than this cluster's, "
+                      "so revoking it would have no effect; pass a client-cert.pem, or use `evac "
+                      "certificates rotate` for an authority and for etcd",
+                      options.certificate_path);
+  }
   std::vector<std::string> unconfirmed_names;
   for (std::span rest = certificates; !rest.empty();) {
     const auto batch =
@@ -102,7 +111,8 @@ Result<void> revoke_certificates(Invocation& invocation, ClusterSession& session
     lines.emplace_back("Its credentials for etcd stay valid until `evac certificates rotate`");
   }
   print_result(invocation, document, fmt::to_string(fmt::join(lines, "\n")));
-  return {};
+  const auto directory = select_certificate_directory(invocation, options.directory);
+  return directory ? record_revocations(*directory, certificates) : Result<void>();
 }
 
 }  // namespace
