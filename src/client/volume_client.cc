@@ -2,6 +2,7 @@
 
 #include "client/volume_handle.h"
 #include "map/volume_reference.h"
+#include "net/tls/certificate_registry.h"
 
 namespace evac {
 namespace {
@@ -35,7 +36,19 @@ struct OpenedVolume {
 struct VolumeClient::State {
   State(Network& network, const VolumeClientOptions& options,
         std::shared_ptr<ClusterBinding> shared_binding)
-      : context(network, options), binding(std::move(shared_binding)) {}
+      : context(network, options),
+        binding(std::move(shared_binding)),
+        certificates(network.get_client_registry()) {}
+
+  std::optional<uint64_t> get_revocation_digest() const {
+    if (certificates == nullptr) return std::nullopt;
+    return certificates->get_revocation_digest();
+  }
+
+  /// Ends the connections to revoked servers, which would otherwise still receive blocks.
+  void revoke_serials(const std::vector<std::string>& serials) const {
+    if (certificates != nullptr) certificates->revoke_serials(serials);
+  }
 
   /// The first opened volume decides the client's cluster.
   Result<void> bind_cluster(Uuid cluster_id) {
@@ -88,9 +101,10 @@ struct VolumeClient::State {
     while (true) {
       const uint64_t change_count = context.reports.get_change_count();
       const ReportSessionsRequest request{instance, list_sessions(), context.is_polled,
-                                          context.hosts};
+                                          context.hosts, get_revocation_digest()};
       const TimePoint next_time = get_now() + kSessionReportInterval;
       const auto response = co_await controller.call(request);
+      if (response) revoke_serials(response->revoked_serials);
       if (response) context.hosts[controller_index] = response->sender_host;
       if (response && response->statuses.size() == request.sessions.size()) {
         for (size_t index = 0; index < request.sessions.size(); ++index) {
@@ -164,6 +178,7 @@ struct VolumeClient::State {
 
   ClientContext context;
   std::shared_ptr<ClusterBinding> binding;
+  CertificateRegistry* certificates;
   /// Identifies this client's reports.
   Uuid instance;
   std::map<VolumeKey, OpenedVolume> volumes;
@@ -224,14 +239,16 @@ Task<Result<std::shared_ptr<Volume>>> VolumeClient::open_volume(std::string name
       }
     }
     co_return co_await get_controllers().call(
-        OpenVolumeRequest{name, options.is_read_only, options.client, true},
+        OpenVolumeRequest{name, options.is_read_only, options.client, true,
+                          state_->get_revocation_digest()},
         is_known ? kReopenTimeout : kOpenTimeout);
   };
   auto response = co_await request_volume();
   if (!response && response.error().code == ErrorCode::no_space) {
     // A full etcd allocates no generation. Reads need none, and the first write asks again.
-    response = co_await get_controllers().call(OpenVolumeRequest{name, true, options.client, true},
-                                               kOpenTimeout);
+    response = co_await get_controllers().call(
+        OpenVolumeRequest{name, true, options.client, true, state_->get_revocation_digest()},
+        kOpenTimeout);
     if (response) response->is_read_only = false;
   }
   if (response) {
@@ -241,6 +258,7 @@ Task<Result<std::shared_ptr<Volume>>> VolumeClient::open_volume(std::string name
                            "the stripes of volume '{}' do not fit extent_blocks={}", name,
                            response->cluster.extent_blocks);
     }
+    state_->revoke_serials(response->revoked_serials);
     state_->update_volume(*response);
     options.is_read_only |= response->is_read_only;
   } else if (!is_transient(response.error().code) || !is_volume_known(name)) {

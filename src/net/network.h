@@ -13,6 +13,8 @@
 
 namespace evac {
 
+class CertificateRegistry;
+
 /// The subject of a verified certificate: its organizational unit, common name and descriptions.
 struct PeerIdentity {
   std::string role;
@@ -62,6 +64,8 @@ class Network {
   /// Has no timeout of its own.
   virtual Task<Result<std::unique_ptr<Stream>>> connect(std::string address) = 0;
   virtual Result<std::unique_ptr<Listener>> listen(const std::string& address) = 0;
+  /// Where a client records the revocations that it learns. Null if it need not learn any.
+  virtual CertificateRegistry* get_client_registry() const { return nullptr; }
 };
 
 struct HostPort {

@@ -35,6 +35,8 @@ struct OpenVolumeRequest {
     bool is_read_only = false;
     /// The name under which the opener owns volumes.
     std::string client_name;
+    /// All revoked serial numbers, unless they have `revocation_digest`.
+    std::vector<std::string> revoked_serials;
   };
 
   std::string name;
@@ -42,6 +44,8 @@ struct OpenVolumeRequest {
   ClientIdentity client;
   /// A sender without VolumeLayout would address the wrong blocks of a striped volume.
   bool supports_stripes = false;
+  /// See CertificateRegistry::get_revocation_digest. Absent if the sender needs no serials.
+  std::optional<uint64_t> revocation_digest;
 };
 
 struct LookupExtentsRequest {

@@ -14,6 +14,11 @@ Result<std::unique_ptr<Listener>> ClusterNetwork::listen(const std::string& addr
   return tls_ ? TlsNetwork(tcp_, *tls_).listen(address) : tcp_.listen(address);
 }
 
+CertificateRegistry* ClusterNetwork::get_client_registry() const {
+  // A gateway has a RevocationFollower.
+  return tls_ && tls_->get_identity().role != kGatewayRole ? tls_->get_registry().get() : nullptr;
+}
+
 bool ClusterNetwork::is_controller(const std::string& address) const {
   return std::ranges::count(controller_addresses_, address) > 0;
 }

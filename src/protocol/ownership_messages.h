@@ -127,6 +127,8 @@ struct ReportSessionsRequest {
     bool uses_format_3 = false;
     /// The address under which this controller sees the sender.
     std::string sender_host;
+    /// All revoked serial numbers, unless they have `revocation_digest`.
+    std::vector<std::string> revoked_serials;
   };
 
   Uuid instance;
@@ -135,6 +137,8 @@ struct ReportSessionsRequest {
   /// its connection is open.
   bool is_polled = false;
   SenderHosts hosts;
+  /// See CertificateRegistry::get_revocation_digest. Absent if the sender needs no serials.
+  std::optional<uint64_t> revocation_digest;
 };
 
 struct ConnectionInfo {

@@ -36,7 +36,8 @@ def test_name_covers_renamed_credentials_without_record(cluster):
 
 def test_revoked_credentials_are_renewed_only_by_name(cluster, tmp_path):
     paths = [
-        issue_credentials(cluster, "operator", name) / "client-cert.pem" for name in ("alice", "bob")
+        issue_credentials(cluster, "operator", name) / "client-cert.pem"
+        for name in ("alice", "bob")
     ]
     cluster.run("certificates", "revoke", "alice")
     revoked_certificates = [paths[0].read_text()]

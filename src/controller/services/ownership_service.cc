@@ -28,15 +28,32 @@ Result<void> raise_generation(VolumeRecord& volume, Generation generation) {
   return {};
 }
 
+/// Like RpcServer::add_method, and adds the revoked serials that the sender lacks to the response.
+template <typename Response, typename Request>
+void add_method_with_revocations(
+    RpcServer& server, const CertificateRegistry* certificates, OwnershipService* service,
+    Task<Result<Response>> (OwnershipService::*method)(const Request&, const RpcServer::Peer&)) {
+  server.add_handler<Request>(
+      [=](const Request& request, const RpcServer::Peer& peer) -> Task<Result<Response>> {
+        Result<Response> response = co_await (service->*method)(request, peer);
+        if (response && certificates != nullptr && request.revocation_digest &&
+            request.revocation_digest != certificates->get_revocation_digest()) {
+          response->revoked_serials = certificates->list_revoked_serials();
+        }
+        co_return response;
+      });
+}
+
 }  // namespace
 
-OwnershipService::OwnershipService(ControllerState& controller, RpcServer& server)
+OwnershipService::OwnershipService(ControllerState& controller, RpcServer& server,
+                                   const CertificateRegistry* certificates)
     : controller_(controller) {
-  server.add_method(*this, &OwnershipService::open_volume);
+  add_method_with_revocations(server, certificates, this, &OwnershipService::open_volume);
   server.add_method(*this, &OwnershipService::attach_volume);
   server.add_method(*this, &OwnershipService::release_volume);
   server.add_method(*this, &OwnershipService::mark_settled);
-  server.add_method(*this, &OwnershipService::report_sessions);
+  add_method_with_revocations(server, certificates, this, &OwnershipService::report_sessions);
   controller.cache.add_listener([this](const MapState::Changes& changes) {
     if (!start_time_) {
       start_time_ = get_now();

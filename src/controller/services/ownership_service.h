@@ -2,6 +2,7 @@
 
 #include "controller/controller_state.h"
 #include "controller/services/session_table.h"
+#include "net/tls/certificate_registry.h"
 
 namespace evac {
 
@@ -11,7 +12,8 @@ inline constexpr Duration kOwnerTimeout = 60s;
 /// Serves the clients that open, own and release volumes; see "Ownership" in docs/protocol.md.
 class OwnershipService {
  public:
-  OwnershipService(ControllerState& controller, RpcServer& server);
+  OwnershipService(ControllerState& controller, RpcServer& server,
+                   const CertificateRegistry* certificates);
 
   /// Counts the time for which the cluster serves.
   Task<void> count_serving_time();
