@@ -191,8 +191,8 @@ class StormModel {
       while (disk.durable_position == disk.requested_position)
         co_await disk.position_changed.wait();
       uint64_t position = 0;
+      store::IoStream stream(disk.scheduler, store::JournalCommitTag{});
       for (int copy = 0; copy < 2; ++copy) {
-        store::IoStream stream(disk.scheduler, store::JournalCommitTag{});
         co_await stream.acquire();
         if (copy == 0) position = disk.requested_position;
         EVAC_CHECK(co_await stream.write(draw_offset(), {buffer_.slice(0, 2 * kPageSize)}));

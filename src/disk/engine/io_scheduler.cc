@@ -48,7 +48,12 @@ constexpr Duration kMaximumClientWait = 200ms;
 constexpr double kWriteHandicap = 0.5;
 constexpr double kWriteHandicapBesideCopies = 0.6;
 /// The writes that overtake a commit share it, which keeps a busy disk stable.
-constexpr double kCommitHandicap = 7;
+constexpr double kCommitHandicap = 12;
+/// A write is overdue after this many service times. It needs this disk and a commit, whereas a
+/// read can use any replica.
+constexpr int64_t kOverdueWriteAge = 6;
+/// Older reads and commits do not yield to overdue writes.
+constexpr int64_t kMaximumYieldingAge = 24;
 /// Bounds the cost of a decision in a volume's deep queue, whose later streams have later
 /// deadlines.
 constexpr size_t kExaminedStreamCount = 8;
@@ -142,8 +147,13 @@ size_t IoStream::get_queue_index() const {
 Task<Result<void>> IoStream::run_request(uint64_t offset, uint64_t size,
                                          Task<Result<void>> transfer) {
   const IoScheduler::Request request(scheduler_, offset, size);
+  if (kind_ == IoKind::journal_commit && !end_offset_) {
+    scheduler_.uncommitted_arrival_time_ = TimePoint::max();
+    scheduler_.commit_start_time_ = request.start_time;
+  }
   end_offset_ = offset + size;
   Result<void> result = co_await transfer;
+  has_failed_request_ = !result;
   request.record_completion();
   scheduler_.charge_request(*this, request.start_time, size);
   co_return result;
@@ -191,6 +201,12 @@ StoreStatistics IoScheduler::get_statistics() const {
   return {faults_, std::max(is_idle ? 0s : service_time_, oldest_age), client_stream_count_};
 }
 
+void IoScheduler::add_commit_waiters(int32_t count) {
+  commit_waiter_count_ += count;
+  // A trim has no request of its own.
+  if (count > 0) uncommitted_arrival_time_ = std::min(uncommitted_arrival_time_, get_now());
+}
+
 void IoScheduler::check_for_reset() {
   // A reset can empty the cache, although the request is repeated and the next flush succeeds.
   if (get_now() - requests_.front().start_time >= kResetTimeout) ++cache_epoch_;
@@ -211,6 +227,9 @@ void IoScheduler::charge_request(const IoStream& stream, TimePoint start_time, u
     return;
   }
   if (stream.kind_ == IoKind::journal_commit) return;
+  if (stream.kind_ == IoKind::write) {
+    uncommitted_arrival_time_ = std::min(uncommitted_arrival_time_, stream.arrival_time_);
+  }
   const Duration device_time = (now - start_time) / device_.get_properties().queue_depth;
   if (is_rotational() || !clients_.is_empty()) clients_.charge_volume(stream.volume_, device_time);
   if (is_rotational()) budget_.record_device_time(device_time);
@@ -288,6 +307,12 @@ void IoScheduler::enqueue_stream(IoStream& stream) {
   if (is_continuing) remove_stream(stream);
   stream.state_ = IoStream::State::queued;
   stream.enqueue_time_ = now;
+  if (stream.kind_ == IoKind::journal_commit && !stream.end_offset_) {
+    // The commits of a busy disk stay a handicap apart.
+    stream.arrival_time_ = std::clamp(uncommitted_arrival_time_, commit_start_time_, now);
+  } else if (!is_continuing || stream.kind_ == IoKind::read || stream.has_failed_request_) {
+    stream.arrival_time_ = now;
+  }
   if (stream.is_background()) {
     Share& share = get_share(stream.priority_);
     if (share.stream_count++ == 0 && !is_continuing) {
@@ -373,10 +398,12 @@ IoStream* IoScheduler::select_stream() {
 
 IoScheduler::Candidate IoScheduler::select_client_stream(bool skips_yielding_clients) {
   Candidate selected;
+  const bool is_write_overdue = is_rotational() && has_overdue_write();
   std::pair earliest(TimePoint::max(), TimePoint::max());
   const auto examine_client = [&](IoStream& client, TimePoint virtual_time, TimePoint turn_time) {
     if (skips_yielding_clients && yields_to_turn(client, virtual_time)) return;
-    const TimePoint deadline = client.enqueue_time_ + get_queueing_handicap(client.kind_);
+    if (is_write_overdue && yields_to_overdue_write(client, virtual_time)) return;
+    const TimePoint deadline = client.arrival_time_ + get_queueing_handicap(client.kind_);
     // Among the streams of a busy volume, one that needs no seek goes first.
     const std::pair order(std::max(deadline, turn_time),
                           client.end_offset_ == head_offset_ ? TimePoint{} : deadline);
@@ -386,6 +413,25 @@ IoScheduler::Candidate IoScheduler::select_client_stream(bool skips_yielding_cli
   };
   clients_.visit_candidates(is_rotational() ? kExaminedStreamCount : 1, examine_client);
   return selected;
+}
+
+bool IoScheduler::has_overdue_write() {
+  const TimePoint latest_arrival_time = get_now() - kOverdueWriteAge * service_time_;
+  bool is_found = false;
+  clients_.visit_candidates(
+      kExaminedStreamCount, [&](IoStream& client, TimePoint virtual_time, TimePoint /*turn_time*/) {
+        is_found |= client.kind_ == IoKind::write && client.arrival_time_ < latest_arrival_time &&
+                    !yields_to_turn(client, virtual_time);
+      });
+  return is_found;
+}
+
+bool IoScheduler::yields_to_overdue_write(const IoStream& client, TimePoint virtual_time) const {
+  const TimePoint now = get_now();
+  const bool is_busy_read = client.kind_ == IoKind::read && virtual_time > now;
+  const bool is_unstarted_commit = client.kind_ == IoKind::journal_commit && !client.end_offset_;
+  return (is_busy_read || is_unstarted_commit) &&
+         now - client.arrival_time_ < kMaximumYieldingAge * service_time_;
 }
 
 IoStream& IoScheduler::select_background_stream(Queue& queue) const {

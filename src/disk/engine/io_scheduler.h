@@ -57,6 +57,10 @@ class IoStream : public ListHook {
   VolumeId volume_;
   State state_ = State::idle;
   TimePoint enqueue_time_;
+  /// Orders the streams of clients. The later requests of a write, and its commit, keep the time of
+  /// the first, so that the write passes through the queue once.
+  TimePoint arrival_time_;
+  bool has_failed_request_ = false;
   /// The end of the last request.
   std::optional<uint64_t> end_offset_;
   Signal granted_;
@@ -82,7 +86,7 @@ class IoScheduler {
   void set_latency_ratio(double latency_ratio) { latency_ratio_ = latency_ratio; }
   StoreStatistics get_statistics() const;
   /// Adds `count`, which can be negative, to the client writes that wait for a journal commit.
-  void add_commit_waiters(int32_t count) { commit_waiter_count_ += count; }
+  void add_commit_waiters(int32_t count);
   void count_checksum_error() { ++faults_.checksum_errors; }
 
  private:
@@ -160,6 +164,8 @@ class IoScheduler {
   IoStream* select_stream();
   /// Returns the client with the earliest deadline, if there is one.
   Candidate select_client_stream(bool skips_yielding_clients);
+  bool has_overdue_write();
+  bool yields_to_overdue_write(const IoStream& client, TimePoint virtual_time) const;
   IoStream& select_background_stream(Queue& queue) const;
 
   Device& device_;
@@ -172,6 +178,9 @@ class IoScheduler {
   uint32_t granted_background_count_ = 0;
   uint32_t client_stream_count_ = 0;
   int32_t commit_waiter_count_ = 0;
+  /// The earliest arrival of a client write whose commit has not started.
+  TimePoint uncommitted_arrival_time_ = TimePoint::max();
+  TimePoint commit_start_time_;
   Turn turn_;
   /// Until then, a stream that was starved keeps its grant against other background streams.
   TimePoint starved_turn_end_time_;

@@ -176,7 +176,6 @@ Task<bool> JournalWriter::write_commit(IoStream& stream) {
   if (!copy) co_return false;
   if (!tail_.half.is_paired) {
     // If the sectors of the second copy cannot be written, scrubbing finds out.
-    stream.release();
     co_await stream.acquire();
     co_await write_pages(stream, get_copy_offset(layout_, tail_.half, page_index, *copy ^ 1U),
                          std::move(pages));
