@@ -102,7 +102,7 @@ TEST_F(StoreSchedulingTest, HotBlockLeavesTheDiskToItsExtentsCopy) {
   reservation.reset();
   const uint64_t initial_counter = counter_;
   runtime.run_for(1s);
-  EXPECT_GT(counter_ - initial_counter, 30);
+  EXPECT_GT(counter_ - initial_counter, 35);
 }
 
 TEST_F(StoreSchedulingTest, PopularBlockIsNotDelayedDuringItsExtentsCopy) {
@@ -165,9 +165,9 @@ TEST(StormSchedulingTest, CopiesKeepClientP99WithinLatencyRatio) {
     double minimum_bytes_per_second;
   };
   for (auto [options, minimum_bytes_per_second] :
-       {Case{{}, 7.3e6}, Case{{.load_factor = 0.4}, 25e6}, Case{{.load_factor = 1.3}, 2.5e6},
-        Case{{.model = DiskModel::hdd}, 15e6}, Case{{.latency_ratio = 1.1}, 1e6},
-        Case{{.load_factor = 1.3, .volume_count = 1}, 2.2e6}}) {
+       {Case{{}, 7.3e6}, Case{{.load_factor = 0.4}, 25e6}, Case{{.load_factor = 1.3}, 2.8e6},
+        Case{{.model = DiskModel::hdd}, 15e6}, Case{{.latency_ratio = 1.1}, 1.3e6},
+        Case{{.load_factor = 1.3, .volume_count = 1}, 2.6e6}}) {
     SCOPED_TRACE(minimum_bytes_per_second);
     options.duration = 60s;
     const StormFigures before = StormModel(options).measure_phase(false);
@@ -178,11 +178,18 @@ TEST(StormSchedulingTest, CopiesKeepClientP99WithinLatencyRatio) {
   }
 }
 
+/// The other tests have limits relative to these latencies.
+TEST(StormSchedulingTest, ClientP99WithoutCopiesIsBounded) {
+  const StormFigures figures = StormModel({.duration = 60s}).measure_phase(false);
+  EXPECT_LE(figures.read_p99_ms, 31);
+  EXPECT_LE(figures.write_p99_ms, 200);
+}
+
 TEST(StormSchedulingTest, CriticalCopyPreemptsClientsForBoundedTime) {
   const StormFigures figures =
       StormModel({.priority = IoPriority::critical, .duration = 30s}).measure_phase(true);
   EXPECT_GE(figures.copy_bytes_per_second, 21e6);
-  EXPECT_LT(figures.maximum_ms, 1300);
+  EXPECT_LT(figures.maximum_ms, 850);
 }
 
 TEST(StormSchedulingTest, SingleCriticalCopyKeepsReadP99WithinLatencyRatio) {
@@ -192,7 +199,7 @@ TEST(StormSchedulingTest, SingleCriticalCopyKeepsReadP99WithinLatencyRatio) {
   const StormFigures during = StormModel(options).measure_phase(true);
   EXPECT_GE(during.copy_bytes_per_second, 50e6);
   EXPECT_LE(during.read_p99_ms, 1.25 * before.read_p99_ms);
-  EXPECT_LE(during.write_p99_ms, 2 * before.write_p99_ms);
+  EXPECT_LE(during.write_p99_ms, 1.75 * before.write_p99_ms);
 }
 
 TEST(StormSchedulingTest, SaturatingVolumeYieldsToQuietVolumesAndToTheMinimumCopyShare) {
@@ -202,9 +209,9 @@ TEST(StormSchedulingTest, SaturatingVolumeYieldsToQuietVolumesAndToTheMinimumCop
     const StormModelOptions options{.duration = 30s, .saturating_slots = slot_count};
     const StormFigures before = StormModel(options).measure_phase(false);
     EXPECT_LE(before.read_p99_ms, 2 * alone.read_p99_ms);
-    EXPECT_LE(before.write_p99_ms, 2.2 * alone.write_p99_ms);
+    EXPECT_LE(before.write_p99_ms, 1.5 * alone.write_p99_ms);
     const StormFigures during = StormModel(options).measure_phase(true);
-    EXPECT_GE(during.copy_bytes_per_second, 1.3e6);
+    EXPECT_GE(during.copy_bytes_per_second, 1.4e6);
     EXPECT_LE(during.read_p99_ms, 1.25 * before.read_p99_ms);
     EXPECT_LE(during.write_p99_ms, 1.25 * before.write_p99_ms);
   }

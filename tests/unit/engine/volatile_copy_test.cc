@@ -111,5 +111,17 @@ TEST_F(VolatileCopyTest, RewritesSmallBatchAfterFailedFlush) {
   for (uint32_t index = 0; index < 8; ++index) expect_block(index, 5);
 }
 
+TEST_F(VolatileCopyTest, ClientWriteToCopiedExtentCostsOneCommitAndWaitsForNoFlush) {
+  const auto reservation = store->reserve_space(extent_, 4096, SpaceClass::planned_move);
+  runtime.run_for(200ms);
+  for (const bool has_unflushed_batch : {false, true}) {
+    if (has_unflushed_batch) start_batch(0);
+    write_request_count = 0;
+    ASSERT_TRUE(write(extent_, make_data_block(4000, has_unflushed_batch ? 7 : 6)));
+    EXPECT_EQ(write_request_count, 3);
+    EXPECT_TRUE(results_.empty());
+  }
+}
+
 }  // namespace
 }  // namespace evac
