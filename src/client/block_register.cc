@@ -87,7 +87,8 @@ Task<Result<std::vector<Block>>> BlockRegister::read(uint64_t first_block_number
   Result<std::vector<Block>> result = co_await retrier_.retry_attempts<std::vector<Block>>(
       operation, [&](ReplicaRound& round) -> Task<Result<std::vector<Block>>> {
         co_return co_await ReadAttempt(round, context_.selector, operation.index, range)
-            .run(destination, prefetching_disk);
+            .run(destination, prefetching_disk,
+                 [&] { return retrier_.supervise_read(operation, round); });
       });
   // A refusal is that of a write-back.
   const bool needs_repair = result ? result->empty() : is_refusal(result.error().code);

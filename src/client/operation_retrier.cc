@@ -1,6 +1,7 @@
 #include "client/operation_retrier.h"
 
 #include "client/reachability.h"
+#include "client/read_attempt.h"
 #include "protocol/heartbeat_timing.h"
 
 namespace evac {
@@ -21,6 +22,8 @@ constexpr Duration kMaximumChargePerAttempt = 6s;
 /// How long an error that is probably permanent is retried. Space that was just freed is reported
 /// to the controllers, and a corrupt copy is read again, within this time.
 constexpr Duration kPermanentErrorTimeout = 600ms;
+
+constexpr Duration kMaximumReadTimeout = 40s;
 
 /// How long a write waits for a disk that can replace a failed one.
 constexpr Duration kReplacementTimeout = 30s;
@@ -53,10 +56,12 @@ Task<std::optional<ReplicaStatus>> request_redirect(DiskDirectory& directory, Ex
     if (disk == skipped_disk) continue;
     round.send(disk, ReadBlockRequest{.is_version_only = true}, [](const auto&) {});
   }
-  while (!round.get_pending_disks().empty() && !round.get_redirect() &&
+  // A former member that has restarted refuses without an entry.
+  const std::optional<ReplicaStatus>& redirect = round.get_redirect();
+  while (!round.get_pending_disks().empty() && !(redirect && redirect->newer_entry) &&
          co_await round.wait_for_progress(deadline)) {
   }
-  co_return round.get_redirect();
+  co_return redirect;
 }
 
 void record_blocking_disk(BlockOperation& operation, DiskId disk, Error error) {
@@ -137,15 +142,17 @@ Task<Result<void>> OperationRetrier::recover(BlockOperation& operation,
     operation.update_elapsed();
   }
   if (!lookup && is_final(lookup.error().code)) co_return lookup;
-  if (!lookup && !redirect && operation.blocking_failure) {
-    // The attempt has ended at its first failure, which can be that of a former member.
-    follow_redirect(extent_index,
-                    co_await request_redirect(context_.directory, operation.extent, observed,
-                                              operation.blocking_failure->disk));
+  if (!lookup && !has_newer_entry() && (redirect || operation.blocking_failure)) {
+    // The attempt has ended at its first failure or refusal, which can be that of a former member.
+    const DiskId skipped_disk = redirect ? DiskId::none : operation.blocking_failure->disk;
+    follow_redirect(extent_index, co_await request_redirect(context_.directory, operation.extent,
+                                                            observed, skipped_disk));
   }
   if (!lookup) error.message += "; " + lookup.error().message;
   if (operation.elapsed > context_.io_timeout) {
-    co_return make_error(ErrorCode::io_error, "{} of block={} failed for io_timeout={:.3g}s: {}",
+    const bool is_permanent = error.code == ErrorCode::no_space || error.code == ErrorCode::corrupt;
+    co_return make_error(is_permanent ? ErrorCode::io_error : ErrorCode::timeout,
+                         "{} of block={} failed for io_timeout={:.3g}s: {}",
                          operation.is_write ? "write" : "read",
                          layout_.get_block_number({extent_index, operation.index}),
                          to_seconds(context_.io_timeout), error.message);
@@ -181,6 +188,35 @@ Task<Result<void>> OperationRetrier::recover(BlockOperation& operation,
   }
   co_await sleep_for(delay);
   co_return {};
+}
+
+Task<void> OperationRetrier::supervise_read(BlockOperation& operation, const ReplicaRound& round) {
+  const uint32_t extent_index = operation.extent.index;
+  const ExtentEntry& entry = round.get_entry();
+  const auto is_pending = [&](DiskId disk) {
+    return contains_disk(round.get_pending_disks(), disk);
+  };
+  for (const Duration attempt_start = operation.elapsed;;
+       co_await sleep_for(ReadAttempt::kSupervisionInterval)) {
+    operation.update_elapsed();
+    if (operation.elapsed > context_.io_timeout) co_return;
+    const Duration attempt_time = operation.elapsed - attempt_start;
+    if (attempt_time < BlockOperation::kFirstReadTimeout) continue;
+    // Disks and links still serve abandoned requests, so a new attempt would queue behind them. It
+    // gains only if it asks a member that has no request.
+    if (attempt_time >= operation.read_timeout && !std::ranges::all_of(entry.current, is_pending)) {
+      operation.read_timeout = std::min(2 * operation.read_timeout, kMaximumReadTimeout);
+      co_return;
+    }
+    const ExtentCache::Entry observed = cache_.find_entry(extent_index);
+    const Result<void> lookup = co_await cache_.refresh_entry(extent_index, observed->revision);
+    if (!lookup && is_final(lookup.error().code)) co_return;
+    if (!lookup) {
+      follow_redirect(extent_index, co_await request_redirect(context_.directory, operation.extent,
+                                                              *observed, DiskId::none));
+    }
+    if (cache_.find_entry(extent_index)->entry.epoch > entry.epoch) co_return;
+  }
 }
 
 DiskList OperationRetrier::choose_recipients(const ExtentEntry& entry) {

@@ -13,6 +13,7 @@ namespace evac {
 /// The state of one read or write across its attempts.
 struct BlockOperation {
   static constexpr Duration kFirstRetryDelay = 2ms;
+  static constexpr Duration kFirstReadTimeout = 5s;
 
   /// Adds the time since the last call to `elapsed`.
   void update_elapsed();
@@ -26,6 +27,8 @@ struct BlockOperation {
   TimePoint update_time;
   Duration elapsed{};
   Backoff backoff{kFirstRetryDelay};
+  /// For one attempt. It doubles whenever it expires, so that slow replicas complete an attempt.
+  Duration read_timeout = kFirstReadTimeout;
   /// Value of `elapsed` at the first error that is probably permanent.
   std::optional<Duration> permanent_error_start;
   /// The member of the write set that kept the last attempt from completing.
@@ -53,6 +56,9 @@ class OperationRetrier {
   /// it.
   template <typename T, typename Attempt>
   Task<Result<T>> retry_attempts(BlockOperation& operation, Attempt attempt);
+  /// Completes when the read of `round` should be abandoned: at the I/O timeout, for a newer
+  /// entry, or to ask a member again.
+  Task<void> supervise_read(BlockOperation& operation, const ReplicaRound& round);
   /// Returns the members to which an attempt sends a write.
   DiskList choose_recipients(const ExtentEntry& entry);
   /// Succeeds once `quorum` shows `version` as saved. Meanwhile it asks to replace a member that is

@@ -21,7 +21,8 @@ ReadAttempt::~ReadAttempt() {
 }
 
 Task<Result<std::vector<Block>>> ReadAttempt::run(std::span<std::byte> destination,
-                                                  DiskId prefetching_disk) {
+                                                  DiskId prefetching_disk,
+                                                  const Supervisor& supervise) {
   const ExtentEntry& entry = round_.get_entry();
   ranking_ = selector_.rank_disks({entry.current.begin(), entry.current.end()}, prefetching_disk);
   const bool is_prefetched = ranking_[0] == prefetching_disk;
@@ -45,8 +46,10 @@ Task<Result<std::vector<Block>>> ReadAttempt::run(std::span<std::byte> destinati
   const TimePoint start_time = get_now();
   TimePoint hedge_time = start_time + get_hedge_delay();
   bool had_answer = false;
+  TimePoint supervision_time = start_time + kSupervisionInterval;
+  TaskScope supervisor;
   while (!round_.get_pending_disks().empty()) {
-    const TimePoint deadline = std::min(hedge_time, get_tie_time());
+    const TimePoint deadline = std::min({hedge_time, get_tie_time(), supervision_time});
     const bool is_overdue = !co_await round_.wait_for_progress(deadline) && deadline == hedge_time;
     if (std::ranges::all_of(blocks_, &BlockRead::is_complete)) {
       // A read from memory says nothing about the time that a disk takes.
@@ -56,7 +59,11 @@ Task<Result<std::vector<Block>>> ReadAttempt::run(std::span<std::byte> destinati
       }
       co_return take_contents();
     }
-    if (round_.get_redirect()) break;
+    if (get_now() >= supervision_time) {
+      supervision_time = TimePoint::max();
+      supervisor.spawn(run_supervisor(supervise));
+    }
+    if (round_.get_redirect() || is_abandoned_) break;
     if (has_answer_ && !std::exchange(had_answer, true)) {
       // The delay of the first answer is probably that of the client's link, which all share.
       hedge_time = std::max(hedge_time, get_now() + (get_now() - start_time));
@@ -64,8 +71,6 @@ Task<Result<std::vector<Block>>> ReadAttempt::run(std::span<std::byte> destinati
     }
     if (tie_ && get_now() >= get_tie_time()) extend_tie();
     if (is_overdue) {
-      // A replica that hangs must not keep the read from a newer entry.
-      if (get_now() - start_time > std::max<Duration>(5s, 8 * selector_.get_hedge_delay())) break;
       if (has_refused_write_back()) break;
       overdue_ = round_.get_pending_disks();
       // A disk that is busy with scattered prefetches must still get its share of the next ones.
@@ -79,6 +84,12 @@ Task<Result<std::vector<Block>>> ReadAttempt::run(std::span<std::byte> destinati
     continue_attempt(is_stalled);
   }
   co_return std::unexpected(describe_failure());
+}
+
+Task<void> ReadAttempt::run_supervisor(const Supervisor& supervise) {
+  co_await supervise();
+  is_abandoned_ = true;
+  round_.notify_progress();
 }
 
 std::vector<Block> ReadAttempt::take_contents() {

@@ -11,6 +11,10 @@ namespace evac {
 /// request is for all of them, and each block has its own quorum.
 class ReadAttempt {
  public:
+  static constexpr Duration kSupervisionInterval = 1s;
+  /// Is started after kSupervisionInterval, and ends the attempt by completing.
+  using Supervisor = std::function<Task<void>()>;
+
   /// The round must not deliver responses after this object is destroyed.
   ReadAttempt(ReplicaRound& round, ReplicaSelector& selector, uint32_t first_index,
               BlockRange range);
@@ -21,7 +25,8 @@ class ReadAttempt {
   /// result is empty if a block has to be settled.
   /// ErrorCode::corrupt if all of `current` are verified and no member could supply a block.
   /// The data can be a view of `destination`, which is written until the round is destroyed.
-  Task<Result<std::vector<Block>>> run(std::span<std::byte> destination, DiskId prefetching_disk);
+  Task<Result<std::vector<Block>>> run(std::span<std::byte> destination, DiskId prefetching_disk,
+                                       const Supervisor& supervise);
 
  private:
   struct BlockRead {
@@ -34,6 +39,7 @@ class ReadAttempt {
     std::optional<Block> content;
   };
 
+  Task<void> run_supervisor(const Supervisor& supervise);
   std::vector<Block> take_contents();
   Error describe_failure() const;
   bool is_waiting_only_for_silent_disks() const;
@@ -69,6 +75,7 @@ class ReadAttempt {
   DiskList overdue_;
   bool has_answer_ = false;
   bool has_written_back_ = false;
+  bool is_abandoned_ = false;
   std::optional<ReadTie> tie_;
 };
 

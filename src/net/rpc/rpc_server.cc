@@ -37,16 +37,15 @@ struct RpcServer::Connection : RpcPeer {
   Task<void> send_keepalives(Greeting greeting) {
     // The greeting has its tagged fields in every format.
     send_frame(FrameKind::keepalive, 0, 0, {.body = encode_value(greeting)});
-    for (uint64_t received_bytes = 0;;) {
+    while (true) {
+      const uint64_t received_bytes = reader.get_received_bytes();
       // An idle connection costs no timer.
-      if (active_requests == 0 && received_bytes == reader.get_received_bytes()) {
-        co_await request_received.wait();
-      }
+      if (active_requests == 0 && !is_receiving_frame) co_await request_received.wait();
       const uint64_t frame_count = sent_frame_count;
-      received_bytes = reader.get_received_bytes();
       co_await sleep_for(kKeepaliveInterval);
       // A keepalive after the last response would delay the detection of a one-way partition.
-      const bool is_busy = active_requests > 0 || received_bytes != reader.get_received_bytes();
+      const bool is_busy = active_requests > 0 ||
+                           (is_receiving_frame && received_bytes != reader.get_received_bytes());
       if (is_busy && frame_count == sent_frame_count && writer.get_queued_bytes() == 0) {
         send_frame(FrameKind::keepalive, 0, 0, {});
       }
@@ -68,6 +67,8 @@ struct RpcServer::Connection : RpcPeer {
   /// The number of servers whose limits the connection has.
   size_t server_count = 1;
   bool is_bulk = false;
+  /// The header of a frame has arrived, but not its end.
+  bool is_receiving_frame = false;
   uint64_t sent_frame_count = 0;
   Signal request_received;
   Signal request_completed;
@@ -164,13 +165,21 @@ Task<void> RpcServer::serve_connection(std::shared_ptr<Connection> connection) {
     return connection->active_requests >= factor * kMaximumActiveRequests ||
            connection->active_bytes >= factor * kMaximumBufferedBytes;
   };
-  const auto get_limit = [&](uint16_t method) { return get_body_limit_(*connection, method); };
+  const auto begin_frame = [&](uint16_t method) {
+    // On a slow link, the client needs keepalives long before the frame ends.
+    connection->is_receiving_frame = true;
+    if (method != kPingMethod && method != kBindClusterMethod) {
+      connection->request_received.notify_all();
+    }
+    return get_body_limit_(*connection, method);
+  };
   while (true) {
     while (is_full()) co_await connection->request_completed.wait();
     if (connection->writer.get_queued_bytes() > kMaximumBufferedBytes) {
       co_await connection->writer.wait_until_at_most(kMaximumBufferedBytes);
     }
-    Result<Frame> frame = co_await read_frame(connection->reader, {}, get_limit);
+    Result<Frame> frame = co_await read_frame(connection->reader, {}, begin_frame);
+    connection->is_receiving_frame = false;
     if (frame) connection->version.store(frame->version, std::memory_order_relaxed);
     if (frame && frame->version < kWireFormatVersion && !std::exchange(is_old_peer, true)) {
       ++old_peer_count;
@@ -204,7 +213,6 @@ Task<void> RpcServer::serve_connection(std::shared_ptr<Connection> connection) {
     AcceptedRequest request{connection, frame->method, frame->call_id,
                             frame->body.size() + frame->payload.size(), connection->cluster_id};
     connection->active_bytes += request.size;
-    connection->request_received.notify_all();
     if (low_priority_methods_.contains(frame->method) &&
         ++connection->low_priority_count % kRequestsPerTurn == 0) {
       const Semaphore::Permit turn = co_await turns_.acquire();
