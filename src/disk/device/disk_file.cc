@@ -9,7 +9,9 @@
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
 #include <sys/vfs.h>
+#include <unistd.h>
 
+#include <climits>
 #include <filesystem>
 #include <fstream>
 #include <thread>
@@ -190,6 +192,19 @@ void collapse_into_huge_pages(int descriptor, uint64_t size) {
   ::munmap(reserved, size + kHugePageSize);
 }
 
+/// A thread in a hung flush outlives a killed process. It therefore gets a descriptor table of its
+/// own, and keeps neither the server's ports nor the locks of other disks.
+Result<void> flush_in_isolation(int descriptor, const std::string& path) {
+  Result<void> result;
+  std::thread([&] {
+    if (::close_range(descriptor + 1, UINT_MAX, CLOSE_RANGE_UNSHARE) == 0) {
+      ::close_range(STDERR_FILENO + 1, std::max(descriptor - 1, 0), 0);
+    }
+    if (::fdatasync(descriptor) != 0) result = make_file_error("flush", path);
+  }).join();
+  return result;
+}
+
 }  // namespace
 
 Result<DiskFile> open_disk_file(const DeviceOptions& options) {
@@ -216,7 +231,7 @@ Result<DiskFile> open_disk_file(const DeviceOptions& options) {
   }
   // A killed process can have left a write in the drive's cache, which recovery must not report as
   // durable before it is.
-  if (::fdatasync(descriptor) != 0) return make_file_error("flush", path);
+  EVAC_TRY(flush_in_isolation(descriptor, path));
   if (!file.is_in_memory) evict_cached_pages(descriptor, 0, file.properties.size_bytes);
   return file;
 }

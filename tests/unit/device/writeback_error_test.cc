@@ -1,6 +1,7 @@
 // Replaces pwritev2 and fdatasync in this test program, to inject writeback errors as Linux reports
 // them: to only one flush of a file description.
 
+#include <fcntl.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
 
@@ -60,6 +61,23 @@ TEST_F(WritebackErrorTest, FailsAllConcurrentBufferedWritesWithoutIoRing) {
   EXPECT_TRUE(loop.run(device.write(0, {page})));
 }
 
+/// Called on the thread of each fdatasync.
+std::function<void()> flush_observer;
+
+TEST(OpeningFlushTest, HoldsNoOtherDescriptorOfTheProcess) {
+  const TemporaryDirectory directory;
+  const FileDescriptor lower(::open("/dev/null", O_RDONLY | O_CLOEXEC));
+  const FileDescriptor higher(::fcntl(lower.get(), F_DUPFD_CLOEXEC, 500));
+  std::optional<bool> holds_descriptor;
+  flush_observer = [&] {
+    holds_descriptor = ::fcntl(lower.get(), F_GETFD) >= 0 || ::fcntl(higher.get(), F_GETFD) >= 0;
+  };
+  EXPECT_TRUE(open_disk_file({directory.get_path() / "disk", kMiB}));
+  EXPECT_EQ(holds_descriptor, false);
+  std::exchange(flush_observer, {})();
+  EXPECT_EQ(holds_descriptor, true);
+}
+
 }  // namespace
 }  // namespace evac
 
@@ -72,6 +90,7 @@ extern "C" ssize_t pwritev2(int descriptor, const iovec* vectors, int count, off
 }
 
 extern "C" int fdatasync(int descriptor) {
+  if (evac::flush_observer) evac::flush_observer();
   if (evac::consume_error(descriptor)) return -1;
   return static_cast<int>(::syscall(SYS_fdatasync, descriptor));
 }
