@@ -130,6 +130,8 @@ struct DiskRecord {
   /// A rebuild of the map has missed the disk, which can hold the only copy of a write. The
   /// reconciliation that reads its inventory resets this.
   bool is_unreconciled = false;
+  /// Of an offline or slow disk: the elapsed part of its grace period, recorded in steps.
+  Duration absence_balance{};
   UnknownFields unknown_fields;
 };
 

@@ -143,14 +143,20 @@ TEST_F(ThreeServerDrainTest, SlowMemberWithoutReplacementDoesNotBlockADrain) {
   });
 }
 
+struct SaturationCase {
+  FaultInjection fault;
+  uint32_t extent_blocks = 0;
+};
+
 class SaturatedDiskTest : public ScriptedExtentTest,
-                          public testing::WithParamInterface<FaultInjection> {
+                          public testing::WithParamInterface<SaturationCase> {
  protected:
   static constexpr uint32_t kBlockCount = 256;
 
   SaturatedDiskTest()
-      : ScriptedExtentTest(
-            {.disk_size = kGiB, .disk_model = DiskModel::nearline, .extent_blocks = kBlockCount}) {}
+      : ScriptedExtentTest({.disk_size = kGiB,
+                            .disk_model = DiskModel::nearline,
+                            .extent_blocks = GetParam().extent_blocks}) {}
 };
 
 TEST_P(SaturatedDiskTest, DelaysWritesOnlyBriefly) {
@@ -164,7 +170,7 @@ TEST_P(SaturatedDiskTest, DelaysWritesOnlyBriefly) {
     EVAC_CO_TRY(co_await client.get_controllers().call(
         UpdateSettingsRequest{.is_evacuation_paused = true}));
     co_await sleep_for(kStartTime);
-    cluster.inject_faults(get_slot(map.find_entry(extent)->current[0]), GetParam());
+    cluster.inject_faults(get_slot(map.find_entry(extent)->current[0]), GetParam().fault);
     Duration longest_time{};
     const auto write_block = [&](uint64_t index) -> Task<void> {
       const TimePoint start_time = get_now();
@@ -184,8 +190,8 @@ TEST_P(SaturatedDiskTest, DelaysWritesOnlyBriefly) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Faults, SaturatedDiskTest,
-                         testing::Values(FaultInjection{.write_error_rate = 1},
-                                         FaultInjection{.latency = 28ms}));
+                         testing::Values(SaturationCase{{.write_error_rate = 1}, 2},
+                                         SaturationCase{{.latency = 28ms}, 256}));
 
 class HungTargetTest : public ScriptedExtentTest {
  protected:

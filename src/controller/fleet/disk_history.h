@@ -22,6 +22,7 @@ class DiskHistory {
   /// grace period.
   bool is_slow() const { return is_slow_; }
   Duration get_absence_balance() const { return absence_balance_; }
+  void set_absence_balance(Duration balance) { absence_balance_ = balance; }
 
  private:
   TimePoint update_time_ = get_now();

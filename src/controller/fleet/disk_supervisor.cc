@@ -42,6 +42,8 @@ class DiskSupervisor {
     Transaction transaction;
     pending_log_events_.clear();
     countdown_.add_changes(state, transaction);
+    // A restart of the controllers extends a grace period by up to this much.
+    const Duration balance_step = std::max<Duration>(state.get_settings().grace_period / 10, 5s);
     LoopSlicer slicer(kDisksPerRound);
     for (size_t index = 0; index < fleet_.get_disks().size(); ++index) {
       if (slicer.add_steps(1)) co_await yield_round();
@@ -55,7 +57,10 @@ class DiskSupervisor {
       if (record.is_online() && fleet_.is_responsive(disk)) {
         update_slowness(disk, record);
       }
-      if (events_.empty()) continue;
+      if (state.uses_format_3()) record.absence_balance = disk.history.get_absence_balance();
+      if (events_.empty() &&
+          abs(record.absence_balance - disk.record.absence_balance) < balance_step)
+        continue;
       add_guarded_change(transaction, state, encode_record(make_disk_key(record.id), record));
       transaction.changes.insert(transaction.changes.end(), events_.begin(), events_.end());
     }

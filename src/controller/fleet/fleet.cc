@@ -68,6 +68,9 @@ void Fleet::update_record(const DiskRecord& record) {
   };
   if (get_condition(previous) != get_condition(record)) ++condition_changes_;
   if (is_absent(record) && !is_absent(previous)) disk.absence_start = get_now();
+  if (is_absent(record) && previous.id == DiskId::none) {
+    disk.history.set_absence_balance(record.absence_balance);
+  }
   if (previous.shard_instance != record.shard_instance) {
     // Until its first heartbeat, the new process counts as just heard from.
     disk.session = std::make_shared<ShardSession>();

@@ -8,6 +8,8 @@ namespace {
 /// A restarted server gets this long to verify its replicas before they cancel the grace period of
 /// their peers. Otherwise a cold start repairs the extents of every server that starts a bit later.
 constexpr Duration kVerificationTime = 3s;
+/// A drain waits this long for a slow target, because another one would start the copy again.
+constexpr Duration kTargetRecoveryTimeout = 5s;
 
 /// The safety of a copy is -log2 of the probability that a storm destroys it: 0 for an absent one.
 /// That of an extent is the sum over its copies.
@@ -122,6 +124,19 @@ bool is_client_transition(const ExtentEntry& entry) {
          std::ranges::find_first_of(entry.evicted, entry.current) != entry.evicted.end();
 }
 
+/// True if no target of the transition is usable at present, and one may recover soon.
+bool awaits_target(const Fleet& fleet, const ExtentEntry& entry) {
+  bool can_recover = false;
+  for (const DiskId id : entry.get_members()) {
+    if (contains_disk(entry.current, id)) continue;
+    const FleetDisk& disk = fleet.get_disk(id);
+    if (is_flagged(disk)) continue;
+    if (fleet.is_writable(disk)) return false;
+    can_recover |= get_now() < disk.absence_start + kTargetRecoveryTimeout;
+  }
+  return can_recover;
+}
+
 }  // namespace
 
 uint32_t count_copies(const Fleet& fleet, ExtentId extent, const ExtentEntry& entry) {
@@ -187,7 +202,11 @@ std::optional<Urgency> classify_extent(const Fleet& fleet, const MapState& state
     if (kind != MoveKind::repair && count_disks(fleet, entry.current, is_flagged) > 0) {
       kind = MoveKind::drain;
     }
-    if (entry.is_moving() &&
+    // The cutover of a cancelled transition would free what the drain's target has copied.
+    const bool can_resume = kind == MoveKind::drain && !settings.is_evacuation_paused &&
+                            online_count == kReplicaCount && entry.evicted.empty();
+    if (can_resume && awaits_target(fleet, entry)) return std::nullopt;
+    if (entry.is_moving() && !can_resume &&
         (!kind || online_count < kReplicaCount || is_client_transition(entry))) {
       // A member that has just become slow gets its grace period once the map records that.
       const auto is_undecided = [&](const FleetDisk& disk) {

@@ -357,6 +357,12 @@ ReplicaSet Placement::improve_write_set(const ExtentEntry& entry, Constraint goa
                 .members = entry.get_active_members(),
                 .excluded_disks = DiskList(entry.evicted.begin(), entry.evicted.end()),
                 .counts_wholly_suspect = goal >= Constraint::wholly_suspect};
+  // Without a usable target, a former one continues its copy.
+  if (std::ranges::all_of(search.members, [&](DiskId disk) {
+        return contains_disk(entry.current, disk) || !is_usable(entry, disk);
+      })) {
+    search.members = entry.get_members();
+  }
   search.excluded_disks.insert(search.excluded_disks.end(), entry.current.begin(),
                                entry.current.end());
   search.excluded_disks.push_back(excluded_disk);

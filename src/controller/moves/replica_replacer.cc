@@ -43,6 +43,15 @@ bool is_bottleneck(const Fleet& fleet, DiskId disk, const ReplicaSet& write_set,
   return has_faster_peer;
 }
 
+/// True if the writes that `full_disk` refuses can return to `current`, where an overwrite needs no
+/// space.
+bool can_cancel_transition(const Fleet& fleet, const ExtentEntry& entry, DiskId full_disk) {
+  return std::ranges::all_of(entry.current, [&](DiskId disk) {
+    return disk != full_disk && fleet.is_readable(fleet.get_disk(disk)) &&
+           !contains_disk(entry.evicted, disk);
+  });
+}
+
 void evict_server(const MapState& state, DiskId disk, ExtentEntry& entry) {
   for (const DiskRecord* record : state.list_server_disks(state.find_disk(disk)->server)) {
     if (!record->is_lost() && !contains_disk(entry.evicted, record->id)) {
@@ -162,7 +171,13 @@ Task<Result<void>> ReplicaReplacer::start_replacement(const ReplaceReplicaReques
   ExtentEntry entry = observed.entry;
   Result<ReplicaSet> target;
   if (request.cause == ErrorCode::no_space) {
-    target = EVAC_CO_TRY(co_await choose_set_with_space(request, observed, entry));
+    target = co_await choose_set_with_space(request, observed, entry);
+    if (!target && target.error().code == ErrorCode::no_space &&
+        can_cancel_transition(fleet, observed.entry, request.disk)) {
+      entry = observed.entry;
+      target = entry.current;
+    }
+    EVAC_CO_TRY(target);
   } else {
     target = is_partition ? choose_reachable_set(entry, placement) : choose_set(entry, placement);
   }
