@@ -27,6 +27,9 @@ class VolumeHandle final : public Volume {
     apply_generation_limit(connection_->claim, record_);
   }
 
+  /// Refuses an invalid write as a whole, before a caller divides it.
+  Result<void> validate_write(uint64_t offset, uint64_t length) const;
+
   uint64_t get_size() const override { return record_.size_bytes; }
   bool is_shared() const override { return record_.is_shared; }
   bool is_read_only() const override { return session_->is_read_only(); }
@@ -61,7 +64,6 @@ class VolumeHandle final : public Volume {
   Task<Result<std::vector<Buffer>>> read_runs(uint64_t offset, size_t length,
                                               std::span<std::byte> destination);
   Result<void> validate_range(uint64_t offset, uint64_t length) const;
-  Result<void> validate_write(uint64_t offset, uint64_t length) const;
   /// Runs `execute_writes()` once the connection has a writer.
   template <typename Function>
   Task<Result<void>> run_write(uint64_t offset, uint64_t length, Function execute_writes);

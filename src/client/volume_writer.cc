@@ -110,11 +110,20 @@ Task<Result<void>> VolumeWriter::queue_patch(uint64_t block_number, Patch patch,
     }
   }
   WriteOutcome outcome;
-  for (const std::shared_ptr<Batch>& batch : batches) {
-    if (!batch->result) co_await batch->completed.wait();
-    outcome.add_part(*batch->result);
+  for (const TimePoint start_time = get_now(); const std::shared_ptr<Batch>& batch : batches) {
+    outcome.add_part(co_await wait_for_batch(*batch, start_time));
   }
   co_return outcome.get_result();
+}
+
+Task<Result<void>> VolumeWriter::wait_for_batch(Batch& batch, TimePoint start_time) const {
+  const Duration timeout = blocks_.get_io_timeout();
+  if (!batch.result && !batch.follows_timeout) co_await batch.completed.wait();
+  if (!batch.result) co_await batch.completed.wait_until(start_time + timeout);
+  if (batch.result) co_return *batch.result;
+  co_return make_error(ErrorCode::timeout,
+                       "write failed for io_timeout={:.3g}s, like the previous write to its block",
+                       to_seconds(timeout));
 }
 
 std::shared_ptr<VolumeWriter::Batch> VolumeWriter::join_batch(uint64_t block_number, Patch patch) {
@@ -151,7 +160,9 @@ Task<void> VolumeWriter::run_batch(uint64_t first_block_number, std::shared_ptr<
   batch->completed.notify_all();
   for (uint64_t block_number = first_block_number; block_number < end_block_number;
        ++block_number) {
-    if (queues_[block_number]) {
+    if (const std::shared_ptr<Batch> next = queues_[block_number]) {
+      next->follows_timeout = !*batch->result && batch->result->error().code == ErrorCode::timeout;
+      if (next->follows_timeout) next->completed.notify_all();
       block_tasks_.spawn(run_batch(block_number, nullptr));
     } else {
       queues_.erase(block_number);

@@ -43,6 +43,10 @@ class VolumeWriter {
   struct Batch {
     boost::container::small_vector<Patch, 1> patches;
     std::optional<Result<void>> result;
+    /// The block's previous batch has timed out, so the time in the queue counts toward the I/O
+    /// timeout.
+    bool follows_timeout = false;
+    /// Also notified when `follows_timeout` is set.
     Signal completed;
   };
 
@@ -61,6 +65,7 @@ class VolumeWriter {
   std::shared_ptr<Batch> start_run(uint64_t first_block_number, const Patch& patch);
   /// Saves `batch`, or without one the block's next batch, and then starts those that follow it.
   Task<void> run_batch(uint64_t first_block_number, std::shared_ptr<Batch> batch);
+  Task<Result<void>> wait_for_batch(Batch& batch, TimePoint start_time) const;
   Task<Result<void>> save_batch(uint64_t block_number, const Batch& batch);
   /// Updates what the writer knows about the blocks after their write of `data` has ended.
   void record_result(uint64_t block_number, const Batch& batch, Buffer data, bool is_saved);

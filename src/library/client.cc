@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "client/volume_handle.h"
+#include "client/write_outcome.h"
 #include "config/client_config.h"
 #include "library/executor.h"
 #include "protocol/admin_messages.h"
@@ -29,6 +31,8 @@ struct OpenVolume {
 using VolumePointer = std::shared_ptr<OpenVolume>;
 
 constexpr std::chrono::milliseconds kMaximumIoTimeout = 365 * 24h;
+/// Bounds the memory of one write. It exceeds what a client has in flight.
+constexpr size_t kMaximumCopySize = 64 * evac::kMiB;
 
 evac_status to_status(ErrorCode code) {
   if (evac::is_transient(code)) return EVAC_UNAVAILABLE;
@@ -96,7 +100,7 @@ ResultTask<void> read_into(VolumePointer volume, uint64_t offset,
 }
 
 /// Copies the data, because a lagging replica's connection can reference it after completion.
-ResultTask<void> write_from(VolumePointer volume, uint64_t offset,
+ResultTask<void> write_copy(VolumePointer volume, uint64_t offset,
                             std::span<const std::byte> source) {
   evac::Buffer data = evac::Buffer::allocate(source.size());
   ++volume->copy_count;
@@ -105,6 +109,25 @@ ResultTask<void> write_from(VolumePointer volume, uint64_t offset,
   --volume->copy_count;
   volume->copy_completed.notify_all();
   co_return co_await volume->handle->write(offset, std::move(data));
+}
+
+ResultTask<void> write_from(VolumePointer volume, uint64_t offset,
+                            std::span<const std::byte> source) {
+  if (source.size() <= kMaximumCopySize) co_return co_await write_copy(volume, offset, source);
+  EVAC_CO_TRY(
+      dynamic_cast<evac::VolumeHandle&>(*volume->handle).validate_write(offset, source.size()));
+  ++volume->copy_count;
+  evac::WriteOutcome outcome;
+  while (!source.empty() && outcome.get_result()) {
+    // No block is divided, so each is written atomically.
+    const size_t size = std::min(source.size(), kMaximumCopySize - offset % evac::kBlockSize);
+    outcome.add_part(co_await write_copy(volume, offset, source.first(size)));
+    offset += size;
+    source = source.subspan(size);
+  }
+  --volume->copy_count;
+  volume->copy_completed.notify_all();
+  co_return outcome.get_result();
 }
 
 ResultTask<void> zero_range(VolumePointer volume, uint64_t offset, uint64_t length) {

@@ -120,3 +120,22 @@ descriptors = list_descriptors()
 transfer_blocks()
 assert (list_descriptors() <= descriptors) == (limit == 24)
 """)
+
+
+def test_write_needs_no_copy_of_its_whole_source(tmp_path, flags):
+    with open_cluster(tmp_path, disks_per_server=1, disk_size="256MiB") as cluster:
+        run_script(cluster.directory, flags, """
+import mmap
+def write_bytes(offset, source):
+    length = ctypes.c_size_t(len(source))
+    return library.evac_write(volume, ctypes.c_uint64(offset), source, length)
+assert (open_client(), create_volume(b"scans", 66 << 20), open_volume(b"scans")) == (0, 0, 0)
+data = os.urandom(65 << 20)
+assert write_bytes(512, data) == 0, library.evac_get_error_message()
+image = (ctypes.c_char * (1 << 30)).from_buffer(mmap.mmap(-1, 1 << 30))
+used_size = int(open("/proc/self/statm").read().split()[0]) * mmap.PAGESIZE
+resource.setrlimit(resource.RLIMIT_AS, (used_size + (512 << 20), resource.RLIM_INFINITY))
+assert write_bytes(0, image) != 0 and b"is outside volume" in library.evac_get_error_message()
+assert library.evac_read(volume, ctypes.c_uint64(512), image, ctypes.c_size_t(len(data))) == 0
+assert image[:len(data)] == data
+""")

@@ -69,6 +69,22 @@ TEST_F(SlowRequestTest, QueuedReadEndsWithTimeoutAfterIoTimeout) {
   });
 }
 
+TEST_F(SlowRequestTest, WriteBehindTimedOutWriteEndsAfterItsOwnIoTimeout) {
+  run_client([&](VolumeClient& /*client*/) -> Task<Result<void>> {
+    VolumeClient client(*client_network, {cluster.get_controller_addresses(), 6s});
+    const auto volume = EVAC_CO_TRY(co_await open_filled_volume(client));
+    for (Machine& server : cluster.get_servers()) server.pause_process();
+    co_return co_await run_concurrently(3, 3, [&](size_t index) -> Task<Result<void>> {
+      co_await sleep_for(static_cast<int64_t>(index) * 2s);
+      const TimePoint start_time = get_now();
+      const Result<void> result = co_await volume->write(0, make_block(2));
+      EXPECT_TRUE(!result && result.error().code == ErrorCode::timeout);
+      EXPECT_NEAR(to_seconds(get_now() - start_time), 6.5, 0.5);
+      co_return {};
+    });
+  });
+}
+
 TEST_F(SlowRequestTest, CallCompletesAlthoughItsFrameExceedsTheSilenceLimit) {
   run_client([&](VolumeClient& client) -> Task<Result<void>> {
     EVAC_CO_TRY(co_await create_extent(client));
