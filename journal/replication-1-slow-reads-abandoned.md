@@ -8,10 +8,13 @@ disks or the link stayed saturated.
 **Cause.** An attempt was abandoned after 5 s. Its requests were still served, and the next attempt queued behind them.
 
 **Fix.** The attempt keeps its requests while the client looks for a newer entry. It is abandoned only for such an
-entry, at `io_timeout`, or to ask a member that has no request. The timeout of that last case doubles up to 40 s.
+entry, at `io_timeout`, or to ask a reachable member that has no request. The timeout of that last case doubles up to 40 s.
 
 **Test.** `SlowRequestTest`: `ReadsWaitForDisksThatAreServingThem` and `ReadsCompleteOnTwoSlowMembers`.
 
 **Cost.** One lookup a second for each extent that has a read older than 5 s.
 
-**What remains.** With one member down, a read that takes both others over 40 s still does not complete.
+**Failed attempt.** At first a member that was down also restarted the read. Beside a repair, the abandoned requests
+then still kept the read from completing.
+
+**What remains.** If one member keeps refusing, the read is still restarted. Hedges can triple the traffic of a slow link.

@@ -193,8 +193,8 @@ Task<Result<void>> OperationRetrier::recover(BlockOperation& operation,
 Task<void> OperationRetrier::supervise_read(BlockOperation& operation, const ReplicaRound& round) {
   const uint32_t extent_index = operation.extent.index;
   const ExtentEntry& entry = round.get_entry();
-  const auto is_pending = [&](DiskId disk) {
-    return contains_disk(round.get_pending_disks(), disk);
+  const auto is_available = [&](DiskId disk) {
+    return !contains_disk(round.get_pending_disks(), disk) && !context_.selector.check_down(disk);
   };
   for (const Duration attempt_start = operation.elapsed;;
        co_await sleep_for(ReadAttempt::kSupervisionInterval)) {
@@ -203,8 +203,9 @@ Task<void> OperationRetrier::supervise_read(BlockOperation& operation, const Rep
     const Duration attempt_time = operation.elapsed - attempt_start;
     if (attempt_time < BlockOperation::kFirstReadTimeout) continue;
     // Disks and links still serve abandoned requests, so a new attempt would queue behind them. It
-    // gains only if it asks a member that has no request.
-    if (attempt_time >= operation.read_timeout && !std::ranges::all_of(entry.current, is_pending)) {
+    // gains only if it asks a reachable member that has no request.
+    if (attempt_time >= operation.read_timeout &&
+        std::ranges::any_of(entry.current, is_available)) {
       operation.read_timeout = std::min(2 * operation.read_timeout, kMaximumReadTimeout);
       co_return;
     }

@@ -40,8 +40,22 @@ TEST_F(ReadBackTest, KeepsDrainingMembersWhileAllTargetsCorruptWrites) {
     inject_target_faults({.corruption_rate = 1});
     EVAC_CO_TRY(co_await client.get_controllers().call(
         ChangeDisksRequest{DiskAction::drain, {entry.current.begin(), entry.current.end()}}));
-    co_await sleep_for(20s);
-    EXPECT_EQ(map.find_entry(extent)->current, entry.current);
+    // One injected corruption in 17 hits the padding of a slot header, and leaves the copy intact.
+    const auto has_intact_copy = [&](DiskId disk) {
+      const std::set<uint64_t> pages = find_pages(disk, kValue);
+      return std::ranges::any_of(pages, [&](uint64_t first) {
+        constexpr ptrdiff_t kPageCount = kBlockSize / kPageSize;
+        return std::distance(pages.find(first), pages.lower_bound(first + kPageCount)) ==
+               kPageCount;
+      });
+    };
+    ReplicaSet members = entry.current;
+    for (const TimePoint end_time = get_now() + 20s; get_now() < end_time;) {
+      co_await sleep_for(1ms);
+      const ReplicaSet& current = map.find_entry(extent)->current;
+      if (std::exchange(members, current) == current) continue;
+      EXPECT_TRUE(std::ranges::all_of(members, has_intact_copy));
+    }
     inject_target_faults({.heal = true});
     EXPECT_EQ(EVAC_CO_TRY(co_await read_value(client)), kValue);
     co_return {};
