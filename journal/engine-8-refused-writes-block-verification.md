@@ -24,5 +24,9 @@ was not rolled back to before the write. New members copy as before, so a visibl
 **Tests.** `FullReplicaTest.ServesAcknowledgedBlocksAfterAllServersRestart` and
 `RepairsFailedDiskBesideFullMember`; both fail without the fix. The rule is not in the Spin model.
 
+**A regression.** At first no refused write could take the repair reserve. One that two members held, and reads
+returned, then kept two copies and failed `fsck`, in 4 of 18 runs of a capacity test. Such a version may take the
+reserve again; `CheckCompletesARefusedWriteThatAMajorityHolds` shows it.
+
 **Cost.** A refusal waits for a journal commit, and takes one record for each extent. Writes that 0.2
 refused have no record until a synchronization has omitted them, as in a rolling upgrade.

@@ -1,6 +1,7 @@
 // Writes that full replicas have refused must not block reads, verification or repair.
 
 #include "simulation/scripted_extent.h"
+#include "tools/fsck/cluster_check.h"
 
 namespace evac::simulation {
 namespace {
@@ -81,6 +82,19 @@ class FullReplicaTest : public ScriptedExtentTest {
     co_return {};
   }
 };
+
+TEST_F(FullReplicaTest, CheckCompletesARefusedWriteThatAMajorityHolds) {
+  cluster.get_slots()[1].image->size_bytes = 128 * kMiB;
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    const std::shared_ptr<Volume> volume = EVAC_CO_TRY(co_await fill_disks(client));
+    EXPECT_FALSE(co_await volume->write(kFittingBlockCount * kBlockSize, make_block(2)));
+    const ClusterCheckReport report =
+        EVAC_CO_TRY(co_await check_cluster(client.get_controllers(), client.get_connections()));
+    EXPECT_EQ(report.blocks_completed, 1);
+    EXPECT_EQ(report.min_copies, kReplicaCount);
+    co_return {};
+  });
+}
 
 TEST_F(FullReplicaTest, ServesAcknowledgedBlocksAfterAllServersRestart) {
   run_client([&](VolumeClient& client) -> Task<Result<void>> {

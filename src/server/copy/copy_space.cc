@@ -9,9 +9,10 @@ enum class SpaceNeed : uint8_t {
   /// The block has its space already, or needs none.
   none,
   required,
-  /// The version was never saved, but this replica can have held it before a rollback.
+  /// The version was never saved, but reads return it, or this replica can have held it before a
+  /// rollback.
   unsaved,
-  /// The version was never saved, and this replica has never held it.
+  /// The version was never saved, only one member holds it, and this replica never has.
   refused,
 };
 
@@ -33,7 +34,8 @@ Result<CopySpace> reserve_copy_space(HostedDisk& disk, const Replica& replica,
     own_answer.is_verified |= quorum.get_highest_version() <= refused_version;
     quorum.record_answer(own_answer);
     if (quorum.can_be_saved_above(local.version)) return SpaceNeed::required;
-    return own_answer.is_verified ? SpaceNeed::refused : SpaceNeed::unsaved;
+    return own_answer.is_verified && block.sources.size() < kMajority ? SpaceNeed::refused
+                                                                      : SpaceNeed::unsaved;
   };
   std::map<SpaceNeed, std::vector<MissingBlock*>> groups;
   for (MissingBlock& block : missing_blocks) groups[classify_block(block)].push_back(&block);
