@@ -9,6 +9,8 @@
 - **Fix.** Every temporary file, also that of `map backup`, ends in `.evac-incomplete.tmp`. The server compares its
   name. The three commands are refused until the map is reconciled. A change of the settings now also keeps their
   unknown fields.
+- **Second cause.** A controller that had just started did not know yet that its empty map was lost. It now gives a
+  retry hint for its first 1.5 s, unless the map has a disk.
 - **Rejected.** `O_TMPFILE`, which some file systems lack, and a random name, which would leave a whole disk file
   behind after each crash.
 - **Tests.** `tests/integration/test_command_targets.py`.

@@ -9,8 +9,12 @@ constexpr Duration kCatchUpTimeout = 500ms;
 
 Result<void> ControllerState::check_reconciled() const {
   EVAC_TRY(evac::check_reconciled(*get_map().get_cluster()));
-  if (!recovery.get_census().is_map_foreign) return {};
-  return make_error(ErrorCode::retry, "the map was lost; run `evac map reconcile`");
+  if (recovery.get_census().is_map_foreign) {
+    return make_error(ErrorCode::retry, "the map was lost; run `evac map reconcile`");
+  }
+  if (!get_map().get_disks().empty() || fleet.is_warmed_up()) return {};
+  return make_error(ErrorCode::retry,
+                    "the map is empty, and the storage servers have not reported yet");
 }
 
 Result<ObservedEntry> ControllerState::observe_entry(ExtentId extent) const {
