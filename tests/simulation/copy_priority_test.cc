@@ -50,21 +50,34 @@ class CopyPriorityTest : public ScriptedClusterTest {
 
 struct OvertakingCase {
   double link_bytes_per_second;
-  /// Only where the link, and not the disks, determines the time.
-  Duration time_limit = Duration::max();
+  Duration time_limit;
 };
 
-class OvertakingTest : public CopyPriorityTest,
-                       public testing::WithParamInterface<OvertakingCase> {};
+struct OvertakingFigures {
+  Duration time{};
+  size_t overtaken_count = 0;
+  double drain_time_share = 0;
+};
 
-TEST_P(OvertakingTest, RunningMoveOvertakesOthersWhenItsExtentIsAtRisk) {
+/// A cluster for one of the runs of an OvertakingTest.
+class OvertakingRun : public CopyPriorityTest {
+ public:
+  OvertakingFigures measure_overtaking(double link_bytes_per_second, Duration start_delay);
+
+ private:
+  void TestBody() override {}
+};
+
+OvertakingFigures OvertakingRun::measure_overtaking(double link_bytes_per_second,
+                                                    Duration start_delay) {
+  OvertakingFigures figures;
   run_client([&](VolumeClient& client) -> Task<Result<void>> {
     ControllerClient& controllers = client.get_controllers();
     const auto volume =
-        EVAC_CO_TRY(co_await fill_volume_and_cap_links(client, GetParam().link_bytes_per_second));
+        EVAC_CO_TRY(co_await fill_volume_and_cap_links(client, link_bytes_per_second));
     TaskScope load;
     load.spawn(read_repeatedly(volume));
-    co_await sleep_for(kStartTime);
+    co_await sleep_for(kStartTime + start_delay);
 
     const DiskId first = map.get_disks().begin()->first;
     const DiskId second = std::next(map.get_disks().begin())->first;
@@ -75,22 +88,40 @@ TEST_P(OvertakingTest, RunningMoveOvertakesOthersWhenItsExtentIsAtRisk) {
     EVAC_CO_TRY(co_await controllers.call(ChangeDisksRequest{DiskAction::drain, {second}}));
     const TimePoint start_time = get_now();
     while (count_shared_extents(first, second) > 0) co_await sleep_for(10ms);
-    const Duration overtaking_time = get_now() - start_time;
-    EXPECT_LE(overtaking_time / 1ms, GetParam().time_limit / 1ms);
-    EXPECT_GE(map.get_disk_extents(first).size(), 20);
+    figures.time = get_now() - start_time;
+    figures.overtaken_count = map.get_disk_extents(first).size();
 
     // Without overtaking, the last extent at risk would end close to the whole drain.
     for (const DiskId disk : {first, second}) {
       while (!map.get_disk_extents(disk).empty()) co_await sleep_for(10ms);
     }
-    EXPECT_LE(to_seconds(overtaking_time), 0.6 * to_seconds(get_now() - start_time));
+    figures.drain_time_share = to_seconds(figures.time) / to_seconds(get_now() - start_time);
     co_return {};
   });
+  return figures;
+}
+
+using OvertakingTest = testing::TestWithParam<OvertakingCase>;
+
+TEST_P(OvertakingTest, RunningMoveOvertakesOthersWhenItsExtentIsAtRisk) {
+  // A shift of 1 ms changes the figures of one run by tens of percent.
+  std::array<OvertakingFigures, 5> runs;
+  for (Duration start_delay{}; OvertakingFigures & figures : runs) {
+    figures = OvertakingRun().measure_overtaking(GetParam().link_bytes_per_second, start_delay);
+    start_delay += 1ms;
+  }
+  const auto get_median = [&](auto field) {
+    std::ranges::sort(runs, {}, field);
+    return runs[runs.size() / 2].*field;
+  };
+  EXPECT_LE(get_median(&OvertakingFigures::time) / 1ms, GetParam().time_limit / 1ms);
+  EXPECT_GE(get_median(&OvertakingFigures::overtaken_count), 20);
+  EXPECT_LE(get_median(&OvertakingFigures::drain_time_share), 0.6);
 }
 
 // The busiest source supplies 12 MiB of extents at risk, which take the slower link 1.6 s.
 INSTANTIATE_TEST_SUITE_P(Links, OvertakingTest,
-                         testing::Values(OvertakingCase{8e6, 7s}, OvertakingCase{40e6}));
+                         testing::Values(OvertakingCase{8e6, 7s}, OvertakingCase{40e6, 2s}));
 
 TEST_F(CopyPriorityTest, RepairOnFullLinksStallsNoReadAndLosesNoHeartbeat) {
   run_client([&](VolumeClient& client) -> Task<Result<void>> {
