@@ -7,6 +7,8 @@ namespace {
 constexpr Epoch kLastOriginalEpoch{UINT32_MAX};
 /// The epochs that two rebuilds give differ by about the microseconds between them, or more.
 constexpr uint64_t kHistoryDistance = uint64_t{1} << 20U;
+/// Among the holders of an origin, it stands for the zeros that replaced the lost copies.
+constexpr DiskId kAcceptedLossHolder = DiskId::none;
 
 /// Only the epochs of one history are comparable.
 bool is_same_history(Epoch first, Epoch second) {
@@ -23,19 +25,28 @@ Lineage compare_holders(const EntryOrigin& origin, const ExtentEntry& stored) {
       std::cmp_greater_equal(holder_count, kMajority)) {
     return Lineage::included;
   }
-  return holder_count > 0 || origin.holders.empty() ? Lineage::unknown : Lineage::missed;
+  return holder_count > 0 ? Lineage::unknown : Lineage::missed;
 }
 
 }  // namespace
 
+ExtentEntry make_first_entry(const ClusterRecord& cluster, VolumeId volume, ReplicaSet disks) {
+  if (volume > cluster.last_recovered_volume) return {Epoch::first, disks};
+  // The rebuild can have missed a growth, so absent disks can hold an extent with the same index.
+  // The origin without holders includes none of their writes.
+  return {.epoch = Epoch{std::to_underlying(cluster.revision_base)},
+          .current = disks,
+          .origins = {EntryOrigin()}};
+}
+
 Lineage compare_lineage(const ExtentEntry& entry, const ExtentEntry& stored) {
   if (stored.epoch > entry.epoch) return Lineage::missed;
-  if (is_same_history(stored.epoch, entry.epoch)) return Lineage::included;
+  if (is_same_history(stored.epoch, entry.epoch) || precedes_accepted_loss(entry, stored)) {
+    return Lineage::included;
+  }
   for (const EntryOrigin& origin : entry.origins) {
     if (!is_same_history(stored.epoch, origin.epoch)) continue;
-    return stored.epoch <= origin.epoch && !origin.holders.empty()
-               ? Lineage::included
-               : compare_holders(origin, stored);
+    return stored.epoch <= origin.epoch ? Lineage::included : compare_holders(origin, stored);
   }
   if (entry.origins.empty() || stored.epoch < entry.origins.front().epoch) return Lineage::unknown;
   return compare_holders(entry.origins.back(), stored);
@@ -52,6 +63,17 @@ void add_origin(ExtentEntry& entry, const EntryOrigin& origin) {
   }
   entry.origins.push_back(origin);
   std::ranges::sort(entry.origins, {}, &EntryOrigin::epoch);
+}
+
+void record_accepted_loss(ExtentEntry& entry) {
+  add_origin(entry, {entry.epoch, {kAcceptedLossHolder}});
+}
+
+bool precedes_accepted_loss(const ExtentEntry& entry, const ExtentEntry& stored) {
+  return std::ranges::any_of(entry.origins, [&](const EntryOrigin& origin) {
+    return contains_disk(origin.holders, kAcceptedLossHolder) && stored.epoch < origin.epoch &&
+           !is_same_history(stored.epoch, origin.epoch);
+  });
 }
 
 }  // namespace evac

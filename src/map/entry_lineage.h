@@ -1,13 +1,15 @@
 #pragma once
 
 #include "map/extent_entry.h"
+#include "map/records.h"
 
 /// Relates the entry that a disk has stored to the map's entry, across rebuilds of the map; see
 /// docs/map-format.md.
 namespace evac {
 
 enum class Lineage : uint8_t {
-  /// The members of the map's entry have every write that was acknowledged under the stored one.
+  /// The members of the map's entry have every write that was acknowledged under the stored one,
+  /// or an operator has accepted the loss of those writes.
   included,
   /// Nothing proves that, or the contrary.
   unknown,
@@ -15,10 +17,20 @@ enum class Lineage : uint8_t {
   missed,
 };
 
+/// Returns the entry of a new extent of `volume`.
+ExtentEntry make_first_entry(const ClusterRecord& cluster, VolumeId volume, ReplicaSet disks);
+
 Lineage compare_lineage(const ExtentEntry& entry, const ExtentEntry& stored);
 
 /// Records that a rebuild has derived `entry` from `origin`. The origins stay sorted by epoch, with
 /// one for each history.
 void add_origin(ExtentEntry& entry, const EntryOrigin& origin);
+
+/// Records in the origins that an operator has accepted the loss of the extent at `entry.epoch`.
+void record_accepted_loss(ExtentEntry& entry);
+
+/// True if `stored` precedes an accepted loss of `entry`. Its copy must not be merged, because its
+/// blocks would replace the zeros that clients have read or written since.
+bool precedes_accepted_loss(const ExtentEntry& entry, const ExtentEntry& stored);
 
 }  // namespace evac

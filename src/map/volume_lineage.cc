@@ -3,6 +3,14 @@
 #include "base/checksum.h"
 
 namespace evac {
+namespace {
+
+bool has_other_access(const VolumeRecord& volume, const VolumeRecord& copy) {
+  return compute_access_digest(copy) != volume.origin.access_digest &&
+         compute_access_digest(copy) != compute_access_digest(volume);
+}
+
+}  // namespace
 
 uint32_t compute_access_digest(const VolumeRecord& volume) {
   Encoder encoder;
@@ -15,11 +23,15 @@ uint32_t compute_access_digest(const VolumeRecord& volume) {
 bool has_missed_change(const VolumeRecord& volume, const VolumeRecord& copy, Revision revision) {
   return copy.creation_id == volume.creation_id && revision > volume.origin.revision &&
          revision < volume.origin.revision_base &&
-         compute_access_digest(copy) != volume.origin.access_digest &&
-         compute_access_digest(copy) != compute_access_digest(volume);
+         (has_other_access(volume, copy) ||
+          (copy.reserved_bytes > 0 && volume.reserved_bytes == 0));
 }
 
 void merge_missed_change(VolumeRecord& volume, const VolumeRecord& copy, Revision revision) {
+  volume.origin.revision = revision;
+  if (copy.reserved_bytes > 0 && volume.reserved_bytes == 0)
+    volume.reserved_bytes = volume.size_bytes;
+  if (!has_other_access(volume, copy)) return;
   if (compute_access_digest(volume) == volume.origin.access_digest) {
     volume.name = copy.name;
     volume.state = VolumeState::trashed;
@@ -36,7 +48,6 @@ void merge_missed_change(VolumeRecord& volume, const VolumeRecord& copy, Revisio
   if (!volume.holds_name() || std::ranges::count(volume.fenced_owners, volume.owner) > 0) {
     volume.owner.clear();
   }
-  volume.origin.revision = revision;
   volume.origin.access_digest = compute_access_digest(copy);
 }
 

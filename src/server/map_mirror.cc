@@ -69,6 +69,12 @@ Uuid find_creation_id(const BlockStore& store, VolumeId volume) {
   return record && record->state != VolumeState::creating ? record->creation_id : Uuid();
 }
 
+/// A volume never shrinks, so a rebuild of the map has missed the growth that `stored` records.
+bool has_missed_growth(const VolumeRecord& volume, const VolumeRecord& stored) {
+  return stored.creation_id == volume.creation_id && stored.size_bytes > volume.size_bytes &&
+         stored.state != VolumeState::creating && volume.state != VolumeState::deleting;
+}
+
 }  // namespace
 
 MapMirror::MapMirror(DiskId id, BlockStore& store) : id_(id), store_(store) {
@@ -140,10 +146,13 @@ void MapMirror::apply_extent(const ExtentUpdate& update, std::vector<ExtentId>& 
       put_record(key, encode_value(*former));
     }
   } else if (is_member) {
+    // The new extents of a recovered volume have an origin and a later epoch.
+    const bool is_created =
+        entry->epoch == Epoch::first ||
+        (!entry->origins.empty() && !entry->is_moving() && get_stored_epoch(extent) == Epoch::none);
     put_record(key, encode_value(*entry));
     // A cutover waits only for the records of the members that stay.
-    is_commit_urgent_ |=
-        entry->epoch == Epoch::first || !share_majority(entry->current, entry->get_write_set());
+    is_commit_urgent_ |= is_created || !share_majority(entry->current, entry->get_write_set());
     if (is_enabled_ && entry->is_moving()) ++stored_transition_count_;
   } else {
     store_position();
@@ -210,7 +219,8 @@ bool MapMirror::keeps_volume_copy(const RecordCopy& copy) {
   if (!volume) return false;
   const StoredCopy stored = find_volume_copy(store_, volume->id).value_or(StoredCopy());
   const Result<VolumeRecord> former = decode_record<VolumeRecord>(stored.value);
-  if (former && has_missed_change(*volume, *former, stored.revision)) {
+  if (former && (has_missed_change(*volume, *former, stored.revision) ||
+                 has_missed_growth(*volume, *former))) {
     missed_volumes_.insert(volume->id);
     return true;
   }

@@ -6,17 +6,43 @@ from harness.cluster import MIB
 from test_map_recovery import replace_map, start_processes, write_random_data
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="Commands do not wait for the disks.")
-def test_confirmed_rename_survives_map_loss_while_servers_are_stopped(cluster):
+def create_fenced_volume(cluster):
     cluster.create_volume("scans", MIB)
     handle, _ = write_random_data(cluster, "scans", MIB)
     handle.shutdown()
     cluster.run("volume", "fence", "scans")
+
+
+def lose_map_after_command(cluster, *command):
+    """Runs `command` while all storage servers are stopped, and returns whether it succeeded."""
     servers = cluster.list_process_names("storage")
     cluster.kill_processes(*servers)
-    result = cluster.run("volume", "rename", "scans", "renamed", expected_status=None)
+    result = cluster.run(*command, expected_status=None)
     replace_map(cluster)
     start_processes(cluster, servers)
     cluster.run("map", "reconcile")
-    names = [volume["name"] for volume in cluster.run_json("volume", "list")]
-    assert result.returncode != 0 or names == ["renamed"]
+    return result.returncode == 0
+
+
+def list_volume_names(cluster):
+    return [volume["name"] for volume in cluster.run_json("volume", "list")]
+
+
+def test_confirmed_rename_survives_map_loss_while_servers_are_stopped(cluster):
+    create_fenced_volume(cluster)
+    is_confirmed = lose_map_after_command(cluster, "volume", "rename", "scans", "renamed")
+    assert not is_confirmed or list_volume_names(cluster) == ["renamed"]
+
+
+def test_confirmed_restore_survives_map_loss_while_servers_are_stopped(cluster):
+    create_fenced_volume(cluster)
+    cluster.run("volume", "delete", "scans")
+    is_confirmed = lose_map_after_command(cluster, "volume", "restore", "scans")
+    assert not is_confirmed or list_volume_names(cluster) == ["scans"]
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="`settings set` does not wait for the disks.")
+def test_confirmed_setting_survives_map_loss_while_servers_are_stopped(cluster):
+    create_fenced_volume(cluster)
+    is_confirmed = lose_map_after_command(cluster, "settings", "set", "--latency-ratio", 2)
+    assert not is_confirmed or cluster.run_json("settings")["latency_ratio"] == 2

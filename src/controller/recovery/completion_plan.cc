@@ -1,8 +1,10 @@
 #include "controller/recovery/completion_plan.h"
 
 #include "controller/moves/placement.h"
+#include "controller/recovery/loss_event.h"
 #include "controller/recovery/planner.h"
 #include "controller/recovery/unassigned_extents.h"
+#include "map/entry_lineage.h"
 #include "map/ownership.h"
 #include "map/purge_record.h"
 
@@ -24,7 +26,7 @@ class CompletionPlanner {
     for (const ExtentId extent : state_.get_unconfirmed_extents()) {
       const VolumeRecord* volume = state_.find_volume(extent.volume);
       if (volume == nullptr || volume->state == VolumeState::deleting) continue;
-      ExtentEntry entry = EVAC_TRY(resolve_entry(extent, volume->is_layout_unknown));
+      ExtentEntry entry = EVAC_TRY(resolve_entry(extent, *volume));
       if (!entry.is_unconfirmed)
         get_page(extent)[extent.index % kEntriesPerPage] = std::move(entry);
     }
@@ -61,14 +63,14 @@ class CompletionPlanner {
            !found->second.record->is_layout_unknown;
   }
 
-  Result<ExtentEntry> resolve_entry(ExtentId extent, bool is_layout_unknown) {
+  Result<ExtentEntry> resolve_entry(ExtentId extent, const VolumeRecord& volume) {
     const bool is_accepted = accepted_volumes_.contains(extent.volume);
     ExtentEntry entry =
-        planner_.resolve_entry(extent, is_layout_unknown, state_.find_entry(extent));
+        planner_.resolve_entry(extent, volume.is_layout_unknown, state_.find_entry(extent));
     if (!entry.is_unconfirmed || !is_accepted) return entry;
     entry.is_unconfirmed = false;
-    // A disk that returns after all keeps its copy, but does not stop the cluster.
-    for (EntryOrigin& origin : entry.origins) origin.holders.clear();
+    record_accepted_loss(entry);
+    plan_.loss_events.push_back(encode_loss_event(plan_.cluster, volume, extent.index));
     const auto is_lost = [&](DiskId disk) { return plan_.table.get_disk(disk).record.is_lost(); };
     if (std::ranges::all_of(entry.current, is_lost)) {
       entry.current = EVAC_TRY(placement_.place_new_extent());
@@ -122,11 +124,11 @@ class CompletionPlanner {
     }
     const uint32_t entry_count = state_.get_extent_count(volume.id);
     // The entries precede the record, and must not be served with the layout that it replaces.
-    const bool is_layout_unknown = (stored != nullptr ? *stored : volume).is_layout_unknown;
-    plan_.needs_repetition |= stored != nullptr ? is_layout_unknown : entry_count > 0;
+    const VolumeRecord& served = stored != nullptr ? *stored : volume;
+    plan_.needs_repetition |= stored != nullptr ? served.is_layout_unknown : entry_count > 0;
     for (ExtentId extent{volume.id, entry_count}; extent.index < planner_.count_extents(volume);
          ++extent.index) {
-      get_page(extent).push_back(EVAC_TRY(resolve_entry(extent, is_layout_unknown)));
+      get_page(extent).push_back(EVAC_TRY(resolve_entry(extent, served)));
     }
     plan_.volumes.push_back(encode_record(make_volume_key(volume.id), volume));
     return {};

@@ -40,4 +40,8 @@ Revision CopyRanking::rank_copy(Uuid disk, const RecordCopy& copy) const {
   return Revision{std::to_underlying(copy.revision) + kPreferredRank};
 }
 
+Revision CopyRanking::get_revision(Revision rank) {
+  return Revision{std::to_underlying(rank) % kPreferredRank};
+}
+
 }  // namespace evac

@@ -23,6 +23,8 @@ class CopyRanking {
 
   /// Returns the value that takes the place of the revision of `copy`, which `disk` stores.
   Revision rank_copy(Uuid disk, const RecordCopy& copy) const;
+  /// Returns the revision of a copy with `rank`.
+  static Revision get_revision(Revision rank);
 
  private:
   /// The disks that can have followed the rolled-back map.

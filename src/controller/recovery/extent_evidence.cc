@@ -48,15 +48,27 @@ const ExtentEntry* ExtentEvidence::find_entry(const Claim& claim) const {
   return claim.entry_index != kNoEntry ? &entries_[claim.entry_index] : nullptr;
 }
 
+bool ExtentEvidence::has_former_member(const Context& context, const ExtentEntry& entry) const {
+  return std::ranges::any_of(entry.current, [&](DiskId id) {
+    const DiskTable::Disk& disk = context.table.get_disk(id);
+    return !disk.is_missing() && !disk.record.is_unreconciled &&
+           std::ranges::none_of(claims_, [&](const Claim& claim) {
+             return context.source_ids[claim.source_index] == id;
+           });
+  });
+}
+
 /// A higher epoch alone proves nothing, because a rolled-back map can have issued it. It has to be
-/// stored by a disk that also took part in the claim's entry, and so has the same history.
+/// stored by a disk that also took part in the claim's entry, and so has the same history, or
+/// follow an accepted loss, unless the claim's entry has been replaced in its own history.
 bool ExtentEvidence::is_superseded(const Context& context, const Claim& claim) const {
   const ExtentEntry* entry = find_entry(claim);
   return entry != nullptr && std::ranges::any_of(claims_, [&](const Claim& other) {
            const ExtentEntry* later = find_entry(other);
            return later != nullptr && later->epoch > entry->epoch &&
                   compare_lineage(*later, *entry) == Lineage::included &&
-                  contains_disk(entry->current, context.source_ids[other.source_index]) &&
+                  (contains_disk(entry->current, context.source_ids[other.source_index]) ||
+                   precedes_accepted_loss(*later, *entry) || has_former_member(context, *entry)) &&
                   !later->has_member(context.source_ids[claim.source_index]);
          });
 }

@@ -48,6 +48,8 @@ class ExtentEvidence {
   };
 
   const ExtentEntry* find_entry(const Claim& claim) const;
+  /// True if a member of `entry.current` is known to have left the extent.
+  bool has_former_member(const Context& context, const ExtentEntry& entry) const;
   bool is_superseded(const Context& context, const Claim& claim) const;
   void set_origins(const Context& context, const DiskList& holders, ExtentEntry& entry) const;
 

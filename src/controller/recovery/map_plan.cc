@@ -76,10 +76,11 @@ Task<MapPlan> plan_rebuild(const MapEvidence& evidence, ClusterRecord cluster) {
   Planner planner(evidence, plan, std::move(notes));
   ExtentEvidence::Context& context = planner.get_context();
   const size_t missing_server_count = plan.table.count_missing_servers();
-  context.has_missing_disk = missing_server_count > 0;
+  // A disk that was emptied while it was offline still has its former copies.
+  context.has_missing_disk = plan.table.count_absent_servers() > 0;
   context.has_copy_of_every_write =
       evidence.undescribed_disks.empty() && missing_server_count < kReplicaCount;
-  if (!context.has_copy_of_every_write && context.has_missing_disk) {
+  if (!context.has_copy_of_every_write && missing_server_count > 0) {
     plan.table.mark_missing_disks();
     VolumeId& last_id = plan.cluster.last_recovered_volume;
     last_id = VolumeId{std::to_underlying(last_id) +

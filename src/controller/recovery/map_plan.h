@@ -13,6 +13,8 @@ struct MapPlan {
   /// Disks come first, in the order of their ids.
   std::vector<KeyValue> records;
   std::vector<KeyValue> pages;
+  /// Of a completion: the accepted losses, each committed before the first page.
+  std::vector<KeyValue> loss_events;
   /// Committed after `pages`, so that a volume has all its entries.
   std::vector<KeyValue> volumes;
   /// Of a completion: the disks whose copies the plan takes in, which are committed last.

@@ -109,7 +109,7 @@ Task<Result<void>> commit_completion(MapCache& cache, MapPlan plan) {
   const MapState& state = cache.get_state();
   std::vector<Transaction> transactions;
   for (std::vector<KeyValue>* changes :
-       {&plan.records, &plan.pages, &plan.volumes, &plan.reconciled_disks}) {
+       {&plan.records, &plan.loss_events, &plan.pages, &plan.volumes, &plan.reconciled_disks}) {
     for (size_t index = 0; KeyValue & change : *changes) {
       if (changes != &plan.pages || index++ % kPagesPerCompletion == 0) transactions.emplace_back();
       // A page must not follow the purge of its volume.

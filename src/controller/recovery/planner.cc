@@ -16,12 +16,22 @@ uint32_t count_data_extents(const VolumeEvidence& found) {
   return extent_count;
 }
 
+/// Includes the copies that have lost by rank, which therefore never count as missed changes.
+Revision find_highest_revision(const VolumeEvidence& found) {
+  Revision highest = CopyRanking::get_revision(found.latest_copy.revision);
+  for (const auto& [rank, record] : found.earlier_records) {
+    highest = std::max(highest, CopyRanking::get_revision(rank));
+  }
+  return highest;
+}
+
 }  // namespace
 
 bool merge_missed_changes(VolumeRecord& volume, const VolumeEvidence& found) {
   std::map<Revision, VolumeRecord> copies = found.earlier_records;
   if (found.record) copies[found.latest_copy.revision] = *found.record;
-  for (const auto& [revision, copy] : std::views::reverse(copies)) {
+  for (const auto& [rank, copy] : std::views::reverse(copies)) {
+    const Revision revision = CopyRanking::get_revision(rank);
     if (!has_missed_change(volume, copy, revision)) continue;
     merge_missed_change(volume, copy, revision);
     return true;
@@ -71,7 +81,7 @@ std::optional<VolumeRecord> Planner::resolve_volume(VolumeId id, const VolumeEvi
   merge_missed_changes(volume, found);
   volume.origin = {};
   if (context_.has_missing_disk) {
-    volume.origin = {found.latest_copy.revision, plan_.cluster.revision_base,
+    volume.origin = {find_highest_revision(found), plan_.cluster.revision_base,
                      compute_access_digest(volume)};
   }
   extend_to_data(volume, found);

@@ -1,5 +1,7 @@
 #include "controller/recovery/recovery_checks.h"
 
+#include <fmt/ranges.h>
+
 namespace evac {
 
 std::vector<IncompleteVolume> list_incomplete_volumes(const MapState& state) {
@@ -27,6 +29,22 @@ bool may_hold_unrecorded_copies(const Fleet& fleet, const MapState& state, DiskI
     return is_incomplete || (record.is_unreconciled && !record.is_lost());
   }
   return (is_incomplete || record.is_unreconciled) && found.report.usage.used_bytes > 0;
+}
+
+std::optional<std::string> describe_unreconciled_disks(const MapState& state) {
+  constexpr size_t kMaximumListedDisks = 20;
+  std::set<std::string_view> servers;
+  std::vector<DiskId> ids;
+  for (const auto& [id, disk] : state.get_disks()) {
+    if (!disk.is_unreconciled) continue;
+    servers.insert(disk.server);
+    if (!disk.is_online() && disk.presence != DiskPresence::removed) ids.push_back(id);
+  }
+  if (ids.empty() || servers.size() < kReplicaCount) return std::nullopt;
+  return fmt::format(
+      "The map can lack whole volumes, because {} disks were missing when it was rebuilt: {}{}",
+      ids.size(), fmt::join(ids | std::views::take(kMaximumListedDisks), " "),
+      ids.size() > kMaximumListedDisks ? " and others" : "");
 }
 
 void add_recovery_checks(const MapState& state, const RecoveryMonitor::Census& census,
@@ -65,6 +83,11 @@ void add_recovery_checks(const MapState& state, const RecoveryMonitor::Census& c
                                   "interrupted",
                                   extent_count),
                       kRecoveryAction});
+  }
+  if (auto message = describe_unreconciled_disks(state)) {
+    checks.push_back({"map_incomplete", CheckSeverity::critical, *std::move(message),
+                      "Start their servers and run `evac map reconcile`. If the disks are "
+                      "destroyed, run `evac disk fail` and `evac disk remove`."});
   }
   if (census.unknown_extent_count > 0) {
     checks.push_back({"map_unknown_extents", CheckSeverity::degraded,

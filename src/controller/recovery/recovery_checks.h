@@ -10,6 +10,9 @@ namespace evac {
 /// In the order of their ids.
 std::vector<IncompleteVolume> list_incomplete_volumes(const MapState& state);
 
+/// Names the absent disks that a rebuild has missed, if they can hold volumes that the map lacks.
+std::optional<std::string> describe_unreconciled_disks(const MapState& state);
+
 /// Adds the health checks that compare the map with the disks. Their codes start with "map_".
 void add_recovery_checks(const MapState& state, const RecoveryMonitor::Census& census,
                          std::vector<HealthCheck>& checks);

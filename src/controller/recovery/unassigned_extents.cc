@@ -42,7 +42,8 @@ bool is_accounted_for(const MapState& state, const UnassignedExtent& extent,
     return entry->epoch > extent.epoch && (entry->is_unconfirmed || !extent.has_data ||
                                            has_moved(state, *entry, extent, is_disk_unreconciled));
   }
-  if (!extent.has_data && extent.epoch == Epoch::none) return true;
+  // A salvaged disk reports no data without an entry, but can hold a volume that a rebuild missed.
+  if (!extent.has_data && extent.epoch == Epoch::none && !is_disk_unreconciled) return true;
   if ((extent.volume_revision != Revision::none || !is_disk_unreconciled) &&
       was_purged_since_rebuild(state, id, extent.volume_revision)) {
     return true;

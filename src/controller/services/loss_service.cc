@@ -5,7 +5,7 @@
 #include <set>
 
 #include "controller/moves/placement.h"
-#include "map/volume_layout.h"
+#include "controller/recovery/loss_event.h"
 
 namespace evac {
 namespace {
@@ -41,21 +41,6 @@ Result<ExtentEntry> replace_lost_members(const Fleet& fleet, const MapState& sta
   if (!disks) return make_error(ErrorCode::no_space, "{}", disks.error().message);
   entry.next = *disks;
   return entry.cut_over();
-}
-
-std::string describe_loss(const MapState& state, ExtentId extent) {
-  const VolumeRecord& volume = *state.find_volume(extent.volume);
-  const VolumeLayout layout(*state.get_cluster(), volume);
-  std::string text =
-      fmt::format("an operator accepted the loss of volume='{}' offset={} length={}", volume.name,
-                  layout.get_block_number({extent.index, 0}) * kBlockSize,
-                  layout.get_unit_blocks() * kBlockSize);
-  if (layout.is_striped()) {
-    text += fmt::format(" stride={} count={}",
-                        layout.get_unit_blocks() * kBlockSize * layout.get_stripe_width(),
-                        layout.get_extent_blocks() / layout.get_unit_blocks());
-  }
-  return text;
 }
 
 }  // namespace
@@ -107,7 +92,7 @@ Task<Result<EmptyResponse>> LossService::accept_loss(const AcceptLossRequest& re
             }
           }
           transaction.changes.push_back(
-              encode_event("lost", DiskId::none, describe_loss(state, extent)));
+              encode_loss_event(*state.get_cluster(), *state.find_volume(request.volume), index));
           return {};
         }));
   }

@@ -79,6 +79,7 @@ ReconcileMapRequest::Response summarize_map(const MapState& state) {
   for (const auto& [key, event] : state.get_events()) {
     if (event.kind == kRecoveryNoteKind) response.notes.push_back(event.message);
   }
+  if (auto note = describe_unreconciled_disks(state)) response.notes.push_back(*std::move(note));
   return response;
 }
 
@@ -119,6 +120,8 @@ Task<Result<void>> RecoveryService::adopt_cluster(ForeignDisk identity) {
   if (!cluster.is_recovering) cluster.interim_ids.push_back(cluster.id);
   cluster.id = identity.cluster_id;
   cluster.extent_blocks = identity.extent_blocks;
+  // The lost cluster can be in an upgrade. The rebuild takes its format from the disks.
+  cluster.set_format_version(std::min(cluster.format_version, kTaggedMapFormatVersion));
   cluster.is_recovering = true;
   cluster.recovery_cause = "the map was lost";
   return commit_cluster(std::move(cluster));
@@ -170,8 +173,7 @@ Task<Result<EmptyResponse>> RecoveryService::restore_map(const RestoreMapRequest
   co_return EmptyResponse{};
 }
 
-Result<void> RecoveryService::check_missing_disks(const MapEvidence& evidence, const MapPlan& plan,
-                                                  TimePoint arrival_time) {
+Result<void> RecoveryService::check_missing_disks(const MapPlan& plan, TimePoint arrival_time) {
   // A disk whose path holds another one, or none that is readable, is not about to arrive.
   std::set<std::pair<std::string, std::string>> locations;
   std::vector<DiskRecord> waiting_disks = controller_.recovery.list_waiting_disks();
@@ -188,9 +190,9 @@ Result<void> RecoveryService::check_missing_disks(const MapEvidence& evidence, c
   const bool may_arrive = std::ranges::any_of(awaited, [&](const DiskRecord* disk) {
     return !locations.contains({disk->server, disk->path});
   });
+  // Three servers can hold all copies of a volume, which no present disk then knows.
   const bool are_needed = !has_enough_servers || plan.unconfirmed_extent_count > 0 ||
-                          (awaited.size() >= evidence.sources.size() &&
-                           plan.table.count_missing_servers() >= kReplicaCount);
+                          plan.table.count_missing_servers() >= kReplicaCount;
   const TimePoint deadline = arrival_time + kArrivalTimeout;
   if (awaited.empty() || (!are_needed && (!may_arrive || get_now() >= deadline))) return {};
   const Error error{
@@ -253,7 +255,7 @@ Task<Result<void>> RecoveryService::rebuild_map(bool allows_incomplete,
                          evidence.undescribed_disks[0].path);
   }
   MapPlan plan = co_await plan_rebuild(evidence, *state.get_cluster());
-  if (!allows_incomplete) EVAC_CO_TRY(check_missing_disks(evidence, plan, arrival_time));
+  if (!allows_incomplete) EVAC_CO_TRY(check_missing_disks(plan, arrival_time));
   EVAC_CO_TRY(check_server_count(controller_.recovery.list_waiting_disks()));
   // The plan lacks the disks that have arrived during the request.
   if (controller_.recovery.get_arrival_time() != arrival_time) co_return wait_for_servers();

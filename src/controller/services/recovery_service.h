@@ -5,7 +5,6 @@
 
 namespace evac {
 
-struct MapEvidence;
 struct MapPlan;
 
 /// Backs up, restores and reconciles the map; see docs/map-recovery.md.
@@ -33,8 +32,7 @@ class RecoveryService {
   Task<Result<void>> commit_cluster(ClusterRecord cluster);
   /// Succeeds only by restarting the controller, so the answer goes to a repeated request.
   Task<Result<void>> rebuild_map(bool allows_incomplete, const RpcServer::Peer& peer);
-  Result<void> check_missing_disks(const MapEvidence& evidence, const MapPlan& plan,
-                                   TimePoint arrival_time);
+  Result<void> check_missing_disks(const MapPlan& plan, TimePoint arrival_time);
   Task<Result<void>> complete_map(const std::vector<VolumeId>& accepted_ids);
 
   ControllerState& controller_;

@@ -1,5 +1,7 @@
 #include "controller/services/trash_service.h"
 
+#include <fmt/ranges.h>
+
 #include "controller/map/volume_entries.h"
 #include "controller/map/volume_update.h"
 #include "controller/services/fence_wait.h"
@@ -188,7 +190,13 @@ Task<Result<EmptyResponse>> TrashService::restore_volume(const RestoreVolumeRequ
         add_audited_change(transaction, state, volume, "restored", resolve_client_name(*peer));
         return {};
       }));
-  co_return EmptyResponse{};
+  const std::vector<std::string> servers = co_await wait_for_fence(
+      controller_, request.volume, controller_.get_map().get_revision(), {}, kMajority);
+  if (servers.empty()) co_return EmptyResponse{};
+  co_return make_error(ErrorCode::io_error,
+                       "volume={} has been restored, but a loss of the map can undo that until "
+                       "these unreachable servers are back: {}",
+                       request.volume, fmt::join(servers, ", "));
 }
 
 Task<Result<EmptyResponse>> TrashService::rename_volume(const RenameVolumeRequest& request,

@@ -6,6 +6,7 @@
 #include "controller/moves/volume_placement.h"
 #include "controller/services/released_names.h"
 #include "controller/services/volume_reservation.h"
+#include "map/entry_lineage.h"
 #include "map/names.h"
 
 namespace evac {
@@ -230,7 +231,7 @@ Task<Result<void>> VolumeService::create_entries(VolumeRecord volume, uint64_t s
       return make_error(ErrorCode::no_space, "no space to reserve {} for volume '{}': {}",
                         format_size(volume.size_bytes), volume.name, disks.error().message);
     }
-    return ExtentEntry{Epoch::first, EVAC_TRY(disks)};
+    return make_first_entry(*controller_.get_map().get_cluster(), volume.id, EVAC_TRY(disks));
   };
   while (!has_all_entries(controller_.get_map(), volume)) {
     EVAC_CO_TRY(co_await controller_.update_map(

@@ -62,4 +62,16 @@ Task<Result<void>> erase_device(Device& device, Superblock superblock,
   co_return {};
 }
 
+Task<Result<void>> erase_blank_device(Device& device) {
+  const Buffer zeros = Buffer::allocate_zeroed(kChunkSize);
+  const uint64_t end = device.get_properties().size_bytes / kPageSize * kPageSize;
+  for (uint64_t offset = 0; offset < end; offset += kChunkSize) {
+    const size_t size = std::min(kChunkSize, end - offset);
+    if (co_await write_with_retries(device, offset, zeros.slice(0, size))) continue;
+    co_return make_error(ErrorCode::io_error, "cannot erase the device at offset={} size={}",
+                         offset, size);
+  }
+  co_return {};
+}
+
 }  // namespace evac::store

@@ -12,4 +12,7 @@ namespace evac::store {
 Task<Result<void>> erase_device(Device& device, Superblock superblock,
                                 std::function<void(uint64_t erased_bytes)> report_progress);
 
+/// Overwrites a device without a superblock with zeros. It stays blank if that is interrupted.
+Task<Result<void>> erase_blank_device(Device& device);
+
 }  // namespace evac::store

@@ -1,5 +1,6 @@
 #include "server/disks/disk_opener.h"
 
+#include "disk/engine/erasure.h"
 #include "keys/cipher.h"
 #include "server/disks/controller_call.h"
 #include "server/disks/device_inspector.h"
@@ -12,6 +13,22 @@ constexpr const char* kPathFileName = "disk-paths";
 
 bool has_path(const std::vector<DiskRecord>& records, const std::string& path) {
   return std::ranges::count(records, path, &DiskRecord::path) > 0;
+}
+
+/// True if the latest disk on the drive was plaintext, and its removal has not erased it. The path
+/// identifies a drive whose serial number is unknown.
+bool may_hold_plaintext(const GetClusterRequest::Response& records, const std::string& path,
+                        const std::string& serial) {
+  const DiskRecord* latest = nullptr;
+  for (const std::vector<DiskRecord>* disks : {&records.disks, &records.removed_disks}) {
+    for (const DiskRecord& disk : *disks) {
+      const bool is_same_drive =
+          serial.empty() || disk.serial.empty() ? disk.path == path : disk.serial == serial;
+      if (is_same_drive && (latest == nullptr || disk.id > latest->id)) latest = &disk;
+    }
+  }
+  return latest != nullptr && !latest->is_encrypted() &&
+         (latest->presence != DiskPresence::removed || !latest->is_drain_recorded);
 }
 
 }  // namespace
@@ -225,6 +242,11 @@ Task<Result<void>> DiskOpener::format_device(DiskSpecification specification,
     superblock.format_version = store::kSecondFormatVersion;
   }
   if (cluster_key && !properties.is_compact) {
+    if (locked_serial && may_hold_plaintext(records_, specification.path, *locked_serial)) {
+      log_message(LogLevel::info, "erasing the plaintext of a former disk: path={} size_bytes={}",
+                  specification.path, properties.size_bytes);
+      EVAC_CO_TRY(co_await store::erase_blank_device(*disk.device));
+    }
     const std::string disk_key = Runtime::get_current().draw_secret(kDiskKeySize);
     superblock.required_features |= store::kEncryptionFeature;
     superblock.key_slots = {{cluster_key->description.id, wrap_key(cluster_key->secret, disk_key)}};

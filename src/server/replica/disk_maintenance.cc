@@ -15,11 +15,20 @@ constexpr Duration kMaximumRetryDelay = 500ms;
 /// A prefetch, or a read whose caller has gone, marks a block as corrupt without a notification.
 constexpr Duration kDamagePollInterval = 5s;
 
+/// An unconfirmed or unassigned extent has no replica, so no peer has verified its blocks.
+bool are_all_extents_verified(const HostedDisk& disk) {
+  return disk.is_loaded && disk.unverified_extents.empty() &&
+         std::ranges::all_of(disk.store->list_extents(),
+                             [&](ExtentId extent) { return disk.replicas.contains(extent); });
+}
+
 Task<void> clear_salvage_mark(HostedDisk& disk) {
   // The first entries can show that the disk was rolled back, which also sets the mark.
   while (!disk.store->has_failed()) {
     co_await sleep_for(kMaximumRetryDelay);
-    if (disk.is_loaded && disk.unverified_extents.empty()) disk.store->confirm_blocks();
+    if (disk.store->has_unconfirmed_blocks() && are_all_extents_verified(disk)) {
+      disk.store->confirm_blocks();
+    }
   }
 }
 

@@ -49,7 +49,10 @@ Result<void> accept_loss(Invocation& invocation, ClusterSession& session,
   // The list must outlast a failure that leaves only some of the extents accepted.
   print_ranges(invocation,
                VolumeLayout(listing.cluster, volume).list_byte_ranges(indices, volume.size_bytes));
-  std::fflush(stdout);
+  if (std::fflush(stdout) != 0 || std::ferror(stdout) != 0) {
+    return make_error(ErrorCode::io_error,
+                      "cannot write the ranges to standard output, so no loss was accepted");
+  }
   if (options.is_dry_run || indices.empty()) return {};
 
   EVAC_TRY(session.call_controller(

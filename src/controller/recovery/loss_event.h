@@ -1,0 +1,12 @@
+#pragma once
+
+#include "map/map_keys.h"
+#include "map/records.h"
+
+namespace evac {
+
+/// Returns the event that records the byte ranges of an extent whose loss an operator has accepted.
+KeyValue encode_loss_event(const ClusterRecord& cluster, const VolumeRecord& volume,
+                           uint32_t extent_index);
+
+}  // namespace evac

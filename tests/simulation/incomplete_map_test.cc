@@ -1,0 +1,281 @@
+#include <gmock/gmock.h>
+
+#include "base/checksum.h"
+#include "protocol/storage_messages.h"
+#include "simulation/map_recovery_fixture.h"
+#include "support/journal_damage.h"
+
+namespace evac::simulation {
+namespace {
+
+/// The map is rebuilt without disks that hold the first extent of the volume "scans".
+class IncompleteMapTest : public MapRecoveryTest {
+ protected:
+  Task<Result<void>> create_volume(size_t extent_count) {
+    volume_id_ = EVAC_CO_TRY(co_await create_filled_volume("scans", 1, extent_count)).id;
+    members_ = list_members({volume_id_, 0});
+    co_await sleep_for(2s);
+    co_return {};
+  }
+
+  /// Returns the number of extents whose loss was accepted.
+  Task<Result<uint64_t>> accept_loss_of_members() {
+    EVAC_CO_TRY(co_await create_volume(kExtentCount));
+    const auto report = EVAC_CO_TRY(co_await rebuild_from(list_other_servers(members_)));
+    EVAC_CO_TRY(co_await change_disks(DiskAction::mark_failed, members_));
+    EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{true, {volume_id_}}));
+    co_return report.incomplete_volumes.at(0).extent_count;
+  }
+
+  Task<Result<void>> rebuild_with_salvaged_members() {
+    stop_running_servers();
+    for (DiskSlot& slot : cluster.get_slots()) {
+      if (std::ranges::count(members_, &cluster.get_servers()[slot.server_index]) > 0) {
+        erase_journal(*slot.image);
+      }
+    }
+    EVAC_CO_TRY(co_await rebuild_from(list_other_servers({})));
+    co_await sleep_for(2 * kStartTime);
+    EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{}));
+    co_return {};
+  }
+
+  Task<Result<void>> accept_salvage() {
+    RpcClientPool connections(*client_network);
+    const MapState state = load_map();
+    for (const Machine* server : members_) {
+      const DiskRecord& disk = *state.list_server_disks(server->get_host()).back();
+      AcceptSalvageRequest request;
+      request.header.disk = disk.id;
+      EVAC_CO_TRY(co_await connections.get_client(disk.address).call(request));
+    }
+    EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{}));
+    co_return {};
+  }
+
+  /// Sets `field` of a volume of one block while one member is offline, and rebuilds the map
+  /// without the other two.
+  Task<Result<void>> check_missed_change(uint64_t VolumeRecord::* field, uint64_t value) {
+    VolumeRecord volume = EVAC_CO_TRY(co_await call_controller(
+        CreateVolumeRequest{"scans", kBlockSize, false, get_random().draw_uuid()}));
+    co_await sleep_for(2s);
+    const std::vector<Machine*> members = list_members({volume.id, 0});
+    members[0]->stop_process(StopKind::kill);
+    volume.*field = value;
+    EVAC_CO_TRY(co_await commit_change(encode_record(make_volume_key(volume.id), volume)));
+    const std::vector<Machine*> absent = {members[1], members[2]};
+    EVAC_CO_TRY(co_await rebuild_from(list_other_servers(absent)));
+    EXPECT_NE(load_map().find_volume(volume.id)->*field, value);
+    co_await start_servers(absent);
+    EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{}));
+    EXPECT_EQ(load_map().find_volume(volume.id)->*field, value);
+    co_return co_await wait_until_healthy();
+  }
+
+  /// Fills a block with 2 on the disks of `servers` alone.
+  Task<Result<void>> write_replicas(std::vector<Machine*> servers, ExtentId extent,
+                                    uint32_t block_index) {
+    RpcClientPool connections(*client_network);
+    const MapState state = load_map();
+    const Generation generation = state.find_volume(extent.volume)->generation;
+    const Buffer data = make_block(2);
+    WriteBlockRequest request{.block = {block_index,
+                                        {std::to_underlying(generation), 1000},
+                                        compute_crc32c(data.get_span()),
+                                        data}};
+    for (const Machine* server : servers) {
+      const DiskRecord& disk = *state.list_server_disks(server->get_host()).back();
+      request.header = {disk.id, extent, state.find_entry(extent)->epoch, database.get_revision(),
+                        generation};
+      EVAC_CO_TRY(co_await connections.get_client(disk.address).call(request));
+    }
+    co_return {};
+  }
+
+  /// Leaves block 1 on the first member alone, which then fails.
+  Task<Result<void>> replace_member_with_abandoned_write() {
+    EVAC_CO_TRY(co_await create_volume(1));
+    const std::vector<Machine*> failed = {members_[0]};
+    EVAC_CO_TRY(co_await write_replicas(failed, {volume_id_, 0}, 1));
+    failed[0]->stop_process(StopKind::kill);
+    co_await sleep_for(kStartTime);
+    co_return co_await change_disks(DiskAction::mark_failed, failed);
+  }
+
+  Task<Result<void>> expect_no_abandoned_write() {
+    EVAC_CO_TRY(co_await wait_until_healthy());
+    const auto client = create_client();
+    const auto volume = EVAC_CO_TRY(co_await client->open_volume("scans"));
+    const auto data = EVAC_CO_TRY(co_await volume->read(kBlockSize, 1));
+    EXPECT_EQ(data[0].data()[0], std::byte{0});
+    co_return co_await expect_value("scans", 1, 1);
+  }
+
+  VolumeId volume_id_ = VolumeId::none;
+  std::vector<Machine*> members_;
+};
+
+class SevenServerTest : public MapRecoveryTest {
+ protected:
+  SevenServerTest() : MapRecoveryTest({.server_count = 7, .extent_blocks = kExtentBlocks}) {}
+};
+
+TEST_F(SevenServerTest, RebuildWaitsForThreeServersThatCanHoldAWholeVolume) {
+  run_operator([&]() -> Task<Result<void>> {
+    const VolumeId id = EVAC_CO_TRY(co_await create_filled_volume("scans", 1, 1)).id;
+    co_await sleep_for(2s);
+    stop_members({id, 0});
+    replace_map();
+    const auto refusal = co_await call_controller(ReconcileMapRequest{});
+    EXPECT_THAT(refusal ? "" : refusal.error().message, testing::HasSubstr("waiting for 3 disks"));
+    co_return {};
+  });
+}
+
+TEST_F(IncompleteMapTest, MapIsIncompleteUntilTheMissedDisksAreRemoved) {
+  run_operator([&]() -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await create_volume(1));
+    const auto report = EVAC_CO_TRY(co_await rebuild_from(list_other_servers(members_)));
+    EXPECT_THAT(report.notes, testing::Contains(testing::HasSubstr("can lack whole volumes")));
+    EVAC_CO_TRY(co_await change_disks(DiskAction::mark_failed, members_));
+    for (Machine* server : members_) {
+      EVAC_CO_TRY(co_await expect_check("map_incomplete"));
+      EVAC_CO_TRY(co_await change_disks(DiskAction::remove, {server}));
+    }
+    EXPECT_FALSE(EVAC_CO_TRY(co_await has_check("map_incomplete")));
+    co_return {};
+  });
+}
+
+TEST_F(IncompleteMapTest, SalvagedBlocksAreServedOnlyOnceAccepted) {
+  run_operator([&]() -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await create_volume(kExtentCount));
+    EVAC_CO_TRY(co_await rebuild_with_salvaged_members());
+    EVAC_CO_TRY(co_await expect_value("scans", -1, 1));
+    EVAC_CO_TRY(co_await expect_check("salvaged_disk"));
+    EVAC_CO_TRY(co_await accept_salvage());
+    co_return co_await expect_value("scans", 1);
+  });
+}
+
+TEST_F(IncompleteMapTest, SalvagedDisksKeepAVolumeThatTheRebuildMissed) {
+  run_operator([&]() -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await create_volume(1));
+    EVAC_CO_TRY(co_await rebuild_with_salvaged_members());
+    EVAC_CO_TRY(co_await accept_salvage());
+    // No disk records the layout.
+    EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{true, {volume_id_}}));
+    co_return co_await expect_value(fmt::format("recovered-{}", volume_id_), 1, 1);
+  });
+}
+
+TEST_F(IncompleteMapTest, AcceptedLossHasAnEventForEachExtent) {
+  run_operator([&]() -> Task<Result<void>> {
+    const uint64_t extent_count = EVAC_CO_TRY(co_await accept_loss_of_members());
+    const MapState state = load_map();
+    EXPECT_EQ(
+        std::ranges::count(std::views::values(state.get_events()), "lost", &EventRecord::kind),
+        static_cast<ptrdiff_t>(extent_count));
+    co_return {};
+  });
+}
+
+TEST_F(IncompleteMapTest, GrowthThatOnlyAbsentDisksRecordIsTakenIn) {
+  run_operator([&] { return check_missed_change(&VolumeRecord::size_bytes, 2 * kBlockSize); });
+}
+
+TEST_F(IncompleteMapTest, ReservationThatOnlyAbsentDisksRecordIsTakenIn) {
+  run_operator([&] { return check_missed_change(&VolumeRecord::reserved_bytes, kBlockSize); });
+}
+
+TEST_F(IncompleteMapTest, RepeatedGrowthDoesNotFreeTheExtentsOfTheMissedOne) {
+  run_operator([&]() -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await create_volume(1));
+    const std::vector<Machine*> holders = list_other_servers(members_);
+    for (Machine* server : members_) server->stop_process(StopKind::kill);
+    co_await sleep_for(kStartTime);
+    const GrowVolumeRequest growth{volume_id_, 2 * kExtentSize};
+    EVAC_CO_TRY(co_await call_controller(growth));
+    EVAC_CO_TRY(co_await write_replicas(holders, {volume_id_, 1}, 0));
+    EVAC_CO_TRY(co_await rebuild_from(members_));
+    EVAC_CO_TRY(co_await call_controller(growth));
+    ExtentPage page = *load_map().find_page({volume_id_, 1});
+    page[1] = page[1].raise_fence({});
+    EVAC_CO_TRY(co_await commit_change(encode_record(make_page_key({volume_id_, 1}), page)));
+    co_await start_servers(holders);
+    EVAC_CO_TRY(co_await expect_check("map_recovering"));
+    EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{}));
+    const ValueCounts counts = EVAC_CO_TRY(co_await count_values("scans", 2));
+    EXPECT_EQ(counts, (ValueCounts{{1, 1}, {2, 1}}));
+    co_return {};
+  });
+}
+
+TEST_F(IncompleteMapTest, FormerMemberIsNotMergedAfterAllOthersWereReplaced) {
+  run_operator([&]() -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await replace_member_with_abandoned_write());
+    EVAC_CO_TRY(co_await change_disks(DiskAction::drain, {members_[1], members_[2]}));
+    EVAC_CO_TRY(co_await rebuild_from(list_other_servers({})));
+    co_return co_await expect_no_abandoned_write();
+  });
+}
+
+TEST_F(IncompleteMapTest, FormerMemberIsNotMergedAfterMissingTwoRebuilds) {
+  run_operator([&]() -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await replace_member_with_abandoned_write());
+    const std::vector<Machine*> absent = {members_[0]};
+    EVAC_CO_TRY(co_await rebuild_from(list_other_servers(absent)));
+    EVAC_CO_TRY(co_await rebuild_from(list_other_servers(absent)));
+    co_await start_servers(absent);
+    EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{}));
+    co_return co_await expect_no_abandoned_write();
+  });
+}
+
+TEST_F(IncompleteMapTest, FenceThatOnlyAbsentDisksRecordIsTakenInAfterARollback) {
+  run_operator([&]() -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await create_volume(1));
+    // This disk stays within the history of the image, so the rebuild ranks the others above it.
+    Machine* outdated = list_other_servers(members_)[0];
+    outdated->stop_process(StopKind::kill);
+    MapDatabase::Image image = database.save_image();
+    EVAC_CO_TRY(co_await call_controller(UpdateSettingsRequest{.is_rebalancing_enabled = false}));
+    co_await sleep_for(2s);
+    members_[0]->stop_process(StopKind::kill);
+    VolumeRecord expected = *load_map().find_volume(volume_id_);
+    expected.fenced_owners = {"other-host"};
+    EVAC_CO_TRY(co_await commit_change(encode_record(make_volume_key(volume_id_), expected)));
+    co_await sleep_for(2s);
+    stop_running_servers();
+    replace_map(std::move(image));
+    const std::vector<Machine*> absent = {members_[1], members_[2]};
+    co_await start_servers(list_other_servers(absent));
+    EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{true}));
+    EXPECT_TRUE(load_map().find_volume(volume_id_)->fenced_owners.empty());
+    co_await start_servers(absent);
+    EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{}));
+    EXPECT_EQ(load_map().find_volume(volume_id_)->fenced_owners, expected.fenced_owners);
+    co_return co_await wait_until_healthy();
+  });
+}
+
+/// The parameter tells whether the map is lost again before the disks return.
+class AcceptedLossTest : public IncompleteMapTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(AcceptedLossTest, ReturningDisksDoNotReplaceZeros) {
+  run_operator([&]() -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await accept_loss_of_members());
+    EVAC_CO_TRY(co_await expect_value("scans", 0, 1));
+    co_await sleep_for(kStartTime);
+    if (GetParam()) replace_map();
+    co_await start_servers(members_);
+    EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{}));
+    EVAC_CO_TRY(co_await wait_until_healthy());
+    co_return co_await expect_value("scans", 0, 1);
+  });
+}
+
+INSTANTIATE_TEST_SUITE_P(MapLoss, AcceptedLossTest, testing::Bool());
+
+}  // namespace
+}  // namespace evac::simulation
