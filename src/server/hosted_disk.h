@@ -102,7 +102,7 @@ struct HostedDisk {
   DiskId id;
   std::unique_ptr<BlockStore> store;
   MapMirror mirror{id, *store};
-  DiskMonitor monitor{store->get_device()};
+  DiskMonitor monitor{*store};
   Revision start_revision;
   /// The shard's view of the map covers this disk.
   bool is_loaded = false;

@@ -60,6 +60,26 @@ TEST_F(DyingDiskTest, DiskThatFailsEveryReadIsNoCopyAndIsRepairedDuringAPause) {
   });
 }
 
+TEST_F(DyingDiskTest, DiskThatReturnsOnlyZerosIsNoCopyUntilItRecovers) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await create_filled_extent(client));
+    EVAC_CO_TRY(co_await client.get_controllers().call(
+        UpdateSettingsRequest{.is_evacuation_paused = true}));
+    const DiskId disk = entry.current[0];
+    cluster.inject_faults(get_slot(disk), {.write_error_rate = 1});
+    const auto pages = std::exchange(get_image(disk).pages, {});
+    EXPECT_FALSE(EVAC_CO_TRY(co_await read_replica(client, disk)).has_content);
+    co_await sleep_for(20s);
+    EXPECT_TRUE(map.find_disk(disk)->is_slow);
+    EXPECT_FALSE(is_member(disk));
+
+    get_image(disk).pages = pages;
+    co_await sleep_for(kStartTime);
+    EXPECT_FALSE(map.find_disk(disk)->is_slow);
+    co_return {};
+  });
+}
+
 TEST_F(DyingDiskTest, DiskThatFailsOnlyWritesRemainsACopy) {
   run_client([&](VolumeClient& client) -> Task<Result<void>> {
     EVAC_CO_TRY(co_await create_extent(client));

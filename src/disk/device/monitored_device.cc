@@ -11,7 +11,7 @@ constexpr double kTransferBytesPerSecond = 100e6;
 Task<Result<void>> MonitoredDevice::read(uint64_t offset, Buffer destination) {
   const uint64_t size = destination.size();
   Result<void> result = co_await track_request(inner_->read(offset, std::move(destination)), size);
-  ++(result ? read_counts_.success_count : read_counts_.failure_count);
+  ++(result && !returns_wrong_data_ ? read_counts_.success_count : read_counts_.failure_count);
   co_return result;
 }
 

@@ -28,6 +28,9 @@ class MonitoredDevice final : public ForwardingDevice {
   std::optional<Duration> take_lowest_latency() { return std::exchange(lowest_latency_, {}); }
   /// Returns the reads that have ended since the last call.
   ReadCounts take_read_counts() { return std::exchange(read_counts_, {}); }
+  /// While it is set, every read counts as a failure.
+  void set_returns_wrong_data(bool returns_wrong_data) { returns_wrong_data_ = returns_wrong_data; }
+  bool returns_wrong_data() const { return returns_wrong_data_; }
   Signal& get_request_signal() { return request_started_; }
 
  private:
@@ -43,6 +46,7 @@ class MonitoredDevice final : public ForwardingDevice {
   uint64_t request_count_ = 0;
   std::optional<Duration> lowest_latency_;
   ReadCounts read_counts_;
+  bool returns_wrong_data_ = false;
   Signal request_started_;
 };
 

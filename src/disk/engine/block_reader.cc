@@ -135,6 +135,7 @@ Task<std::optional<Block>> BlockReader::read_slot(IoStream& stream, BlockKey key
       is_device_reliable =
           co_await probe_device(read, layout_, is_stable ? ReadFault::stable : ReadFault::unstable,
                                 is_stable ? 1 : kProbeReadCount);
+      if (!is_device_reliable && result) report_wrong_data_(true);
       if (!is_device_reliable || get_entry(key) != entry) co_return std::nullopt;
       if (!is_slow) continue;
     }
@@ -205,6 +206,7 @@ std::optional<Duration> BlockReader::get_read_error_duration(BlockKey key) const
 
 std::optional<Block> BlockReader::verify_slot(BlockKey key, IndexEntry entry, const Buffer& slot) {
   std::optional<Block> block = parse_slot(layout_.uuid, key, entry, slot);
+  if (block) report_wrong_data_(false);
   if (get_entry(key) != entry) return block;
   if (!metadata_.get_index().is_corrupt(key)) {
     if (!block) scheduler_.count_checksum_error();

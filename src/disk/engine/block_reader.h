@@ -9,8 +9,15 @@ namespace evac::store {
 /// read starts again from the new index entry.
 class BlockReader {
  public:
-  BlockReader(const Layout& layout, IoScheduler& scheduler, Metadata& metadata)
-      : layout_(layout), scheduler_(scheduler), metadata_(metadata) {}
+  /// `report_wrong_data` gets true when the whole device returns wrong bytes, and false for each
+  /// valid block.
+  BlockReader(
+      const Layout& layout, IoScheduler& scheduler, Metadata& metadata,
+      std::function<void(bool)> report_wrong_data = [](bool) {})
+      : layout_(layout),
+        scheduler_(scheduler),
+        metadata_(metadata),
+        report_wrong_data_(std::move(report_wrong_data)) {}
 
   /// Implements BlockStore::read_block.
   Task<Result<Block>> read_block(BlockKey key, IoPriority priority,
@@ -66,6 +73,7 @@ class BlockReader {
   const Layout& layout_;
   IoScheduler& scheduler_;
   Metadata& metadata_;
+  std::function<void(bool)> report_wrong_data_;
   /// The blocks that read errors have marked as corrupt. An element expires with its mark or entry.
   std::map<BlockKey, ReadErrors> read_errors_;
   /// The size of `read_errors_` after its last scan for expired elements. The next scan waits until

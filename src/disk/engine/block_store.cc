@@ -19,7 +19,8 @@ class DiskStore final : public BlockStore {
         superblock_writer_(*device_, layout),
         scheduler_(*device_),
         metadata_(layout_, scheduler_, std::move(state)),
-        reader_(layout_, scheduler_, metadata_),
+        reader_(layout_, scheduler_, metadata_,
+                std::bind_front(&MonitoredDevice::set_returns_wrong_data, device_.get())),
         writer_(layout_, scheduler_, metadata_, reader_) {}
 
   Uuid get_uuid() const override { return layout_.uuid; }

@@ -1,5 +1,6 @@
 #include "server/replica/disk_monitor.h"
 
+#include "disk/engine/device_probe.h"
 #include "runtime/task_scope.h"
 
 namespace evac {
@@ -65,10 +66,19 @@ void DiskMonitor::record_tick() {
 
 /// A drive would answer a repeated offset from its cache.
 Task<void> DiskMonitor::probe_device() {
-  const uint64_t page_count = device_.get_properties().size_bytes / kPageSize;
-  const Result<void> result = co_await device_.read(get_random().draw_below(page_count) * kPageSize,
-                                                    Buffer::allocate(kPageSize));
-  if (!result && read_failure_time_ >= kDeviceDeadline) ++probe_error_count_;
+  bool is_readable = false;
+  if (device_.returns_wrong_data()) {
+    // Only the superblock has known contents.
+    const store::Layout layout(store_.get_superblock());
+    is_readable = co_await store::probe_device(std::bind_front(&Device::read, &device_), layout,
+                                               store::ReadFault::unstable, 1);
+    if (is_readable) device_.set_returns_wrong_data(false);
+  } else {
+    const uint64_t page_count = device_.get_properties().size_bytes / kPageSize;
+    const uint64_t offset = get_random().draw_below(page_count) * kPageSize;
+    is_readable = (co_await device_.read(offset, Buffer::allocate(kPageSize))).has_value();
+  }
+  if (!is_readable && read_failure_time_ >= kDeviceDeadline) ++probe_error_count_;
 }
 
 Result<void> DiskMonitor::check_admission() const {

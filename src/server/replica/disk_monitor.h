@@ -1,6 +1,6 @@
 #pragma once
 
-#include "disk/device/monitored_device.h"
+#include "disk/engine/block_store.h"
 #include "protocol/store_statistics.h"
 
 namespace evac {
@@ -28,7 +28,7 @@ class DiskMonitor {
     size_t block_count_;
   };
 
-  explicit DiskMonitor(MonitoredDevice& device) : device_(device) {}
+  explicit DiskMonitor(BlockStore& store) : store_(store), device_(store.get_device()) {}
 
   /// Notifies `report_changed` when the controllers should learn the service time at once.
   Task<void> run(Signal& report_changed);
@@ -53,6 +53,7 @@ class DiskMonitor {
   void record_tick();
   Task<void> probe_device();
 
+  const BlockStore& store_;
   MonitoredDevice& device_;
   uint64_t oldest_request_ = 0;
   Duration oldest_age_{};
