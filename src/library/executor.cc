@@ -74,6 +74,7 @@ Executor::Executor(const evac::VolumeClientOptions& options,
     polled_loop_->deactivate();
   } else {
     thread_.emplace().call(create_client);
+    release_openssl_thread_state();
   }
 }
 
@@ -148,6 +149,7 @@ Task<void> Executor::close_client() {
     evac::log_message(evac::LogLevel::error, "{}", result.error().message);
   }
   client_.reset();
+  release_openssl_thread_state();
 }
 
 }  // namespace evacstore

@@ -126,6 +126,8 @@ class WorkerJob::Pool {
   size_t idle_count_ = 0;
 };
 
+void initialize_worker_pool() { WorkerJob::Pool::get_instance(); }
+
 WorkerJob::WorkerJob(std::function<void()> function) : state_(std::make_shared<State>()) {
   state_->function = std::move(function);
   state_->loop = dynamic_cast<EventLoop*>(&Runtime::get_current());

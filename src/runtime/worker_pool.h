@@ -28,6 +28,7 @@ class WorkerJob {
  private:
   struct State;
   class Pool;
+  friend void initialize_worker_pool();
 
   std::shared_ptr<State> state_;
 };
@@ -38,5 +39,8 @@ Task<void> run_on_worker(size_t byte_count, std::function<void()> function);
 /// False while the calling thread often waits for a core. Each handoff then waits too, and a
 /// pipeline of short jobs runs at half the speed of one thread.
 bool has_spare_cores();
+
+/// Creates the pool, without threads, instead of at the first job.
+void initialize_worker_pool();
 
 }  // namespace evac

@@ -72,6 +72,8 @@ def test_variant_gives_same_result(score, variant):
 
 @pytest.mark.parametrize("times", [
     (" 01:00:00", " 23:00:00"), (" 12:30 AM", " 1:15 PM"), ("T09:00:00.5+05:00", "T08:00:00.5Z"),
+    (" 09:00:00.500 AM", " 01:00:00.500 PM"), (" 9:00 a.m.", " 1:00 p.m."),
+    (" 9:00\u202fAM", " 1:00\u202fPM"), ("T090000Z", " 13:00:00 +0100 CET"),
 ])
 @pytest.mark.parametrize("counts", [(0, 900), (900, 0)])
 def test_time_of_day_orders_the_records(score, times, counts):
@@ -89,6 +91,7 @@ def test_order_of_simultaneous_records_hides_no_drive(score):
     ("date,drive,smart_5_raw\n24/01/31,A,0\n24/02/01,A,900\n", "ambiguous"),
     ('drive,smart_5_raw,note\nA,0,"old" batch\nB,900,\nC,0,"bay 1, left"\n', "further rows"),
     ('drive,smart_5_raw,note\nA,0,"old\nB,900,\nC,0,3.5"\n', "further rows"),
+    ("date,drive,smart_5_raw\n2024-01-31 1 in the night,A,0\n", "expected a date"),
     ("drive,smart_5_raw\nA,0\nB\nC,0\n", "the row starts 'B'"),
     ("drive,smart_5_raw\nA,0\nB\n", "the row starts 'B'"),
     ("drive,smart_5_raw\nA,0\nB;900\ndrive,smart_5_raw\nC,0\n", "the row starts 'B;900'"),
@@ -98,6 +101,7 @@ def test_row_that_could_be_misread_is_refused(score, contents, cause):
 
 
 @pytest.mark.parametrize("contents, expected_flags", [
+    ("date,drive,smart_5_raw\n2024-02-01T01:00+09,A,0\n2024-01-31T20:00Z,A,900\n", {"A": True}),
     ("model,drive,smart_5_raw\nm,A,200\n,Total,400\n", {"A": False}),
     ("May\nday,drive,smart_5_raw\n1,A,0\nJune\nday,drive,smart_5_raw\n40,A,900\n", {"A": True}),
     ("day,drive,smart_5_raw,smart_187_raw\n1,A,1,50\n2,A,0,0\n", {"A": False}),

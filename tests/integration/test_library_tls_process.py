@@ -34,6 +34,14 @@ library.evac_close_client(client)
 """)
 
 
+@pytest.mark.parametrize("action", ["open", "close"])
+def test_child_that_is_forked_beside_another_thread_opens_a_client(tls_cluster, action):
+    program = EVAC_BINARY.with_name("library_concurrent_fork")
+    for index in range(100):
+        delay_us = index * (80 if action == "open" else 5)
+        run_program(program, tls_cluster.directory, action, delay_us)
+
+
 def test_child_that_is_forked_during_handshakes_opens_a_client(tls_cluster):
     run_script(tls_cluster.directory, 0, """
 import threading, time

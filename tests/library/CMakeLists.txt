@@ -8,6 +8,9 @@ target_link_libraries(library_client_test evac_library GTest::gmock GTest::gtest
 add_executable(library_static_handle static_handle.cc)
 target_link_libraries(library_static_handle evac_library)
 
+add_executable(library_concurrent_fork concurrent_fork.cc)
+target_link_libraries(library_concurrent_fork evac_library)
+
 add_executable(library_c_example c_example.c)
 set_target_properties(library_c_example PROPERTIES C_STANDARD 99 C_EXTENSIONS OFF
                       LINKER_LANGUAGE CXX)

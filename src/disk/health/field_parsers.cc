@@ -24,8 +24,7 @@ constexpr std::array kDateFormats = {"%Y-%m-%d",  "%Y/%m/%d", "%Y.%m.%d", "%Y%m%
                                      "%d/%m/%Y",  "%m/%d/%y", "%d/%m/%y", "%m-%d-%Y", "%d-%m-%Y",
                                      "%d.%m.%Y",  "%d.%m.%y", "%d %b %Y", "%d-%b-%Y", "%d-%b-%y",
                                      "%b %d, %Y", "%b %d %Y", "%y/%m/%d", "%y.%m.%d"};
-/// The first that matches applies.
-constexpr std::array kTimeFormats = {"%I:%M:%S %p", "%I:%M %p", "%H:%M:%S", "%H:%M"};
+constexpr int32_t kSecondsPerDay = 86400;
 
 template <typename T>
 std::optional<T> convert_number(std::string_view text) {
@@ -59,16 +58,25 @@ int32_t get_second_of_day(const std::tm& fields) {
                               fields.tm_gmtoff);
 }
 
-/// Returns 0 for an unknown spelling.
-int32_t convert_time(const char* text) {
-  for (const char* format : kTimeFormats) {
-    std::tm fields{};
-    const char* end = ::strptime(text, format, &fields);
-    if (end == nullptr) continue;
-    ::strptime(end + std::strspn(end, ".,0123456789"), " %z", &fields);
-    return get_second_of_day(fields);
-  }
-  return 0;
+std::optional<int32_t> convert_time(std::string text) {
+  static const std::regex pattern(
+      R"((\d\d?)(?:[:.]?(\d\d)(?:[:.]?(\d\d)(?:[.,]\d+)?)?)? *(?:([ap])\.? ?m\.?)? *)"
+      R"((?:z|[a-z]{2,3}t|utc)? *(?:([+-])(\d\d?):?(\d\d)?(?: [a-z]{3,5})?)?)",
+      std::regex::icase);
+  for (const char* space : {"\u00A0", "\u202F"}) boost::replace_all(text, space, " ");
+  boost::trim(text);
+  if (std::ranges::none_of(text, boost::is_digit())) return 0;
+  std::smatch match;
+  if (text.size() > kMaximumNumberLength || !std::regex_match(text, match, pattern))
+    return std::nullopt;
+  const auto get_number = [&](size_t index) {
+    return convert_number<int>(match.str(index)).value_or(0);
+  };
+  std::tm fields{.tm_sec = get_number(3), .tm_min = get_number(2), .tm_hour = get_number(1)};
+  if (match[4].matched)
+    fields.tm_hour = fields.tm_hour % 12 + (boost::iequals(match.str(4), "p") ? 12 : 0);
+  fields.tm_gmtoff = (match[5] == "-" ? -60L : 60L) * (get_number(6) * 60 + get_number(7));
+  return get_second_of_day(fields);
 }
 
 std::optional<RecordTime> convert_date(const std::string& text, const char* format) {
@@ -78,8 +86,11 @@ std::optional<RecordTime> convert_date(const std::string& text, const char* form
   const auto date = std::chrono::year(fields.tm_year + 1900) / (fields.tm_mon + 1) / fields.tm_mday;
   // %Y also matches a day or a two-digit year.
   if (!date.ok() || fields.tm_year < 70 || fields.tm_year > 300) return std::nullopt;
-  return RecordTime{std::chrono::sys_days(date).time_since_epoch().count(),
-                    get_second_of_day(fields) + (*end == '\0' ? 0 : convert_time(end + 1))};
+  const std::optional<int32_t> time = *end == '\0' ? 0 : convert_time(end + 1);
+  if (!time) return std::nullopt;
+  const int64_t seconds = std::chrono::sys_days(date).time_since_epoch().count() * kSecondsPerDay +
+                          get_second_of_day(fields) + *time;
+  return RecordTime{seconds / kSecondsPerDay, static_cast<int32_t>(seconds % kSecondsPerDay)};
 }
 
 }  // namespace
@@ -110,11 +121,12 @@ Result<RecordTime> parse_date_field(const std::string& text, const std::string& 
     if (const auto time = convert_date(text, format)) days.emplace(time->day, *time);
   }
   if (days.size() == 1) return days.begin()->second;
-  return make_error(ErrorCode::invalid_argument, "{}",
-                    days.empty()
-                        ? "expected a date such as 2024-01-31, or pass --date-format"
-                        : "the order of day, month and year is ambiguous; pass --date-format, "
-                          "such as '%m/%d/%Y' or '%d/%m/%y'");
+  return make_error(
+      ErrorCode::invalid_argument, "{}",
+      days.empty()
+          ? "expected a date such as 2024-01-31 or 2024-01-31 13:00:00, or pass --date-format"
+          : "the order of day, month and year is ambiguous; pass --date-format, "
+            "such as '%m/%d/%Y' or '%d/%m/%y'");
 }
 
 }  // namespace evac

@@ -18,7 +18,7 @@ Result<std::optional<int64_t>> parse_integer_field(std::string_view text);
 struct RecordTime {
   /// Days since 1970-01-01.
   int64_t day = 0;
-  /// Orders the records of one day: the time of day in seconds, less its offset from UTC.
+  /// Within that day. Both are in UTC if the field has an offset.
   int32_t second = 0;
 };
 
