@@ -62,6 +62,7 @@ bool is_permitted(std::string_view role, Method method) {
       return is_controller || is_operator || is_storage;
     case Method::list_extents:
     case Method::read_inventory:
+    case Method::open_recorded_disk:
     case Method::measure_volumes:
     case Method::check_reservation:
       return is_controller || is_operator;

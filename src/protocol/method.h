@@ -37,6 +37,7 @@ enum class Method : uint16_t {
   settle_block = 90,
   prepare_block = 91,
   accept_block = 92,
+  open_recorded_disk = 97,
 
   // Served by controllers, for storage shards.
   get_cluster = 100,

@@ -98,4 +98,15 @@ struct ReadInventoryRequest {
   Uuid disk;
 };
 
+/// Tells a storage shard where the other disks record one of its disks. The lost map can have been
+/// the server's only list of its paths. Succeeds if the shard starts to open the disk.
+struct OpenRecordedDiskRequest {
+  static constexpr Method kMethod = Method::open_recorded_disk;
+  using Response = EmptyResponse;
+
+  std::string server;
+  std::string path;
+  Uuid disk;
+};
+
 }  // namespace evac

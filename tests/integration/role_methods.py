@@ -29,7 +29,7 @@ SHARD_METHODS = {
 SERVER_METHODS = {"watch_revocations", "report_process"}
 CONTROLLER_METHODS = {
     "get_table", "synchronize", "list_extents", "read_inventory", "measure_volumes",
-    "check_reservation",
+    "check_reservation", "open_recorded_disk",
 }
 MONITOR_METHODS = {
     "get_status", "list_disks", "list_events", "list_maintenance", "list_processes",

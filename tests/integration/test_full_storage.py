@@ -12,13 +12,14 @@ from volume_data import create_filled_volume
 
 def test_server_waits_for_the_end_of_the_nospace_alarm(start_cluster):
     cluster = start_cluster(**SMALL_CLUSTER)
-    process = cluster.get_process("storage-0")
+    log_path = Path(cluster.get_process("storage-0")["log_path"])
     cluster.kill_processes("storage-0")
     raise_nospace_alarm(cluster)
-    with subprocess.Popen(cluster.make_command("cluster", "start", "storage-0")) as start:
-        wait_until(lambda: "NOSPACE" in Path(process["log_path"]).read_text(), "the refusal")
-        cluster.run_etcdctl(cluster.get_process("etcd-0")["address"], "alarm", "disarm")
-    assert start.returncode == 0
+    cluster.start_process("storage-0")
+    wait_until(lambda: "NOSPACE" in log_path.read_text(), "the refusal of the registration")
+    cluster.run_etcdctl(cluster.get_process("etcd-0")["address"], "alarm", "disarm")
+    wait_until(lambda: "serving disk" in log_path.read_text().partition("NOSPACE")[2],
+               "the registration")
     cluster.wait_until_healthy()
 
 

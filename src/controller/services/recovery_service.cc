@@ -17,6 +17,7 @@ constexpr Duration kObservationTime = 5 * kHeartbeatInterval;
 /// A rebuild proceeds without disks that no extent needs once none has arrived for this long.
 constexpr Duration kArrivalTimeout = 10s;
 constexpr Duration kRefusalLifetime = 1min;
+constexpr Duration kOpeningTimeout = 1s;
 constexpr size_t kMaximumListedServers = 20;
 
 bool is_unused(const MapState& state) { return state.get_last_volume_id() == VolumeId::none; }
@@ -67,6 +68,20 @@ std::optional<ClusterRecord> find_further_ids(const MapEvidence& evidence, Clust
     has_changed = true;
   }
   return has_changed ? std::optional(cluster) : std::nullopt;
+}
+
+/// Sends the servers the paths of their awaited disks, and returns true if one starts to open.
+Task<bool> open_awaited_disks(RpcClientPool& connections, const DiskTable& table) {
+  std::vector<Task<Result<EmptyResponse>>> calls;
+  for (const DiskRecord* disk : table.list_awaited_disks()) {
+    if (disk->uuid == Uuid() || disk->address.empty()) continue;
+    calls.push_back(run_with_timeout(
+        kOpeningTimeout, connections.get_client(disk->address)
+                             .call(OpenRecordedDiskRequest{disk->server, disk->path, disk->uuid})));
+  }
+  if (calls.empty()) co_return false;
+  const auto results = co_await wait_for_all(std::move(calls));
+  co_return std::ranges::any_of(results, [](const auto& result) { return result.has_value(); });
 }
 
 ReconcileMapRequest::Response summarize_map(const MapState& state) {
@@ -255,6 +270,8 @@ Task<Result<void>> RecoveryService::rebuild_map(bool allows_incomplete,
                          evidence.undescribed_disks[0].path);
   }
   MapPlan plan = co_await plan_rebuild(evidence, *state.get_cluster());
+  if (co_await open_awaited_disks(controller_.connections, plan.table))
+    co_return wait_for_servers();
   if (!allows_incomplete) EVAC_CO_TRY(check_missing_disks(plan, arrival_time));
   EVAC_CO_TRY(check_server_count(controller_.recovery.list_waiting_disks()));
   // The plan lacks the disks that have arrived during the request.

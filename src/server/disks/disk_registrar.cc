@@ -41,6 +41,7 @@ DiskRegistrar::DiskRegistrar(ShardState& shard, RpcServer& server, ServerContext
       opener_(shard, context, options),
       eraser_(context, opener_) {
   server.add_method(*this, &DiskRegistrar::add_disk);
+  server.add_method(*this, &DiskRegistrar::open_recorded_disk);
   server.add_method(*this, &DiskRegistrar::probe_shard);
   server.add_method(eraser_, &DiskEraser::erase_disk);
   if (context.inspector == nullptr) return;
@@ -255,6 +256,33 @@ Task<Result<AddDiskRequest::Response>> DiskRegistrar::add_disk(const AddDiskRequ
   co_await shard_.view.get_advance_signal().wait_until(get_now() + kLoadTimeout,
                                                        [&] { return !disk || disk->is_loaded; });
   co_return AddDiskRequest::Response{id};
+}
+
+Task<Result<EmptyResponse>> DiskRegistrar::open_recorded_disk(
+    const OpenRecordedDiskRequest& request) {
+  const auto is_needed = [&] {
+    return is_started_ && request.server == options_.server &&
+           shard_.view.get_cluster().is_recovering &&
+           !context_.survey.has_found_disk(request.disk) &&
+           std::ranges::count(options_.disks, request.path, &DiskSpecification::path) == 0 &&
+           std::ranges::count(list_own_disks(), request.path, &DiskSpecification::path) == 0;
+  };
+  const auto refusal =
+      make_error(ErrorCode::not_found, "server={} does not await disk_uuid={} at path={}",
+                 options_.server, request.disk, request.path);
+  if (!is_needed()) co_return refusal;
+  const DiskSpecification specification{.path = request.path};
+  {
+    // The attachment would format a blank device.
+    const std::unique_ptr<Device> device =
+        EVAC_CO_TRY(co_await context_.open_device(specification));
+    const auto superblock = EVAC_CO_TRY(co_await store::read_superblock(*device));
+    if (!superblock || superblock->uuid != request.disk || !is_needed()) co_return refusal;
+  }
+  added_paths_.insert(request.path);
+  context_.survey.assign_path(request.path, options_.shard_index);
+  attachments_.spawn(run_attachment(specification));
+  co_return EmptyResponse{};
 }
 
 Task<Result<EmptyResponse>> DiskRegistrar::probe_shard(const ProbeShardRequest& /*request*/) {

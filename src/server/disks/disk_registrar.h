@@ -3,6 +3,7 @@
 #include <set>
 
 #include "net/rpc/rpc_server.h"
+#include "protocol/recovery_messages.h"
 #include "server/disks/disk_eraser.h"
 #include "server/disks/disk_opener.h"
 
@@ -35,6 +36,7 @@ class DiskRegistrar {
   Task<Result<void>> register_disks(std::vector<std::shared_ptr<PendingDisk>> disks);
   Result<DiskId> host_disk(PendingDisk& disk, DiskId id, Revision start_revision);
   Task<Result<AddDiskRequest::Response>> add_disk(const AddDiskRequest& request);
+  Task<Result<EmptyResponse>> open_recorded_disk(const OpenRecordedDiskRequest& request);
   Task<Result<EmptyResponse>> probe_shard(const ProbeShardRequest& request);
 
   ShardState& shard_;

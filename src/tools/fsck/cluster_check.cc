@@ -32,20 +32,11 @@ class ClusterChecker {
         directory_(controllers, connections) {}
 
   Task<Result<ClusterCheckReport>> run() {
-    const ClusterStatus status =
-        EVAC_CO_TRY(co_await controllers_.call(GetStatusRequest{.allows_outdated_map = false}));
-    for (const HealthCheck& check : status.checks) {
-      if (check.code == "shared_server") {
-        add_error(check.message);
-        report_.min_copies = std::min(report_.min_copies, status.min_copies);
-      }
-      if (check.code.starts_with("map_") && check.severity == CheckSeverity::critical) {
-        add_error(fmt::format("{}. {}", check.message, check.action));
-        report_.min_copies = 0;
-        if (check.code != "map_incomplete") co_return report_;
-      }
-    }
-    auto listing = EVAC_CO_TRY(co_await controllers_.call(ListVolumesRequest{}));
+    if (!EVAC_CO_TRY(co_await check_map_status())) co_return report_;
+    auto response = co_await controllers_.call(ListVolumesRequest{});
+    // A controller that has just started can have recognized a lost map only after its status.
+    if (!response && !(co_await check_map_status()).value_or(true)) co_return report_;
+    auto listing = EVAC_CO_TRY(std::move(response));
     if (listing.cluster.is_upgraded()) {
       const auto trash = EVAC_CO_TRY(co_await controllers_.call(ListTrashRequest{}));
       listing.volumes.insert(listing.volumes.end(), trash.begin(), trash.end());
@@ -75,6 +66,24 @@ class ClusterChecker {
   }
 
  private:
+  /// Reports the failed health checks of the map, and returns false if it is lost or recovering.
+  Task<Result<bool>> check_map_status() {
+    const ClusterStatus status =
+        EVAC_CO_TRY(co_await controllers_.call(GetStatusRequest{.allows_outdated_map = false}));
+    for (const HealthCheck& check : status.checks) {
+      if (check.code == "shared_server") {
+        add_error(check.message);
+        report_.min_copies = std::min(report_.min_copies, status.min_copies);
+      }
+      if (check.code.starts_with("map_") && check.severity == CheckSeverity::critical) {
+        add_error(fmt::format("{}. {}", check.message, check.action));
+        report_.min_copies = 0;
+        if (check.code != "map_incomplete") co_return false;
+      }
+    }
+    co_return true;
+  }
+
   /// The blocks that failed verification on each disk.
   using Damage = std::map<DiskId, std::vector<uint32_t>>;
 
