@@ -9,9 +9,9 @@ Without a restart, a dead disk was not repaired onto its replacement.
 synchronization, and failed for ever.
 
 **Fix.** A member of `current` leaves a hole unfilled if the block does not fit and each copy set has a
-verified member that lacks it. After a restart of all servers nobody is verified, so a replica records the
-highest version that it refused, with its epoch, before it answers ENOSPC. That record shows that its disk
-was not rolled back to before the write. New members copy as before, so a visible version stays visible.
+verified member that lacks it. A restarted member answers as verified for the blocks that it does not lack.
+(At first a stored record of its refusals excused it, which lost data; see durability-1.)
+New members copy as before, so a visible version stays visible.
 
 **Rejected on paper.**
 
@@ -28,5 +28,4 @@ was not rolled back to before the write. New members copy as before, so a visibl
 returned, then kept two copies and failed `fsck`, in 4 of 18 runs of a capacity test. Such a version may take the
 reserve again; `CheckCompletesARefusedWriteThatAMajorityHolds` shows it.
 
-**Cost.** A refusal waits for a journal commit, and takes one record for each extent. Writes that 0.2
-refused have no record until a synchronization has omitted them, as in a rolling upgrade.
+**Cost.** See durability-1.

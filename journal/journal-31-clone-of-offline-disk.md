@@ -13,6 +13,7 @@ answer of a copy set. If it has a last copy, it is refused until the original is
 
 **Failed attempt.** The first version used the salvage mark. When all disks changed servers at once, none
 could confirm another, and `test_swapped_disks_are_recognised_or_refused_but_never_reformatted` hung.
+The second let any two relocated disks confirm each other; see durability-3.
 
 **Rejected on paper.** A start counter misses a clone of a running disk. A commit counter in the heartbeats
 misses the writes after the last one. A flag for every moved disk would burden the usual, safe case.

@@ -118,8 +118,9 @@ bool Quorum::is_unanimous() const {
 
 bool Quorum::can_synchronize(const PresenceLookup& get_presence) const {
   if (get_read_floor()) return true;
-  const size_t complete_current_count =
-      std::ranges::count(sort_answers(entry_.current, false), false, &ReplicaResponse::is_salvaged);
+  const size_t complete_current_count = std::ranges::count_if(
+      sort_answers(entry_.current, false),
+      [](const ReplicaResponse& answer) { return !answer.is_salvaged && !answer.is_relocated; });
   return std::ranges::all_of(entry_.get_copy_sets(), [&](const ReplicaSet& disks) {
     size_t missing_count = 0;
     size_t failed_count = 0;
@@ -127,8 +128,9 @@ bool Quorum::can_synchronize(const PresenceLookup& get_presence) const {
     bool has_complete_answer = false;
     for (const DiskId disk : disks) {
       if (const ReplicaResponse* answer = find_answer(disk)) {
-        // One outdated copy is like one rollback, so a second answer makes up for it.
-        if (answer->is_relocated && !answer->is_salvaged && ++relocated_count == 1) continue;
+        // Only a set whose disks have all changed servers has no other disk to confirm them.
+        if (answer->is_relocated && !answer->is_salvaged && ++relocated_count < kReplicaCount)
+          continue;
         has_complete_answer |= !answer->is_salvaged;
         continue;
       }
@@ -138,7 +140,10 @@ bool Quorum::can_synchronize(const PresenceLookup& get_presence) const {
       failed_count += presence >= DiskPresence::failed ? 1 : 0;
     }
     // Each write that a lost set has saved is also on two members of `current`.
-    if (failed_count == kReplicaCount) return complete_current_count >= kMajority;
+    if (failed_count == kReplicaCount) {
+      return complete_current_count >= kMajority ||
+             std::ranges::any_of(answers_, &ReplicaResponse::has_saved_versions);
+    }
     return has_complete_answer && (missing_count <= 1 || (missing_count == 2 && failed_count == 2));
   });
 }

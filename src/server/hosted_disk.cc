@@ -5,6 +5,13 @@ namespace {
 
 constexpr size_t kMaximumRedirects = 1024;
 
+/// True if a write set from `former` to `latter` can lack `disk`.
+bool can_miss_writes(DiskId disk, const ExtentEntry& former, const ExtentEntry& latter) {
+  return std::to_underlying(latter.epoch) != std::to_underlying(former.epoch) + 1 ||
+         !contains_disk(former.get_write_set(), disk) ||
+         !contains_disk(latter.get_write_set(), disk);
+}
+
 }  // namespace
 
 bool Replica::has_fenced_write(Generation generation) const {
@@ -16,6 +23,12 @@ bool Replica::has_fenced_write(Generation generation) const {
 bool Replica::has_pending_write(uint64_t sequence, uint64_t stall_count) const {
   const auto oldest = std::ranges::find(admitted_writes, stall_count, &AdmittedWrite::stall_count);
   return oldest != admitted_writes.end() && oldest->sequence <= sequence;
+}
+
+bool Replica::are_blocks_verified(uint32_t first_index, uint32_t block_count) const {
+  return is_verified || (!unverified_blocks.empty() &&
+                         unverified_blocks.lower_bound(first_index) ==
+                             unverified_blocks.lower_bound(first_index + block_count));
 }
 
 void Replica::cancel_synchronization() {
@@ -57,6 +70,8 @@ void HostedDisk::apply_entry(ExtentId extent, const std::optional<ExtentEntry>& 
   }
   if (entry->epoch <= replica->entry.epoch) return;
   replica->cancel_synchronization();
+  if (!contains_disk(entry->current, id) && can_miss_writes(id, replica->entry, *entry))
+    replica->is_verified = false;
   replica->entry = *entry;
   if (!entry->is_moving()) replica->unread_blocks = std::vector<bool>();
   // A member of any copy set can have lost an acknowledged write before this process started.

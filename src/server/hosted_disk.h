@@ -48,6 +48,7 @@ struct Replica {
   }
   /// True while a write is in progress whose writer `generation` has fenced.
   bool has_fenced_write(Generation generation) const;
+  bool are_blocks_verified(uint32_t first_index, uint32_t block_count) const;
   /// Ends the running synchronization, if any, with a retry hint.
   void cancel_synchronization();
 
@@ -57,6 +58,8 @@ struct Replica {
   /// The revision of `entry` if a client offered it; older states of the map do not apply then.
   Revision offer_revision = Revision::none;
   bool is_verified = false;
+  /// If not empty, a synchronization has verified all blocks but these, for which it had no space.
+  std::set<uint32_t> unverified_blocks;
   Revision peer_start_revision = Revision::none;
   /// The offline member for which the synchronizations have been waiting since `wait_start`.
   DiskId awaited_member = DiskId::none;

@@ -1,7 +1,6 @@
 #include "server/membership.h"
 
 #include "base/log.h"
-#include "server/replica/refusal_record.h"
 
 namespace evac {
 namespace {
@@ -37,13 +36,8 @@ void prepare_entry_change(HostedDisk& disk, const ExtentUpdate& update, Revision
   if ((entry && entry->is_unconfirmed) ||
       (replica != nullptr && revision < replica->offer_revision))
     return;
-  const bool has_rejoined = entry && has_former_membership(disk, extent, *entry);
-  if (has_rejoined) drop_former_membership(disk, extent, *entry, revision);
-  if (has_rejoined || !entry || !entry->has_member(disk.id)) {
-    erase_refusal(*disk.store, extent);
-  } else if (replica != nullptr && entry->epoch > replica->entry.epoch) {
-    renew_refusal(*disk.store, *replica, entry->epoch);
-  }
+  if (entry && has_former_membership(disk, extent, *entry))
+    drop_former_membership(disk, extent, *entry, revision);
 }
 
 }  // namespace evac

@@ -72,6 +72,43 @@ TEST_F(DiskRelocationTest, RelocatedDisksConfirmEachOther) {
   });
 }
 
+TEST_F(DiskRelocationTest, TwoRelocatedDisksWaitForTheThird) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await create_extent(client));
+    EVAC_CO_TRY(co_await write_replicas(client, entry.current, kWriter, kOldValue));
+    const std::array old_images{get_image(entry.current[0]), get_image(entry.current[1])};
+    EVAC_CO_TRY(co_await write_replicas(client, entry.current, kWriter, kNewValue, 2));
+    for (const DiskId disk : entry.current) get_server(disk).stop_process(StopKind::kill);
+    co_await sleep_for(kStartTime);
+    for (const size_t index : {0, 1}) {
+      get_image(entry.current[index]) = old_images[1 - index];
+      get_server(entry.current[index]).start_process();
+    }
+    co_await sleep_for(4 * kStartTime);
+    get_server(entry.current[2]).start_process();
+    co_await sleep_for(kStartTime);
+    for (const DiskId disk : entry.current) {
+      co_await wait_until_serving(client, disk);
+      EXPECT_EQ(EVAC_CO_TRY(co_await read_replica(client, disk)).block.version.minor, 2);
+    }
+    co_return {};
+  });
+}
+
+TEST_F(DiskRelocationTest, RefusesSecondCloneBesideFailedDisk) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await create_clone(client));
+    get_server(entry.current[1]).stop_process(StopKind::kill);
+    cluster.inject_faults(get_slot(entry.current[2]), {.fail = true});
+    co_await sleep_for(kStartTime);
+    EVAC_CO_TRY(co_await add_clone(client));
+    const CheckIdentityRequest request{{.server = "other"}, map.find_disk(entry.current[1])->uuid};
+    const auto identity = co_await client.get_controllers().call(request);
+    EXPECT_THAT(identity ? "" : identity.error().message, testing::HasSubstr("last copy"));
+    co_return {};
+  });
+}
+
 TEST_F(DiskRelocationTest, SerialNumberTellsMovedDriveFromClone) {
   run_client([&](VolumeClient& client) -> Task<Result<void>> {
     EVAC_CO_TRY(co_await create_clone(client));

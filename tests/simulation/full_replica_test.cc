@@ -49,11 +49,12 @@ class FullReplicaTest : public ScriptedExtentTest {
   }
 
   /// Returns the writer, which stays the owner while it is open.
-  Task<Result<std::shared_ptr<Volume>>> create_refused_writes(VolumeClient& client) {
+  Task<Result<std::shared_ptr<Volume>>> create_refused_writes(
+      VolumeClient& client, uint32_t block_count = kRefusedBlockCount) {
     std::shared_ptr<Volume> volume = EVAC_CO_TRY(co_await fill_disks(client));
     const Buffer block = make_block(2);
     EVAC_CO_TRY(co_await run_concurrently(
-        kRefusedBlockCount, kRefusedBlockCount, [&](size_t position) -> Task<Result<void>> {
+        block_count, kRefusedBlockCount, [&](size_t position) -> Task<Result<void>> {
           const Result<void> result =
               co_await volume->write((kFittingBlockCount + position) * kBlockSize, block);
           EXPECT_TRUE(!result && result.error().code == ErrorCode::no_space);
@@ -63,13 +64,31 @@ class FullReplicaTest : public ScriptedExtentTest {
     for (const DiskId disk : entry.current) {
       copy_count += EVAC_CO_TRY(co_await fetch_summary(client, disk)).summary.data_block_count;
     }
-    EXPECT_EQ(copy_count, kReplicaCount * kFittingBlockCount + kRefusedBlockCount);
+    EXPECT_EQ(copy_count, kReplicaCount * kFittingBlockCount + block_count);
     co_return volume;
   }
 
   Task<Result<GetTableRequest::Response>> fetch_summary(VolumeClient& client, DiskId disk) {
     co_await wait_until_serving(client, disk);
     co_return co_await call_replica(client, disk, Generation::none, GetTableRequest{});
+  }
+
+  /// A restarted disk cannot tell a refused write from one that a rollback has removed.
+  Task<Result<void>> expect_readable_within_limit(VolumeClient& client) {
+    co_await sleep_for(kStartTime);
+    for (const DiskId disk : list_small_disks()) {
+      EXPECT_EQ(EVAC_CO_TRY(co_await fetch_summary(client, disk)).summary.data_block_count,
+                kFittingBlockCount);
+      for (uint32_t index = 0; index < kBlockCount; ++index) {
+        const auto response = EVAC_CO_TRY(
+            co_await call_replica(client, disk, Generation::none,
+                                  ReadBlockRequest{.index = index, .is_version_only = true}));
+        EXPECT_EQ(response.status.is_verified,
+                  index < kFittingBlockCount || index >= kFittingBlockCount + kRefusedBlockCount);
+      }
+    }
+    EXPECT_EQ(EVAC_CO_TRY(co_await read_value(client)), kValue);
+    co_return {};
   }
 
   Task<Result<void>> expect_verified_within_limit(VolumeClient& client) {
@@ -101,9 +120,7 @@ TEST_F(FullReplicaTest, ServesAcknowledgedBlocksAfterAllServersRestart) {
     const auto writer = EVAC_CO_TRY(co_await create_refused_writes(client));
     for (Machine& server : cluster.get_servers()) server.stop_process(StopKind::kill);
     for (Machine& server : cluster.get_servers()) server.start_process();
-    EVAC_CO_TRY(co_await expect_verified_within_limit(client));
-    EXPECT_EQ(EVAC_CO_TRY(co_await read_value(client)), kValue);
-    co_return {};
+    co_return co_await expect_readable_within_limit(client);
   });
 }
 
@@ -131,7 +148,60 @@ TEST_F(FullReplicaTest, RepairsFailedDiskBesideFullMember) {
   });
 }
 
-/// The images have a record of a refusal, which must not excuse them from the later writes.
+/// The parameter is the number of refused writes besides the one that a retry saves.
+class RetriedWriteTest : public FullReplicaTest, public testing::WithParamInterface<uint32_t> {};
+
+TEST_P(RetriedWriteTest, SurvivesRollbackToItsRefusalAndDrainOfItsLastCopy) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    constexpr uint32_t kIndex = kBlockCount - 1;
+    constexpr uint8_t kRetriedValue = 3;
+    const auto writer = EVAC_CO_TRY(co_await create_refused_writes(client, GetParam()));
+    std::map<DiskId, MemoryDisk> old_images;
+    const auto free_space = [&] -> Task<void> {
+      co_await sleep_for(100ms);
+      for (const DiskId disk : list_small_disks()) old_images.emplace(disk, get_image(disk));
+      EXPECT_TRUE(co_await writer->write_zeroes(0, kBlockSize));
+    };
+    TaskScope trim;
+    trim.spawn(free_space());
+    EVAC_CO_TRY(co_await writer->write(kIndex * kBlockSize, make_block(kRetriedValue)));
+    co_await trim.join();
+    for (const auto& [disk, image] : old_images) {
+      get_server(disk).stop_process(StopKind::kill);
+      get_image(disk) = image;
+      get_server(disk).start_process();
+    }
+    co_await sleep_for(kStartTime);
+
+    const DiskId large_disk = *std::ranges::find_if(
+        entry.current, [&](DiskId disk) { return !old_images.contains(disk); });
+    RpcClient& server = client.get_connections().get_client(map.find_disk(large_disk)->address);
+    EVAC_CO_TRY(co_await server.call(AddDiskRequest{"replacement", 128 * kMiB}));
+    EVAC_CO_TRY(co_await client.get_controllers().call(
+        ChangeDisksRequest{DiskAction::drain, {large_disk}}));
+    co_await wait_until_replaced(large_disk);
+    EVAC_CO_TRY(co_await writer->write_zeroes(0, (GetParam() + 1) * kBlockSize));
+    EXPECT_EQ(EVAC_CO_TRY(co_await read_value(client, kIndex)), kRetriedValue);
+    co_return {};
+  });
+}
+
+INSTANTIATE_TEST_SUITE_P(RefusedBlocks, RetriedWriteTest, testing::Values(0, kRefusedBlockCount));
+
+TEST_F(FullReplicaTest, ServesAfterMissedEpochAndVerifiesOnceAllBlocksFit) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    const auto writer = EVAC_CO_TRY(co_await create_refused_writes(client));
+    for (Machine& server : cluster.get_servers()) server.stop_process(StopKind::kill);
+    // Like a rebuild of the map, this raises the epoch while the disks are away.
+    EVAC_CO_TRY(co_await commit_entry(map.find_entry(extent)->raise_fence({})));
+    for (Machine& server : cluster.get_servers()) server.start_process();
+    EVAC_CO_TRY(co_await expect_readable_within_limit(client));
+
+    EVAC_CO_TRY(co_await writer->write_zeroes(0, kRefusedBlockCount * kBlockSize));
+    co_return co_await expect_verified_within_limit(client);
+  });
+}
+
 TEST_F(FullReplicaTest, AppliesTrimsBeforeWritesAfterRollback) {
   run_client([&](VolumeClient& client) -> Task<Result<void>> {
     const auto writer = EVAC_CO_TRY(co_await create_refused_writes(client));

@@ -14,14 +14,26 @@ std::optional<ErrorCode> find_incumbent(const Fleet& fleet, const ShardIdentity&
   return std::nullopt;
 }
 
+/// True if `disk` reports an unconfirmed salvage or relocation, or has not reported its extents
+/// yet.
+bool can_be_unconfirmed(const FleetDisk& disk) {
+  return disk.report.is_salvaged ||
+         (disk.record.is_online() && disk.report.degraded_extent_count == UINT32_MAX);
+}
+
 bool has_last_copy(const ControllerState& controller, DiskId id) {
   const MapState& state = controller.get_map();
-  const auto is_other_copy = [&](DiskId member) {
+  const auto is_other_failure = [&](DiskId member) {
     const FleetDisk& disk = controller.fleet.get_disk(member);
-    return member != id && !disk.record.is_lost() && !disk.report.has_failed;
+    return member != id && (disk.record.is_lost() || disk.report.has_failed);
+  };
+  const auto is_other_copy = [&](DiskId member) {
+    return member != id && !is_other_failure(member) &&
+           !can_be_unconfirmed(controller.fleet.get_disk(member));
   };
   const auto is_last_in_set = [&](const ReplicaSet& disks) {
-    return contains_disk(disks, id) && std::ranges::none_of(disks, is_other_copy);
+    return contains_disk(disks, id) && std::ranges::any_of(disks, is_other_failure) &&
+           std::ranges::none_of(disks, is_other_copy);
   };
   return std::ranges::any_of(state.get_disk_extents(id), [&](ExtentId extent) {
     return std::ranges::any_of(state.find_entry(extent)->get_copy_sets(), is_last_in_set);

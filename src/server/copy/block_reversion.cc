@@ -54,6 +54,7 @@ Task<Result<bool>> revert_corrupt_blocks(ShardState& shard, HostedDisk& disk, Re
     replica.reverted_version =
         std::max(local.version, replica.reverted_version.value_or(Version{}));
     replica.is_verified = false;
+    replica.unverified_blocks.clear();
     disk.unverified_extents.insert(extent);
     disk.degraded.notify_all();
     if (observed.entry.is_moving()) replica.unread_blocks[local.index] = true;

@@ -1,7 +1,5 @@
 #include "server/copy/copy_space.h"
 
-#include "server/replica/refusal_record.h"
-
 namespace evac {
 namespace {
 
@@ -9,51 +7,69 @@ enum class SpaceNeed : uint8_t {
   /// The block has its space already, or needs none.
   none,
   required,
-  /// The version was never saved, but reads return it, or this replica can have held it before a
-  /// rollback.
+  /// This replica can have held the version before a rollback, so its hole proves nothing.
+  unverified,
+  /// The version was never saved and this replica has never held it, but reads return it.
   unsaved,
   /// The version was never saved, only one member holds it, and this replica never has.
   refused,
 };
+
+bool has_data(const MissingBlock::Source& source) { return source.block.state == BlockState::data; }
+
+/// True if the cutover of `entry` frees more intact copies of `block` than it adds members.
+bool does_cutover_reduce_copies(const ExtentEntry& entry, const MissingBlock& block) {
+  const auto is_freed = [&](const MissingBlock::Source& source) {
+    return has_data(source) && !contains_disk(entry.get_write_set(), source.disk);
+  };
+  const auto is_added = [&](DiskId disk) { return !contains_disk(entry.current, disk); };
+  return std::ranges::count_if(block.sources, is_freed) >
+         std::ranges::count_if(entry.get_write_set(), is_added);
+}
+
+SpaceNeed classify_block(const HostedDisk& disk, const Replica& replica, const TableSet& tables,
+                         const MissingBlock& block) {
+  const BlockInfo local = disk.store->get_block_info(replica.extent, block.index);
+  if (local.state != BlockState::zero || block.sources[0].block.state == BlockState::zero)
+    return SpaceNeed::none;
+  // A visible version stays visible only if every new member takes it.
+  if (!contains_disk(replica.entry.current, disk.id)) return SpaceNeed::required;
+  const Quorum quorum = tables.get_quorum(replica.entry, block.index);
+  if (!quorum.find_answer(disk.id)->is_verified) {
+    // The floor that follows the copy would outrank the block.
+    return block.floor <= tables.get_highest_floor() ||
+                   does_cutover_reduce_copies(replica.entry, block)
+               ? SpaceNeed::required
+               : SpaceNeed::unverified;
+  }
+  if (quorum.can_be_saved_above(local.version)) return SpaceNeed::required;
+  return block.sources.size() < kMajority ? SpaceNeed::refused : SpaceNeed::unsaved;
+}
 
 }  // namespace
 
 Result<CopySpace> reserve_copy_space(HostedDisk& disk, const Replica& replica,
                                      const TableSet& tables, SpaceClass space_class,
                                      std::vector<MissingBlock>& missing_blocks) {
-  BlockStore& store = *disk.store;
-  const Version refused_version = find_refused_version(store, replica);
-  const auto classify_block = [&](const MissingBlock& block) {
-    const BlockInfo local = store.get_block_info(replica.extent, block.index);
-    if (local.state != BlockState::zero || block.sources[0].block.state == BlockState::zero)
-      return SpaceNeed::none;
-    // A visible version stays visible only if every new member takes it.
-    if (!contains_disk(replica.entry.current, disk.id)) return SpaceNeed::required;
-    Quorum quorum = tables.get_quorum(replica.entry, block.index);
-    ReplicaResponse own_answer = *quorum.find_answer(disk.id);
-    own_answer.is_verified |= quorum.get_highest_version() <= refused_version;
-    quorum.record_answer(own_answer);
-    if (quorum.can_be_saved_above(local.version)) return SpaceNeed::required;
-    return own_answer.is_verified && block.sources.size() < kMajority ? SpaceNeed::refused
-                                                                      : SpaceNeed::unsaved;
-  };
   std::map<SpaceNeed, std::vector<MissingBlock*>> groups;
-  for (MissingBlock& block : missing_blocks) groups[classify_block(block)].push_back(&block);
+  for (MissingBlock& block : missing_blocks)
+    groups[classify_block(disk, replica, tables, block)].push_back(&block);
   groups.erase(SpaceNeed::none);
 
   CopySpace space;
   for (const auto& [need, blocks] : groups) {
     auto reservation =
-        store.reserve_space(replica.extent, static_cast<uint32_t>(blocks.size()),
-                            need == SpaceNeed::refused ? SpaceClass::client : space_class);
+        disk.store->reserve_space(replica.extent, static_cast<uint32_t>(blocks.size()),
+                                  need == SpaceNeed::refused ? SpaceClass::client : space_class);
     if (reservation || need == SpaceNeed::required) {
       space.reservations.push_back(EVAC_TRY(std::move(reservation)));
       continue;
     }
-    for (MissingBlock* block : blocks) {
-      space.omitted_version = std::max(space.omitted_version, block->sources[0].block.version);
-      block->sources.clear();
+    if (need == SpaceNeed::unverified) {
+      space.status = std::unexpected(reservation.error());
+      for (const MissingBlock* block : blocks) space.unverified_blocks.insert(block->index);
     }
+    for (MissingBlock* block : blocks) block->sources.clear();
   }
   std::erase_if(missing_blocks, [](const MissingBlock& block) { return block.sources.empty(); });
   return space;

@@ -8,12 +8,14 @@ namespace evac {
 /// The space that a synchronization holds for the holes that it fills.
 struct CopySpace {
   std::vector<std::unique_ptr<BlockStore::Reservation>> reservations;
-  /// The highest version that does not fit, or zero.
-  Version omitted_version;
+  /// The indices of the blocks that do not fit, and that a rollback can have removed.
+  std::set<uint32_t> unverified_blocks;
+  /// The reservation error of `unverified_blocks`, if there are any.
+  Result<void> status;
 };
 
-/// Reserves space of `space_class` for `missing_blocks`, and erases those from the list that were
-/// never acknowledged and do not fit; see "Full disks" in docs/protocol.md.
+/// Reserves space of `space_class` for `missing_blocks`, and erases those from the list that do not
+/// fit and are not required; see "Full disks" in docs/protocol.md.
 Result<CopySpace> reserve_copy_space(HostedDisk& disk, const Replica& replica,
                                      const TableSet& tables, SpaceClass space_class,
                                      std::vector<MissingBlock>& missing_blocks);

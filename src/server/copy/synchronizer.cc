@@ -7,7 +7,6 @@
 #include "server/copy/disputed_blocks.h"
 #include "server/copy/read_back.h"
 #include "server/replica/last_copy.h"
-#include "server/replica/refusal_record.h"
 
 namespace evac {
 namespace {
@@ -53,17 +52,21 @@ class Synchronization {
     std::erase_if(replica_.accepted_losses, [&](const auto& loss) {
       return get_local_block(loss.first).state != BlockState::corrupt;
     });
-    disk_.mark_verified(replica_);
-    if (omitted_version_ != Version{})
-      co_await record_refusal(*disk_.store, replica_, omitted_version_);
+    record_verification();
     if (needs_read_back()) co_return co_await verify_copies();
     if (job_.copied_block_count > 0 && disk_.unscrubbed_copies.size() < kMaximumUnscrubbedCopies) {
       disk_.unscrubbed_copies.push_back(replica_.extent);
     }
-    co_return {};
+    // A full member that stays must not block the repair or drain of another one.
+    co_return entry.is_moving() ? Result<void>() : space_status_;
   }
 
  private:
+  void record_verification() {
+    replica_.unverified_blocks = unverified_blocks_;
+    if (unverified_blocks_.empty()) disk_.mark_verified(replica_);
+  }
+
   /// A cutover frees the former copies, so the new ones must be known to be intact. The exception
   /// is one that all I/O waits for, and that frees only failed disks.
   bool needs_read_back() const {
@@ -102,7 +105,7 @@ class Synchronization {
     if (!check_missing_blocks(false)) {
       const Result<void> result = co_await resolve_unreadable_blocks();
       // The floor of a read needs only versions, so the other blocks do not wait for this data.
-      if (has_all_versions() && co_await adopt_floor()) disk_.mark_verified(replica_);
+      if (has_all_versions() && co_await adopt_floor()) record_verification();
       EVAC_CO_TRY(result);
     }
     // No peer has an intact copy of these blocks.
@@ -123,7 +126,8 @@ class Synchronization {
     EVAC_CO_TRY(co_await store_zero_blocks());
     const CopySpace space =
         EVAC_CO_TRY(reserve_copy_space(disk_, replica_, tables_, select_space_class(), missing_));
-    omitted_version_ = std::max(omitted_version_, space.omitted_version);
+    space_status_ = space.status;
+    unverified_blocks_ = space.unverified_blocks;
     Result<void> source_status;
     while (const std::optional<DiskId> source = find_next_source()) {
       Result<void> result = co_await copy_from_source(*source);
@@ -175,9 +179,11 @@ class Synchronization {
   }
 
   DiskId find_retaining_disk(const MissingBlock& block) const {
-    const auto source = std::ranges::find(block.sources, BlockState::data,
-                                          [](const auto& other) { return other.block.state; });
-    return source != block.sources.end() ? source->disk : disk_.id;
+    // The order of the sources varies, and only an unchanged error is logged once.
+    const MissingBlock::Source source = std::ranges::min(block.sources, {}, [](const auto& other) {
+      return std::pair(other.block.state != BlockState::data, other.disk);
+    });
+    return source.block.state == BlockState::data ? source.disk : disk_.id;
   }
 
   /// Once no member is left to ask, takes a lower version in place of one that was never saved, and
@@ -199,11 +205,36 @@ class Synchronization {
       }
       log_message(LogLevel::error, "no intact copy: disk={} extent={} block_index={} version={}",
                   disk_.id, replica_.extent, block.index, block.floor);
-      EVAC_CO_TRY(co_await disk_.store->write_lost_block(replica_.extent, block.index, block.floor,
-                                                         copier_.get_space_class()));
-      disk_.degraded.notify_all();
+      EVAC_CO_TRY(co_await store_lost_block(block));
     }
+    if (copier_.is_new_member()) EVAC_CO_TRY(co_await store_unreadable_versions());
     co_return check_missing_blocks(true);
+  }
+
+  /// Lets the copied blocks outlive the sources that retain the others. If most blocks are
+  /// unreadable, the fault is probably not in the medium, so the extent keeps needing its sources.
+  Task<Result<void>> store_unreadable_versions() {
+    const auto is_unreadable = [&](const MissingBlock& block) {
+      return get_local_block(block.index).version < block.floor;
+    };
+    const ExtentSummary summary = disk_.store->get_summary(replica_.extent);
+    if (std::cmp_greater(std::ranges::count_if(missing_, is_unreadable),
+                         summary.data_block_count - summary.corrupt_block_count))
+      co_return {};
+    for (const MissingBlock& block : missing_) {
+      if (disk_.store->has_slot(replica_.extent, block.index)) continue;
+      EVAC_CO_TRY(co_await store_lost_block(block));
+    }
+    co_return {};
+  }
+
+  /// Stores the floor of `block` without data, unless this replica has reached that version.
+  Task<Result<void>> store_lost_block(const MissingBlock& block) {
+    if (get_local_block(block.index).version >= block.floor) co_return {};
+    EVAC_CO_TRY(co_await disk_.store->write_lost_block(replica_.extent, block.index, block.floor,
+                                                       copier_.get_space_class()));
+    disk_.degraded.notify_all();
+    co_return {};
   }
 
   void set_unread(uint32_t index, bool is_unread) {
@@ -364,8 +395,9 @@ class Synchronization {
   DisputedBlocks disputes_{shard_, disk_, replica_, tables_};
   BlockCopier copier_;
   std::vector<MissingBlock> missing_;
-  /// The highest version that this disk had no space for.
-  Version omitted_version_;
+  /// These are from the latest CopySpace.
+  std::set<uint32_t> unverified_blocks_;
+  Result<void> space_status_;
 };
 
 Task<void> run_job(ShardState& shard, HostedDisk& disk, Replica& replica, SynchronizationJob& job) {

@@ -11,7 +11,6 @@
 #include "server/replica/last_copy.h"
 #include "server/replica/name_check.h"
 #include "server/replica/offer_confirmation.h"
-#include "server/replica/refusal_record.h"
 #include "server/replica/scrubber.h"
 #include "server/replica/view_wait.h"
 #include "server/replica/write_rules.h"
@@ -183,8 +182,10 @@ Task<Result<ReadRangeRequest::Response>> ReplicaService::read_range(const ReadRa
   BlockStore& store = *target.disk->store;
   const ExtentId extent = request.header.extent;
   response.is_rotational = store.get_device().get_properties().is_rotational;
+  response.status.is_verified = target.replica->are_blocks_verified(request.index, block_count);
   // Clients repeat their reads until two replicas are verified, which would saturate the disk.
-  if (target.disk->expedite_verification(extent) && !request.is_version_only) {
+  if (!response.status.is_verified && target.disk->expedite_verification(extent) &&
+      !request.is_version_only) {
     co_return make_error(ErrorCode::unavailable, "the replica is not verified yet");
   }
   std::vector<Block> blocks;
@@ -199,8 +200,9 @@ Task<Result<ReadRangeRequest::Response>> ReplicaService::read_range(const ReadRa
     // The version may date from before a synchronization that completed during the read.
     const bool was_verified = response.status.is_verified;
     response.status = make_status(target);
-    response.status.is_verified &= was_verified;
     if (target.is_stale()) co_return response;
+    response.status.is_verified =
+        was_verified && target.replica->are_blocks_verified(request.index, block_count);
     if (blocks.size() < block_count && !response.is_cancelled) target.disk->degraded.notify_all();
   }
   response.answers.resize(block_count);
@@ -282,9 +284,6 @@ Task<Result<WriteBlockRequest::Response>> ReplicaService::write_blocks(
   if (response || response.error().code != ErrorCode::no_space) co_return response;
   // This code makes the reader ask all members, after which it can return a lower version.
   if (is_write_back && is_limited) response.error().code = ErrorCode::fenced;
-  if (!is_write_back && target.replica->is_verified) {
-    co_await record_refusal(*target.disk->store, *target.replica, writes[0].block.version);
-  }
   co_return response;
 }
 
@@ -340,8 +339,10 @@ Task<Result<PrepareBlockRequest::Response>> ReplicaService::prepare_block(
   const Version promise = EVAC_CO_TRY(co_await promise_ballot(
       shard_.view, *target.disk, *target.replica, request.index, request.ballot));
   EVAC_CO_TRY(find_serving_disk(request.header.disk));
+  ReplicaStatus status = make_status(target);
+  status.is_verified = !target.is_stale() && target.replica->are_blocks_verified(request.index, 1);
   co_return PrepareBlockRequest::Response{
-      make_status(target), target.disk->store->get_block_info(target.extent, request.index).version,
+      std::move(status), target.disk->store->get_block_info(target.extent, request.index).version,
       promise};
 }
 
@@ -469,15 +470,20 @@ Task<Result<GetTableRequest::Response>> ReplicaService::get_table(const GetTable
   response.summary = store.get_summary(request.header.extent);
   response.is_salvaged = !target.replica->is_verified && store.is_salvaged();
   response.is_relocated = !target.replica->is_verified && store.is_relocated();
+  response.has_saved_versions =
+      target.replica->is_verified &&
+      contains_disk(target.replica->entry.get_write_set(), target.disk->id) &&
+      !contains_disk(target.replica->entry.current, target.disk->id);
   const Version fence = target.replica->entry.fence.version;
   response.has_write_below_fence = fence > response.summary.version_floor &&
                                    store.has_incomplete_write(request.header.extent, fence);
   response.is_fenced = request.header.generation < shard_.view.get_generation(target.extent.volume);
   if (request.block_count > 0) {
-    response.blocks =
-        store.get_table(request.header.extent, request.first_index,
-                        std::min(request.block_count,
-                                 shard_.view.get_cluster().extent_blocks - request.first_index));
+    const uint32_t block_count = std::min(
+        request.block_count, shard_.view.get_cluster().extent_blocks - request.first_index);
+    response.blocks = store.get_table(request.header.extent, request.first_index, block_count);
+    response.status.is_verified =
+        target.replica->are_blocks_verified(request.first_index, block_count);
   }
   mask_retained_blocks(response.blocks, *target.disk, *target.replica);
   co_return response;
