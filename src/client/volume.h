@@ -16,8 +16,17 @@ struct AllocationRange {
   bool is_hole = false;
 };
 
-/// Awaited right before each block is written. It never completes if the request was abandoned.
-using WriteGate = std::function<Task<void>()>;
+/// Keeps the writes that a remote peer has abandoned from following its later ones.
+struct WriteGate {
+  explicit operator bool() const { return hold_abandoned_write != nullptr; }
+  Task<void> operator()() const { return hold_abandoned_write(); }
+
+  /// Awaited right before each block is written. It never completes if the request was abandoned.
+  std::function<Task<void>()> hold_abandoned_write;
+  /// Optional. Returns true if the peer still had its connection open at some time after the call.
+  /// Only then does the connection supersede another writer of its client.
+  std::function<Task<bool>()> probe_peer;
+};
 
 /// An open volume, used on the thread of its VolumeClient. Any number of requests may be in
 /// progress. Redirects and retry hints are handled internally. A request outside the volume is

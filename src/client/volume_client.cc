@@ -165,12 +165,16 @@ struct VolumeClient::State {
     volume.record.generation = status.generation;
     volume.record.settled_generation = status.settled_generation;
     volume.record.owner = status.owner;
+    volume.record.former_owner = status.former_owner;
+    volume.record.preceding_generation =
+        std::max(volume.record.preceding_generation, status.preceding_generation);
     if (std::exchange(volume.record.size_bytes, status.size_bytes) != status.size_bytes) {
       volume.blocks->get_cache().require_revision(response.revision);
     }
     for (const auto& [options, session] : volume.sessions) {
       session->observe_generation(status.generation);
       session->observe_owner(status.owner);
+      session->observe_completed_writer(status.completed_generation);
       session->get_settler()->observe_settled(status.settled_generation);
       if (response.is_upgraded) session->observe_upgrade();
     }
@@ -290,8 +294,9 @@ Task<Result<std::shared_ptr<Volume>>> VolumeClient::open_volume(std::string name
   if (response) {
     // Entries that fail to load here are looked up by the requests that need them.
     std::ignore = co_await blocks->preload_map(handle->get_size(), response->revision);
-    // A controller without a report of this connection would release the volume at another's close.
-    if (!handle->is_read_only() && !handle->is_shared()) {
+    // A controller without a report of this connection would release the volume at another's close,
+    // and its fence would not wait for this client.
+    if (!handle->is_read_only()) {
       co_await state_->context.reports.wait_for_reports();
     }
   }

@@ -11,6 +11,7 @@ constexpr Duration kConfirmationTimeout = 1s;
 constexpr Duration kCloseTimeout = 2s;
 /// The same for a session that has not written, and so seldom releases anything.
 constexpr Duration kCloseReportTimeout = 500ms;
+constexpr Duration kCompletionPollInterval = 100ms;
 
 }  // namespace
 
@@ -32,10 +33,14 @@ VolumeSession::Connection VolumeSession::add_connection(const VolumeRecord& reco
     replace_settler(record.generation, is_candidate ? Role::candidate : Role::reader,
                     record.is_settled());
   }
+  settler_->observe_connection(++latest_connection_number_);
   observe_owner(record.owner);
   settler_->start_sweep(size_bytes_);
   const bool is_fenced = std::ranges::count(record.fenced_owners, client_name_) > 0;
-  if (!is_shared_) return {{generation, record.generation, record.owner, is_fenced}};
+  if (!is_shared_) {
+    return {.claim = {generation, record.generation, record.owner, is_fenced},
+            .number = latest_connection_number_};
+  }
   if (!writer_) writer_ = std::make_shared<VolumeWriter>(settler_, true);
   return {.writer = writer_};
 }
@@ -43,6 +48,7 @@ VolumeSession::Connection VolumeSession::add_connection(const VolumeRecord& reco
 void VolumeSession::remove_connection(bool is_clean) {
   context_.reports.record_change();
   is_interrupted_ |= !is_clean;
+  if (!is_clean && writer_) interrupted_generation_ = writer_->get_generation();
   if (--connection_count_ > 0 || (is_interrupted_ && writer_ && !is_shared_)) return;
   // The rewrite of a provisional read is a failed write.
   const bool has_failed_write =
@@ -117,7 +123,7 @@ Task<Result<void>> VolumeSession::complete_release(TimePoint deadline) {
 void VolumeSession::replace_settler(Generation generation, Role role, bool is_settled) {
   VolumeSettler::ProvisionalReads reads;
   if (settler_) reads = settler_->resign();
-  if (role != Role::owner) reads.clear();
+  if (role == Role::reader) reads = {};
   settler_ = std::make_shared<VolumeSettler>(context_.controllers, blocks_, generation, role,
                                              is_settled, std::move(reads));
 }
@@ -131,14 +137,41 @@ bool VolumeSession::can_share_writer(const OwnershipClaim& claim) const {
 Task<Result<void>> VolumeSession::acquire_writer(Connection& connection, const WriteGate& gate) {
   const TimePoint deadline = get_now() + context_.io_timeout;
   const Semaphore::Permit permit = co_await attachment_.acquire();
+  if (connection.writer) co_return {};
+  std::shared_ptr<VolumeWriter> writer =
+      EVAC_CO_TRY(co_await find_or_start_writer(connection, gate, deadline));
+  // The other writer is fenced now, so it has no write that the peer sends after this probe.
+  if (gate.probe_peer && connection.number <= concurrent_connection_number_) {
+    connection.is_abandoned = !co_await gate.probe_peer();
+  }
+  EVAC_CO_TRY(check_connection(connection));
+  connection.writer = std::move(writer);
+  co_return {};
+}
+
+Result<void> VolumeSession::check_connection(const Connection& connection) const {
+  if (connection.is_abandoned) {
+    return make_error(ErrorCode::unavailable,
+                      "write dropped: its connection is closed, and volume '{}' has had another "
+                      "writer since it was opened",
+                      name_);
+  }
+  if (connection.number > outdated_connection_number_) return {};
+  return make_error(ErrorCode::fenced,
+                    "write refused: volume '{}': a former writer has changed a block since it was "
+                    "read; reconnect to write",
+                    name_);
+}
+
+Task<Result<std::shared_ptr<VolumeWriter>>> VolumeSession::find_or_start_writer(
+    Connection& connection, const WriteGate& gate, TimePoint deadline) {
   OwnershipClaim& claim = connection.claim;
-  while (!connection.writer) {
+  while (true) {
+    EVAC_CO_TRY(check_connection(connection));
     const std::shared_ptr<VolumeWriter> held = can_share_writer(claim) ? writer_ : nullptr;
-    if (held && claim.generation <= std::max(held->get_generation(), spent_claim_)) {
-      connection.writer = held;
-      break;
-    }
+    if (held && claim.generation <= std::max(held->get_generation(), spent_claim_)) co_return held;
     if (claim.generation == Generation::none) {
+      if (claim.was_fenced) co_return std::unexpected(make_superseded_error());
       EVAC_CO_TRY(co_await run_with_timeout(deadline - get_now(), allocate_generation(claim)));
     }
     if (claim.generation <= spent_claim_) co_return std::unexpected(make_superseded_error());
@@ -150,21 +183,30 @@ Task<Result<void>> VolumeSession::acquire_writer(Connection& connection, const W
     const auto grant = co_await run_with_timeout(
         held ? kConfirmationTimeout : deadline - get_now(),
         context_.controllers.call(
-            AttachVolumeRequest{blocks_->get_volume(), claim.generation, claim.observed_generation,
-                                claim.observed_owner, options_.client,
-                                held ? held->get_generation() : Generation::none, claim.was_fenced,
-                                context_.hosts},
+            AttachVolumeRequest{
+                blocks_->get_volume(), claim.generation, claim.observed_generation,
+                claim.observed_owner, options_.client,
+                held ? held->get_generation() : Generation::none, claim.was_fenced, context_.hosts,
+                gate.probe_peer ? std::optional(connection.confirmed_generation) : std::nullopt},
             context_.io_timeout));
-    if (grant && !grant->is_held) {
-      EVAC_CO_TRY(co_await start_writer(claim, *grant));
-      connection.writer = writer_;
+    if (grant && gate.probe_peer && grant->unconfirmed_generation != Generation::none) {
+      // A closed connection must not fence its client's open ones.
+      requested_generation_ = previous_request;
+      connection.is_abandoned = !co_await gate.probe_peer();
+      connection.confirmed_generation = grant->unconfirmed_generation;
       continue;
+    }
+    if (grant && !grant->is_held) {
+      if (connection.confirmed_generation != Generation::none || !claim.observed_owner.empty()) {
+        concurrent_connection_number_ = latest_connection_number_;
+      }
+      EVAC_CO_TRY(co_await start_writer(claim, *grant));
+      co_return writer_;
     }
     const bool is_refused = !grant && !is_transient(grant.error().code);
     if (is_refused) requested_generation_ = previous_request;
-    if (held && !is_refused) {
-      connection.writer = held;
-    } else if (held && grant.error().code == ErrorCode::fenced) {
+    if (held && !is_refused) co_return held;
+    if (held && grant.error().code == ErrorCode::fenced) {
       held->fence(make_superseded_error());
     } else if (is_refused) {
       co_return std::unexpected(grant.error());
@@ -174,7 +216,6 @@ Task<Result<void>> VolumeSession::acquire_writer(Connection& connection, const W
                            grant.error().message);
     }
   }
-  co_return {};
 }
 
 Task<Result<void>> VolumeSession::allocate_generation(OwnershipClaim& claim) {
@@ -208,8 +249,10 @@ Task<Result<void>> VolumeSession::start_writer(const OwnershipClaim& claim,
   if (settler_->get_generation() > claim.generation) {
     co_return std::unexpected(make_superseded_error());
   }
+  const Generation former_generation = settler_->get_generation();
   replace_settler(claim.generation, Role::owner, grant.is_settled);
   const std::shared_ptr<VolumeSettler> settler = settler_;
+  if (grant.is_settled) settler->forget_final_reads();
   settler->start_sweep(size_bytes_);
   if (settler->has_provisional_reads()) {
     // Unless they are confirmed, no connection that can have made these reads may write.
@@ -218,11 +261,27 @@ Task<Result<void>> VolumeSession::start_writer(const OwnershipClaim& claim,
       co_return make_error(ErrorCode::fenced, "write refused: volume '{}': {}; reconnect to write",
                            name_, result.error().message);
     }
+    if (settler->has_overwritten_read() && co_await wait_for_completed_writer(former_generation)) {
+      settler->forget_final_reads();
+    }
     if (settler != settler_) co_return std::unexpected(make_superseded_error());
   }
+  outdated_connection_number_ =
+      std::max(outdated_connection_number_, settler->get_outdated_connection_number());
+  if (known_generation_ > claim.generation) co_return std::unexpected(make_superseded_error());
   writer_ = std::make_shared<VolumeWriter>(settler, false);
   owner_name_ = grant.owner;
   co_return {};
+}
+
+Task<bool> VolumeSession::wait_for_completed_writer(Generation generation) {
+  const TimePoint deadline = get_now() + std::min(kReportLifetime, context_.io_timeout);
+  while (completed_generation_ == Generation::none || completed_generation_ < generation) {
+    if (get_now() >= deadline) co_return false;
+    context_.reports.record_change();
+    co_await sleep_for(kCompletionPollInterval);
+  }
+  co_return true;
 }
 
 SessionReport VolumeSession::make_report() const {
@@ -233,11 +292,17 @@ SessionReport VolumeSession::make_report() const {
           writer_ ? writer_->get_generation() : Generation::none,
           latest_claim_,
           is_reporting_interruption(),
-          writer_ != nullptr};
+          writer_ != nullptr,
+          known_generation_,
+          completed_generation_};
 }
 
 void VolumeSession::observe_generation(Generation generation) {
+  known_generation_ = std::max(known_generation_, generation);
   if (!writer_ || writer_->get_generation() >= generation) return;
+  if (writer_->get_generation() != interrupted_generation_ && !writer_->has_failed_write()) {
+    observe_completed_writer(writer_->get_generation());
+  }
   std::exchange(writer_, nullptr)->fence(make_superseded_error());
   settler_->resign();
 }

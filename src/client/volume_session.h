@@ -15,6 +15,12 @@ class VolumeSession {
     OwnershipClaim claim;
     /// Never replaced, so a fenced connection stays fenced.
     std::shared_ptr<VolumeWriter> writer;
+    /// Ascends from 1 in the order of the opens.
+    uint64_t number = 0;
+    /// See AttachVolumeRequest::confirmed_generation.
+    Generation confirmed_generation = Generation::none;
+    /// A probe has shown that the peer has closed the connection.
+    bool is_abandoned = false;
   };
 
   VolumeSession(ClientContext& context, std::shared_ptr<BlockRegister> blocks, OpenOptions options,
@@ -57,6 +63,10 @@ class VolumeSession {
   /// Fences the writer if the map has a higher generation.
   void observe_generation(Generation generation);
   void observe_owner(const std::string& owner);
+  /// See SessionReport::completed_generation.
+  void observe_completed_writer(Generation generation) {
+    completed_generation_ = std::max(completed_generation_, generation);
+  }
   /// Records the owner of a generation that was attached before the map could store owners.
   void observe_upgrade();
 
@@ -64,9 +74,16 @@ class VolumeSession {
   void replace_settler(Generation generation, VolumeSettler::Role role, bool is_settled);
   /// Returns whether a connection with `claim` may use `writer_`.
   bool can_share_writer(const OwnershipClaim& claim) const;
+  Task<Result<std::shared_ptr<VolumeWriter>>> find_or_start_writer(Connection& connection,
+                                                                   const WriteGate& gate,
+                                                                   TimePoint deadline);
+  /// Fails if `connection` is abandoned, or can have read a block that has changed since.
+  Result<void> check_connection(const Connection& connection) const;
   Task<Result<void>> allocate_generation(OwnershipClaim& claim);
   Task<Result<void>> start_writer(const OwnershipClaim& claim,
                                   const AttachVolumeRequest::Response& grant);
+  /// Returns whether the session of the superseded writer of `generation` reports it as completed.
+  Task<bool> wait_for_completed_writer(Generation generation);
   Task<void> record_owner(Generation generation);
   Task<void> release_volume(ReleaseVolumeRequest request, std::shared_ptr<VolumeWriter> writer);
   /// Completes a release that only this session's connections have deferred.
@@ -86,6 +103,16 @@ class VolumeSession {
   bool is_shared_ = false;
 
   uint32_t connection_count_ = 0;
+  uint64_t latest_connection_number_ = 0;
+  /// See VolumeSettler::get_outdated_connection_number.
+  uint64_t outdated_connection_number_ = 0;
+  /// Connections up to this number were open beside another writer of the client.
+  uint64_t concurrent_connection_number_ = 0;
+  /// The highest generation that the map has shown.
+  Generation known_generation_ = Generation::none;
+  Generation completed_generation_ = Generation::none;
+  /// That of the writer at the latest close that was not clean.
+  Generation interrupted_generation_ = Generation::none;
   /// A connection has ended without a clean close, and none has written since.
   bool is_interrupted_ = false;
   /// Until when reports say that the last connection ended without a clean close.

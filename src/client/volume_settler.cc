@@ -1,5 +1,7 @@
 #include "client/volume_settler.h"
 
+#include <ranges>
+
 #include "protocol/ownership_messages.h"
 
 namespace evac {
@@ -32,6 +34,18 @@ VolumeSettler::ProvisionalReads VolumeSettler::resign() {
   role_ = Role::reader;
   sweep_.cancel_all();
   return std::exchange(provisional_reads_, {});
+}
+
+void VolumeSettler::forget_final_reads() {
+  std::erase_if(provisional_reads_.blocks,
+                [](const auto& read) { return read.second.final_version.has_value(); });
+  provisional_reads_.overwritten_connection_number = 0;
+}
+
+bool VolumeSettler::is_provisional(uint64_t block_number) const {
+  const auto read = provisional_reads_.blocks.find(block_number);
+  return read != provisional_reads_.blocks.end() &&
+         (role_ == Role::owner || !read->second.final_version);
 }
 
 bool VolumeSettler::is_extent_settled(uint64_t block_number) const {
@@ -103,8 +117,8 @@ Task<Result<Block>> VolumeSettler::settle_read(uint64_t block_number, BlockRange
   const Finality finality =
       EVAC_CO_TRY(co_await blocks_->query_finality(block_number, generation_));
   if (role_ == Role::reader) co_return block;
-  const bool needs_comparison = role_ == Role::owner && is_provisional(block_number);
-  if (finality.final_version == block.version && !needs_comparison) co_return block;
+  if (finality.final_version == block.version && try_final_read(block_number, range, block))
+    co_return block;
   block = EVAC_CO_TRY(co_await (role_ == Role::owner
                                     ? settle_as_owner(block_number)
                                     : read_as_candidate(block_number, finality.has_all_answers)));
@@ -112,15 +126,48 @@ Task<Result<Block>> VolumeSettler::settle_read(uint64_t block_number, BlockRange
   co_return block;
 }
 
+bool VolumeSettler::try_final_read(uint64_t block_number, BlockRange range, const Block& block) {
+  const auto read = provisional_reads_.blocks.find(block_number);
+  const bool is_recorded = read != provisional_reads_.blocks.end();
+  const bool is_unchanged = is_recorded && read->second.final_version == block.version;
+  if (role_ == Role::owner) {
+    if (is_unchanged) provisional_reads_.blocks.erase(read);
+    return is_unchanged || !is_recorded;
+  }
+  if (is_unchanged) read->second.connection_number = connection_number_;
+  if (is_unchanged || !has_other_writer_) return true;
+  if (range.length < kBlockSize && !block.data.empty()) return false;
+  record_read(block_number, block, true);
+  return true;
+}
+
+void VolumeSettler::record_read(uint64_t block_number, const Block& block, bool is_final) {
+  if (role_ != Role::candidate || (is_final && !has_other_writer_)) return;
+  const ProvisionalRead latest{hash_contents(block), connection_number_,
+                               is_final ? std::optional(block.version) : std::nullopt};
+  ProvisionalRead& read = provisional_reads_.blocks.try_emplace(block_number, latest).first->second;
+  if (read.hash != latest.hash) record_change(read);
+  read = latest;
+}
+
+void VolumeSettler::record_change(const ProvisionalRead& read) {
+  uint64_t& number = read.final_version ? provisional_reads_.overwritten_connection_number
+                                        : provisional_reads_.outdated_connection_number;
+  number = std::max(number, read.connection_number);
+}
+
 Task<Result<Block>> VolumeSettler::read_as_candidate(uint64_t block_number, bool has_all_answers) {
   // While a member is silent, settling would rewrite every block that is merely read.
   if (has_all_answers && blocks_->can_settle()) {
     const auto settlement = co_await run_with_timeout(
         kRewriteTimeout, blocks_->settle_block(block_number, generation_, SettlingGoal::complete));
-    if (settlement && settlement->is_final) co_return settlement->block;
+    if (settlement && settlement->is_final) {
+      record_read(block_number, settlement->block, true);
+      co_return settlement->block;
+    }
   }
   const Block block = EVAC_CO_TRY(co_await blocks_->read(block_number, generation_))[0];
-  if (role_ == Role::candidate) provisional_reads_.emplace(block_number, hash_contents(block));
+  record_read(block_number, block, false);
   co_return block;
 }
 
@@ -131,9 +178,9 @@ Task<Result<Block>> VolumeSettler::settle_as_owner(uint64_t block_number) {
   const Block& block = settlement.block;
   EVAC_CO_TRY(check_unchanged(block_number, block));
   if (settlement.is_final || is_decided(block.version)) {
-    provisional_reads_.erase(block_number);
+    provisional_reads_.blocks.erase(block_number);
   } else if (role_ == Role::owner) {
-    provisional_reads_.emplace(block_number, hash_contents(block));
+    provisional_reads_.blocks[block_number] = {hash_contents(block)};
   }
   co_return block;
 }
@@ -143,7 +190,7 @@ Task<Result<Block>> VolumeSettler::rewrite_block(uint64_t block_number) {
   if (role_ == Role::owner && Generation{block.version.major} < generation_) {
     // Every attempt has the same version, which precedes all writes, so it needs the same contents.
     EVAC_CO_TRY(check_unchanged(block_number, block));
-    provisional_reads_.emplace(block_number, hash_contents(block));
+    provisional_reads_.blocks[block_number] = {hash_contents(block)};
     const Result<void> result = co_await run_with_timeout(
         kRewriteTimeout, blocks_->write(block_number, 1, {std::to_underlying(generation_), 0},
                                         block.data, generation_));
@@ -151,14 +198,18 @@ Task<Result<Block>> VolumeSettler::rewrite_block(uint64_t block_number) {
     if (!result && result.error().code != ErrorCode::fenced) co_return block;
     if (!result) role_ = Role::reader;
   }
-  provisional_reads_.erase(block_number);
+  provisional_reads_.blocks.erase(block_number);
   co_return block;
 }
 
-Result<void> VolumeSettler::check_unchanged(uint64_t block_number, const Block& block) const {
-  const auto read = provisional_reads_.find(block_number);
-  if (read == provisional_reads_.end() || !is_fenced_version(block.version, generation_) ||
-      read->second == hash_contents(block)) {
+Result<void> VolumeSettler::check_unchanged(uint64_t block_number, const Block& block) {
+  const auto read = provisional_reads_.blocks.find(block_number);
+  if (read == provisional_reads_.blocks.end() || !is_fenced_version(block.version, generation_) ||
+      read->second.hash == hash_contents(block)) {
+    return {};
+  }
+  if (read->second.connection_number > 0) {
+    record_change(read->second);
     return {};
   }
   return make_error(ErrorCode::io_error,
@@ -167,11 +218,11 @@ Result<void> VolumeSettler::check_unchanged(uint64_t block_number, const Block& 
 }
 
 Task<Result<void>> VolumeSettler::confirm_provisional_reads() {
-  const std::vector<std::pair<uint64_t, Version>> reads(provisional_reads_.begin(),
-                                                        provisional_reads_.end());
+  const auto keys = std::views::keys(provisional_reads_.blocks);
+  const std::vector<uint64_t> block_numbers(keys.begin(), keys.end());
   const Result<void> result = co_await run_concurrently(
-      reads.size(), kBlocksInParallel, [&](size_t index) -> Task<Result<void>> {
-        EVAC_CO_TRY(co_await read(reads[index].first, {.length = 1}));
+      block_numbers.size(), kBlocksInParallel, [&](size_t index) -> Task<Result<void>> {
+        EVAC_CO_TRY(co_await read(block_numbers[index], {.length = 1}));
         co_return {};
       });
   if (!result) resign();

@@ -18,12 +18,26 @@ class VolumeSettler {
     candidate,
     owner,
   };
-  /// By block number, the hash of the contents that were read although others can still appear.
-  using ProvisionalReads = std::map<uint64_t, uint64_t>;
+  /// Contents of a block that were read although others can still appear.
+  struct ProvisionalRead {
+    uint64_t hash = 0;
+    /// The number of the latest connection at a candidate's read, or 0 for the owner's read.
+    uint64_t connection_number = 0;
+    /// Present if only a later write of the client's other writer can change the block.
+    std::optional<Version> final_version;
+  };
+  struct ProvisionalReads {
+    /// By block number.
+    std::map<uint64_t, ProvisionalRead> blocks;
+    /// Connections up to this number can have read a block that has changed since.
+    uint64_t outdated_connection_number = 0;
+    /// The same for the reads with a `final_version`.
+    uint64_t overwritten_connection_number = 0;
+  };
 
   VolumeSettler(ControllerClient& controllers, std::shared_ptr<BlockRegister> blocks,
                 Generation generation, Role role, bool is_settled,
-                ProvisionalReads provisional_reads = {})
+                ProvisionalReads provisional_reads)
       : controllers_(controllers),
         blocks_(std::move(blocks)),
         generation_(generation),
@@ -44,6 +58,16 @@ class VolumeSettler {
   void observe_other_writer() {
     has_other_writer_ |= role_ == Role::candidate && blocks_->can_settle();
   }
+  /// The numbers of a session's connections ascend from 1.
+  void observe_connection(uint64_t connection_number) { connection_number_ = connection_number; }
+  /// Takes note that the client's other writer has ended without an abandoned write.
+  void forget_final_reads();
+  bool has_overwritten_read() const { return provisional_reads_.overwritten_connection_number > 0; }
+  /// Connections up to this number must not write, because a block has changed since it was read.
+  uint64_t get_outdated_connection_number() const {
+    return std::max(provisional_reads_.outdated_connection_number,
+                    provisional_reads_.overwritten_connection_number);
+  }
   /// Continues as a reader.
   ProvisionalReads resign();
 
@@ -54,11 +78,10 @@ class VolumeSettler {
   Task<Result<HoleMap>> find_holes(ExtentRange range);
   /// True if only a write of this generation can change the block.
   bool is_settled(uint64_t block_number) const;
-  bool is_provisional(uint64_t block_number) const {
-    return provisional_reads_.contains(block_number);
-  }
-  bool has_provisional_reads() const { return !provisional_reads_.empty(); }
-  /// Fails, and forgets the provisional reads, unless their blocks are unchanged.
+  bool is_provisional(uint64_t block_number) const;
+  bool has_provisional_reads() const { return !provisional_reads_.blocks.empty(); }
+  /// Compares the blocks of the provisional reads; see get_outdated_connection_number. After a
+  /// failure, the reads are forgotten.
   Task<Result<void>> confirm_provisional_reads();
 
  private:
@@ -80,8 +103,14 @@ class VolumeSettler {
   /// Until the cluster has format 3, the owner stores the contents under its generation.
   Task<Result<Block>> rewrite_block(uint64_t block_number);
 
-  /// Fails if `block` is no write of the owner, and differs from its provisional read.
-  Result<void> check_unchanged(uint64_t block_number, const Block& block) const;
+  /// Has an effect only for a candidate. `block` is whole.
+  void record_read(uint64_t block_number, const Block& block, bool is_final);
+  void record_change(const ProvisionalRead& read);
+  /// Returns false if the whole block is needed to record or compare a read of the final `block`.
+  bool try_final_read(uint64_t block_number, BlockRange range, const Block& block);
+  /// If `block` is no write of the owner and differs from its provisional read, fails for the
+  /// owner's read, and records the change for a candidate's.
+  Result<void> check_unchanged(uint64_t block_number, const Block& block);
 
   Task<void> sweep_extents();
   Task<Result<void>> settle_extent(uint32_t extent_index);
@@ -92,6 +121,7 @@ class VolumeSettler {
   Role role_;
   bool is_volume_settled_;
   bool has_other_writer_ = false;
+  uint64_t connection_number_ = 0;
   /// Covers the extents of the sweep.
   std::vector<bool> settled_extents_;
   ProvisionalReads provisional_reads_;

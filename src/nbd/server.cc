@@ -4,6 +4,7 @@
 #include <netinet/tcp.h>
 
 #include "base/log.h"
+#include "nbd/idle_peer_check.h"
 #include "nbd/negotiation.h"
 #include "net/tcp.h"
 #include "protocol/access.h"
@@ -19,7 +20,9 @@ constexpr Duration kLingerTimeout = 30s;
 /// be accepted after that, so a connection whose peer is unreachable ends within half that time.
 void limit_peer_silence(const FileDescriptor& socket) {
   constexpr std::array<std::pair<int, int>, 3> kOptions = {
-      {{TCP_KEEPIDLE, 5}, {TCP_KEEPINTVL, 2}, {TCP_USER_TIMEOUT, 15'000}}};
+      {{TCP_KEEPIDLE, kKeepaliveInterval / 1s},
+       {TCP_KEEPINTVL, kKeepaliveInterval / 1s},
+       {TCP_USER_TIMEOUT, 15'000}}};
   for (const auto& [name, value] : kOptions) {
     ::setsockopt(socket.get(), IPPROTO_TCP, name, &value, sizeof value);
   }
@@ -139,7 +142,8 @@ class Server::Worker {
     if (is_restricted(identity)) budget = {budget, &budget->get_share(identity->name)};
     SessionContext context{[&] { return has_peer_shut_down(socket); }, std::move(budget),
                            [&] { return get_send_progress(socket); },
-                           std::move((*selection)->write_order)};
+                           std::move((*selection)->write_order),
+                           [&] { return get_receive_state(socket); }};
     const Result<void> result =
         co_await serve_requests(connection->negotiation.get_stream(), *(*selection)->volume,
                                 (*selection)->features, std::move(context));

@@ -15,21 +15,28 @@ bool has_poll_event(const FileDescriptor& socket, int16_t events) {
   return ::poll(&request, 1, 0) > 0;
 }
 
-uint64_t get_acknowledged_bytes(const FileDescriptor& socket) {
+tcp_info get_tcp_info(const FileDescriptor& socket) {
   tcp_info info{};
   socklen_t size = sizeof info;
   ::getsockopt(socket.get(), IPPROTO_TCP, TCP_INFO, &info, &size);
-  return info.tcpi_bytes_acked;
+  return info;
 }
 
 }  // namespace
 
+ReceiveState get_receive_state(const FileDescriptor& socket) {
+  const tcp_info info = get_tcp_info(socket);
+  return {info.tcpi_last_data_recv * 1ms,
+          std::min(info.tcpi_last_data_recv, info.tcpi_last_ack_recv) * 1ms,
+          has_poll_event(socket, POLLIN)};
+}
+
 SendProgress get_send_progress(const FileDescriptor& socket) {
   while (true) {
-    const uint64_t acknowledged_bytes = get_acknowledged_bytes(socket);
+    const uint64_t acknowledged_bytes = get_tcp_info(socket).tcpi_bytes_acked;
     int unacknowledged_bytes = 0;
     ::ioctl(socket.get(), SIOCOUTQ, &unacknowledged_bytes);
-    if (get_acknowledged_bytes(socket) != acknowledged_bytes) continue;
+    if (get_tcp_info(socket).tcpi_bytes_acked != acknowledged_bytes) continue;
     return {acknowledged_bytes + unacknowledged_bytes, acknowledged_bytes,
             has_poll_event(socket, 0)};
   }

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "base/log.h"
+#include "nbd/idle_peer_check.h"
 #include "nbd/request_validation.h"
 #include "net/stream_reader.h"
 #include "net/stream_writer.h"
@@ -23,6 +24,9 @@ constexpr Duration kMinimumProbePollInterval = 20us;
 constexpr Duration kMaximumProbePollInterval = 5ms;
 /// Linux delays its acknowledgement of one small segment, but not of two.
 constexpr size_t kProbeSegmentCount = 2;
+/// All replies of a session can start with these bytes: the magic number, and then the flags of a
+/// final chunk or the high bytes of an error number.
+constexpr size_t kReplyPrefixSize = 6;
 
 /// The volume keeps the payload of a cancelled write, which counts for as long.
 struct AccountedPayload {
@@ -45,11 +49,18 @@ class Session {
         features_(features),
         has_peer_shut_down_(std::move(context.has_peer_shut_down)),
         get_send_progress_(std::move(context.get_send_progress)),
+        get_receive_state_(std::move(context.get_receive_state)),
         write_order_(std::move(context.write_order)),
         memory_(std::make_shared<RequestMemory>(std::move(context.memory_budget))),
         reader_(stream),
         writer_(stream) {
-    volume_.set_write_gate([this] { return hold_abandoned_write(); });
+    WriteGate gate{[this] { return hold_abandoned_write(); }};
+    if (get_send_progress_) {
+      gate.probe_peer = [this] {
+        return write_order_->confirm_peer_open([this] { return probe_peer(); });
+      };
+    }
+    volume_.set_write_gate(std::move(gate));
   }
 
   Task<Result<void>> run() {
@@ -210,34 +221,46 @@ class Session {
   }
 
   /// A closed socket answers data with a reset, even while its FIN waits behind unsent requests.
-  /// NBD has no ping, so the data is the start of the next reply.
+  /// NBD has no ping, so the data is the start of the next reply. Once all of that is sent,
+  /// keepalive probes have to suffice.
   Task<bool> probe_peer() {
     if (!get_send_progress_) co_return true;
     const uint64_t written_bytes = get_send_progress_().written_bytes;
     size_t segment_count = 0;
+    IdlePeerCheck idle_check(get_now());
     for (Duration interval = kMinimumProbePollInterval;;
          interval = std::min(2 * interval, kMaximumProbePollInterval)) {
       const SendProgress progress = get_send_progress_();
       if (progress.acknowledged_bytes > written_bytes) co_return true;
       if (progress.is_closed) co_return false;
-      const Uint32 magic =
-          features_.has_structured_replies ? kStructuredReplyMagic : kSimpleReplyMagic;
-      if (segment_count < kProbeSegmentCount && sent_magic_size_ < sizeof magic &&
+      if (segment_count == 0 && sent_prefix_size_ == kReplyPrefixSize && get_receive_state_ &&
+          idle_check.record_sample(get_now(), get_receive_state_())) {
+        co_return true;
+      }
+      if (segment_count < kProbeSegmentCount && sent_prefix_size_ < kReplyPrefixSize &&
           writer_.get_queued_bytes() == 0) {
         ++segment_count;
-        writer_.append_copy(get_bytes(magic).subspan(sent_magic_size_++, 1));
+        send_prefix_byte();
       }
       co_await sleep_for(interval);
     }
   }
 
+  void send_prefix_byte() {
+    const ChunkHeader chunk_header;
+    const SimpleReply simple_reply;
+    std::span<const std::byte> header = get_bytes(simple_reply);
+    if (features_.has_structured_replies) header = get_bytes(chunk_header);
+    writer_.append_copy(header.subspan(sent_prefix_size_++, 1));
+  }
+
   void send_reply_header(std::span<const std::byte> header) {
-    writer_.append_copy(header.subspan(std::exchange(sent_magic_size_, 0)));
+    writer_.append_copy(header.subspan(std::exchange(sent_prefix_size_, 0)));
   }
 
   void send_status(const Request& request, const Result<void>& status) {
     if (!status) return report_failure(request, status.error());
-    if (features_.has_structured_replies && sent_magic_size_ > 0) {
+    if (features_.has_structured_replies && sent_prefix_size_ > 0) {
       return send_chunk_header(request, ChunkType::none, 0);
     }
     send_reply_header(get_bytes(SimpleReply{.cookie = request.cookie}));
@@ -307,6 +330,7 @@ class Session {
   SessionFeatures features_;
   std::function<bool()> has_peer_shut_down_;
   std::function<SendProgress()> get_send_progress_;
+  std::function<ReceiveState()> get_receive_state_;
   std::unique_ptr<WriteOrder> write_order_;
   bool is_disconnect_requested_ = false;
   bool has_input_ended_ = false;
@@ -318,7 +342,7 @@ class Session {
   StreamReader reader_;
   StreamWriter writer_;
   /// How much of the next reply the probes have sent.
-  size_t sent_magic_size_ = 0;
+  size_t sent_prefix_size_ = 0;
   TimePoint next_log_time_;
   std::optional<Result<void>> result_;
   Signal ended_;

@@ -21,6 +21,8 @@ struct SessionContext {
   /// Absent if no input can arrive after the peer has closed the stream.
   std::function<SendProgress()> get_send_progress;
   std::unique_ptr<WriteOrder> write_order = std::make_unique<WriteOrder>();
+  /// Absent if the stream sends no keepalive probes.
+  std::function<ReceiveState()> get_receive_state;
 };
 
 /// Serves the requests of one connection concurrently, until the client disconnects (success), the

@@ -36,6 +36,9 @@ struct AttachVolumeRequest {
     /// `held_generation` is still that of the volume.
     bool is_held = false;
     bool is_settled = false;
+    /// If set, nothing was changed: the sender must repeat the request with this
+    /// `confirmed_generation`.
+    Generation unconfirmed_generation = Generation::none;
   };
 
   VolumeId volume = VolumeId::none;
@@ -49,6 +52,9 @@ struct AttachVolumeRequest {
   Generation held_generation = Generation::none;
   bool was_fenced = false;
   SenderHosts hosts;
+  /// Present if `client` can have closed the connection without the sender's knowledge. A writer
+  /// that has existed since the open is then superseded only if it has at most this generation.
+  std::optional<Generation> confirmed_generation;
 };
 
 /// The sender's last writable connection of `client` has closed cleanly. Ends the writer of
@@ -96,6 +102,10 @@ struct SessionReport {
   bool is_interrupted = false;
   /// The writer of a shared volume can have no generation.
   bool has_writer = false;
+  /// The session sends no write of a lower generation.
+  std::optional<Generation> known_generation;
+  /// That of the latest writer which was superseded without a failed write or an unclean close.
+  Generation completed_generation = Generation::none;
 };
 
 struct SessionStatus {
@@ -108,6 +118,10 @@ struct SessionStatus {
   std::string owner;
   std::string name;
   uint64_t size_bytes = 0;
+  std::string former_owner;
+  Generation preceding_generation = Generation::none;
+  /// The highest one that the owner's sessions have reported.
+  Generation completed_generation = Generation::none;
 };
 
 inline constexpr Duration kSessionReportInterval = 2s;

@@ -111,6 +111,12 @@ def test_detach_refuses_an_open_device(host):
     assert cluster.connect("scans").pread(8, 0) == b"11112222"
 
 
+def test_interrupted_detach_keeps_the_device(host):
+    _, guest = host
+    guest.run(f"exec 7<>{LINK} && ! timeout 4 evac volume detach scans 7>&-")
+    guest.run(f"exec 7>&- && {WRITE} && evac volume detach scans")
+
+
 def test_commands_after_the_end_of_the_processes(host):
     cluster, guest = host
     kill_both_processes(guest)

@@ -1,16 +1,23 @@
-// How an owner settles blocks before the switch to format 3; see docs/takeover.md.
+// How an owner settles blocks before and after the switch to format 3; see docs/takeover.md.
 
+#include "map/ballot.h"
 #include "simulation/scripted_takeover.h"
 
 namespace evac::simulation {
 namespace {
 
-class SettlingTest : public ScriptedTakeoverTest {
+/// The parameter tells whether the cluster has format 3.
+class SettlingTest : public ScriptedTakeoverTest, public testing::WithParamInterface<bool> {
  protected:
-  SettlingTest() { create_cluster_of_format_2(); }
+  SettlingTest() {
+    if (!GetParam()) create_cluster_of_format_2();
+  }
 };
 
-TEST_F(SettlingTest, NoReadSpreadsAWriteThatOnlyOneReplicaHolds) {
+INSTANTIATE_TEST_SUITE_P(, SettlingTest, testing::Bool(),
+                         [](const auto& test) { return test.param ? "Format3" : "Format2"; });
+
+TEST_P(SettlingTest, NoReadSpreadsAWriteThatOnlyOneReplicaHolds) {
   run_after_eviction([&](VolumeClient& gateway) -> Task<Result<void>> {
     const Connection reader = co_await connect(gateway, "b", true);
     for (int count = 0; count < 100; ++count) {
@@ -20,7 +27,7 @@ TEST_F(SettlingTest, NoReadSpreadsAWriteThatOnlyOneReplicaHolds) {
   });
 }
 
-TEST_F(SettlingTest, OwnerRewritesDivergentBlocksWithoutReadingThem) {
+TEST_P(SettlingTest, OwnerRewritesDivergentBlocksWithoutReadingThem) {
   run_after_eviction([&](VolumeClient& gateway) -> Task<Result<void>> {
     const Connection owner = co_await connect(gateway, "b");
     co_await sleep_for(kStartTime);
@@ -30,7 +37,7 @@ TEST_F(SettlingTest, OwnerRewritesDivergentBlocksWithoutReadingThem) {
   });
 }
 
-TEST_F(SettlingTest, OwnerRewritesTheDivergentBlockOfAStripedVolume) {
+TEST_P(SettlingTest, OwnerRewritesTheDivergentBlockOfAStripedVolume) {
   run_client([&](VolumeClient& gateway) -> Task<Result<void>> {
     const CreateVolumeRequest request{
         .name = "volume", .size_bytes = 4 * kBlockSize, .stripe_width = 2, .stripe_unit_blocks = 1};
@@ -55,13 +62,17 @@ TEST_F(SettlingTest, OwnerRewritesTheDivergentBlockOfAStripedVolume) {
     for (const DiskId disk : entry.current) {
       const auto read = EVAC_CO_TRY(
           co_await call_replica(gateway, disk, Generation::none, ReadBlockRequest{.index = 1}));
-      EXPECT_EQ(read.block.version, (Version{std::to_underlying(get_record().generation), 0}));
+      const Version rewrite_version{std::to_underlying(get_record().generation), 0};
+      const Version first_ballot = make_first_ballot(get_record().generation, Revision::none);
+      EXPECT_GE(read.block.version, GetParam() ? first_ballot : rewrite_version);
+      EXPECT_LE(read.block.version, rewrite_version);
+      EXPECT_EQ(read.block.data.get_span().back(), std::byte{kAcknowledgedValue});
     }
     co_return {};
   });
 }
 
-TEST_F(SettlingTest, BlockThatOwnerReadBesideUnreachableReplicaStaysUnchanged) {
+TEST_P(SettlingTest, BlockThatOwnerReadBesideUnreachableReplicaStaysUnchanged) {
   run_after_eviction([&](VolumeClient& gateway) -> Task<Result<void>> {
     get_holder().pause_process();
     const Connection owner = co_await connect(gateway, "b");
@@ -76,7 +87,7 @@ TEST_F(SettlingTest, BlockThatOwnerReadBesideUnreachableReplicaStaysUnchanged) {
   });
 }
 
-TEST_F(SettlingTest, LateWriteBackIsNotAcknowledgedAfterTheOwnerHasWrittenTheBlock) {
+TEST_P(SettlingTest, LateWriteBackIsNotAcknowledgedAfterTheOwnerHasWrittenTheBlock) {
   run_after_eviction([&](VolumeClient& gateway) -> Task<Result<void>> {
     const auto abandoned = EVAC_CO_TRY(
         co_await call_replica(gateway, entry.current[0], Generation::none, ReadBlockRequest{}));
@@ -91,11 +102,17 @@ TEST_F(SettlingTest, LateWriteBackIsNotAcknowledgedAfterTheOwnerHasWrittenTheBlo
   });
 }
 
-TEST_F(SettlingTest, FirstWriteIsRefusedIfABlockHasChangedSinceItWasRead) {
+TEST_P(SettlingTest, FirstWriteIsRefusedIfABlockHasChangedSinceItWasRead) {
   run_after_eviction([&](VolumeClient& gateway) -> Task<Result<void>> {
     const Connection candidate = co_await connect(gateway, "b");
     const Connection sibling = co_await connect(gateway, "b");
+    // At format 3, a read that all members answer decides the block.
+    if (GetParam()) get_holder().pause_process();
     EXPECT_EQ(co_await read_block(candidate), kAcknowledgedValue);
+    if (GetParam()) {
+      get_holder().resume_process();
+      get_server(entry.current[2]).stop_process(StopKind::kill);
+    }
     co_await spread_abandoned_write();
     EXPECT_THAT(co_await get_refusal(candidate), testing::HasSubstr("since it was read"));
     EXPECT_THAT(co_await get_refusal(sibling), testing::HasSubstr("reconnect"));
@@ -106,7 +123,7 @@ TEST_F(SettlingTest, FirstWriteIsRefusedIfABlockHasChangedSinceItWasRead) {
   });
 }
 
-TEST_F(SettlingTest, PartialWriteReplacesAWriteThatOnlyOneReplicaHolds) {
+TEST_P(SettlingTest, PartialWriteReplacesAWriteThatOnlyOneReplicaHolds) {
   run_after_eviction([&](VolumeClient& gateway) -> Task<Result<void>> {
     const Connection owner = co_await connect(gateway, "b");
     EVAC_CO_TRY(co_await owner->write(0, make_block(9).slice(0, 512)));
@@ -116,7 +133,7 @@ TEST_F(SettlingTest, PartialWriteReplacesAWriteThatOnlyOneReplicaHolds) {
   });
 }
 
-TEST_F(SettlingTest, ReportsNoHoleThatAnUnreachableReplicaCanFill) {
+TEST_P(SettlingTest, ReportsNoHoleThatAnUnreachableReplicaCanFill) {
   run_after_eviction([&](VolumeClient& gateway) -> Task<Result<void>> {
     const Connection candidate = co_await connect(gateway, "b");
     EXPECT_TRUE(EVAC_CO_TRY(co_await candidate->get_allocation(kBlockSize, 1)).at(0).is_hole);
@@ -126,7 +143,7 @@ TEST_F(SettlingTest, ReportsNoHoleThatAnUnreachableReplicaCanFill) {
   });
 }
 
-TEST_F(SettlingTest, DiscardStoresNothingForHolesBesideUnreachableReplica) {
+TEST_P(SettlingTest, DiscardStoresNothingForHolesBesideUnreachableReplica) {
   run_gateways([&](VolumeClient& gateway, VolumeClient&) -> Task<Result<void>> {
     const Connection owner = co_await connect(gateway, "a");
     for (Machine& server : cluster.get_servers()) server.stop_process(StopKind::kill);

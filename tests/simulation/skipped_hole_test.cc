@@ -17,7 +17,7 @@ TEST_F(SkippedHoleTest, HoleWithAnUnfinishedRewriteIsWritten) {
         context, extent.volume, VolumeLayout(*map.get_cluster(), get_record()));
     const auto settler = std::make_shared<VolumeSettler>(
         context.controllers, blocks, get_record().generation, VolumeSettler::Role::owner, false,
-        VolumeSettler::ProvisionalReads{{1, {}}});
+        VolumeSettler::ProvisionalReads{.blocks = {{1, {}}}});
     VolumeWriter writer(settler, false);
     EXPECT_THAT(EVAC_CO_TRY(co_await writer.find_zeroed_blocks({.block_count = 2})),
                 testing::ElementsAre(true, false));

@@ -28,6 +28,13 @@ Result<void> raise_generation(VolumeRecord& volume, Generation generation) {
   return {};
 }
 
+/// Returns whether `request` supersedes an unconfirmed writer that can have written since the open.
+bool needs_confirmation(const AttachVolumeRequest& request, const VolumeRecord& volume) {
+  return request.confirmed_generation && *request.confirmed_generation < volume.generation &&
+         (!request.observed_owner.empty() || (volume.generation != request.observed_generation &&
+                                              volume.generation != request.generation));
+}
+
 /// Like RpcServer::add_method, and adds the revoked serials that the sender lacks to the response.
 template <typename Response, typename Request>
 void add_method_with_revocations(
@@ -151,6 +158,11 @@ Task<Result<AttachVolumeRequest::Response>> OwnershipService::attach_volume(
     }
     if (!state.is_upgraded()) return raise_generation(volume, claim.generation);
     EVAC_TRY(take_ownership(volume, client, claim));
+    if (needs_confirmation(request, previous)) {
+      volume = previous;
+      response.unconfirmed_generation = volume.generation;
+      return {};
+    }
     if (!previous.has_owner() && previous.former_owner != client) {
       transaction.changes.push_back(encode_event(
           "owned", DiskId::none, fmt::format("{} took volume '{}'", client, volume.name)));
@@ -173,6 +185,8 @@ Task<Result<AttachVolumeRequest::Response>> OwnershipService::attach_volume(
     }
     co_return std::unexpected(revision.error());
   }
+
+  if (response.unconfirmed_generation != Generation::none) co_return response;
 
   // Not needed for safety: it makes the previous writer's next write fail on every extent.
   const TimePoint deadline = get_now() + kGenerationPropagationTimeout;
@@ -269,12 +283,14 @@ Task<Result<ReportSessionsRequest::Response>> OwnershipService::report_sessions(
       {}, state.get_revision(), state.is_upgraded(), state.uses_format_3(), peer->host};
   for (const SessionReport& session : request.sessions) {
     const VolumeRecord* volume = state.find_volume(session.volume);
-    response.statuses.push_back(volume != nullptr && volume->state == VolumeState::ready &&
-                                        check_volume_access(peer->identity, volume->name)
-                                    ? SessionStatus{false, volume->generation,
-                                                    volume->settled_generation, volume->owner,
-                                                    volume->name, volume->size_bytes}
-                                    : SessionStatus{.is_deleted = true});
+    response.statuses.push_back(
+        volume != nullptr && volume->state == VolumeState::ready &&
+                check_volume_access(peer->identity, volume->name)
+            ? SessionStatus{false, volume->generation, volume->settled_generation, volume->owner,
+                            volume->name, volume->size_bytes, volume->former_owner,
+                            volume->preceding_generation,
+                            sessions_.get_completed_generation(volume->id)}
+            : SessionStatus{.is_deleted = true});
   }
   co_return response;
 }

@@ -84,6 +84,8 @@ void SessionTable::renew_report(const MapState& state, Report& report) {
         (connection.client == volume->owner || session.generation == volume->generation)) {
       Owner& owner = owners_[volume->id];
       owner.report_time = owner.silence_start = time_;
+      owner.completed_generation =
+          std::max(owner.completed_generation, session.completed_generation);
     }
   }
 }
@@ -103,6 +105,11 @@ Duration SessionTable::get_owner_silence(VolumeId volume) const {
   return owner != owners_.end() ? time_ - owner->second.silence_start : Duration(0);
 }
 
+Generation SessionTable::get_completed_generation(VolumeId volume) const {
+  const auto owner = owners_.find(volume);
+  return owner != owners_.end() ? owner->second.completed_generation : Generation::none;
+}
+
 bool SessionTable::has_owner_report(VolumeId volume) const {
   const auto owner = owners_.find(volume);
   return owner != owners_.end() && owner->second.report_time >= time_ - kReportLifetime;
@@ -114,6 +121,12 @@ bool SessionTable::has_fenced_writer(const VolumeRecord& volume) const {
     for (const auto& [session, connection] : report.sessions) {
       if (session.volume != volume.id) continue;
       if (session.has_writer && session.generation < volume.generation) return true;
+      // The writer can have started since the report.
+      if (!connection.is_read_only && session.connection_count > 0 &&
+          session.known_generation.value_or(volume.generation) < volume.generation &&
+          std::ranges::count(volume.fenced_owners, connection.client) > 0) {
+        return true;
+      }
     }
   }
   return false;

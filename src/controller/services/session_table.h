@@ -31,9 +31,11 @@ class SessionTable {
 
   Duration get_time() const { return time_; }
   Duration get_owner_silence(VolumeId volume) const;
+  /// See SessionStatus::completed_generation.
+  Generation get_completed_generation(VolumeId volume) const;
   /// True if this controller has a current report of the owner.
   bool has_owner_report(VolumeId volume) const;
-  /// True if a connected client reports a writer of `volume` whose generation is outdated.
+  /// True if a connected client can have a writer of `volume` whose generation is outdated.
   bool has_fenced_writer(const VolumeRecord& volume) const;
   std::vector<ConnectionInfo> list_connections(VolumeId volume) const;
   /// Returns the instances that report a writable connection of the owner of `volume`, whose
@@ -58,6 +60,7 @@ class SessionTable {
     bool is_challenged = false;
     Duration silence_start{};
     std::optional<Duration> report_time;
+    Generation completed_generation = Generation::none;
   };
 
   /// Makes `report` current, and ends the silence of the owners that it lists.

@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "base/log.h"
+#include "base/signal_blocker.h"
 #include "config/text_file.h"
 #include "map/names.h"
 #include "map/ownership.h"
@@ -203,12 +204,15 @@ Result<void> disconnect_unused_device(uint32_t index, const std::string& backend
     return make_error(ErrorCode::conflict, "{} is in use; unmount or close it, or add --force",
                       path);
   };
+  // A signal would leave the kernel's flag set, and so remove the device at any later last close.
+  std::optional<SignalBlocker> signal_blocker;
   {
     const FileDescriptor device(::open(path.c_str(), O_RDONLY | O_EXCL | O_CLOEXEC));
     if (!device.is_valid() && errno == EBUSY) return refuse_used_device();
     if (::fsync(device.get()) != 0) {
       return make_system_error(ErrorCode::io_error, "cannot flush " + path, errno);
     }
+    signal_blocker.emplace();
     EVAC_TRY(nbd::set_disconnect_on_close(index, backend, true));
   }
   const auto is_disconnected = [&] { return nbd::read_device_backend(index) != backend; };

@@ -40,6 +40,19 @@ bool OwnershipMonitor::can_be_refused(const Connection& connection) const {
   return connection.is_excluded || latest > connection.observed_generation;
 }
 
+bool OwnershipMonitor::has_fence_returned(const Connection& connection, bool is_shared,
+                                          Duration start_time) const {
+  const auto is_fenced = [&](const State& state) {
+    return state.fence_time >= start_time && state.fence_time != Duration::max();
+  };
+  const std::vector<State>& states = states_.at(connection.volume);
+  if (is_shared) return is_fenced(states[connection.open_index]);
+  return connection.generation != Generation::none &&
+         std::ranges::any_of(states, [&](const State& state) {
+           return state.generation == connection.generation && is_fenced(state);
+         });
+}
+
 void OwnershipMonitor::check_operation(Connection& connection, BlockAddress address,
                                        Operation operation) {
   operation.end = simulator_.get_elapsed();

@@ -43,6 +43,8 @@ class OwnershipMonitor {
   void check_operation(Connection& connection, BlockAddress address, Operation operation);
   /// True if the map has given a cause to refuse a write of `connection`.
   bool can_be_refused(const Connection& connection) const;
+  /// True if `volume fence` has returned since `start_time` for the generation of `connection`.
+  bool has_fence_returned(const Connection& connection, bool is_shared, Duration start_time) const;
 
  private:
   struct State {

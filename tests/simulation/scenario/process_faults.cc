@@ -13,6 +13,7 @@ Task<void> ProcessFaults::stop_machine() {
 Task<void> ProcessFaults::pause_machine() {
   Machine& machine = draw_machine();
   log_message(LogLevel::debug, "fault: pausing host={}", machine.get_host());
+  testbed_.workload.record_fault(machine.get_host());
   machine.pause_process();
   const ScopeExit resume([&] { machine.resume_process(); });
   co_await sleep_for_fault();
@@ -56,6 +57,7 @@ Task<void> ProcessFaults::isolate_former_members() {
 Task<void> ProcessFaults::reset_connections() {
   const std::string& host = draw_machine().get_host();
   log_message(LogLevel::debug, "fault: resetting connections of host={}", host);
+  testbed_.workload.record_fault(host);
   testbed_.fabric.reset_connections(host, 0.5);
   co_return;
 }
@@ -132,6 +134,7 @@ Duration ProcessFaults::draw_fault_duration() {
 }
 
 Task<void> ProcessFaults::hold_stopped(Machine& machine, StopKind kind) {
+  testbed_.workload.record_fault(machine.get_host());
   log_message(LogLevel::debug, "fault: stopping host={} is_power_loss={}", machine.get_host(),
               kind == StopKind::power_loss);
   machine.stop_process(kind);
@@ -161,6 +164,7 @@ ProcessFaults::HostList ProcessFaults::list_hosts() {
 }
 
 Task<void> ProcessFaults::hold_partition(HostList first_side, HostList second_side) {
+  for (const std::string& host : first_side) testbed_.workload.record_fault(host);
   const uint64_t direction = simulator_.get_random().draw_below(4);
   const Duration duration = draw_fault_duration();
   TaskScope directions;

@@ -14,6 +14,8 @@ struct Workload::Session {
   std::shared_ptr<Volume> handle;
   bool has_written = false;
   bool is_fenced = false;
+  /// A write of the connection's writer was refused.
+  bool is_writer_refused = false;
   bool is_closed = false;
 };
 
@@ -28,6 +30,8 @@ struct Workload::Request {
   size_t block_count = 1;
   size_t first_segment = 0;
   size_t end_segment = kSegmentCount;
+  /// The write starts after a refusal or a fence, so no takeover can interrupt it.
+  bool needs_definite_refusal = false;
 };
 
 void Workload::add_volume(const VolumeRecord& record) {
@@ -199,6 +203,10 @@ Task<Result<void>> Workload::execute_request(Session& session, Request request) 
   });
 
   const bool is_success_required = is_success_required_;
+  request.needs_definite_refusal =
+      session.is_writer_refused ||
+      ownership_.has_fence_returned(session.connection, volume.record.is_shared,
+                                    report_recovery_time_);
   const uint64_t offset = request.first_block * kBlockSize + kSegmentOffsets[request.first_segment];
   Result<void> result;
   if (request.is_write) {
@@ -231,9 +239,15 @@ void Workload::check_error(Session& session, const Request& request, const Error
   log_message(LogLevel::debug, "request failed: {}", error.message);
   const TestVolume& volume = session.volume;
   // The unknown outcome of a write that a takeover has interrupted quotes the refusal.
-  const bool has_refusal =
-      error.code == ErrorCode::fenced ||
-      (error.code == ErrorCode::unavailable && error.message.contains("write refused"));
+  const bool is_interrupted =
+      error.code == ErrorCode::unavailable && error.message.contains("write refused");
+  if (is_interrupted && request.needs_definite_refusal) {
+    return simulator_.report_failure(
+        fmt::format("a write after the fence has an unknown outcome: volume={} block={}: {}",
+                    volume.record.id, request.first_block, error.message));
+  }
+  const bool has_refusal = error.code == ErrorCode::fenced || is_interrupted;
+  session.is_writer_refused |= has_refusal && session.connection.generation != Generation::none;
   const bool is_fenced =
       has_refusal && request.is_write && ownership_.can_be_refused(session.connection);
   const bool is_unavailable = is_transient(error.code) || error.code == ErrorCode::io_error ||

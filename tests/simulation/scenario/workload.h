@@ -1,6 +1,7 @@
 #pragma once
 
 #include "client/volume_client.h"
+#include "protocol/ownership_messages.h"
 #include "simulation/scenario/copy_monitor.h"
 #include "simulation/scenario/linearizability.h"
 #include "simulation/scenario/ownership_monitor.h"
@@ -44,6 +45,12 @@ class Workload {
   void observe_commit() { ownership_.observe_commit(); }
   /// Two disks died at this instant; see check_history.
   void record_double_loss() { double_loss_times_.push_back(simulator_.get_elapsed()); }
+  /// A fault of `host` starts. A fence need not wait for a client whose reports it interrupts.
+  void record_fault(const std::string& host) {
+    if (!host.starts_with("client") && !host.starts_with("controller")) return;
+    report_recovery_time_ =
+        simulator_.get_elapsed() + plan_.maximum_fault_duration + 2 * kReportLifetime;
+  }
   Result<void> check_histories() const;
   uint64_t get_successful_count() const { return successful_count_; }
 
@@ -76,6 +83,7 @@ class Workload {
   OwnershipMonitor ownership_{simulator_, map_, monitor_};
   std::vector<Duration> double_loss_times_;
   size_t host_offset_ = simulator_.get_random().draw_below(2);
+  Duration report_recovery_time_{};
   WriteId last_write_id_ = 0;
   uint64_t successful_count_ = 0;
   size_t active_count_ = 0;

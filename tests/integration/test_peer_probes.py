@@ -1,0 +1,82 @@
+"""Writes for which a gateway has to learn whether their connection is still open."""
+
+import nbd
+import pytest
+
+from harness.cluster import BLOCK_SIZE
+from harness.polling import wait_until
+from test_closed_connections import count_connections
+from test_ownership import (DISCONNECT, HOST_A, WRITE, connect_from, connect_raw, encode_request,
+                            write_block)
+
+
+def write_and_close_during_pause(cluster, connection):
+    wait_until(lambda: count_connections(cluster, "scans") == 2, "both connections")
+    cluster.pause_processes("gateway-0")
+    with connection:
+        connection.sendall(encode_request(WRITE, b"A" * 512) + encode_request(DISCONNECT))
+
+
+def resume_gateway(cluster):
+    cluster.resume_processes("gateway-0")
+    wait_until(lambda: count_connections(cluster, "scans") == 1, "the end of the connection")
+
+
+@pytest.mark.parametrize("has_standby_written", [False, True])
+def test_first_write_never_follows_one_through_another_gateway(start_cluster, has_standby_written):
+    cluster = start_cluster(gateways=2)
+    cluster.create_volume("scans", "4MiB")
+    standby = connect_from(cluster, HOST_A, "scans", 1)
+    if has_standby_written:
+        write_block(standby, b"O")
+    write_and_close_during_pause(cluster, connect_raw(cluster, "scans"))
+    write_block(standby, b"L")
+    resume_gateway(cluster)
+    assert standby.pread(1, 0) == b"L"
+    write_block(standby, b"N")
+
+
+@pytest.mark.xfail(reason="the gateway cannot tell this write from an earlier, retransmitted one",
+                   strict=False)
+def test_write_before_disconnect_follows_an_earlier_write_of_a_sibling(cluster):
+    cluster.create_volume("scans", "4MiB")
+    sibling = connect_from(cluster, HOST_A, "scans")
+    connection = connect_raw(cluster, "scans")
+    write_block(sibling, b"O")
+    write_and_close_during_pause(cluster, connection)
+    resume_gateway(cluster)
+    assert sibling.pread(1, 0) == b"A"
+
+
+def test_waiting_writes_block_no_write_to_a_healthy_extent(start_cluster):
+    block_count = 256
+    cluster = start_cluster(servers=6)
+    cluster.run("volume", "create", "scans", "--size", "16MiB", "--stripe-unit", "64KiB",
+                "--shared")
+    handle = connect_from(cluster, HOST_A, "scans")
+    handle.pwrite(b"O" * BLOCK_SIZE * block_count, 0)
+    disks = cluster.get_disks_by_id()
+
+    def find_servers(index):
+        return [disks[disk]["server"] for disk in cluster.locate_block("scans", index)["disks"]]
+
+    def start_write(index):
+        data = nbd.Buffer.from_bytearray(bytearray(b"N" * BLOCK_SIZE))
+        return handle.aio_pwrite(data, index * BLOCK_SIZE)
+
+    healthy_index, stopped = next((index, server) for index in range(1, block_count)
+                                  for server in set(find_servers(0)) - set(find_servers(index)))
+    cluster.pause_processes(*cluster.list_process_names("controller"), stopped)
+    # Each probe uses up bytes of the next reply, unless it is shared with the previous write.
+    for _ in range(8):
+        start_write(0)
+        while handle.poll(200):
+            pass
+    cookie = start_write(healthy_index)
+
+    def is_complete():
+        while handle.poll(10):
+            pass
+        return handle.aio_command_completed(cookie)
+
+    wait_until(is_complete, "the write to the healthy extent")

@@ -1,0 +1,148 @@
+// An owner that has connections to two gateways.
+
+#include "map/ownership.h"
+#include "simulation/scripted_takeover.h"
+
+namespace evac::simulation {
+namespace {
+
+using testing::HasSubstr;
+
+class GatewayChangeTest : public ScriptedTakeoverTest {
+ protected:
+  /// Returns a connection whose peer closes it after `probe_count` probes.
+  static Task<Connection> connect_remote_peer(VolumeClient& gateway, int probe_count) {
+    const Connection connection = co_await connect(gateway, "a");
+    WriteGate gate;
+    gate.probe_peer = [probe_count]() mutable -> Task<bool> { co_return probe_count-- > 0; };
+    connection->set_write_gate(std::move(gate));
+    co_return connection;
+  }
+
+  Task<Connection> reconnect_without_controllers(VolumeClient& gateway, Generation limit) {
+    co_await sleep_for(10s);
+    stop_controllers();
+    const OpenOptions options{.client = {.host = "a"}, .generation_limit = limit};
+    const Connection connection = (co_await gateway.open_volume("volume", options)).value();
+    start_controllers();
+    co_await sleep_for(kStartTime);
+    co_return connection;
+  }
+};
+
+TEST_F(GatewayChangeTest, ClosedConnectionSupersedesNoWriter) {
+  run_gateways([&](VolumeClient& gateway, VolumeClient& other) -> Task<Result<void>> {
+    const Connection standby = co_await connect(other, "a");
+    const Connection before_first_write = co_await connect_remote_peer(gateway, 0);
+    EVAC_CO_TRY(co_await standby->write(0, make_block(1)));
+    const Connection after_first_write = co_await connect_remote_peer(gateway, 0);
+    EVAC_CO_TRY(co_await standby->write(0, make_block(2)));
+    EXPECT_FALSE(co_await before_first_write->write(0, make_block(kAbandonedValue)));
+    EXPECT_FALSE(co_await after_first_write->write(0, make_block(kAbandonedValue)));
+    EXPECT_EQ(co_await read_block(standby), 2);
+    co_return co_await standby->write(0, make_block(3));
+  });
+}
+
+TEST_F(GatewayChangeTest, ConnectionThatClosesDuringTheTakeoverDoesNotWrite) {
+  run_gateways([&](VolumeClient& gateway, VolumeClient& other) -> Task<Result<void>> {
+    const Connection standby = co_await connect(other, "a");
+    EVAC_CO_TRY(co_await standby->write(0, make_block(1)));
+    const Connection closing = co_await connect_remote_peer(gateway, 1);
+    const Connection closed_sibling = co_await connect_remote_peer(gateway, 0);
+    const Connection open_sibling = co_await connect_remote_peer(gateway, 100);
+    EXPECT_FALSE(co_await closing->write(0, make_block(kAbandonedValue)));
+    EXPECT_FALSE(co_await closed_sibling->write(0, make_block(kAbandonedValue)));
+    EXPECT_EQ(co_await read_block(standby), 1);
+    co_return co_await open_sibling->write(0, make_block(2));
+  });
+}
+
+TEST_F(GatewayChangeTest, FirstWriteIsRefusedIfADelayedWriteHasChangedARead) {
+  run_gateways([&](VolumeClient& gateway, VolumeClient& other) -> Task<Result<void>> {
+    for (const size_t length : {kBlockSize, size_t{512}}) {
+      for (const bool is_read_again : {false, true}) {
+        Connection former = co_await connect(gateway, "a");
+        EVAC_CO_TRY(co_await former->write(0, make_block(1)));
+        const Connection reconnected = co_await connect(other, "a");
+        EVAC_CO_TRY(co_await reconnected->read(0, length));
+        EVAC_CO_TRY(co_await former->write(0, make_block(kAbandonedValue)));
+        former.reset();
+        if (is_read_again) EVAC_CO_TRY(co_await reconnected->read(512, 512));
+        EXPECT_THAT(co_await get_refusal(reconnected), HasSubstr("since it was read"));
+      }
+    }
+    co_return {};
+  });
+}
+
+TEST_F(GatewayChangeTest, WritesBeforeACleanCloseRefuseNoFirstWrite) {
+  run_gateways([&](VolumeClient& gateway, VolumeClient& other) -> Task<Result<void>> {
+    const Connection former = co_await connect(gateway, "a");
+    EVAC_CO_TRY(co_await former->write(0, make_block(1)));
+    const Connection standby = co_await connect(other, "a");
+    EXPECT_EQ(co_await read_block(standby), 1);
+    EVAC_CO_TRY(co_await former->write(0, make_block(2)));
+    co_await former->close();
+    co_return co_await standby->write(0, make_block(3));
+  });
+}
+
+TEST_F(GatewayChangeTest, ChangedBlockRefusesOnlyConnectionsThatWereOpenAtItsRead) {
+  run_gateways([&](VolumeClient& gateway, VolumeClient& other) -> Task<Result<void>> {
+    const Connection former = co_await connect(gateway, "a");
+    EVAC_CO_TRY(co_await former->write(0, make_block(1)));
+    const Connection reader = co_await connect(other, "a");
+    get_holder().pause_process();
+    EXPECT_EQ(co_await read_block(reader), 1);
+    get_holder().resume_process();
+    EVAC_CO_TRY(co_await former->write(0, make_block(2)));
+    co_await former->close();
+    const Connection fresh = co_await connect(other, "a");
+    EVAC_CO_TRY(co_await fresh->write(kBlockSize, make_block(3)));
+    EXPECT_THAT(co_await get_refusal(reader), HasSubstr("since it was read"));
+    co_return {};
+  });
+}
+
+TEST_F(GatewayChangeTest, FenceWaitsForAWriterThatNoReportHasListed) {
+  run_gateways([&](VolumeClient& gateway, VolumeClient& other) -> Task<Result<void>> {
+    const Connection owner = co_await connect(gateway, "a");
+    co_await sleep_for(50ms);
+    EVAC_CO_TRY(co_await owner->write(0, make_block(1)));
+    co_await fence_volume(other);
+    // Only the gateway can refuse the write now.
+    for (Machine& server : cluster.get_servers()) server.pause_process();
+    const Result<void> result = co_await run_with_timeout(1ms, owner->write(0, make_block(2)));
+    EXPECT_TRUE(!result && result.error().code == ErrorCode::fenced);
+    co_return {};
+  });
+}
+
+TEST_F(GatewayChangeTest, CachedRecordLetsTheOnlyWriterReconnect) {
+  run_gateways([&](VolumeClient& gateway, VolumeClient&) -> Task<Result<void>> {
+    const Generation limit = compute_generation_limit(get_record());
+    const Connection owner = co_await connect(gateway, "a");
+    EVAC_CO_TRY(co_await owner->write(0, make_block(1)));
+    co_await owner->close();
+    const Connection reconnected = co_await reconnect_without_controllers(gateway, limit);
+    co_return co_await reconnected->write(0, make_block(2));
+  });
+}
+
+TEST_F(GatewayChangeTest, CachedRecordShowsAnOwnerInBetween) {
+  run_gateways([&](VolumeClient& gateway, VolumeClient& other) -> Task<Result<void>> {
+    const Generation limit = compute_generation_limit(get_record());
+    const Connection intermediate = co_await connect(other, "b");
+    EVAC_CO_TRY(co_await intermediate->write(0, make_block(1)));
+    co_await intermediate->close();
+    const Connection owner = co_await connect(gateway, "a");
+    EVAC_CO_TRY(co_await owner->write(kBlockSize, make_block(2)));
+    const Connection outdated = co_await reconnect_without_controllers(gateway, limit);
+    EXPECT_THAT(co_await get_refusal(outdated), HasSubstr("refused"));
+    co_return {};
+  });
+}
+
+}  // namespace
+}  // namespace evac::simulation
