@@ -8,7 +8,7 @@
 
 **Fix.** Reports carry the highest generation that a session knows, below which it starts no writer. The fence waits
 until every writable session of a fenced client reports the fence's generation. Opening a shared volume now also
-waits for its reports.
+waits for its reports, and a controller keeps the report of a volume that its map does not have yet.
 
 **Tests.** `GatewayChangeTest.FenceWaitsForAWriterThatNoReportHasListed`. The simulation now rejects an unknown outcome
 of a write that starts after a fence has returned, or after its writer was refused.

@@ -113,7 +113,11 @@ def test_detach_refuses_an_open_device(host):
 
 def test_interrupted_detach_keeps_the_device(host):
     _, guest = host
-    guest.run(f"exec 7<>{LINK} && ! timeout 4 evac volume detach scans 7>&-")
+    guest.run(f"exec 7<>{LINK}")
+    # The command first sleeps while it waits for the last close.
+    guest.run("evac volume detach scans 7>&- & "
+              "while [ -e /proc/$!/exe ] && ! grep -q nanosleep /proc/$!/stack; do :; done; "
+              "kill $!; ! wait $!")
     guest.run(f"exec 7>&- && {WRITE} && evac volume detach scans")
 
 

@@ -60,6 +60,9 @@ void SessionTable::record_report(const MapState& state, const RpcServer::Peer& p
   Report& report = reports_[request.instance] = {time_, peer, request.is_polled};
   for (const SessionReport& session : request.sessions) {
     const VolumeRecord* volume = state.find_volume(session.volume);
+    // This controller's map can lack a new volume, and the next report can follow a fence.
+    const VolumeRecord unknown_volume;
+    if (session.volume > state.get_last_volume_id() && volume == nullptr) volume = &unknown_volume;
     if (volume == nullptr || (session.connection_count == 0 && !session.is_interrupted) ||
         !check_volume_access(peer->identity, volume->name)) {
       continue;
