@@ -8,4 +8,4 @@ first holder, 100 of 100 reads returned the older value.
 **Cause, fix and cost.** Those of [durability-1](durability-1-refusal-record-excuses-rollback.md). Here a write-back
 stored the version below the recorded refusal.
 
-**Test.** `RetriedWriteTest`; the rolled-back image is the same however the version was stored.
+**Test.** That of durability-1; the rolled-back image is the same however the version was stored.

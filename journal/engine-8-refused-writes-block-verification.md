@@ -28,4 +28,5 @@ New members copy as before, so a visible version stays visible.
 returned, then kept two copies and failed `fsck`, in 4 of 18 runs of a capacity test. Such a version may take the
 reserve again; `CheckCompletesARefusedWriteThatAMajorityHolds` shows it.
 
-**Cost.** See durability-1.
+**Cost.** See durability-1. All 896 acknowledged blocks are readable after the restart, but `min_copies` is 1 while
+the refused writes exceed the reserve. `test_restart_after_refusals.py` expects that failure.
