@@ -18,3 +18,7 @@ they fail.
 **Cost and limits.** Entries gain an origin with each rebuild while a disk is absent. The copy is still merged
 if both other members are missing and hold other extents, because it can then be the last copy of a history
 that a rolled-back map has overtaken.
+
+**Failed attempt.** The first version trusted one empty member even if the other two still held the extent. A
+rolled-back map can list an absent disk as empty, so that could drop the true copies; `ExtentEvidenceTest` shows
+it. Two outdated members that return together are therefore still merged.

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "base/checksum.h"
+#include "controller/recovery/extent_evidence.h"
 #include "protocol/storage_messages.h"
 #include "simulation/map_recovery_fixture.h"
 #include "support/journal_damage.h"
@@ -257,6 +258,22 @@ TEST_F(IncompleteMapTest, FenceThatOnlyAbsentDisksRecordIsTakenInAfterARollback)
     EXPECT_EQ(load_map().find_volume(volume_id_)->fenced_owners, expected.fenced_owners);
     co_return co_await wait_until_healthy();
   });
+}
+
+TEST(ExtentEvidenceTest, MajorityKeepsItsCopiesAgainstAHigherEpochOfAnotherHistory) {
+  const std::vector source_ids = {DiskId{1}, DiskId{2}, DiskId{4}, DiskId{5}, DiskId{6}};
+  DiskTable table;
+  for (const DiskId id : source_ids) table.add_disk({.record = {.id = id}, .is_present = true});
+  // A rolled-back map has moved the extent, and therefore lists the absent member as empty.
+  table.get_disk(DiskId{3}).is_empty = true;
+  const ExtentEntry lost_entry{Epoch{3}, {DiskId{1}, DiskId{2}, DiskId{3}}};
+  const ExtentEntry rolled_back_entry{Epoch{5}, {DiskId{4}, DiskId{5}, DiskId{6}}};
+  ExtentEvidence evidence;
+  for (uint32_t index = 0; index < source_ids.size(); ++index) {
+    evidence.add_holding(index, {{}, index < kMajority ? lost_entry : rolled_back_entry, true});
+  }
+  const ExtentEntry entry = evidence.resolve_entry({table, source_ids});
+  EXPECT_THAT(entry.get_members(), testing::IsSupersetOf(source_ids));
 }
 
 /// The parameter tells whether the map is lost again before the disks return.

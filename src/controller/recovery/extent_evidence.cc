@@ -49,13 +49,16 @@ const ExtentEntry* ExtentEvidence::find_entry(const Claim& claim) const {
 }
 
 bool ExtentEvidence::has_former_member(const Context& context, const ExtentEntry& entry) const {
-  return std::ranges::any_of(entry.current, [&](DiskId id) {
-    const DiskTable::Disk& disk = context.table.get_disk(id);
-    return !disk.is_missing() && !disk.record.is_unreconciled &&
-           std::ranges::none_of(claims_, [&](const Claim& claim) {
-             return context.source_ids[claim.source_index] == id;
-           });
-  });
+  const auto has_claim = [&](DiskId id) {
+    return std::ranges::any_of(
+        claims_, [&](const Claim& claim) { return context.source_ids[claim.source_index] == id; });
+  };
+  // A rolled-back map can list an absent member as empty, so a majority of claims outweighs that.
+  return std::cmp_less(std::ranges::count_if(entry.current, has_claim), kMajority) &&
+         std::ranges::any_of(entry.current, [&](DiskId id) {
+           const DiskTable::Disk& disk = context.table.get_disk(id);
+           return !disk.is_missing() && !disk.record.is_unreconciled && !has_claim(id);
+         });
 }
 
 /// A higher epoch alone proves nothing, because a rolled-back map can have issued it. It has to be

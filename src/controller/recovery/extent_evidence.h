@@ -48,7 +48,7 @@ class ExtentEvidence {
   };
 
   const ExtentEntry* find_entry(const Claim& claim) const;
-  /// True if a member of `entry.current` is known to have left the extent.
+  /// True if a member of `entry.current` is known to have left the extent, and at most one has it.
   bool has_former_member(const Context& context, const ExtentEntry& entry) const;
   bool is_superseded(const Context& context, const Claim& claim) const;
   void set_origins(const Context& context, const DiskList& holders, ExtentEntry& entry) const;
