@@ -20,3 +20,5 @@ would need a key that every server has before the outage, and a larger lookup.
 **Cost.** One more round trip in an offer. While no controller runs, a library client with a `client`
 certificate waits for an extent whose new entry has reached no member, or whose lagging member knows the
 address of none that has it. Gateways are not affected.
+
+[Every shard now learns all addresses](tenants-1-offer-without-addresses.md).

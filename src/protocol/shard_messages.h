@@ -198,6 +198,10 @@ struct RecordUpdate {
 struct HeartbeatRequest {
   static constexpr Method kMethod = Method::heartbeat;
   static constexpr size_t kPositionalFieldCount = 6;
+  struct DiskAddress {
+    DiskId disk = DiskId::none;
+    std::string address;
+  };
   struct Response {
     static constexpr size_t kPositionalFieldCount = 8;
 
@@ -219,6 +223,8 @@ struct HeartbeatRequest {
     std::optional<ClusterRecord> cluster;
     /// The timeline of `revision`, if `copies` is absent.
     Uuid timeline;
+    /// Those of the next few disks after `address_cursor`, by id.
+    std::vector<DiskAddress> addresses;
   };
 
   Uuid cluster_id;
@@ -230,6 +236,8 @@ struct HeartbeatRequest {
   Revision awaited_revision = Revision::none;
   std::vector<DiskReport> disks;
   HistoryReport history;
+  /// Absent if the shard needs no `addresses`.
+  std::optional<DiskId> address_cursor;
 };
 
 }  // namespace evac

@@ -54,6 +54,7 @@ HeartbeatRequest make_heartbeat(const ShardState& shard, bool includes_health) {
   request.history = {.position = shard.view.get_position(),
                      .extent_blocks = shard.view.get_cluster().extent_blocks,
                      .foreign_disks = shard.disks.get_foreign_disks()};
+  if (shard.addresses) request.address_cursor = shard.addresses->get_cursor();
   for (const auto& disk : shard.disks.get_hosted_disks()) {
     disk->mirror.extend_heartbeat(request);
     request.disks.push_back(make_disk_report(*disk, includes_health));
@@ -186,6 +187,9 @@ Task<void> follow_controller(ShardState& shard, RpcClient& controller) {
           !disks[index]->monitor.is_stalled() && !disks[index]->mirror.has_conflict()) {
         co_return;
       }
+    }
+    if (shard.addresses && request.address_cursor) {
+      shard.addresses->add_batch(*request.address_cursor, update.addresses);
     }
     apply_map_update(shard, update);
   }

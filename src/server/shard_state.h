@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/disk_directory.h"
+#include "server/address_table.h"
 #include "server/copy/copy_link.h"
 #include "server/copy/copy_source.h"
 #include "server/disk_set.h"
@@ -22,6 +23,8 @@ struct ShardState {
   RpcClientPool connections;
   ControllerClient controllers;
   DiskDirectory directory;
+  /// Absent without TLS, because no offer then needs a confirmation.
+  std::optional<AddressTable> addresses;
   const Uuid instance;
   ShardView view;
   CopySource copy_source;

@@ -7,6 +7,7 @@ namespace {
 constexpr size_t kLargeSnapshotExtents = 2048;
 /// Long enough for a shard to learn a later revision from another controller.
 constexpr Duration kSnapshotAvoidanceTime = 2 * kHeartbeatInterval;
+constexpr size_t kAddressesPerHeartbeat = 32;
 
 size_t count_extents(const MapState& state, const HeartbeatRequest& request) {
   size_t extent_count = 0;
@@ -19,6 +20,15 @@ size_t count_extents(const MapState& state, const HeartbeatRequest& request) {
 bool is_revoked(const MapState& state, const HeartbeatRequest& request, DiskId disk) {
   const DiskRecord* record = state.find_disk(disk);
   return record == nullptr || record->is_lost() || record->shard_instance != request.shard_instance;
+}
+
+std::vector<HeartbeatRequest::DiskAddress> list_addresses(const MapState& state, DiskId cursor) {
+  std::vector<HeartbeatRequest::DiskAddress> addresses;
+  for (auto disk = state.get_disks().upper_bound(cursor);
+       disk != state.get_disks().end() && addresses.size() < kAddressesPerHeartbeat; ++disk) {
+    addresses.push_back({disk->first, disk->second.address});
+  }
+  return addresses;
 }
 
 }  // namespace
@@ -95,6 +105,7 @@ Result<HeartbeatRequest::Response> ShardService::make_update(
                                     .is_snapshot = request.needs_snapshot,
                                     .settings = state.get_settings()};
   update.cluster = state.get_cluster();
+  if (request.address_cursor) update.addresses = list_addresses(state, *request.address_cursor);
   ExtentSet extents;
   update.disks.reserve(request.disks.size());
   for (const DiskReport& report : request.disks) {

@@ -1,15 +1,25 @@
 #include "server/replica/offer_confirmation.h"
 
 namespace evac {
+namespace {
+
+/// Needs no controller. Returns null if the address of `disk` is unknown.
+RpcClient* find_connection(ShardState& shard, DiskId disk) {
+  if (RpcClient* connection = shard.directory.find_connection(disk)) return connection;
+  const std::string* address = shard.addresses ? shard.addresses->find_address(disk) : nullptr;
+  return address != nullptr ? &shard.connections.get_client(*address) : nullptr;
+}
+
+}  // namespace
 
 Task<Result<OfferEntryRequest>> confirm_offer(ShardState& shard, OfferEntryRequest offer) {
   std::optional<ReplicaStatus> confirmation;
   size_t pending_count = 0;
   Signal answered;
-  const auto ask_member = [&](DiskId member) -> Task<void> {
+  const auto ask_member = [&](DiskId member, RpcClient* connection) -> Task<void> {
     // A request without an epoch is stale, so the answer holds the member's entry.
-    const auto response =
-        co_await shard.directory.call(GetTableRequest{{member, offer.header.extent}});
+    const GetTableRequest request{{member, offer.header.extent}};
+    const auto response = co_await connection->call(request);
     if (response && response->status.newer_entry &&
         response->status.newer_entry->epoch == offer.header.epoch) {
       confirmation = response->status;
@@ -19,9 +29,10 @@ Task<Result<OfferEntryRequest>> confirm_offer(ShardState& shard, OfferEntryReque
   };
   TaskScope requests;
   for (const DiskId member : offer.entry.get_active_members()) {
-    if (member == offer.header.disk || shard.directory.find_connection(member) == nullptr) continue;
+    RpcClient* connection = find_connection(shard, member);
+    if (member == offer.header.disk || connection == nullptr) continue;
     ++pending_count;
-    requests.spawn(ask_member(member));
+    requests.spawn(ask_member(member, connection));
   }
   while (!confirmation && pending_count > 0) co_await answered.wait();
   if (!confirmation) {
