@@ -16,3 +16,5 @@ most half of the slots, whatever they wait for.
 
 **Cost.** A library client with a restricted certificate gets a retry hint above 32 MiB in progress on one
 disk, instead of 64 MiB. Two names together can still take all slots.
+
+[Requests above the share now wait in order](tenants-5-deep-queue-starves-requests.md).

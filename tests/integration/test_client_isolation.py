@@ -49,18 +49,26 @@ def test_reads_with_false_revision_hold_no_request_slots(cluster, credentials):
 
 def test_one_client_holds_at_most_half_of_the_request_slots(cluster, credentials):
     connection = connect_disk(cluster, 1, credentials)
+    other_credentials = issue_credentials(cluster, "client", "bob", "--volume", "scans")
+    other_connection = connect_disk(cluster, 1, other_credentials)
+    for _ in range(200):
+        connection.send_request(*make_range_read(generation=FALSE_REVISION))
+    assert any(connection.receive_status() == OVERLOADED for _ in range(200))
+    assert OVERLOADED not in other_connection.call_concurrently([make_range_read()] * 32)
+
+
+def test_requests_above_the_share_wait_up_to_the_limit_of_the_disk(cluster, credentials):
+    connection = connect_disk(cluster, 1, credentials)
     waiting_read = make_range_read(generation=FALSE_REVISION)
-    assert OVERLOADED not in connection.call_concurrently([waiting_read] * 32)
-    wait_until(lambda: OVERLOADED in connection.call_concurrently([waiting_read] * 33), "a refusal")
+    assert OVERLOADED not in connection.call_concurrently([waiting_read] * 64)
+    wait_until(lambda: OVERLOADED in connection.call_concurrently([waiting_read] * 65), "a refusal")
 
 
 def test_client_can_offer_only_the_entry_of_another_member(cluster, credentials):
     operator_credentials = credentials.parent / "operator"
     first, second = (connect_disk(cluster, number, operator_credentials) for number in (1, 2))
     client = connect_disk(cluster, 2, credentials)
-    # A repair from disk 1 makes the server of disk 2 look up its address.
-    repair = (METHODS["repair_block"], 2, VOLUME_ID, 0, 1, 1, 0, 0, 0, 0, 1)
-    wait_until(lambda: second.call(*repair) == SUCCESS, "a repair")
+    # The server of disk 2 has never contacted that of disk 1.
     cluster.kill_processes(*cluster.list_process_names("controller"))
     wait_until(lambda: offer_entry(second, 2, 7, epoch=1) == SUCCESS, "an outage of the map")
 

@@ -3,6 +3,7 @@
 #include "net/rpc/rpc_server.h"
 #include "protocol/access.h"
 #include "protocol/range_messages.h"
+#include "server/replica/client_share.h"
 #include "server/replica/view_wait.h"
 #include "server/shard_state.h"
 
@@ -31,9 +32,6 @@ class DiskRequestRunner {
   }
 
  private:
-  /// The part of a disk's requests that the certificates of one client or reader may hold.
-  static constexpr size_t kMaximumShare = DiskMonitor::kMaximumRequests / 2;
-
   /// Returns how many blocks of memory a request can hold. An invalid count is refused later.
   static size_t count_blocks(const auto& /*request*/) { return 1; }
   static size_t count_blocks(const WriteRangeRequest& request) {
@@ -47,23 +45,13 @@ class DiskRequestRunner {
 
   template <typename Response>
   struct Call {
-    Call(std::shared_ptr<HostedDisk> target, size_t count, size_t* client_share)
-        : disk(std::move(target)),
-          request(disk->monitor, count),
-          block_count(count),
-          share(client_share) {
-      if (share != nullptr) *share += block_count;
-    }
-    Call(const Call&) = delete;
-    ~Call() {
-      if (share != nullptr) *share -= block_count;
-    }
+    Call(std::shared_ptr<HostedDisk> target, size_t block_count, Semaphore::Permit permit)
+        : disk(std::move(target)), request(disk->monitor, block_count), share(std::move(permit)) {}
 
     std::shared_ptr<HostedDisk> disk;
     DiskMonitor::Request request;
-    size_t block_count;
     /// Null unless the sender is restricted.
-    size_t* share;
+    Semaphore::Permit share;
     std::optional<Result<Response>> response;
   };
 
@@ -80,15 +68,13 @@ class DiskRequestRunner {
     EVAC_CO_TRY(co_await wait_for_view(shard_, header));
     const std::shared_ptr<HostedDisk> disk = shard_.disks.find_disk(header.disk);
     if (disk == nullptr) co_return co_await handler();
-    size_t* share =
-        is_restricted(peer.identity) ? &shares_[peer.identity->name][disk->id] : nullptr;
-    if (share != nullptr && *share + block_count > kMaximumShare) {
-      EVAC_CO_TRY(disk->monitor.check_admission());
-      co_return make_error(ErrorCode::overloaded, "client name={} exceeds request_count={} on {}",
-                           peer.identity->name, kMaximumShare, disk->id);
+    Semaphore::Permit permit;
+    if (is_restricted(peer.identity)) {
+      ClientShare& share = shares_[peer.identity->name][disk->id];
+      permit = EVAC_CO_TRY(co_await share.acquire_slots(disk->monitor, block_count));
     }
     const uint64_t stall_count = disk->monitor.get_stall_count();
-    const auto call = std::make_shared<Call<Response>>(disk, block_count, share);
+    const auto call = std::make_shared<Call<Response>>(disk, block_count, std::move(permit));
     handlers_.spawn(run_handler(call, std::move(handler)));
     co_await call->request.changed.wait();
     // Tables do not wait for the writes from before a stall, so these must never be acknowledged.
@@ -98,8 +84,8 @@ class DiskRequestRunner {
 
   ShardState& shard_;
   RpcServer& server_;
-  /// The blocks of the requests in progress, by certificate name and disk.
-  std::map<std::string, std::map<DiskId, size_t>> shares_;
+  /// By certificate name and disk.
+  std::map<std::string, std::map<DiskId, ClientShare>> shares_;
   TaskScope handlers_;
 };
 
