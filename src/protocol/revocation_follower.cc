@@ -32,21 +32,34 @@ Task<void> RevocationFollower::Poller::poll_controller(ControllerDigest& latest)
   CertificateRegistry& registry = *tls.get_registry();
   const bool is_storage = tls.get_identity().role == kStorageRole;
   RpcClient controller(network, latest.address);
-  for (std::optional<uint64_t> stored_digest;;) {
+  std::optional<uint64_t> stored_digest;
+  Signal store_ended;
+  const auto store_response = [&](WatchRevocationsRequest::Response response,
+                                  bool is_new) -> Task<void> {
+    const Result<void> stored = co_await store_serials(std::move(response.serials));
+    if (stored) stored_digest = response.digest;
+    if (!stored && is_new) {
+      log_message(LogLevel::error, "cannot store the revoked serials: cause={}",
+                  stored.error().message);
+    }
+    store_ended.notify_all();
+  };
+  TaskScope store;
+  while (true) {
     WatchRevocationsRequest request{stored_digest, name, {}, controllers};
     if (is_storage && stored_digest != registry.get_revocation_digest()) {
       request.serials = registry.list_revoked_serials();
     }
     const auto response = co_await controller.call(request);
-    if (response && response->digest != stored_digest) {
+    if (response && response->digest != request.digest) {
       const bool is_new = std::exchange(latest.digest, response->digest) != response->digest;
       if (is_new) digest_changed.notify_all();
-      const Result<void> stored = co_await store_serials(response->serials);
-      if (stored) stored_digest = response->digest;
-      if (!stored && is_new) {
-        log_message(LogLevel::error, "cannot store the revoked serials: cause={}",
-                    stored.error().message);
+      // A hung system disk delays only the confirmation, and blocks only one store.
+      if (store.is_empty()) {
+        store.spawn(store_response(*response, is_new));
+        co_await store_ended.wait_for(kRevocationPollInterval);
       }
+      registry.revoke_serials(response->serials);
     }
     // A controller of version 0.1 refuses the method, and its cluster has no revocations.
     if (response || (!is_transient(response.error().code) && !controller.is_down())) {

@@ -1,5 +1,7 @@
 """Revocations reach, and stay in, processes that cannot read them from the map."""
 
+import fcntl
+import os
 import re
 from pathlib import Path
 
@@ -70,6 +72,26 @@ def test_restarted_gateway_keeps_revocations(cluster):
     connect_nbd(cluster, "gateway-1", credentials).shutdown()
     with pytest.raises(nbd.Error):
         connect_nbd(cluster, "gateway-0", credentials)
+
+
+def test_gateway_with_hung_data_directory_enforces_every_revocation(cluster, request):
+    def is_refused_by_gateway(credentials):
+        try:
+            connect_nbd(cluster, "gateway-0", credentials).shutdown()
+        except nbd.Error:
+            return True
+        return False
+
+    cluster.create_volume("scans", "1MiB")
+    # Each update of a file in the directory waits for this lock.
+    descriptor = os.open(get_data_directory(cluster, "gateway-0"), os.O_RDONLY)
+    request.addfinalizer(lambda: os.close(descriptor))
+    fcntl.flock(descriptor, fcntl.LOCK_EX)
+    for name in ("alice", "bob"):
+        credentials = issue_credentials(cluster, "client", name, "--volume", "scans")
+        assert not is_refused_by_gateway(credentials)
+        assert "gateway-0" in str(cluster.run_json("certificates", "revoke", name)["unconfirmed"])
+        wait_until(lambda: is_refused_by_gateway(credentials), f"a refusal of {name}")
 
 
 def test_controller_without_etcd_gets_revocation_before_rotated_key(cluster, base_port):
