@@ -17,3 +17,5 @@ afterwards. A success after another successful command is no retry. The queue ou
 controllers both execute one hedged command with another operator's command between them, it appears twice.
 While the map cannot change, records are only in memory and in the process log. A storage server still reports
 its commands after they end.
+
+[An invocation id now identifies retries](tenants-4-audit-miscounts-commands.md).

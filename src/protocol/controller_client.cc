@@ -1,6 +1,7 @@
 #include "protocol/controller_client.h"
 
 #include "base/backoff.h"
+#include "protocol/invocation_id.h"
 #include "protocol/method.h"
 
 namespace evac {
@@ -31,6 +32,8 @@ ControllerClient::ControllerClient(RpcClientPool& connections,
   std::ranges::sort(connections_, {}, &RpcClient::get_address);
 }
 
+void ControllerClient::begin_invocation() { invocation_id_ = get_random().draw_uuid().low; }
+
 size_t ControllerClient::choose_first_index(std::optional<uint64_t> affinity) const {
   const size_t first_index = affinity.value_or(preferred_index_) % connections_.size();
   // A silent controller would cost every request the hedge delay.
@@ -44,6 +47,7 @@ size_t ControllerClient::choose_first_index(std::optional<uint64_t> affinity) co
 
 Task<Result<Frame>> ControllerClient::exchange_frames(uint16_t method, Encoder request,
                                                       Duration timeout, size_t first_index) {
+  if (invocation_id_ != 0) append_invocation_id(request, invocation_id_);
   std::optional<Result<Frame>> answer;
   Error last_error{ErrorCode::timeout, "no answer"};
   size_t rejection_count = 0;

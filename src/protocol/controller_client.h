@@ -25,6 +25,9 @@ class ControllerClient {
     co_return decode_value<typename Request::Response>(frame.body);
   }
 
+  /// Lets the audit log tell the retries of later requests from those of another invocation.
+  void begin_invocation();
+
   /// One connection for each controller, ordered by address.
   const std::vector<RpcClient*>& get_connections() const { return connections_; }
 
@@ -38,6 +41,7 @@ class ControllerClient {
   std::vector<TimePoint> lookup_answer_times_;
   /// The controller that last answered in place of the preferred one.
   size_t preferred_index_;
+  uint64_t invocation_id_ = 0;
 };
 
 }  // namespace evac

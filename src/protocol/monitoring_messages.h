@@ -138,6 +138,8 @@ struct AuditRecord {
   std::string error;
   /// Equal for the retries of a request.
   uint64_t request_hash = 0;
+  /// See protocol/invocation_id.h; 0 if the request has none.
+  uint64_t invocation_id = 0;
 };
 
 /// Passes on an operator's request that a storage server has handled.

@@ -6,8 +6,12 @@ import pytest
 
 from harness.cluster import Cluster
 from harness.polling import wait_until
-from test_revocation import issue_credentials
+from role_methods import METHODS
+from rpc_connection import SUCCESS
+from test_revocation import connect_rpc, issue_credentials
 from test_revocation_spread import replace_controller_machines
+
+INVOCATION_FIELD_INDEX = 65535
 
 
 @pytest.fixture
@@ -38,6 +42,21 @@ def test_command_is_recorded_again_after_another_operator_undid_it(cluster):
     cluster.run("evacuation", "pause")
     names = [record["client"].partition("@")[0] for record in cluster.run_json("audit")]
     assert names[-3:] == ["operator", "other", "operator"]
+
+
+def test_each_run_of_a_command_is_recorded(cluster, tmp_path):
+    for index in range(3):
+        cluster.run("map", "backup", tmp_path / f"{index}.backup")
+    assert list_actions(cluster).count("map backup") == 3
+
+
+def test_hedged_request_is_recorded_once_around_another_command(cluster):
+    connection = connect_rpc(cluster, "controller-0", issue_credentials(cluster, "operator", "bob"))
+    request = (METHODS["backup_map"], 0, INVOCATION_FIELD_INDEX, "12345678")
+    assert connection.call(*request) == SUCCESS
+    cluster.run("evacuation", "pause")
+    assert connection.call(*request) == SUCCESS
+    assert list_actions(cluster).count("map backup") == 1
 
 
 def test_map_restore_is_recorded(cluster, tmp_path):

@@ -174,14 +174,15 @@ std::vector<AuditRecord> AuditLog::list_records() const {
   std::ranges::sort(attempts, {}, [](const auto& attempt) { return attempt.first.time; });
 
   std::vector<AuditRecord> records;
-  std::map<std::string, size_t> latest_indices;
+  std::map<std::pair<std::string, uint64_t>, size_t> latest_indices;
   size_t latest_command_index = 0;
   for (auto& [attempt, audit_class] : attempts) {
     const bool is_successful_command = audit_class == AuditClass::command && attempt.error.empty();
-    const auto [latest, is_first] = latest_indices.try_emplace(attempt.client);
+    const uint64_t invocation_id = audit_class == AuditClass::command ? attempt.invocation_id : 0;
+    const auto [latest, is_first] = latest_indices.try_emplace({attempt.client, invocation_id});
     AuditRecord* previous = is_first ? nullptr : &records[latest->second];
     // The command between them can have undone the first one.
-    const bool is_repeated = previous != nullptr && previous->error.empty() &&
+    const bool is_repeated = invocation_id == 0 && previous != nullptr && previous->error.empty() &&
                              is_successful_command && latest_command_index > latest->second;
     if (previous == nullptr || is_repeated || previous->request_hash != attempt.request_hash ||
         attempt.time >= previous->time + kRetryWindow) {

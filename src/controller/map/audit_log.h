@@ -32,7 +32,8 @@ class AuditLog {
   /// Waits until the commands appended so far are in the map, unless a commit fails.
   Task<void> wait_for_commands();
   /// Oldest first. The retries of a request appear once, with the outcome of the last one, or
-  /// as a success if one has succeeded. A repetition after another successful command is no retry.
+  /// as a success if one has succeeded. A repetition by another invocation is no retry, nor is one
+  /// without an invocation id after another successful command.
   std::vector<AuditRecord> list_records() const;
 
  private:

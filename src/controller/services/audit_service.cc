@@ -3,6 +3,7 @@
 #include "controller/services/audit_description.h"
 #include "controller/services/session_table.h"
 #include "protocol/access.h"
+#include "protocol/invocation_id.h"
 
 namespace evac {
 
@@ -22,6 +23,7 @@ AuditService::AuditService(ControllerState& controller, RpcServer& server,
 
 AuditRecord AuditService::make_record(const RpcPeer& peer, uint16_t method, std::string_view body,
                                       const std::optional<ClientIdentity>& client) const {
+  const uint64_t invocation_id = take_invocation_id(body);
   RequestDescription description = describe_request(controller_.get_map(), Method{method}, body);
   AuditRecord record{.time = get_wall_time(),
                      .client = resolve_client_name(peer, client.value_or(description.client)),
@@ -29,7 +31,8 @@ AuditRecord AuditService::make_record(const RpcPeer& peer, uint16_t method, std:
                      .action = std::move(description.action),
                      .volume = std::move(description.volume),
                      .details = std::move(description.details),
-                     .request_hash = std::hash<std::string_view>()(body) + method};
+                     .request_hash = std::hash<std::string_view>()(body) + method,
+                     .invocation_id = invocation_id};
   if (record.via == record.client) record.via.clear();
   return record;
 }

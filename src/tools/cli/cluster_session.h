@@ -15,7 +15,9 @@ class ClusterSession {
       : config_(std::move(config)),
         network_(config_.security, config_.controllers),
         connections_(network_),
-        controllers_(connections_, config_.controllers) {}
+        controllers_(connections_, config_.controllers) {
+    controllers_.begin_invocation();
+  }
 
   template <typename Request>
   Result<typename Request::Response> call_controller(Request request, Duration timeout = 10s) {
