@@ -13,7 +13,6 @@ constexpr uint64_t kGrowthBytes = 4 * kMiB;
 constexpr size_t kMaximumRefreshedDisks = 10;
 /// The disks of servers that start together open within this time of each other.
 constexpr Duration kOpeningSpread = 1s;
-constexpr int kBottleneckServiceTimeFactor = 2;
 
 /// True if no member is verified and one has just opened, as after a power loss. The absent member
 /// is then about to open too, and each new epoch would restart the verification that reads await.
@@ -30,22 +29,16 @@ bool are_members_opening(const Fleet& fleet, ExtentId extent, const ReplicaSet& 
 
 /// True if the queue of `disk` is an outlier beside that of a member which stays, and beside that
 /// of every new member of `target`. A busy extent or cluster gains nothing from a replacement.
-/// Equal disks also have uneven queues, so the member that stays must have a lower service time.
 bool is_bottleneck(const Fleet& fleet, DiskId disk, const ReplicaSet& write_set,
                    const ReplicaSet& target) {
   const auto get_queue_length = [&](DiskId id) {
     return std::max<int64_t>(fleet.get_disk(id).report.statistics.client_queue_length, 1);
   };
-  const auto get_service_time = [&](DiskId id) {
-    return fleet.get_disk(id).report.statistics.service_time;
-  };
   bool has_faster_peer = false;
   for (const DiskId other : target) {
     const bool is_faster = get_queue_length(disk) >= kOutlierFactor * get_queue_length(other);
     if (!contains_disk(write_set, other) && !is_faster) return false;
-    has_faster_peer |=
-        contains_disk(write_set, other) && is_faster &&
-        get_service_time(disk) >= kBottleneckServiceTimeFactor * get_service_time(other);
+    has_faster_peer |= contains_disk(write_set, other) && is_faster;
   }
   return has_faster_peer;
 }
