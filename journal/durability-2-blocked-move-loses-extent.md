@@ -11,6 +11,9 @@ but returned errors, and `status` reported a lost extent.
 have lacked it. Such a member stands for a copy set whose disks have all failed. The cutover still waits while a
 source that retains the block is not `failed`.
 
+**Failed attempt.** At first the controller asked only `current` for the size of the extent, so the repair
+often could not be planned.
+
 **Tests.** `BlockedMoveTest`. The rule is not in the Spin model.
 
 **Cost.** One tagged field in the table response. A source that is `failed` and later works again has been replaced

@@ -63,12 +63,14 @@ TEST_F(BlockedMoveTest, TargetThatHasLeftTheWriteSetNoLongerStandsForTheSources)
   run_client([&](VolumeClient& client) -> Task<Result<void>> {
     EVAC_CO_TRY(co_await create_blocked_move(client, 1));
     const ReplicaSet targets = *map.find_entry(extent)->next;
-    EXPECT_TRUE(EVAC_CO_TRY(co_await has_saved_versions(client, targets[0])));
+    const DiskId new_member =
+        *std::ranges::find_if_not(targets, [&](DiskId disk) { return entry.has_member(disk); });
+    EXPECT_TRUE(EVAC_CO_TRY(co_await has_saved_versions(client, new_member)));
     for (const DiskId disk : entry.current) get_server(disk).stop_process(StopKind::kill);
     for (const ReplicaSet& write_set : {entry.current, targets}) {
       EVAC_CO_TRY(co_await commit_entry(map.find_entry(extent)->start_transition(write_set)));
       co_await sleep_for(kStartTime);
-      EXPECT_FALSE(EVAC_CO_TRY(co_await has_saved_versions(client, targets[0])));
+      EXPECT_FALSE(EVAC_CO_TRY(co_await has_saved_versions(client, new_member)));
     }
     co_return {};
   });
