@@ -6,6 +6,7 @@
 #   spec         the Spin model of the protocol
 #   smoke        black-box tests of the main paths, with real processes
 #   integration  all black-box tests; PYTEST_ADDOPTS passes options to pytest
+#   known_bugs   a script for each open bug, which is expected to fail
 #   tidy         clang-tidy
 #   asan, tsan   the C++ tests and a cluster test under ASan with UBSan, or under TSan
 #   fuzz         each libFuzzer target for FUZZ_SECONDS (default: 20)
@@ -34,8 +35,9 @@ run_pytest() {
 }
 
 # The simulation is 20 times slower here, so only its determinism test runs a few seeds.
+# Arguments: preset, pattern of the tests to omit.
 run_sanitizer() {
-  run_ctest "$1" "build-$1" --exclude-regex simulation_seeds
+  run_ctest "$1" "build-$1" --exclude-regex "$2"
   EVAC_BINARY=build-$1/bin/evac run_pytest tests/integration/test_cli_lifecycle.py
 }
 
@@ -49,14 +51,22 @@ step_integration() {
   [[ $(git rev-parse --is-shallow-repository) != false ]] || tools/build_previous_release.sh
   run_pytest tests/integration tests/history
 }
+step_known_bugs() {
+  ./build.sh release evac_library
+  run_pytest -rsxX tests/known_bugs
+}
 step_tidy() { echo "clang-tidy found nothing"; }
-step_asan() { UBSAN_OPTIONS=print_stacktrace=1 run_sanitizer asan; }
-step_tsan() { TSAN_OPTIONS="suppressions='$PWD/tools/tsan_suppressions.txt'" run_sanitizer tsan; }
+step_asan() { UBSAN_OPTIONS=print_stacktrace=1 run_sanitizer asan simulation_seeds; }
+# The simulation has one thread.
+step_tsan() {
+  TSAN_OPTIONS="suppressions='$PWD/tools/tsan_suppressions.txt'" \
+    run_sanitizer tsan 'simulation_(seeds|harness)'
+}
 step_fuzz() { tools/fuzz.sh "${FUZZ_SECONDS:-20}"; }
 
 steps=("$@")
 if [[ $* == all ]]; then
-  steps=(lint unit spec integration asan tsan fuzz tidy)
+  steps=(lint unit spec integration known_bugs asan tsan fuzz tidy)
 elif (($# == 0)); then
   steps=(lint unit smoke)
 fi

@@ -77,6 +77,14 @@ def base_port() -> Iterator[int]:
         yield port
 
 
+def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
+    """Spreads the slow tests with a guest, because a worker takes consecutive tests."""
+    guest_items = [item for item in items if hasattr(getattr(item, "module", None), "boot_guest")]
+    items[:] = [item for item in items if item not in guest_items]
+    for index, item in enumerate(guest_items):
+        items.insert(index * 20, item)
+
+
 @pytest.hookimpl(hookwrapper=True)
 def pytest_runtest_makereport() -> Generator[None, Any, None]:
     report = (yield).get_result()
