@@ -36,6 +36,12 @@ SpaceNeed classify_block(const HostedDisk& disk, const Replica& replica, const T
   if (!contains_disk(replica.entry.current, disk.id)) return SpaceNeed::required;
   const Quorum quorum = tables.get_quorum(replica.entry, block.index);
   if (!quorum.find_answer(disk.id)->is_verified) {
+    // A write that a set without this disk has saved would keep two copies after the cutover.
+    const auto lacks_disk = [&](const ReplicaSet& disks) { return !contains_disk(disks, disk.id); };
+    if (std::ranges::any_of(replica.entry.get_copy_sets(), lacks_disk) &&
+        contains_disk(replica.entry.get_write_set(), disk.id)) {
+      return SpaceNeed::required;
+    }
     // The floor that follows the copy would outrank the block.
     return block.floor <= tables.get_highest_floor() ||
                    does_cutover_reduce_copies(replica.entry, block)
