@@ -93,6 +93,33 @@ class IncompleteMapTest : public MapRecoveryTest {
     co_return {};
   }
 
+  /// Returns the servers that the rebuild has missed, which alone hold the second extent.
+  Task<Result<std::vector<Machine*>>> rebuild_without_growth() {
+    EVAC_CO_TRY(co_await create_volume(1));
+    std::vector<Machine*> holders = list_other_servers(members_);
+    for (Machine* server : members_) server->stop_process(StopKind::kill);
+    co_await sleep_for(kStartTime);
+    EVAC_CO_TRY(co_await call_controller(GrowVolumeRequest{volume_id_, 2 * kExtentSize}));
+    EVAC_CO_TRY(co_await write_replicas(holders, {volume_id_, 1}, 0));
+    EVAC_CO_TRY(co_await rebuild_from(members_));
+    co_return holders;
+  }
+
+  Task<void> expect_refusal(GrowVolumeRequest growth) {
+    const auto result = co_await call_controller(growth);
+    EXPECT_THAT(result ? "" : result.error().message, testing::HasSubstr("'scans' cannot grow"));
+    EXPECT_EQ(load_map().get_extent_count(volume_id_), 1U);
+  }
+
+  Task<Result<void>> set_unreconciled(std::vector<Machine*> servers, bool is_unreconciled) {
+    for (const Machine* server : servers) {
+      DiskRecord disk = *load_map().list_server_disks(server->get_host()).back();
+      disk.is_unreconciled = is_unreconciled;
+      EVAC_CO_TRY(co_await commit_change(encode_record(make_disk_key(disk.id), disk)));
+    }
+    co_return {};
+  }
+
   /// Leaves block 1 on the first member alone, which then fails.
   Task<Result<void>> replace_member_with_abandoned_write() {
     EVAC_CO_TRY(co_await create_volume(1));
@@ -189,17 +216,42 @@ TEST_F(IncompleteMapTest, ReservationThatOnlyAbsentDisksRecordIsTakenIn) {
   run_operator([&] { return check_missed_change(&VolumeRecord::reserved_bytes, kBlockSize); });
 }
 
+TEST_F(IncompleteMapTest, GrowthIsRefusedUntilTheMissedDisksAreReconciled) {
+  run_operator([&]() -> Task<Result<void>> {
+    const std::vector<Machine*> holders = EVAC_CO_TRY(co_await rebuild_without_growth());
+    const GrowVolumeRequest growth{volume_id_, 3 * kExtentSize};
+    co_await expect_refusal(growth);
+    co_await start_servers(holders);
+    co_await expect_refusal(growth);
+    EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{}));
+    EVAC_CO_TRY(co_await call_controller(growth));
+    const ValueCounts counts = EVAC_CO_TRY(co_await count_values("scans", 2));
+    EXPECT_EQ(counts, (ValueCounts{{1, 1}, {2, 1}}));
+    co_return {};
+  });
+}
+
+TEST_F(IncompleteMapTest, OnlyNewVolumesGrowUntilTheMissedDisksAreRemoved) {
+  run_operator([&]() -> Task<Result<void>> {
+    const std::vector<Machine*> holders = EVAC_CO_TRY(co_await rebuild_without_growth());
+    const VolumeId new_id = EVAC_CO_TRY(co_await create_filled_volume("reports", 1, 1)).id;
+    EVAC_CO_TRY(co_await call_controller(GrowVolumeRequest{new_id, 2 * kExtentSize}));
+    const GrowVolumeRequest growth{volume_id_, 2 * kExtentSize};
+    EVAC_CO_TRY(co_await change_disks(DiskAction::mark_failed, holders));
+    co_await expect_refusal(growth);
+    EVAC_CO_TRY(co_await change_disks(DiskAction::remove, holders));
+    EVAC_CO_TRY(co_await call_controller(growth));
+    co_return {};
+  });
+}
+
 TEST_F(IncompleteMapTest, RepeatedGrowthDoesNotFreeTheExtentsOfTheMissedOne) {
   run_operator([&]() -> Task<Result<void>> {
-    EVAC_CO_TRY(co_await create_volume(1));
-    const std::vector<Machine*> holders = list_other_servers(members_);
-    for (Machine* server : members_) server->stop_process(StopKind::kill);
-    co_await sleep_for(kStartTime);
-    const GrowVolumeRequest growth{volume_id_, 2 * kExtentSize};
-    EVAC_CO_TRY(co_await call_controller(growth));
-    EVAC_CO_TRY(co_await write_replicas(holders, {volume_id_, 1}, 0));
-    EVAC_CO_TRY(co_await rebuild_from(members_));
-    EVAC_CO_TRY(co_await call_controller(growth));
+    const std::vector<Machine*> holders = EVAC_CO_TRY(co_await rebuild_without_growth());
+    // The controller accepts the growth only if the map does not list the disks as missed.
+    EVAC_CO_TRY(co_await set_unreconciled(holders, false));
+    EVAC_CO_TRY(co_await call_controller(GrowVolumeRequest{volume_id_, 2 * kExtentSize}));
+    EVAC_CO_TRY(co_await set_unreconciled(holders, true));
     ExtentPage page = *load_map().find_page({volume_id_, 1});
     page[1] = page[1].raise_fence({});
     EVAC_CO_TRY(co_await commit_change(encode_record(make_page_key({volume_id_, 1}), page)));

@@ -3,6 +3,28 @@
 #include <fmt/ranges.h>
 
 namespace evac {
+namespace {
+
+/// Omits removed disks. Empty unless the unreconciled disks can hold every replica of an extent.
+std::vector<DiskId> list_unreconciled_disks(const MapState& state) {
+  std::set<std::string_view> servers;
+  std::vector<DiskId> ids;
+  for (const auto& [id, disk] : state.get_disks()) {
+    if (!disk.is_unreconciled) continue;
+    servers.insert(disk.server);
+    if (disk.presence != DiskPresence::removed) ids.push_back(id);
+  }
+  if (servers.size() < kReplicaCount) return {};
+  return ids;
+}
+
+std::string format_disk_ids(const std::vector<DiskId>& ids) {
+  constexpr size_t kMaximumListedDisks = 20;
+  return fmt::format("{}{}", fmt::join(ids | std::views::take(kMaximumListedDisks), " "),
+                     ids.size() > kMaximumListedDisks ? " and others" : "");
+}
+
+}  // namespace
 
 std::vector<IncompleteVolume> list_incomplete_volumes(const MapState& state) {
   std::map<VolumeId, uint64_t> extent_counts;
@@ -32,19 +54,23 @@ bool may_hold_unrecorded_copies(const Fleet& fleet, const MapState& state, DiskI
 }
 
 std::optional<std::string> describe_unreconciled_disks(const MapState& state) {
-  constexpr size_t kMaximumListedDisks = 20;
-  std::set<std::string_view> servers;
-  std::vector<DiskId> ids;
-  for (const auto& [id, disk] : state.get_disks()) {
-    if (!disk.is_unreconciled) continue;
-    servers.insert(disk.server);
-    if (!disk.is_online() && disk.presence != DiskPresence::removed) ids.push_back(id);
-  }
-  if (ids.empty() || servers.size() < kReplicaCount) return std::nullopt;
+  std::vector<DiskId> ids = list_unreconciled_disks(state);
+  std::erase_if(ids, [&](DiskId id) { return state.find_disk(id)->is_online(); });
+  if (ids.empty()) return std::nullopt;
   return fmt::format(
-      "The map can lack whole volumes, because {} disks were missing when it was rebuilt: {}{}",
-      ids.size(), fmt::join(ids | std::views::take(kMaximumListedDisks), " "),
-      ids.size() > kMaximumListedDisks ? " and others" : "");
+      "The map can lack whole volumes, because {} disks were missing when it was rebuilt: {}",
+      ids.size(), format_disk_ids(ids));
+}
+
+Result<void> check_no_missed_growth(const MapState& state, const VolumeRecord& volume) {
+  if (volume.id > state.get_cluster()->last_recovered_volume) return {};
+  const std::vector<DiskId> ids = list_unreconciled_disks(state);
+  if (ids.empty()) return {};
+  return make_error(ErrorCode::conflict,
+                    "volume '{}' cannot grow, because the map was rebuilt without disks that can "
+                    "hold an earlier growth: {}. Start their servers and run `evac map reconcile`. "
+                    "If the disks are destroyed, run `evac disk fail` and `evac disk remove`",
+                    volume.name, format_disk_ids(ids));
 }
 
 void add_recovery_checks(const MapState& state, const RecoveryMonitor::Census& census,

@@ -13,6 +13,10 @@ std::vector<IncompleteVolume> list_incomplete_volumes(const MapState& state);
 /// Names the absent disks that a rebuild has missed, if they can hold volumes that the map lacks.
 std::optional<std::string> describe_unreconciled_disks(const MapState& state);
 
+/// Fails with `conflict` if unreconciled disks can hold extents beyond the size of `volume`. The
+/// version floors of new extents with the same indices would outrank their blocks in a merge.
+Result<void> check_no_missed_growth(const MapState& state, const VolumeRecord& volume);
+
 /// Adds the health checks that compare the map with the disks. Their codes start with "map_".
 void add_recovery_checks(const MapState& state, const RecoveryMonitor::Census& census,
                          std::vector<HealthCheck>& checks);

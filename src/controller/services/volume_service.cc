@@ -4,6 +4,7 @@
 #include "controller/map/volume_entries.h"
 #include "controller/map/volume_update.h"
 #include "controller/moves/volume_placement.h"
+#include "controller/recovery/recovery_checks.h"
 #include "controller/services/released_names.h"
 #include "controller/services/volume_reservation.h"
 #include "map/entry_lineage.h"
@@ -156,6 +157,9 @@ Task<Result<VolumeRecord>> VolumeService::grow_volume(const GrowVolumeRequest& r
     co_return make_error(ErrorCode::invalid_argument,
                          "volume '{}' cannot shrink from size={} to size={}", volume.name,
                          volume.size_bytes, request.size_bytes);
+  }
+  if (request.size_bytes > volume.size_bytes) {
+    EVAC_CO_TRY(check_no_missed_growth(controller_.get_map(), volume));
   }
   if (volume.reserved_bytes > 0 && request.size_bytes > volume.reserved_bytes) {
     EVAC_CO_TRY(check_heartbeats(controller_.fleet));
