@@ -14,7 +14,7 @@ it stays unverified, and answers as verified only for the other blocks.
 
 **Failed attempt.** Storing the versions as lost blocks: those are charged as space, so they did not fit either.
 
-**Test.** `FullReplicaTest.RetriedWriteSurvivesRollbackToItsRefusalAndDrainOfItsLastCopy`.
+**Test.** `RetriedWriteTest.SurvivesRollbackToItsRefusalAndDrainOfItsLastCopy`, within and beyond the reserve.
 
 **Cost.** After a restart, refused writes can take the reserve for repairs, as in 0.2. Beyond the reserve, the
 replica does not count toward `min_copies` until space is freed. With two such replicas, reads, trims and hole

@@ -140,10 +140,7 @@ bool Quorum::can_synchronize(const PresenceLookup& get_presence) const {
       failed_count += presence >= DiskPresence::failed ? 1 : 0;
     }
     // Each write that a lost set has saved is also on two members of `current`.
-    if (failed_count == kReplicaCount) {
-      return complete_current_count >= kMajority ||
-             std::ranges::any_of(answers_, &ReplicaResponse::has_saved_versions);
-    }
+    if (failed_count == kReplicaCount) return complete_current_count >= kMajority;
     return has_complete_answer && (missing_count <= 1 || (missing_count == 2 && failed_count == 2));
   });
 }

@@ -22,8 +22,6 @@ struct ReplicaResponse {
   bool is_salvaged = false;
   /// The disk can be an outdated copy, so it stands for no member that has not answered.
   bool is_relocated = false;
-  /// The replica holds the saved versions of all copy sets.
-  bool has_saved_versions = false;
 };
 
 /// True for a ballot, and for the version with which an owner settles a block before format 3. Its

@@ -139,8 +139,6 @@ struct GetTableRequest {
     bool is_fenced = false;
     /// The replica is unverified, and its disk came from another server.
     bool is_relocated = false;
-    /// The replica is a new member that holds every saved version, possibly as a lost block.
-    bool has_saved_versions = false;
   };
 
   ReplicaHeader header;

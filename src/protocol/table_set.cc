@@ -51,7 +51,6 @@ Quorum TableSet::get_quorum(const ExtentEntry& entry, uint32_t index) const {
         make_answer(disk, table.response.status, table.get_block(index).version);
     answer.is_salvaged = table.response.is_salvaged;
     answer.is_relocated = table.response.is_relocated;
-    answer.has_saved_versions = table.response.has_saved_versions;
     quorum.record_answer(answer);
   }
   return quorum;

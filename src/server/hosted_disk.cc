@@ -5,13 +5,6 @@ namespace {
 
 constexpr size_t kMaximumRedirects = 1024;
 
-/// True if a write set from `former` to `latter` can lack `disk`.
-bool can_miss_writes(DiskId disk, const ExtentEntry& former, const ExtentEntry& latter) {
-  return std::to_underlying(latter.epoch) != std::to_underlying(former.epoch) + 1 ||
-         !contains_disk(former.get_write_set(), disk) ||
-         !contains_disk(latter.get_write_set(), disk);
-}
-
 }  // namespace
 
 bool Replica::has_fenced_write(Generation generation) const {
@@ -70,8 +63,6 @@ void HostedDisk::apply_entry(ExtentId extent, const std::optional<ExtentEntry>& 
   }
   if (entry->epoch <= replica->entry.epoch) return;
   replica->cancel_synchronization();
-  if (!contains_disk(entry->current, id) && can_miss_writes(id, replica->entry, *entry))
-    replica->is_verified = false;
   replica->entry = *entry;
   if (!entry->is_moving()) replica->unread_blocks = std::vector<bool>();
   // A member of any copy set can have lost an acknowledged write before this process started.

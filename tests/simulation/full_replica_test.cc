@@ -49,11 +49,12 @@ class FullReplicaTest : public ScriptedExtentTest {
   }
 
   /// Returns the writer, which stays the owner while it is open.
-  Task<Result<std::shared_ptr<Volume>>> create_refused_writes(VolumeClient& client) {
+  Task<Result<std::shared_ptr<Volume>>> create_refused_writes(
+      VolumeClient& client, uint32_t block_count = kRefusedBlockCount) {
     std::shared_ptr<Volume> volume = EVAC_CO_TRY(co_await fill_disks(client));
     const Buffer block = make_block(2);
     EVAC_CO_TRY(co_await run_concurrently(
-        kRefusedBlockCount, kRefusedBlockCount, [&](size_t position) -> Task<Result<void>> {
+        block_count, kRefusedBlockCount, [&](size_t position) -> Task<Result<void>> {
           const Result<void> result =
               co_await volume->write((kFittingBlockCount + position) * kBlockSize, block);
           EXPECT_TRUE(!result && result.error().code == ErrorCode::no_space);
@@ -63,7 +64,7 @@ class FullReplicaTest : public ScriptedExtentTest {
     for (const DiskId disk : entry.current) {
       copy_count += EVAC_CO_TRY(co_await fetch_summary(client, disk)).summary.data_block_count;
     }
-    EXPECT_EQ(copy_count, kReplicaCount * kFittingBlockCount + kRefusedBlockCount);
+    EXPECT_EQ(copy_count, kReplicaCount * kFittingBlockCount + block_count);
     co_return volume;
   }
 
@@ -147,11 +148,14 @@ TEST_F(FullReplicaTest, RepairsFailedDiskBesideFullMember) {
   });
 }
 
-TEST_F(FullReplicaTest, RetriedWriteSurvivesRollbackToItsRefusalAndDrainOfItsLastCopy) {
+/// The parameter is the number of refused writes besides the one that a retry saves.
+class RetriedWriteTest : public FullReplicaTest, public testing::WithParamInterface<uint32_t> {};
+
+TEST_P(RetriedWriteTest, SurvivesRollbackToItsRefusalAndDrainOfItsLastCopy) {
   run_client([&](VolumeClient& client) -> Task<Result<void>> {
     constexpr uint32_t kIndex = kBlockCount - 1;
     constexpr uint8_t kRetriedValue = 3;
-    const auto writer = EVAC_CO_TRY(co_await create_refused_writes(client));
+    const auto writer = EVAC_CO_TRY(co_await create_refused_writes(client, GetParam()));
     std::map<DiskId, MemoryDisk> old_images;
     const auto free_space = [&] -> Task<void> {
       co_await sleep_for(100ms);
@@ -176,11 +180,13 @@ TEST_F(FullReplicaTest, RetriedWriteSurvivesRollbackToItsRefusalAndDrainOfItsLas
     EVAC_CO_TRY(co_await client.get_controllers().call(
         ChangeDisksRequest{DiskAction::drain, {large_disk}}));
     co_await wait_until_replaced(large_disk);
-    EVAC_CO_TRY(co_await writer->write_zeroes(0, (kRefusedBlockCount + 1) * kBlockSize));
+    EVAC_CO_TRY(co_await writer->write_zeroes(0, (GetParam() + 1) * kBlockSize));
     EXPECT_EQ(EVAC_CO_TRY(co_await read_value(client, kIndex)), kRetriedValue);
     co_return {};
   });
 }
+
+INSTANTIATE_TEST_SUITE_P(RefusedBlocks, RetriedWriteTest, testing::Values(0, kRefusedBlockCount));
 
 TEST_F(FullReplicaTest, ServesAfterMissedEpochAndVerifiesOnceAllBlocksFit) {
   run_client([&](VolumeClient& client) -> Task<Result<void>> {

@@ -40,13 +40,6 @@ Task<Result<uint64_t>> ReplicaCaller::query_stored_size(ExtentId extent,
     if (response) co_return uint64_t{response->summary.data_block_count} * kBlockSize;
     last_error = std::move(response).error();
   }
-  // A new member that has obtained every version can outlive all of `current`.
-  for (const DiskId disk : observed.entry.get_write_set()) {
-    if (contains_disk(members, disk)) continue;
-    const auto response = co_await call_replica(disk, extent, observed, GetTableRequest{});
-    if (response && response->has_saved_versions)
-      co_return uint64_t{response->summary.data_block_count} * kBlockSize;
-  }
   co_return std::unexpected(last_error);
 }
 

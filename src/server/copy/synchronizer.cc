@@ -205,36 +205,11 @@ class Synchronization {
       }
       log_message(LogLevel::error, "no intact copy: disk={} extent={} block_index={} version={}",
                   disk_.id, replica_.extent, block.index, block.floor);
-      EVAC_CO_TRY(co_await store_lost_block(block));
+      EVAC_CO_TRY(co_await disk_.store->write_lost_block(replica_.extent, block.index, block.floor,
+                                                         copier_.get_space_class()));
+      disk_.degraded.notify_all();
     }
-    if (copier_.is_new_member()) EVAC_CO_TRY(co_await store_unreadable_versions());
     co_return check_missing_blocks(true);
-  }
-
-  /// Lets the copied blocks outlive the sources that retain the others. If most blocks are
-  /// unreadable, the fault is probably not in the medium, so the extent keeps needing its sources.
-  Task<Result<void>> store_unreadable_versions() {
-    const auto is_unreadable = [&](const MissingBlock& block) {
-      return get_local_block(block.index).version < block.floor;
-    };
-    const ExtentSummary summary = disk_.store->get_summary(replica_.extent);
-    if (std::cmp_greater(std::ranges::count_if(missing_, is_unreadable),
-                         summary.data_block_count - summary.corrupt_block_count))
-      co_return {};
-    for (const MissingBlock& block : missing_) {
-      if (disk_.store->has_slot(replica_.extent, block.index)) continue;
-      EVAC_CO_TRY(co_await store_lost_block(block));
-    }
-    co_return {};
-  }
-
-  /// Stores the floor of `block` without data, unless this replica has reached that version.
-  Task<Result<void>> store_lost_block(const MissingBlock& block) {
-    if (get_local_block(block.index).version >= block.floor) co_return {};
-    EVAC_CO_TRY(co_await disk_.store->write_lost_block(replica_.extent, block.index, block.floor,
-                                                       copier_.get_space_class()));
-    disk_.degraded.notify_all();
-    co_return {};
   }
 
   void set_unread(uint32_t index, bool is_unread) {

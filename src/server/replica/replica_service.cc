@@ -470,10 +470,6 @@ Task<Result<GetTableRequest::Response>> ReplicaService::get_table(const GetTable
   response.summary = store.get_summary(request.header.extent);
   response.is_salvaged = !target.replica->is_verified && store.is_salvaged();
   response.is_relocated = !target.replica->is_verified && store.is_relocated();
-  response.has_saved_versions =
-      target.replica->is_verified &&
-      contains_disk(target.replica->entry.get_write_set(), target.disk->id) &&
-      !contains_disk(target.replica->entry.current, target.disk->id);
   const Version fence = target.replica->entry.fence.version;
   response.has_write_below_fence = fence > response.summary.version_floor &&
                                    store.has_incomplete_write(request.header.extent, fence);
