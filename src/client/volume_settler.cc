@@ -7,6 +7,8 @@
 namespace evac {
 namespace {
 
+/// Bounds the memory, and the queries for which the first write waits.
+constexpr size_t kMaximumFinalReadCount = 1024;
 constexpr size_t kExtentsInParallel = 8;
 constexpr size_t kBlocksInParallel = 16;
 /// After this time, as in a cluster that cannot take writes, a read stays provisional.
@@ -136,6 +138,7 @@ bool VolumeSettler::try_final_read(uint64_t block_number, BlockRange range, cons
   }
   if (is_unchanged) read->second.connection_number = connection_number_;
   if (is_unchanged || !has_other_writer_) return true;
+  if (!is_recorded && provisional_reads_.blocks.size() >= kMaximumFinalReadCount) return true;
   if (range.length < kBlockSize && !block.data.empty()) return false;
   record_read(block_number, block, true);
   return true;

@@ -55,11 +55,7 @@ class Session {
         reader_(stream),
         writer_(stream) {
     WriteGate gate{[this] { return hold_abandoned_write(); }};
-    if (get_send_progress_) {
-      gate.probe_peer = [this] {
-        return write_order_->confirm_peer_open([this] { return probe_peer(); });
-      };
-    }
+    if (get_send_progress_) gate.probe_peer = [this] { return probe_peer(/*is_for_writer=*/true); };
     volume_.set_write_gate(std::move(gate));
   }
 
@@ -207,9 +203,11 @@ class Session {
   }
 
   Task<void> serve_write(Request request, Task<Result<void>> write) {
-    send_status(request, co_await write_order_->run_write(
-                             request.offset, request.length, [this] { return probe_peer(); },
-                             std::move(write)));
+    send_status(request,
+                co_await write_order_->run_write(
+                    request.offset, request.length,
+                    [this] { return probe_peer(/*is_for_writer=*/false); }, std::move(write)));
+    has_answered_write_ = true;
   }
 
   Task<Result<void>> write_payload(uint64_t offset, Buffer payload, RequestMemory::Permit memory) {
@@ -222,8 +220,9 @@ class Session {
 
   /// A closed socket answers data with a reset, even while its FIN waits behind unsent requests.
   /// NBD has no ping, so the data is the start of the next reply. Once all of that is sent,
-  /// keepalive probes have to suffice.
-  Task<bool> probe_peer() {
+  /// keepalive probes have to suffice. All writes wait while the connection acquires its writer, so
+  /// no reply would free bytes for those probes, and the others leave them some.
+  Task<bool> probe_peer(bool is_for_writer) {
     if (!get_send_progress_) co_return true;
     const uint64_t written_bytes = get_send_progress_().written_bytes;
     size_t segment_count = 0;
@@ -233,11 +232,14 @@ class Session {
       const SendProgress progress = get_send_progress_();
       if (progress.acknowledged_bytes > written_bytes) co_return true;
       if (progress.is_closed) co_return false;
-      if (segment_count == 0 && sent_prefix_size_ == kReplyPrefixSize && get_receive_state_ &&
+      const size_t prefix_limit = is_for_writer || has_answered_write_ || volume_.is_shared()
+                                      ? kReplyPrefixSize
+                                      : kProbeSegmentCount;
+      if (segment_count == 0 && sent_prefix_size_ >= prefix_limit && get_receive_state_ &&
           idle_check.record_sample(get_now(), get_receive_state_())) {
         co_return true;
       }
-      if (segment_count < kProbeSegmentCount && sent_prefix_size_ < kReplyPrefixSize &&
+      if (segment_count < kProbeSegmentCount && sent_prefix_size_ < prefix_limit &&
           writer_.get_queued_bytes() == 0) {
         ++segment_count;
         send_prefix_byte();
@@ -343,6 +345,7 @@ class Session {
   StreamWriter writer_;
   /// How much of the next reply the probes have sent.
   size_t sent_prefix_size_ = 0;
+  bool has_answered_write_ = false;
   TimePoint next_log_time_;
   std::optional<Result<void>> result_;
   Signal ended_;

@@ -30,10 +30,6 @@ class WriteOrder : public ListHook {
   /// continues after another has been cancelled.
   Task<Result<void>> run_write(uint64_t offset, uint64_t length, PeerProbe probe_peer,
                                Task<Result<void>> write);
-  /// Like `probe_peer`, of which only one call runs at a time. Has the precondition of run_write.
-  Task<bool> confirm_peer_open(PeerProbe probe_peer) {
-    co_return co_await complete_probes(started_probe_count_ + 1, probe_peer);
-  }
 
  private:
   using RangeSet = boost::icl::interval_set<uint64_t>;

@@ -1,9 +1,11 @@
 """Writes for which a gateway has to learn whether their connection is still open."""
 
+import time
+
 import nbd
 import pytest
 
-from harness.cluster import BLOCK_SIZE
+from harness.cluster import BLOCK_SIZE, MIB
 from harness.polling import wait_until
 from test_closed_connections import count_connections
 from test_ownership import (DISCONNECT, HOST_A, WRITE, connect_from, connect_raw, encode_request,
@@ -46,6 +48,36 @@ def test_write_before_disconnect_follows_an_earlier_write_of_a_sibling(cluster):
     write_and_close_during_pause(cluster, connection)
     resume_gateway(cluster)
     assert sibling.pread(1, 0) == b"A"
+
+
+def test_conflicting_writes_leave_probe_bytes_for_the_first_write(cluster):
+    def start_write(offset, length):
+        return second.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(b"N" * length)), offset)
+
+    def is_complete():
+        while second.aio_in_flight() and second.poll(10):
+            pass
+        return second.aio_in_flight() == 0
+
+    cluster.create_volume("scans", "128MiB")
+    interrupted = connect_from(cluster, HOST_A, "scans")
+    write_block(interrupted, b"O")
+    cluster.kill_processes("gateway-0")
+    cluster.start_process("gateway-0")
+    first, second = (connect_from(cluster, HOST_A, "scans") for _ in range(2))
+    write_block(first, b"F")
+    controllers = cluster.list_process_names("controller")
+    cluster.pause_processes(*controllers)
+    cookies = []
+    for offset in range(0, 8 * BLOCK_SIZE, BLOCK_SIZE):
+        first.pwrite(b"F" * 4096, offset)
+        cookies.append(start_write(offset, 4096))
+        time.sleep(0.05)
+    cluster.resume_processes(*controllers)
+    # These exceed the connection's memory, so its input is never idle.
+    cookies += [start_write(index * MIB, MIB) for index in range(16, 112)]
+    wait_until(is_complete, "the writes of the second connection")
+    assert all(second.aio_command_completed(cookie) for cookie in cookies)
 
 
 def test_waiting_writes_block_no_write_to_a_healthy_extent(start_cluster):

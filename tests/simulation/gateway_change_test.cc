@@ -76,6 +76,24 @@ TEST_F(GatewayChangeTest, FirstWriteIsRefusedIfADelayedWriteHasChangedARead) {
   });
 }
 
+TEST_F(GatewayChangeTest, FirstWriteDoesNotQueryAllThatWasRead) {
+  static constexpr uint64_t kSize = 1024 * kMiB;
+  run_gateways([&](VolumeClient& gateway, VolumeClient& other) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await gateway.get_controllers().call(GrowVolumeRequest{extent.volume, kSize}));
+    co_await sleep_for(kStartTime);
+    const Connection former = co_await connect(gateway, "a");
+    EVAC_CO_TRY(co_await former->write(0, make_block(1)));
+    const Connection reconnected = co_await connect(other, "a");
+    for (uint64_t offset = 0; offset < kSize; offset += 16 * kMiB) {
+      EVAC_CO_TRY(co_await reconnected->read(offset, 16 * kMiB));
+    }
+    const TimePoint start_time = get_now();
+    EVAC_CO_TRY(co_await reconnected->write(0, make_block(2)));
+    EXPECT_LT((get_now() - start_time) / 1ms, 100);
+    co_return {};
+  });
+}
+
 TEST_F(GatewayChangeTest, WritesBeforeACleanCloseRefuseNoFirstWrite) {
   run_gateways([&](VolumeClient& gateway, VolumeClient& other) -> Task<Result<void>> {
     const Connection former = co_await connect(gateway, "a");

@@ -5,6 +5,7 @@ Environment: EVAC_BINARY, EVAC_BASE_PORT (first of 500 loopback ports), EVAC_TEM
 
 import json
 import os
+import re
 import shutil
 import signal
 import struct
@@ -18,7 +19,9 @@ import nbd
 
 EVAC_BINARY = os.path.abspath(os.environ.get("EVAC_BINARY", "build/bin/evac"))
 IS_CONTROL = "--control" in sys.argv
+PAGE_SIZE = 4096
 BLOCK_SIZE = 65536
+SLOT_SIZE = PAGE_SIZE + BLOCK_SIZE
 MIB = 1 << 20
 START_TIME = time.monotonic()
 signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
@@ -62,6 +65,19 @@ def make_block(block_index, version):
     )
 
 
+class DiskLayout:
+    """The regions of docs/disk-format.md."""
+
+    def __init__(self, size_bytes):
+        self.half_page_count = max(size_bytes // 64 // (2 * PAGE_SIZE), 32)
+        self.journal_offset = 2 * PAGE_SIZE
+        self.slots_offset = (1 + 2 * self.half_page_count) * 2 * PAGE_SIZE
+        self.slot_count = (size_bytes - PAGE_SIZE - self.slots_offset) // SLOT_SIZE
+
+    def get_slot_offset(self, slot):
+        return self.slots_offset + slot * SLOT_SIZE
+
+
 def read_bytes(path, offset, size):
     with open(path, "rb", buffering=0) as image:
         return os.pread(image.fileno(), size, offset)
@@ -70,6 +86,17 @@ def read_bytes(path, offset, size):
 def write_bytes(path, offset, data):
     with open(path, "r+b", buffering=0) as image:
         os.pwrite(image.fileno(), data, offset)
+
+
+def flip_bit(path, offset):
+    write_bytes(path, offset, bytes([read_bytes(path, offset, 1)[0] ^ 1]))
+
+
+def find_data_offsets(path, block):
+    """Returns the offsets at which a slot of the plaintext image `path` holds `block`."""
+    layout = DiskLayout(os.path.getsize(path))
+    offsets = (layout.get_slot_offset(slot) + PAGE_SIZE for slot in range(layout.slot_count))
+    return [offset for offset in offsets if read_bytes(path, offset, 64) == block[:64]]
 
 
 class Cluster:
@@ -157,6 +184,20 @@ class Cluster:
     def start_process(self, name, check=True):
         return self.run_command("cluster", "start", name, check=check)
 
+    def set_configuration(self, name, key, value):
+        """Sets the top-level `key` of a process to the TOML `value`, or removes it if `value` is
+        None."""
+        path = os.path.join(self.directory, name, "config.toml")
+        with open(path) as configuration:
+            text = re.sub(rf"(?m)^{key} = .*\n", "", configuration.read())
+        with open(path, "w") as configuration:
+            configuration.write(("" if value is None else f"{key} = {value}\n") + text)
+
+    def set_gateway_timeout(self, timeout, name="gateway-0"):
+        self.kill_process(name)
+        self.set_configuration(name, "io_timeout", f'"{timeout}"')
+        self.start_process(name)
+
     def read_log(self, name):
         with open(os.path.join(self.directory, name, "process.log"), errors="replace") as log_file:
             return log_file.read()
@@ -165,6 +206,24 @@ class Cluster:
         handle = nbd.NBD()
         handle.connect_uri(f"nbd://127.0.0.1:{self.base_port + 20 + gateway_index}/{name}")
         return handle
+
+
+def read_blocks(handle, indexes):
+    """Reads the blocks concurrently, and returns their contents by index, or None after an
+    error."""
+    buffers, errors = {index: nbd.Buffer(BLOCK_SIZE) for index in indexes}, {}
+    for index, buffer in buffers.items():
+        handle.aio_pread(
+            buffer,
+            index * BLOCK_SIZE,
+            completion=lambda error, index=index: errors.__setitem__(index, error.value) or 1,
+        )
+    while len(errors) < len(buffers):
+        handle.poll(100)
+    return {
+        index: None if errors[index] else bytes(buffer.to_bytearray())
+        for index, buffer in buffers.items()
+    }
 
 
 def write_blocks(handle, indexes, version, queue_depth):
