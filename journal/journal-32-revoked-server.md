@@ -16,6 +16,21 @@ process does.
 **Cost.** Tagged fields; each client receives all serials once, and again after each revocation. Libraries of
 0.2 check nothing.
 
-**Still open.** etcd checks no revocations, so the etcd credentials of a revoked controller work until the
-authority is rotated; `test_etcd_refuses_revoked_controller` is expected to fail. No fix was attempted. It
-would have to record the serials of etcd credentials, and give every member a revocation list.
+## A revoked controller read etcd
+
+**Cause.** A controller has a second certificate, from etcd's authority. Nobody recorded or revoked it, and etcd had no
+revocation list.
+
+**Fix.** The certificate directory records both, and `revoke` revokes them in one request. etcd reads its list anew in
+each handshake and checks no signature, so a child of the launcher keeps the list current. etcd never checks an open
+connection again, and cannot be asked to close one. The child therefore duplicates etcd's sockets with `pidfd_getfd`
+and shuts them down.
+
+**Rejected.** Restarting the members would stop the map until `force-start` whenever one is absent. A TLS proxy before
+etcd would put our code on the path of every map request.
+
+**Tests.** `test_etcd_refuses_revoked_controller` (open and new connections, and an emptied member) and
+`test_etcd_refuses_only_superseded_certificate_of_controller`.
+
+**Cost.** One more process and six small reads a second for each member; CPU not measured. Each revocation of a controller
+breaks all connections to etcd once. The members confirm nothing to the command.

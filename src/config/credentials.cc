@@ -41,13 +41,16 @@ fs::path get_revocation_path(const fs::path& certificate_directory, const std::s
 
 Result<void> record_certificate(const fs::path& certificate_directory,
                                 const fs::path& credential_directory) {
-  const fs::path source = get_credential_files(credential_directory).certificate;
-  const CertificateSummary certificate = EVAC_TRY(read_certificate(source)).summary;
-  EVAC_TRY(validate_name("identity", certificate.name, kMaximumIdentityNameLength));
-  const fs::path path = get_record_path(certificate_directory, certificate);
-  EVAC_TRY(create_private_directory(certificate_directory / kIssuedCertificatesName));
-  EVAC_TRY(create_private_directory(path.parent_path()));
-  return write_text_file(path, EVAC_TRY(read_text_file(source, kMaximumCertificateSize)));
+  for (const fs::path& source :
+       list_certificate_paths(get_credential_files(credential_directory).certificate)) {
+    const CertificateSummary certificate = EVAC_TRY(read_certificate(source)).summary;
+    EVAC_TRY(validate_name("identity", certificate.name, kMaximumIdentityNameLength));
+    const fs::path path = get_record_path(certificate_directory, certificate);
+    EVAC_TRY(create_private_directory(certificate_directory / kIssuedCertificatesName));
+    EVAC_TRY(create_private_directory(path.parent_path()));
+    EVAC_TRY(write_text_file(path, EVAC_TRY(read_text_file(source, kMaximumCertificateSize))));
+  }
+  return {};
 }
 
 Result<void> write_authority_file(const fs::path& certificate_directory,
@@ -104,6 +107,18 @@ Result<void> check_role_option(const CertificateRequest& request, std::string_vi
 TlsFiles get_credential_files(const fs::path& credential_directory) {
   return {credential_directory / "ca-cert.pem", credential_directory / "client-cert.pem",
           credential_directory / "client-key.pem"};
+}
+
+std::vector<fs::path> list_certificate_paths(const fs::path& certificate_path) {
+  const fs::path etcd_path =
+      get_credential_files(certificate_path.parent_path() / kEtcdCredentialsName).certificate;
+  const auto certificate = read_certificate(certificate_path);
+  const auto etcd_certificate = read_certificate(etcd_path);
+  if (certificate && etcd_certificate && certificate->summary.role == kControllerRole &&
+      certificate->summary.name == etcd_certificate->summary.name) {
+    return {certificate_path, etcd_path};
+  }
+  return {certificate_path};
 }
 
 Result<std::optional<TlsContext>> load_credentials(const fs::path& credential_directory,
@@ -247,7 +262,9 @@ Result<std::vector<CertificateSummary>> list_issued_certificates(
   for (const fs::path& directory : fs::directory_iterator(certificate_directory, absence)) {
     const fs::path path = get_credential_files(directory).certificate;
     const Result<IssuedCertificate> issued = read_certificate(path);
-    if (issued && issued->summary.name == name) paths.push_back(path);
+    if (issued && issued->summary.name == name) {
+      std::ranges::copy(list_certificate_paths(path), std::back_inserter(paths));
+    }
   }
   std::map<std::string, CertificateSummary> by_serial;
   for (const fs::path& path : paths) {

@@ -12,6 +12,9 @@ namespace evac {
 inline constexpr std::string_view kEtcdCredentialsName = "etcd";
 
 TlsFiles get_credential_files(const std::filesystem::path& credential_directory);
+/// Returns `certificate_path` and, for a controller, the certificate toward etcd that is beside it.
+std::vector<std::filesystem::path> list_certificate_paths(
+    const std::filesystem::path& certificate_path);
 
 /// Returns nothing if `credential_directory` is empty. Refuses a key that all users can read, and
 /// an expired certificate.
@@ -44,7 +47,7 @@ Result<void> update_trusted_authorities(const std::filesystem::path& certificate
 /// Returns the sorted names of the credential directories.
 Result<std::vector<std::string>> list_credential_names(
     const std::filesystem::path& certificate_directory);
-/// Returns the present and all earlier certificates of `name`, except for identities toward etcd.
+/// Returns the present and all earlier certificates of `name`, also those toward etcd.
 Result<std::vector<CertificateSummary>> list_issued_certificates(
     const std::filesystem::path& certificate_directory, const std::string& name);
 /// True if the authority that now signs has issued `certificate`.

@@ -1,11 +1,14 @@
 """The stolen credentials of a revoked storage server or controller."""
 
+import http.client
+import shutil
 import socketserver
 import ssl
 import threading
 
 import pytest
 
+from harness.polling import wait_until
 from rpc_connection import SOCKET_TIMEOUT, split_address
 
 
@@ -51,8 +54,53 @@ def test_library_does_not_connect_to_revoked_server(cluster):
     assert server.handshake_count == 0
 
 
-@pytest.mark.xfail(strict=True, reason="etcd checks no revocations")
+def can_read_map(cluster, member, identity):
+    address = cluster.get_process(member)["address"]
+    arguments = ["--command-timeout=2s", "get", "--prefix", "--keys-only", "evac/"]
+    return cluster.run_etcdctl(address, *arguments, identity=f"{identity}/etcd").returncode == 0
+
+
+def connect_to_etcd(cluster, member, identity):
+    credentials = cluster.directory / "certificates" / identity / "etcd"
+    context = ssl.create_default_context(cafile=credentials / "ca-cert.pem")
+    context.load_cert_chain(credentials / "client-cert.pem", credentials / "client-key.pem")
+    address = cluster.get_process(member)["address"]
+    return http.client.HTTPSConnection(address, context=context, timeout=SOCKET_TIMEOUT)
+
+
+def is_served(connection):
+    try:
+        connection.request("POST", "/v3/kv/range", '{"key":"AA==","serializable":true}')
+        return bool(connection.getresponse().read())
+    except (OSError, http.client.HTTPException):
+        connection.close()
+        return False
+
+
 def test_etcd_refuses_revoked_controller(cluster):
+    members = cluster.list_process_names("etcd")
+    connections = [connect_to_etcd(cluster, member, "controller-0") for member in members]
+    assert all(map(is_served, connections))
     cluster.run("certificates", "revoke", "controller-0", "--force")
-    address = cluster.get_process("etcd-0")["address"]
-    assert cluster.run_etcdctl(address, "get", "--prefix", "--keys-only", "evac/").returncode != 0
+    wait_until(lambda: not any(map(is_served, connections)), "the end of the open connections")
+    for member in members:
+        assert not can_read_map(cluster, member, "controller-0")
+        wait_until(lambda: can_read_map(cluster, member, "controller-1"), "a valid certificate")
+    cluster.create_volume("scans", "1MiB")
+
+    cluster.kill_processes("etcd-0")
+    shutil.rmtree(next(cluster.directory.glob("**/etcd-0/**/revoked.crl")).parent)
+    cluster.start_process("etcd-0")
+    wait_until(lambda: can_read_map(cluster, "etcd-0", "controller-1"), "the emptied member")
+    assert not can_read_map(cluster, "etcd-0", "controller-0")
+
+
+def test_etcd_refuses_only_superseded_certificate_of_controller(cluster):
+    certificates = cluster.directory / "certificates"
+    stolen = cluster.directory / "stolen"
+    shutil.copytree(certificates / "controller-0", stolen)
+    cluster.run("certificates", "renew", "controller-0")
+    cluster.run("certificates", "revoke", "controller-0", "--superseded", "--force")
+    connection = connect_to_etcd(cluster, "etcd-0", stolen)
+    wait_until(lambda: not is_served(connection), "the refusal of the former certificate")
+    wait_until(lambda: can_read_map(cluster, "etcd-0", "controller-0"), "the new certificate")

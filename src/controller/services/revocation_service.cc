@@ -46,10 +46,11 @@ Result<void> validate_request(const RevokeCertificatesRequest& request) {
                         serial);
     }
     if (role == kEtcdRole) {
-      return make_error(ErrorCode::invalid_argument,
-                        "etcd does not check revocations, so the certificate of name={} ends only "
-                        "with `evac certificates rotate`",
-                        name);
+      return make_error(
+          ErrorCode::invalid_argument,
+          "etcd does not check revocations of its members, so the certificate of name={} ends only "
+          "with `evac certificates rotate`",
+          name);
     }
   }
   return {};

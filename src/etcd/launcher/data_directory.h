@@ -13,6 +13,8 @@ class DataDirectory {
   /// Creates the directory if it is missing, and sets its mode to 0700.
   static Result<DataDirectory> lock_directory(const std::filesystem::path& path);
 
+  int get_lock_descriptor() const { return lock_.get(); }
+
   /// Deletes etcd's files. After a crash they are either complete or gone.
   Result<void> discard_data() const;
 

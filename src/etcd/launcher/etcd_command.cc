@@ -14,6 +14,7 @@
 #include <sstream>
 
 #include "base/file_descriptor.h"
+#include "etcd/launcher/revocation_process.h"
 #include "net/network.h"
 
 namespace evac {
@@ -155,6 +156,9 @@ Result<void> append_tls_arguments(const EtcdMemberOptions& options,
     arguments.push_back(prefix + "trusted-ca-file=" + files.authority_certificate.string());
     arguments.push_back(prefix + "cert-file=" + files.certificate.string());
     arguments.push_back(prefix + "key-file=" + files.private_key.string());
+  }
+  for (const std::string flag : {"--client-crl-file=", "--peer-crl-file="}) {
+    arguments.push_back(flag + get_revocation_list_path(options).string());
   }
   // The source address of a host with several interfaces can differ from its advertised one.
   // etcd 3.6 has both names of the flag, and 3.7 has no experimental flags.

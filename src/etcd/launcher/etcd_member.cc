@@ -1,6 +1,7 @@
 #include "etcd/launcher/etcd_member.h"
 
 #include "etcd/launcher/etcd_command.h"
+#include "etcd/launcher/revocation_process.h"
 #include "etcd/launcher/start_guard.h"
 #include "net/tcp.h"
 #include "net/tls/tls.h"
@@ -12,6 +13,7 @@ namespace {
 Result<void> launch_member(const EtcdMemberOptions& raw_options) {
   const EtcdMemberOptions options = EVAC_TRY(normalize_options(raw_options));
   const DataDirectory directory = EVAC_TRY(DataDirectory::lock_directory(options.data_directory));
+  if (options.tls) EVAC_TRY(start_revocation_process(options, directory));
   TcpNetwork tcp;
   std::optional<TlsNetwork> tls;
   if (options.tls) {

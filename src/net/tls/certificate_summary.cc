@@ -7,14 +7,19 @@
 
 namespace evac {
 
-CertificateSummary summarize_certificate(const X509& certificate) {
-  const OpensslPointer<BIGNUM, BN_free> number(
-      ASN1_INTEGER_to_BN(X509_get0_serialNumber(&certificate), nullptr));
+std::string format_serial(const ASN1_INTEGER& serial) {
+  const OpensslPointer<BIGNUM, BN_free> number(ASN1_INTEGER_to_BN(&serial, nullptr));
   char* const digits = BN_bn2hex(number.get());
   EVAC_CHECK(digits != nullptr);
-  PeerIdentity identity = read_identity(certificate);
-  CertificateSummary summary{digits, std::move(identity.role), std::move(identity.name)};
+  std::string text = digits;
   OPENSSL_free(digits);
+  return text;
+}
+
+CertificateSummary summarize_certificate(const X509& certificate) {
+  PeerIdentity identity = read_identity(certificate);
+  CertificateSummary summary{format_serial(*X509_get0_serialNumber(&certificate)),
+                             std::move(identity.role), std::move(identity.name)};
 
   // A WallTime overflows in the year 2262, and a certificate can last until the year 9999.
   constexpr time_t kMaximumSeconds = Duration::max() / 1s;

@@ -4,7 +4,8 @@
 
 #include "base/time.h"
 
-struct x509_st;  // NOLINT(readability-identifier-naming): declared by OpenSSL.
+struct asn1_string_st;  // NOLINT(readability-identifier-naming): declared by OpenSSL.
+struct x509_st;         // NOLINT(readability-identifier-naming): declared by OpenSSL.
 
 namespace evac {
 
@@ -18,6 +19,7 @@ struct CertificateSummary {
   WallTime expiry_time;
 };
 
+std::string format_serial(const asn1_string_st& serial);
 CertificateSummary summarize_certificate(const x509_st& certificate);
 
 }  // namespace evac

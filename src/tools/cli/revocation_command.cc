@@ -49,6 +49,15 @@ Result<void> list_certificates(Invocation& invocation, ClusterSession& session) 
   return {};
 }
 
+/// Includes a controller's certificate toward etcd.
+Result<std::vector<CertificateSummary>> read_certificates(const std::filesystem::path& path) {
+  std::vector<CertificateSummary> certificates;
+  for (const std::filesystem::path& element : list_certificate_paths(path)) {
+    certificates.push_back(EVAC_TRY(read_certificate(element)).summary);
+  }
+  return certificates;
+}
+
 Result<std::vector<CertificateSummary>> select_certificates(Invocation& invocation,
                                                             const RevokeOptions& options) {
   if (options.name.empty() == options.certificate_path.empty() ||
@@ -56,17 +65,16 @@ Result<std::vector<CertificateSummary>> select_certificates(Invocation& invocati
     return invocation.make_usage_error(
         "pass either NAME, optionally with --superseded, or --certificate");
   }
-  if (options.name.empty())
-    return std::vector{EVAC_TRY(read_certificate(options.certificate_path)).summary};
+  if (options.name.empty()) return read_certificates(options.certificate_path);
   const auto directory = EVAC_TRY(select_certificate_directory(invocation, options.directory));
   auto certificates = EVAC_TRY(list_issued_certificates(directory, options.name));
-  std::string kept_serial;
+  std::vector<CertificateSummary> kept;
   if (options.keeps_current) {
     const auto path = get_credential_files(directory / options.name).certificate;
-    kept_serial = EVAC_TRY(read_certificate(path)).summary.serial;
+    kept = EVAC_TRY(read_certificates(path));
   }
   std::erase_if(certificates, [&](const CertificateSummary& certificate) {
-    return certificate.serial == kept_serial;
+    return std::ranges::count(kept, certificate.serial, &CertificateSummary::serial) > 0;
   });
   if (!certificates.empty()) return certificates;
   return make_error(ErrorCode::not_found, "{} records no {}certificate with name={}",
@@ -108,7 +116,11 @@ Result<void> revoke_certificates(Invocation& invocation, ClusterSession& session
                                 fmt::join(unconfirmed_names, " ")));
   }
   if (certificates.front().role == kControllerRole) {
-    lines.emplace_back("Its credentials for etcd stay valid until `evac certificates rotate`");
+    lines.emplace_back(
+        certificates.size() > 1
+            ? "Each etcd member that reaches the map refuses it within a second, without confirming"
+            : "Its certificate for etcd was not found, and stays valid until `evac certificates "
+              "rotate`");
   }
   print_result(invocation, document, fmt::to_string(fmt::join(lines, "\n")));
   const auto directory = select_certificate_directory(invocation, options.directory);

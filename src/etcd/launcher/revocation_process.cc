@@ -1,0 +1,174 @@
+#include "etcd/launcher/revocation_process.h"
+
+#include <netinet/in.h>
+#include <sys/prctl.h>
+#include <sys/socket.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <csignal>
+
+#include "base/log.h"
+#include "config/text_file.h"
+#include "etcd/client/key_space.h"
+#include "map/map_keys.h"
+#include "net/tcp.h"
+#include "net/tls/revocation_list.h"
+#include "net/tls/tls.h"
+#include "protocol/access.h"
+#include "protocol/certificate_messages.h"
+#include "runtime/task_scope.h"
+
+namespace evac {
+namespace {
+
+using Serials = std::set<std::string>;
+
+constexpr size_t kMaximumListSize = 16 * kMiB;
+constexpr Duration kRequestTimeout = 4s;
+
+Result<void> store_list(const EtcdMemberOptions& options, const Serials& serials) {
+  return write_text_file(get_revocation_list_path(options),
+                         EVAC_TRY(encode_revocation_list(serials, *options.tls)));
+}
+
+Result<Serials> load_list(const EtcdMemberOptions& options) {
+  const std::filesystem::path path = get_revocation_list_path(options);
+  if (std::error_code error; !std::filesystem::exists(path, error) && !error) {
+    EVAC_TRY(store_list(options, {}));
+  }
+  Result<Serials> serials =
+      decode_revocation_list(EVAC_TRY(read_text_file(path, kMaximumListSize)));
+  if (serials) return serials;
+  return make_error(ErrorCode::invalid_argument,
+                    "path={} is damaged ({}); delete it, and it is rebuilt from the map",
+                    path.string(), serials.error().message);
+}
+
+/// The read is serializable, so that a member without a quorum answers too.
+Task<Result<Serials>> fetch_controller_serials(HttpClient& member) {
+  const std::string start = fmt::format("{}{}", kMapKeyPrefix, kRevocationPrefix);
+  std::string end = start;
+  ++end.back();
+  const HttpRequest request{"/v3/kv/range",
+                            fmt::format(R"({{"key":"{}","range_end":"{}","serializable":true}})",
+                                        encode_base64(start), encode_base64(end))};
+  const Json response =
+      EVAC_CO_TRY(co_await run_with_timeout(kRequestTimeout, call_gateway(member, request)));
+  Serials serials;
+  for (const Json& message : get_array(response, "kvs")) {
+    const auto certificate =
+        decode_record<CertificateSummary>(EVAC_CO_TRY(get_bytes(message, "value")));
+    if (certificate && certificate->role == kControllerRole) serials.insert(certificate->serial);
+  }
+  co_return serials;
+}
+
+/// Returns 0 for anything but a connected TCP socket.
+uint16_t get_local_port(int socket) {
+  static_assert(offsetof(sockaddr_in, sin_port) == offsetof(sockaddr_in6, sin6_port));
+  sockaddr_in6 address{};
+  auto* generic = reinterpret_cast<sockaddr*>(&address);
+  socklen_t size = sizeof address;
+  const bool is_connected = ::getpeername(socket, generic, &size) == 0 &&
+                            (address.sin6_family == AF_INET || address.sin6_family == AF_INET6) &&
+                            ::getsockname(socket, generic, &size) == 0;
+  return is_connected ? ntohs(address.sin6_port) : 0;
+}
+
+/// etcd checks a certificate only in the handshake, and has no request that closes connections.
+/// Its peers and the other controllers reconnect.
+Result<void> close_accepted_connections(const EtcdMemberOptions& options) {
+  const std::set<uint16_t> ports = {EVAC_TRY(parse_address(options.listen_client_address)).port,
+                                    EVAC_TRY(parse_address(options.listen_peer_address)).port};
+  const FileDescriptor member(static_cast<int>(::syscall(SYS_pidfd_open, ::getppid(), 0)));
+  if (!member.is_valid()) return make_system_error(ErrorCode::io_error, "pidfd_open", errno);
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(fmt::format("/proc/{}/fd", ::getppid()), error);
+       entry != std::filesystem::directory_iterator(); entry.increment(error)) {
+    const FileDescriptor socket(static_cast<int>(
+        ::syscall(SYS_pidfd_getfd, member.get(), std::stoi(entry->path().filename()), 0)));
+    if (!socket.is_valid() && errno != EBADF) {
+      return make_system_error(ErrorCode::io_error, "pidfd_getfd", errno);
+    }
+    if (ports.contains(get_local_port(socket.get()))) ::shutdown(socket.get(), SHUT_RDWR);
+  }
+  if (!error) return {};
+  return make_system_error(ErrorCode::io_error, "cannot list etcd's descriptors", error.value());
+}
+
+class RevocationEnforcer {
+ public:
+  RevocationEnforcer(Network& network, const EtcdMemberOptions& options, Serials serials)
+      : network_(network), options_(options), enforced_(std::move(serials)) {}
+
+  /// Asks all members, because this one may be empty, or may not have started yet.
+  Task<void> poll_members() {
+    TaskScope pollers;
+    for (const EtcdMemberAddresses& member : options_.members) {
+      pollers.spawn(poll_member(member.client_address));
+    }
+    co_await Signal().wait();
+  }
+
+ private:
+  Task<void> poll_member(std::string address) {
+    HttpClient member(network_, std::move(address));
+    for (;; co_await sleep_for(kRevocationPollInterval)) {
+      const Result<Serials> serials = co_await fetch_controller_serials(member);
+      if (!serials || std::ranges::includes(enforced_, *serials)) continue;
+      known_.insert(serials->begin(), serials->end());
+      const Result<void> enforced = enforce_serials();
+      if (enforced || std::exchange(last_error_, enforced.error().message) == last_error_) continue;
+      log_message(LogLevel::error, "etcd may still serve a revoked controller: cause={}",
+                  last_error_);
+    }
+  }
+
+  Result<void> enforce_serials() {
+    if (stored_ != known_) EVAC_TRY(store_list(options_, known_));
+    stored_ = known_;
+    EVAC_TRY(close_accepted_connections(options_));
+    enforced_ = known_;
+    log_message(LogLevel::info, "etcd refuses revoked certificates: serial_count={}",
+                enforced_.size());
+    return {};
+  }
+
+  Network& network_;
+  const EtcdMemberOptions& options_;
+  Serials enforced_;
+  Serials stored_ = enforced_;
+  Serials known_ = enforced_;
+  std::string last_error_;
+};
+
+}  // namespace
+
+std::filesystem::path get_revocation_list_path(const EtcdMemberOptions& options) {
+  return options.data_directory / "revoked.crl";
+}
+
+Result<void> start_revocation_process(const EtcdMemberOptions& options,
+                                      const DataDirectory& directory) {
+  const Serials serials = EVAC_TRY(load_list(options));
+  const TlsContext context = EVAC_TRY(TlsContext::load_files(*options.tls));
+  const pid_t parent = ::getpid();
+  const pid_t child = ::fork();
+  if (child < 0) return make_system_error(ErrorCode::io_error, "cannot fork", errno);
+  if (child > 0) {
+    // Only a kernel with Yama needs this permission for pidfd_getfd; others return EINVAL.
+    ::prctl(PR_SET_PTRACER, child);
+    return {};
+  }
+  ::prctl(PR_SET_PDEATHSIG, SIGKILL);
+  if (::getppid() != parent) std::_Exit(EXIT_SUCCESS);
+  ::close(directory.get_lock_descriptor());
+  TcpNetwork tcp;
+  TlsNetwork tls(tcp, context, std::vector<std::string>{kEtcdRole});
+  RevocationEnforcer enforcer(tls, options, serials);
+  EventLoop().run(enforcer.poll_members());
+  std::_Exit(EXIT_FAILURE);
+}
+
+}  // namespace evac

@@ -1,0 +1,17 @@
+#pragma once
+
+#include "etcd/launcher/data_directory.h"
+#include "etcd/launcher/etcd_member.h"
+
+namespace evac {
+
+/// The file that etcd compares with the peer's certificate in every handshake.
+std::filesystem::path get_revocation_list_path(const EtcdMemberOptions& options);
+
+/// Creates that file if it is missing, and forks a process that ends with this one. That process
+/// adds the map's revocations of controllers to the file, and then closes the connections that
+/// etcd has accepted. `options` are normalized and have TLS.
+Result<void> start_revocation_process(const EtcdMemberOptions& options,
+                                      const DataDirectory& directory);
+
+}  // namespace evac
