@@ -95,6 +95,8 @@ struct JournalPageHeader {
   Revision map_revision = Revision::none;
   /// The position within the half. Format 1 does not store it.
   uint32_t page_index = 0;
+  /// The commit has written an end marker after its last page, unless that is the last of the half.
+  bool has_end_marker = false;
 };
 
 struct JournalHalf {
@@ -123,6 +125,7 @@ struct PageRepair {
 struct JournalTail {
   void start_other_half() {
     older_half = std::exchange(half, {half.index ^ 1U});
+    older_end_index = page_index;
     page_index = 0;
     snapshot_cursor = SnapshotCursor{};
   }
@@ -138,6 +141,8 @@ struct JournalTail {
   uint32_t snapshot_page_count = 0;
   /// Set until the first page of the other half is erased.
   std::optional<JournalHalf> older_half;
+  /// The position of the end marker in `older_half`, until it is erased.
+  std::optional<uint32_t> older_end_index;
   std::vector<PageRepair> repairs;
 };
 

@@ -54,6 +54,11 @@ Buffer build_journal_page(Uuid uuid, const JournalPageHeader& header,
                     start + encode_value(contents.record_count) + contents.records);
 }
 
+Buffer build_end_marker(Uuid uuid, uint64_t sequence, uint32_t previous_checksum) {
+  return build_page(PageType::end_marker, uuid,
+                    encode_value(sequence) + encode_value(previous_checksum));
+}
+
 Result<void> StoredPage::visit_records(
     const std::function<Result<void>(const JournalRecord&)>& visit) const {
   Decoder decoder(payload);

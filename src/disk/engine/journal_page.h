@@ -26,6 +26,10 @@ struct PageContents {
 
 Buffer build_journal_page(Uuid uuid, const JournalPageHeader& header, const PageContents& contents);
 
+/// Returns the page that proves that no page with `sequence` has been committed after the one with
+/// `previous_checksum`. The next commit overwrites it.
+Buffer build_end_marker(Uuid uuid, uint64_t sequence, uint32_t previous_checksum);
+
 /// A valid journal page of either format.
 struct StoredPage {
   /// Calls `visit` for each record. Skips the optional records that this version does not know.

@@ -27,6 +27,10 @@ struct ChunkRead {
 
 /// One copy of a journal page.
 struct PageCopy {
+  bool has_bytes(const Buffer& expected) const {
+    return to_text(bytes.get_span()) == to_text(expected.get_span());
+  }
+
   uint64_t offset = 0;
   /// Empty if the copy is unreadable.
   Buffer bytes;
@@ -69,6 +73,10 @@ class JournalReader {
   Task<Result<std::optional<StoredPage>>> read_next_page();
   bool continues_journal(const std::optional<StoredPage>& page) const;
   Result<void> apply_page(const StoredPage& page);
+  /// Tells the end of the journal from a destroyed last commit, and restores its end markers.
+  Task<Result<void>> verify_end_marker();
+  /// True if the last commit cannot have been acknowledged, because it has not reached both copies.
+  Task<Result<bool>> is_last_commit_unfinished();
   /// A crash can come between the two copies of a commit.
   Task<Result<void>> verify_last_commit();
   Task<Result<void>> check_for_later_commits(JournalHalf half, uint32_t first_page_index);
@@ -78,6 +86,8 @@ class JournalReader {
   const Layout& layout_;
   JournalState state_;
   std::vector<StoredPage> last_commit_pages_;
+  /// The last commit began at the position of an end marker.
+  bool has_replaced_end_marker_ = false;
   ReadFault read_fault_ = ReadFault::stable;
 };
 
@@ -110,6 +120,7 @@ Task<Result<JournalState>> JournalReader::replay() {
   EVAC_CO_TRY(co_await check_for_later_commits(state_.tail.half, state_.tail.page_index));
   EVAC_CO_TRY(co_await check_for_later_commits({state_.tail.half.index ^ 1U}, 0));
   if (older) state_.tail.older_half = older->half;
+  EVAC_CO_TRY(co_await verify_end_marker());
   EVAC_CO_TRY(co_await verify_last_commit());
   co_return std::move(state_);
 }
@@ -136,7 +147,8 @@ Task<Result<std::vector<Buffer>>> JournalReader::read_chunk(JournalHalf half, ui
 Task<Result<PageCopy>> JournalReader::read_copy(JournalHalf half, uint32_t page_index,
                                                 uint32_t copy) {
   const auto is_valid = [&](const Buffer& page) {
-    return is_all_zero(page) || parse_journal_page(layout_.uuid, page);
+    return is_all_zero(page) || parse_journal_page(layout_.uuid, page) ||
+           get_page_payload(page, PageType::end_marker, layout_.uuid);
   };
   const uint64_t offset = get_copy_offset(layout_, half, page_index, copy);
   const Buffer bytes = EVAC_CO_TRY(accept_media_error(
@@ -188,6 +200,7 @@ Task<Result<void>> JournalReader::replay_both_halves(FirstPage older, FirstPage 
       state_.tail.previous_checksum != newer.header.previous_checksum) {
     co_return make_damage_error();
   }
+  state_.tail.older_end_index = state_.tail.page_index;
   co_return co_await replay_half(newer);
 }
 
@@ -266,6 +279,8 @@ bool JournalReader::continues_journal(const std::optional<StoredPage>& page) con
 Result<void> JournalReader::apply_page(const StoredPage& page) {
   EVAC_TRY(state_.apply_records(layout_, page));
   if (page.header.sequence == page.header.commit_sequence || state_.tail.page_index == 0) {
+    has_replaced_end_marker_ =
+        state_.tail.page_index != 0 && last_commit_pages_.back().header.has_end_marker;
     last_commit_pages_.clear();
   }
   last_commit_pages_.push_back(page);
@@ -277,14 +292,52 @@ Result<void> JournalReader::apply_page(const StoredPage& page) {
   return {};
 }
 
+Task<Result<void>> JournalReader::verify_end_marker() {
+  JournalTail& tail = state_.tail;
+  if (tail.page_index == 0 || tail.page_index == layout_.half_page_count ||
+      !last_commit_pages_.back().header.has_end_marker) {
+    co_return {};
+  }
+  const Buffer end_marker = build_end_marker(layout_.uuid, tail.sequence, tail.previous_checksum);
+  std::vector<PageRepair> repairs;
+  for (uint32_t copy = 0; copy < kJournalCopyCount; ++copy) {
+    const PageCopy stored = EVAC_CO_TRY(co_await read_copy(tail.half, tail.page_index, copy));
+    if (!stored.has_bytes(end_marker)) repairs.push_back({stored.offset, end_marker});
+  }
+  if (repairs.size() == kJournalCopyCount && !EVAC_CO_TRY(co_await is_last_commit_unfinished())) {
+    co_return make_damage_error();
+  }
+  // These come first, because the repair of an unfinished commit makes it look finished.
+  tail.repairs.insert(tail.repairs.begin(), repairs.begin(), repairs.end());
+  co_return {};
+}
+
+Task<Result<bool>> JournalReader::is_last_commit_unfinished() {
+  const StoredPage& first = last_commit_pages_.front();
+  const Buffer end_marker =
+      build_end_marker(layout_.uuid, first.header.sequence, first.header.previous_checksum);
+  for (uint32_t copy = 0; copy < kJournalCopyCount; ++copy) {
+    const PageCopy stored =
+        EVAC_CO_TRY(co_await read_copy(state_.tail.half, first.header.page_index, copy));
+    if (has_replaced_end_marker_ ? stored.has_bytes(end_marker) : !stored.has_bytes(first.bytes)) {
+      co_return true;
+    }
+  }
+  co_return false;
+}
+
 Task<Result<void>> JournalReader::verify_last_commit() {
   JournalTail& tail = state_.tail;
   auto page_index = static_cast<uint32_t>(tail.page_index - last_commit_pages_.size());
   for (const StoredPage& page : last_commit_pages_) {
     const PageCopy copy = EVAC_CO_TRY(co_await read_copy(tail.half, page_index++, 1));
-    if (!copy.page || copy.page->checksum != page.checksum) {
-      tail.repairs.push_back({copy.offset, page.bytes});
+    if (copy.page && copy.page->checksum == page.checksum) continue;
+    // A hung write of an earlier opening, through another path, has replaced one copy.
+    if (copy.page && copy.page->header.sequence == page.header.sequence &&
+        copy.page->header.previous_checksum == page.header.previous_checksum) {
+      co_return make_damage_error();
     }
+    tail.repairs.push_back({copy.offset, page.bytes});
   }
   co_return {};
 }

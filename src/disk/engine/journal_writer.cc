@@ -113,7 +113,7 @@ Task<Result<void>> JournalWriter::wait_for_repairs() {
 }
 
 bool JournalWriter::is_rewriting() const {
-  return tail_.snapshot_cursor || !is_durable(snapshot_end_position_) || is_rewrite_requested_ ||
+  return !is_snapshot_complete() || is_rewrite_requested_ ||
          (tail_.half.is_paired && layout_.format_version > 1);
 }
 
@@ -154,8 +154,8 @@ Task<void> JournalWriter::write_repairs(IoStream& stream) {
 Task<bool> JournalWriter::write_commit(IoStream& stream) {
   rotate_if_due();
   advance_snapshot();
-  const size_t page_count = std::min<size_t>(
-      {queue_.size(), kMaximumCommitPages, layout_.half_page_count - tail_.page_index});
+  const size_t page_count =
+      std::min<size_t>({queue_.size(), kMaximumCommitPages, get_page_limit() - tail_.page_index});
   if (page_count == 0) {
     log_message(LogLevel::error, "journal half is full before its snapshot ended: disk_uuid={}",
                 layout_.uuid);
@@ -171,6 +171,9 @@ Task<bool> JournalWriter::write_commit(IoStream& stream) {
     pages.insert(pages.end(), tail_.half.is_paired ? kJournalCopyCount : 1,
                  build_next_page(commit_sequence));
   }
+  if (!tail_.half.is_paired && tail_.page_index < layout_.half_page_count) {
+    pages.push_back(build_end_marker(layout_.uuid, tail_.sequence, tail_.previous_checksum));
+  }
   if (end_position >= scheduled_position_) commit_deadline_ = TimePoint::max();
   const std::optional<uint32_t> copy = co_await write_first_copy(stream, page_index, pages);
   if (!copy) co_return false;
@@ -180,6 +183,7 @@ Task<bool> JournalWriter::write_commit(IoStream& stream) {
     co_await write_pages(stream, get_copy_offset(layout_, tail_.half, page_index, *copy ^ 1U),
                          std::move(pages));
   }
+  co_await erase_older_end_marker(stream);
   durable_position_ = end_position;
   source_.complete_commit();
   written_pages_ = {tail_.half, tail_.sequence - tail_.page_index, tail_.page_index};
@@ -216,9 +220,22 @@ Task<std::optional<uint32_t>> JournalWriter::write_first_copy(IoStream& stream, 
   co_return copy;
 }
 
+/// Otherwise the journal would seem to end in the older half if the newer one were destroyed.
+Task<void> JournalWriter::erase_older_end_marker(IoStream& stream) {
+  const std::optional<uint32_t> end_index = std::exchange(tail_.older_end_index, {});
+  if (!end_index || *end_index == layout_.half_page_count || tail_.older_half.value().is_paired) {
+    co_return;
+  }
+  for (uint32_t copy = 0; copy < kJournalCopyCount; ++copy) {
+    co_await stream.acquire();
+    co_await write_pages(stream, get_copy_offset(layout_, *tail_.older_half, *end_index, copy),
+                         {get_zero_block().slice(0, kPageSize)});
+  }
+}
+
 /// Otherwise the older half would pass for the journal if the newer one were destroyed.
 void JournalWriter::erase_older_half() {
-  if (!tail_.older_half || tail_.snapshot_cursor || !is_durable(snapshot_end_position_)) return;
+  if (!tail_.older_half || !is_snapshot_complete()) return;
   for (uint32_t copy = 0; copy < kJournalCopyCount; ++copy) {
     repair_page({get_copy_offset(layout_, *tail_.older_half, 0, copy),
                  get_zero_block().slice(0, kPageSize)});
@@ -226,13 +243,18 @@ void JournalWriter::erase_older_half() {
   tail_.older_half.reset();
 }
 
+uint32_t JournalWriter::get_page_limit() const {
+  // Only a snapshot, which cannot continue in the other half, may take the end marker's page.
+  return layout_.half_page_count - (is_snapshot_complete() && !tail_.half.is_paired ? 1 : 0);
+}
+
 void JournalWriter::rotate_if_due() {
-  if (tail_.snapshot_cursor || !is_durable(snapshot_end_position_)) return;
+  if (!is_snapshot_complete()) return;
   // The second limit applies once the index has shrunk.
   const uint64_t useful_pages = std::min(uint64_t{tail_.snapshot_page_count} * 5 / 4,
                                          2 * source_.get_snapshot_size() / kRecordCapacity);
   const uint64_t page_limit =
-      std::min<uint64_t>(std::max(useful_pages, kMinimumRotationPages), layout_.half_page_count);
+      std::min<uint64_t>(std::max(useful_pages, kMinimumRotationPages), get_page_limit());
   if (tail_.page_index < page_limit && !is_rewriting()) return;
   is_rewrite_requested_ = false;
   tail_.start_other_half();
@@ -256,10 +278,11 @@ void JournalWriter::advance_snapshot() {
 }
 
 Buffer JournalWriter::build_next_page(uint64_t commit_sequence) {
-  Buffer page = build_journal_page(layout_.uuid,
-                                   {tail_.sequence, commit_sequence, tail_.previous_checksum,
-                                    session_id_, tail_.map_revision, tail_.page_index},
-                                   queue_.front());
+  Buffer page =
+      build_journal_page(layout_.uuid,
+                         {tail_.sequence, commit_sequence, tail_.previous_checksum, session_id_,
+                          tail_.map_revision, tail_.page_index, !tail_.half.is_paired},
+                         queue_.front());
   queued_size_ -= queue_.front().records.size();
   queue_.pop_front();
   ++tail_.page_index;
@@ -269,10 +292,12 @@ Buffer JournalWriter::build_next_page(uint64_t commit_sequence) {
 }
 
 Task<Result<void>> initialize_journal(Device& device, const Layout& layout) {
-  const Buffer page = build_journal_page(layout.uuid, {}, {kFormatVersion});
+  const Buffer page = build_journal_page(layout.uuid, {.has_end_marker = true}, {kFormatVersion});
+  const Buffer end_marker = build_end_marker(layout.uuid, 1, get_page_prefix(page).checksum);
   for (uint32_t copy = 0; copy < kJournalCopyCount; ++copy) {
     for (uint32_t attempt = 1;; ++attempt) {
-      Result<void> result = co_await device.write(get_copy_offset(layout, {}, 0, copy), {page});
+      Result<void> result =
+          co_await device.write(get_copy_offset(layout, {}, 0, copy), {page, end_marker});
       if (result) break;
       if (attempt == kMaximumAttempts || result.error().code != ErrorCode::io_error)
         co_return result;

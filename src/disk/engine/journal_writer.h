@@ -95,8 +95,14 @@ class JournalWriter {
   /// Returns the copy that was written, or nothing if the device has died.
   Task<std::optional<uint32_t>> write_first_copy(IoStream& stream, uint32_t page_index,
                                                  const std::vector<Buffer>& pages);
+  /// Returns the index below which the pages of the next commit must lie.
+  uint32_t get_page_limit() const;
+  bool is_snapshot_complete() const {
+    return !tail_.snapshot_cursor && is_durable(snapshot_end_position_);
+  }
   void rotate_if_due();
   void advance_snapshot();
+  Task<void> erase_older_end_marker(IoStream& stream);
   void erase_older_half();
   Buffer build_next_page(uint64_t commit_sequence);
   Result<void> check_progress() const;

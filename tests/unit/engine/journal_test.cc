@@ -79,6 +79,61 @@ TEST_F(JournalTest, FailsReadOfWriteThatIsDamagedDirectlyAfterItsAcknowledgement
   EXPECT_EQ(store->get_block_info(extent_, 5).version.minor, 2);
 }
 
+TEST_F(JournalTest, SalvagesWriteIfBothCopiesOfLastCommitAreDestroyed) {
+  // The loop includes the first commit of the disk, and the first and last one of each half.
+  for (counter_ = 1; counter_ < 2 * layout_.half_page_count + 5; ++counter_) {
+    SCOPED_TRACE(fmt::format("counter={}", counter_));
+    const MemoryDisk previous_image = *disk;
+    ASSERT_TRUE(write(extent_, make_data_block(0, counter_)));
+    const MemoryDisk image = *disk;
+    store.reset();
+    for (const auto& [index, page] : image.pages) {
+      const auto previous = previous_image.pages.find(index);
+      if (index < get_page_index(2, 0, 0) &&
+          (previous == previous_image.pages.end() ||
+           !std::ranges::equal(previous->second.get_span(), page.get_span()))) {
+        disk->pages.erase(index);
+      }
+    }
+    ASSERT_TRUE(reopen());
+    ASSERT_EQ(store->get_block_info(extent_, 0).version.minor, counter_);
+    ASSERT_TRUE(store->is_salvaged());
+    store.reset();
+    *disk = image;
+    ASSERT_TRUE(reopen());
+  }
+}
+
+TEST_F(JournalTest, RestoresEndMarkersAfterCommitThatLacksThem) {
+  commit_pages(1);
+  const Buffer end_marker = disk->pages.at(get_page_index(0, 2, 1));
+  commit_pages(1);
+  store.reset();
+  // A power loss has ended the first copy's write before its end marker.
+  disk->pages[get_page_index(0, 2, 1)] = end_marker;
+  for (const uint32_t copy : {0, 1}) disk->pages.erase(get_page_index(0, 3, copy));
+  for (int count = 0; count < 2; ++count) {
+    expect_complete_journal();
+    runtime.run_for(1s);
+  }
+}
+
+TEST_F(JournalTest, SalvagesWriteIfLateCommitOfEarlierOpeningReplacesItsFirstCopy) {
+  const MemoryDisk first_image = *disk;
+  ASSERT_TRUE(write(extent_, make_zero_block(1, 1)));
+  const MemoryDisk late_image = *disk;
+  store.reset();
+  *disk = first_image;
+  ASSERT_TRUE(reopen());
+  ASSERT_TRUE(write(extent_, make_data_block(0, 2)));
+  for (const uint64_t index : {get_page_index(0, 1, 0), get_page_index(0, 2, 0)}) {
+    disk->pages[index] = late_image.pages.at(index);
+  }
+  ASSERT_TRUE(reopen());
+  EXPECT_EQ(store->get_block_info(extent_, 0).version.minor, 2);
+  EXPECT_TRUE(store->is_salvaged());
+}
+
 TEST_F(JournalTest, WritesNothingWhileIdle) {
   for (const Block& block : make_data_blocks(0, 3, 1)) ASSERT_TRUE(write(extent_, block));
   runtime.run_for(1s);
