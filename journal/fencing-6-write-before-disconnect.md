@@ -1,18 +1,40 @@
-# Open: a write before DISC is dropped after a sibling's earlier write (fencing-6)
+# A write before DISC was dropped after a sibling's earlier write (fencing-6)
 
 **Found by** an independent tester (a model) of fencing and write order.
 
-**How it showed.** A client wrote a block on one connection. Later it sent a write of that block and `DISC` on another,
+**How it showed.** A client wrote a block on connection A. Later it sent a write of that block and `DISC` on connection B,
 and closed the socket without awaiting the reply. The unacknowledged write was dropped in 12 of 20 trials.
 
-**Cause.** The fix of history-5 needs proof that the socket was open after the sibling's write, and a closed socket gives
-none. The gateway receives the same bytes at the same times if the write was sent first and TCP had to retransmit it.
-Executing it then would replace acknowledged data, which is worse.
+**Cause.** The fix of history-5 needs proof that B was open after A's write. It sought that proof only once B's write had
+arrived, when a closed socket gives none.
+
+**Fix.** TCP's acknowledgement of any reply on B counts as proof for all earlier writes of its siblings. So the write
+completes if B has received anything since A's write. Otherwise it is dropped, and the client's next `FLUSH` on each other
+connection to the gateway gets `EIO`, once. That is the only channel left: a socket that can still receive a reply also
+acknowledges a probe, and its write completes.
+
+**Proof that the remaining case has no fix.** B has no request outstanding. Compare two histories:
+
+1. A's write is acknowledged. The client sends a write and `DISC` on B, and closes it.
+2. The client sends the same on B and closes it, but the network loses those segments. A's write is sent and
+   acknowledged. TCP retransmits B's segments.
+
+The write must take effect in 1, and must not in 2. Unless the gateway sends something on B, it receives the same bytes at
+the same times; a retransmission also has a new TCP timestamp. Both sockets answer keepalive probes. Only data gets
+different answers, and it has to be sent before A's acknowledgement, after which B can be closed in both histories. But NBD
+lets a server send only replies, and only six bytes are common to all. Each write of A needs a new byte, since B can be
+closed after any of them. So from the seventh write on, the gateway must act alike in both histories. It keeps the
+acknowledged data.
 
 **Rejected.**
-- Any later TCP acknowledgement as proof: a closed socket with unsent data also acknowledges.
-- Probing idle siblings in advance: only six bytes are available until the next reply, so the seventh write of a sibling
-  brings the case back. A client that then disconnects also receives a truncated reply.
+- Spending the six bytes on an idle connection. Closing a socket with unread data discards its unsent output, so the probe
+  itself would lose requests before `DISC`.
 - `IdlePeerCheck` in advance: it needs 2 s, so it misses the reported case, and it would expose every connection to its weaker proof.
+- Closing B before A's write is acknowledged breaks multi-conn.
 
-**Test.** `test_write_before_disconnect_follows_an_earlier_write_of_a_sibling`, expected to fail.
+**Cost.** In history 2 the `FLUSH` fails although nothing is lost, and one that precedes B's `DISC` reports nothing. A reply
+that follows a sibling's write takes four more system calls; CPU not measured. No format changes.
+
+**Tests.** `ConnectionOrderTest`, `test_write_before_disconnect_completes_after_a_later_reply` and
+`test_write_dropped_before_disconnect_fails_the_next_flush_of_its_client`. The remaining case is
+`test_write_before_disconnect_follows_an_earlier_write_of_a_sibling`, expected to fail.

@@ -62,6 +62,8 @@ class Volume {
   virtual Task<Result<void>> write(uint64_t offset, Buffer data) = 0;
   /// Like a write of zeros, but whole blocks release their space. Also implements trim.
   virtual Task<Result<void>> write_zeroes(uint64_t offset, uint64_t length) = 0;
+  /// Does what the first write needs, including all calls of `WriteGate::probe_peer`.
+  virtual Task<Result<void>> acquire_writer() { return write_zeroes(0, 0); }
   /// Describes a non-empty prefix of the range.
   virtual Task<Result<std::vector<AllocationRange>>> get_allocation(uint64_t offset,
                                                                     uint64_t length) = 0;

@@ -158,7 +158,7 @@ class Server::Worker {
     if (volume.is_read_only()) return std::make_unique<WriteOrder>();
     auto& group = write_groups_[{name, volume.is_shared() ? ClientIdentity() : client}];
     if (!group) group = std::make_shared<WriteOrder::Group>();
-    return std::make_unique<WriteOrder>(group, volume.is_shared());
+    return std::make_unique<WriteOrder>(group, client);
   }
 
   /// Returns nothing if the handshake must continue on the thread of the requested export.

@@ -3,7 +3,6 @@
 #include <deque>
 
 #include "base/log.h"
-#include "nbd/idle_peer_check.h"
 #include "nbd/request_validation.h"
 #include "net/stream_reader.h"
 #include "net/stream_writer.h"
@@ -20,12 +19,8 @@ constexpr Duration kFinalReplyTimeout = 30s;
 /// How long a peer that has not shut down is read after a reply has failed.
 constexpr Duration kFinalInputTimeout = 1s;
 constexpr Duration kFailureLogInterval = 1s;
-constexpr Duration kMinimumProbePollInterval = 20us;
-constexpr Duration kMaximumProbePollInterval = 5ms;
-/// Linux delays its acknowledgement of one small segment, but not of two.
-constexpr size_t kProbeSegmentCount = 2;
-/// All replies of a session can start with these bytes: the magic number, and then the flags of a
-/// final chunk or the high bytes of an error number.
+/// NBD has no ping, but all replies of a session can start with these bytes: the magic number, and
+/// then the flags of a final chunk or the high bytes of an error number.
 constexpr size_t kReplyPrefixSize = 6;
 
 /// The volume keeps the payload of a cancelled write, which counts for as long.
@@ -48,15 +43,20 @@ class Session {
       : volume_(volume),
         features_(features),
         has_peer_shut_down_(std::move(context.has_peer_shut_down)),
-        get_send_progress_(std::move(context.get_send_progress)),
-        get_receive_state_(std::move(context.get_receive_state)),
         write_order_(std::move(context.write_order)),
+        peer_probe_(write_order_->get_peer_probe()),
         memory_(std::make_shared<RequestMemory>(std::move(context.memory_budget))),
         reader_(stream),
         writer_(stream) {
     WriteGate gate{[this] { return hold_abandoned_write(); }};
-    if (get_send_progress_) gate.probe_peer = [this] { return probe_peer(/*is_for_writer=*/true); };
+    if (context.get_send_progress) {
+      gate.probe_peer = [this] { return peer_probe_.confirm_open(peer_probe_.create_mark()); };
+    }
     volume_.set_write_gate(std::move(gate));
+    peer_probe_.set_transport({std::move(context.get_send_progress),
+                               std::move(context.get_receive_state),
+                               [this] { return kReplyPrefixSize - sent_prefix_size_; },
+                               [this] { return try_send_prefix_byte(); }});
   }
 
   Task<Result<void>> run() {
@@ -83,7 +83,9 @@ class Session {
 
   Task<void> complete_requests() {
     co_await requests_.join();
-    if (is_disconnect_requested_) co_await volume_.close();
+    if (!is_disconnect_requested_) co_return;
+    write_order_->report_dropped_write();
+    co_await volume_.close();
   }
 
   Task<void> hold_abandoned_write() {
@@ -196,18 +198,18 @@ class Session {
       case Command::block_status:
         co_return send_allocation(request,
                                   co_await volume_.get_allocation(request.offset, request.length));
+      case Command::flush:
+        // Every acknowledged write is durable already.
+        co_return send_status(request, write_order_->take_reported_error());
       default:
-        // Flush and cache: every acknowledged write is durable, and the gateway caches nothing.
+        // The gateway caches nothing.
         co_return send_status(request, {});
     }
   }
 
   Task<void> serve_write(Request request, Task<Result<void>> write) {
-    send_status(request,
-                co_await write_order_->run_write(
-                    request.offset, request.length,
-                    [this] { return probe_peer(/*is_for_writer=*/false); }, std::move(write)));
-    has_answered_write_ = true;
+    send_status(request, co_await write_order_->run_write(volume_, request.offset, request.length,
+                                                          std::move(write)));
   }
 
   Task<Result<void>> write_payload(uint64_t offset, Buffer payload, RequestMemory::Permit memory) {
@@ -218,45 +220,18 @@ class Session {
     co_return result;
   }
 
-  /// A closed socket answers data with a reset, even while its FIN waits behind unsent requests.
-  /// NBD has no ping, so the data is the start of the next reply. Once all of that is sent,
-  /// keepalive probes have to suffice. All writes wait while the connection acquires its writer, so
-  /// no reply would free bytes for those probes, and the others leave them some.
-  Task<bool> probe_peer(bool is_for_writer) {
-    if (!get_send_progress_) co_return true;
-    const uint64_t written_bytes = get_send_progress_().written_bytes;
-    size_t segment_count = 0;
-    IdlePeerCheck idle_check(get_now());
-    for (Duration interval = kMinimumProbePollInterval;;
-         interval = std::min(2 * interval, kMaximumProbePollInterval)) {
-      const SendProgress progress = get_send_progress_();
-      if (progress.acknowledged_bytes > written_bytes) co_return true;
-      if (progress.is_closed) co_return false;
-      const size_t prefix_limit = is_for_writer || has_answered_write_ || volume_.is_shared()
-                                      ? kReplyPrefixSize
-                                      : kProbeSegmentCount;
-      if (segment_count == 0 && sent_prefix_size_ >= prefix_limit && get_receive_state_ &&
-          idle_check.record_sample(get_now(), get_receive_state_())) {
-        co_return true;
-      }
-      if (segment_count < kProbeSegmentCount && sent_prefix_size_ < prefix_limit &&
-          writer_.get_queued_bytes() == 0) {
-        ++segment_count;
-        send_prefix_byte();
-      }
-      co_await sleep_for(interval);
-    }
-  }
-
-  void send_prefix_byte() {
+  bool try_send_prefix_byte() {
+    if (writer_.get_queued_bytes() > 0) return false;
     const ChunkHeader chunk_header;
     const SimpleReply simple_reply;
     std::span<const std::byte> header = get_bytes(simple_reply);
     if (features_.has_structured_replies) header = get_bytes(chunk_header);
     writer_.append_copy(header.subspan(sent_prefix_size_++, 1));
+    return true;
   }
 
   void send_reply_header(std::span<const std::byte> header) {
+    peer_probe_.record_output_start();
     writer_.append_copy(header.subspan(std::exchange(sent_prefix_size_, 0)));
   }
 
@@ -331,9 +306,8 @@ class Session {
   Volume& volume_;
   SessionFeatures features_;
   std::function<bool()> has_peer_shut_down_;
-  std::function<SendProgress()> get_send_progress_;
-  std::function<ReceiveState()> get_receive_state_;
   std::unique_ptr<WriteOrder> write_order_;
+  PeerProbe& peer_probe_;
   bool is_disconnect_requested_ = false;
   bool has_input_ended_ = false;
   Signal input_ended_;
@@ -345,7 +319,6 @@ class Session {
   StreamWriter writer_;
   /// How much of the next reply the probes have sent.
   size_t sent_prefix_size_ = 0;
-  bool has_answered_write_ = false;
   TimePoint next_log_time_;
   std::optional<Result<void>> result_;
   Signal ended_;

@@ -8,14 +8,14 @@ constexpr size_t kMaximumRangeCount = 4096;
 
 }  // namespace
 
-WriteOrder::WriteOrder(std::shared_ptr<Group> group, bool is_volume_shared)
-    : group_(std::move(group)), is_volume_shared_(is_volume_shared) {
+WriteOrder::WriteOrder(std::shared_ptr<Group> group, ClientIdentity client)
+    : group_(std::move(group)), client_(std::move(client)) {
   group_->connections.push_back(*this);
 }
 
-Task<Result<void>> WriteOrder::run_write(uint64_t offset, uint64_t length, PeerProbe probe_peer,
+Task<Result<void>> WriteOrder::run_write(Volume& volume, uint64_t offset, uint64_t length,
                                          Task<Result<void>> write) {
-  const auto range = RangeSet::interval_type::right_open(offset, offset + length);
+  const auto range = Range::right_open(offset, offset + length);
   ActiveWrite active_write;
   active_write.range = range;
   active_write.sequence_number = ++group_->write_count;
@@ -24,24 +24,33 @@ Task<Result<void>> WriteOrder::run_write(uint64_t offset, uint64_t length, PeerP
   while (ActiveWrite* predecessor = find_predecessor(active_write)) {
     co_await predecessor->ended.wait();
   }
+  const PeerProbe::Mark foreign_mark = find_latest_foreign_write(range);
 
-  const bool is_unprobed = intersects(unprobed_ranges_, range);
-  const bool has_conflict = is_unprobed || intersects(probed_ranges_, range);
   // The first write, and each one to a shared volume, can follow a write through another gateway.
   // Their probes make the end of the connection visible to the write gate.
-  uint64_t probe_count = has_conflict ? started_probe_count_ : 1;
-  if (is_unprobed || is_volume_shared_) probe_count = started_probe_count_ + 1;
-  const bool was_peer_open = co_await complete_probes(probe_count, probe_peer);
-  if (has_conflict && !was_peer_open) {
-    co_return make_error(ErrorCode::unavailable,
-                         "write dropped: its connection is closed, and another has written to "
-                         "offset={} length={}",
-                         offset, length);
+  if (start_mark_ == 0 || volume.is_shared()) start_mark_ = peer_probe_.create_mark();
+  std::ignore = co_await peer_probe_.confirm_open(start_mark_);
+  // No write is answered until the acquisition ends, so no other probe may use up its prefix bytes.
+  EVAC_CO_TRY(co_await volume.acquire_writer());
+  if (!co_await peer_probe_.confirm_open(foreign_mark)) {
+    dropped_write_error_ = make_error(ErrorCode::unavailable,
+                                      "write dropped: its connection is closed, and another has "
+                                      "written to offset={} length={}",
+                                      offset, length);
+    co_return dropped_write_error_;
   }
   for (WriteOrder& connection : group_->connections) {
     if (&connection != this) connection.record_foreign_write(range);
   }
   co_return co_await write;
+}
+
+void WriteOrder::report_dropped_write() {
+  const Result<void> error = std::exchange(dropped_write_error_, {});
+  if (error) return;
+  for (WriteOrder& connection : group_->connections) {
+    if (&connection != this && connection.client_ == client_) connection.reported_error_ = error;
+  }
 }
 
 WriteOrder::ActiveWrite* WriteOrder::find_predecessor(const ActiveWrite& write) const {
@@ -55,29 +64,20 @@ WriteOrder::ActiveWrite* WriteOrder::find_predecessor(const ActiveWrite& write) 
   return nullptr;
 }
 
-Task<bool> WriteOrder::complete_probes(uint64_t probe_count, const PeerProbe& probe_peer) {
-  while (successful_probe_count_ < probe_count && !is_peer_closed_) {
-    if (started_probe_count_ > successful_probe_count_) {
-      co_await probe_ended_.wait();
-      continue;
-    }
-    ++started_probe_count_;
-    probed_ranges_.swap(unprobed_ranges_);
-    is_peer_closed_ = !co_await probe_peer();
-    if (!is_peer_closed_) {
-      ++successful_probe_count_;
-      probed_ranges_.clear();
-    }
-    probe_ended_.notify_all();
+void WriteOrder::record_foreign_write(Range range) {
+  const PeerProbe::Mark mark = peer_probe_.create_mark();
+  if (foreign_writes_.iterative_size() >= kMaximumRangeCount) {
+    foreign_writes_.add({hull(foreign_writes_), mark});
   }
-  co_return successful_probe_count_ >= probe_count;
+  foreign_writes_.add({range, mark});
 }
 
-void WriteOrder::record_foreign_write(RangeSet::interval_type range) {
-  unprobed_ranges_ += range;
-  if (unprobed_ranges_.iterative_size() > kMaximumRangeCount) {
-    unprobed_ranges_ += hull(unprobed_ranges_);
+PeerProbe::Mark WriteOrder::find_latest_foreign_write(Range range) const {
+  PeerProbe::Mark mark = 0;
+  for (auto [entry, end] = foreign_writes_.equal_range(range); entry != end; ++entry) {
+    mark = std::max(mark, entry->second);
   }
+  return mark;
 }
 
 }  // namespace evac::nbd

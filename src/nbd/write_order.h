@@ -1,11 +1,11 @@
 #pragma once
 
-#include <boost/icl/interval_set.hpp>
-#include <functional>
+#include <boost/icl/interval_map.hpp>
 #include <memory>
 
-#include "base/result.h"
-#include "runtime/signal.h"
+#include "client/volume.h"
+#include "nbd/peer_probe.h"
+#include "protocol/ownership_messages.h"
 
 namespace evac::nbd {
 
@@ -18,44 +18,48 @@ class WriteOrder : public ListHook {
     IntrusiveList<WriteOrder> connections;
     uint64_t write_count = 0;
   };
-  /// Returns true if the client still had the connection open at some time after the call.
-  using PeerProbe = std::function<Task<bool>()>;
 
   explicit WriteOrder(std::shared_ptr<Group> group = std::make_shared<Group>(),
-                      bool is_volume_shared = false);
+                      ClientIdentity client = {});
   WriteOrder(const WriteOrder&) = delete;
 
-  /// Runs `write` after the overlapping writes that other connections have begun. Fails instead if
-  /// the client can have closed this connection before it sent one of those. Precondition: no call
-  /// continues after another has been cancelled.
-  Task<Result<void>> run_write(uint64_t offset, uint64_t length, PeerProbe probe_peer,
+  PeerProbe& get_peer_probe() { return peer_probe_; }
+
+  /// Runs `write` to `volume` after the overlapping writes that other connections have begun. Fails
+  /// instead if the client can have closed this connection before it sent one of those.
+  Task<Result<void>> run_write(Volume& volume, uint64_t offset, uint64_t length,
                                Task<Result<void>> write);
+  /// A closed socket receives no reply, so this passes the error of a dropped write to the client's
+  /// other connections.
+  void report_dropped_write();
+  /// Returns such an error of another connection, once.
+  Result<void> take_reported_error() { return std::exchange(reported_error_, {}); }
 
  private:
-  using RangeSet = boost::icl::interval_set<uint64_t>;
+  using MarkMap = boost::icl::interval_map<uint64_t, PeerProbe::Mark, boost::icl::partial_absorber,
+                                           std::less, boost::icl::inplace_max>;
+  using Range = MarkMap::interval_type;
   struct ActiveWrite : ListHook {
-    RangeSet::interval_type range;
+    Range range;
     uint64_t sequence_number = 0;
     Signal ended;
   };
 
   /// Returns an earlier write of another connection that overlaps `write`, or null.
   ActiveWrite* find_predecessor(const ActiveWrite& write) const;
-  /// Returns false if the peer has closed the connection before `probe_count` probes succeeded.
-  Task<bool> complete_probes(uint64_t probe_count, const PeerProbe& probe_peer);
-  void record_foreign_write(RangeSet::interval_type range);
+  void record_foreign_write(Range range);
+  PeerProbe::Mark find_latest_foreign_write(Range range) const;
 
   std::shared_ptr<Group> group_;
-  bool is_volume_shared_;
+  ClientIdentity client_;
+  PeerProbe peer_probe_;
   IntrusiveList<ActiveWrite> active_writes_;
-  /// What other connections have written since the latest probe started.
-  RangeSet unprobed_ranges_;
-  /// What they wrote before that, until this probe succeeds.
-  RangeSet probed_ranges_;
-  uint64_t started_probe_count_ = 0;
-  uint64_t successful_probe_count_ = 0;
-  bool is_peer_closed_ = false;
-  Signal probe_ended_;
+  /// When another connection last began to write each range.
+  MarkMap foreign_writes_;
+  /// When the first write was ready to start; for a shared volume, the latest.
+  PeerProbe::Mark start_mark_ = 0;
+  Result<void> dropped_write_error_;
+  Result<void> reported_error_;
 };
 
 }  // namespace evac::nbd

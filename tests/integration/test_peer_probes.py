@@ -1,5 +1,6 @@
 """Writes for which a gateway has to learn whether their connection is still open."""
 
+import socket
 import time
 
 import nbd
@@ -7,9 +8,11 @@ import pytest
 
 from harness.cluster import BLOCK_SIZE, MIB
 from harness.polling import wait_until
-from test_closed_connections import count_connections
-from test_ownership import (DISCONNECT, HOST_A, WRITE, connect_from, connect_raw, encode_request,
-                            write_block)
+from test_closed_connections import REPLY_SIZE, count_connections
+from test_ownership import (DISCONNECT, HOST_A, HOST_B, WRITE, connect_from, connect_raw,
+                            encode_request, write_block)
+
+FLUSH = 3
 
 
 def write_and_close_during_pause(cluster, connection):
@@ -50,7 +53,41 @@ def test_write_before_disconnect_follows_an_earlier_write_of_a_sibling(cluster):
     assert sibling.pread(1, 0) == b"A"
 
 
-def test_conflicting_writes_leave_probe_bytes_for_the_first_write(cluster):
+def test_write_before_disconnect_completes_after_a_later_reply(cluster):
+    cluster.create_volume("scans", "4MiB")
+    sibling = connect_from(cluster, HOST_A, "scans")
+    connection = connect_raw(cluster, "scans")
+    write_block(sibling, b"O")
+    connection.sendall(encode_request(FLUSH))
+    connection.recv(REPLY_SIZE, socket.MSG_WAITALL)
+    write_and_close_during_pause(cluster, connection)
+    resume_gateway(cluster)
+    assert sibling.pread(1, 0) == b"A"
+    sibling.flush()
+
+
+@pytest.mark.parametrize("is_shared", [False, True])
+def test_write_dropped_before_disconnect_fails_the_next_flush_of_its_client(cluster, is_shared):
+    cluster.create_volume("scans", "4MiB", is_shared)
+    sibling = connect_from(cluster, HOST_A, "scans")
+    connection = connect_raw(cluster, "scans")
+    write_block(sibling, b"O")
+    other_client = connect_from(cluster, HOST_B, "scans")
+    wait_until(lambda: count_connections(cluster, "scans") == 3, "all connections")
+    cluster.pause_processes("gateway-0")
+    with connection:
+        connection.sendall(encode_request(WRITE, b"A" * BLOCK_SIZE) + encode_request(DISCONNECT))
+    cluster.resume_processes("gateway-0")
+    wait_until(lambda: count_connections(cluster, "scans") == 2, "the end of the connection")
+    other_client.flush()
+    with pytest.raises(nbd.Error, match="write dropped|Input/output"):
+        sibling.flush()
+    sibling.flush()
+    assert sibling.pread(BLOCK_SIZE, 0) == b"O" * BLOCK_SIZE
+
+
+@pytest.mark.parametrize("has_failed_write", [False, True])
+def test_conflicting_writes_leave_probe_bytes_for_the_first_write(cluster, has_failed_write):
     def start_write(offset, length):
         return second.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(b"N" * length)), offset)
 
@@ -63,10 +100,19 @@ def test_conflicting_writes_leave_probe_bytes_for_the_first_write(cluster):
     interrupted = connect_from(cluster, HOST_A, "scans")
     write_block(interrupted, b"O")
     cluster.kill_processes("gateway-0")
+    if has_failed_write:
+        configuration = cluster.path / "gateway-0" / "config.toml"
+        configuration.write_text('io_timeout = "3s"\n' + configuration.read_text())
     cluster.start_process("gateway-0")
     first, second = (connect_from(cluster, HOST_A, "scans") for _ in range(2))
-    write_block(first, b"F")
     controllers = cluster.list_process_names("controller")
+    if has_failed_write:
+        cluster.pause_processes(*controllers)
+        with pytest.raises(nbd.Error, match="Input/output"):
+            write_block(second, b"E")
+        cluster.resume_processes(*controllers)
+        cluster.run("status", "--wait")
+    write_block(first, b"F")
     cluster.pause_processes(*controllers)
     cookies = []
     for offset in range(0, 8 * BLOCK_SIZE, BLOCK_SIZE):

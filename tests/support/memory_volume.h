@@ -47,6 +47,8 @@ class MemoryVolume final : public Volume {
     co_return {};
   }
 
+  Task<Result<void>> acquire_writer() override { co_return {}; }
+
   Task<Result<std::vector<AllocationRange>>> get_allocation(uint64_t offset,
                                                             uint64_t length) override {
     EVAC_CO_TRY(co_await begin_request(offset, length));

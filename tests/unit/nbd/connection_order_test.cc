@@ -88,6 +88,42 @@ TEST_F(ConnectionOrderTest, BacklogOfClosedConnectionChangesOnlyRangesWithoutLat
   EXPECT_EQ(volume.bytes[0], std::byte{'l'});
 }
 
+TEST_F(ConnectionOrderTest, AcknowledgedReplyOrdersClosedConnectionAfterEarlierWritesOnly) {
+  ASSERT_EQ(write_byte(second, 0, 'o'), 0);
+  first.stream.append_input(encode_request(Command::flush));
+  ASSERT_EQ(receive_reply(first), 0);
+  first.acknowledged_bytes = first.stream.output.size();
+  first.is_closed = true;
+  ASSERT_EQ(write_byte(second, 1, 'l'), 0);
+  EXPECT_EQ(write_byte(first, 0, 'n'), 0);
+  EXPECT_EQ(write_byte(first, 1, 'a'), EIO);
+  EXPECT_EQ(volume.bytes[0], std::byte{'n'});
+  EXPECT_EQ(volume.bytes[1], std::byte{'l'});
+}
+
+TEST_F(ConnectionOrderTest, UnacknowledgedReplyProvesNothing) {
+  first.is_closed = true;
+  ASSERT_EQ(write_byte(second, 0, 'l'), 0);
+  first.stream.append_input(encode_request(Command::flush));
+  ASSERT_EQ(receive_reply(first), 0);
+  EXPECT_EQ(write_byte(first, 0, 'a'), EIO);
+}
+
+TEST_F(ConnectionOrderTest, OnlyWriteDroppedBeforeDisconnectFailsOneFlushOfSibling) {
+  const auto flush_second = [&] {
+    second.stream.append_input(encode_request(Command::flush));
+    return receive_reply(second);
+  };
+  first.is_closed = true;
+  ASSERT_EQ(write_byte(second, 0, 'l'), 0);
+  ASSERT_EQ(write_byte(first, 0, 'a'), EIO);
+  EXPECT_EQ(flush_second(), 0);
+  first.stream.append_input(encode_request(Command::disconnect));
+  run_until([&] { return first.result.has_value(); });
+  EXPECT_EQ(flush_second(), EIO);
+  EXPECT_EQ(flush_second(), 0);
+}
+
 TEST_F(ConnectionOrderTest, ManyLaterWritesStayProtected) {
   ASSERT_EQ(write_byte(first, 0, 'o'), 0);
   first.is_closed = true;
@@ -146,16 +182,16 @@ TEST_F(ConnectionOrderTest, PayloadOfCancelledWriteCountsUntilItIsFreed) {
 
 TEST(WriteOrderTest, ProbesBeforeWritesThatCanFollowOneThroughAnotherGateway) {
   EventLoop loop;
-  MemoryVolume volume(kBlockSize);
   for (const bool is_shared : {false, true}) {
-    WriteOrder order(std::make_shared<WriteOrder::Group>(), is_shared);
+    MemoryVolume volume(kBlockSize, is_shared);
+    WriteOrder order;
     size_t probe_count = 0;
-    const auto probe_peer = [&]() -> Task<bool> {
-      ++probe_count;
-      co_return true;
-    };
+    order.get_peer_probe().set_transport(
+        {.get_send_progress = [&] { return SendProgress{probe_count, probe_count}; },
+         .count_prefix_bytes = [] { return 1; },
+         .try_send_prefix_byte = [&] { return ++probe_count > 0; }});
     for (size_t write_count = 1; write_count <= 3; ++write_count) {
-      EXPECT_TRUE(loop.run(order.run_write(0, 1, probe_peer, volume.write_zeroes(0, 1))));
+      EXPECT_TRUE(loop.run(order.run_write(volume, 0, 1, volume.write_zeroes(0, 1))));
       EXPECT_EQ(probe_count, is_shared ? write_count : 1);
     }
   }
