@@ -41,6 +41,13 @@ Task<void> VolumeHandle::close() {
   if (!was_releasing) co_await session_->wait_for_release();
 }
 
+void VolumeHandle::set_generation_limit(Generation limit) {
+  connection_->claim.generation_limit = limit;
+  apply_generation_limit(connection_->claim, record_);
+  is_fenced_ =
+      is_shared() && limit != Generation::none && connection_->writer->get_generation() >= limit;
+}
+
 Result<void> VolumeHandle::validate_range(uint64_t offset, uint64_t length) const {
   if (offset <= get_size() && length <= get_size() - offset) return {};
   return make_error(ErrorCode::invalid_argument,
@@ -52,6 +59,12 @@ Result<void> VolumeHandle::validate_write(uint64_t offset, uint64_t length) cons
   if (is_read_only()) {
     return make_error(ErrorCode::permission_denied,
                       "write refused: volume '{}' was opened read-only", record_.name);
+  }
+  if (is_fenced_) {
+    return make_error(ErrorCode::fenced,
+                      "write refused: shared volume '{}' has been fenced since it was attached, or "
+                      "its export name was printed",
+                      record_.name);
   }
   if (is_closing_) {
     return make_error(ErrorCode::invalid_argument, "volume '{}' was closed", record_.name);

@@ -22,10 +22,7 @@ class VolumeHandle final : public Volume {
   void raise_size(uint64_t size_bytes) { record_.size_bytes = size_bytes; }
 
   /// Precondition: the handle has neither written nor been closed.
-  void set_generation_limit(Generation limit) {
-    connection_->claim.generation_limit = limit;
-    apply_generation_limit(connection_->claim, record_);
-  }
+  void set_generation_limit(Generation limit);
 
   /// Refuses an invalid write as a whole, before a caller divides it.
   Result<void> validate_write(uint64_t offset, uint64_t length) const;
@@ -76,6 +73,8 @@ class VolumeHandle final : public Volume {
   /// Absent once the handle has been closed.
   std::optional<VolumeSession::Connection> connection_;
   WriteGate gate_;
+  /// The volume is shared, and has reached the generation limit.
+  bool is_fenced_ = false;
   bool is_closing_ = false;
   size_t active_write_count_ = 0;
   Signal write_ended_;

@@ -57,7 +57,7 @@ class Controller {
         floor_service_(state_, *server_),
         shard_service_(state_, *server_),
         client_service_(state_, *server_),
-        ownership_service_(state_, *server_, options.certificates.get()),
+        ownership_service_(state_, *server_, options),
         fence_service_(state_, ownership_service_.get_sessions(), *server_),
         volume_service_(state_, *server_),
         trash_service_(state_, *server_),

@@ -59,6 +59,13 @@ def wait_for_read_status(guest):
     return int(guest.run("cat /run/status"))
 
 
+def test_shared_volume_is_attached_only_read_only(host):
+    cluster, guest = host
+    cluster.create_volume("common", "16MiB", shared=True)
+    assert "--read-only" in guest.run("evac volume attach common", expected_status=1)
+    guest.run("evac volume attach common --read-only")
+
+
 def test_device_is_bound_to_one_volume(host, start_cluster):
     cluster, guest = host
     other_cluster = start_cluster(**CLUSTER_OPTIONS)

@@ -88,6 +88,43 @@ TEST_F(EvictionTest, HostWithTwoAddressesIsOneOwner) {
   });
 }
 
+TEST_F(EvictionTest, HostsThatReachTheirOwnControllersOverLoopbackAreTwoOwners) {
+  run_gateways([&](VolumeClient&, VolumeClient&) -> Task<Result<void>> {
+    const auto write_from_host = [&](size_t index) -> Task<Result<void>> {
+      Machine& controller = cluster.get_controllers()[index];
+      controller.start_process();
+      const ScopeExit stop([&] { controller.stop_process(StopKind::kill); });
+      const std::unique_ptr<Network> external =
+          fabric.create_network(fmt::format("host-{}", index));
+      TwoAddressNetwork network(*external, fabric.create_network("127.0.0.1"),
+                                cluster.get_controller_addresses()[index]);
+      VolumeClient program(network, {.controllers = cluster.get_controller_addresses()});
+      const Connection volume = EVAC_CO_TRY(co_await program.open_volume("volume"));
+      co_return co_await volume->write(0, make_block(1));
+    };
+    stop_controllers();
+    EVAC_CO_TRY(co_await write_from_host(0));
+    const Result<void> second = co_await write_from_host(1);
+    EXPECT_TRUE(!second && second.error().code == ErrorCode::fenced);
+    co_return co_await write_from_host(0);
+  });
+}
+
+TEST_F(EvictionTest, GenerationLimitKeepsAFenceOfASharedVolume) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    const VolumeRecord record = EVAC_CO_TRY(co_await client.get_controllers().call(
+        CreateVolumeRequest{"shared", kBlockSize, true, get_random().draw_uuid()}));
+    const OpenOptions options{.generation_limit = compute_generation_limit(record)};
+    const Connection before = EVAC_CO_TRY(co_await client.open_volume("shared", options));
+    EVAC_CO_TRY(co_await before->write(0, make_block(1)));
+    EVAC_CO_TRY(co_await client.get_controllers().call(
+        FenceVolumeRequest{record.id, database.get_revision(), ""}));
+    EXPECT_THAT(co_await get_refusal(EVAC_CO_TRY(co_await client.open_volume("shared", options))),
+                HasSubstr("has been fenced"));
+    co_return co_await EVAC_CO_TRY(co_await client.open_volume("shared"))->write(0, make_block(2));
+  });
+}
+
 TEST_F(EvictionTest, FenceFailsIfItNamesAnotherOwner) {
   run_gateways([&](VolumeClient& gateway, VolumeClient&) -> Task<Result<void>> {
     const FenceVolumeRequest outdated{extent.volume, map.get_revision(), ""};

@@ -54,8 +54,9 @@ void add_method_with_revocations(
 }  // namespace
 
 OwnershipService::OwnershipService(ControllerState& controller, RpcServer& server,
-                                   const CertificateRegistry* certificates)
-    : controller_(controller) {
+                                   const ControllerOptions& options)
+    : controller_(controller), sessions_(options) {
+  const CertificateRegistry* certificates = options.certificates.get();
   add_method_with_revocations(server, certificates, this, &OwnershipService::open_volume);
   server.add_method(*this, &OwnershipService::attach_volume);
   server.add_method(*this, &OwnershipService::release_volume);
@@ -127,7 +128,7 @@ Task<Result<OpenVolumeRequest::Response>> OwnershipService::open_volume(
       needs_generation(volume) ? Generation{std::to_underlying(revision)} : Generation::none,
       state.get_revision(),
       is_reader,
-      resolve_client_name(*peer, request.client)};
+      sessions_.resolve_owner_name(volume, *peer, request.client, {})};
 }
 
 Task<Result<AttachVolumeRequest::Response>> OwnershipService::attach_volume(
@@ -149,7 +150,7 @@ Task<Result<AttachVolumeRequest::Response>> OwnershipService::attach_volume(
                         volume.name);
     }
     previous = volume;
-    client = resolve_owner_name(volume, *peer, request.client, request.hosts);
+    client = sessions_.resolve_owner_name(volume, *peer, request.client, request.hosts);
     response = {.is_held = request.held_generation != Generation::none};
     if (response.is_held) {
       if (request.held_generation == volume.generation) return {};
@@ -213,9 +214,9 @@ Task<Result<EmptyResponse>> OwnershipService::release_volume(const ReleaseVolume
       controller_.cache, request.volume, [&](VolumeRecord& volume, Transaction&) -> Result<void> {
         EVAC_TRY(check_volume_access(peer->identity, volume.name));
         instances.clear();
-        const bool is_owner =
-            close_writer(volume, request.generation, request.has_failed_write) ||
-            volume.owner == resolve_owner_name(volume, *peer, request.client, request.hosts);
+        const bool is_owner = close_writer(volume, request.generation, request.has_failed_write) ||
+                              volume.owner == sessions_.resolve_owner_name(
+                                                  volume, *peer, request.client, request.hosts);
         if (!is_owner || !is_release_pending(volume)) return {};
         pending = volume;
         instances = sessions_.find_owner_instances(volume, request);
@@ -279,8 +280,11 @@ Task<Result<ReportSessionsRequest::Response>> OwnershipService::report_sessions(
   EVAC_CO_TRY(controller_.check_reconciled());
   const MapState& state = controller_.get_map();
   sessions_.record_report(state, peer, request);
-  ReportSessionsRequest::Response response{
-      {}, state.get_revision(), state.is_upgraded(), state.uses_format_3(), peer->host};
+  ReportSessionsRequest::Response response{{},
+                                           state.get_revision(),
+                                           state.is_upgraded(),
+                                           state.uses_format_3(),
+                                           sessions_.resolve_sender_host(*peer)};
   for (const SessionReport& session : request.sessions) {
     const VolumeRecord* volume = state.find_volume(session.volume);
     response.statuses.push_back(

@@ -13,7 +13,7 @@ inline constexpr Duration kOwnerTimeout = 60s;
 class OwnershipService {
  public:
   OwnershipService(ControllerState& controller, RpcServer& server,
-                   const CertificateRegistry* certificates);
+                   const ControllerOptions& options);
 
   /// Counts the time for which the cluster serves.
   Task<void> count_serving_time();

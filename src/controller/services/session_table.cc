@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "net/socket_owner.h"
 #include "protocol/access.h"
 
 namespace evac {
@@ -9,6 +10,8 @@ namespace {
 
 /// Bounds the work for one session of a report.
 constexpr size_t kMaximumSenderHosts = 16;
+
+constexpr std::string_view kLocalHostPrefix = "localhost.";
 
 std::string normalize_host(const std::string& host) { return host == "::1" ? "127.0.0.1" : host; }
 
@@ -33,16 +36,32 @@ std::string resolve_client_name(const RpcPeer& peer, const ClientIdentity& clien
   return format_client_name(peer, peer.host, client);
 }
 
-std::string resolve_owner_name(const VolumeRecord& volume, const RpcPeer& peer,
-                               const ClientIdentity& client, const SenderHosts& hosts) {
-  std::vector<std::string> names = {resolve_client_name(peer, client)};
-  for (const std::string& host : hosts | std::views::take(kMaximumSenderHosts)) {
-    if (!host.empty()) names.push_back(format_client_name(peer, host, client));
+SessionTable::SessionTable(const ControllerOptions& options) {
+  if (!is_loopback_address(options.listen_address)) {
+    local_host_ = fmt::format("{}{}", kLocalHostPrefix, options.name);
   }
-  return *std::ranges::max_element(names, {}, [&](const std::string& name) {
-    return std::pair(std::ranges::count(volume.fenced_owners, name),
-                     name == volume.owner || name == volume.former_owner);
-  });
+}
+
+std::string SessionTable::resolve_sender_host(const RpcPeer& peer) const {
+  return !local_host_.empty() && is_loopback_host(normalize_host(peer.host)) ? local_host_
+                                                                             : peer.host;
+}
+
+std::string SessionTable::resolve_owner_name(const VolumeRecord& volume, const RpcPeer& peer,
+                                             const ClientIdentity& client,
+                                             const SenderHosts& hosts) const {
+  std::vector<std::string> candidates = {resolve_sender_host(peer)};
+  for (const std::string& host : hosts | std::views::take(kMaximumSenderHosts)) {
+    if (!host.empty()) candidates.push_back(host);
+  }
+  const auto get_rank = [&](const std::string& host) {
+    const std::string name = format_client_name(peer, host, client);
+    return std::tuple(std::ranges::count(volume.fenced_owners, name),
+                      name == volume.owner || name == volume.former_owner,
+                      !host.starts_with(kLocalHostPrefix),
+                      std::count(candidates.begin() + 1, candidates.end(), host));
+  };
+  return format_client_name(peer, *std::ranges::max_element(candidates, {}, get_rank), client);
 }
 
 void SessionTable::advance_time(const MapState& state, Duration elapsed) {

@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "controller/controller.h"
 #include "map/map_state.h"
 #include "net/rpc/rpc_server.h"
 #include "protocol/ownership_messages.h"
@@ -12,15 +13,20 @@ namespace evac {
 /// Returns the name under which `client`, for which `peer` acts, owns volumes.
 std::string resolve_client_name(const RpcPeer& peer, const ClientIdentity& client = {});
 
-/// Like resolve_client_name, but prefers the one of the peer's `hosts` that `volume` records as
-/// fenced, or else as its owner or former owner.
-std::string resolve_owner_name(const VolumeRecord& volume, const RpcPeer& peer,
-                               const ClientIdentity& client, const SenderHosts& hosts);
-
 /// What one controller has heard from the clients of each volume. Its clock is the time for which
 /// the controller has seen the cluster serve.
 class SessionTable {
  public:
+  explicit SessionTable(const ControllerOptions& options);
+
+  /// The address of `peer`. A loopback address identifies no host, so this controller's name
+  /// replaces it, unless the controller listens only on loopback.
+  std::string resolve_sender_host(const RpcPeer& peer) const;
+  /// Like resolve_client_name, but prefers the one of the peer's `hosts` that `volume` records as
+  /// fenced, or else as its owner or former owner, or else the address that most controllers see.
+  std::string resolve_owner_name(const VolumeRecord& volume, const RpcPeer& peer,
+                                 const ClientIdentity& client, const SenderHosts& hosts) const;
+
   /// Advances the clock, and forgets the reports that are outdated.
   void advance_time(const MapState& state, Duration elapsed);
   void record_report(const MapState& state, const RpcServer::Peer& peer,
@@ -66,6 +72,8 @@ class SessionTable {
   /// Makes `report` current, and ends the silence of the owners that it lists.
   void renew_report(const MapState& state, Report& report);
 
+  /// Empty if the controller listens only on loopback.
+  std::string local_host_;
   Duration time_{};
   std::map<Uuid, Report> reports_;
   std::map<VolumeId, Owner> owners_;

@@ -93,6 +93,13 @@ Task<Result<std::shared_ptr<Volume>>> open_device_volume(VolumeClient& client,
                                                          std::optional<DeviceIdentity>& identity) {
   const auto lookup =
       EVAC_CO_TRY(co_await client.get_controllers().call(make_lookup_request(options.volume_name)));
+  // The kernel would accept smaller writes into its cache, and drop them at the writeback.
+  if (!identity && lookup.volume.is_shared && !options.is_read_only) {
+    co_return make_error(ErrorCode::invalid_argument,
+                         "shared volume '{}' takes only whole {}-byte blocks, which a block device "
+                         "cannot ensure; attach it with --read-only, or write through a gateway",
+                         options.volume_name, kBlockSize);
+  }
   const OpenOptions open_options{
       .is_read_only = options.is_read_only,
       .volume_uuid = compute_volume_uuid(lookup.cluster.id, lookup.volume),

@@ -99,7 +99,7 @@ Result<void> print_volume_uri(Invocation& invocation, ClusterSession& session,
     // Gateways below format 3 know only plain names.
     if (listing->cluster.uses_format_3()) {
       export_name.volume_uuid = compute_volume_uuid(listing->cluster.id, volume);
-      if (is_reconnecting && !volume.is_shared && !options.is_read_only) {
+      if (is_reconnecting && !options.is_read_only) {
         export_name.generation_limit = compute_generation_limit(volume);
       }
     }
