@@ -190,7 +190,8 @@ Task<Result<HoleMap>> BlockRegister::find_holes(ExtentRange range, Generation ge
 
 Task<Result<void>> BlockRegister::write(uint64_t first_block_number, uint32_t block_count,
                                         Version version, Buffer data, Generation generation,
-                                        std::optional<Version>* sent_version) {
+                                        std::optional<Version>* sent_version,
+                                        bool* has_unanswered_request) {
   const bool is_shared = Generation{version.major} != generation;
   BlockOperation operation =
       start_operation(first_block_number, is_shared ? Generation::none : generation, true);
@@ -205,9 +206,12 @@ Task<Result<void>> BlockRegister::write(uint64_t first_block_number, uint32_t bl
     set_checksums(block);
   }
   bool can_be_stored = false;
-  const Result<void> result = co_await retrier_.retry_attempts<void>(
-      operation,
-      [&](ReplicaRound& round) { return attempt_write(operation, round, request, can_be_stored); });
+  bool is_unanswered = false;
+  const Result<void> result =
+      co_await retrier_.retry_attempts<void>(operation, [&](ReplicaRound& round) {
+        return attempt_write(operation, round, request, can_be_stored, is_unanswered);
+      });
+  if (is_unanswered && has_unanswered_request != nullptr) *has_unanswered_request = true;
   if (can_be_stored && sent_version != nullptr && !*sent_version) *sent_version = version;
   co_return result;
 }
@@ -224,7 +228,7 @@ size_t BlockRegister::count_refusals(const ReplicaRound& round) const {
 
 Task<Result<void>> BlockRegister::attempt_write(BlockOperation& operation, ReplicaRound& round,
                                                 const WriteRangeRequest& request,
-                                                bool& can_be_stored) {
+                                                bool& can_be_stored, bool& is_unanswered) {
   // A replica acknowledges all blocks or none, so their quorums are equal.
   const Block& block = request.blocks.front();
   const ExtentEntry& entry = round.get_entry();
@@ -240,9 +244,18 @@ Task<Result<void>> BlockRegister::attempt_write(BlockOperation& operation, Repli
       co_await retrier_.wait_for_write_set(operation, round, quorum, block.version);
   if (result) co_return result;
   const TimePoint deadline = get_now() + kRefusalTimeout;
-  while (!can_be_stored && count_refusals(round) > 0 && !round.get_pending_disks().empty() &&
+  const auto is_full = [](const ReplicaRound::Failure& failure) {
+    return failure.error.code == ErrorCode::no_space;
+  };
+  const auto needs_all_answers = [&] {
+    return (!can_be_stored && count_refusals(round) > 0) ||
+           (!is_unanswered && std::ranges::any_of(round.get_failures(), is_full));
+  };
+  while (needs_all_answers() && !round.get_pending_disks().empty() &&
          co_await round.wait_for_progress(deadline)) {
   }
+  is_unanswered |=
+      !round.get_pending_disks().empty() || !std::ranges::all_of(round.get_failures(), is_full);
   can_be_stored |= count_refusals(round) < recipients.size();
   co_return result;
 }

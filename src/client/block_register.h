@@ -62,9 +62,11 @@ class BlockRegister {
   /// Writes a run. `data` is `block_count` blocks, or empty for zeros. The volume is shared unless
   /// `version` is of `generation`. After a failure, any of the blocks can have `version`.
   /// It is then stored in an empty `sent_version`, unless every replica has refused it.
+  /// `has_unanswered_request` is set if a replica can still receive or execute a failed attempt.
   Task<Result<void>> write(uint64_t first_block_number, uint32_t block_count, Version version,
                            Buffer data, Generation generation,
-                           std::optional<Version>* sent_version = nullptr);
+                           std::optional<Version>* sent_version = nullptr,
+                           bool* has_unanswered_request = nullptr);
   Task<Result<HoleMap>> find_holes(ExtentRange range, Generation generation);
 
  private:
@@ -78,7 +80,8 @@ class BlockRegister {
   /// Returns how many replicas have refused a write without storing it.
   size_t count_refusals(const ReplicaRound& round) const;
   Task<Result<void>> attempt_write(BlockOperation& operation, ReplicaRound& round,
-                                   const WriteRangeRequest& request, bool& can_be_stored);
+                                   const WriteRangeRequest& request, bool& can_be_stored,
+                                   bool& is_unanswered);
 
   ClientContext& context_;
   VolumeId volume_;

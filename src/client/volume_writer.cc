@@ -176,10 +176,11 @@ Task<Result<void>> VolumeWriter::save_batch(uint64_t block_number, const Batch& 
   std::optional<Version> sent_version;
   Buffer data = EVAC_CO_TRY(co_await merge_patches(block_number, batch));
   Result<void> result;
+  bool has_unanswered_request = false;
   for (size_t attempt = 0; attempt < kMaximumVersionAttempts; ++attempt) {
     const Version version{std::to_underlying(generation_), ++write_count_};
     result = co_await blocks_.write(block_number, block_count, version, data, generation_,
-                                    &sent_version);
+                                    &sent_version, &has_unanswered_request);
     if (result || result.error().code != ErrorCode::conflict) break;
     // A writer that was restored from a snapshot reuses a version, and has an outdated base.
     Result<Buffer> merged = co_await merge_patches(block_number, batch);
@@ -193,17 +194,23 @@ Task<Result<void>> VolumeWriter::save_batch(uint64_t block_number, const Batch& 
   if (is_refusal(result)) {
     result = co_await resolve_refusal(result.error(), block_number, block_count, sent_version);
   }
-  if (!is_refusal(result)) record_result(block_number, batch, std::move(data), result.has_value());
+  if (!is_refusal(result)) {
+    record_result(block_number, batch, std::move(data), result.has_value(), has_unanswered_request);
+  }
   co_return result;
 }
 
 void VolumeWriter::record_result(uint64_t block_number, const Batch& batch, Buffer data,
-                                 bool is_saved) {
+                                 bool is_saved, bool has_unanswered_request) {
   for (uint32_t position = 0; position < batch.patches.front().count_blocks(); ++position) {
     const uint64_t number = block_number + position;
     take_cached_block(number);
     if (failed_blocks_.erase(number) > 0) failed_contents_.erase(number);
-    if (is_saved) continue;
+    if (is_saved) {
+      unanswered_blocks_.erase(number);
+      continue;
+    }
+    if (has_unanswered_request) unanswered_blocks_.insert(number);
     failed_blocks_.insert(number);
     if (failed_contents_.size() < kMaximumFailedContents) {
       // The caller's buffer is copied, so that the caller can reuse it.
@@ -237,7 +244,17 @@ Task<Result<void>> VolumeWriter::resolve_refusal(Error refusal, uint64_t block_n
   co_return std::unexpected(refusal);
 }
 
+Task<Result<bool>> VolumeWriter::has_failed_without_effect(uint64_t block_number) {
+  if (!failed_blocks_.contains(block_number) || unanswered_blocks_.contains(block_number)) {
+    co_return false;
+  }
+  const HoleMap holes =
+      EVAC_CO_TRY(co_await settler_->find_holes(blocks_.get_layout().find_run(block_number, 1)));
+  co_return holes.has_all_answers&& holes.is_hole[0] && !holes.is_fenced;
+}
+
 Task<Result<Buffer>> VolumeWriter::read_base(uint64_t block_number) {
+  if (EVAC_CO_TRY(co_await has_failed_without_effect(block_number))) co_return Buffer();
   // A failed write can still reach a replica and be read, so the partial write has to include it.
   if (const auto failed = failed_contents_.find(block_number); failed != failed_contents_.end()) {
     co_return failed->second;

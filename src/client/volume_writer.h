@@ -68,7 +68,8 @@ class VolumeWriter {
   Task<Result<void>> wait_for_batch(Batch& batch, TimePoint start_time) const;
   Task<Result<void>> save_batch(uint64_t block_number, const Batch& batch);
   /// Updates what the writer knows about the blocks after their write of `data` has ended.
-  void record_result(uint64_t block_number, const Batch& batch, Buffer data, bool is_saved);
+  void record_result(uint64_t block_number, const Batch& batch, Buffer data, bool is_saved,
+                     bool has_unanswered_request);
   /// Returns `refusal` if the write never takes effect, and otherwise an unknown outcome.
   /// `sent_version` is its lowest version that a replica can have stored.
   Task<Result<void>> resolve_refusal(Error refusal, uint64_t block_number, uint32_t block_count,
@@ -76,6 +77,8 @@ class VolumeWriter {
   /// Returns the contents to which a partial write applies; see "Partial writes" in
   /// docs/protocol.md.
   Task<Result<Buffer>> read_base(uint64_t block_number);
+  /// True if the block is a hole that none of this writer's failed writes can fill any more.
+  Task<Result<bool>> has_failed_without_effect(uint64_t block_number);
   Task<Result<Buffer>> merge_patches(uint64_t block_number, const Batch& batch);
   /// Removes the block from `cached_blocks_`, and returns its data if that is still valid.
   std::optional<Buffer> take_cached_block(uint64_t block_number);
@@ -91,7 +94,9 @@ class VolumeWriter {
   uint64_t hybrid_clock_ = 0;
   /// The blocks whose latest write has failed.
   boost::unordered_flat_set<uint64_t> failed_blocks_;
-  /// The contents of some of these writes.
+  /// Those that a request of a failed write can still reach.
+  boost::unordered_flat_set<uint64_t> unanswered_blocks_;
+  /// The contents of some of the failed writes.
   boost::unordered_flat_map<uint64_t, Buffer> failed_contents_;
 
   /// The blocks with a write in progress, each with the batch that follows it, if any.

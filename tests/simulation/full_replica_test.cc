@@ -124,6 +124,28 @@ TEST_F(FullReplicaTest, ServesAcknowledgedBlocksAfterAllServersRestart) {
   });
 }
 
+TEST_F(FullReplicaTest, PartialTrimNeedsNoSpaceAfterWriteThatNoReplicaStored) {
+  cluster.get_slots()[2].image->size_bytes = 64 * kMiB;
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    constexpr uint64_t kOffset = uint64_t{kFittingBlockCount} * kBlockSize;
+    const std::shared_ptr<Volume> volume = EVAC_CO_TRY(co_await fill_disks(client));
+    EXPECT_FALSE(co_await volume->write(kOffset, make_block(2)));
+    EVAC_CO_TRY(co_await volume->write_zeroes(kOffset, kPageSize));
+    EXPECT_EQ(EVAC_CO_TRY(co_await read_value(client, kFittingBlockCount)), 0);
+    co_return {};
+  });
+}
+
+TEST_F(FullReplicaTest, PartialTrimKeepsFailedWriteThatAReplicaStored) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    const auto writer = EVAC_CO_TRY(co_await create_refused_writes(client, 1));
+    EVAC_CO_TRY(co_await writer->write_zeroes(0, kBlockSize));
+    EVAC_CO_TRY(co_await writer->write_zeroes(kFittingBlockCount * kBlockSize, kPageSize));
+    EXPECT_EQ(EVAC_CO_TRY(co_await read_value(client, kFittingBlockCount)), 2);
+    co_return {};
+  });
+}
+
 TEST_F(FullReplicaTest, ReadsSpreadNoRefusedWriteIntoReserve) {
   run_client([&](VolumeClient& client) -> Task<Result<void>> {
     const auto writer = EVAC_CO_TRY(co_await create_refused_writes(client));
