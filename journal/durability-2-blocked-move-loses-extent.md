@@ -7,12 +7,31 @@ but returned errors, and `status` reported a lost extent.
 
 **Cause.** The union rule needs an answer of each copy set, and nothing showed that the new members had all else.
 
-**Not fixed.** The extent waits for a source to return, or for `volume accept-loss`. No stored block is freed
-meanwhile.
+**Fix.** A new member of a blocked move stores the unreadable versions as lost blocks and reads its other copies back.
+The leader records it in the entry's `synchronized_members`, where it stands for `current` once those disks have all
+failed. The move then cuts over. The sources become [former holders](moves-1-returning-disk-frees-last-copy.md), so one
+that returns restores the lost blocks.
 
-**Failed attempt.** A new member stored the unreadable versions as lost blocks, and then stood for a copy set whose
-disks had all failed. The move cut over, so a source that returned intact freed the last copies of those blocks
-([merging-1](merging-1-returning-source-frees-last-copies.md)). The attempt was reverted.
+The retries of such a drain also changed the flagged member that stays, because each failed read raised a risk score.
+Placement now prefers the set that is closest to the present write set.
 
-**Untested idea.** Serve the other blocks from the new members, but keep the failed sources as members until the
-unreadable blocks are copied, overwritten or given up.
+**Tests.** `BlockedMoveTest.ServesCopiedBlocksAfterSourcesFailAndTargetsRestart` fails without the fix.
+`ReturningSourcesKeepTheirBlocks` no longer requires that the failed sources stay members, and still requires every block.
+
+**Cost.** One more epoch and one read-back for a blocked move. A tagged field in the entry and one in the table response;
+both need format 3. CPU and drain rate were not measured.
+
+**Not covered.** The sources die before a new member has been recorded, or after the transition was cancelled; or all disks
+of a `retained` set fail too. Those are three lost replicas, and `volume accept-loss` keeps what the targets have.
+
+**Failed attempts.**
+
+- The same rule without former holders let a returning source free the last copies
+  ([merging-1](merging-1-returning-source-frees-last-copies.md)). It also kept its proof in the targets' memory, which a
+  power loss erases.
+- A member counted only while it was in every later write set. After a power loss the leader retargeted once before the
+  targets had registered, and the proof was gone. Each later write set is a copy set of its own, so only a cancellation
+  has to clear the list.
+
+**Rejected on paper.** Keeping the failed sources in `retained` after the cutover. The extent would never settle, would
+count as having no copy, and the union rule would spread the sources' discarded writes.

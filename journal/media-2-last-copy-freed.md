@@ -21,5 +21,5 @@ expected the drain to give a block up now run the command first.
 **Cost.** A drain with a block that is really lost needs the operator. If the other two disks have failed
 and the survivor is slow, all I/O to that extent waits for the operator too. No format changes.
 
-**Not covered.** A repair still completes without the `failed` members. If one of them returns later
-with the only intact copy of a lost block, it frees that extent.
+A repair completes without the `failed` members, which become
+[former holders](moves-1-returning-disk-frees-last-copy.md).

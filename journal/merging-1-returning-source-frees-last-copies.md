@@ -13,4 +13,4 @@ and a disk that is no member frees its copy.
 
 **Test.** `BlockedMoveTest.ReturningSourcesKeepTheirBlocks`. It replaces the three tests of the reverted rule.
 
-**Cost.** durability-2 is open again: the extent's other blocks return errors while all sources are `failed`.
+**Cost.** durability-2 was open again, until [former holders](moves-1-returning-disk-frees-last-copy.md) made the rule safe.

@@ -49,6 +49,8 @@ ExtentEntry ExtentEntry::start_transition(ReplicaSet target, DiskId evicted_disk
   entry.fence = fence;
   entry.joins = joins;
   entry.origins = origins;
+  entry.former_holders = former_holders;
+  if (target != current) entry.synchronized_members = synchronized_members;
   const DiskList members = get_members();
   erase_former_joins(entry, members);
   for (const DiskId disk : target) {
@@ -67,8 +69,17 @@ ExtentEntry ExtentEntry::cut_over() const {
                     .current = *next,
                     .fence = fence,
                     .joins = joins,
-                    .origins = origins};
+                    .origins = origins,
+                    .former_holders = former_holders};
   erase_former_joins(entry, entry.get_members());
+  std::erase_if(entry.former_holders, [&](DiskId disk) { return entry.has_member(disk); });
+  return entry;
+}
+
+ExtentEntry ExtentEntry::add_synchronized_members(const DiskList& disks) const {
+  ExtentEntry entry = *this;
+  entry.epoch = increment_epoch(epoch);
+  std::ranges::copy(disks, std::back_inserter(entry.synchronized_members));
   return entry;
 }
 

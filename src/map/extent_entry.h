@@ -69,6 +69,8 @@ struct ExtentEntry {
   /// Returns the entry that ends the transition. Precondition: all of `next` are synchronized at
   /// this epoch.
   ExtentEntry cut_over() const;
+  /// Returns the entry of the next epoch, in which `disks` are `synchronized_members` too.
+  ExtentEntry add_synchronized_members(const DiskList& disks) const;
   /// Returns the entry of the next epoch with `new_fence`, whose version it never lowers.
   ExtentEntry raise_fence(WriteFence new_fence) const;
 
@@ -89,6 +91,12 @@ struct ExtentEntry {
   /// Of the members that a transition has added. Empty in a map of format 1.
   std::vector<MemberJoin> joins;
   std::vector<EntryOrigin> origins;
+  /// New members that obtained every version while the move waited for an unreadable block. Each
+  /// holds the writes that `current` has saved, until `current` is the write set again.
+  std::vector<DiskId> synchronized_members;
+  /// Disks that were absent when a cutover with lost blocks removed them. Each keeps its copy until
+  /// the members have no lost block that it stores.
+  std::vector<DiskId> former_holders;
 };
 
 /// An entry and a map revision at which it was the latest one.

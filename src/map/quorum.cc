@@ -118,9 +118,11 @@ bool Quorum::is_unanimous() const {
 
 bool Quorum::can_synchronize(const PresenceLookup& get_presence) const {
   if (get_read_floor()) return true;
-  const size_t complete_current_count = std::ranges::count_if(
-      sort_answers(entry_.current, false),
-      [](const ReplicaResponse& answer) { return !answer.is_salvaged && !answer.is_relocated; });
+  const auto is_complete = [&](DiskId disk) {
+    const ReplicaResponse* answer = find_answer(disk);
+    return answer != nullptr && !answer->is_salvaged && !answer->is_relocated;
+  };
+  const size_t complete_current_count = std::ranges::count_if(entry_.current, is_complete);
   return std::ranges::all_of(entry_.get_copy_sets(), [&](const ReplicaSet& disks) {
     size_t missing_count = 0;
     size_t failed_count = 0;
@@ -140,7 +142,11 @@ bool Quorum::can_synchronize(const PresenceLookup& get_presence) const {
       failed_count += presence >= DiskPresence::failed ? 1 : 0;
     }
     // Each write that a lost set has saved is also on two members of `current`.
-    if (failed_count == kReplicaCount) return complete_current_count >= kMajority;
+    if (failed_count == kReplicaCount) {
+      return complete_current_count >= kMajority ||
+             (disks == entry_.current &&
+              std::ranges::any_of(entry_.synchronized_members, is_complete));
+    }
     return has_complete_answer && (missing_count <= 1 || (missing_count == 2 && failed_count == 2));
   });
 }

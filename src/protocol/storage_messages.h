@@ -139,6 +139,8 @@ struct GetTableRequest {
     bool is_fenced = false;
     /// The replica is unverified, and its disk came from another server.
     bool is_relocated = false;
+    /// A synchronization at this epoch has obtained every version, some possibly as lost blocks.
+    bool has_all_versions = false;
   };
 
   ReplicaHeader header;
@@ -155,9 +157,13 @@ struct SynchronizeRequest {
   static constexpr Method kMethod = Method::synchronize;
   static constexpr size_t kPositionalFieldCount = 3;
   struct Response {
+    static constexpr size_t kPositionalFieldCount = 3;
+
     ReplicaStatus status;
     bool is_complete = false;
     uint32_t copied_block_count = 0;
+    /// Set if the complete replica has lost blocks: the members that did not answer it.
+    std::optional<std::vector<DiskId>> possible_holders;
   };
 
   ReplicaHeader header;

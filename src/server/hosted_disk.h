@@ -22,6 +22,8 @@ struct SynchronizationJob {
   uint32_t copied_block_count = 0;
   /// The runs whose copies were corrupt when they were read back.
   uint32_t failed_read_back_count = 0;
+  /// As in SynchronizeRequest::Response.
+  std::optional<std::vector<DiskId>> possible_holders;
   /// The job stops when it has had no waiter for a while.
   size_t waiter_count = 0;
   TimePoint last_wait_end;
@@ -60,6 +62,8 @@ struct Replica {
   bool is_verified = false;
   /// If not empty, a synchronization has verified all blocks but these, for which it had no space.
   std::set<uint32_t> unverified_blocks;
+  /// The latest epoch at which a synchronization has obtained every version.
+  Epoch synchronized_epoch = Epoch::none;
   Revision peer_start_revision = Revision::none;
   /// The offline member for which the synchronizations have been waiting since `wait_start`.
   DiskId awaited_member = DiskId::none;
@@ -83,6 +87,20 @@ struct Replica {
   IntrusiveList<AdmittedWrite> admitted_writes;
   Signal write_completed;
   std::shared_ptr<SynchronizationJob> job;
+};
+
+/// The copy that a disk keeps as one of ExtentEntry::former_holders. It is not served.
+struct FormerCopy {
+  /// The latest entry of the extent.
+  ObservedEntry observed;
+  /// The stored blocks that the members have lost, until one of them has read the block back.
+  std::set<uint32_t> lost_indices;
+  /// Those that are unreadable, or have another version than on the members.
+  std::set<uint32_t> retained_indices;
+  /// Those that an operator has given up.
+  std::set<uint32_t> accepted_indices;
+  /// The next update of the extent frees the copy.
+  bool is_released = false;
 };
 
 /// A registered disk of this shard.
@@ -122,6 +140,8 @@ struct HostedDisk {
   boost::unordered_flat_map<ExtentId, ObservedEntry> redirects;
   std::deque<ExtentId> redirect_order;
   Signal degraded;
+  std::map<ExtentId, std::shared_ptr<FormerCopy>> former_copies;
+  Signal former_copy_added;
 
   /// The last time at which a copy read from or wrote to this disk.
   TimePoint last_copy_time;

@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "net/rpc/rpc_server.h"
+#include "server/copy/former_copies.h"
 #include "server/membership.h"
 #include "server/volume_space.h"
 
@@ -24,6 +25,9 @@ DiskReport make_disk_report(HostedDisk& disk, bool includes_health) {
   report.statistics.faults.read_errors += disk.monitor.get_probe_error_count();
   report.last_scrub_time = disk.last_scrub_time;
   report.is_salvaged = disk.store->has_unconfirmed_blocks();
+  for (const auto& [extent, copy] : disk.former_copies) {
+    report.retained_block_count += copy->retained_indices.size();
+  }
   if (includes_health) report.health = disk.store->get_device().get_health_sample();
   if (!disk.is_loaded) {
     report.degraded_extent_count = UINT32_MAX;
@@ -95,11 +99,16 @@ void apply_map_update(ShardState& shard, const HeartbeatRequest::Response& updat
       continue;
     }
     disk.store->raise_map_revision(update.revision);
+    std::set<ExtentId> kept_extents;
     for (const ExtentUpdate& extent : update.extents) {
       if (disk.mirror.find_lineage(extent) != Lineage::included) continue;
-      prepare_entry_change(disk, extent, update.revision);
+      if (update_former_copy(disk, extent, update.revision)) {
+        kept_extents.insert(extent.extent);
+      } else {
+        prepare_entry_change(disk, extent, update.revision);
+      }
     }
-    for (const ExtentId extent : disk.mirror.apply_update(update)) {
+    for (const ExtentId extent : disk.mirror.apply_update(update, kept_extents)) {
       if (!disk.replicas.contains(extent)) disk.store->drop_extent(extent);
     }
     for (const ExtentUpdate& extent : update.extents) {

@@ -103,7 +103,8 @@ void MapMirror::detect_conflict(const HeartbeatRequest::Response& update) {
   }
 }
 
-std::vector<ExtentId> MapMirror::apply_update(const HeartbeatRequest::Response& update) {
+std::vector<ExtentId> MapMirror::apply_update(const HeartbeatRequest::Response& update,
+                                              const std::set<ExtentId>& kept_extents) {
   is_enabled_ = update.copies.has_value();
   if (is_enabled_) unstored_position_ = {update.copies->timeline, update.revision};
   if (update.is_snapshot) {
@@ -119,7 +120,10 @@ std::vector<ExtentId> MapMirror::apply_update(const HeartbeatRequest::Response& 
   }
   // A volume's record, and its purge, are durable before the changes of its extents.
   if (is_enabled_) apply_records(*update.copies);
-  for (const ExtentUpdate& extent : update.extents) apply_extent(extent, lost_extents);
+  for (const ExtentUpdate& extent : update.extents) {
+    if (!kept_extents.contains(extent.extent)) apply_extent(extent, lost_extents);
+  }
+  unassigned_extents_.insert(kept_extents.begin(), kept_extents.end());
   if (update.is_snapshot && find_record<StoredCopy>(store_, make_copy_key(kClusterKey))) {
     put_record(kDescribedKey, "");
   }

@@ -23,8 +23,9 @@ class MapMirror {
   bool has_conflict() const { return has_conflict_; }
   /// Stores the records of `update`. Call it before the replicas act on the update, so that the
   /// position is durable before anything is freed. Returns the extents that the update takes from
-  /// the disk.
-  std::vector<ExtentId> apply_update(const HeartbeatRequest::Response& update);
+  /// the disk. The `kept_extents` become unassigned instead.
+  std::vector<ExtentId> apply_update(const HeartbeatRequest::Response& update,
+                                     const std::set<ExtentId>& kept_extents = {});
   /// Returns the epoch of the entry that the disk stores for `extent`, or Epoch::none.
   Epoch get_stored_epoch(ExtentId extent) const;
   /// Completes when the entries of all transitions are durable.

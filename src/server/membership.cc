@@ -10,7 +10,8 @@ void drop_former_membership(HostedDisk& disk, ExtentId extent, const ExtentEntry
                             Revision revision) {
   // The cutover needed a synchronization, which the disk has therefore lost. Its empty replica must
   // not pass for an extent that was never written.
-  if (contains_disk(entry.current, disk.id) &&
+  if ((contains_disk(entry.current, disk.id) ||
+       contains_disk(entry.synchronized_members, disk.id)) &&
       !disk.store->get_records().put_record(std::string(kSalvagedKey), "")) {
     log_message(LogLevel::warning, "cannot record a rollback: disk={} extent={}", disk.id, extent);
   }

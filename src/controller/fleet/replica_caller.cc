@@ -29,7 +29,8 @@ Task<Result<uint64_t>> ReplicaCaller::query_extent_size(ExtentId extent,
 
 Task<Result<uint64_t>> ReplicaCaller::query_stored_size(ExtentId extent,
                                                         const ObservedEntry& observed) {
-  ReplicaSet members = observed.entry.current;
+  DiskList members(observed.entry.current.begin(), observed.entry.current.end());
+  std::ranges::copy(observed.entry.synchronized_members, std::back_inserter(members));
   std::ranges::sort(members, {}, [&](DiskId id) {
     const FleetDisk& disk = fleet_.get_disk(id);
     return std::tuple(!fleet_.is_writable(disk), disk.record.is_flagged(), id);

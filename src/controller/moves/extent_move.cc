@@ -150,6 +150,7 @@ Task<Result<void>> ExtentMove::execute() {
     const std::optional<Failure> failure = co_await synchronize_members();
     if (!failure) break;
     const ErrorCode code = failure->error.code;
+    if (code == ErrorCode::corrupt) std::ignore = co_await record_synchronized_members();
     if (code != ErrorCode::no_space && code != ErrorCode::io_error) {
       co_return std::unexpected(failure->error);
     }
@@ -163,12 +164,45 @@ Task<Result<void>> ExtentMove::execute() {
   }
   std::ranges::for_each(copies_, &MoveLedger::Reservation::complete_copy);
   co_return co_await controller_.committer.commit(
-      {extent_, observed_.entry.cut_over(), copied_block_count_});
+      {extent_, make_cutover_entry(), copied_block_count_});
+}
+
+ExtentEntry ExtentMove::make_cutover_entry() const {
+  ExtentEntry entry = observed_.entry.cut_over();
+  if (!possible_holders_ || !controller_.get_map().uses_format_3()) {
+    entry.former_holders.clear();
+    return entry;
+  }
+  for (const DiskId disk : *possible_holders_) {
+    if (!entry.has_member(disk) && !contains_disk(entry.former_holders, disk)) {
+      entry.former_holders.push_back(disk);
+    }
+  }
+  return entry;
+}
+
+/// The sources can fail while the move waits for an unreadable block. The map then proves that the
+/// new members have all other blocks.
+Task<Result<void>> ExtentMove::record_synchronized_members() {
+  if (!controller_.get_map().uses_format_3()) co_return {};
+  const ExtentEntry& entry = observed_.entry;
+  DiskList disks;
+  for (const DiskId disk : *target_) {
+    if (contains_disk(entry.current, disk) || contains_disk(entry.synchronized_members, disk)) {
+      continue;
+    }
+    const auto table =
+        co_await controller_.replicas.call_replica(disk, extent_, observed_, GetTableRequest{});
+    if (table && table->has_all_versions) disks.push_back(disk);
+  }
+  if (disks.empty()) co_return {};
+  co_return co_await controller_.committer.commit({extent_, entry.add_synchronized_members(disks)});
 }
 
 /// Returns the first failure, without waiting for the other members. Only after an unreadable block
 /// do they continue, so that the other blocks of the extent get their new copies.
 Task<std::optional<ExtentMove::Failure>> ExtentMove::synchronize_members() {
+  possible_holders_.reset();
   std::optional<Failure> failure;
   std::optional<Failure> unreadable_block;
   size_t remaining_count = kReplicaCount;
@@ -214,6 +248,10 @@ Task<Result<void>> ExtentMove::synchronize_member(DiskId disk) {
     }
     if (!response.is_complete) continue;
     copied_block_count_ += response.copied_block_count;
+    if (const auto& holders = response.possible_holders) {
+      if (!possible_holders_) possible_holders_.emplace();
+      possible_holders_->insert(holders->begin(), holders->end());
+    }
     co_return {};
   }
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <list>
+#include <set>
 
 #include "controller/controller_state.h"
 #include "controller/moves/extent_condition.h"
@@ -43,6 +44,8 @@ class ExtentMove {
   void reserve_disks();
   Task<std::optional<Failure>> synchronize_members();
   Task<Result<void>> synchronize_member(DiskId disk);
+  Task<Result<void>> record_synchronized_members();
+  ExtentEntry make_cutover_entry() const;
 
   ControllerState& controller_;
   ReplicaCaller::RunningMove running_move_{controller_.replicas};
@@ -56,6 +59,8 @@ class ExtentMove {
   /// One for each new member.
   std::list<MoveLedger::Reservation> copies_;
   uint64_t copied_block_count_ = 0;
+  /// Set if a member has lost blocks at the present epoch: the members that did not answer it.
+  std::optional<std::set<DiskId>> possible_holders_;
 };
 
 }  // namespace evac

@@ -366,7 +366,7 @@ ReplicaSet Placement::improve_write_set(const ExtentEntry& entry, Constraint goa
   search.excluded_disks.insert(search.excluded_disks.end(), entry.current.begin(),
                                entry.current.end());
   search.excluded_disks.push_back(excluded_disk);
-  std::optional<std::tuple<Violations, bool, double, ReplicaSet>> best;
+  std::optional<std::tuple<Violations, size_t, double, ReplicaSet>> best;
   for (const DiskId source : entry.current) {
     const DiskList rest = remove_disk(entry.current, source);
     const Violations remaining = count_violations(to_span(rest));
@@ -380,7 +380,9 @@ ReplicaSet Placement::improve_write_set(const ExtentEntry& entry, Constraint goa
     if (!choice) continue;
     const ReplicaSet disks = replace_disk(entry.current, source, choice->disk);
     // A transition in progress continues. Otherwise the riskier or fuller disk gives up its copy.
-    const std::tuple cost(choice->violations, disks != entry.next,
+    const size_t change_count = std::ranges::count_if(
+        disks, [&](DiskId disk) { return !contains_disk(entry.get_write_set(), disk); });
+    const std::tuple cost(choice->violations, change_count,
                           -fleet_.get_disk(source).risk.risk - get_fill_level(fleet_, source),
                           disks);
     best = std::min(cost, best.value_or(cost));

@@ -156,6 +156,7 @@ ExtentEntry ExtentEvidence::resolve_entry(const Context& context,
     entry.retained.clear();
   }
   entry.evicted.clear();
+  entry.synchronized_members.clear();
   for (const ExtentEntry& stored : entries_) {
     if (stored.fence.version > entry.fence.version) entry.fence = stored.fence;
   }

@@ -86,6 +86,22 @@ void check_salvaged_disks(const ControllerState& controller, Checks& checks) {
   }
 }
 
+void check_former_copies(const Fleet& fleet, Checks& checks) {
+  std::vector<std::string> disks;
+  for (const FleetDisk& disk : fleet.get_disks()) {
+    if (disk.record.is_lost() || disk.report.retained_block_count == 0) continue;
+    disks.push_back(fmt::format("{}", disk.record.id));
+  }
+  if (disks.empty()) return;
+  checks.push_back(
+      {"former_copies", CheckSeverity::degraded,
+       fmt::format("These returned disks store lost blocks, but cannot read them or have another "
+                   "version: {}",
+                   summarize_names(disks)),
+       "Rewrite the blocks that `evac fsck` lists, or free the copies with `evac disk accept-loss "
+       "ID`."});
+}
+
 void check_format(const MapState& map, Checks& checks) {
   if (map.uses_format_3()) return;
   checks.push_back(
@@ -159,6 +175,7 @@ Checks run_health_checks(const ControllerState& controller, const ClusterStatus&
   check_stalled_disks(controller, checks);
   if (status.min_copies == 0) check_lost_extents(controller.get_map(), checks);
   check_salvaged_disks(controller, checks);
+  check_former_copies(controller.fleet, checks);
   check_format(controller.get_map(), checks);
   check_encryption(controller.get_map(), checks);
   add_recovery_checks(controller.get_map(), controller.recovery.get_census(), checks);

@@ -26,7 +26,9 @@ bool is_lost(const MapState& state, const ExtentEntry& entry) {
   return !entry.is_unconfirmed &&
          std::cmp_greater_equal(std::ranges::count_if(entry.current, is_lost_disk), kMajority) &&
          std::ranges::any_of(entry.get_copy_sets(), [&](const ReplicaSet& disks) {
-           return std::ranges::all_of(disks, is_lost_disk);
+           return std::ranges::all_of(disks, is_lost_disk) &&
+                  (disks != entry.current ||
+                   std::ranges::all_of(entry.synchronized_members, is_lost_disk));
          });
 }
 

@@ -18,6 +18,8 @@ constexpr uint32_t kSmallExtentBlocks = 64;
 /// The tables of a smaller extent are together no larger than one block.
 constexpr uint32_t kLargeTableBlocks = 2048;
 constexpr size_t kMaximumUnscrubbedCopies = 65536;
+/// Concurrent writes of lost blocks share a journal commit.
+constexpr size_t kLostBlocksInParallel = 256;
 /// After this many, the controller chooses another disk.
 constexpr uint32_t kMaximumFailedReadBacks = 3;
 
@@ -53,8 +55,10 @@ class Synchronization {
       return get_local_block(loss.first).state != BlockState::corrupt;
     });
     record_verification();
-    if (needs_read_back()) co_return co_await verify_copies();
-    if (job_.copied_block_count > 0 && disk_.unscrubbed_copies.size() < kMaximumUnscrubbedCopies) {
+    EVAC_CO_TRY(co_await verify_copies());
+    record_possible_holders();
+    if (!needs_read_back() && job_.copied_block_count > 0 &&
+        disk_.unscrubbed_copies.size() < kMaximumUnscrubbedCopies) {
       disk_.unscrubbed_copies.push_back(replica_.extent);
     }
     // A full member that stays must not block the repair or drain of another one.
@@ -79,10 +83,27 @@ class Synchronization {
            });
   }
 
+  void record_possible_holders() {
+    if (disk_.store->get_summary(replica_.extent).corrupt_block_count == 0) return;
+    const DiskList disks = list_silent_members();
+    job_.possible_holders.emplace(disks.begin(), disks.end());
+  }
+
+  /// Precondition: the replica has every version.
   Task<Result<void>> verify_copies() {
-    const uint32_t corrupt_count =
-        EVAC_CO_TRY(co_await read_back_blocks(shard_, disk_, replica_, copier_, job_.priority));
-    if (corrupt_count == 0) co_return {};
+    // No peer has supplied an intact copy of these blocks.
+    for (const MissingBlock& block : missing_) {
+      if (get_local_block(block.index).state == BlockState::corrupt) set_unread(block.index, false);
+    }
+    uint32_t corrupt_count = 0;
+    if (needs_read_back()) {
+      corrupt_count =
+          EVAC_CO_TRY(co_await read_back_blocks(shard_, disk_, replica_, copier_, job_.priority));
+    }
+    if (corrupt_count == 0) {
+      replica_.synchronized_epoch = observed_.entry.epoch;
+      co_return {};
+    }
     ++job_.failed_read_back_count;
     co_return make_error(ErrorCode::io_error,
                          "{} has not stored block_count={} of extent={} intact", disk_.id,
@@ -105,12 +126,11 @@ class Synchronization {
     if (!check_missing_blocks(false)) {
       const Result<void> result = co_await resolve_unreadable_blocks();
       // The floor of a read needs only versions, so the other blocks do not wait for this data.
-      if (has_all_versions() && co_await adopt_floor()) record_verification();
+      if (has_all_versions() && co_await adopt_floor()) {
+        record_verification();
+        if (!result && copier_.is_new_member()) EVAC_CO_TRY(co_await verify_copies());
+      }
       EVAC_CO_TRY(result);
-    }
-    // No peer has an intact copy of these blocks.
-    for (const MissingBlock& block : missing_) {
-      if (get_local_block(block.index).state == BlockState::corrupt) set_unread(block.index, false);
     }
     EVAC_CO_TRY(co_await adopt_floor());
     co_return {};
@@ -195,9 +215,13 @@ class Synchronization {
     }
     EVAC_CO_TRY(co_await copy_missing_blocks(true));
     replica_.retained_blocks.clear();
+    std::vector<const MissingBlock*> lost_blocks;
     for (const MissingBlock& block : missing_) {
       const BlockInfo local = get_local_block(block.index);
-      if (!block.is_lost(local)) continue;
+      if (!block.is_lost(local)) {
+        if (needs_lost_block(block, local)) lost_blocks.push_back(&block);
+        continue;
+      }
       // Unless this replica was rolled back, it has the latest acknowledged version.
       if (is_block_retained(*disk_.store, replica_, local)) {
         replica_.retained_blocks.push_back(local);
@@ -205,11 +229,26 @@ class Synchronization {
       }
       log_message(LogLevel::error, "no intact copy: disk={} extent={} block_index={} version={}",
                   disk_.id, replica_.extent, block.index, block.floor);
-      EVAC_CO_TRY(co_await disk_.store->write_lost_block(replica_.extent, block.index, block.floor,
-                                                         copier_.get_space_class()));
-      disk_.degraded.notify_all();
+      lost_blocks.push_back(&block);
     }
+    EVAC_CO_TRY(co_await run_concurrently(
+        lost_blocks.size(), kLostBlocksInParallel,
+        [&](size_t position) { return store_lost_block(*lost_blocks[position]); }));
     co_return check_missing_blocks(true);
+  }
+
+  /// True if this replica stores the version of `block` without data although a source may still
+  /// supply it. The copied blocks then outlive the sources.
+  bool needs_lost_block(const MissingBlock& block, const BlockInfo& local) const {
+    return copier_.is_new_member() && shard_.view.get_cluster().uses_format_3() &&
+           local.version < block.floor && !disk_.store->has_slot(replica_.extent, block.index);
+  }
+
+  Task<Result<void>> store_lost_block(const MissingBlock& block) {
+    EVAC_CO_TRY(co_await disk_.store->write_lost_block(replica_.extent, block.index, block.floor,
+                                                       copier_.get_space_class()));
+    disk_.degraded.notify_all();
+    co_return {};
   }
 
   void set_unread(uint32_t index, bool is_unread) {
@@ -224,12 +263,16 @@ class Synchronization {
     return [this](DiskId disk) { return shard_.directory.get_presence(disk, observed_.revision); };
   }
 
-  Task<void> refresh_silent_members() {
+  DiskList list_silent_members() const {
     DiskList silent_disks;
     for (const DiskId disk : observed_.entry.get_members()) {
       if (!tables_.get_tables().contains(disk)) silent_disks.push_back(disk);
     }
-    return shard_.directory.refresh_locations(silent_disks);
+    return silent_disks;
+  }
+
+  Task<void> refresh_silent_members() {
+    return shard_.directory.refresh_locations(list_silent_members());
   }
 
   /// Fails while the union rule would skip an offline member that has had too little time to
@@ -427,7 +470,7 @@ Task<Result<SynchronizationProgress>> synchronize_replica(ShardState& shard, Hos
   }
   if (replica->job == job) replica->job.reset();
   EVAC_CO_TRY(*job->result);
-  co_return SynchronizationProgress{true, job->copied_block_count};
+  co_return SynchronizationProgress{true, job->copied_block_count, job->possible_holders};
 }
 
 }  // namespace evac

@@ -13,6 +13,8 @@ inline constexpr Duration kOfflineMemberTimeout = 10s;
 struct SynchronizationProgress {
   bool is_complete = false;
   uint32_t copied_block_count = 0;
+  /// As in SynchronizeRequest::Response.
+  std::optional<std::vector<DiskId>> possible_holders;
 };
 
 /// Starts or joins the synchronization of `replica` at its present epoch, and waits until it ends

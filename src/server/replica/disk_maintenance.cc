@@ -2,6 +2,7 @@
 
 #include "base/backoff.h"
 #include "base/log.h"
+#include "server/copy/former_copies.h"
 #include "server/copy/synchronizer.h"
 #include "server/replica/scrubber.h"
 #include "server/replica/trim_reclaimer.h"
@@ -90,6 +91,7 @@ Task<void> verify_expedited_replicas(ShardState& shard, HostedDisk& disk) {
 Task<void> maintain_disk(ShardState& shard, HostedDisk& disk) {
   TaskScope tasks;
   tasks.spawn(synchronize_degraded_replicas(shard, disk));
+  tasks.spawn(restore_from_former_copies(shard, disk));
   tasks.spawn(reclaim_trim_records(shard, disk));
   tasks.spawn(clear_salvage_mark(disk));
   tasks.spawn(verify_expedited_replicas(shard, disk));

@@ -44,6 +44,13 @@ size_t accept_block_losses(HostedDisk& disk, uint32_t extent_blocks) {
     for (const BlockInfo& block : blocks) replica->accepted_losses[block.index] = block.version;
     block_count += blocks.size();
   }
+  for (const auto& [extent, copy] : disk.former_copies) {
+    if (copy->retained_indices.empty()) continue;
+    log_message(LogLevel::warning, "giving up a former copy: disk={} extent={} block_count={}",
+                disk.id, extent, copy->retained_indices.size());
+    copy->accepted_indices.insert(copy->retained_indices.begin(), copy->retained_indices.end());
+    block_count += copy->retained_indices.size();
+  }
   return block_count;
 }
 

@@ -4,6 +4,7 @@
 #include "map/quorum.h"
 #include "protocol/access.h"
 #include "protocol/heartbeat_timing.h"
+#include "server/copy/former_copies.h"
 #include "server/copy/synchronizer.h"
 #include "server/membership.h"
 #include "server/replica/block_promise.h"
@@ -104,6 +105,7 @@ Task<Result<ReplicaService::Target>> ReplicaService::admit_request(const Replica
                                                                    const RpcPeer* peer) {
   EVAC_CO_TRY(co_await wait_for_view(shard_, header));
   Target target{EVAC_CO_TRY(find_serving_disk(header.disk)), header.extent, nullptr, header.epoch};
+  EVAC_CO_TRY(check_former_copy(*target.disk, header.extent));
   const auto found = target.disk->replicas.find(header.extent);
   if (found != target.disk->replicas.end()) target.replica = found->second;
   // A former replica answers with the newer entry, which is also for the volume's users only.
@@ -470,6 +472,7 @@ Task<Result<GetTableRequest::Response>> ReplicaService::get_table(const GetTable
   response.summary = store.get_summary(request.header.extent);
   response.is_salvaged = !target.replica->is_verified && store.is_salvaged();
   response.is_relocated = !target.replica->is_verified && store.is_relocated();
+  response.has_all_versions = target.replica->synchronized_epoch == target.epoch;
   const Version fence = target.replica->entry.fence.version;
   response.has_write_below_fence = fence > response.summary.version_floor &&
                                    store.has_incomplete_write(request.header.extent, fence);
@@ -541,7 +544,7 @@ Task<Result<SynchronizeRequest::Response>> ReplicaService::synchronize(
   EVAC_CO_TRY(find_serving_disk(request.header.disk));
   EVAC_CO_TRY(progress);
   co_return SynchronizeRequest::Response{make_status(target), progress->is_complete,
-                                         progress->copied_block_count};
+                                         progress->copied_block_count, progress->possible_holders};
 }
 
 Task<Result<CheckExtentRequest::Response>> ReplicaService::check_extent(

@@ -309,7 +309,8 @@ class ClusterChecker {
   Task<Result<bool>> is_recorded(DiskId disk, ExtentId extent) {
     const auto entries = co_await lookup_entries({extent});
     if (!entries && entries.error().code == ErrorCode::not_found) co_return false;
-    co_return EVAC_CO_TRY(entries).at(0).entry.has_member(disk);
+    const ExtentEntry entry = EVAC_CO_TRY(entries).at(0).entry;
+    co_return entry.has_member(disk) || contains_disk(entry.former_holders, disk);
   }
 
   ControllerClient& controllers_;

@@ -1,0 +1,185 @@
+#include "server/copy/former_copies.h"
+
+#include "base/backoff.h"
+#include "base/log.h"
+#include "protocol/copy_messages.h"
+#include "protocol/settling_messages.h"
+#include "protocol/table_set.h"
+#include "server/membership.h"
+
+namespace evac {
+namespace {
+
+constexpr Duration kFirstRetryDelay = 100ms;
+constexpr Duration kMaximumRetryDelay = 5s;
+constexpr size_t kExtentsInParallel = 4;
+constexpr size_t kBlocksInParallel = 8;
+/// A hung member must not delay the other extents for longer.
+constexpr Duration kTableTimeout = 2s;
+constexpr size_t kBlocksPerRound = 256;
+
+/// One comparison of a former copy with the members of its extent.
+class Restoration {
+ public:
+  Restoration(ShardState& shard, HostedDisk& disk, ExtentId extent,
+              std::shared_ptr<FormerCopy> copy)
+      : shard_(shard),
+        disk_(disk),
+        extent_(extent),
+        copy_(std::move(copy)),
+        observed_(copy_->observed) {}
+
+  Task<Result<void>> run() {
+    const uint32_t extent_blocks = shard_.view.get_cluster().extent_blocks;
+    co_await collect_tables(extent_blocks);
+    if (!tables_.get_quorum(observed_.entry).get_read_floor()) co_return {};
+    size_t compared_count = 0;
+    for (const BlockInfo& block : disk_.store->get_table(extent_, 0, extent_blocks)) {
+      if (disk_.store->has_slot(extent_, block.index) &&
+          find_intact_member(block.index) == DiskId::none) {
+        copy_->lost_indices.insert(block.index);
+      }
+      if (++compared_count % kBlocksPerRound == 0) co_await yield_round();
+    }
+    const std::vector indices(copy_->lost_indices.begin(), copy_->lost_indices.end());
+    EVAC_CO_TRY(co_await run_concurrently(indices.size(), kBlocksInParallel, [&](size_t position) {
+      return restore_block(indices[position]);
+    }));
+    copy_->is_released = copy_->lost_indices.empty();
+    co_return {};
+  }
+
+ private:
+  Task<void> collect_tables(uint32_t block_count) {
+    ReplicaRound round(shard_.directory, extent_, observed_);
+    tables_.request_tables(round, observed_.entry.get_active_members(),
+                           {.block_count = block_count});
+    const TimePoint deadline = get_now() + kTableTimeout;
+    while (!round.get_pending_disks().empty()) {
+      const bool has_floor = tables_.get_quorum(observed_.entry).get_read_floor().has_value();
+      if (!co_await round.wait_for_progress(has_floor ? deadline : TimePoint::max())) break;
+    }
+  }
+
+  Version get_floor(uint32_t index) const {
+    return *tables_.get_quorum(observed_.entry, index).get_read_floor();
+  }
+
+  /// Returns a member whose table shows a version that reads return as intact, or DiskId::none.
+  DiskId find_intact_member(uint32_t index) const {
+    const Version floor = get_floor(index);
+    for (const auto& [member, table] : tables_.get_tables()) {
+      const BlockInfo block = table.get_block(index);
+      const bool can_mask = !contains_disk(observed_.entry.get_write_set(), member) &&
+                            table.response.summary.corrupt_block_count > 0;
+      if (block.version >= floor && block.state != BlockState::corrupt && !can_mask) return member;
+    }
+    return DiskId::none;
+  }
+
+  ReplicaHeader make_header(DiskId member) const {
+    return {member, extent_, observed_.entry.epoch, observed_.revision};
+  }
+
+  /// Returns true if a member has read an intact copy from its medium.
+  Task<bool> read_back_block(uint32_t index) {
+    const DiskId member = find_intact_member(index);
+    if (member == DiskId::none) co_return false;
+    if (tables_.get_tables().at(member).get_block(index).state == BlockState::zero) co_return true;
+    FetchBlocksRequest request{make_header(member), {index}, IoPriority::repair};
+    const auto fetched = co_await shard_.directory.call(std::move(request));
+    co_return fetched && !fetched->blocks.empty() && is_intact(fetched->blocks[0]);
+  }
+
+  /// Sends only a version that a member already has, because a takeover can have discarded any
+  /// other. Returns false if there is no such member, or the block is unreadable.
+  Task<bool> send_block(uint32_t index) {
+    const Version version = disk_.store->get_block_info(extent_, index).version;
+    DiskList members;
+    for (const auto& [member, table] : tables_.get_tables()) {
+      if (table.get_block(index).version == version) members.push_back(member);
+    }
+    if (members.empty()) co_return false;
+    const Result<Block> block =
+        co_await disk_.store->read_block(extent_, index, IoPriority::repair);
+    if (!block || block->version != version) co_return false;
+    for (const DiskId member : members) {
+      AcceptBlockRequest request{make_header(member), *block};
+      // The next comparison shows the result.
+      std::ignore = co_await shard_.directory.call(std::move(request));
+    }
+    co_return true;
+  }
+
+  Task<Result<void>> restore_block(uint32_t index) {
+    if (copy_->accepted_indices.contains(index) || co_await read_back_block(index)) {
+      copy_->lost_indices.erase(index);
+      copy_->retained_indices.erase(index);
+    } else if (co_await send_block(index)) {
+      copy_->retained_indices.erase(index);
+    } else if (copy_->retained_indices.insert(index).second) {
+      log_message(LogLevel::warning,
+                  "keeping a possible last copy of a lost block: disk={} extent={} block_index={}",
+                  disk_.id, extent_, index);
+    }
+    co_return {};
+  }
+
+  ShardState& shard_;
+  HostedDisk& disk_;
+  ExtentId extent_;
+  std::shared_ptr<FormerCopy> copy_;
+  ObservedEntry observed_;
+  TableSet tables_;
+};
+
+}  // namespace
+
+bool update_former_copy(HostedDisk& disk, const ExtentUpdate& update, Revision revision) {
+  const auto& [extent, entry] = update;
+  const bool is_former_copy =
+      entry && !entry->is_unconfirmed && contains_disk(entry->former_holders, disk.id) &&
+      disk.store->get_summary(extent).data_block_count > 0 &&
+      (!entry->has_member(disk.id) || has_former_membership(disk, extent, *entry));
+  if (is_former_copy) {
+    std::shared_ptr<FormerCopy>& copy = disk.former_copies[extent];
+    if (!copy) {
+      copy = std::make_shared<FormerCopy>();
+      disk.former_copy_added.notify_all();
+    }
+    copy->observed = {*entry, revision};
+    if (!copy->is_released) return true;
+  }
+  disk.former_copies.erase(extent);
+  return false;
+}
+
+Result<void> check_former_copy(const HostedDisk& disk, ExtentId extent) {
+  const auto found = disk.former_copies.find(extent);
+  if (found == disk.former_copies.end() || !found->second->observed.entry.has_member(disk.id)) {
+    return {};
+  }
+  return make_error(ErrorCode::io_error,
+                    "{} keeps a former copy of extent={}, which has lost blocks", disk.id, extent);
+}
+
+Task<void> restore_from_former_copies(ShardState& shard, HostedDisk& disk) {
+  for (Backoff backoff(kFirstRetryDelay); !disk.store->has_failed();) {
+    const std::vector<std::pair<ExtentId, std::shared_ptr<FormerCopy>>> copies(
+        disk.former_copies.begin(), disk.former_copies.end());
+    if (copies.empty()) {
+      backoff = Backoff(kFirstRetryDelay);
+      co_await disk.former_copy_added.wait();
+      continue;
+    }
+    std::ignore = co_await run_concurrently(
+        copies.size(), kExtentsInParallel, [&](size_t index) -> Task<Result<void>> {
+          const auto& [extent, copy] = copies[index];
+          if (copy->is_released) co_return {};
+          co_return co_await Restoration(shard, disk, extent, copy).run();
+        });
+    co_await sleep_for(backoff.take_delay({kMaximumRetryDelay}));
+  }
+}
+
+}  // namespace evac
