@@ -15,7 +15,11 @@ that returns restores the lost blocks.
 The retries of such a drain also changed the flagged member that stays, because each failed read raised a risk score.
 Placement now prefers the set that is closest to the present write set.
 
-**Tests.** `BlockedMoveTest.ServesCopiedBlocksAfterSourcesFailAndTargetsRestart` fails without the fix.
+`extents_blocked` was 0 for 28 s beside a slow survivor, because each attempt at the block takes seconds there, and every
+failed job was repeated once for a "changed" source. A job that has tried all sources now ends.
+
+**Tests.** `BlockedMoveTest.ServesCopiedBlocksAfterSourcesFailAndTargetsRestart` and `ServesCopiedBlocksAfterSlowSurvivorFails`
+fail without the fix.
 `ReturningSourcesKeepTheirBlocks` no longer requires that the failed sources stay members, and still requires every block.
 
 **Cost.** One more epoch and one read-back for a blocked move. A tagged field in the entry and one in the table response;

@@ -109,6 +109,18 @@ TEST_F(BlockedMoveTest, ServesCopiedBlocksAfterSourcesFailAndTargetsRestart) {
   });
 }
 
+TEST_F(BlockedMoveTest, ServesCopiedBlocksAfterSlowSurvivorFails) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await create_damaged_extent(client, 1));
+    cluster.inject_faults(get_slot(entry.current[0]), {.latency = 300ms});
+    co_await sleep_for(kStartTime);
+    co_await fail_disks({entry.current[1], entry.current[2]});
+    EXPECT_EQ(map.get_leader()->blocked.extent_count, 1);
+    co_await fail_disks({entry.current[0]});
+    co_return co_await expect_blocks(client, 1);
+  });
+}
+
 TEST_F(BlockedMoveTest, ReturningDiskRestoresLostBlockBeforeItFreesItsCopy) {
   run_client([&](VolumeClient& client) -> Task<Result<void>> {
     EVAC_CO_TRY(co_await repair_with_lost_block(client));

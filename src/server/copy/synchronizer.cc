@@ -423,9 +423,12 @@ Task<void> run_job(ShardState& shard, HostedDisk& disk, Replica& replica, Synchr
     const uint32_t change_count = job.source_change_count;
     const uint32_t failed_count = job.failed_read_back_count;
     Result<void> result = co_await Synchronization(shard, disk, replica, job).run();
+    // A run that ends with an unreadable block has tried every source.
+    const bool has_untried_source = !result && result.error().code != ErrorCode::corrupt &&
+                                    job.source_change_count != change_count;
     const bool is_repeated = job.failed_read_back_count != failed_count
                                  ? job.failed_read_back_count < kMaximumFailedReadBacks
-                                 : !result && job.source_change_count != change_count;
+                                 : has_untried_source;
     if (!is_repeated) job.result = std::move(result);
   }
   job.ended.notify_all();
