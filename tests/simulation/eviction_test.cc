@@ -125,6 +125,19 @@ TEST_F(EvictionTest, GenerationLimitKeepsAFenceOfASharedVolume) {
   });
 }
 
+TEST_F(EvictionTest, FenceEvictsAnOwnerThatHasJustReleasedTheVolume) {
+  run_gateways([&](VolumeClient& gateway, VolumeClient&) -> Task<Result<void>> {
+    const Connection connection = co_await connect(gateway, "a");
+    EVAC_CO_TRY(co_await connection->write(0, make_block(1)));
+    const FenceVolumeRequest request{extent.volume, database.get_revision(), "a"};
+    co_await connection->close();
+    EXPECT_FALSE(get_record().has_owner());
+    EVAC_CO_TRY(co_await gateway.get_controllers().call(request));
+    EXPECT_THAT(co_await get_refusal(co_await connect(gateway, "a")), HasSubstr("fenced"));
+    co_return {};
+  });
+}
+
 TEST_F(EvictionTest, FenceFailsIfItNamesAnotherOwner) {
   run_gateways([&](VolumeClient& gateway, VolumeClient&) -> Task<Result<void>> {
     const FenceVolumeRequest outdated{extent.volume, map.get_revision(), ""};

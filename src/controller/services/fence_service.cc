@@ -69,10 +69,14 @@ Task<Result<FenceVolumeRequest::Response>> FenceService::fence_volume(
           return make_error(ErrorCode::conflict,
                             "volumes have no owners until every process has been upgraded");
         }
-        const bool needs_eviction =
-            volume.is_shared
-                ? std::to_underlying(volume.generation) <= std::to_underlying(request.revision)
-                : volume.has_owner() && volume.owner == request.owner;
+        const bool has_same_writer =
+            std::to_underlying(volume.generation) <= std::to_underlying(request.revision);
+        // An owner that has released the volume since could take it again.
+        if (has_same_writer && !volume.is_shared && !volume.has_owner())
+          volume.owner = request.owner;
+        const bool needs_eviction = volume.is_shared
+                                        ? has_same_writer
+                                        : volume.has_owner() && volume.owner == request.owner;
         if (!needs_eviction) return check_owner_fenced(volume, request.owner);
         transaction.changes.push_back(encode_event(
             "fenced", DiskId::none,
