@@ -133,6 +133,8 @@ struct SetDiskRiskRequest {
   std::vector<ExternalRisk> scores;
   /// For the audit log: the HTTP client that has pushed the scores.
   ClientIdentity client;
+  /// A single score is part of a list too, so a removed disk is skipped.
+  bool is_list = false;
 };
 
 /// Absent fields keep their value.

@@ -47,6 +47,18 @@ def raise_nospace_alarm(cluster):
     connection.close()
 
 
+def test_controller_that_a_server_does_not_list_is_named(start_cluster):
+    cluster = start_cluster(**SMALL_CLUSTER)
+    path = cluster.directory / "storage-0/config.toml"
+    address = cluster.get_process("controller-2")["address"]
+    path.write_text(path.read_text().replace(f', "{address}"', ""))
+    cluster.kill_processes("storage-0", "controller-2")
+    for name in ("storage-0", "controller-2"):
+        cluster.start_process(name)
+    check = wait_until(lambda: get_checks(cluster).get("controller_unreached"), "the check")
+    assert check["message"].endswith(": controller-2 (by storage-0)")
+
+
 def test_dead_processes_are_named_until_they_return_or_are_forgotten(start_cluster):
     cluster = start_cluster(**SMALL_CLUSTER)
     assert cluster.get_status()["checks"] == []

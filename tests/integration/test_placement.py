@@ -60,6 +60,9 @@ def test_suspicion_outlasts_removal_and_restart(start_cluster, tmp_path):
     path = tmp_path / "scores.csv"
     path.write_text(f"id,risk\n{removed_ids[0]},0.3\n{last_id},0.3\n")
     assert removed_ids[0] in cluster.run("disk", "import-risk", path).stderr
+    path.write_text(f"id,risk\n{removed_ids[0]},0.3\n")
+    assert removed_ids[0] in cluster.run("disk", "import-risk", path).stderr
+    cluster.run("disk", "set-risk", removed_ids[0], 0.3, expected_status=1)
     assert cluster.get_disk(last_id)["external_risk"] == 0.3
 
 

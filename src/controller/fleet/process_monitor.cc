@@ -33,7 +33,7 @@ Task<void> ProcessMonitor::run() {
 
 void ProcessMonitor::record_report(const RpcPeer& peer, const ReportProcessRequest& report) {
   if (!report.is_gateway) {
-    servers_[peer.connection_number] = {time_, report.controllers};
+    servers_[peer.connection_number] = {time_, report.controllers, report.name};
   } else if (gateways_.size() < kMaximumGatewayCount || gateways_.contains(report.name)) {
     gateways_[report.name] = {time_, peer.host};
   }
@@ -128,6 +128,24 @@ std::vector<ControllerContact> ProcessMonitor::list_controllers() const {
     }
   }
   return controllers;
+}
+
+std::set<std::string> ProcessMonitor::list_servers_without_contact(
+    const std::string& controller_name) const {
+  const auto may_be_contact = [&](const ControllerContact& contact) {
+    // A contact has no name before its first answer.
+    return contact.outage_duration < kOutageTimeout &&
+           (contact.identity.name.empty() || contact.identity.name == controller_name);
+  };
+  std::set<std::string> names;
+  for (const auto& [number, server] : servers_) {
+    if (std::ranges::none_of(server.controllers, may_be_contact)) names.insert(server.name);
+  }
+  for (const auto& [number, server] : servers_) {
+    // The report of a restarted server's former connection is kept for a while.
+    if (std::ranges::any_of(server.controllers, may_be_contact)) names.erase(server.name);
+  }
+  return names;
 }
 
 std::vector<ProcessSummary> ProcessMonitor::list_processes() const {

@@ -31,6 +31,9 @@ class ProcessMonitor {
   std::vector<ProcessSummary> list_processes() const;
   /// Those that most storage servers have failed to reach have an error. Sorted by address.
   std::vector<ControllerContact> list_controllers() const;
+  /// The storage servers that report to this controller, but have no contact with
+  /// `controller_name`.
+  std::set<std::string> list_servers_without_contact(const std::string& controller_name) const;
   const std::set<std::string>& get_store_alarms() const { return store_alarms_; }
   /// The time since a leader last renewed its record or completed a move.
   Duration get_leader_silence() const;
@@ -39,6 +42,7 @@ class ProcessMonitor {
   struct ServerReport {
     Duration time{};
     std::vector<ControllerContact> controllers;
+    std::string name;
   };
 
   struct Gateway {

@@ -11,16 +11,15 @@ bool is_other_volume(const VolumeRecord& volume, const UnassignedExtent& extent)
          extent.creation_id != volume.creation_id;
 }
 
-bool has_moved(const MapState& state, const ExtentEntry& entry, const UnassignedExtent& extent,
+bool has_moved(const ExtentEntry& entry, const UnassignedExtent& extent,
                bool is_disk_unreconciled) {
   if (extent.epoch != Epoch::none) {
     return compare_lineage(entry, extent.entry.value_or(ExtentEntry{extent.epoch})) ==
            Lineage::included;
   }
-  // The map includes the disk's position, unless a rebuild has missed the disk. A map of format 1
-  // cannot record that.
-  return state.is_upgraded() ? !is_disk_unreconciled
-                             : compare_lineage(entry, {Epoch::first}) == Lineage::included;
+  // The map includes the disk's position, unless a rebuild has missed the disk. Only release 0.1
+  // rebuilds a map of format 1, and it waits for every disk.
+  return !is_disk_unreconciled;
 }
 
 }  // namespace
@@ -40,7 +39,7 @@ bool is_accounted_for(const MapState& state, const UnassignedExtent& extent,
     const ExtentEntry* entry = state.find_entry(extent.extent);
     if (entry == nullptr) return volume->state == VolumeState::deleting || !extent.has_data;
     return entry->epoch > extent.epoch && (entry->is_unconfirmed || !extent.has_data ||
-                                           has_moved(state, *entry, extent, is_disk_unreconciled));
+                                           has_moved(*entry, extent, is_disk_unreconciled));
   }
   // A salvaged disk reports no data without an entry, but can hold a volume that a rebuild missed.
   if (!extent.has_data && extent.epoch == Epoch::none && !is_disk_unreconciled) return true;

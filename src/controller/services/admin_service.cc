@@ -71,14 +71,15 @@ Result<std::string> apply_action(const Fleet& fleet, const MapState& state, Disk
   return make_error(ErrorCode::invalid_argument, "unknown action={}", std::to_underlying(action));
 }
 
-Result<void> validate_scores(const MapState& state, std::span<const ExternalRisk> scores) {
+Result<void> validate_scores(const MapState& state, const SetDiskRiskRequest& request) {
+  const bool is_list = request.is_list || request.scores.size() > 1;
   std::set<DiskId> disks;
-  for (const auto& [disk, risk] : scores) {
+  for (const auto& [disk, risk] : request.scores) {
     if (risk && !(*risk >= 0 && *risk <= 1)) {
       return make_error(ErrorCode::invalid_argument, "risk={} of {} is outside 0..1", *risk, disk);
     }
     // A model's list of disks lags behind their removal, which must not discard its other scores.
-    if (scores.size() == 1 || state.find_disk(disk) == nullptr) EVAC_TRY(find_disk(state, disk));
+    if (!is_list || state.find_disk(disk) == nullptr) EVAC_TRY(find_disk(state, disk));
     if (!disks.insert(disk).second) {
       return make_error(ErrorCode::invalid_argument, "{} has more than one score", disk);
     }
@@ -200,7 +201,7 @@ Task<Result<EmptyResponse>> AdminService::change_disks(const ChangeDisksRequest&
 Task<Result<EmptyResponse>> AdminService::set_disk_risk(const SetDiskRiskRequest& request,
                                                         const RpcServer::Peer& peer) {
   EVAC_CO_TRY(co_await controller_.cache.catch_up());
-  EVAC_CO_TRY(validate_scores(controller_.get_map(), request.scores));
+  EVAC_CO_TRY(validate_scores(controller_.get_map(), request));
   const auto commit_batch = [&](size_t batch_index) -> Task<Result<void>> {
     const auto rest = std::span(request.scores).subspan(batch_index * kDisksPerTransaction);
     EVAC_CO_TRY(co_await controller_.update_map(

@@ -87,6 +87,24 @@ void check_controllers(const Outage& outage, Checks& checks) {
                     "configurations."});
 }
 
+void check_controller_contacts(const ProcessMonitor& monitor, Checks& checks) {
+  std::vector<std::string> descriptions;
+  for (const ControllerContact& controller : monitor.list_controllers()) {
+    const std::string& name = controller.identity.name;
+    if (name.empty() || controller.outage_duration > 0s) continue;
+    const std::set<std::string> servers = monitor.list_servers_without_contact(name);
+    if (servers.empty()) continue;
+    descriptions.push_back(
+        fmt::format("{} (by {})", name, summarize_names({servers.begin(), servers.end()})));
+  }
+  if (descriptions.empty()) return;
+  checks.push_back(
+      {"controller_unreached", CheckSeverity::info,
+       "Controllers run, but are not reached by every storage server: " +
+           summarize_names(descriptions),
+       "Check `controllers` in the configurations of these servers, and the network."});
+}
+
 void check_gateways(const Outage& outage, Checks& checks) {
   if (outage.descriptions.empty()) return;
   checks.push_back({"gateway_down", CheckSeverity::degraded, outage.describe_processes("gateways"),
@@ -161,6 +179,7 @@ Checks run_process_checks(const ProcessMonitor& monitor) {
   check_alarms(monitor.get_store_alarms(), checks);
   check_leader(monitor.get_leader_silence(), checks);
   check_controllers({processes, kControllerRole}, checks);
+  check_controller_contacts(monitor, checks);
   check_gateways({processes, kGatewayRole}, checks);
   return checks;
 }

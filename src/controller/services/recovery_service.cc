@@ -65,6 +65,8 @@ std::optional<ClusterRecord> find_further_ids(const MapEvidence& evidence, Clust
   for (const Uuid id : recorded->interim_ids) {
     if (cluster.has_id(id)) continue;
     cluster.interim_ids.push_back(id);
+    // Format 1 would drop the field.
+    cluster.set_format_version(std::max(cluster.format_version, kTaggedMapFormatVersion));
     has_changed = true;
   }
   return has_changed ? std::optional(cluster) : std::nullopt;

@@ -160,7 +160,8 @@ Task<Result<HttpResponse>> Router::serve_read(std::string_view path) {
 
 Task<Result<HttpResponse>> Router::serve_push(std::string_view path, std::string_view body,
                                               ClientIdentity client) {
-  const SetDiskRiskRequest request{EVAC_CO_TRY(parse_push(path, body)), std::move(client)};
+  const SetDiskRiskRequest request{EVAC_CO_TRY(parse_push(path, body)), std::move(client),
+                                   path == kBulkRiskPath};
   // The controller stops committing when this connection closes, so a push that has timed out
   // does not continue to overwrite later ones.
   RpcClientPool connections(network_);

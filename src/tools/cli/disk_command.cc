@@ -211,7 +211,8 @@ Result<void> import_risk_scores(Invocation& invocation, ClusterSession& session,
   if (!scores) {
     return make_error(scores.error().code, "{}: {}", options.path, scores.error().message);
   }
-  EVAC_TRY(session.call_controller(SetDiskRiskRequest{*scores}, SetDiskRiskRequest::kTimeout));
+  EVAC_TRY(session.call_controller(SetDiskRiskRequest{.scores = *scores, .is_list = true},
+                                   SetDiskRiskRequest::kTimeout));
   const std::vector<DiskSummary> disks = EVAC_TRY(session.list_disks());
   size_t score_count = 0;
   for (const ExternalRisk& score : *scores) {
