@@ -2,8 +2,30 @@
 
 #include <algorithm>
 #include <cstring>
+#include <numeric>
 
 namespace evac::bench {
+namespace {
+
+/// The high half of a sector's `run_id` is this plus the alignment of its write in sectors.
+/// Releases before 0.3 filled both halves with random bits.
+constexpr uint64_t kAlignmentTag = 0x45564200;
+
+/// Returns a size, at most a block, of which the write of `header` covered only whole multiples.
+uint64_t get_write_alignment(const SectorHeader& header) {
+  if (header.sequence == 0) return kBlockSize;
+  const uint64_t sector_count = (header.run_id >> 32U) - kAlignmentTag;
+  const bool is_tagged = sector_count > 0 && sector_count <= kBlockSize / kSectorSize;
+  return is_tagged ? sector_count * kSectorSize : kSectorSize;
+}
+
+/// True if the writes of adjacent sectors differ, although each of them covered both.
+bool is_torn(const SectorHeader& previous, const SectorHeader& header, uint64_t offset) {
+  return (previous.run_id != header.run_id || previous.sequence != header.sequence) &&
+         offset % std::min(get_write_alignment(previous), get_write_alignment(header)) != 0;
+}
+
+}  // namespace
 
 Verifier::PendingRead::PendingRead(Verifier& verifier) : start_tick(++verifier.tick_) {
   verifier.pending_reads_.push_back(*this);
@@ -14,7 +36,7 @@ Verifier::Verifier(std::string_view volume_name, VerificationOptions options,
     : volume_tag_(compute_volume_tag(volume_name)),
       options_(options),
       saved_floors_(std::move(saved_floors)),
-      run_id_(run_id),
+      run_id_(static_cast<uint32_t>(run_id)),
       tick_(first_sequence) {
   for (const auto& [range, floor] : saved_floors_) tick_ = std::max(tick_, floor);
 }
@@ -24,7 +46,9 @@ uint64_t Verifier::begin_write(uint64_t offset, std::span<std::byte> data) {
   UnitHistory& history = histories_[offset];
   history.size = data.size();
   history.writes.push_back({.sequence = sequence});
-  encode_sectors({volume_tag_, offset, run_id_, sequence}, data);
+  const uint64_t sector_count = std::gcd(offset | data.size(), kBlockSize) / kSectorSize;
+  const uint64_t tagged_run_id = (kAlignmentTag + sector_count) << 32U | run_id_;
+  encode_sectors({volume_tag_, offset, tagged_run_id, sequence}, data);
   return sequence;
 }
 
@@ -59,24 +83,28 @@ Result<size_t> Verifier::check_read(const PendingRead& read, uint64_t offset, si
   size_t unwritten_size = 0;
   uint64_t position = offset;
   uint64_t previous_own_sequence = 0;
+  SectorHeader previous_header;
   for (const Buffer& chunk : chunks) {
     for (std::span<const std::byte> rest = chunk.get_span(); rest.size() >= kSectorSize;
          rest = rest.subspan(kSectorSize), position += kSectorSize) {
       const SectorHeader header = EVAC_TRY(check_contents(position, rest.first<kSectorSize>()));
-      const uint64_t own_sequence = header.run_id == run_id_ ? header.sequence : 0;
+      const uint64_t own_sequence =
+          static_cast<uint32_t>(header.run_id) == run_id_ ? header.sequence : 0;
       if (own_sequence == 0) {
         EVAC_TRY(check_earlier_write(position, header, history, read.start_tick));
       } else if (own_sequence != previous_own_sequence) {
         EVAC_TRY(check_own_write(header, history, read.start_tick));
       }
       const bool continues_block = position != offset && position % kBlockSize != 0;
-      if (continues_block && own_sequence != previous_own_sequence &&
-          !options_.has_concurrent_writers) {
+      if (continues_block &&
+          (is_torn(previous_header, header, position) ||
+           (own_sequence != previous_own_sequence && !options_.has_concurrent_writers))) {
         return make_error(ErrorCode::corrupt,
                           "torn block: offset={} holds another write than the sector before it",
                           position);
       }
       previous_own_sequence = own_sequence;
+      previous_header = header;
       if (header.sequence == 0) unwritten_size += kSectorSize;
     }
   }

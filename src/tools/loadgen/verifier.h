@@ -79,7 +79,7 @@ class Verifier {
   uint64_t volume_tag_;
   VerificationOptions options_;
   SequenceFloors saved_floors_;
-  uint64_t run_id_;
+  uint32_t run_id_;
   uint64_t tick_;
   /// By offset.
   boost::unordered_flat_map<uint64_t, UnitHistory> histories_;

@@ -115,6 +115,29 @@ TEST(VerifierTest, AcceptsMixtureOfWritesOnlyAtBlockBoundary) {
   EXPECT_THAT(check_split(kSectorSize), HasSubstr("torn block"));
 }
 
+TEST(VerifierTest, DetectsTornBlockOfEarlierInvocations) {
+  constexpr size_t kPartSize = 4 * kSectorSize;
+  Verifier first_writer = make_verifier(1);
+  Verifier second_writer = make_verifier(2);
+  Verifier reader = make_verifier(3);
+  const Buffer base = complete_write(first_writer);
+  const auto check_prefix = [&](const Buffer& prefix, size_t size) {
+    return check_chunks(reader, Verifier::PendingRead(reader),
+                        {prefix.slice(0, size), base.slice(size, kUnitSize - size)});
+  };
+  for (const Buffer& other : {complete_write(second_writer), Buffer::allocate_zeroed(kUnitSize)}) {
+    EXPECT_THAT(check_prefix(other, kPartSize), HasSubstr("torn block"));
+    EXPECT_EQ(check_prefix(other, kBlockSize), "correct");
+  }
+  const Buffer part = Buffer::allocate(kPartSize);
+  second_writer.begin_write(0, part.get_span());
+  EXPECT_EQ(check_prefix(part, kPartSize), "correct");
+  EXPECT_THAT(check_prefix(part, kSectorSize), HasSubstr("torn block"));
+  // An earlier release does not record the alignment.
+  encode_sectors({compute_volume_tag("volume"), 0, 0x0123456789abcdef, 1}, part.get_span());
+  EXPECT_EQ(check_prefix(part, kSectorSize), "correct");
+}
+
 TEST(VerifierTest, DetectsShortRead) {
   Verifier verifier = make_verifier();
   EXPECT_THAT(check_new_read(verifier, complete_write(verifier).slice(0, kBlockSize)),
