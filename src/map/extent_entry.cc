@@ -25,6 +25,11 @@ boost::container::small_vector<ReplicaSet, 2> ExtentEntry::get_copy_sets() const
   return sets;
 }
 
+size_t ExtentEntry::count_copy_sets_without(DiskId disk) const {
+  return std::ranges::count_if(get_copy_sets(),
+                               [&](const ReplicaSet& set) { return !contains_disk(set, disk); });
+}
+
 DiskList ExtentEntry::get_active_members() const {
   DiskList members(current.begin(), current.end());
   if (next) add_disks(members, *next);

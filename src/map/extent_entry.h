@@ -55,6 +55,8 @@ struct ExtentEntry {
   const ReplicaSet& get_write_set() const { return next ? *next : current; }
   /// Every set that can be the only one with three copies of some acknowledged write.
   boost::container::small_vector<ReplicaSet, 2> get_copy_sets() const;
+  /// If 0, `disk` has received every acknowledged write.
+  size_t count_copy_sets_without(DiskId disk) const;
   /// The disks of `current` and `next`, which take client requests.
   DiskList get_active_members() const;
   /// The disks of `current`, `next` and `retained`.

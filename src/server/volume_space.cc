@@ -13,10 +13,11 @@ Task<Result<void>> wait_for_view(ShardState& shard, Revision revision) {
                        shard.view.get_revision(), revision);
 }
 
-/// Prefers a member that stays during a move, because only that has all new writes.
+/// Prefers a member that has missed no write, unlike one that leaves or catches up.
 DiskId select_counting_member(const ExtentEntry& entry, std::span<const DiskId> unavailable_disks) {
   return std::ranges::min(entry.current, {}, [&](DiskId disk) {
     return std::tuple(std::ranges::binary_search(unavailable_disks, disk),
+                      entry.count_copy_sets_without(disk),
                       !contains_disk(entry.get_write_set(), disk), disk);
   });
 }

@@ -50,6 +50,16 @@ def test_failed_disk_is_replaced_without_editing_a_file(start_cluster, tmp_path)
     assert_contents(cluster.connect("volume"), contents)
 
 
+def test_disk_that_is_dead_at_a_start_has_an_event(cluster):
+    disk = cluster.get_disk("disk-1")
+    cluster.kill_processes(disk["server"])
+    Path(disk["path"]).write_bytes(b"")
+    cluster.start_process(disk["server"])
+    cluster.wait_for_disk_state("disk-1", "failed")
+    kinds = [event["kind"] for event in cluster.run_json("events", "--disk", "disk-1")]
+    assert kinds.count("failed") == 1
+
+
 def test_disks_are_drained_by_server_rack_or_firmware(cluster):
     create_filled_volume(cluster, "volume", 4 * MIB)
     disks = cluster.list_disks()

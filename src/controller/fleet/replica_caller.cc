@@ -33,7 +33,8 @@ Task<Result<uint64_t>> ReplicaCaller::query_stored_size(ExtentId extent,
   std::ranges::copy(observed.entry.synchronized_members, std::back_inserter(members));
   std::ranges::sort(members, {}, [&](DiskId id) {
     const FleetDisk& disk = fleet_.get_disk(id);
-    return std::tuple(!fleet_.is_writable(disk), disk.record.is_flagged(), id);
+    return std::tuple(!fleet_.is_available(disk), observed.entry.count_copy_sets_without(id),
+                      !fleet_.is_writable(disk), disk.record.is_flagged(), id);
   });
   Error last_error;
   for (const DiskId disk : members) {

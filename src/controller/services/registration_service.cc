@@ -6,13 +6,15 @@
 namespace evac {
 namespace {
 
-/// A registration changes up to three keys for each disk, and one more.
+/// A registration changes up to three keys for each disk, and one more. The event of a failure is a
+/// fourth key, which lacks room only if 32 or more disks were replaced at once.
 constexpr size_t kMaximumDisksPerShard = (Transaction::kMaximumSize - 1) / 3;
 static_assert(RegisterDisksRequest::kMaximumDiskCount <= kMaximumDisksPerShard);
 
 /// Marks the disks as failed whose slots now hold another disk or none that is readable.
 void add_missing_disks(const RegisterDisksRequest& request, const std::vector<DiskId>& present,
                        const MapState& state, Transaction& transaction) {
+  std::vector<KeyValue> events;
   for (const DiskRecord* stored : state.list_server_disks(request.server)) {
     const auto found = std::ranges::find(request.disks, stored->path, &DiskRegistration::path);
     if (stored->is_lost() || contains_disk(present, stored->id) || found == request.disks.end() ||
@@ -22,7 +24,14 @@ void add_missing_disks(const RegisterDisksRequest& request, const std::vector<Di
     DiskRecord record = *stored;
     record.presence = DiskPresence::failed;
     add_guarded_change(transaction, state, encode_record(make_disk_key(record.id), record));
+    events.push_back(
+        encode_event("failed", record.id,
+                     fmt::format("server={} finds {} at path={}", request.server,
+                                 found->uuid ? "another disk" : "no readable disk", record.path)));
   }
+  events.resize(
+      std::min(events.size(), Transaction::kMaximumSize - 1 - transaction.changes.size()));
+  transaction.changes.insert(transaction.changes.end(), events.begin(), events.end());
 }
 
 /// Returns the id of each disk of the request.

@@ -121,10 +121,11 @@ Result<void> CompactDevice::find_free_ranges() {
   std::ranges::sort(used_ranges, {}, [](Location location) -> uint64_t { return location.offset; });
   heap_end_ = get_entry_offset(group_count);
   for (const Location location : used_ranges) {
-    if (location.offset > heap_end_) free_ranges_.emplace(location.offset - heap_end_, heap_end_);
+    if (location.offset > heap_end_) EVAC_TRY(free_range(heap_end_, location.offset - heap_end_));
     heap_end_ = location.offset + get_allocated_size(location.size);
   }
-  return {};
+  if (::ftruncate(file_.descriptor->get(), static_cast<off_t>(heap_end_)) == 0) return {};
+  return make_system_error(ErrorCode::io_error, "cannot truncate the compact disk's file", errno);
 }
 
 CompactDevice::Location CompactDevice::allocate_range(uint64_t size) {
@@ -140,9 +141,15 @@ CompactDevice::Location CompactDevice::allocate_range(uint64_t size) {
   return {offset, size};
 }
 
-void CompactDevice::free_range(Location location) {
-  if (location.size == 0) return;
-  free_ranges_.emplace(get_allocated_size(location.size), uint64_t{location.offset});
+Result<void> CompactDevice::free_range(uint64_t offset, uint64_t size) {
+  if (size == 0) return {};
+  const uint64_t allocated_size = get_allocated_size(size);
+  free_ranges_.emplace(allocated_size, offset);
+  for (uint64_t position = 0; position < allocated_size; position += kBlockSize) {
+    EVAC_TRY(write_bytes(file_.descriptor->get(), get_zero_block().data(),
+                         std::min(kBlockSize, allocated_size - position), offset + position));
+  }
+  return {};
 }
 
 Result<CompactDevice::Location> CompactDevice::load_location(uint64_t group_index) const {
@@ -160,8 +167,7 @@ Result<void> CompactDevice::store_location(uint64_t group_index, Location locati
   const Location previous = EVAC_TRY(load_location(group_index));
   EVAC_TRY(
       write_bytes(file_.descriptor->get(), &location, kEntrySize, get_entry_offset(group_index)));
-  free_range(previous);
-  return {};
+  return free_range(previous.offset, previous.size);
 }
 
 Result<CompactGroup> CompactDevice::load_group(Location location) const {
@@ -197,7 +203,8 @@ Result<void> CompactDevice::write_sectors(uint64_t offset, const std::vector<Buf
     const auto cached = volatile_groups_.find(group_index);
     if (cached != volatile_groups_.end()) {
       const Location copy = EVAC_TRY(rewrite_group(cached->second, first_index, part));
-      free_range(std::exchange(cached->second, copy));
+      const Location previous = std::exchange(cached->second, copy);
+      EVAC_TRY(free_range(previous.offset, previous.size));
     }
     if (!is_volatile || cached == volatile_groups_.end()) {
       const Location stored = EVAC_TRY(load_location(group_index));

@@ -43,7 +43,8 @@ class CompactDevice final : public Device {
 
   Result<void> find_free_ranges();
   Location allocate_range(uint64_t size);
-  void free_range(Location location);
+  /// Overwrites the range, so that the file keeps no former contents.
+  Result<void> free_range(uint64_t offset, uint64_t size);
   Result<Location> load_location(uint64_t group_index) const;
   /// Writes the directory entry, and frees the range that it replaces.
   Result<void> store_location(uint64_t group_index, Location location);

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include <filesystem>
+#include <fstream>
 
 #include "base/sector_format.h"
 #include "disk/device/open_device.h"
@@ -77,6 +78,18 @@ TEST_P(SimulatedFileTest, LosesExactlyTheUnflushedWritesWhenClosed) {
     }
     ASSERT_TRUE(has_contents(current)) << "step=" << step;
   }
+}
+
+TEST_P(SimulatedFileTest, KeepsNoOverwrittenContents) {
+  const Buffer marked = Buffer::allocate(options_.size_bytes);
+  std::ranges::fill(marked.get_span(), std::byte{'m'});
+  reopen_disk();
+  ASSERT_TRUE(loop_.run(device_->write(0, {marked})));
+  ASSERT_TRUE(loop_.run(device_->write_volatile(0, {marked})));
+  reopen_disk();
+  ASSERT_TRUE(loop_.run(device_->write(0, {Buffer::allocate_zeroed(options_.size_bytes)})));
+  std::ifstream file(options_.path);
+  EXPECT_FALSE(std::string(std::istreambuf_iterator<char>(file), {}).contains("mmmm"));
 }
 
 INSTANTIATE_TEST_SUITE_P(Formats, SimulatedFileTest, testing::Bool());
