@@ -45,6 +45,7 @@ class Session {
         has_peer_shut_down_(std::move(context.has_peer_shut_down)),
         write_order_(std::move(context.write_order)),
         peer_probe_(write_order_->get_peer_probe()),
+        request_tracker_(context.request_tracker),
         memory_(std::make_shared<RequestMemory>(std::move(context.memory_budget))),
         reader_(stream),
         writer_(stream) {
@@ -151,7 +152,7 @@ class Session {
       }
       if (result_) co_return {};
       if (memory) {
-        requests_.spawn(serve_request(request, std::move(payload), std::move(memory)));
+        start_request(request, std::move(payload), std::move(memory));
       } else {
         deferred_requests_.emplace_back(
             request, std::vector(payload.data(), payload.data() + payload.size()));
@@ -163,7 +164,7 @@ class Session {
     for (; !deferred_requests_.empty(); deferred_requests_.pop_front()) {
       const auto& [request, payload] = deferred_requests_.front();
       RequestMemory::Permit memory = co_await memory_->acquire_bytes(get_memory_cost(request));
-      requests_.spawn(serve_request(request, Buffer::copy_from(payload), std::move(memory)));
+      start_request(request, Buffer::copy_from(payload), std::move(memory));
     }
   }
 
@@ -181,6 +182,12 @@ class Session {
     }
     send_error(request, error);
     co_return {};
+  }
+
+  void start_request(const Request& request, Buffer payload, RequestMemory::Permit memory) {
+    Task<void> task = serve_request(request, std::move(payload), std::move(memory));
+    if (request_tracker_ != nullptr) task = request_tracker_->run_request(std::move(task));
+    requests_.spawn(std::move(task));
   }
 
   Task<void> serve_request(Request request, Buffer payload, RequestMemory::Permit memory) {
@@ -308,6 +315,7 @@ class Session {
   std::function<bool()> has_peer_shut_down_;
   std::unique_ptr<WriteOrder> write_order_;
   PeerProbe& peer_probe_;
+  RequestTracker* request_tracker_;
   bool is_disconnect_requested_ = false;
   bool has_input_ended_ = false;
   Signal input_ended_;

@@ -2,6 +2,7 @@
 
 #include "client/volume.h"
 #include "nbd/request_memory.h"
+#include "nbd/request_tracker.h"
 #include "nbd/socket_state.h"
 #include "nbd/write_order.h"
 #include "net/network.h"
@@ -23,6 +24,8 @@ struct SessionContext {
   std::unique_ptr<WriteOrder> write_order = std::make_unique<WriteOrder>();
   /// Absent if the stream sends no keepalive probes.
   std::function<ReceiveState()> get_receive_state;
+  /// Optional; it must outlive the session.
+  RequestTracker* request_tracker = nullptr;
 };
 
 /// Serves the requests of one connection concurrently, until the client disconnects (success), the

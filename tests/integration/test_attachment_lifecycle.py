@@ -159,8 +159,9 @@ def test_detach_without_controllers_fails_and_releases_later(host):
 
 
 @pytest.mark.parametrize("host", ["6.12"], indirect=True)
-@pytest.mark.parametrize("signal_name", ["CONT", "KILL"])
-def test_growth_with_an_outstanding_request(host, signal_name):
+@pytest.mark.parametrize(("signal_name", "is_killed_later"),
+                         [("CONT", False), ("KILL", False), ("CONT", True)])
+def test_growth_with_an_outstanding_request(host, signal_name, is_killed_later):
     cluster, guest = host
     pid = get_serving_pid(guest, "scans")
     guest.run(f"kill -STOP {pid}")
@@ -172,6 +173,8 @@ def test_growth_with_an_outstanding_request(host, signal_name):
     guest.run(f"kill -{signal_name} {pid}")
     # Lets the process learn the size before it can answer.
     time.sleep(5)
+    if is_killed_later:
+        guest.run(f"kill -KILL {pid}")
     cluster.resume_processes(*servers)
     assert wait_for_read_status(guest) == 0
     wait_until(lambda: int(guest.run(f"blockdev --getsize64 {LINK}")) == 32 << 20, "the new size")

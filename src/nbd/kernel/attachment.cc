@@ -53,8 +53,8 @@ Task<Result<void>> run_device_call(std::function<Result<void>()> call) {
   co_return result.get();
 }
 
-Task<void> maintain_device(VolumeClient& client, VolumeHandle& volume, uint32_t index,
-                           std::string backend, std::function<void()> on_ready) {
+Task<void> maintain_device(VolumeClient& client, VolumeHandle& volume, RequestTracker& requests,
+                           uint32_t index, std::string backend, std::function<void()> on_ready) {
   const Result<void> shortened =
       co_await run_device_call([&] { return shorten_resend_interval(index); });
   if (!shortened) {
@@ -66,6 +66,8 @@ Task<void> maintain_device(VolumeClient& client, VolumeHandle& volume, uint32_t 
     co_await sleep_for(kSessionReportInterval);
     const uint64_t size_bytes = client.get_latest_size(volume.get_record().id);
     if (size_bytes <= read_device_size(index)) continue;
+    // A kill while the resize waits for a request deadlocks the kernel, so none may be stalled.
+    co_await requests.wait_for_present_requests();
     volume.raise_size(size_bytes);
     const Result<void> resized =
         co_await run_device_call([&] { return resize_device(index, backend, size_bytes); });
@@ -127,9 +129,10 @@ Task<Result<void>> serve_device(VolumeClient& client, VolumeHandle& volume,
               device_path, ::getpid());
 
   TcpStream stream(std::move(own_end));
+  RequestTracker requests;
   TaskScope maintenance;
-  maintenance.spawn(maintain_device(client, volume, *index, backend, options.on_ready));
-  co_return co_await serve_requests(stream, volume, {});
+  maintenance.spawn(maintain_device(client, volume, requests, *index, backend, options.on_ready));
+  co_return co_await serve_requests(stream, volume, {}, {.request_tracker = &requests});
 }
 
 }  // namespace
