@@ -15,6 +15,12 @@ enum class LogFormat : uint8_t { text, json };
 /// thread is logging.
 void configure_log(const std::string& process_name, LogLevel level,
                    LogFormat format = LogFormat::text);
+/// From now on, records wait in a queue while stderr blocks; before, they are dropped.
+/// Preconditions: no other thread is logging, and the process neither forks nor replaces its
+/// program.
+void start_log_thread();
+/// Writes `text` as it is, after the queued records. Waits for stderr for at most a second.
+void write_final_text(std::string_view text);
 bool is_log_enabled(LogLevel level);
 void write_log(LogLevel level, fmt::string_view format, fmt::format_args arguments);
 

@@ -1,8 +1,9 @@
 #include "base/result.h"
 
-#include <cstdio>
 #include <cstdlib>
 #include <system_error>
+
+#include "base/log.h"
 
 namespace evac {
 
@@ -12,7 +13,8 @@ std::unexpected<Error> make_system_error(ErrorCode code, std::string_view operat
 }
 
 void abort_on_failed_check(const char* condition, std::source_location location) {
-  fmt::print(stderr, "{}:{}: check failed: {}\n", location.file_name(), location.line(), condition);
+  write_final_text(
+      fmt::format("{}:{}: check failed: {}\n", location.file_name(), location.line(), condition));
   std::abort();
 }
 

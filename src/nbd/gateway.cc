@@ -1,7 +1,5 @@
 #include "nbd/gateway.h"
 
-#include <unistd.h>
-
 #include "base/log.h"
 #include "nbd/server.h"
 #include "protocol/client_messages.h"
@@ -45,20 +43,26 @@ class ClusterCatalog final : public nbd::ExportCatalog {
 
 }  // namespace
 
-Error run_gateway(const TransportSecurity& security, const GatewayOptions& options) {
+Error run_gateway(const TransportSecurity& security, const GatewayOptions& options,
+                  StateDirectory& state_directory) {
   ClusterNetwork network(security, options.client.controllers);
   const size_t thread_count =
       options.thread_count != 0 ? options.thread_count
                                 : std::min(get_available_core_count(), kMaximumDefaultThreadCount);
   const auto binding = std::make_shared<ClusterBinding>();
-  nbd::Server server(thread_count, options.negotiation_timeout, [&] {
-    return std::make_unique<ClusterCatalog>(network, options.client, binding);
-  });
+  EventLoop loop;
+  nbd::ConnectionRegistry registry(state_directory, options.listen_address);
+  loop.run(registry.bind_former_connections());
+  nbd::Server server(
+      thread_count, options.negotiation_timeout,
+      [&] { return std::make_unique<ClusterCatalog>(network, options.client, binding); },
+      &registry);
   const Result<void> status = server.listen(options.listen_address, security);
   if (!status) return status.error();
   log_message(LogLevel::info, "gateway listening: address={} thread_count={}",
               options.listen_address, thread_count);
-  while (true) ::pause();
+  loop.run(registry.run());
+  std::unreachable();
 }
 
 }  // namespace evac

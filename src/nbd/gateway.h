@@ -3,6 +3,7 @@
 #include <string>
 
 #include "client/volume_client.h"
+#include "config/state_directory.h"
 #include "protocol/cluster_network.h"
 
 namespace evac {
@@ -20,8 +21,8 @@ struct GatewayOptions {
 
 /// Exports every volume of the cluster over NBD; see docs/nbd.md. `security` applies to both
 /// NBD and the connections to the cluster. Creates its own event loops, blocks the calling
-/// thread and returns only if the gateway cannot start. The gateway holds no state that must be
-/// saved, so the process may exit at any time.
-Error run_gateway(const TransportSecurity& security, const GatewayOptions& options);
+/// thread and returns only if the gateway cannot start. The process may exit at any time.
+Error run_gateway(const TransportSecurity& security, const GatewayOptions& options,
+                  StateDirectory& state_directory);
 
 }  // namespace evac

@@ -137,6 +137,11 @@ class Server::Worker {
       co_return owner.adopt_connection(std::move(connection));
     }
     const FileDescriptor& socket = connection->socket.get_socket();
+    ConnectionRegistry* const registry = server_.registry_;
+    const std::string registration = registry != nullptr ? registry->add_connection(socket) : "";
+    const ScopeExit end_registration([&] {
+      if (registry != nullptr) registry->remove_connection(registration);
+    });
     std::shared_ptr<MemoryBudget> budget = server_.memory_budget_;
     const auto identity = connection->negotiation.get_stream().get_peer_identity();
     if (is_restricted(identity)) budget = {budget, &budget->get_share(identity->name)};
@@ -200,8 +205,8 @@ class Server::Worker {
 };
 
 Server::Server(size_t thread_count, Duration negotiation_timeout,
-               const CatalogFactory& create_catalog)
-    : negotiation_timeout_(negotiation_timeout), assignment_(thread_count) {
+               const CatalogFactory& create_catalog, ConnectionRegistry* registry)
+    : negotiation_timeout_(negotiation_timeout), registry_(registry), assignment_(thread_count) {
   for (size_t index = 0; index < thread_count; ++index) {
     workers_.push_back(std::make_unique<Worker>(*this, index, create_catalog));
   }

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/time.h"
+#include "nbd/connection_registry.h"
 #include "nbd/export_catalog.h"
 #include "nbd/request_memory.h"
 #include "nbd/thread_assignment.h"
@@ -19,7 +20,9 @@ class Server {
   /// Called once on each thread.
   using CatalogFactory = std::function<std::unique_ptr<ExportCatalog>()>;
 
-  Server(size_t thread_count, Duration negotiation_timeout, const CatalogFactory& create_catalog);
+  /// `registry` is optional, and must outlive the server.
+  Server(size_t thread_count, Duration negotiation_timeout, const CatalogFactory& create_catalog,
+         ConnectionRegistry* registry = nullptr);
   ~Server();
 
   Result<void> listen(const std::string& address, const TransportSecurity& security = {});
@@ -28,6 +31,7 @@ class Server {
   class Worker;
 
   Duration negotiation_timeout_;
+  ConnectionRegistry* registry_;
   ThreadAssignment assignment_;
   std::shared_ptr<MemoryBudget> memory_budget_ = std::make_shared<MemoryBudget>();
   std::vector<std::unique_ptr<Worker>> workers_;

@@ -86,6 +86,7 @@ Result<void> serve_device(const ClientConfig& config, const AttachOptions& optio
   }
   EVAC_TRY(check_device_mode(options));
   configure_log("attachment", LogLevel::info);
+  start_log_thread();
   // The kernel needs this process to free memory, so it must neither wait for that nor be killed.
   ::prctl(PR_SET_IO_FLUSHER, 1UL, 0UL, 0UL, 0UL);
   std::ofstream("/proc/self/oom_score_adj") << -1000;

@@ -161,7 +161,7 @@ Error run_role(const TransportSecurity& security, const std::string& name,
   const auto revocations =
       follow_revocations(security, options.client.controllers, name, *state_directory);
   if (!revocations) return revocations.error();
-  return run_gateway(security, options);
+  return run_gateway(security, options, *state_directory);
 }
 
 /// A file can be checked on another machine than the one that holds its credentials.
@@ -184,6 +184,8 @@ Result<void> run_process(Invocation& invocation, const RunOptions& options) {
   if (options.is_check_only) return check_config(invocation, config);
   TransportSecurity security{EVAC_TRY(load_role_credentials(config))};
   configure_log(config.name, config.log_level, config.log_format);
+  // etcd replaces the program of its launcher.
+  if (!std::holds_alternative<EtcdMemberOptions>(config.role)) start_log_thread();
   ::umask(S_IRWXG | S_IRWXO);
   if (!security.tls && !config.is_network_trusted) security.admission = Admission::same_user;
   EVAC_TRY(create_private_directory(config.data_directory));
