@@ -147,6 +147,29 @@ Task<Result<Block>> BlockRegister::find_highest_block(uint64_t block_number, Gen
   co_return block;
 }
 
+Task<Result<uint64_t>> BlockRegister::query_volume_size(uint64_t known_size_bytes) {
+  BlockOperation operation = start_operation(0, Generation::none, false);
+  const auto attempt = [&](ReplicaRound& round) -> Task<Result<uint64_t>> {
+    Quorum quorum(round.get_entry());
+    for (const DiskId disk : round.get_entry().get_active_members()) {
+      round.send(disk, ReadBlockRequest{.is_version_only = true},
+                 [&, disk](const ReadBlockRequest::Response& response) {
+                   if (response.volume_size_bytes > known_size_bytes) {
+                     known_size_bytes = response.volume_size_bytes;
+                     get_cache().require_revision(response.status.map_revision);
+                   }
+                   quorum.record_answer(make_answer(disk, response.status, response.block.version));
+                 });
+    }
+    while (!round.get_pending_disks().empty() && !round.get_redirect()) {
+      co_await round.wait_for_progress();
+      if (quorum.has_read_quorum()) co_return known_size_bytes;
+    }
+    co_return std::unexpected(round.describe_failure());
+  };
+  co_return co_await retrier_.retry_attempts<uint64_t>(operation, attempt);
+}
+
 Task<Result<Version>> BlockRegister::query_version(uint64_t first_block_number,
                                                    uint32_t block_count) {
   BlockOperation operation = start_operation(first_block_number, Generation::none, false);

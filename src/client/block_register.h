@@ -47,6 +47,9 @@ class BlockRegister {
   /// Returns `block`, which a read has returned, or the highest unacknowledged write of at most
   /// `generation` above it. Like a write, it needs every member of the write set.
   Task<Result<Block>> find_highest_block(uint64_t block_number, Generation generation, Block block);
+  /// Returns the largest of `known_size_bytes` and the sizes that a read quorum of the first extent
+  /// knows.
+  Task<Result<uint64_t>> query_volume_size(uint64_t known_size_bytes);
   /// Returns a version that is at least that of every completed operation on a run's blocks.
   Task<Result<Version>> query_version(uint64_t first_block_number, uint32_t block_count = 1);
   /// Returns the block's version if no write below `generation` can replace it any more.

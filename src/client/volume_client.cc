@@ -85,15 +85,20 @@ struct VolumeClient::State {
   }
 
   /// Asks a read quorum of the first extent whether the volume cached for `name` still has it. No
-  /// other volume gets the name while such a quorum can be unaware of its release.
+  /// other volume gets the name while such a quorum can be unaware of its release. Also learns of
+  /// growth.
   Task<Result<void>> confirm_name(const std::string& name) {
     const VolumeKey key = volume_keys.at(name);
     const std::shared_ptr<BlockRegister> blocks = volumes.at(key).blocks;
-    const Result<Version> version =
-        co_await run_with_timeout(kOpenTimeout, blocks->query_version(0));
-    if (version && volume_keys.contains(name) && volume_keys.at(name) == key) co_return {};
+    const Result<uint64_t> size_bytes = co_await run_with_timeout(
+        kOpenTimeout, blocks->query_volume_size(volumes.at(key).record.size_bytes));
+    if (size_bytes && volume_keys.contains(name) && volume_keys.at(name) == key) {
+      VolumeRecord& record = volumes.at(key).record;
+      record.size_bytes = std::max(record.size_bytes, *size_bytes);
+      co_return {};
+    }
     co_return make_error(ErrorCode::unavailable, "opening volume '{}' needs a controller: {}", name,
-                         (version ? make_lost_name_error(name) : version.error()).message);
+                         (size_bytes ? make_lost_name_error(name) : size_bytes.error()).message);
   }
 
   /// Tells one controller that the owners are reachable, and learns of fences and deletions.

@@ -18,6 +18,15 @@ struct ObservedFaults {
   bool operator==(const ObservedFaults&) const = default;
 };
 
+/// A period of kFaultInterval that begins with an error.
+struct FaultInterval {
+  WallTime start_time;
+  /// The totals at its end.
+  ObservedFaults faults;
+};
+
+inline constexpr Duration kFaultInterval = 1s;
+
 /// Conditions in which a device declares itself unreliable: the bits of HealthSample::alarms.
 enum DeviceAlarm : uint8_t {
   kSelfAssessmentFailed = 1U << 0U,

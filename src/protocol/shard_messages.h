@@ -120,6 +120,8 @@ struct DiskReport {
   bool is_salvaged = false;
   /// The cluster uses an older format than all controllers and all peers of this server know.
   bool is_ready_for_upgrade = false;
+  /// The latest ones, which the map may have missed.
+  std::vector<FaultInterval> fault_intervals;
   /// Lost blocks that the disk stores as a former holder, but cannot restore.
   uint32_t retained_block_count = 0;
 };

@@ -68,6 +68,8 @@ struct ReadBlockRequest {
     bool is_cancelled = false;
     /// Requests wait so long for such a disk that tied reads are worth their messages.
     bool is_rotational = false;
+    /// The size in the shard's view, if only the version was requested.
+    uint64_t volume_size_bytes = 0;
   };
 
   ReplicaHeader header;

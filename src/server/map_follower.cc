@@ -22,12 +22,13 @@ DiskReport make_disk_report(HostedDisk& disk, bool includes_health) {
                     .copied_block_count = disk.copied_block_count,
                     .client_request_count = disk.client_request_count};
   report.statistics.service_time = disk.monitor.get_service_time();
-  report.statistics.faults.read_errors += disk.monitor.get_probe_error_count();
+  report.statistics.faults = disk.monitor.get_faults();
   report.last_scrub_time = disk.last_scrub_time;
   report.is_salvaged = disk.store->has_unconfirmed_blocks();
   for (const auto& [extent, copy] : disk.former_copies) {
     report.retained_block_count += copy->retained_indices.size();
   }
+  report.fault_intervals = disk.monitor.get_fault_intervals();
   if (includes_health) report.health = disk.store->get_device().get_health_sample();
   if (!disk.is_loaded) {
     report.degraded_extent_count = UINT32_MAX;

@@ -20,6 +20,11 @@ Generation ShardView::get_generation(VolumeId volume) const {
   return found != generations_.end() ? found->second : Generation::none;
 }
 
+uint64_t ShardView::get_volume_size(VolumeId volume) const {
+  const auto found = volume_sizes_.find(volume);
+  return found != volume_sizes_.end() ? found->second : 0;
+}
+
 void ShardView::apply_records(const HeartbeatRequest::Response& update) {
   if (update.cluster) cluster_ = *update.cluster;
   settings_ = update.settings;
@@ -33,6 +38,7 @@ void ShardView::apply_records(const HeartbeatRequest::Response& update) {
     if (const Result<VolumeRecord> volume = decode_record<VolumeRecord>(copy.value)) {
       ownerships_[volume->id] = {volume->is_shared, volume->generation, volume->owner,
                                  volume->fenced_owners};
+      volume_sizes_[volume->id] = volume->size_bytes;
     }
   }
 }

@@ -29,6 +29,8 @@ class ShardView {
   /// Like `find_volume_name`, but always null at format 1.
   const VolumeOwnership* find_ownership(VolumeId volume) const;
   Generation get_generation(VolumeId volume) const;
+  /// 0 if `find_ownership` returns null.
+  uint64_t get_volume_size(VolumeId volume) const;
 
   void join_cluster(ClusterRecord cluster) { cluster_ = std::move(cluster); }
   /// Applies all of `update` except its revision, which `advance_revision` applies once the disks
@@ -58,6 +60,7 @@ class ShardView {
   boost::unordered_flat_map<VolumeId, Generation> generations_;
   boost::unordered_flat_map<VolumeId, VolumeOwnership> ownerships_;
   boost::unordered_flat_map<VolumeId, std::string> volume_names_;
+  boost::unordered_flat_map<VolumeId, uint64_t> volume_sizes_;
 };
 
 }  // namespace evac

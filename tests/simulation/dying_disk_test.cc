@@ -60,6 +60,25 @@ TEST_F(DyingDiskTest, DiskThatFailsEveryReadIsNoCopyAndIsRepairedDuringAPause) {
   });
 }
 
+TEST_F(DyingDiskTest, ErrorsWhileTheControllersAreDownFlagTheDisk) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await create_filled_extent(client));
+    const auto volume = EVAC_CO_TRY(co_await client.open_volume("volume"));
+    for (Machine& controller : cluster.get_controllers()) controller.pause_process();
+    cluster.inject_faults(get_slot(entry.current[0]), {.read_error_rate = 0.3});
+    for (const TimePoint end_time = get_now() + 8s; get_now() < end_time;
+         co_await sleep_for(20ms)) {
+      EVAC_CO_TRY(co_await volume->read(0, kBlockSize));
+    }
+    cluster.inject_faults(get_slot(entry.current[0]), {.read_error_rate = 0});
+    co_await sleep_for(1s);
+    for (Machine& controller : cluster.get_controllers()) controller.resume_process();
+    co_await sleep_for(10s);
+    EXPECT_TRUE(map.find_disk(entry.current[0])->is_flagged());
+    co_return {};
+  });
+}
+
 TEST_F(DyingDiskTest, DiskThatReturnsOnlyZerosIsNoCopyUntilItRecovers) {
   run_client([&](VolumeClient& client) -> Task<Result<void>> {
     EVAC_CO_TRY(co_await create_filled_extent(client));

@@ -30,5 +30,17 @@ TEST_F(VolumeGrowthTest, ReadOfNewRangeWaitsForAControllerThatKnowsIt) {
   });
 }
 
+TEST_F(VolumeGrowthTest, OpenWithoutControllersHasTheGrownSize) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await create_extent(client));
+    EVAC_CO_TRY(co_await (co_await connect(client, "", true))->read(0, kBlockSize));
+    EVAC_CO_TRY(
+        co_await client.get_controllers().call(GrowVolumeRequest{extent.volume, 2 * kExtentSize}));
+    stop_controllers();
+    EXPECT_EQ((co_await connect(client, "", true))->get_size(), 2 * kExtentSize);
+    co_return {};
+  });
+}
+
 }  // namespace
 }  // namespace evac::simulation

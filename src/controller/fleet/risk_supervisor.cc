@@ -90,9 +90,9 @@ class RiskSupervisor {
     // A pushed score needs no report of the disk.
     const bool is_reporting = record.is_online() && fleet_.is_responsive(disk);
     if (!is_reporting && (record.is_lost() || record.external_risk < kFlagRisk)) return false;
-    const bool has_changed =
-        is_reporting && report.health &&
-        update_history(record.health, *report.health, report.statistics.faults);
+    const bool has_changed = is_reporting && report.health &&
+                             update_history(record.health, *report.health, report.statistics.faults,
+                                            report.fault_intervals);
     if (has_changed) update_firmware(disk.record.health.latest, record);
     if (record.is_flagged() || (!has_changed && !disk.risk.is_flagged)) return has_changed;
     const RiskAssessment risk = assess_disk(record, fleet_.get_risk_context(disk));

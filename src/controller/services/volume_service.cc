@@ -9,6 +9,7 @@
 #include "controller/services/volume_reservation.h"
 #include "map/entry_lineage.h"
 #include "map/names.h"
+#include "protocol/heartbeat_timing.h"
 
 namespace evac {
 namespace {
@@ -166,8 +167,16 @@ Task<Result<VolumeRecord>> VolumeService::grow_volume(const GrowVolumeRequest& r
     EVAC_CO_TRY(
         check_total_space(controller_.fleet, volume, request.size_bytes - volume.reserved_bytes));
   }
-  co_return co_await extend_volume(request.volume, request.reference, request.size_bytes, false,
-                                   peer);
+  const VolumeRecord grown = EVAC_CO_TRY(
+      co_await extend_volume(request.volume, request.reference, request.size_bytes, false, peer));
+  // An open without controllers takes the size from the members of the first extent.
+  if (const Result<ObservedEntry> first = controller_.observe_entry({grown.id, 0})) {
+    const TimePoint deadline = get_now() + 2 * kRevisionDeliveryTimeout;
+    for (const DiskId disk : first->entry.get_members()) {
+      co_await controller_.fleet.wait_for_view(disk, first->revision, deadline);
+    }
+  }
+  co_return grown;
 }
 
 Task<Result<VolumeRecord>> VolumeService::reserve_volume(const ReserveVolumeRequest& request,

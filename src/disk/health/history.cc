@@ -13,7 +13,6 @@ namespace {
 
 constexpr double kSecondsPerDay = 86400;
 constexpr double kFaultHalfLifeDays = 1;
-constexpr double kFaultIntervalSeconds = 1;
 /// A decayed count below this value becomes zero.
 constexpr double kNegligibleCount = 0.01;
 /// Hysteresis: a flag is set at evidence 1 and cleared after kRecoveryDays below kClearEvidence.
@@ -89,12 +88,15 @@ double count_errors(const ObservedFaults& faults) {
          static_cast<double>(faults.checksum_errors);
 }
 
+bool is_below(const ObservedFaults& faults, const ObservedFaults& other) {
+  return faults.read_errors < other.read_errors || faults.write_errors < other.write_errors ||
+         faults.checksum_errors < other.checksum_errors;
+}
+
 /// Returns true after a server restart, for each interval up to the flag, and then whenever
 /// `error_count` passes a power of two.
 bool merge_faults(FaultHistory& history, const ObservedFaults& faults, WallTime time) {
-  const bool has_restarted = faults.read_errors < history.reported.read_errors ||
-                             faults.write_errors < history.reported.write_errors ||
-                             faults.checksum_errors < history.reported.checksum_errors;
+  const bool has_restarted = is_below(faults, history.reported);
   const double increase =
       count_errors(faults) - (has_restarted ? 0 : count_errors(history.reported));
   history.reported = faults;
@@ -104,7 +106,7 @@ bool merge_faults(FaultHistory& history, const ObservedFaults& faults, WallTime 
   history.error_count += increase;
   const bool is_new_interval =
       history.interval_count == 0 ||
-      std::abs(get_seconds_between(history.interval_start, time)) >= kFaultIntervalSeconds;
+      std::abs(get_seconds_between(history.interval_start, time)) >= to_seconds(kFaultInterval);
   if (is_new_interval) {
     history.interval_count += 1;
     history.interval_start = time;
@@ -148,9 +150,15 @@ bool update_flag(HealthHistory& history) {
 }  // namespace
 
 bool update_history(HealthHistory& history, const HealthSample& sample,
-                    const ObservedFaults& faults) {
+                    const ObservedFaults& faults, std::span<const FaultInterval> intervals) {
   bool has_changed = advance_time(history, sample.time);
   has_changed |= merge_sample(history, sample);
+  for (const FaultInterval& interval : intervals) {
+    const ObservedFaults& reported = history.faults.reported;
+    const bool is_new = !is_below(interval.faults, reported) || is_below(faults, reported);
+    if (is_new && !is_below(faults, interval.faults))
+      has_changed |= merge_faults(history.faults, interval.faults, interval.start_time);
+  }
   has_changed |= merge_faults(history.faults, faults, sample.time);
   has_changed |= update_flag(history);
   return has_changed;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <span>
+
 #include "map/health_history.h"
 
 namespace evac {
@@ -16,9 +18,9 @@ struct RiskContext {
 
 /// Adds a reading. It is called several times a second with mostly equal readings. Returns true if
 /// `history` changed in a way that is worth a map commit; otherwise the caller may discard the
-/// change. `faults` restarts at zero with the server.
+/// change. `faults` restarts at zero with the server. `intervals` precede it.
 bool update_history(HealthHistory& history, const HealthSample& sample,
-                    const ObservedFaults& faults);
+                    const ObservedFaults& faults, std::span<const FaultInterval> intervals = {});
 
 /// Records an operator's `undrain`: the disk is not flagged again until its telemetry gets worse.
 void acknowledge_history(HealthHistory& history);

@@ -33,6 +33,7 @@ Task<void> DiskMonitor::run(Signal& report_changed) {
 
     const bool was_stalled = is_stalled();
     record_tick();
+    record_faults();
     if (is_stalled() && !was_stalled) {
       ++stall_count_;
       for (Request& request : requests_) request.changed.notify_all();
@@ -44,6 +45,25 @@ Task<void> DiskMonitor::run(Signal& report_changed) {
       report_changed.notify_all();
     }
   }
+}
+
+ObservedFaults DiskMonitor::get_faults() const {
+  ObservedFaults faults = store_.get_statistics().faults;
+  faults.read_errors += probe_error_count_;
+  return faults;
+}
+
+void DiskMonitor::record_faults() {
+  const ObservedFaults faults = get_faults();
+  const FaultInterval last = fault_intervals_.empty() ? FaultInterval() : fault_intervals_.back();
+  if (faults == last.faults) return;
+  if (fault_intervals_.empty() ||
+      std::chrono::abs(get_wall_time() - last.start_time) >= kFaultInterval) {
+    if (fault_intervals_.size() == kFaultIntervalCount)
+      fault_intervals_.erase(fault_intervals_.begin());
+    fault_intervals_.push_back({get_wall_time()});
+  }
+  fault_intervals_.back().faults = faults;
 }
 
 void DiskMonitor::record_tick() {

@@ -39,9 +39,10 @@ class DiskMonitor {
   /// another one has completed in time. Also true while all reads have failed for that long.
   bool is_stalled() const { return service_time_ >= kDeviceDeadline; }
   uint64_t get_stall_count() const { return stall_count_; }
-  /// Returns the probes that have failed while read errors stalled the disk. The store then gets no
-  /// requests, and so counts no errors.
-  uint64_t get_probe_error_count() const { return probe_error_count_; }
+  /// Includes the probes that have failed while read errors stalled the disk. The store then gets
+  /// no requests, and so counts no errors.
+  ObservedFaults get_faults() const;
+  const std::vector<FaultInterval>& get_fault_intervals() const { return fault_intervals_; }
   /// Fails with ErrorCode::timeout while the disk is stalled, and with ErrorCode::overloaded while
   /// it has more than kMaximumRequests.
   Result<void> check_admission() const;
@@ -50,7 +51,11 @@ class DiskMonitor {
  private:
   static constexpr size_t kWindowTicks = 5;
 
+  /// Enough to flag the disk.
+  static constexpr size_t kFaultIntervalCount = 4;
+
   void record_tick();
+  void record_faults();
   Task<void> probe_device();
 
   const BlockStore& store_;
@@ -61,6 +66,7 @@ class DiskMonitor {
   /// The time since the first failed read that no successful one has followed.
   Duration read_failure_time_{};
   uint64_t probe_error_count_ = 0;
+  std::vector<FaultInterval> fault_intervals_;
   /// For each of the latest ticks, the larger of `oldest_age_` and `latest_latency_`.
   std::array<Duration, kWindowTicks> window_{};
   Duration service_time_{};

@@ -159,9 +159,15 @@ Task<Result<ReadBlockRequest::Response>> ReplicaService::read_block(const ReadBl
       {request.header, request.index, request.is_version_only, request.range, request.tie_id},
       peer));
   range.answers.resize(1);
-  co_return ReadBlockRequest::Response{std::move(range.status), range.answers[0].has_content,
-                                       std::move(range.answers[0].block), range.is_cancelled,
-                                       range.is_rotational};
+  // A stale answer has not passed the access check.
+  const bool includes_size = request.is_version_only && !range.status.is_stale;
+  co_return ReadBlockRequest::Response{
+      std::move(range.status),
+      range.answers[0].has_content,
+      std::move(range.answers[0].block),
+      range.is_cancelled,
+      range.is_rotational,
+      includes_size ? shard_.view.get_volume_size(request.header.extent.volume) : 0};
 }
 
 Task<Result<ReadRangeRequest::Response>> ReplicaService::read_range(const ReadRangeRequest& request,
