@@ -30,3 +30,14 @@ reserve again; `CheckCompletesARefusedWriteThatAMajorityHolds` shows it.
 
 **Cost.** See durability-1. All 896 acknowledged blocks are readable after the restart, but `min_copies` is 1 while
 the refused writes exceed the reserve. `test_restart_after_refusals.py` expects that failure.
+
+**Why that stays open.** A [full replica is replaced](merging-4-added-disks-do-not-unblock.md) once other disks have space.
+Until then, the three disks are in the state of two rollbacks after an acknowledged write, which has one copy. So
+`min_copies` 1 is the only safe report, and the block can be neither dropped nor read as zeros. The refused write would have to be
+gone before the restart, and none of these was built:
+
+| Option | Flaw |
+|---|---|
+| The writer overwrites it with zeros | A read can have returned it, or can be writing it back |
+| The replica that stored it reverts it | Each refused write becomes a rollback of the one disk that has space, which is then unverified |
+| The writer asks the full member first | Bounds the refused writes by the queue depth, which still exceeds the reserve of a small disk |

@@ -110,11 +110,6 @@
 #define READ_ERROR_DISKS 0
 #endif
 
-/* 0 if every outage ends before a synchronization stops waiting for the offline member. */
-#ifndef LONG_OUTAGES
-#define LONG_OUTAGES 1
-#endif
-
 /* A name from the list of rules below. */
 #ifndef REMOVED_RULE
 #define REMOVED_RULE no_rule

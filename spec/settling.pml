@@ -9,7 +9,8 @@ mtype = {
   no_rule,
   fenced_write_back_refused, copy_needs_agreement, copy_rechecks_generation, ballot_needs_promise,
   promise_is_strict, promise_after_restart, ballot_above_earlier_epochs, proposal_includes_next,
-  ballot_hides_no_version, decision_needs_all_or_ballot, rejoin_drops_block
+  ballot_hides_no_version, decision_needs_all_or_ballot, rejoin_drops_block,
+  union_copy_needs_ballot
 };
 mtype = { all_properties, no_inversion, decided_once };
 mtype:kind = { reading, settling, copying };
@@ -24,7 +25,8 @@ mtype:kind = { reading, settling, copying };
 #ifndef FORMAT
 #define FORMAT 3
 #endif
-/* A sum of 1 (read), 2 (settle), 4 (synchronize) and 8 (read after the cutover). */
+/* A sum of 1 (read), 2 (settle), 4 (synchronize), 8 (read after the cutover) and 16 (synchronize
+ * under the union rule, with a failed member that returns). */
 #ifndef SECOND_SLOT
 #define SECOND_SLOT 7
 #endif
@@ -131,12 +133,17 @@ inline store_copy(d) { WHEN(VERSION(stored[d]) < VERSION(SELF.chosen), stored[d]
    promise[d] == VERSION(SELF.chosen) || \
    (SELF.kind == reading -> !HAS_NEW_RULE(fenced_write_back_refused) \
                          : !HAS_NEW_RULE(ballot_needs_promise)))
+/* Outside a transition, the second lowest of two answers is the highest, as in the union rule. */
+#define COPY_NEEDS_AGREEMENT \
+  (epoch == 1 -> HAS_NEW_RULE(copy_needs_agreement) : HAS_NEW_RULE(union_copy_needs_ballot))
 #define IS_SUPERSEDED(d) \
   (IS_BALLOT(stored[d]) && VERSION(stored[d]) > VERSION(SELF.chosen) && \
    HAS_RULE(ballot_hides_no_version))
 
 #define DISK_STEPS(d) \
   :: d_step { MAY_START(4) && epoch == 1 && d == 3 - synchronized_count && d != 0 -> \
+       SELF.kind = copying; SELF.target = d } \
+  :: d_step { MAY_START(16) && epoch == 0 && IN_CURRENT(d) -> \
        SELF.kind = copying; SELF.target = d } \
   :: d_step { IS_COLLECTING && IS_MEMBER(d) && !HAS_ANSWER(d) && \
               (SELF.kind != copying || IN_CURRENT(d)) && \
@@ -189,13 +196,13 @@ end:
        choose_copy(floor);
        clear_answers();
        WHEN(is_fenced[SELF.target] && !IS_AGREED && stored[SELF.target] < floor &&
-            HAS_NEW_RULE(copy_needs_agreement), end_operation(_pid));
+            COPY_NEEDS_AGREEMENT, end_operation(_pid));
        skip }
   :: d_step { SELF.kind == copying && SELF.chosen != 0 &&
               (!is_fenced[SELF.target] || IS_AGREED || stored[SELF.target] >= SELF.chosen ||
-               !HAS_NEW_RULE(copy_needs_agreement) || !HAS_RULE(copy_rechecks_generation)) ->
+               !COPY_NEEDS_AGREEMENT || !HAS_RULE(copy_rechecks_generation)) ->
        store_copy(SELF.target);
-       synchronized_count++;
+       WHEN(epoch == 1, synchronized_count++);
        end_operation(_pid);
        skip }
   :: d_step { SELF.kind != copying && HAS_MAJORITIES(IS_HOLDER) ->

@@ -19,7 +19,8 @@
    (!HAS_RULE(union_all_copy_sets) || \
     (IS_COVERED(r, NEXT(r)) && IS_COVERED(r, entry[rounds[r].epoch].retained[0]) && \
      IS_COVERED(r, entry[rounds[r].epoch].retained[1]))) && \
-   (LONG_OUTAGES || !HAS_RULE(union_waits_for_offline) || \
+   (!HAS_RULE(union_waits_for_offline) || \
+    !HAS_RULE(union_one_missing) && HAS_TWO(MISSING(r, CURRENT(r))) || \
     (MISSING(r, CURRENT(r)) & offline_disks & ~failed_disks) == 0) && \
    (CONTAINS_ALL(failed_disks | offline_disks, MISSING(r, UNION_MEMBERS(r))) || \
     !HAS_RULE(union_missing_recorded)))

@@ -75,10 +75,14 @@ bool Quorum::is_agreed(Version version) const {
   return std::cmp_greater_equal(std::ranges::count_if(entry_.current, is_agreeing), kMajority);
 }
 
-bool Quorum::permits_fenced_copy(Version version) const {
-  // Under the union rule, too few members are verified for a ballot.
-  const std::optional<Version> floor = get_read_floor();
-  return !floor || version < *floor || is_agreed(version);
+bool Quorum::permits_fenced_copy(DiskId target, Version version) const {
+  if (const std::optional<Version> floor = get_read_floor()) {
+    return version < *floor || is_agreed(version);
+  }
+  // The union rule copies the highest version. Two members of `current` can serve reads of it, and
+  // the third can return with a ballot that discards it.
+  return !contains_disk(entry_.current, target) ||
+         sort_answers(entry_.current, false).size() != kMajority;
 }
 
 Version Quorum::get_proposal_floor() const {
@@ -151,7 +155,7 @@ bool Quorum::can_synchronize(const PresenceLookup& get_presence) const {
   });
 }
 
-DiskId Quorum::find_skipped_member(const PresenceLookup& get_presence) const {
+DiskId Quorum::find_awaited_member(const PresenceLookup& get_presence) const {
   if (get_read_floor()) return DiskId::none;
   const auto* skipped = std::ranges::find_if(entry_.current, [&](DiskId disk) {
     return find_answer(disk) == nullptr && get_presence(disk) == DiskPresence::offline;

@@ -60,8 +60,8 @@ class Quorum {
   /// True if a majority of `current` holds `version`, or a later write of its writer. No ballot can
   /// then discard it.
   bool is_agreed(Version version) const;
-  /// True if a synchronization may copy `version` although its generation is fenced.
-  bool permits_fenced_copy(Version version) const;
+  /// True if `target` may copy `version` although its generation is fenced.
+  bool permits_fenced_copy(DiskId target, Version version) const;
   /// Returns the lowest version whose contents a ballot may have. Precondition:
   /// `has_read_quorum()`.
   Version get_proposal_floor() const;
@@ -82,11 +82,12 @@ class Quorum {
   using PresenceLookup = std::function<DiskPresence(DiskId)>;
 
   /// True if the members that answered hold every saved version and are enough to fence the earlier
-  /// epochs. They also hold every visible version, unless `find_skipped_member` names a disk.
+  /// epochs. They also hold every visible version, unless `find_awaited_member` names a disk.
   bool can_synchronize(const PresenceLookup& get_presence) const;
-  /// Returns the offline member of `current` that the union rule does without, or DiskId::none. It
-  /// has the only copy of a visible version if an unverified member was rolled back.
-  DiskId find_skipped_member(const PresenceLookup& get_presence) const;
+  /// Returns the offline member of `current` for which a synchronization must wait, or
+  /// DiskId::none. It has the only copy of a visible version if an unverified member was rolled
+  /// back.
+  DiskId find_awaited_member(const PresenceLookup& get_presence) const;
   /// True if every member has answered or is lost.
   bool is_exhaustive(const PresenceLookup& get_presence) const;
   /// Returns the lowest version with which a synchronization may complete.

@@ -22,8 +22,9 @@ bool is_permitted(std::string_view role, Method method) {
     case Method::attach_volume:
     case Method::release_volume:
     case Method::mark_settled:
-    case Method::replace_replica:
       return is_writer;
+    case Method::replace_replica:
+      return is_writer || is_storage;
     case Method::read_block:
     case Method::read_range:
     case Method::settle_block:

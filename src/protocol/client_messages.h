@@ -13,11 +13,15 @@
 namespace evac {
 
 struct DiskLocation {
+  static constexpr size_t kPositionalFieldCount = 4;
+
   DiskId disk = DiskId::none;
   std::string address;
   DiskPresence presence = DiskPresence::online;
   /// A revision at which the map recorded this.
   Revision revision = Revision::none;
+  /// The disk has not registered since the map was rebuilt.
+  bool is_unregistered = false;
 };
 
 struct OpenVolumeRequest {

@@ -65,9 +65,6 @@ struct Replica {
   /// The latest epoch at which a synchronization has obtained every version.
   Epoch synchronized_epoch = Epoch::none;
   Revision peer_start_revision = Revision::none;
-  /// The offline member for which the synchronizations have been waiting since `wait_start`.
-  DiskId awaited_member = DiskId::none;
-  TimePoint wait_start;
   /// By index, the blocks to read back before a cutover. Empty until a transition synchronizes.
   std::vector<bool> unread_blocks;
   /// The stored blocks that the latest synchronization did not replace with lost blocks.

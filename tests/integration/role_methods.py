@@ -43,7 +43,7 @@ PERMITTED_METHODS = {
     "backup": VOLUME_METHODS - WRITER_METHODS,
     "gateway-0": VOLUME_METHODS | SERVER_METHODS,
     "storage-0": SHARD_METHODS | SERVER_METHODS | {
-        "get_table", "lookup_disks", "synchronize", "repair_block",
+        "get_table", "lookup_disks", "synchronize", "repair_block", "replace_replica",
     },
     "controller-0": CONTROLLER_METHODS,
     "controller-1": CONTROLLER_METHODS,

@@ -5,10 +5,12 @@ import os
 import pytest
 
 from harness.cluster import BLOCK_SIZE, MIB
+from harness.polling import wait_until
 from volume_data import assert_contents, write_contents
 
 
-def test_restarted_full_disks_serve_and_count_their_copies(start_cluster):
+def restart_after_refusals(start_cluster):
+    """Returns the cluster, a connection, and the acknowledged contents, which it has verified."""
     cluster = start_cluster(servers=3, racks=3, disks_per_server=1, disk_size="64MiB")
     servers = cluster.list_process_names("storage")
     cluster.run("disk", "add", "--server", servers[-1], "--size", "64MiB")
@@ -24,5 +26,22 @@ def test_restarted_full_disks_serve_and_count_their_copies(start_cluster):
     for server in servers:
         cluster.start_process(server)
     assert_contents(handle, contents)
-    if cluster.get_status()["min_copies"] < 3:
+    return cluster, handle, contents
+
+
+def test_restarted_full_disks_serve_and_count_their_copies(start_cluster):
+    cluster, _, _ = restart_after_refusals(start_cluster)
+    copy_count = wait_until(lambda: cluster.get_status()["min_copies"], "a verified copy")
+    if copy_count == 1:
         pytest.xfail("A restarted disk cannot tell a refused write from a rolled-back one.")
+    assert copy_count == 3
+
+
+def test_added_disks_replace_restarted_full_ones(start_cluster):
+    cluster, handle, contents = restart_after_refusals(start_cluster)
+    for server in cluster.list_process_names("storage"):
+        cluster.run("disk", "add", "--server", server, "--size", "256MiB")
+    wait_until(lambda: cluster.get_status()["min_copies"] == 3, "three verified copies")
+    assert_contents(handle, contents)
+    for offset in range(len(contents), handle.get_size(), BLOCK_SIZE):
+        assert handle.pread(BLOCK_SIZE, offset) in (contents[:BLOCK_SIZE], bytes(BLOCK_SIZE))

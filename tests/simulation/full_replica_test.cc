@@ -31,6 +31,12 @@ class FullReplicaTest : public ScriptedExtentTest {
     return disks;
   }
 
+  DiskId find_large_disk() {
+    const std::vector<DiskId> small_disks = list_small_disks();
+    return *std::ranges::find_if(entry.current,
+                                 [&](DiskId disk) { return !contains_disk(small_disks, disk); });
+  }
+
   static Task<Result<void>> write_blocks(Volume& volume, uint32_t first_index) {
     const Buffer block = make_block(kValue);
     co_return co_await run_concurrently(kFittingBlockCount, 1, [&](size_t position) {
@@ -87,6 +93,7 @@ class FullReplicaTest : public ScriptedExtentTest {
                   index < kFittingBlockCount || index >= kFittingBlockCount + kRefusedBlockCount);
       }
     }
+    EXPECT_TRUE(EVAC_CO_TRY(co_await fetch_summary(client, find_large_disk())).status.is_verified);
     EXPECT_EQ(EVAC_CO_TRY(co_await read_value(client)), kValue);
     co_return {};
   }
@@ -121,6 +128,27 @@ TEST_F(FullReplicaTest, ServesAcknowledgedBlocksAfterAllServersRestart) {
     for (Machine& server : cluster.get_servers()) server.stop_process(StopKind::kill);
     for (Machine& server : cluster.get_servers()) server.start_process();
     co_return co_await expect_readable_within_limit(client);
+  });
+}
+
+TEST_F(FullReplicaTest, RestartedFullDisksAreReplacedWithAddedOnes) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    const auto writer = EVAC_CO_TRY(co_await create_refused_writes(client));
+    for (Machine& server : cluster.get_servers()) server.stop_process(StopKind::kill);
+    for (Machine& server : cluster.get_servers()) server.start_process();
+    EVAC_CO_TRY(co_await expect_readable_within_limit(client));
+    const std::vector<DiskId> small_disks = list_small_disks();
+    for (const DiskId disk : small_disks) {
+      RpcClient& server = client.get_connections().get_client(map.find_disk(disk)->address);
+      EVAC_CO_TRY(co_await server.call(AddDiskRequest{"added", 128 * kMiB}));
+    }
+    for (const DiskId disk : small_disks) co_await wait_until_replaced(disk);
+    EXPECT_EQ(EVAC_CO_TRY(co_await read_value(client)), kValue);
+    EXPECT_EQ(EVAC_CO_TRY(co_await read_value(client, kFittingBlockCount)), 2);
+    for (const DiskId disk : auto(map.find_entry(extent)->current)) {
+      EXPECT_TRUE(EVAC_CO_TRY(co_await fetch_summary(client, disk)).status.is_verified);
+    }
+    co_return {};
   });
 }
 
@@ -195,8 +223,7 @@ TEST_P(RetriedWriteTest, SurvivesRollbackToItsRefusalAndDrainOfItsLastCopy) {
     }
     co_await sleep_for(kStartTime);
 
-    const DiskId large_disk = *std::ranges::find_if(
-        entry.current, [&](DiskId disk) { return !old_images.contains(disk); });
+    const DiskId large_disk = find_large_disk();
     RpcClient& server = client.get_connections().get_client(map.find_disk(large_disk)->address);
     EVAC_CO_TRY(co_await server.call(AddDiskRequest{"replacement", 128 * kMiB}));
     EVAC_CO_TRY(co_await client.get_controllers().call(

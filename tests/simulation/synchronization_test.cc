@@ -1,6 +1,5 @@
 // Directed tests of synchronization after rollbacks and with unreadable blocks.
 
-#include "server/copy/synchronizer.h"
 #include "simulation/scripted_extent.h"
 
 namespace evac::simulation {
@@ -10,6 +9,7 @@ constexpr Generation kWriter{5};
 constexpr uint8_t kSavedValue = 1;
 constexpr uint8_t kUnsavedValue = 2;
 constexpr uint8_t kOtherValue = 4;
+constexpr Duration kLongOutage = 30s;
 
 class SynchronizationTest : public ScriptedExtentTest {
  protected:
@@ -59,7 +59,7 @@ class SynchronizationTest : public ScriptedExtentTest {
   }
 };
 
-TEST_F(SynchronizationTest, KeepsVisibleWriteAcrossRollbackBesideShortOutage) {
+TEST_F(SynchronizationTest, KeepsVisibleWriteAcrossRollbackBesideOutage) {
   run_client([&](VolumeClient& client) -> Task<Result<void>> {
     EVAC_CO_TRY(co_await create_saved_block(client));
     const DiskId rolled_back = entry.current[0];
@@ -70,6 +70,7 @@ TEST_F(SynchronizationTest, KeepsVisibleWriteAcrossRollbackBesideShortOutage) {
     }
     get_server(offline).stop_process(StopKind::kill);
     co_await restart_server(client, rolled_back, old_image);
+    co_await sleep_for(kLongOutage);
     EXPECT_EQ(map.find_disk(offline)->presence, DiskPresence::offline);
     const auto version = EVAC_CO_TRY(co_await call_replica(
         client, rolled_back, Generation::none, ReadBlockRequest{.is_version_only = true}));
@@ -81,7 +82,7 @@ TEST_F(SynchronizationTest, KeepsVisibleWriteAcrossRollbackBesideShortOutage) {
   });
 }
 
-TEST_F(SynchronizationTest, ServesSavedWriteAfterRollbackBesideMemberThatStaysOffline) {
+TEST_F(SynchronizationTest, ServesSavedWriteAfterRollbackOnceOfflineMemberIsFailed) {
   run_client([&](VolumeClient& client) -> Task<Result<void>> {
     EVAC_CO_TRY(co_await create_saved_block(client));
     const MemoryDisk old_image = get_image(entry.current[0]);
@@ -89,8 +90,10 @@ TEST_F(SynchronizationTest, ServesSavedWriteAfterRollbackBesideMemberThatStaysOf
       EVAC_CO_TRY(co_await write_block(client, disk, kWriter, 3, 2));
     }
     get_server(entry.current[1]).stop_process(StopKind::power_loss);
-    const TimePoint deadline = get_now() + kOfflineMemberTimeout + kStartTime;
     co_await restart_server(client, entry.current[0], old_image);
+    const TimePoint deadline = get_now() + kStartTime;
+    EVAC_CO_TRY(co_await client.get_controllers().call(
+        ChangeDisksRequest{DiskAction::mark_failed, {entry.current[1]}}));
     EXPECT_EQ(EVAC_CO_TRY(co_await read_value(client)), 3);
     EXPECT_LT(get_now(), deadline);
     co_return {};
@@ -314,7 +317,7 @@ TEST_F(SynchronizationTest, KeepsOfflineMemberWhileAllOfWriteSetAreCorrupt) {
     EXPECT_FALSE(EVAC_CO_TRY(co_await read_replica(client, target)).has_content);
     EVAC_CO_TRY(co_await client.get_controllers().call(
         UpdateSettingsRequest{.is_evacuation_paused = false}));
-    co_await sleep_for(3 * kOfflineMemberTimeout);
+    co_await sleep_for(kLongOutage);
     get_server(entry.current[0]).start_process();
     co_return co_await expect_recovery(client);
   });
@@ -329,7 +332,7 @@ TEST_F(SynchronizationTest, WaitsForOfflineMemberWithLastIntactCopy) {
     }
     get_server(intact).stop_process(StopKind::kill);
     EVAC_CO_TRY(co_await client.get_controllers().call(UpdateSettingsRequest{.grace_period = 1s}));
-    co_await sleep_for(3 * kOfflineMemberTimeout);
+    co_await sleep_for(kLongOutage);
     EXPECT_TRUE(map.find_entry(extent)->is_moving());
     get_server(intact).start_process();
     co_await sleep_for(kStartTime);

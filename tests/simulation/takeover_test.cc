@@ -142,6 +142,41 @@ TEST_F(TakeoverTest, BlockThatTheOwnerHasReadSurvivesTheLossOfAReplica) {
   });
 }
 
+TEST_F(TakeoverTest, ReadSurvivesTheReturnOfAFailedMemberWithAnUndecidedBallot) {
+  run_after_eviction([&](VolumeClient& gateway) -> Task<Result<void>> {
+    const DiskId failed = entry.current[1];
+    const DiskId restarted = entry.current[2];
+    const Generation generation = get_record().generation;
+    Block block = EVAC_CO_TRY(co_await read_replica(gateway, failed)).block;
+    block.version =
+        EVAC_CO_TRY(make_next_ballot(make_first_ballot(generation, database.get_revision())));
+    for (const DiskId disk : {failed, restarted}) {
+      EVAC_CO_TRY(co_await call_replica(gateway, disk, generation,
+                                        PrepareBlockRequest{.ballot = block.version}));
+    }
+    EVAC_CO_TRY(
+        co_await call_replica(gateway, failed, generation, AcceptBlockRequest{.block = block}));
+    // Without a spare server, the failed disk stays a member.
+    for (Machine& server : cluster.get_servers()) {
+      if (&server != &get_holder() && &server != &get_server(restarted)) {
+        server.stop_process(StopKind::kill);
+      }
+    }
+    co_await restart_server(gateway, restarted);
+    EVAC_CO_TRY(co_await gateway.get_controllers().call(
+        ChangeDisksRequest{DiskAction::mark_failed, {failed}}));
+    co_await sleep_for(kStartTime);
+    const Connection reader = co_await connect(gateway, "b", true);
+    co_await expect_reads(reader, kAbandonedValue);
+
+    get_server(failed).start_process();
+    co_await sleep_for(kStartTime);
+    get_holder().stop_process(StopKind::kill);
+    co_await expect_reads(reader, kAbandonedValue);
+    co_return {};
+  });
+}
+
 TEST_F(TakeoverTest, SweepLeavesTheDecidedContentsOnAllReplicas) {
   run_after_eviction([&](VolumeClient& gateway) -> Task<Result<void>> {
     const Connection owner = co_await connect(gateway, "b");

@@ -18,7 +18,8 @@ bool DisputedBlocks::admit_block(const Block& block) {
   if (!view.get_cluster().uses_format_3() ||
       !is_fenced_version(block.version, view.get_generation(replica_.extent.volume)) ||
       block.version <= get_local_block(block.index).version ||
-      tables_.get_quorum(replica_.entry, block.index).permits_fenced_copy(block.version)) {
+      tables_.get_quorum(replica_.entry, block.index)
+          .permits_fenced_copy(disk_.id, block.version)) {
     return true;
   }
   indices_.insert(block.index);
@@ -37,8 +38,10 @@ Task<Result<void>> DisputedBlocks::settle_blocks(const std::vector<MissingBlock>
 }
 
 Task<Result<void>> DisputedBlocks::settle_block(const MissingBlock& block) {
-  const auto settlement =
-      co_await settle_replica_block(shard_, disk_.id, replica_, block.index, SettlingGoal::local);
+  std::optional<Version> union_floor;
+  if (!tables_.get_quorum(replica_.entry, block.index).get_read_floor()) union_floor = block.floor;
+  const auto settlement = co_await settle_replica_block(shard_, disk_.id, replica_, block.index,
+                                                        SettlingGoal::local, union_floor);
   if (!settlement && settlement.error().code == ErrorCode::corrupt) co_return {};
   EVAC_CO_TRY(settlement);
   if (block.is_acceptable(get_local_block(block.index))) co_return {};

@@ -275,18 +275,6 @@ class Synchronization {
     return shard_.directory.refresh_locations(list_silent_members());
   }
 
-  /// Fails while the union rule would skip an offline member that has had too little time to
-  /// return.
-  Result<void> check_offline_timeout(const Quorum& quorum) {
-    const DiskId skipped = quorum.find_skipped_member(make_presence_lookup());
-    if (std::exchange(replica_.awaited_member, skipped) != skipped) replica_.wait_start = get_now();
-    if (skipped == DiskId::none || get_now() >= replica_.wait_start + kOfflineMemberTimeout) {
-      return {};
-    }
-    return make_error(ErrorCode::unavailable, "extent={} waits up to timeout={}s for offline {}",
-                      replica_.extent, to_seconds(kOfflineMemberTimeout), skipped);
-  }
-
   Task<Result<void>> collect_whole_tables() {
     TaskScope turn;
     if (std::ranges::any_of(tables_.get_tables(), [](const auto& element) {
@@ -322,7 +310,14 @@ class Synchronization {
     }
     if (round.get_redirect()) co_return std::unexpected(round.describe_failure());
     const Quorum quorum = tables_.get_quorum(entry);
-    EVAC_CO_TRY(check_offline_timeout(quorum));
+    // An operator who rebuilds the map without a disk has decided not to wait for it.
+    if (const DiskId awaited = quorum.find_awaited_member(make_presence_lookup());
+        awaited != DiskId::none && !shard_.directory.is_unregistered(awaited)) {
+      co_return make_error(ErrorCode::unavailable,
+                           "extent={} waits for offline {}; start its server, or confirm its loss "
+                           "with `evac disk fail {}`",
+                           replica_.extent, awaited, awaited);
+    }
     if (quorum.find_answer(disk_.id) != nullptr && quorum.can_synchronize(make_presence_lookup())) {
       co_return {};
     }

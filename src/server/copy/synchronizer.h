@@ -4,12 +4,6 @@
 
 namespace evac {
 
-/// How long a synchronization without a quorum waits for an offline member of `current` before it
-/// treats that member as lost. A longer wait protects unacknowledged writes against longer outages
-/// beside a rollback, and delays every restart beside a dead server; see
-/// journal/rollback-limits.md.
-inline constexpr Duration kOfflineMemberTimeout = 10s;
-
 struct SynchronizationProgress {
   bool is_complete = false;
   uint32_t copied_block_count = 0;

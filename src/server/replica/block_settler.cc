@@ -20,13 +20,14 @@ constexpr Backoff::Growth kRetryGrowth{200ms};
 class SettlingAttempt {
  public:
   SettlingAttempt(ShardState& shard, DiskId disk, ExtentId extent, const ObservedEntry& observed,
-                  uint32_t index, SettlingGoal goal)
+                  uint32_t index, SettlingGoal goal, std::optional<Version> union_floor)
       : shard_(shard),
         disk_(disk),
         extent_(extent),
         observed_(observed),
         index_(index),
         goal_(goal),
+        union_floor_(union_floor),
         generation_(shard.view.get_generation(extent.volume)),
         members_(observed.entry.get_members()) {}
 
@@ -47,7 +48,7 @@ class SettlingAttempt {
         std::max(highest_promise_, make_first_ballot(generation_, observed_.revision))));
     EVAC_CO_TRY(co_await collect_versions(ballot));
     // The contents must be those of an answer at or above the floor.
-    if (block.version < quorum_->get_proposal_floor() ||
+    if (block.version < get_proposal_floor() ||
         std::ranges::none_of(
             members_, [&](DiskId disk) { return get_version(disk) == block.version; })) {
       co_return make_conflict();
@@ -61,6 +62,11 @@ class SettlingAttempt {
   std::unexpected<Error> make_conflict() const {
     return make_error(ErrorCode::conflict, "extent={} block_index={} changed while it was settled",
                       extent_, index_);
+  }
+
+  Version get_proposal_floor() const {
+    return union_floor_ ? std::max(*union_floor_, quorum_->get_highest_version())
+                        : quorum_->get_proposal_floor();
   }
 
   bool is_decided(Version version) const {
@@ -88,7 +94,9 @@ class SettlingAttempt {
       round.send(disk, PrepareBlockRequest{{}, index_, ballot},
                  [this, disk](const PrepareBlockRequest::Response& response) {
                    highest_promise_ = std::max(highest_promise_, response.promise);
-                   quorum_->record_answer(make_answer(disk, response.status, response.version));
+                   ReplicaResponse answer = make_answer(disk, response.status, response.version);
+                   answer.is_verified |= union_floor_.has_value();
+                   quorum_->record_answer(answer);
                  });
     }
     while (!round.get_pending_disks().empty() && !round.get_redirect() &&
@@ -110,7 +118,7 @@ class SettlingAttempt {
   /// Returns the floor version, unless the goal is to complete a higher one. If that is unreadable,
   /// returns the lowest readable version at or above the floor.
   Task<Result<Block>> fetch_block() {
-    const Version floor = quorum_->get_proposal_floor();
+    const Version floor = get_proposal_floor();
     const Version highest = quorum_->get_highest_version();
     const Version preferred =
         goal_ == SettlingGoal::complete && !is_fenced(highest) ? highest : floor;
@@ -204,6 +212,7 @@ class SettlingAttempt {
   const ObservedEntry& observed_;
   uint32_t index_;
   SettlingGoal goal_;
+  std::optional<Version> union_floor_;
   Generation generation_;
   /// After `collect_versions`, those that `quorum_` has an answer of.
   DiskList members_;
@@ -214,7 +223,8 @@ class SettlingAttempt {
 }  // namespace
 
 Task<Result<Settlement>> settle_replica_block(ShardState& shard, DiskId disk, Replica& replica,
-                                              uint32_t index, SettlingGoal goal) {
+                                              uint32_t index, SettlingGoal goal,
+                                              std::optional<Version> union_floor) {
   const ObservedEntry observed{replica.entry,
                                std::max(shard.view.get_revision(), replica.offer_revision)};
   // Concurrent ballots would overtake each other.
@@ -222,7 +232,8 @@ Task<Result<Settlement>> settle_replica_block(ShardState& shard, DiskId disk, Re
   Backoff backoff(kFirstRetryDelay);
   for (size_t attempt = 1;; ++attempt) {
     Result<Settlement> result =
-        co_await SettlingAttempt(shard, disk, replica.extent, observed, index, goal).run();
+        co_await SettlingAttempt(shard, disk, replica.extent, observed, index, goal, union_floor)
+            .run();
     if (result || result.error().code == ErrorCode::corrupt) co_return result;
     if (result.error().code != ErrorCode::conflict || attempt == kMaximumAttempts) {
       co_return make_error(ErrorCode::unavailable, "cannot settle block_index={}: {}", index,

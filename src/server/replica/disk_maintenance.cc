@@ -4,6 +4,7 @@
 #include "base/log.h"
 #include "server/copy/former_copies.h"
 #include "server/copy/synchronizer.h"
+#include "server/replica/full_replica_eviction.h"
 #include "server/replica/scrubber.h"
 #include "server/replica/trim_reclaimer.h"
 
@@ -93,6 +94,7 @@ Task<void> maintain_disk(ShardState& shard, HostedDisk& disk) {
   tasks.spawn(synchronize_degraded_replicas(shard, disk));
   tasks.spawn(restore_from_former_copies(shard, disk));
   tasks.spawn(reclaim_trim_records(shard, disk));
+  tasks.spawn(evict_full_replicas(shard, disk));
   tasks.spawn(clear_salvage_mark(disk));
   tasks.spawn(verify_expedited_replicas(shard, disk));
   tasks.spawn(run_scrubber(shard, disk));

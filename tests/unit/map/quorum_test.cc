@@ -134,14 +134,14 @@ TEST(QuorumTest, NeedsSurvivorOfRetainedSet) {
   EXPECT_TRUE(can_synchronize(make_quorum(entry, {kA, kD, kE}, true), presence));
 }
 
-TEST(QuorumTest, NamesOfflineMemberOfCurrentOnlyIfUnionRuleSkipsIt) {
+TEST(QuorumTest, NamesOfflineMemberOfCurrentOnlyWithoutQuorum) {
   const ExtentEntry entry = make_moving_entry();
   const auto offline = make_lookup({{kA, DiskPresence::offline}, {kD, DiskPresence::offline}});
-  EXPECT_EQ(make_quorum(entry, {kB, kC}, false).find_skipped_member(offline), kA);
-  EXPECT_EQ(make_quorum(entry, {kB, kC}, true).find_skipped_member(offline), DiskId::none);
-  EXPECT_EQ(make_quorum(entry, {kA, kB, kC}, false).find_skipped_member(offline), DiskId::none);
+  EXPECT_EQ(make_quorum(entry, {kB, kC}, false).find_awaited_member(offline), kA);
+  EXPECT_EQ(make_quorum(entry, {kB, kC}, true).find_awaited_member(offline), DiskId::none);
+  EXPECT_EQ(make_quorum(entry, {kA, kB, kC}, false).find_awaited_member(offline), DiskId::none);
   const auto failed = make_lookup({{kA, DiskPresence::failed}});
-  EXPECT_EQ(make_quorum(entry, {kB, kC}, false).find_skipped_member(failed), DiskId::none);
+  EXPECT_EQ(make_quorum(entry, {kB, kC}, false).find_awaited_member(failed), DiskId::none);
 }
 
 TEST(QuorumTest, IsExhaustiveOnlyIfEverySilentMemberHasFailed) {

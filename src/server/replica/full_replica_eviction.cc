@@ -1,0 +1,36 @@
+#include "server/replica/full_replica_eviction.h"
+
+#include "base/log.h"
+#include "protocol/client_messages.h"
+
+namespace evac {
+namespace {
+
+constexpr Duration kPassInterval = 2s;
+/// Bounds the requests of a disk while no other one has space.
+constexpr Duration kRefusalDelay = 100ms;
+
+bool needs_eviction(const Replica& replica) {
+  return !replica.is_verified && !replica.unverified_blocks.empty() && !replica.entry.is_moving();
+}
+
+}  // namespace
+
+Task<void> evict_full_replicas(ShardState& shard, HostedDisk& disk) {
+  while (!disk.store->has_failed()) {
+    co_await sleep_for(kPassInterval);
+    for (const ExtentId extent : auto(disk.unverified_extents)) {
+      const auto found = disk.replicas.find(extent);
+      if (found == disk.replicas.end() || !needs_eviction(*found->second)) continue;
+      const auto response = co_await shard.controllers.call(
+          ReplaceReplicaRequest{extent, found->second->entry.epoch, shard.view.get_revision(),
+                                disk.id, ErrorCode::no_space});
+      if (response) continue;
+      log_message(LogLevel::debug, "cannot evict a full replica: disk={} extent={} cause={}",
+                  disk.id, extent, response.error().message);
+      co_await sleep_for(kRefusalDelay);
+    }
+  }
+}
+
+}  // namespace evac
