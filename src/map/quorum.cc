@@ -85,6 +85,20 @@ bool Quorum::permits_fenced_copy(DiskId target, Version version) const {
          sort_answers(entry_.current, false).size() != kMajority;
 }
 
+bool Quorum::is_disproved(DiskId disk) const {
+  const ReplicaResponse& salvaged = *find_answer(disk);
+  if (!salvaged.is_salvaged) return false;
+  size_t witness_count = 0;
+  for (const ReplicaResponse& answer : answers_) {
+    if (answer.is_salvaged) continue;
+    if (answer.version >= salvaged.version) return false;
+    // A single unverified member can have been rolled back.
+    if (contains_disk(entry_.current, answer.disk))
+      witness_count += answer.is_verified ? kMajority : 1;
+  }
+  return witness_count >= kMajority;
+}
+
 Version Quorum::get_proposal_floor() const {
   // A version that two of `next` hold is agreed after the cutover.
   return std::max(*get_read_floor(), sort_answers(entry_.get_write_set(), false)[1].version);

@@ -62,6 +62,9 @@ class Quorum {
   bool is_agreed(Version version) const;
   /// True if `target` may copy `version` although its generation is fenced.
   bool permits_fenced_copy(DiskId target, Version version) const;
+  /// True if `disk` is salvaged, and the other members show that its version was never saved. It
+  /// can then come from a freed slot.
+  bool is_disproved(DiskId disk) const;
   /// Returns the lowest version whose contents a ballot may have. Precondition:
   /// `has_read_quorum()`.
   Version get_proposal_floor() const;

@@ -21,6 +21,23 @@ void TableSet::request_tables(ReplicaRound& round, const DiskList& disks,
   }
 }
 
+std::vector<BlockInfo> TableSet::erase_disproved_blocks(const ExtentEntry& entry,
+                                                        Generation generation, DiskId disk) {
+  std::vector<BlockInfo> erased_blocks;
+  for (auto& [member, table] : tables_) {
+    if (!table.response.is_salvaged) continue;
+    for (const BlockInfo& block : table.response.blocks) {
+      if (!is_fenced_version(block.version, generation) ||
+          !get_quorum(entry, block.index).is_disproved(member)) {
+        continue;
+      }
+      table.positions.erase(block.index);
+      if (member == disk) erased_blocks.push_back(block);
+    }
+  }
+  return erased_blocks;
+}
+
 std::vector<uint32_t> TableSet::get_written_indices() const {
   std::vector<uint32_t> indices;
   const Table* first_table = nullptr;

@@ -21,6 +21,12 @@ class TableSet {
   /// Sends `request` to each of `disks`. This object must outlive the round's requests.
   void request_tables(ReplicaRound& round, const DiskList& disks, const GetTableRequest& request);
 
+  /// Makes the tables report no version of a fenced generation that is disproved
+  /// (Quorum::is_disproved). Returns those blocks of `disk`. Precondition: the answers suffice for
+  /// a synchronization.
+  std::vector<BlockInfo> erase_disproved_blocks(const ExtentEntry& entry, Generation generation,
+                                                DiskId disk);
+
   const std::map<DiskId, Table>& get_tables() const { return tables_; }
   /// Returns, in ascending order, the indices that any table lists.
   std::vector<uint32_t> get_written_indices() const;

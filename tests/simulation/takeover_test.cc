@@ -3,6 +3,7 @@
 #include "map/ballot.h"
 #include "protocol/settling_messages.h"
 #include "simulation/scripted_takeover.h"
+#include "support/journal_damage.h"
 
 namespace evac::simulation {
 namespace {
@@ -173,6 +174,42 @@ TEST_F(TakeoverTest, ReadSurvivesTheReturnOfAFailedMemberWithAnUndecidedBallot) 
     co_await sleep_for(kStartTime);
     get_holder().stop_process(StopKind::kill);
     co_await expect_reads(reader, kAbandonedValue);
+    co_return {};
+  });
+}
+
+/// The parameter tells whether the other servers restart too, so that the union rule applies.
+class SalvagedTakeoverTest : public TakeoverTest, public testing::WithParamInterface<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(, SalvagedTakeoverTest, testing::Bool());
+
+TEST_P(SalvagedTakeoverTest, SalvageRevivesNoWriteOfAFormerMembership) {
+  run_after_eviction([&](VolumeClient& gateway) -> Task<Result<void>> {
+    const DiskId salvaged = entry.current[0];
+    MemoryDisk image = get_image(salvaged);
+    EVAC_CO_TRY(co_await drain_disk(gateway, salvaged));
+    const Connection owner = co_await connect(gateway, "b");
+    EVAC_CO_TRY(co_await owner->write(kBlockSize, make_block(2)));
+    co_await sleep_for(kStartTime);
+    EXPECT_EQ(co_await read_block(owner), kAcknowledgedValue);
+    EVAC_CO_TRY(co_await gateway.get_controllers().call(
+        ChangeDisksRequest{DiskAction::undrain, {salvaged}}));
+
+    // The disk starts as if it had rejoined without reusing its freed slots, and lost its journal.
+    get_server(salvaged).stop_process(StopKind::kill);
+    EVAC_CO_TRY(
+        co_await commit_entry(map.find_entry(extent)->start_transition(entry.current).cut_over()));
+    erase_journal(image);
+    for (const DiskId disk : entry.current) {
+      if (disk == salvaged || !GetParam()) continue;
+      get_server(disk).stop_process(StopKind::kill);
+      get_server(disk).start_process();
+    }
+    get_image(salvaged) = image;
+    get_server(salvaged).start_process();
+    co_await sleep_for(2 * kStartTime);
+    get_server(entry.current[1]).stop_process(StopKind::kill);
+    co_await expect_reads(owner, kAcknowledgedValue);
     co_return {};
   });
 }

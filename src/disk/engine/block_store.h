@@ -100,8 +100,8 @@ class BlockStore {
   virtual Task<Result<void>> write_lost_block(ExtentId extent, uint32_t index, Version version,
                                               SpaceClass space_class) = 0;
   /// Atomically replaces a block that is corrupt at `corrupt_version` with `block`, whose version
-  /// is lower. Does nothing if the block is repaired or overwritten first. Version 0 needs
-  /// format 3.
+  /// is lower. Does nothing if the block is repaired or overwritten first. A block below
+  /// `corrupt_version` is replaced even if it is intact. Version 0 needs format 3.
   virtual Task<Result<void>> revert_block(ExtentId extent, Block block,
                                           Version corrupt_version) = 0;
   virtual Result<std::unique_ptr<Reservation>> reserve_space(ExtentId extent, uint32_t block_count,

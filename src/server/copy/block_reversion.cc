@@ -6,6 +6,9 @@
 namespace evac {
 namespace {
 
+/// Concurrent reversions share a journal commit.
+constexpr size_t kReversionsInParallel = 256;
+
 Task<bool> wait_for_next_revision(ShardView& view) {
   return view.wait_for_revision(Revision{std::to_underlying(view.get_revision()) + 1});
 }
@@ -26,6 +29,14 @@ Task<std::optional<Block>> fetch_version(DiskDirectory& directory, ReplicaHeader
     }
   }
   co_return std::nullopt;
+}
+
+void start_reversion(HostedDisk& disk, Replica& replica, Version version) {
+  replica.reverted_version = std::max(version, replica.reverted_version.value_or(Version{}));
+  replica.is_verified = false;
+  replica.unverified_blocks.clear();
+  disk.unverified_extents.insert(replica.extent);
+  disk.degraded.notify_all();
 }
 
 }  // namespace
@@ -51,16 +62,33 @@ Task<Result<bool>> revert_corrupt_blocks(ShardState& shard, HostedDisk& disk, Re
                 "reverting a corrupt write that was never acknowledged: disk={} extent={} "
                 "block_index={} version={}",
                 disk.id, extent, local.index, local.version);
-    replica.reverted_version =
-        std::max(local.version, replica.reverted_version.value_or(Version{}));
-    replica.is_verified = false;
-    replica.unverified_blocks.clear();
-    disk.unverified_extents.insert(extent);
-    disk.degraded.notify_all();
+    start_reversion(disk, replica, local.version);
     if (observed.entry.is_moving()) replica.unread_blocks[local.index] = true;
     EVAC_CO_TRY(co_await disk.store->revert_block(extent, *std::move(block), local.version));
   }
   co_return replica.reverted_version.has_value();
+}
+
+Task<Result<void>> revert_disproved_blocks(ShardState& shard, HostedDisk& disk, Replica& replica,
+                                           const ObservedEntry& observed, TableSet& tables) {
+  if (!shard.view.get_cluster().uses_format_3()) co_return {};
+  const ExtentId extent = replica.extent;
+  const std::vector<BlockInfo> blocks = tables.erase_disproved_blocks(
+      observed.entry, shard.view.get_generation(extent.volume), disk.id);
+  // A salvage finds no floor, so a replica that has one has been compared since.
+  if (blocks.empty() || disk.store->get_summary(extent).version_floor != Version{}) co_return {};
+  log_message(
+      LogLevel::warning,
+      "erasing salvaged writes that were never acknowledged: disk={} extent={} block_count={}",
+      disk.id, extent, blocks.size());
+  EVAC_CO_TRY(co_await run_concurrently(blocks.size(), kReversionsInParallel, [&](size_t position) {
+    const Version version = blocks[position].version;
+    start_reversion(disk, replica, version);
+    return disk.store->revert_block(extent, Block{blocks[position].index},
+                                    {version.major, version.minor + 1});
+  }));
+  co_return make_error(ErrorCode::retry, "{} has erased salvaged blocks of extent={}", disk.id,
+                       extent);
 }
 
 Task<Result<void>> complete_reversion(ShardState& shard, const HostedDisk& disk, Replica& replica) {

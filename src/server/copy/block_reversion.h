@@ -3,14 +3,19 @@
 #include "protocol/table_set.h"
 #include "server/shard_state.h"
 
-/// A reversion replaces a corrupt version that was neither saved nor visible with the version at
-/// the read floor; see "Reversion" in docs/protocol.md.
+/// A reversion replaces a corrupt or salvaged version that was neither saved nor visible with a
+/// lower one; see "Reversion" in docs/protocol.md.
 namespace evac {
 
 /// Reverts the corrupt blocks of `replica` for which `tables`, all of `observed`, permit it.
 /// Returns true if there was one. The replica is then unverified, and must synchronize again.
 Task<Result<bool>> revert_corrupt_blocks(ShardState& shard, HostedDisk& disk, Replica& replica,
                                          const ObservedEntry& observed, const TableSet& tables);
+
+/// Erases the disproved blocks of salvaged members from `tables`, and those of `replica` from its
+/// disk. If it has one, the error is ErrorCode::retry.
+Task<Result<void>> revert_disproved_blocks(ShardState& shard, HostedDisk& disk, Replica& replica,
+                                           const ObservedEntry& observed, TableSet& tables);
 
 /// Sets the `reversion_revision` of `replica` once its reversions have ended. A synchronization
 /// calls it before it requests tables.

@@ -118,6 +118,7 @@ class Synchronization {
       if (has_matching_digests()) co_return {};
     }
     EVAC_CO_TRY(co_await collect_whole_tables());
+    EVAC_CO_TRY(co_await revert_disproved_blocks(shard_, disk_, replica_, observed_, tables_));
     EVAC_CO_TRY(co_await copy_missing_blocks(false));
     if (EVAC_CO_TRY(co_await revert_corrupt_blocks(shard_, disk_, replica_, observed_, tables_))) {
       co_return make_error(ErrorCode::retry, "{} has reverted a block of extent={}", disk_.id,
