@@ -81,6 +81,8 @@ def test_blocks_are_salvaged_when_journals_are_destroyed(start_cluster):
     restart_without_journals(disks)
     wait_until(lambda: count_salvaged_disks() == 3, "three salvaged disks")
     assert cluster.get_status()["health"] == "critical"
+    report = cluster.run_json("fsck", expected_status=1)
+    assert report["min_copies"] == 0 and "accept-salvage" in report["errors"][0]
     cluster.run("disk", "accept-salvage", disks[0]["id"])
     assert_contents(handle, contents[MIB:], MIB)
     assert_three_copies(cluster)

@@ -97,6 +97,7 @@ def test_extent_on_missing_disks_returns_errors_until_they_return(cluster):
     cluster.create_volume("scans", 8 * MIB)
     _, scans = write_random_data(cluster, "scans", 8 * MIB)
     holders = cluster.locate_block("scans", 0)["disks"]
+    extent_count = len(cluster.run_json("volume", "extents", "scans"))
     servers = [cluster.get_disk(disk)["server"] for disk in holders]
     cluster.kill_processes(*servers)
     replace_map(cluster)
@@ -109,6 +110,8 @@ def test_extent_on_missing_disks_returns_errors_until_they_return(cluster):
         assert failure.value.errno == "EIO"
     assert cluster.get_status()["health"] == "critical"
     cluster.run("fsck", expected_status=1)
+    extents = cluster.run_json("volume", "extents", "scans")
+    assert len(extents) == extent_count and extents[0]["unconfirmed"]
 
     start_processes(cluster, servers)
     for disk in holders:

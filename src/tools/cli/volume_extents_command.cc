@@ -15,15 +15,19 @@ Result<void> list_extents(Invocation& invocation, ClusterSession& session,
   // A growth that was refused or interrupted can have left further entries.
   const uint64_t extent_count =
       VolumeLayout(listing.cluster, volume).count_extents(volume.size_bytes);
-  LookupExtentsRequest request{{volume.id, 0}, 0, listing.revision};
+  LookupExtentsRequest request{
+      {volume.id, 0}, LookupExtentsRequest::kMaximumCount, listing.revision};
   Json document = Json::array();
   std::vector<TableRow> rows = {{"EXTENT", "DISKS", "MOVING TO"}};
-  for (bool has_more = true; has_more && request.first.index < extent_count;) {
-    request.count =
-        std::min<uint64_t>(LookupExtentsRequest::kMaximumCount, extent_count - request.first.index);
+  while (request.first.index < extent_count) {
     const auto lookup = EVAC_TRY(session.call_controller(request));
-    has_more = lookup.entries.size() == request.count;
+    // A lookup ends before an unconfirmed extent.
+    if (lookup.entries.empty()) {
+      document.push_back({{"disks", Json::array()}, {"moving", false}, {"unconfirmed", true}});
+      rows.push_back({fmt::to_string(request.first.index++), "unconfirmed", ""});
+    }
     for (const ExtentEntry& entry : lookup.entries) {
+      if (request.first.index == extent_count) break;
       document.push_back({{"disks", format_disks(entry.current)}, {"moving", entry.is_moving()}});
       if (entry.next) document.back()["next_disks"] = format_disks(*entry.next);
       rows.push_back({fmt::to_string(request.first.index++),

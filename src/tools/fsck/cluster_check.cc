@@ -245,6 +245,14 @@ class ClusterChecker {
       }
     }
     size_t min_copies = after.get_tables().size();
+    for (const auto& [disk, table] : after.get_tables()) {
+      if (!table.response.is_salvaged) continue;
+      --min_copies;
+      add_error(
+          fmt::format("volume '{}' extent={}: the copy on {} is salvaged, and no other member has "
+                      "confirmed it; see `evac disk accept-salvage`",
+                      volume.name, extent.index, disk));
+    }
     for (const uint32_t index : before.get_written_indices()) {
       ++report_.blocks_checked;
       const Version version = get_expected_version(before, index);
@@ -307,9 +315,11 @@ class ClusterChecker {
   }
 
   Task<Result<bool>> is_recorded(DiskId disk, ExtentId extent) {
-    const auto entries = co_await lookup_entries({extent});
+    const auto entries = co_await lookup_entries({extent, 2});
     if (!entries && entries.error().code == ErrorCode::not_found) co_return false;
-    const ExtentEntry entry = EVAC_CO_TRY(entries).at(0).entry;
+    // The extent is unconfirmed, so its copies are kept.
+    if (EVAC_CO_TRY(entries).empty()) co_return true;
+    const ExtentEntry& entry = entries->front().entry;
     co_return entry.has_member(disk) || contains_disk(entry.former_holders, disk);
   }
 
