@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <array>
 
 #include "evac/client.h"
 
@@ -12,12 +13,17 @@ struct evac_volume {
 
 namespace {
 
-thread_local std::string last_error_message;
+/// It has no destructor, which would run before the exit handlers.
+thread_local std::array<char, 4096> last_error_message;
+
+void set_error_message(std::string_view message) {
+  last_error_message[message.copy(last_error_message.data(), last_error_message.size() - 1)] = 0;
+}
 
 template <typename T>
 evac_status report_status(const evacstore::Result<T>& result) {
   if (result) return EVAC_OK;
-  last_error_message = result.error().message;
+  set_error_message(result.error().message);
   return result.error().status;
 }
 
@@ -30,13 +36,13 @@ evacstore::Completion make_completion(evac_completion complete, void* context) {
 
 }  // namespace
 
-const char* evac_get_error_message() { return last_error_message.c_str(); }
+const char* evac_get_error_message() { return last_error_message.data(); }
 
 evac_status evac_open_client(const char* cluster_path, uint32_t flags, uint32_t io_timeout_ms,
                              evac_client** client) {
   *client = nullptr;
   if ((flags & ~EVAC_CLIENT_POLLED) != 0) {
-    last_error_message = "flags=" + std::to_string(flags) + " has an unknown bit";
+    set_error_message("flags=" + std::to_string(flags) + " has an unknown bit");
     return EVAC_INVALID_ARGUMENT;
   }
   evacstore::ClientOptions options{.is_polled = (flags & EVAC_CLIENT_POLLED) != 0};

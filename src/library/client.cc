@@ -31,6 +31,7 @@ struct OpenVolume {
 using VolumePointer = std::shared_ptr<OpenVolume>;
 
 constexpr std::chrono::milliseconds kMaximumIoTimeout = 365 * 24h;
+constexpr evac::Duration kOpenRetryInterval = 100ms;
 /// Bounds the memory of one write. It exceeds what a client has in flight.
 constexpr size_t kMaximumCopySize = 64 * evac::kMiB;
 
@@ -144,6 +145,20 @@ ResultTask<void> close_volume(evac::Volume& volume) {
   co_return {};
 }
 
+ResultTask<std::shared_ptr<evac::Volume>> open_with_retries(Executor& executor, std::string name) {
+  std::string former_cause;
+  const auto repeat_open = [&]() -> ResultTask<std::shared_ptr<evac::Volume>> {
+    for (;; co_await evac::sleep_for(kOpenRetryInterval)) {
+      auto opened = co_await executor.get_client().open_volume(name);
+      if (opened || !evac::is_transient(opened.error().code)) co_return opened;
+      former_cause = "; " + opened.error().message;
+    }
+  };
+  auto opened = co_await evac::run_with_timeout(executor.get_io_timeout(), repeat_open());
+  if (!opened && opened.error().code == ErrorCode::timeout) opened.error().message += former_cause;
+  co_return opened;
+}
+
 using VolumeListing = evac::ListVolumesRequest::Response;
 
 ResultTask<VolumeListing> fetch_volumes(Executor& executor) {
@@ -195,7 +210,7 @@ struct Volume::State {
     if (executor->check_process()) {
       // Another host can write as soon as this returns. It is refused within a completion.
       if (volume.use_count() == 1) std::ignore = executor->run_task(close_volume(*volume->handle));
-      executor->submit_task(release_volume(std::move(volume)));
+      executor->submit_task_in_order(release_volume(std::move(volume)));
     } else {
       // The volume belongs to the parent process, so this reference is never dropped.
       std::construct_at(&volume);
@@ -290,8 +305,7 @@ Result<void> Client::delete_volume(const std::string& name) const {
 Result<Volume> Client::open_volume(const std::string& name) const {
   const auto open_handle = [&]() -> ResultTask<Volume> {
     const auto volume = std::make_shared<OpenVolume>();
-    volume->handle = EVAC_CO_TRY(co_await evac::run_with_timeout(
-        executor_->get_io_timeout(), executor_->get_client().open_volume(name)));
+    volume->handle = EVAC_CO_TRY(co_await open_with_retries(*executor_, name));
     co_return Volume(std::make_shared<Volume::State>(executor_, volume));
   };
   return run_request(*executor_, open_handle());

@@ -93,10 +93,16 @@ Executor::~Executor() {
 }
 
 void Executor::submit_task(Task<void> task) {
+  if (thread_ && thread_->is_current_thread()) {
+    tasks_.spawn(std::move(task));
+  } else {
+    submit_task_in_order(std::move(task));
+  }
+}
+
+void Executor::submit_task_in_order(Task<void> task) {
   if (polled_loop_) {
     const Runtime::Activation activation(*polled_loop_);
-    tasks_.spawn(std::move(task));
-  } else if (thread_->is_current_thread()) {
     tasks_.spawn(std::move(task));
   } else {
     thread_->post([this, task = std::move(task)]() mutable { tasks_.spawn(std::move(task)); });

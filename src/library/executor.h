@@ -28,6 +28,9 @@ class Executor {
 
   /// Precondition: `check_process` succeeds.
   void submit_task(evac::Task<void> task);
+  /// The same, but also within a completion, `task` starts after those that other threads have
+  /// submitted.
+  void submit_task_in_order(evac::Task<void> task);
 
   template <typename T>
   evac::Result<T> run_task(evac::Task<evac::Result<T>> task) {

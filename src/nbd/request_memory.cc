@@ -12,9 +12,9 @@ size_t get_shared_part(size_t used_bytes) {
 
 }  // namespace
 
-bool MemoryBudget::try_acquire(size_t byte_count) {
-  if (!try_subtract(byte_count)) return false;
-  if (parent_ == nullptr || parent_->try_subtract(byte_count)) return true;
+bool MemoryBudget::try_acquire(size_t byte_count, size_t headroom) {
+  if (!try_subtract(byte_count, headroom)) return false;
+  if (parent_ == nullptr || parent_->try_subtract(byte_count, headroom)) return true;
   free_bytes_ += byte_count;
   return false;
 }
@@ -31,9 +31,9 @@ MemoryBudget& MemoryBudget::get_share(const std::string& client_name) {
   return *share;
 }
 
-bool MemoryBudget::try_subtract(size_t byte_count) {
+bool MemoryBudget::try_subtract(size_t byte_count, size_t headroom) {
   size_t free_bytes = free_bytes_;
-  while (free_bytes >= byte_count) {
+  while (free_bytes >= byte_count + headroom) {
     if (free_bytes_.compare_exchange_weak(free_bytes, free_bytes - byte_count)) return true;
   }
   return false;
@@ -51,7 +51,8 @@ Task<RequestMemory::Permit> RequestMemory::acquire_bytes(size_t byte_count,
 bool RequestMemory::try_acquire(size_t byte_count) {
   if (used_bytes_ + byte_count > kConnectionMemoryLimit) return false;
   const size_t excess = get_shared_part(used_bytes_ + byte_count) - get_shared_part(used_bytes_);
-  if (excess > 0 && !budget_->try_acquire(excess)) return false;
+  const size_t headroom = used_bytes_ > 0 ? kBudgetHeadroom : 0;
+  if (excess > 0 && !budget_->try_acquire(excess, headroom)) return false;
   used_bytes_ += byte_count;
   return true;
 }

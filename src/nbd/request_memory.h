@@ -16,6 +16,10 @@ inline constexpr size_t kConnectionMemoryLimit = 64 * kMiB;
 /// The part of it that no other connection can take.
 inline constexpr size_t kReservedConnectionMemory = 4 * kMiB + kBlockSize;
 
+/// What only a connection without other requests may take of a budget. It fits the largest request,
+/// so the queues of waiting connections leave it for the others.
+inline constexpr size_t kBudgetHeadroom = 32 * kMiB;
+
 /// The memory from which all connections of a gateway take what exceeds their reservations.
 class MemoryBudget {
  public:
@@ -24,15 +28,15 @@ class MemoryBudget {
   explicit MemoryBudget(size_t byte_count = 512 * kMiB, MemoryBudget* parent = nullptr)
       : free_bytes_(byte_count), parent_(parent) {}
 
-  /// All three are thread-safe.
-  bool try_acquire(size_t byte_count);
+  /// All three are thread-safe. The first fails unless `headroom` bytes stay free.
+  bool try_acquire(size_t byte_count, size_t headroom = 0);
   void release_bytes(size_t byte_count);
   /// Returns the budget through which the connections of `client_name` take at most kShareBytes of
   /// this one. It lives as long as this one.
   MemoryBudget& get_share(const std::string& client_name);
 
  private:
-  bool try_subtract(size_t byte_count);
+  bool try_subtract(size_t byte_count, size_t headroom);
 
   std::atomic<size_t> free_bytes_;
   MemoryBudget* parent_;

@@ -7,6 +7,7 @@
 #include <sys/socket.h>
 
 #include "base/buffer.h"
+#include "base/fork_guard.h"
 #include "base/log.h"
 #include "net/resolver.h"
 #include "net/socket_acceptor.h"
@@ -66,13 +67,26 @@ Result<void> check_listener_owner(const FileDescriptor& socket) {
   return make_error(ErrorCode::unavailable, "the listener belongs to another user: uid={}", *owner);
 }
 
+Result<std::unique_ptr<TcpStream>> start_connect(const addrinfo& address) {
+  // A child closes the socket only once it belongs to a stream.
+  const ForkGuard guard;
+  FileDescriptor socket = EVAC_TRY(create_socket(address));
+  if (::connect(socket.get(), address.ai_addr, address.ai_addrlen) != 0 && errno != EINPROGRESS) {
+    return make_system_error(ErrorCode::unavailable, "connect", errno);
+  }
+  return std::make_unique<TcpStream>(std::move(socket));
+}
+
+/// An idle polled client keeps its volumes for as long as its connection to a controller exists.
+void shorten_keepalive(const FileDescriptor& socket) {
+  set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, 10);
+  set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, 2);
+  set_option(socket, IPPROTO_TCP, TCP_KEEPCNT, 5);
+}
+
 Task<Result<std::unique_ptr<Stream>>> connect_to_address(const addrinfo& address,
                                                          bool checks_owner) {
-  FileDescriptor socket = EVAC_CO_TRY(create_socket(address));
-  if (::connect(socket.get(), address.ai_addr, address.ai_addrlen) != 0 && errno != EINPROGRESS) {
-    co_return make_system_error(ErrorCode::unavailable, "connect", errno);
-  }
-  auto stream = std::make_unique<TcpStream>(std::move(socket));
+  std::unique_ptr<TcpStream> stream = EVAC_CO_TRY(start_connect(address));
   EVAC_CO_TRY(co_await stream->finish_connect());
   if (checks_owner) EVAC_CO_TRY(check_listener_owner(stream->get_socket()));
   co_return stream;
@@ -86,7 +100,11 @@ class TcpListener final : public Listener {
   Task<std::unique_ptr<Stream>> accept() override {
     while (true) {
       FileDescriptor socket = co_await acceptor_.accept_socket();
-      if (is_admitted(socket)) co_return std::make_unique<TcpStream>(std::move(socket));
+      if (is_admitted(socket)) {
+        auto stream = std::make_unique<TcpStream>(std::move(socket));
+        shorten_keepalive(stream->get_socket());
+        co_return stream;
+      }
       co_await yield_round();
     }
   }

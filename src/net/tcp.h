@@ -2,6 +2,7 @@
 
 #include "net/network.h"
 #include "net/socket_codec.h"
+#include "net/stream_sockets.h"
 #include "runtime/event_loop.h"
 #include "runtime/worker_pool.h"
 
@@ -35,6 +36,7 @@ class TcpStream final : public Stream {
 
  private:
   FileDescriptor socket_;
+  StreamSocketRegistration registration_{socket_};
   std::optional<EventLoop::Watch> watch_;
   std::unique_ptr<SocketCodec> codec_;
   bool uses_workers_ = true;

@@ -66,6 +66,27 @@ assert signal.sigpending() == {signal.SIGTERM}
 """)
 
 
+def test_forked_child_keeps_no_connection_open(module_cluster, flags):
+    run_script(module_cluster.directory, flags, """
+def count_sockets():
+    return sum(os.path.exists(path) and os.readlink(path).startswith("socket:")
+               for path in map("/proc/self/fd/{}".format, range(3, 1024)))
+assert open_client() == 0 and open_volume(b"absent") != 0 and count_sockets() > 0
+if os.fork() == 0:
+    os._exit(count_sockets())
+assert os.wait()[1] == 0
+""")
+
+
+def test_opening_is_repeated_until_io_timeout(tmp_path, base_port, flags):
+    config_path = tmp_path / "client.toml"
+    config_path.write_text(f'controllers = ["127.0.0.1:{base_port}"]\n')
+    run_script(config_path, flags, """
+assert open_client(timeout_ms=11000) == 0 and open_volume(b"scans") != 0
+assert b"timeout=11s" in library.evac_get_error_message(), library.evac_get_error_message()
+""")
+
+
 def test_opening_and_creating_honour_io_timeout(tmp_path, base_port, flags):
     config_path = tmp_path / "client.toml"
     config_path.write_text(f'controllers = ["127.0.0.1:{base_port}"]\n')

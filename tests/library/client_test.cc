@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <atomic>
 #include <cstdlib>
+#include <optional>
 #include <thread>
 
 namespace evacstore {
@@ -124,6 +125,30 @@ TEST_P(ClientTest, CompletesSubmittedWriteWhenLastHandleIsDestroyed) {
   }
   EXPECT_TRUE(has_succeeded);
   EXPECT_TRUE(read_bytes(client.open_volume(name).value(), 0, kVolumeSize) == bytes);
+}
+
+TEST_P(ClientTest, CompletesSubmittedWriteWhenCompletionClosesTheVolume) {
+  release_timeout = 30s;
+  std::optional<Volume> volume = client.open_volume(name).value();
+  const Bytes data = make_bytes(kBlockSize, 1);
+  std::atomic<bool> has_completion_started = false;
+  std::atomic<bool> is_submitted = false;
+  std::atomic<size_t> completion_count = 0;
+  volume->submit_write(0, data, [&](const Result<void>&) {
+    has_completion_started = true;
+    has_completion_started.notify_all();
+    is_submitted.wait(false);
+    volume.reset();
+    ++completion_count;
+  });
+  if (!GetParam()) has_completion_started.wait(false);
+  volume->submit_write(kBlockSize, data, [&](const Result<void>& result) {
+    EXPECT_TRUE(result) << result.error().message;
+    ++completion_count;
+  });
+  is_submitted = true;
+  is_submitted.notify_all();
+  wait_for_count(completion_count, 2);
 }
 
 TEST_P(ClientTest, KeepsWritesOfSeveralThreadsToOneBlock) {

@@ -10,7 +10,7 @@ namespace {
 
 TEST(RequestMemoryTest, StalledConnectionLeavesOthersTheirReservations) {
   EventLoop loop;
-  const auto budget = std::make_shared<MemoryBudget>(kMiB);
+  const auto budget = std::make_shared<MemoryBudget>(kBudgetHeadroom + kMiB);
   RequestMemory stalled(budget);
   RequestMemory other(budget);
   RequestMemory::Permit held = loop.run(stalled.acquire_bytes(kReservedConnectionMemory + kMiB));
@@ -23,9 +23,25 @@ TEST(RequestMemoryTest, StalledConnectionLeavesOthersTheirReservations) {
   EXPECT_FALSE(excess);
   held.reset();
   loop.run(tasks.join());
-  EXPECT_FALSE(budget->try_acquire(1));
+  EXPECT_FALSE(budget->try_acquire(kBudgetHeadroom + 1));
   excess.reset();
-  EXPECT_TRUE(budget->try_acquire(kMiB));
+  EXPECT_TRUE(budget->try_acquire(kBudgetHeadroom + kMiB));
+}
+
+TEST(RequestMemoryTest, QueuesOfWaitingConnectionsLeaveRoomForTheLargestRequest) {
+  EventLoop loop;
+  const auto gateway_budget = std::make_shared<MemoryBudget>();
+  const std::shared_ptr<MemoryBudget> share(gateway_budget, &gateway_budget->get_share("alice"));
+  const auto try_acquire = [&](RequestMemory& memory, size_t byte_count) {
+    return loop.run(memory.acquire_bytes(byte_count, [] { return true; }));
+  };
+  std::array connections = {RequestMemory(share), RequestMemory(share), RequestMemory(share),
+                            RequestMemory(share)};
+  std::vector<RequestMemory::Permit> permits;
+  for (RequestMemory& waiting : std::span(connections).first(3)) {
+    while (auto permit = try_acquire(waiting, kMiB)) permits.push_back(std::move(permit));
+  }
+  EXPECT_TRUE(try_acquire(connections.back(), 32 * kMiB + kBlockSize));
 }
 
 }  // namespace
