@@ -10,7 +10,6 @@ import contextlib
 import glob
 import json
 import os
-import random
 import re
 import shutil
 import signal
@@ -18,7 +17,6 @@ import struct
 import subprocess
 import sys
 import tempfile
-import threading
 import time
 import traceback
 import urllib.request
@@ -66,29 +64,6 @@ def make_block(block_index, version):
     if version == 0:
         return bytes(BLOCK_SIZE)
     return struct.pack("<QQ", block_index + 1, version) * (BLOCK_SIZE // 16)
-
-
-class LogPipe:
-    """A pipe for a process's stderr, whose reader can stall like a log daemon on a hung system
-    disk."""
-
-    def __init__(self, log_path=os.devnull):
-        self.read_descriptor, self.write_descriptor = os.pipe()
-        with open(log_path, "a") as log_file:
-            self.reader = subprocess.Popen(["cat"], stdin=self.read_descriptor, stdout=log_file)
-
-    def stall_reader(self):
-        """Also fills the pipe, as 64 KiB of further log lines would."""
-        self.reader.send_signal(signal.SIGSTOP)
-        time.sleep(0.1)
-        descriptor = os.open(f"/proc/self/fd/{self.write_descriptor}", os.O_WRONLY | os.O_NONBLOCK)
-        with contextlib.suppress(BlockingIOError):
-            while True:
-                os.write(descriptor, b"\n")
-        os.close(descriptor)
-
-    def resume_reader(self):
-        self.reader.send_signal(signal.SIGCONT)
 
 
 class Cluster:
@@ -274,79 +249,3 @@ class Cluster:
             handle.pwrite(make_block(index, version), index * BLOCK_SIZE)
         handle.shutdown()
         wait_until(lambda: not self.get_json("volume", "show", name)["owner"], 15)
-
-
-class VerifiedLoad:
-    """Paced reads and writes of a volume whose blocks all have version 1, on one connection.
-
-    It records every operation in `history`, and `check_history` judges that record.
-    """
-
-    def __init__(self, cluster, volume_name, block_count, interval=0.005):
-        self.cluster, self.volume_name, self.block_count, self.interval = (
-            cluster,
-            volume_name,
-            block_count,
-            interval,
-        )
-        self.history = []
-        self.pending_since = None
-        self.is_stopping = False
-        self.thread = threading.Thread(target=self.run_requests, daemon=True)
-        self.thread.start()
-
-    def run_requests(self):
-        handle, version = None, 1
-        final_reads = list(range(self.block_count))
-        while final_reads:
-            index = final_reads.pop() if self.is_stopping else random.randrange(self.block_count)
-            is_write = not self.is_stopping and random.random() < 0.5
-            version += 1
-            self.pending_since = time.monotonic()
-            value, error = version, None
-            try:
-                handle = handle or self.cluster.connect_volume(self.volume_name)
-                if is_write:
-                    handle.pwrite(make_block(index, version), index * BLOCK_SIZE)
-                else:
-                    data = bytes(handle.pread(BLOCK_SIZE, index * BLOCK_SIZE))
-                    value = struct.unpack_from("<Q", data, 8)[0]
-                    value = value if data == make_block(index, value) else -1
-            except nbd.Error as exception:
-                handle, error = None, str(exception)
-            self.history.append(
-                (self.pending_since, time.monotonic(), is_write, index, value, error)
-            )
-            self.pending_since = None
-            time.sleep(0.1 if error else 0 if self.is_stopping else self.interval)
-        if handle:
-            handle.shutdown()
-
-    def stop_requests(self, timeout=30):
-        """Reads every block once more, and returns the result of check_history."""
-        self.is_stopping = True
-        self.thread.join(timeout)
-        return self.check_history()
-
-    def check_history(self, start_time=0):
-        """A read must return the last acknowledged or read version of its block, or a later failed
-        write."""
-        allowed_versions = {index: {1} for index in range(self.block_count)}
-        summary = {"request_count": 0, "error_count": 0, "wrong_count": 0, "longest_seconds": 0}
-        for start, end, is_write, index, value, error in list(self.history):
-            if is_write:
-                allowed_versions[index] = allowed_versions[index] | {value} if error else {value}
-            elif not error:
-                summary["wrong_count"] += value not in allowed_versions[index]
-                allowed_versions[index] = {value} | {
-                    other for other in allowed_versions[index] if other > value
-                }
-            if end >= start_time:
-                summary["request_count"] += 1
-                summary["error_count"] += error is not None
-                summary["longest_seconds"] = max(summary["longest_seconds"], round(end - start, 2))
-        if pending_since := self.pending_since:
-            summary["longest_seconds"] = max(
-                summary["longest_seconds"], round(time.monotonic() - pending_since, 2)
-            )
-        return summary
