@@ -31,6 +31,9 @@ Task<std::optional<Block>> fetch_version(DiskDirectory& directory, ReplicaHeader
   co_return std::nullopt;
 }
 
+/// With this version, BlockStore::revert_block replaces even an intact block at `version`.
+Version get_next_version(Version version) { return {version.major, version.minor + 1}; }
+
 void start_reversion(HostedDisk& disk, Replica& replica, Version version) {
   replica.reverted_version = std::max(version, replica.reverted_version.value_or(Version{}));
   replica.is_verified = false;
@@ -44,11 +47,21 @@ void start_reversion(HostedDisk& disk, Replica& replica, Version version) {
 Task<Result<bool>> revert_corrupt_blocks(ShardState& shard, HostedDisk& disk, Replica& replica,
                                          const ObservedEntry& observed, const TableSet& tables) {
   const ExtentId extent = replica.extent;
-  if (disk.store->get_summary(extent).corrupt_block_count == 0) co_return false;
+  // A rollback can have restored a former membership whose entry the disk had no space to store.
+  const bool can_have_rejoined = shard.view.get_cluster().uses_format_3() &&
+                                 disk.unverified_extents.contains(extent) &&
+                                 observed.entry.get_join_epoch(disk.id) != Epoch::none;
+  if (!can_have_rejoined && disk.store->get_summary(extent).corrupt_block_count == 0)
+    co_return false;
   const ReplicaHeader header{DiskId::none, extent, observed.entry.epoch, observed.revision};
   for (const BlockInfo& reported : tables.get_tables().at(disk.id).response.blocks) {
     const BlockInfo local = disk.store->get_block_info(extent, reported.index);
-    if (local.state != BlockState::corrupt || local.version != reported.version) continue;
+    const bool can_be_discarded =
+        can_have_rejoined &&
+        is_fenced_version(local.version, shard.view.get_generation(extent.volume));
+    if ((local.state != BlockState::corrupt && !can_be_discarded) ||
+        local.version != reported.version)
+      continue;
     const auto floor = tables.get_quorum(observed.entry, local.index).get_read_floor();
     if (!floor || *floor >= local.version) continue;
     // The journal of an older format has no record that erases a block.
@@ -57,14 +70,18 @@ Task<Result<bool>> revert_corrupt_blocks(ShardState& shard, HostedDisk& disk, Re
         co_await fetch_version(shard.directory, header, tables, local.index, *floor);
     if (!block) continue;
     // Without a controller, the replica would stay unverified.
-    if (!replica.reverted_version && !co_await wait_for_next_revision(shard.view)) break;
+    if (!can_be_discarded && !replica.reverted_version &&
+        !co_await wait_for_next_revision(shard.view))
+      break;
     log_message(LogLevel::warning,
-                "reverting a corrupt write that was never acknowledged: disk={} extent={} "
+                "reverting a write that was never acknowledged: disk={} extent={} "
                 "block_index={} version={}",
                 disk.id, extent, local.index, local.version);
     start_reversion(disk, replica, local.version);
     if (observed.entry.is_moving()) replica.unread_blocks[local.index] = true;
-    EVAC_CO_TRY(co_await disk.store->revert_block(extent, *std::move(block), local.version));
+    EVAC_CO_TRY(co_await disk.store->revert_block(
+        extent, *std::move(block),
+        can_be_discarded ? get_next_version(local.version) : local.version));
   }
   co_return replica.reverted_version.has_value();
 }
@@ -85,7 +102,7 @@ Task<Result<void>> revert_disproved_blocks(ShardState& shard, HostedDisk& disk, 
     const Version version = blocks[position].version;
     start_reversion(disk, replica, version);
     return disk.store->revert_block(extent, Block{blocks[position].index},
-                                    {version.major, version.minor + 1});
+                                    get_next_version(version));
   }));
   co_return make_error(ErrorCode::retry, "{} has erased salvaged blocks of extent={}", disk.id,
                        extent);

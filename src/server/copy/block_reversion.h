@@ -3,12 +3,13 @@
 #include "protocol/table_set.h"
 #include "server/shard_state.h"
 
-/// A reversion replaces a corrupt or salvaged version that was neither saved nor visible with a
+/// A reversion replaces a version that was neither saved nor visible with a
 /// lower one; see "Reversion" in docs/protocol.md.
 namespace evac {
 
-/// Reverts the corrupt blocks of `replica` for which `tables`, all of `observed`, permit it.
-/// Returns true if there was one. The replica is then unverified, and must synchronize again.
+/// Reverts the blocks of `replica` that are corrupt, or can stem from a former membership, if
+/// `tables`, all of `observed`, permit it. Returns true if there was one. The replica is then
+/// unverified, and must synchronize again.
 Task<Result<bool>> revert_corrupt_blocks(ShardState& shard, HostedDisk& disk, Replica& replica,
                                          const ObservedEntry& observed, const TableSet& tables);
 
