@@ -1,5 +1,6 @@
 // Handles and cached names follow the present name and state of their volume.
 
+#include "protocol/settling_messages.h"
 #include "protocol/trash_messages.h"
 #include "simulation/scripted_gateways.h"
 
@@ -106,6 +107,30 @@ TEST_F(VolumeNameTest, ServersWithTheFormerNameStoreNothingForTheNewOne) {
     const Connection writer = EVAC_CO_TRY(co_await client.open_volume("archive"));
     std::ignore = co_await writer->write(0, make_block(2));
     EXPECT_NE(co_await read_block(reader), 2);
+    co_return {};
+  });
+}
+
+TEST_F(VolumeNameTest, OneServerWithTheFormerNameGetsNoDataFromItsPeers) {
+  run_with_gateway([&](VolumeClient& client, VolumeClient& /*gateway*/,
+                       Connection /*reader*/) -> Task<Result<void>> {
+    const ObservedEntry observed{*map.find_entry(extent), map.get_revision()};
+    const ReplicaSet& disks = observed.entry.current;
+    RpcClient& lagging = client.get_connections().get_client(map.find_disk(disks[0])->address);
+    const ReplicaHeader header{.disk = disks[0],
+                               .extent = extent,
+                               .epoch = observed.entry.epoch,
+                               .map_revision = observed.revision,
+                               .volume_name = ObservedName{"volume", observed.revision}};
+    const SettleBlockRequest settling{header, 0, SettlingGoal::visible};
+    const RepairBlockRequest repair{header, 0, {}, disks[1]};
+    EVAC_CO_TRY(co_await lagging.call(settling));
+    EVAC_CO_TRY(co_await lagging.call(repair));
+    set_controllers_reachable(get_server(disks[0]).get_host(), false);
+    co_await sleep_for(kStartTime);
+    EVAC_CO_TRY(co_await rename_volume(client));
+    EXPECT_FALSE(co_await lagging.call(settling));
+    EXPECT_FALSE(co_await lagging.call(repair));
     co_return {};
   });
 }

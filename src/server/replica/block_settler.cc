@@ -20,7 +20,8 @@ constexpr Backoff::Growth kRetryGrowth{200ms};
 class SettlingAttempt {
  public:
   SettlingAttempt(ShardState& shard, DiskId disk, ExtentId extent, const ObservedEntry& observed,
-                  uint32_t index, SettlingGoal goal, std::optional<Version> union_floor)
+                  uint32_t index, SettlingGoal goal, std::optional<Version> union_floor,
+                  const std::optional<ObservedName>& volume_name)
       : shard_(shard),
         disk_(disk),
         extent_(extent),
@@ -28,6 +29,7 @@ class SettlingAttempt {
         index_(index),
         goal_(goal),
         union_floor_(union_floor),
+        volume_name_(volume_name),
         generation_(shard.view.get_generation(extent.volume)),
         members_(observed.entry.get_members()) {}
 
@@ -89,7 +91,7 @@ class SettlingAttempt {
   /// Unless `ballot` is zero, every answer promises it. Silent members are not asked again.
   Task<Result<void>> collect_versions(Version ballot) {
     quorum_.emplace(observed_.entry);
-    ReplicaRound round(shard_.directory, extent_, observed_, generation_);
+    ReplicaRound round(shard_.directory, extent_, observed_, generation_, volume_name_);
     for (const DiskId disk : members_) {
       round.send(disk, PrepareBlockRequest{{}, index_, ballot},
                  [this, disk](const PrepareBlockRequest::Response& response) {
@@ -123,7 +125,7 @@ class SettlingAttempt {
     const Version preferred =
         goal_ == SettlingGoal::complete && !is_fenced(highest) ? highest : floor;
     std::map<Version, Block> copies;
-    ReplicaRound round(shard_.directory, extent_, observed_);
+    ReplicaRound round(shard_.directory, extent_, observed_, Generation::none, volume_name_);
     const auto record_copy = [&](FetchBlocksRequest::Response& response) {
       for (Block& block : response.blocks) {
         if (block.index == index_ && block.version >= floor && is_intact(block)) {
@@ -173,7 +175,7 @@ class SettlingAttempt {
   Task<Result<void>> store_block(AcceptBlockRequest request) {
     const Version version = request.block.version;
     Quorum holders(observed_.entry);
-    ReplicaRound round(shard_.directory, extent_, observed_, generation_);
+    ReplicaRound round(shard_.directory, extent_, observed_, generation_, volume_name_);
     for (const DiskId disk : members_) {
       // A higher version is no acceptance of a ballot.
       if (quorum_->is_holder(disk, version) && (request.is_agreed || !is_fenced(version))) {
@@ -213,6 +215,7 @@ class SettlingAttempt {
   uint32_t index_;
   SettlingGoal goal_;
   std::optional<Version> union_floor_;
+  const std::optional<ObservedName>& volume_name_;
   Generation generation_;
   /// After `collect_versions`, those that `quorum_` has an answer of.
   DiskList members_;
@@ -224,16 +227,17 @@ class SettlingAttempt {
 
 Task<Result<Settlement>> settle_replica_block(ShardState& shard, DiskId disk, Replica& replica,
                                               uint32_t index, SettlingGoal goal,
-                                              std::optional<Version> union_floor) {
+                                              std::optional<Version> union_floor,
+                                              std::optional<ObservedName> volume_name) {
   const ObservedEntry observed{replica.entry,
                                std::max(shard.view.get_revision(), replica.offer_revision)};
   // Concurrent ballots would overtake each other.
   const auto lock = co_await replica.settling_locks.lock_key(index);
   Backoff backoff(kFirstRetryDelay);
   for (size_t attempt = 1;; ++attempt) {
-    Result<Settlement> result =
-        co_await SettlingAttempt(shard, disk, replica.extent, observed, index, goal, union_floor)
-            .run();
+    Result<Settlement> result = co_await SettlingAttempt(shard, disk, replica.extent, observed,
+                                                         index, goal, union_floor, volume_name)
+                                    .run();
     if (result || result.error().code == ErrorCode::corrupt) co_return result;
     if (result.error().code != ErrorCode::conflict || attempt == kMaximumAttempts) {
       co_return make_error(ErrorCode::unavailable, "cannot settle block_index={}: {}", index,

@@ -10,8 +10,9 @@ namespace evac {
 /// sufficient version is readable, and otherwise ErrorCode::unavailable.
 /// A synchronization under the union rule passes its floor as `union_floor`. Unverified members can
 /// then promise, and the ballot has the highest version that a member reports, at least that floor.
+/// Members that know another name than `volume_name` take no part.
 Task<Result<SettleBlockRequest::Response>> settle_replica_block(
     ShardState& shard, DiskId disk, Replica& replica, uint32_t index, SettlingGoal goal,
-    std::optional<Version> union_floor = {});
+    std::optional<Version> union_floor = {}, std::optional<ObservedName> volume_name = {});
 
 }  // namespace evac

@@ -306,6 +306,7 @@ Task<Result<RepairBlockRequest::Response>> ReplicaService::repair_block(
   FetchBlocksRequest fetch{request.header, {request.index}, IoPriority::repair};
   fetch.header.disk = request.source;
   fetch.header.generation = Generation::none;
+  fetch.header.volume_name = EVAC_CO_TRY(observe_volume_name(shard_.view, request.header, *peer));
   const auto fetched = EVAC_CO_TRY(co_await shard_.directory.call(std::move(fetch)));
   EVAC_CO_TRY(find_serving_disk(request.header.disk));
   if (target.is_stale()) co_return RepairBlockRequest::Response{make_status(target)};
@@ -331,8 +332,9 @@ Task<Result<SettleBlockRequest::Response>> ReplicaService::settle_block(
                          std::to_underlying(request.goal));
   }
   if (target.is_stale()) co_return SettleBlockRequest::Response{make_status(target)};
+  const auto volume_name = EVAC_CO_TRY(observe_volume_name(shard_.view, request.header, *peer));
   auto response = co_await settle_replica_block(shard_, target.disk->id, *target.replica,
-                                                request.index, request.goal);
+                                                request.index, request.goal, {}, volume_name);
   EVAC_CO_TRY(check_volume_name(shard_.view, request.header));
   if (target.is_stale()) co_return SettleBlockRequest::Response{make_status(target)};
   if (response) response->status = make_status(target);
@@ -347,6 +349,7 @@ Task<Result<PrepareBlockRequest::Response>> ReplicaService::prepare_block(
   const Version promise = EVAC_CO_TRY(co_await promise_ballot(
       shard_.view, *target.disk, *target.replica, request.index, request.ballot));
   EVAC_CO_TRY(find_serving_disk(request.header.disk));
+  EVAC_CO_TRY(check_volume_name(shard_.view, request.header));
   ReplicaStatus status = make_status(target);
   status.is_verified = !target.is_stale() && target.replica->are_blocks_verified(request.index, 1);
   co_return PrepareBlockRequest::Response{
@@ -516,6 +519,7 @@ Task<Result<FetchBlocksRequest::Response>> ReplicaService::fetch_blocks(
   } else {
     response.blocks =
         co_await store.read_blocks(request.header.extent, request.indices, request.priority);
+    EVAC_CO_TRY(check_volume_name(shard_.view, request.header));
   }
   EVAC_CO_TRY(find_serving_disk(request.header.disk));
   if (!response.blocks.empty()) target.disk->last_copy_time = get_now();
