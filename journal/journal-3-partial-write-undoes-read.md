@@ -15,8 +15,17 @@ read. The simulation's exemption is removed.
 
 **Cost.** That of a ballot.
 
-**Still open:** a writer keeps the contents of 256 failed writes. Beyond that, it searches the members for the base,
-and can miss its own failed write if that is still in flight or only on a silent member outside the write set. A
-concurrent reader can then see it once. Ballots do not apply, because the generation is not fenced. The untried fix is
-that the writer waits until it is idle and takes a new generation before such a partial write. Refusing the write
-instead would fail the retries of a virtual machine that was paused by `ENOSPC`.
+## The writer's own failed write
+
+**Cause.** A writer kept the contents of 256 failed writes. Beyond that, it searched the members for the base, and
+missed a write that was still in flight or only on a silent member.
+
+**Fix.** It keeps 4,096 if their requests are unanswered. Without the contents, the partial write fails unless the
+search finds the failed version, or all members answer and no request is in flight. Refusing from 256 on would have
+failed the retries after an ordinary outage. Taking a new generation instead was not tried.
+
+**Test.** `PartialWriteTest`: `IncludesUnansweredWriteAfter256OtherFailedWrites` and
+`FailsUntilAnUnansweredWriteWithoutKeptContentsHasArrived`.
+
+**Cost.** Up to 256 MiB instead of 16 MiB for each writer. Beyond that, a partial write to such a block can get `EIO`
+until the block is overwritten, its extent moves, or the volume is closed cleanly.

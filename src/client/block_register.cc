@@ -132,7 +132,7 @@ Task<Result<SettleBlockRequest::Response>> BlockRegister::retry_settling(BlockOp
 }
 
 Task<Result<Block>> BlockRegister::find_highest_block(uint64_t block_number, Generation generation,
-                                                      Block block) {
+                                                      Block block, bool& has_all_answers) {
   BlockOperation operation = start_operation(block_number, generation, true);
   const auto attempt_search = [&](ReplicaRound& round) -> Task<Result<void>> {
     Quorum quorum(round.get_entry());
@@ -141,6 +141,7 @@ Task<Result<Block>> BlockRegister::find_highest_block(uint64_t block_number, Gen
     const TimePoint deadline = get_now() + context_.selector.get_hedge_delay();
     while (!round.get_pending_disks().empty() && co_await round.wait_for_progress(deadline)) {
     }
+    has_all_answers = quorum.has_all_answers();
     co_return {};
   };
   EVAC_CO_TRY(co_await retrier_.retry_attempts<void>(operation, attempt_search));

@@ -46,7 +46,8 @@ class BlockRegister {
                                         std::span<std::byte> destination = {});
   /// Returns `block`, which a read has returned, or the highest unacknowledged write of at most
   /// `generation` above it. Like a write, it needs every member of the write set.
-  Task<Result<Block>> find_highest_block(uint64_t block_number, Generation generation, Block block);
+  Task<Result<Block>> find_highest_block(uint64_t block_number, Generation generation, Block block,
+                                         bool& has_all_answers);
   /// Returns the largest of `known_size_bytes` and the sizes that a read quorum of the first extent
   /// knows.
   Task<Result<uint64_t>> query_volume_size(uint64_t known_size_bytes);

@@ -12,6 +12,8 @@ constexpr size_t kMaximumCachedBlocks = 4;
 
 /// Bounds the memory for the contents of failed writes to 16 MiB.
 constexpr size_t kMaximumFailedContents = 256;
+/// The same, to 256 MiB, for writes with an unanswered request, which no replica may have yet.
+constexpr size_t kMaximumUnansweredContents = 4096;
 
 /// Each further attempt needs a write fence that has overtaken the previous one.
 constexpr size_t kMaximumVersionAttempts = 8;
@@ -177,8 +179,9 @@ Task<Result<void>> VolumeWriter::save_batch(uint64_t block_number, const Batch& 
   Buffer data = EVAC_CO_TRY(co_await merge_patches(block_number, batch));
   Result<void> result;
   bool has_unanswered_request = false;
+  Version version;
   for (size_t attempt = 0; attempt < kMaximumVersionAttempts; ++attempt) {
-    const Version version{std::to_underlying(generation_), ++write_count_};
+    version = {std::to_underlying(generation_), ++write_count_};
     result = co_await blocks_.write(block_number, block_count, version, data, generation_,
                                     &sent_version, &has_unanswered_request);
     if (result || result.error().code != ErrorCode::conflict) break;
@@ -195,27 +198,35 @@ Task<Result<void>> VolumeWriter::save_batch(uint64_t block_number, const Batch& 
     result = co_await resolve_refusal(result.error(), block_number, block_count, sent_version);
   }
   if (!is_refusal(result)) {
-    record_result(block_number, batch, std::move(data), result.has_value(), has_unanswered_request);
+    record_result(block_number, batch, version, std::move(data), result.has_value(),
+                  has_unanswered_request);
   }
   co_return result;
 }
 
-void VolumeWriter::record_result(uint64_t block_number, const Batch& batch, Buffer data,
-                                 bool is_saved, bool has_unanswered_request) {
+void VolumeWriter::record_result(uint64_t block_number, const Batch& batch, Version version,
+                                 Buffer data, bool is_saved, bool has_unanswered_request) {
   for (uint32_t position = 0; position < batch.patches.front().count_blocks(); ++position) {
     const uint64_t number = block_number + position;
     take_cached_block(number);
-    if (failed_blocks_.erase(number) > 0) failed_contents_.erase(number);
-    if (is_saved) {
-      unanswered_blocks_.erase(number);
-      continue;
+    FailedWrite failed{version};
+    if (const auto previous = failed_blocks_.find(number); previous != failed_blocks_.end()) {
+      const std::optional<Buffer>& contents = previous->second.contents;
+      if (contents && !contents->empty()) --failed_content_count_;
+      failed.unanswered_epoch = previous->second.unanswered_epoch;
+      failed_blocks_.erase(previous);
     }
-    if (has_unanswered_request) unanswered_blocks_.insert(number);
-    failed_blocks_.insert(number);
-    if (failed_contents_.size() < kMaximumFailedContents) {
+    if (is_saved) continue;
+    if (has_unanswered_request) failed.unanswered_epoch = blocks_.get_epoch(number);
+    if (data.empty()) {
+      failed.contents = Buffer();
+    } else if (failed_content_count_ <
+               (failed.unanswered_epoch ? kMaximumUnansweredContents : kMaximumFailedContents)) {
       // The caller's buffer is copied, so that the caller can reuse it.
-      failed_contents_[number] = Buffer::copy_from(get_block_data(data, position).get_span());
+      failed.contents = Buffer::copy_from(get_block_data(data, position).get_span());
+      ++failed_content_count_;
     }
+    failed_blocks_.emplace(number, std::move(failed));
   }
   if (is_saved && !covers_block(batch.patches.front())) {
     if (cached_blocks_.size() == kMaximumCachedBlocks) cached_blocks_.erase(cached_blocks_.begin());
@@ -244,10 +255,17 @@ Task<Result<void>> VolumeWriter::resolve_refusal(Error refusal, uint64_t block_n
   co_return std::unexpected(refusal);
 }
 
+bool VolumeWriter::has_request_in_flight(uint64_t block_number) const {
+  const std::optional<Epoch> epoch = failed_blocks_.at(block_number).unanswered_epoch;
+  return epoch && *epoch >= blocks_.get_epoch(block_number);
+}
+
 Task<Result<bool>> VolumeWriter::has_failed_without_effect(uint64_t block_number) {
-  if (!failed_blocks_.contains(block_number) || unanswered_blocks_.contains(block_number)) {
-    co_return false;
-  }
+  if (!failed_blocks_.contains(block_number)) co_return false;
+  // The query learns of a later epoch, such as that of an accepted loss.
+  if (has_request_in_flight(block_number))
+    EVAC_CO_TRY(co_await blocks_.query_version(block_number));
+  if (has_request_in_flight(block_number)) co_return false;
   const HoleMap holes =
       EVAC_CO_TRY(co_await settler_->find_holes(blocks_.get_layout().find_run(block_number, 1)));
   co_return holes.has_all_answers&& holes.is_hole[0] && !holes.is_fenced;
@@ -256,8 +274,8 @@ Task<Result<bool>> VolumeWriter::has_failed_without_effect(uint64_t block_number
 Task<Result<Buffer>> VolumeWriter::read_base(uint64_t block_number) {
   if (EVAC_CO_TRY(co_await has_failed_without_effect(block_number))) co_return Buffer();
   // A failed write can still reach a replica and be read, so the partial write has to include it.
-  if (const auto failed = failed_contents_.find(block_number); failed != failed_contents_.end()) {
-    co_return failed->second;
+  if (const auto failed = failed_blocks_.find(block_number); failed != failed_blocks_.end()) {
+    if (const std::optional<Buffer>& contents = failed->second.contents) co_return *contents;
   }
   Block block = EVAC_CO_TRY(co_await settler_->read(block_number))[0];
   // A lagging replica would accept these contents at a version that precedes their write.
@@ -273,7 +291,17 @@ Task<Result<Buffer>> VolumeWriter::read_base(uint64_t block_number) {
                          block_number, blocks_.get_volume());
   }
   if (failed_blocks_.contains(block_number)) {
-    block = EVAC_CO_TRY(co_await blocks_.find_highest_block(block_number, generation_, block));
+    const bool is_in_flight = has_request_in_flight(block_number);
+    bool has_all_answers = false;
+    block = EVAC_CO_TRY(
+        co_await blocks_.find_highest_block(block_number, generation_, block, has_all_answers));
+    const Version failed_version = failed_blocks_.at(block_number).version;
+    if (block.version < failed_version && (is_in_flight || !has_all_answers)) {
+      co_return make_error(ErrorCode::io_error,
+                           "the failed write of version={} can still change block={} of volume={}; "
+                           "write the whole block, or close the volume and open it again",
+                           failed_version, block_number, blocks_.get_volume());
+    }
   }
   co_return block.data;
 }

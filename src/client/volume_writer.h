@@ -1,6 +1,6 @@
 #pragma once
 
-#include <boost/unordered/unordered_flat_set.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
 
 #include "client/volume.h"
 #include "client/volume_settler.h"
@@ -50,6 +50,15 @@ class VolumeWriter {
     Signal completed;
   };
 
+  struct FailedWrite {
+    Version version;
+    /// Absent if the memory for it was exhausted, and empty for zeros.
+    std::optional<Buffer> contents;
+    /// The latest epoch of an unanswered request of the block's failed writes. A replica with a
+    /// later epoch refuses that request.
+    std::optional<Epoch> unanswered_epoch;
+  };
+
   struct CachedBlock {
     uint64_t block_number = 0;
     /// Empty for zeros.
@@ -68,8 +77,8 @@ class VolumeWriter {
   Task<Result<void>> wait_for_batch(Batch& batch, TimePoint start_time) const;
   Task<Result<void>> save_batch(uint64_t block_number, const Batch& batch);
   /// Updates what the writer knows about the blocks after their write of `data` has ended.
-  void record_result(uint64_t block_number, const Batch& batch, Buffer data, bool is_saved,
-                     bool has_unanswered_request);
+  void record_result(uint64_t block_number, const Batch& batch, Version version, Buffer data,
+                     bool is_saved, bool has_unanswered_request);
   /// Returns `refusal` if the write never takes effect, and otherwise an unknown outcome.
   /// `sent_version` is its lowest version that a replica can have stored.
   Task<Result<void>> resolve_refusal(Error refusal, uint64_t block_number, uint32_t block_count,
@@ -77,6 +86,8 @@ class VolumeWriter {
   /// Returns the contents to which a partial write applies; see "Partial writes" in
   /// docs/protocol.md.
   Task<Result<Buffer>> read_base(uint64_t block_number);
+  /// True if a request of a failed write can reach a replica that has the block's cached epoch.
+  bool has_request_in_flight(uint64_t block_number) const;
   /// True if the block is a hole that none of this writer's failed writes can fill any more.
   Task<Result<bool>> has_failed_without_effect(uint64_t block_number);
   Task<Result<Buffer>> merge_patches(uint64_t block_number, const Batch& batch);
@@ -93,11 +104,9 @@ class VolumeWriter {
   uint64_t client_id_;
   uint64_t hybrid_clock_ = 0;
   /// The blocks whose latest write has failed.
-  boost::unordered_flat_set<uint64_t> failed_blocks_;
-  /// Those that a request of a failed write can still reach.
-  boost::unordered_flat_set<uint64_t> unanswered_blocks_;
-  /// The contents of some of the failed writes.
-  boost::unordered_flat_map<uint64_t, Buffer> failed_contents_;
+  boost::unordered_flat_map<uint64_t, FailedWrite> failed_blocks_;
+  /// How many of them have `contents` other than zeros.
+  size_t failed_content_count_ = 0;
 
   /// The blocks with a write in progress, each with the batch that follows it, if any.
   boost::unordered_flat_map<uint64_t, std::shared_ptr<Batch>> queues_;

@@ -1,6 +1,7 @@
 // A writer's failed write can be read at any time, so its partial write must include it.
 
-#include "simulation/scripted_extent.h"
+#include "protocol/loss_messages.h"
+#include "simulation/scripted_gateways.h"
 
 namespace evac::simulation {
 namespace {
@@ -8,6 +9,25 @@ namespace {
 class PartialWriteTest : public ScriptedExtentTest {
  protected:
   static Buffer make_patch() { return make_block(9).slice(0, 512); }
+
+  /// Returns a volume whose write of 7 to block 0 has timed out after `earlier_count` others.
+  Task<Result<std::shared_ptr<Volume>>> fail_writes(VolumeClient& client, size_t earlier_count) {
+    EVAC_CO_TRY(co_await create_extent(client));
+    EVAC_CO_TRY(co_await client.get_controllers().call(
+        GrowVolumeRequest{extent.volume, (earlier_count + 1) * kBlockSize}));
+    const auto volume = EVAC_CO_TRY(co_await client.open_volume("volume"));
+    EVAC_CO_TRY(co_await volume->write(0, make_block(1)));
+    for (Machine& server : cluster.get_servers()) server.stop_process(StopKind::kill);
+    EVAC_CO_TRY(co_await run_concurrently(
+        earlier_count, earlier_count, [&](size_t index) -> Task<Result<void>> {
+          EXPECT_FALSE(co_await volume->write((index + 1) * kBlockSize, make_block(2)));
+          co_return {};
+        }));
+    EXPECT_FALSE(co_await volume->write(0, make_block(7)));
+    for (Machine& server : cluster.get_servers()) server.start_process();
+    co_await sleep_for(3 * kStartTime);
+    co_return volume;
+  }
 };
 
 TEST_F(PartialWriteTest, IncludesOwnFailedWriteThatNoReplicaHolds) {
@@ -55,6 +75,29 @@ TEST_F(PartialWriteTest, IncludesFailedWriteThatOneReplicaHoldsAfterTheWriterHas
     co_await sleep_for(1ms);
     EVAC_CO_TRY(co_await volume->write(0, make_patch()));
     co_await pause.join();
+    EXPECT_EQ(EVAC_CO_TRY(co_await read_value(client)), 7);
+    co_return {};
+  });
+}
+
+TEST_F(PartialWriteTest, IncludesUnansweredWriteAfter256OtherFailedWrites) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    const auto volume = EVAC_CO_TRY(co_await fail_writes(client, 256));
+    EVAC_CO_TRY(co_await volume->write(0, make_patch()));
+    EXPECT_EQ(EVAC_CO_TRY(co_await read_value(client)), 7);
+    co_return {};
+  });
+}
+
+TEST_F(PartialWriteTest, FailsUntilAnUnansweredWriteWithoutKeptContentsHasArrived) {
+  static constexpr size_t kEarlierCount = 4096;
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    const auto volume = EVAC_CO_TRY(co_await fail_writes(client, kEarlierCount));
+    EXPECT_FALSE(co_await volume->write(0, make_patch()));
+    EVAC_CO_TRY(co_await write_block(client, map.find_entry(extent)->current[0],
+                                     map.find_volume(extent.volume)->generation, 7,
+                                     kEarlierCount + 2));
+    EVAC_CO_TRY(co_await volume->write(0, make_patch()));
     EXPECT_EQ(EVAC_CO_TRY(co_await read_value(client)), 7);
     co_return {};
   });
@@ -111,6 +154,26 @@ TEST_F(PartialWriteTest, OwnerNeedsNoController) {
     EVAC_CO_TRY(co_await volume->write(0, make_patch()));
     EXPECT_EQ(EVAC_CO_TRY(co_await read_value(client)), 1);
     co_return co_await volume->write(kBlockSize, make_patch());
+  });
+}
+
+using PartialWriteAfterLossTest = ScriptedGatewaysTest;
+
+TEST_F(PartialWriteAfterLossTest, OmitsTheBaseOfAFailedWrite) {
+  run_gateways([&](VolumeClient& gateway, VolumeClient&) -> Task<Result<void>> {
+    const Connection owner = co_await connect(gateway, "a");
+    EVAC_CO_TRY(co_await owner->write(kBlockSize - 1, make_block(7).slice(0, 1)));
+    for (const DiskId disk : entry.current) get_server(disk).stop_process(StopKind::kill);
+    co_await sleep_for(kStartTime);
+    ControllerClient& controllers = gateway.get_controllers();
+    EVAC_CO_TRY(co_await controllers.call(
+        ChangeDisksRequest{DiskAction::mark_failed, {entry.current.begin(), entry.current.end()}}));
+    EXPECT_FALSE(co_await owner->write(1, make_block(8).slice(0, 1)));
+    EVAC_CO_TRY(co_await controllers.call(AcceptLossRequest{extent.volume, {0}}));
+    EXPECT_EQ(co_await read_block(owner), 0);
+    EVAC_CO_TRY(co_await owner->write(0, make_block(9).slice(0, 1)));
+    EXPECT_EQ(co_await read_block(owner), 0);
+    co_return {};
   });
 }
 
