@@ -24,6 +24,12 @@ limit. A stall of the disk ends the wait.
 **Failed attempt.** A saturated disk was replaced only if its service time was twice that of another member.
 Moves were as frequent, and a disk with write errors stalled writes for 9 s (simulated).
 
-**What remains.** The slowest read still takes longer than in 0.2, with an operator's certificate too. Probably
-it is refused at the disk's limit, and then retries only whenever its age has doubled. The cause of the remaining
-moves was not traced.
+**What remains.** Traced on a loaded host, where the longest stall was 12 to 13 s and one of three runs had moves:
+
+- No request was refused. Fast attempts on other disks keep the client's limit at 512 blocks, so the disks of the busiest extent
+  queue up to 5 s of work. A read there reaches its timeout and is repeated, after about 2 s in the client's own queue.
+- All 7 traced moves were evictions by `is_bottleneck`: a write had waited for `kRefusalTimeout` on a healthy disk with 47 to 111
+  queued requests. The controller cannot tell that the waiting client has caused that queue itself.
+
+**Second failed attempt.** A slow attempt lowered the limit in proportion to its latency. Nine runs had a longest stall of 6 to 14 s
+(median 9.6 s) at the same throughput, but three of them had moves. It was not kept. A limit for each disk was not tried.
