@@ -21,7 +21,14 @@ Task<Result<HoleMap>> attempt_hole_query(ReplicaRound& round, uint32_t first_ind
   }
   HoleMap holes{std::vector(count, true), std::vector(count, true),
                 tables.get_tables().size() == entry.get_members().size()};
-  for (const auto& [disk, table] : tables.get_tables()) holes.is_fenced |= table.response.is_fenced;
+  const Version floor = tables.get_highest_floor();
+  holes.highest_versions.resize(count, floor);
+  holes.saved_versions.resize(count);
+  holes.write_fence = entry.fence.version;
+  for (const auto& [disk, table] : tables.get_tables()) {
+    holes.is_fenced |= table.response.is_fenced;
+    if (table.response.has_write_below_fence) holes.write_fence = {};
+  }
   for (const uint32_t index : tables.get_written_indices()) {
     const Quorum quorum = tables.get_quorum(entry, index);
     const Version version = quorum.get_highest_version();
@@ -32,6 +39,10 @@ Task<Result<HoleMap>> attempt_hole_query(ReplicaRound& round, uint32_t first_ind
     if (index - first_index < count) {
       holes.is_hole[index - first_index] = is_zero && quorum.is_visible(version);
       holes.is_unwritten[index - first_index] = false;
+      holes.highest_versions[index - first_index] = version;
+      if (quorum.is_final() && quorum.is_saved(version) && (version != floor || !is_zero)) {
+        holes.saved_versions[index - first_index] = version;
+      }
     }
   }
   co_return holes;

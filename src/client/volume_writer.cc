@@ -21,6 +21,10 @@ constexpr size_t kMaximumVersionAttempts = 8;
 /// How long a fenced write waits for the replicas to discard it.
 constexpr Duration kDiscardTimeout = 5s;
 
+/// How long an overtaken write that only some members hold waits for them to complete it.
+constexpr Duration kCompletionTimeout = 5s;
+constexpr Duration kCompletionPollInterval = 50ms;
+
 bool covers_block(const VolumeWriter::Patch& patch) { return patch.length >= kBlockSize; }
 
 /// `data` is whole blocks, or empty for zeros.
@@ -70,7 +74,7 @@ Task<void> VolumeWriter::wait_until_idle() {
 }
 
 Task<Result<void>> VolumeWriter::write_shared_blocks(uint64_t block_number, Patch patch,
-                                                     const WriteGate& gate) {
+                                                     const WriteGate& gate, size_t attempt) {
   const Version highest =
       EVAC_CO_TRY(co_await blocks_.query_version(block_number, patch.count_blocks()));
   const auto wall_time =
@@ -88,11 +92,34 @@ Task<Result<void>> VolumeWriter::write_shared_blocks(uint64_t block_number, Patc
     co_return co_await resolve_refusal(result.error(), block_number, patch.count_blocks(),
                                        sent_version);
   }
-  // The version that a write fence has overtaken can have been read and overwritten already.
-  if (!result && result.error().code == ErrorCode::conflict) {
-    co_return make_unknown_outcome(result.error());
+  if (result || result.error().code != ErrorCode::conflict) co_return result;
+  const uint32_t block_count = patch.count_blocks();
+  const Result<void> repetition = co_await run_concurrently(
+      block_count, block_count, [&](size_t position) -> Task<Result<void>> {
+        const uint64_t number = block_number + position;
+        if (EVAC_CO_TRY(co_await is_overtaken_write_saved(number, version))) co_return {};
+        if (attempt == kMaximumVersionAttempts) co_return result;
+        co_return co_await write_shared_blocks(
+            number, {0, kBlockSize, get_block_data(patch.data, position)}, gate, attempt + 1);
+      });
+  if (!repetition) co_return make_unknown_outcome(repetition.error());
+  co_return {};
+}
+
+Task<Result<bool>> VolumeWriter::is_overtaken_write_saved(uint64_t block_number, Version version) {
+  const TimePoint deadline = get_now() + kCompletionTimeout;
+  for (; get_now() < deadline; co_await sleep_for(kCompletionPollInterval)) {
+    const HoleMap table = EVAC_CO_TRY(co_await blocks_.find_holes(
+        blocks_.get_layout().find_run(block_number, 1), Generation::none));
+    if (!table.has_all_answers || table.write_fence < version) continue;
+    if (table.highest_versions[0] < version) co_return false;
+    if (table.saved_versions[0]) co_return true;
+    // The floor can have replaced a trim that followed the write and its reads.
+    if (table.is_unwritten[0]) break;
   }
-  co_return result;
+  co_return make_error(ErrorCode::conflict,
+                       "a write fence has overtaken version={} of block={} of volume={}", version,
+                       block_number, blocks_.get_volume());
 }
 
 Task<Result<void>> VolumeWriter::queue_patch(uint64_t block_number, Patch patch,

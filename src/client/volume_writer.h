@@ -66,7 +66,11 @@ class VolumeWriter {
     Epoch epoch = Epoch::none;
   };
 
-  Task<Result<void>> write_shared_blocks(uint64_t block_number, Patch patch, const WriteGate& gate);
+  Task<Result<void>> write_shared_blocks(uint64_t block_number, Patch patch, const WriteGate& gate,
+                                         size_t attempt = 1);
+  /// Returns whether a shared write of `version`, which a write fence has overtaken, is saved, or
+  /// false if it never takes effect. Fails if neither is certain.
+  Task<Result<bool>> is_overtaken_write_saved(uint64_t block_number, Version version);
   Task<Result<void>> queue_patch(uint64_t block_number, Patch patch, const WriteGate& gate);
   /// Adds `patch` to the batch that the block saves next, and returns that.
   std::shared_ptr<Batch> join_batch(uint64_t block_number, Patch patch);
