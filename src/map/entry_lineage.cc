@@ -71,9 +71,19 @@ void record_accepted_loss(ExtentEntry& entry) {
 
 bool precedes_accepted_loss(const ExtentEntry& entry, const ExtentEntry& stored) {
   return std::ranges::any_of(entry.origins, [&](const EntryOrigin& origin) {
-    return contains_disk(origin.holders, kAcceptedLossHolder) && stored.epoch < origin.epoch &&
-           !is_same_history(stored.epoch, origin.epoch);
+    return contains_disk(origin.holders, kAcceptedLossHolder) && stored.epoch < origin.epoch;
   });
+}
+
+bool has_diverged(const ExtentEntry& entry, const ExtentEntry& stored, bool may_be_written) {
+  // An entry that release 0.2 has rebuilt does not record which copies it includes.
+  if (entry.origins.empty() || compare_lineage(entry, stored) == Lineage::included) return false;
+  const auto is_other_history = [&](const EntryOrigin& origin) {
+    return origin.epoch != Epoch::none &&
+           compare_lineage(stored, {origin.epoch}) != Lineage::included;
+  };
+  return may_be_written || entry.fence.version > stored.fence.version ||
+         std::ranges::any_of(entry.origins, is_other_history);
 }
 
 }  // namespace evac

@@ -33,4 +33,10 @@ void record_accepted_loss(ExtentEntry& entry);
 /// blocks would replace the zeros that clients have read or written since.
 bool precedes_accepted_loss(const ExtentEntry& entry, const ExtentEntry& stored);
 
+/// True if `entry` lacks writes of `stored`, which has a lower epoch, and can have writes of its
+/// own. No merge keeps both, because a version floor outranks every block, and zeroing a hole
+/// leaves no version. `may_be_written` is false if no client has written since the rebuild of
+/// `entry`.
+bool has_diverged(const ExtentEntry& entry, const ExtentEntry& stored, bool may_be_written);
+
 }  // namespace evac

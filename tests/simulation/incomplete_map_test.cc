@@ -2,6 +2,7 @@
 
 #include "base/checksum.h"
 #include "controller/recovery/extent_evidence.h"
+#include "protocol/loss_messages.h"
 #include "protocol/storage_messages.h"
 #include "simulation/map_recovery_fixture.h"
 #include "support/journal_damage.h"
@@ -117,6 +118,35 @@ class IncompleteMapTest : public MapRecoveryTest {
       disk.is_unreconciled = is_unreconciled;
       EVAC_CO_TRY(co_await commit_change(encode_record(make_disk_key(disk.id), disk)));
     }
+    co_return {};
+  }
+
+  /// The controller accepts the growth only if the map does not list `holders` as missed.
+  Task<Result<void>> repeat_growth(std::vector<Machine*> holders) {
+    EVAC_CO_TRY(co_await set_unreconciled(holders, false));
+    EVAC_CO_TRY(co_await call_controller(GrowVolumeRequest{volume_id_, 2 * kExtentSize}));
+    co_return co_await set_unreconciled(holders, true);
+  }
+
+  /// Writes and trims block 1 of a repeated growth, and starts the servers of the missed one.
+  Task<Result<void>> diverge_second_extent() {
+    const std::vector<Machine*> holders = EVAC_CO_TRY(co_await rebuild_without_growth());
+    EVAC_CO_TRY(co_await repeat_growth(holders));
+    {
+      const auto client = create_client();
+      const auto volume = EVAC_CO_TRY(co_await client->open_volume("scans"));
+      EVAC_CO_TRY(co_await volume->write(kExtentSize + kBlockSize, make_block(3)));
+      EVAC_CO_TRY(co_await volume->write_zeroes(kExtentSize + kBlockSize, kBlockSize));
+    }
+    EVAC_CO_TRY(co_await fill_volume("scans", 1, 1));
+    co_await sleep_for(30s);
+    co_await start_servers(holders);
+    co_return {};
+  }
+
+  Task<Result<void>> expect_values(ValueCounts expected) {
+    const ValueCounts counts = EVAC_CO_TRY(co_await count_values("scans", 2));
+    EXPECT_EQ(counts, expected);
     co_return {};
   }
 
@@ -248,10 +278,7 @@ TEST_F(IncompleteMapTest, OnlyNewVolumesGrowUntilTheMissedDisksAreRemoved) {
 TEST_F(IncompleteMapTest, RepeatedGrowthDoesNotFreeTheExtentsOfTheMissedOne) {
   run_operator([&]() -> Task<Result<void>> {
     const std::vector<Machine*> holders = EVAC_CO_TRY(co_await rebuild_without_growth());
-    // The controller accepts the growth only if the map does not list the disks as missed.
-    EVAC_CO_TRY(co_await set_unreconciled(holders, false));
-    EVAC_CO_TRY(co_await call_controller(GrowVolumeRequest{volume_id_, 2 * kExtentSize}));
-    EVAC_CO_TRY(co_await set_unreconciled(holders, true));
+    EVAC_CO_TRY(co_await repeat_growth(holders));
     ExtentPage page = *load_map().find_page({volume_id_, 1});
     page[1] = page[1].raise_fence({});
     EVAC_CO_TRY(co_await commit_change(encode_record(make_page_key({volume_id_, 1}), page)));
@@ -261,6 +288,36 @@ TEST_F(IncompleteMapTest, RepeatedGrowthDoesNotFreeTheExtentsOfTheMissedOne) {
     const ValueCounts counts = EVAC_CO_TRY(co_await count_values("scans", 2));
     EXPECT_EQ(counts, (ValueCounts{{1, 1}, {2, 1}}));
     co_return {};
+  });
+}
+
+TEST_F(IncompleteMapTest, DivergedHistoriesAreKeptUntilTheOperatorSelectsOne) {
+  run_operator([&]() -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await diverge_second_extent());
+    const auto report = EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{}));
+    EXPECT_THAT(report.notes, testing::Contains(testing::HasSubstr("two histories")));
+    EVAC_CO_TRY(co_await expect_values({{-1, 1}, {1, 1}}));
+    EVAC_CO_TRY(co_await rebuild_from(list_other_servers({})));
+    EVAC_CO_TRY(co_await expect_values({{-1, 1}, {1, 1}}));
+    for (Machine* server : members_) server->stop_process(StopKind::kill);
+    co_await sleep_for(kStartTime);
+    EVAC_CO_TRY(co_await change_disks(DiskAction::mark_failed, members_));
+    EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{true, {volume_id_}}));
+    co_await start_servers(members_);
+    co_return co_await expect_values({{1, 1}, {2, 1}});
+  });
+}
+
+TEST_F(IncompleteMapTest, AcceptedLossMergesDivergedHistoriesForGood) {
+  run_operator([&]() -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await diverge_second_extent());
+    EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{}));
+    EXPECT_EQ(load_map().get_unconfirmed_extents().size(), 1U);
+    EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{true, {volume_id_}}));
+    EVAC_CO_TRY(co_await wait_until_healthy());
+    EVAC_CO_TRY(co_await fill_volume("scans", 3, 2));
+    EVAC_CO_TRY(co_await rebuild_from(list_other_servers({})));
+    co_return co_await expect_value("scans", 3, 2);
   });
 }
 
@@ -326,6 +383,20 @@ TEST(ExtentEvidenceTest, MajorityKeepsItsCopiesAgainstAHigherEpochOfAnotherHisto
   }
   const ExtentEntry entry = evidence.resolve_entry({table, source_ids});
   EXPECT_THAT(entry.get_members(), testing::IsSupersetOf(source_ids));
+}
+
+TEST_F(IncompleteMapTest, RebuildKeepsALossThatWasAcceptedWithAnIntactMap) {
+  run_operator([&]() -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await create_volume(1));
+    stop_members({volume_id_, 0});
+    co_await sleep_for(kStartTime);
+    EVAC_CO_TRY(co_await change_disks(DiskAction::mark_failed, members_));
+    EVAC_CO_TRY(co_await call_controller(AcceptLossRequest{volume_id_, {0}}));
+    EVAC_CO_TRY(co_await expect_value("scans", 0, 1));
+    EVAC_CO_TRY(co_await rebuild_from(list_other_servers({})));
+    EVAC_CO_TRY(co_await wait_until_healthy());
+    co_return co_await expect_value("scans", 0, 1);
+  });
 }
 
 /// The parameter tells whether the map is lost again before the disks return.

@@ -76,6 +76,28 @@ bool ExtentEvidence::is_superseded(const Context& context, const Claim& claim) c
          });
 }
 
+bool ExtentEvidence::is_holder(const Context& context, const Claim& claim) const {
+  return context.table.get_disk(context.source_ids[claim.source_index]).is_present &&
+         !is_superseded(context, claim);
+}
+
+bool ExtentEvidence::has_diverged_histories(const Context& context) const {
+  if (entries_.size() < 2) return false;
+  const ExtentEntry& latest = *std::ranges::max_element(entries_, {}, &ExtentEntry::epoch);
+  return std::ranges::any_of(claims_, [&](const Claim& claim) {
+    const ExtentEntry* stored = find_entry(claim);
+    // An earlier reconciliation has taken in the copies that `latest` includes.
+    if (stored == nullptr || !claim.has_data || !is_holder(context, claim) ||
+        compare_lineage(latest, *stored) == Lineage::included) {
+      return false;
+    }
+    return std::ranges::any_of(entries_, [&](const ExtentEntry& later) {
+      return later.epoch > stored->epoch &&
+             has_diverged(later, *stored, later.epoch < context.first_unwritten_epoch);
+    });
+  });
+}
+
 void ExtentEvidence::set_origins(const Context& context, const DiskList& holders,
                                  ExtentEntry& entry) const {
   entry.origins.clear();
@@ -103,7 +125,7 @@ ExtentEntry ExtentEvidence::resolve_entry(const Context& context,
   bool has_new_holder = previous == nullptr;
   for (const Claim& claim : claims_) {
     const DiskId disk = context.source_ids[claim.source_index];
-    if (!table.get_disk(disk).is_present || is_superseded(context, claim)) continue;
+    if (!is_holder(context, claim)) continue;
     holders.push_back(disk);
     has_new_holder = has_new_holder || !previous->has_member(disk);
     const ExtentEntry* entry = find_entry(claim);
@@ -127,7 +149,8 @@ ExtentEntry ExtentEvidence::resolve_entry(const Context& context,
            (is_witnessed(entry.current) && is_witnessed(entry.get_write_set()));
   };
   const bool is_confirmed =
-      !context.is_layout_unknown && (has_new_holder || context.has_copy_of_unconfirmed_writes) &&
+      !context.is_layout_unknown && !has_diverged_histories(context) &&
+      (has_new_holder || context.has_copy_of_unconfirmed_writes) &&
       (latest == nullptr ? holders.size() >= kMajority
                          : is_current(*latest) &&
                                std::ranges::all_of(latest->get_copy_sets(), has_present_member));

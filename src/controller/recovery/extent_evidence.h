@@ -25,11 +25,17 @@ class ExtentEvidence {
     bool has_missing_disk = true;
     /// No extent is confirmed while the order of its volume's blocks is unknown.
     bool is_layout_unknown = false;
+    /// No client has written to the volume under an entry with this epoch or a higher one.
+    Epoch first_unwritten_epoch{UINT64_MAX};
   };
 
   /// Returns the extent's entry, without an epoch. `previous` is its unconfirmed entry if the map
   /// serves and has one.
   ExtentEntry resolve_entry(const Context& context, const ExtentEntry* previous = nullptr) const;
+
+  /// True if the holders have two histories that cannot be merged, which leaves the extent
+  /// unconfirmed.
+  bool has_diverged_histories(const Context& context) const;
 
   /// Calls `visitor(source_index, entry)` for each disk with data. `entry` can be null.
   void visit_data_holders(auto visitor) const {
@@ -51,6 +57,7 @@ class ExtentEvidence {
   /// True if a member of `entry.current` is known to have left the extent, and at most one has it.
   bool has_former_member(const Context& context, const ExtentEntry& entry) const;
   bool is_superseded(const Context& context, const Claim& claim) const;
+  bool is_holder(const Context& context, const Claim& claim) const;
   void set_origins(const Context& context, const DiskList& holders, ExtentEntry& entry) const;
 
   /// The distinct entries of the claims. Usually all disks have the same.

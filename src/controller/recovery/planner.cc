@@ -25,6 +25,14 @@ Revision find_highest_revision(const VolumeEvidence& found) {
   return highest;
 }
 
+/// A rebuild starts all epochs and generations at its base, and an owner takes a higher generation.
+Epoch find_first_unwritten_epoch(const VolumeEvidence& found, Revision recorded_base) {
+  const uint64_t base = std::to_underlying(recorded_base);
+  const bool is_unwritten =
+      found.record && !found.record->is_shared && found.record->generation == Generation{base};
+  return Epoch{is_unwritten ? base : UINT64_MAX};
+}
+
 }  // namespace
 
 bool merge_missed_changes(VolumeRecord& volume, const VolumeEvidence& found) {
@@ -47,6 +55,9 @@ Planner::Planner(const MapEvidence& evidence, MapPlan& plan, std::vector<std::st
   }
   for (const DiskRecord& source : evidence.sources) source_ids_.push_back(ids.at(source.uuid));
   context_.source_ids = source_ids_;
+  if (const auto cluster = evidence.find_common_record<ClusterRecord>(kClusterKey)) {
+    recorded_base_ = cluster->revision_base;
+  }
   // Disks without records leave the list of disks incomplete.
   context_.has_copy_of_unconfirmed_writes =
       evidence.undescribed_disks.empty() && plan.table.count_absent_servers() < kReplicaCount;
@@ -117,9 +128,17 @@ ExtentEntry Planner::resolve_entry(ExtentId extent, bool is_layout_unknown,
   if (const auto volume = evidence_.volumes.find(extent.volume);
       volume != evidence_.volumes.end() && volume->second.extents.contains(extent.index)) {
     found = volume->second.extents.at(extent.index).get();
+    context_.first_unwritten_epoch = find_first_unwritten_epoch(volume->second, recorded_base_);
   }
   context_.is_layout_unknown = is_layout_unknown;
   ExtentEntry entry = found->resolve_entry(context_, previous);
+  if (previous == nullptr && entry.is_unconfirmed && found->has_diverged_histories(context_) &&
+      diverged_volumes_.insert(extent.volume).second) {
+    notes_.push_back(fmt::format(
+        "volume id={} has two histories, because it was writable while the map lacked some of its "
+        "data; `evac volume accept-loss` merges those that are on working disks",
+        extent.volume));
+  }
   // Clients may remember epochs of the former map, all of which are below the base.
   entry.epoch = Epoch{previous != nullptr ? std::to_underlying(previous->epoch) + 1
                                           : std::to_underlying(plan_.cluster.revision_base)};

@@ -37,6 +37,9 @@ class Planner {
   MapPlan& plan_;
   std::vector<std::string> notes_;
   std::vector<DiskId> source_ids_;
+  std::set<VolumeId> diverged_volumes_;
+  /// Of the latest rebuild that the disks record.
+  Revision recorded_base_ = Revision::none;
   ExtentEvidence::Context context_{plan_.table};
 };
 
