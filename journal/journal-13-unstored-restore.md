@@ -7,10 +7,12 @@ restore from the trash had the same gap.
 
 **Cause.** The commands returned once etcd had the change.
 
-**Fix.** Like a rename and a deletion, a restore now reports an error unless a majority of each extent's
-servers has received it within 5 s.
+**Fix.** Each disk reports the first update whose records it has not committed. The commands that change settings,
+disks or volumes wait until disks of two servers have committed the change, or of one if no other answers. With none
+they report an error after 5 s.
 
-**Test.** tests/integration/test_unstored_change.py. The test of the restore fails without the fix.
+**Test.** tests/integration/test_unstored_change.py.
 
-**Cost and limits.** The command does not wait for the disks' journal commit, and other changes, such as
-settings, do not wait at all. That test is expected to fail.
+**Cost and limits.** Each command takes a journal commit and two heartbeats longer (not measured), and heartbeats have
+one more tagged field. Servers of 0.2 report only the receipt. Fences, revocations and accepted losses do not use
+this wait. In a cluster of 64 disks or more, the two servers need not be in the group of a changed disk.

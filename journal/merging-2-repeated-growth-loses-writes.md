@@ -17,3 +17,25 @@ tests/simulation/incomplete_map_test.cc. Both fail without the fix.
 
 **Cost and limits.** Such a volume cannot grow until the disks are reconciled or removed. The merge is unchanged, and
 disks that the rebuilt map does not list cause no refusal.
+
+## With disks that the rebuilt map does not list
+
+**Found by** an independent tester (a model). The growth went to disks that were added while the first three servers
+were stopped, and the map was rebuilt from those three. 60 of 120 blocks then read as zeros.
+
+**Cause.** No merge by version is correct once both histories have writes. The floor outranks the other history's
+blocks and has erased the record of which blocks were trimmed, and zeroing a hole leaves no version.
+
+**Fix.** A reconciliation merges only if the later history provably has no write. Otherwise the extent is unconfirmed,
+and `volume accept-loss` merges the histories on the disks that have not failed. Nothing new is stored, because disks
+keep their former entries of an unconfirmed extent.
+
+**Test.** `DivergedHistoriesAreKeptUntilTheOperatorSelectsOne`, `AcceptedLossMergesDivergedHistoriesForGood`, and the
+seeded `SuccessiveRecoveryTest`.
+
+**Cost and limits.** The proof is per volume: one write anywhere, a shared volume, or a second rebuild makes every
+missed extent return errors until the operator decides. Two histories with epochs of one range, which a rolled-back
+map causes while only outdated servers run, are still merged by version.
+
+**Rejected.** No floors and no skipped holes in recovered extents: the map cannot know whether a disk is missing, so
+the trim records would stay forever.

@@ -124,6 +124,8 @@ struct DiskReport {
   std::vector<FaultInterval> fault_intervals;
   /// Lost blocks that the disk stores as a former holder, but cannot restore.
   uint32_t retained_block_count = 0;
+  /// The first update of the map whose urgent records are not durable yet, if any.
+  Revision uncommitted_revision = Revision::none;
 };
 
 struct ExtentUpdate {

@@ -64,6 +64,7 @@ HeartbeatRequest make_heartbeat(const ShardState& shard, bool includes_health) {
     disk->mirror.extend_heartbeat(request);
     request.disks.push_back(make_disk_report(*disk, includes_health));
     request.disks.back().is_ready_for_upgrade = is_ready_for_upgrade(shard);
+    request.disks.back().uncommitted_revision = disk->mirror.get_uncommitted_revision();
     if (disk->is_loaded) continue;
     request.needs_snapshot = true;
     request.revision = std::max(request.revision, disk->start_revision);

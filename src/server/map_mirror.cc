@@ -128,7 +128,10 @@ std::vector<ExtentId> MapMirror::apply_update(const HeartbeatRequest::Response& 
     put_record(kDescribedKey, "");
   }
   unstored_position_.reset();
-  if (is_commit_urgent_ && committer_.is_empty()) committer_.spawn(commit_urgent_records());
+  if (std::exchange(is_commit_urgent_, false) && queued_revision_ == Revision::none) {
+    queued_revision_ = update.revision;
+    if (committer_.is_empty()) committer_.spawn(commit_urgent_records());
+  }
   return lost_extents;
 }
 
@@ -267,9 +270,15 @@ void MapMirror::store_position() {
 
 Task<void> MapMirror::commit_urgent_records() {
   // A failed commit fails the disk, which the heartbeats report.
-  while (std::exchange(is_commit_urgent_, false)) {
+  while (queued_revision_ != Revision::none) {
+    committing_revision_ = std::exchange(queued_revision_, Revision::none);
     std::ignore = co_await store_.get_records().commit_records();
   }
+  committing_revision_ = Revision::none;
+}
+
+Revision MapMirror::get_uncommitted_revision() const {
+  return committing_revision_ != Revision::none ? committing_revision_ : queued_revision_;
 }
 
 Task<Result<void>> MapMirror::commit_entries() {

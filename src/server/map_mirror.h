@@ -36,6 +36,8 @@ class MapMirror {
   bool is_unassigned(ExtentId extent) const { return unassigned_extents_.contains(extent); }
   /// Adds the disk's state to a heartbeat.
   void extend_heartbeat(HeartbeatRequest& request);
+  /// Returns DiskReport::uncommitted_revision.
+  Revision get_uncommitted_revision() const;
 
  private:
   void apply_extent(const ExtentUpdate& update, std::vector<ExtentId>& lost_extents);
@@ -71,6 +73,9 @@ class MapMirror {
   std::optional<DiskGrouping> grouping_;
   /// A record has changed that an operator or owner may rely on at once.
   bool is_commit_urgent_ = false;
+  /// The first updates with such a record in the running commit, and in the next one.
+  Revision committing_revision_ = Revision::none;
+  Revision queued_revision_ = Revision::none;
   /// The entries of transitions that have been stored, and those of them known to be durable.
   uint64_t stored_transition_count_ = 0;
   uint64_t durable_transition_count_ = 0;

@@ -50,6 +50,20 @@ def test_idle_gateway_of_an_earlier_release_keeps_serving(start_cluster):
     assert handle.pread(3, 0) == b"Old"
 
 
+def test_only_the_first_release_deletes_without_purge_in_format_1(start_cluster):
+    with use_release("0.1"):
+        cluster = start_cluster(servers=3, racks=3, gateways=1)
+        cluster.run("volume", "create", "scans", "--size", "1MiB")
+    for name in cluster.list_process_names("controller"):
+        restart_process(cluster, name)
+    assert "--purge" in cluster.run("volume", "delete", "scans", expected_status=None).stderr
+    with use_release("0.2"):
+        assert "--purge" in cluster.run("volume", "delete", "scans", expected_status=None).stderr
+    with use_release("0.1"):
+        cluster.run("volume", "delete", "scans")
+    assert cluster.run_json("volume", "list") == []
+
+
 def test_finish_names_what_prevents_the_switch(start_cluster):
     def assert_refusal(cause):
         assert cause in cluster.run("upgrade", "finish", expected_status=1).stderr

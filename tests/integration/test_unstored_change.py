@@ -1,7 +1,5 @@
 """The map is lost before any disk has stored a confirmed change."""
 
-import pytest
-
 from harness.cluster import MIB
 from test_map_recovery import replace_map, start_processes, write_random_data
 
@@ -41,8 +39,13 @@ def test_confirmed_restore_survives_map_loss_while_servers_are_stopped(cluster):
     assert not is_confirmed or list_volume_names(cluster) == ["scans"]
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="`settings set` does not wait for the disks.")
 def test_confirmed_setting_survives_map_loss_while_servers_are_stopped(cluster):
     create_fenced_volume(cluster)
     is_confirmed = lose_map_after_command(cluster, "settings", "set", "--latency-ratio", 2)
     assert not is_confirmed or cluster.run_json("settings")["latency_ratio"] == 2
+
+
+def test_confirmed_growth_survives_map_loss_while_servers_are_stopped(cluster):
+    create_fenced_volume(cluster)
+    is_confirmed = lose_map_after_command(cluster, "volume", "grow", "scans", "--size", "2MiB")
+    assert not is_confirmed or cluster.connect("scans").get_size() == 2 * MIB

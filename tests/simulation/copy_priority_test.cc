@@ -81,11 +81,21 @@ OvertakingFigures OvertakingRun::measure_overtaking(double link_bytes_per_second
 
     const DiskId first = map.get_disks().begin()->first;
     const DiskId second = std::next(map.get_disks().begin())->first;
-    EVAC_CO_TRY(co_await controllers.call(ChangeDisksRequest{DiskAction::drain, {first}}));
+    // A drain starts with its commit, and the command returns only once disks have stored it.
+    const auto send_drain = [&](DiskId disk) -> Task<void> {
+      const auto result = co_await controllers.call(ChangeDisksRequest{DiskAction::drain, {disk}});
+      EXPECT_TRUE(result);
+    };
+    TaskScope commands;
+    const auto start_drain = [&](DiskId disk) -> Task<void> {
+      commands.spawn(send_drain(disk));
+      while (!map.find_disk(disk)->is_flagged()) co_await sleep_for(100us);
+    };
+    co_await start_drain(first);
     co_await sleep_for(300ms);
     EXPECT_GE(count_shared_extents(first, second), 10);
 
-    EVAC_CO_TRY(co_await controllers.call(ChangeDisksRequest{DiskAction::drain, {second}}));
+    co_await start_drain(second);
     const TimePoint start_time = get_now();
     while (count_shared_extents(first, second) > 0) co_await sleep_for(10ms);
     figures.time = get_now() - start_time;

@@ -39,8 +39,6 @@ class RandomRecoveryTest : public RecoveryFixture, public testing::WithParamInte
       stop_server(draw_server());
       EVAC_CO_TRY(co_await rewrite_served_blocks());
     }
-    // A change is on the disks within a heartbeat and a commit.
-    co_await sleep_for(500ms);
     const MapState before = load_map();
 
     if (is_extended() && stopped_servers_.empty())

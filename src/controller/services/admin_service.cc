@@ -5,6 +5,7 @@
 #include "controller/moves/evacuation_plan.h"
 #include "controller/recovery/recovery_checks.h"
 #include "controller/services/cluster_status.h"
+#include "controller/services/record_wait.h"
 
 namespace evac {
 namespace {
@@ -195,6 +196,7 @@ Task<Result<EmptyResponse>> AdminService::change_disks(const ChangeDisksRequest&
         }));
     completed.insert(batch.begin(), batch.end());
   }
+  EVAC_CO_TRY(co_await confirm_stored_change(controller_));
   co_return EmptyResponse{};
 }
 
@@ -217,6 +219,7 @@ Task<Result<EmptyResponse>> AdminService::set_disk_risk(const SetDiskRiskRequest
   EVAC_CO_TRY(
       co_await run_concurrently(divide_rounding_up(request.scores.size(), kDisksPerTransaction),
                                 kConcurrentScoreCommits, commit_batch));
+  EVAC_CO_TRY(co_await confirm_stored_change(controller_));
   co_return EmptyResponse{};
 }
 
@@ -239,6 +242,7 @@ Task<Result<Settings>> AdminService::update_settings(const UpdateSettingsRequest
         }
         return {};
       }));
+  EVAC_CO_TRY(co_await confirm_stored_change(controller_));
   co_return controller_.get_map().get_settings();
 }
 

@@ -5,6 +5,7 @@
 #include "controller/map/volume_entries.h"
 #include "controller/map/volume_update.h"
 #include "controller/services/fence_wait.h"
+#include "controller/services/record_wait.h"
 #include "controller/services/released_names.h"
 #include "controller/services/session_table.h"
 #include "map/names.h"
@@ -105,21 +106,25 @@ TrashService::TrashService(ControllerState& controller, RpcServer& server)
 
 Task<Result<EmptyResponse>> TrashService::delete_volume(const DeleteVolumeRequest& request,
                                                         const RpcServer::Peer& peer) {
+  // Release 0.1 has neither a trash nor owners, so its deletion is a forced purge.
+  const bool is_first_release =
+      peer->version == kFirstWireFormatVersion && !controller_.get_map().is_upgraded();
+  const bool is_purge = request.is_purge || is_first_release;
   std::vector<SharedPage> pages;
   EVAC_CO_TRY(co_await controller_.update_map(
       peer, [&](const MapState& state, Transaction& transaction) -> Result<void> {
         EVAC_TRY(controller_.check_reconciled());
-        if (!request.is_purge) EVAC_TRY(check_trash_support(*state.get_cluster()));
+        if (!is_purge) EVAC_TRY(check_trash_support(*state.get_cluster()));
         const VolumeRecord* stored = state.find_volume(request.volume);
         if (stored != nullptr) EVAC_TRY(check_creation(*stored, request.reference));
         if (stored == nullptr || stored->state == VolumeState::deleting) {
-          return request.is_purge ? Result<void>() : make_purged_error(request.volume);
+          return is_purge ? Result<void>() : make_purged_error(request.volume);
         }
         if (stored->state == VolumeState::trashed) {
           if (request.reference && request.reference->name != stored->name) {
             return check_reference(*stored, request.reference);
           }
-          if (!request.is_purge) return {};
+          if (!is_purge) return {};
           return make_error(ErrorCode::not_found,
                             "another command has moved volume '{}' to the trash; see `evac volume "
                             "purge`",
@@ -128,13 +133,14 @@ Task<Result<EmptyResponse>> TrashService::delete_volume(const DeleteVolumeReques
         VolumeRecord volume = *stored;
         EVAC_TRY(check_reference(volume, request.reference));
         volume.name_revision = state.get_revision();
-        if (!request.is_forced) EVAC_TRY(check_no_owner(volume, "add --force"));
+        if (!request.is_forced && !is_first_release)
+          EVAC_TRY(check_no_owner(volume, "add --force"));
         evict_owner(volume, state.get_revision());
         add_name_release(transaction, state, volume);
-        volume.state = request.is_purge ? VolumeState::deleting : VolumeState::trashed;
+        volume.state = is_purge ? VolumeState::deleting : VolumeState::trashed;
         volume.trash_time_left = kTrashRetention;
         pages = share_volume_pages(state, volume.id);
-        add_audited_change(transaction, state, volume, request.is_purge ? "purged" : "deleted",
+        add_audited_change(transaction, state, volume, is_purge ? "purged" : "deleted",
                            resolve_client_name(*peer));
         std::vector<Uuid> creations = state.get_deleted_creations();
         if (creations.size() == kMaximumDeletedCreations) creations.erase(creations.begin());
@@ -144,6 +150,7 @@ Task<Result<EmptyResponse>> TrashService::delete_volume(const DeleteVolumeReques
       }));
   EVAC_CO_TRY(co_await erase_volume(controller_.cache, request.volume));
   EVAC_CO_TRY(co_await confirm_eviction(controller_, request.volume, "deleted", std::move(pages)));
+  EVAC_CO_TRY(co_await confirm_stored_change(controller_, request.volume));
   co_return EmptyResponse{};
 }
 
@@ -164,6 +171,7 @@ Task<Result<EmptyResponse>> TrashService::purge_volume(const PurgeVolumeRequest&
         return {};
       }));
   EVAC_CO_TRY(co_await erase_volume(controller_.cache, request.volume));
+  EVAC_CO_TRY(co_await confirm_stored_change(controller_));
   co_return EmptyResponse{};
 }
 
@@ -192,11 +200,14 @@ Task<Result<EmptyResponse>> TrashService::restore_volume(const RestoreVolumeRequ
       }));
   const std::vector<std::string> servers = co_await wait_for_fence(
       controller_, request.volume, controller_.get_map().get_revision(), {}, kMajority);
-  if (servers.empty()) co_return EmptyResponse{};
-  co_return make_error(ErrorCode::io_error,
-                       "volume={} has been restored, but a loss of the map can undo that until "
-                       "these unreachable servers are back: {}",
-                       request.volume, fmt::join(servers, ", "));
+  if (!servers.empty()) {
+    co_return make_error(ErrorCode::io_error,
+                         "volume={} has been restored, but a loss of the map can undo that until "
+                         "these unreachable servers are back: {}",
+                         request.volume, fmt::join(servers, ", "));
+  }
+  EVAC_CO_TRY(co_await confirm_stored_change(controller_, request.volume));
+  co_return EmptyResponse{};
 }
 
 Task<Result<EmptyResponse>> TrashService::rename_volume(const RenameVolumeRequest& request,
@@ -223,6 +234,7 @@ Task<Result<EmptyResponse>> TrashService::rename_volume(const RenameVolumeReques
         return {};
       }));
   EVAC_CO_TRY(co_await confirm_eviction(controller_, request.volume, "renamed"));
+  EVAC_CO_TRY(co_await confirm_stored_change(controller_, request.volume));
   co_return EmptyResponse{};
 }
 

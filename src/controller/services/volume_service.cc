@@ -5,6 +5,7 @@
 #include "controller/map/volume_update.h"
 #include "controller/moves/volume_placement.h"
 #include "controller/recovery/recovery_checks.h"
+#include "controller/services/record_wait.h"
 #include "controller/services/released_names.h"
 #include "controller/services/volume_reservation.h"
 #include "map/entry_lineage.h"
@@ -143,8 +144,12 @@ Task<Result<VolumeRecord>> VolumeService::create_volume(const CreateVolumeReques
     co_return make_error(ErrorCode::retry, "the creation of volume '{}' was abandoned",
                          request.name);
   }
-  if (!volume || volume->creation_id == request.creation_id) co_return volume;
-  co_return make_error(ErrorCode::already_exists, "volume '{}' already exists", request.name);
+  if (!volume) co_return volume;
+  if (volume->creation_id != request.creation_id) {
+    co_return make_error(ErrorCode::already_exists, "volume '{}' already exists", request.name);
+  }
+  EVAC_CO_TRY(co_await confirm_stored_change(controller_, id));
+  co_return volume;
 }
 
 Task<Result<VolumeRecord>> VolumeService::grow_volume(const GrowVolumeRequest& request,
@@ -176,6 +181,7 @@ Task<Result<VolumeRecord>> VolumeService::grow_volume(const GrowVolumeRequest& r
       co_await controller_.fleet.wait_for_view(disk, first->revision, deadline);
     }
   }
+  EVAC_CO_TRY(co_await confirm_stored_change(controller_, request.volume));
   co_return grown;
 }
 
@@ -200,6 +206,7 @@ Task<Result<VolumeRecord>> VolumeService::reserve_volume(const ReserveVolumeRequ
           return {};
         }));
   }
+  EVAC_CO_TRY(co_await confirm_stored_change(controller_, request.volume));
   co_return find_ready_volume(controller_.get_map(), request.volume);
 }
 

@@ -1,0 +1,146 @@
+#include "simulation/map_recovery_fixture.h"
+
+namespace evac::simulation {
+namespace {
+
+constexpr size_t kInitialExtentCount = 4;
+
+/// Rebuilds the map repeatedly from three servers, which can all be outdated, while clients write,
+/// trim and grow a volume. Once every server is back, no read may miss an acknowledged write.
+class SuccessiveRecoveryTest : public MapRecoveryTest,
+                               public testing::WithParamInterface<uint64_t> {
+ protected:
+  SuccessiveRecoveryTest()
+      : MapRecoveryTest({.maximum_disk_latency = 5ms,
+                         .extent_blocks = kExtentBlocks,
+                         .settings = {.grace_period = 2s}},
+                        GetParam()) {}
+
+  Task<Result<void>> run_history() {
+    volume_id_ = EVAC_CO_TRY(co_await create_filled_volume("scans", 0, kInitialExtentCount)).id;
+    std::vector<Machine*> outdated = draw_servers();
+    for (Machine* server : outdated) {
+      server->stop_process(StopKind::kill);
+      co_await sleep_for(10s);
+      co_await change_volume();
+    }
+    for (size_t count = 1 + draw_below(3); count > 0; --count) {
+      stop_running_servers();
+      replace_map();
+      co_await start_servers(std::exchange(outdated, draw_servers()));
+      if (draw_below(3) == 0) co_await interrupt_reconciliation();
+      EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{true}));
+      if (draw_below(3) > 0) co_await change_volume();
+    }
+    for (Machine& server : cluster.get_servers()) {
+      if (server.is_running()) continue;
+      server.start_process();
+      if (draw_below(3) > 0) continue;
+      co_await sleep_for(kStartTime);
+      EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{true}));
+      co_await change_volume();
+    }
+    co_await sleep_for(kStartTime);
+    EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{}));
+    EVAC_CO_TRY(co_await check_blocks());
+    EVAC_CO_TRY(co_await accept_loss());
+    co_await change_volume();
+    EVAC_CO_TRY(co_await rebuild_from(list_other_servers({})));
+    EXPECT_TRUE(load_map().get_unconfirmed_extents().empty());
+    co_return co_await check_blocks();
+  }
+
+ private:
+  size_t draw_below(size_t limit) { return simulator.get_random().draw_below(limit); }
+
+  std::vector<Machine*> draw_servers() {
+    std::vector<Machine*> servers = list_other_servers({});
+    while (servers.size() > kReplicaCount) {
+      servers.erase(servers.begin() + static_cast<ptrdiff_t>(draw_below(servers.size())));
+    }
+    return servers;
+  }
+
+  Task<void> interrupt_reconciliation() {
+    std::ignore =
+        co_await call_controller(ReconcileMapRequest{true}, simulator.draw_duration(1s, 4s));
+    replace_map(database.save_image());
+  }
+
+  /// Any of these requests may fail.
+  Task<void> change_volume() {
+    if (draw_below(2) == 0) {
+      const uint64_t size_bytes = (extent_count_ + 1) * kExtentSize;
+      if (co_await call_controller(GrowVolumeRequest{volume_id_, size_bytes}, 10s)) ++extent_count_;
+    }
+    // The second owner lets the floors rise above the trims of the first.
+    for (size_t count = 0; count < 2; ++count) {
+      const auto client = create_client(1s);
+      const auto volume = co_await run_with_timeout(5s, client->open_volume("scans"));
+      for (size_t index = 0; volume && index < extent_count_; ++index) {
+        co_await change_block(**volume, index * kExtentBlocks + draw_below(kExtentBlocks));
+      }
+    }
+    if (draw_below(2) == 0) co_await sleep_for(30s);
+  }
+
+  Task<void> change_block(Volume& volume, uint64_t index) {
+    const int value = draw_below(2) == 0 ? 0 : 1 + write_count_++ % UINT8_MAX;
+    const Result<void> result =
+        co_await (value == 0 ? volume.write_zeroes(index * kBlockSize, kBlockSize)
+                             : volume.write(index * kBlockSize, make_block(value)));
+    log_message(LogLevel::info, "step: block={} value={} is_acknowledged={}", index, value,
+                result.has_value());
+    if (result) get_permitted_values(index).clear();
+    get_permitted_values(index).insert(value);
+  }
+
+  std::set<int>& get_permitted_values(uint64_t index) {
+    return permitted_values_.try_emplace(index, std::set{0}).first->second;
+  }
+
+  /// The blocks of the unconfirmed extents can have any value once.
+  Task<Result<void>> accept_loss() {
+    const MapState state = load_map();
+    for (const ExtentId extent : state.get_unconfirmed_extents()) {
+      for (uint64_t index = 0; index < kExtentBlocks; ++index) {
+        get_permitted_values(extent.index * kExtentBlocks + index).clear();
+      }
+    }
+    EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{true, {volume_id_}}));
+    EVAC_CO_TRY(co_await wait_until_healthy());
+    co_return co_await check_blocks();
+  }
+
+  Task<Result<void>> check_blocks() {
+    const MapState state = load_map();
+    const auto client = create_client(30s);
+    const auto volume = EVAC_CO_TRY(co_await client->open_volume("scans"));
+    for (uint64_t index = 0; index < extent_count_ * kExtentBlocks; ++index) {
+      const ExtentEntry* entry =
+          state.find_entry({volume_id_, static_cast<uint32_t>(index / kExtentBlocks)});
+      if (entry != nullptr && entry->is_unconfirmed) continue;
+      const auto data = EVAC_CO_TRY(co_await volume->read(index * kBlockSize, 1));
+      const int value = std::to_integer<int>(data[0].data()[0]);
+      std::set<int>& permitted = get_permitted_values(index);
+      if (permitted.empty()) permitted = {value};
+      EXPECT_TRUE(permitted.contains(value)) << "block=" << index << " value=" << value;
+    }
+    co_return {};
+  }
+
+  VolumeId volume_id_ = VolumeId::none;
+  size_t extent_count_ = kInitialExtentCount;
+  /// By block index: the latest acknowledged value, and those of later writes that failed.
+  std::map<uint64_t, std::set<int>> permitted_values_;
+  int write_count_ = 0;
+};
+
+TEST_P(SuccessiveRecoveryTest, ConfirmedExtentsHaveEveryAcknowledgedWrite) {
+  run_operator([&] { return run_history(); });
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, SuccessiveRecoveryTest, testing::Range<uint64_t>(0, 60));
+
+}  // namespace
+}  // namespace evac::simulation
