@@ -49,7 +49,15 @@ Lineage compare_lineage(const ExtentEntry& entry, const ExtentEntry& stored) {
     return stored.epoch <= origin.epoch ? Lineage::included : compare_holders(origin, stored);
   }
   if (entry.origins.empty() || stored.epoch < entry.origins.front().epoch) return Lineage::unknown;
-  return compare_holders(entry.origins.back(), stored);
+  // No holder has taken part in the history of `stored`, so a disk that this history has added is
+  // another one with the same id.
+  EntryOrigin origin = entry.origins.back();
+  const bool is_growth = !stored.origins.empty() && stored.origins.front().holders.empty();
+  std::erase_if(origin.holders, [&](DiskId disk) {
+    const Epoch join_epoch = stored.get_join_epoch(disk);
+    return is_growth || (join_epoch != Epoch::none && is_same_history(join_epoch, stored.epoch));
+  });
+  return compare_holders(origin, stored);
 }
 
 void add_origin(ExtentEntry& entry, const EntryOrigin& origin) {

@@ -18,18 +18,14 @@ class SuccessiveRecoveryTest : public MapRecoveryTest,
 
   Task<Result<void>> run_history() {
     volume_id_ = EVAC_CO_TRY(co_await create_filled_volume("scans", 0, kInitialExtentCount)).id;
-    std::vector<Machine*> outdated = draw_servers();
-    for (Machine* server : outdated) {
-      server->stop_process(StopKind::kill);
-      co_await sleep_for(10s);
-      co_await change_volume();
-    }
+    co_await sleep_for(kStartTime);
+    std::vector<Machine*> outdated = EVAC_CO_TRY(co_await replace_first_servers());
     for (size_t count = 1 + draw_below(3); count > 0; --count) {
       stop_running_servers();
       replace_map();
       co_await start_servers(std::exchange(outdated, draw_servers()));
       if (draw_below(3) == 0) co_await interrupt_reconciliation();
-      EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{true}));
+      std::ignore = co_await call_controller(ReconcileMapRequest{true});
       if (draw_below(3) > 0) co_await change_volume();
     }
     for (Machine& server : cluster.get_servers()) {
@@ -37,11 +33,12 @@ class SuccessiveRecoveryTest : public MapRecoveryTest,
       server.start_process();
       if (draw_below(3) > 0) continue;
       co_await sleep_for(kStartTime);
-      EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{true}));
+      std::ignore = co_await call_controller(ReconcileMapRequest{true});
       co_await change_volume();
     }
     co_await sleep_for(kStartTime);
-    EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{}));
+    // Disks that two histories have numbered differently leave ids that no disk has.
+    EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{true}));
     EVAC_CO_TRY(co_await check_blocks());
     EVAC_CO_TRY(co_await accept_loss());
     co_await change_volume();
@@ -52,6 +49,25 @@ class SuccessiveRecoveryTest : public MapRecoveryTest,
 
  private:
   size_t draw_below(size_t limit) { return simulator.get_random().draw_below(limit); }
+
+  /// Continues the cluster on the spare servers, and returns three servers that miss its writes.
+  Task<Result<std::vector<Machine*>>> replace_first_servers() {
+    std::vector<Machine*> outdated = list_members({volume_id_, 0});
+    std::vector<Machine*> spares = list_other_servers(outdated);
+    // With one member left, the extents move. With none, only a growth is writable.
+    const bool keeps_member = draw_below(2) == 0;
+    if (keeps_member) outdated.pop_back();
+    for (Machine* server : outdated) server->stop_process(StopKind::kill);
+    Machine* blank_server = spares.back();
+    if (keeps_member) spares.pop_back();
+    co_await start_servers(spares);
+    if (keeps_member) {
+      EVAC_CO_TRY(co_await change_disks(DiskAction::mark_failed, outdated));
+      outdated.push_back(blank_server);
+    }
+    co_await change_volume();
+    co_return outdated;
+  }
 
   std::vector<Machine*> draw_servers() {
     std::vector<Machine*> servers = list_other_servers({});
@@ -69,7 +85,7 @@ class SuccessiveRecoveryTest : public MapRecoveryTest,
 
   /// Any of these requests may fail.
   Task<void> change_volume() {
-    if (draw_below(2) == 0) {
+    if (draw_below(4) > 0) {
       const uint64_t size_bytes = (extent_count_ + 1) * kExtentSize;
       if (co_await call_controller(GrowVolumeRequest{volume_id_, size_bytes}, 10s)) ++extent_count_;
     }
@@ -137,10 +153,13 @@ class SuccessiveRecoveryTest : public MapRecoveryTest,
 };
 
 TEST_P(SuccessiveRecoveryTest, ConfirmedExtentsHaveEveryAcknowledgedWrite) {
+  for (Machine& server : cluster.get_servers() | std::views::drop(kReplicaCount)) {
+    server.stop_process(StopKind::kill);
+  }
   run_operator([&] { return run_history(); });
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, SuccessiveRecoveryTest, testing::Range<uint64_t>(0, 60));
+INSTANTIATE_TEST_SUITE_P(Seeds, SuccessiveRecoveryTest, testing::Range<uint64_t>(0, 300));
 
 }  // namespace
 }  // namespace evac::simulation

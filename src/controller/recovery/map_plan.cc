@@ -102,7 +102,6 @@ Task<MapPlan> plan_rebuild(const MapEvidence& evidence, ClusterRecord cluster) {
            ++index) {
         page.push_back(
             planner.resolve_entry({volume.id, index}, volume.is_layout_unknown, nullptr));
-        plan.unconfirmed_extent_count += page.back().is_unconfirmed ? 1 : 0;
       }
       plan.pages.push_back(encode_record(make_page_key({volume.id, first}), page));
       if (slicer.add_steps(page.size())) co_await yield_round();

@@ -132,8 +132,12 @@ ExtentEntry Planner::resolve_entry(ExtentId extent, bool is_layout_unknown,
   }
   context_.is_layout_unknown = is_layout_unknown;
   ExtentEntry entry = found->resolve_entry(context_, previous);
-  if (previous == nullptr && entry.is_unconfirmed && found->has_diverged_histories(context_) &&
-      diverged_volumes_.insert(extent.volume).second) {
+  // An entry of another history can name disks that the table lacks.
+  plan_.table.get_disk(std::ranges::max(entry.get_members()));
+  for (const DiskId disk : entry.former_holders) plan_.table.get_disk(disk);
+  const bool is_diverged = entry.is_unconfirmed && found->has_diverged_histories(context_);
+  if (entry.is_unconfirmed && !is_diverged) ++plan_.unconfirmed_extent_count;
+  if (previous == nullptr && is_diverged && diverged_volumes_.insert(extent.volume).second) {
     notes_.push_back(fmt::format(
         "volume id={} has two histories, because it was writable while the map lacked some of its "
         "data; `evac volume accept-loss` merges those that are on working disks",
