@@ -45,7 +45,7 @@ def test_confirmed_setting_survives_map_loss_while_servers_are_stopped(cluster):
     assert not is_confirmed or cluster.run_json("settings")["latency_ratio"] == 2
 
 
-def test_confirmed_growth_survives_map_loss_while_servers_are_stopped(cluster):
+def test_confirmed_drain_survives_map_loss_while_servers_are_stopped(cluster):
     create_fenced_volume(cluster)
-    is_confirmed = lose_map_after_command(cluster, "volume", "grow", "scans", "--size", "2MiB")
-    assert not is_confirmed or cluster.connect("scans").get_size() == 2 * MIB
+    is_confirmed = lose_map_after_command(cluster, "disk", "drain", "disk-1")
+    assert not is_confirmed or cluster.run_json("disk", "list")[0]["state"] != "active"

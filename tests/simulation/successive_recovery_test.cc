@@ -120,7 +120,7 @@ class SuccessiveRecoveryTest : public MapRecoveryTest,
     const MapState state = load_map();
     for (const ExtentId extent : state.get_unconfirmed_extents()) {
       for (uint64_t index = 0; index < kExtentBlocks; ++index) {
-        get_permitted_values(extent.index * kExtentBlocks + index).clear();
+        get_permitted_values(uint64_t{extent.index} * kExtentBlocks + index).clear();
       }
     }
     EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{true, {volume_id_}}));
