@@ -13,3 +13,7 @@ ports, which is TCP's own discovery of half-open connections, and needs no privi
 
 **Cost.** At most five durable file updates a second while connections change, on a thread that serves none. A connection of the last
 0.2 s, a firewall that drops the SYN, and an address that moves to another machine still need the keepalive.
+
+**Still open.** A tester of this fix showed that the usual rule `ct state invalid drop` on qemu's host discards the gateway's SYN
+(edges-3); `firewall_defeats_connection_reset.py` is expected to fail. The gateway cannot send anything that such a firewall
+accepts without the connection's sequence numbers.

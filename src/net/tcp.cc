@@ -78,10 +78,11 @@ Result<std::unique_ptr<TcpStream>> start_connect(const addrinfo& address) {
 }
 
 /// An idle polled client keeps its volumes for as long as its connection to a controller exists.
+/// It never reconnects, so only an outage that would displace any owner may end that connection.
 void shorten_keepalive(const FileDescriptor& socket) {
   set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, 10);
-  set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, 2);
-  set_option(socket, IPPROTO_TCP, TCP_KEEPCNT, 5);
+  set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, 5);
+  set_option(socket, IPPROTO_TCP, TCP_KEEPCNT, 13);
 }
 
 Task<Result<std::unique_ptr<Stream>>> connect_to_address(const addrinfo& address,

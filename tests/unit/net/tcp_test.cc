@@ -9,7 +9,7 @@
 namespace evac {
 namespace {
 
-TEST(TcpTest, AcceptedConnectionEndsWithinTwentySecondsOfItsPeersPowerLoss) {
+TEST(TcpTest, AcceptedConnectionEndsAfterAnOutageOf60To75Seconds) {
   EventLoop loop;
   TcpNetwork network;
   const std::string address = find_free_address();
@@ -24,9 +24,10 @@ TEST(TcpTest, AcceptedConnectionEndsWithinTwentySecondsOfItsPeersPowerLoss) {
     return value;
   };
   EXPECT_EQ(get_option(SOL_SOCKET, SO_KEEPALIVE), 1);
-  EXPECT_LE(get_option(IPPROTO_TCP, TCP_KEEPIDLE) +
-                get_option(IPPROTO_TCP, TCP_KEEPCNT) * get_option(IPPROTO_TCP, TCP_KEEPINTVL),
-            20);
+  const int interval = get_option(IPPROTO_TCP, TCP_KEEPINTVL);
+  const int probe_count = get_option(IPPROTO_TCP, TCP_KEEPCNT);
+  EXPECT_GE((probe_count - 1) * interval, 60);
+  EXPECT_LE(get_option(IPPROTO_TCP, TCP_KEEPIDLE) + probe_count * interval, 75);
 }
 
 }  // namespace
