@@ -28,5 +28,26 @@ TEST_P(MaintenanceClockTest, WindowKeepsItsDurationAcrossAClockStepAndNewLeaders
 
 INSTANTIATE_TEST_SUITE_P(Steps, MaintenanceClockTest, testing::Values(2h, -720h));
 
+using MaintenanceSpaceTest = ScriptedClusterTest;
+
+/// Each of the six disks has 56 MiB for clients, and about 60 MiB for repairs.
+TEST_F(MaintenanceSpaceTest, RefusesOutageIfSubstitutesOfReservedExtentsDoNotFit) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    ControllerClient& controllers = client.get_controllers();
+    for (const size_t hazard_count : {0, 1}) {
+      EVAC_CO_TRY(co_await controllers.call(
+          CreateVolumeRequest{.name = fmt::format("volume-{}", hazard_count),
+                              .size_bytes = 54 * kMiB,
+                              .creation_id = get_random().draw_uuid(),
+                              .is_reserved = true}));
+      co_await sleep_for(kStartTime);
+      const auto assessment = EVAC_CO_TRY(co_await controllers.call(StartMaintenanceRequest{
+          .targets = {{MaintenanceScope::rack, "rack-5"}}, .duration = 1min}));
+      EXPECT_EQ(assessment.hazards.size(), hazard_count);
+    }
+    co_return {};
+  });
+}
+
 }  // namespace
 }  // namespace evac::simulation

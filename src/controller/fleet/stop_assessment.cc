@@ -1,7 +1,9 @@
 #include "controller/fleet/stop_assessment.h"
 
 #include "config/numeric_hosts.h"
+#include "controller/moves/placement.h"
 #include "controller/services/health_checks.h"
+#include "map/volume_layout.h"
 
 namespace evac {
 namespace {
@@ -116,6 +118,39 @@ void assess_placement(const Fleet& fleet, const Outage& outage, Assessment& asse
                   kReplicaCount, writable_servers.size()));
 }
 
+/// A substitute holds space for the whole reserved extent that it joins, and would take it from
+/// other reservations.
+Task<void> assess_reservations(const ControllerState& controller, const Outage& outage,
+                               Assessment& assessment) {
+  const MapState& state = controller.get_map();
+  uint64_t required_bytes = 0;
+  LoopSlicer slicer(kExtentsPerRound);
+  for (const DiskId disk : outage.disks) {
+    const ExtentSet& extents = state.get_disk_extents(disk);
+    state.visit_entries(extents, [&](ExtentId extent, const ExtentEntry* entry) {
+      const VolumeRecord* volume = state.find_volume(extent.volume);
+      if (volume == nullptr || !volume->holds_name() || volume->reserved_bytes == 0 ||
+          !contains_disk(entry->get_write_set(), disk)) {
+        return;
+      }
+      required_bytes += kBlockSize * VolumeLayout(*state.get_cluster(), *volume)
+                                         .count_extent_blocks(extent.index, volume->reserved_bytes);
+    });
+    if (slicer.add_steps(extents.size())) co_await yield_round();
+  }
+  const Fleet& fleet = controller.fleet;
+  uint64_t free_bytes = 0;
+  for (const FleetDisk& disk : fleet.get_disks()) {
+    if (!fleet.is_writable(disk) || outage.disks.contains(disk.record.id)) continue;
+    free_bytes += get_free_bytes(fleet, disk.record.id, SpaceClass::repair);
+  }
+  if (required_bytes <= free_bytes) co_return;
+  assessment.hazards.push_back(fmt::format(
+      "reserved volumes could get ENOSPC, because their writes would need required_bytes={} on "
+      "the other disks, which have free_bytes={}",
+      required_bytes, free_bytes));
+}
+
 /// Returns `hosts` and their numeric addresses, because configurations can mix both forms.
 Task<Names> resolve_hosts(Names hosts) {
   Names forms = hosts;
@@ -217,6 +252,7 @@ Task<Assessment> assess_stop(ControllerState& controller, const StartMaintenance
   if (requested.disks.empty()) co_return assessment;
   co_await assess_copies(controller, requested, outage, assessment);
   assess_placement(controller.fleet, outage, assessment);
+  co_await assess_reservations(controller, outage, assessment);
   co_return assessment;
 }
 

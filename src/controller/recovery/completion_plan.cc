@@ -68,6 +68,9 @@ class CompletionPlanner {
     ExtentEntry entry =
         planner_.resolve_entry(extent, volume.is_layout_unknown, state_.find_entry(extent));
     if (!entry.is_unconfirmed || !is_accepted) return entry;
+    for (const DiskRecord* disk : awaited_disks_) {
+      if (disk->is_unreconciled || entry.has_member(disk->id)) return make_absent_disk_error(*disk);
+    }
     entry.is_unconfirmed = false;
     record_accepted_loss(entry);
     plan_.loss_events.push_back(encode_loss_event(plan_.cluster, volume, extent.index));
@@ -138,6 +141,7 @@ class CompletionPlanner {
   const MapState& state_;
   const std::set<VolumeId>& accepted_volumes_;
   MapPlan plan_;
+  std::vector<const DiskRecord*> awaited_disks_ = plan_.table.list_awaited_disks();
   Planner planner_{evidence_, plan_, {}};
   Placement placement_;
   std::map<ExtentId, ExtentPage> pages_;

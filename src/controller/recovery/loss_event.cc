@@ -19,4 +19,11 @@ KeyValue encode_loss_event(const ClusterRecord& cluster, const VolumeRecord& vol
   return encode_event("lost", DiskId::none, std::move(text));
 }
 
+std::unexpected<Error> make_absent_disk_error(const DiskRecord& disk) {
+  return make_error(ErrorCode::conflict,
+                    "cannot accept the loss: {} on server='{}' is offline and can hold some of the "
+                    "data. Start the server, or run `evac disk fail {}` if the disk is destroyed",
+                    disk.id, disk.server, disk.id);
+}
+
 }  // namespace evac

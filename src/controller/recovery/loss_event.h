@@ -9,4 +9,7 @@ namespace evac {
 KeyValue encode_loss_event(const ClusterRecord& cluster, const VolumeRecord& volume,
                            uint32_t extent_index);
 
+/// Returns the refusal of a loss for which `disk`, which is absent but not failed, can have data.
+std::unexpected<Error> make_absent_disk_error(const DiskRecord& disk);
+
 }  // namespace evac

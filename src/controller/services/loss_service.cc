@@ -33,16 +33,35 @@ bool is_lost(const MapState& state, const ExtentEntry& entry) {
 }
 
 /// The surviving members stay, because their blocks are closer to the lost ones than zeros are.
+/// Precondition: `is_lost(state, entry)`.
 Result<ExtentEntry> replace_lost_members(const Fleet& fleet, const MapState& state,
                                          ExtentEntry entry) {
   DiskList survivors;
+  DiskList lost_disks;
   for (const DiskId disk : entry.get_members()) {
-    if (!state.find_disk(disk)->is_lost()) survivors.push_back(disk);
+    const DiskRecord& record = *state.find_disk(disk);
+    if (record.presence == DiskPresence::offline) return make_absent_disk_error(record);
+    (record.is_lost() ? lost_disks : survivors).push_back(disk);
   }
   const Result<ReplicaSet> disks = Placement(fleet, state).place_new_extent({.holders = survivors});
   if (!disks) return make_error(ErrorCode::no_space, "{}", disks.error().message);
-  entry.next = *disks;
-  return entry.cut_over();
+  if (survivors.empty()) {
+    entry.next = *disks;
+    return entry.cut_over();
+  }
+  // Each survivor gets a copy set that only it can answer for. Empty disks could otherwise verify
+  // each other without it, and its blocks would later fill holes that clients have zeroed.
+  entry.next.reset();
+  entry.retained.clear();
+  entry.synchronized_members.clear();
+  for (const DiskId disk : survivors) {
+    ReplicaSet& copy_set = disk == survivors[0] ? entry.current : entry.retained.emplace_back();
+    copy_set = {disk, lost_disks[0], lost_disks[1]};
+    std::ranges::sort(copy_set);
+  }
+  entry = entry.start_transition(*disks);
+  if (!state.is_upgraded()) entry.joins.clear();
+  return entry;
 }
 
 }  // namespace

@@ -52,6 +52,21 @@ TEST_F(VolumePlacementTest, StripeGroupTakesDistinctDisksAndEqualSharesOfServers
   }
 }
 
+TEST_F(VolumePlacementTest, StripeGroupTakesEveryDiskOfThreeRacksAndThreeBatches) {
+  for (int index = 0; index < 48; ++index) {
+    add_disk(index / 4, index / 4 % 3, fmt::format("firmware-{}", index % 3));
+  }
+  const std::vector<ReplicaSet> sets = place_extents(64 * kWidth, false);
+  for (size_t first = 0; first < sets.size(); first += kWidth) {
+    std::set<DiskId> disks;
+    for (const ReplicaSet& set : std::span(sets).subspan(first, kWidth)) {
+      EXPECT_EQ(Placement(fleet, get_map()).count_violations(set), Violations());
+      disks.insert(set.begin(), set.end());
+    }
+    EXPECT_EQ(disks.size(), kReplicaCount * kWidth);
+  }
+}
+
 TEST_F(VolumePlacementTest, StripeGroupTakesDisksOfSmallClusterByCapacity) {
   add_disks(8);
   for (const uint32_t number : {1, 2}) {
