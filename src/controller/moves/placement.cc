@@ -161,11 +161,6 @@ std::optional<Violations> Placement::evaluate_target(const DiskList& chosen, Dis
       !fleet_.is_writable(disk) || usage.used_bytes > usage.get_limit(search.space_class)) {
     return std::nullopt;
   }
-  if (search.excluded_class != DiskId::none) {
-    const FailureDomains::Location& excluded = domains_.get_location(search.excluded_class);
-    const FailureDomains::Location& location = domains_.get_location(target);
-    if (location.rack == excluded.rack && location.batch == excluded.batch) return std::nullopt;
-  }
   ReplicaSet disks{};
   *std::ranges::copy(chosen, disks.begin()).out = target;
   Violations violations = count_violations(std::span(disks).first(chosen.size() + 1));
@@ -285,27 +280,6 @@ void Placement::add_best_targets(DiskList& chosen, const Search& search) const {
   }
 }
 
-/// The second disk can leave the third only a rack and batch whose disks the stripe group has used
-/// up. With three of each, any other second disk avoids that.
-void Placement::reduce_stripe_excess(DiskList& chosen, Search search) const {
-  const auto count_excess = [&](const DiskList& disks) {
-    return search.new_extent->spread->count_excess(disks[1]).first +
-           search.new_extent->spread->count_excess(disks[2]).first;
-  };
-  if (count_excess(chosen) == 0) return;
-  search.excluded_class = chosen[1];
-  DiskList other = {chosen[0]};
-  add_best_targets(other, search);
-  if (other.size() < kReplicaCount || count_excess(other) >= count_excess(chosen)) return;
-  // The violations of a target include those of the whole set.
-  search.excluded_class = DiskId::none;
-  const auto get_violations = [&](const DiskList& disks) {
-    return std::max(evaluate_target({disks[0], disks[1]}, disks[2], search),
-                    evaluate_target({disks[0], disks[2]}, disks[1], search));
-  };
-  if (get_violations(other) <= get_violations(chosen)) chosen = other;
-}
-
 Result<ReplicaSet> Placement::place_new_extent(const NewExtentRequest& request) {
   DiskList chosen;
   for (const DiskId disk : request.holders) {
@@ -331,7 +305,6 @@ Result<ReplicaSet> Placement::place_new_extent(const NewExtentRequest& request) 
     if (violations[Constraint::model_limit] + violations[Constraint::batch_limit] == 0) break;
     chosen[index] = find_best_target(remove_disk(to_span(chosen), chosen[index]), search)->disk;
   }
-  if (request.spread != nullptr) reduce_stripe_excess(chosen, search);
   for (const DiskId disk : chosen) count_placed_copy(disk);
   return make_replica_set(chosen);
 }

@@ -116,8 +116,6 @@ class Placement {
     /// Spreads copies out of a suspect batch even if the other disks are too few to take all moves.
     bool counts_wholly_suspect = false;
     const NewExtentRequest* new_extent = nullptr;
-    /// Excludes the disks that have both the rack and the batch of this one.
-    DiskId excluded_class = DiskId::none;
   };
 
   struct Choice {
@@ -131,7 +129,6 @@ class Placement {
   DiskId select_cheapest(std::span<const DiskId> candidates, const Search& search) const;
   std::optional<Choice> find_best_target(const DiskList& chosen, const Search& search) const;
   void add_best_targets(DiskList& chosen, const Search& search) const;
-  void reduce_stripe_excess(DiskList& chosen, Search search) const;
 
   const Fleet& fleet_;
   const FailureDomains& domains_;

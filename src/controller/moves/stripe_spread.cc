@@ -15,9 +15,21 @@ StripeSpread::StripeSpread(const Fleet& fleet, uint32_t stripe_width)
     : fleet_(fleet), group_copy_count_(kReplicaCount * stripe_width) {
   for (const FleetDisk& disk : fleet.get_disks()) {
     if (!fleet.is_writable(disk) || disk.record.is_flagged()) continue;
+    ++disk_count_;
     total_capacity_bytes_ += disk.record.capacity_bytes;
     server_capacities_[get_server(disk.record.id)] += disk.record.capacity_bytes;
   }
+}
+
+uint64_t StripeSpread::compute_share(uint64_t capacity_bytes) const {
+  return divide_rounding_up(group_copy_count_ * capacity_bytes,
+                            std::max<uint64_t>(total_capacity_bytes_, 1));
+}
+
+bool StripeSpread::has_excess() const {
+  return std::ranges::any_of(disk_counts_, [&](const auto& element) {
+    return element.second > compute_share(fleet_.get_disk(element.first).record.capacity_bytes);
+  });
 }
 
 void StripeSpread::start_group() {
@@ -35,9 +47,7 @@ void StripeSpread::count_copies(const ReplicaSet& disks) {
 std::pair<uint32_t, uint32_t> StripeSpread::count_excess(DiskId disk) const {
   const auto count_above_share = [&](uint32_t copy_count, uint64_t capacity_bytes) -> uint32_t {
     if (copy_count == 0) return 0;
-    const uint64_t share = divide_rounding_up(group_copy_count_ * capacity_bytes,
-                                              std::max<uint64_t>(total_capacity_bytes_, 1));
-    return copy_count + 1 - std::min<uint64_t>(copy_count + 1, share);
+    return copy_count + 1 - std::min<uint64_t>(copy_count + 1, compute_share(capacity_bytes));
   };
   const uint32_t server = get_server(disk);
   return {count_above_share(get_or_zero(disk_counts_, disk),

@@ -10,16 +10,21 @@ class StripeSpread {
  public:
   StripeSpread(const Fleet& fleet, uint32_t stripe_width);
 
+  bool has_disk_for_each_copy() const { return disk_count_ >= group_copy_count_; }
+  /// True if a disk has more than its share of the group.
+  bool has_excess() const;
   void start_group();
   void count_copies(const ReplicaSet& disks);
   /// Returns by how many copies one more would exceed the share of `disk`, and that of its server.
   std::pair<uint32_t, uint32_t> count_excess(DiskId disk) const;
 
  private:
+  uint64_t compute_share(uint64_t capacity_bytes) const;
   uint32_t get_server(DiskId disk) const { return fleet_.get_domains().get_location(disk).server; }
 
   const Fleet& fleet_;
   uint64_t group_copy_count_;
+  uint64_t disk_count_ = 0;
   uint64_t total_capacity_bytes_ = 0;
   boost::unordered_flat_map<uint32_t, uint64_t> server_capacities_;
   boost::unordered_flat_map<DiskId, uint32_t> disk_counts_;

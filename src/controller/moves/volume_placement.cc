@@ -9,6 +9,10 @@ namespace {
 constexpr uint32_t kDefaultStripeWidth = 16;
 constexpr uint32_t kDefaultStripeUnitBlocks = kMiB / kBlockSize;
 constexpr uint32_t kMaximumStripeWidth = 256;
+/// The plans of stripe groups that a volume may discard: at first, and for each further group. They
+/// bound the time that is spent if the constraints allow no distinct disks.
+constexpr uint32_t kFirstPlanRetryCount = 32;
+constexpr uint32_t kPlanRetriesPerGroup = 4;
 
 uint32_t choose_default_width(const MapState& state, const VolumeRecord& volume) {
   // Units of a whole extent are the unstriped layout.
@@ -54,6 +58,7 @@ VolumePlacement::VolumePlacement(const Fleet& fleet, const MapState& state,
       previous_reserved_bytes_(volume.reserved_bytes),
       reserved_bytes_(std::max(reserved_bytes, volume.reserved_bytes)) {
   if (layout_.is_striped()) spread_.emplace(fleet, layout_.get_stripe_width());
+  if (spread_ && spread_->has_disk_for_each_copy()) plan_retry_count_ = kFirstPlanRetryCount;
 }
 
 void VolumePlacement::start_transaction(const MapState& state) {
@@ -65,6 +70,7 @@ void VolumePlacement::start_transaction(const MapState& state) {
   }
   planned_bytes_ = committed_bytes_;
   placement_.emplace(fleet_, state);
+  group_plan_.clear();
   if (!spread_) return;
   spread_->start_group();
   for (uint32_t index = layout_.get_group_start(extent_count); index < extent_count; ++index) {
@@ -73,16 +79,54 @@ void VolumePlacement::start_transaction(const MapState& state) {
 }
 
 Result<ReplicaSet> VolumePlacement::place_extent(uint32_t index) {
-  if (spread_ && index == layout_.get_group_start(index)) spread_->start_group();
-  const uint64_t added_bytes = get_added_bytes(index);
-  const ReplicaSet disks =
-      EVAC_TRY(placement_->place_new_extent({.spread = spread_ ? &*spread_ : nullptr,
-                                             .reserved_bytes = added_bytes,
-                                             .planned_bytes = &planned_bytes_}));
-  if (spread_) spread_->count_copies(disks);
-  if (added_bytes == 0) return disks;
-  for (const DiskId disk : disks) planned_bytes_[disk] += added_bytes;
+  if (spread_ && index == layout_.get_group_start(index)) {
+    plan_group(index);
+    spread_->start_group();
+  }
+  if (group_plan_.empty()) return choose_disks(index, *placement_, planned_bytes_);
+  const ReplicaSet disks = group_plan_.front();
+  group_plan_.pop_front();
+  for (const DiskId disk : disks) placement_->count_placed_copy(disk);
+  count_copies(index, disks, planned_bytes_);
   return disks;
+}
+
+/// The early extents can leave the last ones only used disks, because racks and batches restrict
+/// the combinations. Another random plan usually avoids that.
+void VolumePlacement::plan_group(uint32_t first_index) {
+  for (; plan_retry_count_ > 0; --plan_retry_count_) {
+    Placement placement = *placement_;
+    BytesByDisk planned_bytes = planned_bytes_;
+    spread_->start_group();
+    std::deque<ReplicaSet> plan;
+    while (plan.size() < layout_.get_stripe_width()) {
+      const auto disks = choose_disks(first_index + plan.size(), placement, planned_bytes);
+      if (!disks) return;
+      plan.push_back(*disks);
+    }
+    if (spread_->has_excess()) continue;
+    group_plan_ = std::move(plan);
+    plan_retry_count_ = std::min(plan_retry_count_ + kPlanRetriesPerGroup, kFirstPlanRetryCount);
+    return;
+  }
+}
+
+Result<ReplicaSet> VolumePlacement::choose_disks(uint32_t index, Placement& placement,
+                                                 BytesByDisk& planned_bytes) {
+  const ReplicaSet disks =
+      EVAC_TRY(placement.place_new_extent({.spread = spread_ ? &*spread_ : nullptr,
+                                           .reserved_bytes = get_added_bytes(index),
+                                           .planned_bytes = &planned_bytes}));
+  count_copies(index, disks, planned_bytes);
+  return disks;
+}
+
+void VolumePlacement::count_copies(uint32_t index, const ReplicaSet& disks,
+                                   BytesByDisk& planned_bytes) {
+  if (spread_) spread_->count_copies(disks);
+  const uint64_t added_bytes = get_added_bytes(index);
+  if (added_bytes == 0) return;
+  for (const DiskId disk : disks) planned_bytes[disk] += added_bytes;
 }
 
 uint64_t VolumePlacement::get_added_bytes(uint32_t index) const {

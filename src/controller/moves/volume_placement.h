@@ -21,6 +21,10 @@ class VolumePlacement {
   Result<ReplicaSet> place_extent(uint32_t index);
 
  private:
+  /// Sets `group_plan_`, unless no plan keeps each disk within its share.
+  void plan_group(uint32_t first_index);
+  Result<ReplicaSet> choose_disks(uint32_t index, Placement& placement, BytesByDisk& planned_bytes);
+  void count_copies(uint32_t index, const ReplicaSet& disks, BytesByDisk& planned_bytes);
   /// Returns what the reservation of an extent grows by.
   uint64_t get_added_bytes(uint32_t index) const;
 
@@ -36,6 +40,9 @@ class VolumePlacement {
   /// These include the present transaction.
   BytesByDisk planned_bytes_;
   std::optional<Placement> placement_;
+  /// The disks of the remaining extents of the present stripe group.
+  std::deque<ReplicaSet> group_plan_;
+  uint32_t plan_retry_count_ = 0;
 };
 
 }  // namespace evac

@@ -1,7 +1,7 @@
 """A reserved volume gets ENOSPC while one server is down, also on extents that have no copy on it.
 
-A thin volume fills the cluster. `maintenance start` reports that a server is safe to stop, and it
-is stopped. The reserved volume is then written whole: first the extents with a copy on that server,
+A thin volume fills the cluster, and a server stops without a maintenance window, which the cluster
+would refuse. The reserved volume is then written whole: first the extents with a copy on that server,
 then the others.
 
 Usage: reserved_volume_enospc_in_outage.py [--control]   (--control keeps the server running)
@@ -67,8 +67,6 @@ def run_test():
         extents = cluster.get_json("volume", "extents", "reserved")
         affected = [index for index, extent in enumerate(extents) if stopped_id in extent["disks"]]
         unaffected = [index for index in range(len(extents)) if index not in affected]
-        if cluster.log_command("maintenance", "start", "--server", "storage-0").returncode != 0:
-            return True, "`maintenance start` refuses the outage"
         if not IS_CONTROL:
             cluster.kill_processes("storage-0")
 

@@ -52,9 +52,9 @@ TEST_F(VolumePlacementTest, StripeGroupTakesDistinctDisksAndEqualSharesOfServers
   }
 }
 
-TEST_F(VolumePlacementTest, StripeGroupTakesEveryDiskOfThreeRacksAndThreeBatches) {
+TEST_F(VolumePlacementTest, StripeGroupTakesEveryDiskOfThreeRacksAndFiveBatches) {
   for (int index = 0; index < 48; ++index) {
-    add_disk(index / 4, index / 4 % 3, fmt::format("firmware-{}", index % 3));
+    add_disk(index / 4, index / 4 % 3, fmt::format("firmware-{}", index % 5));
   }
   const std::vector<ReplicaSet> sets = place_extents(64 * kWidth, false);
   for (size_t first = 0; first < sets.size(); first += kWidth) {
