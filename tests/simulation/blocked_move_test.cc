@@ -124,6 +124,8 @@ TEST_F(BlockedMoveTest, ServesCopiedBlocksAfterSlowSurvivorFails) {
 TEST_F(BlockedMoveTest, ReturningDiskRestoresLostBlockBeforeItFreesItsCopy) {
   run_client([&](VolumeClient& client) -> Task<Result<void>> {
     EVAC_CO_TRY(co_await repair_with_lost_block(client));
+    // The survivor's table no longer shows its block as corrupt.
+    co_await restart_server(client, entry.current[0]);
     co_await return_disk(entry.current[1]);
     EXPECT_FALSE(EVAC_CO_TRY(co_await has_copy(client, entry.current[1])));
     co_return co_await expect_blocks(client, 0);

@@ -16,7 +16,6 @@ constexpr size_t kExtentsInParallel = 4;
 constexpr size_t kBlocksInParallel = 8;
 /// A hung member must not delay the other extents for longer.
 constexpr Duration kTableTimeout = 2s;
-constexpr size_t kBlocksPerRound = 256;
 
 /// One comparison of a former copy with the members of its extent.
 class Restoration {
@@ -30,17 +29,8 @@ class Restoration {
         observed_(copy_->observed) {}
 
   Task<Result<void>> run() {
-    const uint32_t extent_blocks = shard_.view.get_cluster().extent_blocks;
-    co_await collect_tables(extent_blocks);
+    co_await collect_tables(shard_.view.get_cluster().extent_blocks);
     if (!tables_.get_quorum(observed_.entry).get_read_floor()) co_return {};
-    size_t compared_count = 0;
-    for (const BlockInfo& block : disk_.store->get_table(extent_, 0, extent_blocks)) {
-      if (disk_.store->has_slot(extent_, block.index) &&
-          find_intact_member(block.index) == DiskId::none) {
-        copy_->lost_indices.insert(block.index);
-      }
-      if (++compared_count % kBlocksPerRound == 0) co_await yield_round();
-    }
     const std::vector indices(copy_->lost_indices.begin(), copy_->lost_indices.end());
     EVAC_CO_TRY(co_await run_concurrently(indices.size(), kBlocksInParallel, [&](size_t position) {
       return restore_block(indices[position]);
@@ -61,34 +51,23 @@ class Restoration {
     }
   }
 
-  Version get_floor(uint32_t index) const {
-    return *tables_.get_quorum(observed_.entry, index).get_read_floor();
-  }
-
-  /// Returns a member whose table shows a version that reads return as intact, or DiskId::none.
-  DiskId find_intact_member(uint32_t index) const {
-    const Version floor = get_floor(index);
-    for (const auto& [member, table] : tables_.get_tables()) {
-      const BlockInfo block = table.get_block(index);
-      const bool can_mask = !contains_disk(observed_.entry.get_write_set(), member) &&
-                            table.response.summary.corrupt_block_count > 0;
-      if (block.version >= floor && block.state != BlockState::corrupt && !can_mask) return member;
-    }
-    return DiskId::none;
-  }
-
   ReplicaHeader make_header(DiskId member) const {
     return {member, extent_, observed_.entry.epoch, observed_.revision};
   }
 
-  /// Returns true if a member has read an intact copy from its medium.
+  /// Returns true if a member has read a version that reads return from its medium. A table proves
+  /// nothing, because it shows damage only after a read by the present process.
   Task<bool> read_back_block(uint32_t index) {
-    const DiskId member = find_intact_member(index);
-    if (member == DiskId::none) co_return false;
-    if (tables_.get_tables().at(member).get_block(index).state == BlockState::zero) co_return true;
-    FetchBlocksRequest request{make_header(member), {index}, IoPriority::repair};
-    const auto fetched = co_await shard_.directory.call(std::move(request));
-    co_return fetched && !fetched->blocks.empty() && is_intact(fetched->blocks[0]);
+    const Version floor = *tables_.get_quorum(observed_.entry, index).get_read_floor();
+    for (const auto& [member, table] : tables_.get_tables()) {
+      const BlockInfo block = table.get_block(index);
+      if (block.version < floor || block.state == BlockState::corrupt) continue;
+      if (block.state == BlockState::zero) co_return true;
+      FetchBlocksRequest request{make_header(member), {index}, IoPriority::repair};
+      const auto fetched = co_await shard_.directory.call(std::move(request));
+      if (fetched && !fetched->blocks.empty() && is_intact(fetched->blocks[0])) co_return true;
+    }
+    co_return false;
   }
 
   /// Sends only a version that a member already has, because a takeover can have discarded any
@@ -135,7 +114,7 @@ class Restoration {
 
 }  // namespace
 
-bool update_former_copy(HostedDisk& disk, const ExtentUpdate& update, Revision revision) {
+bool update_former_copy(HostedDisk& disk, const ExtentUpdate& update, Revision revision, uint32_t extent_blocks) {
   const auto& [extent, entry] = update;
   const bool is_former_copy =
       entry && !entry->is_unconfirmed && contains_disk(entry->former_holders, disk.id) &&
@@ -145,6 +124,9 @@ bool update_former_copy(HostedDisk& disk, const ExtentUpdate& update, Revision r
     std::shared_ptr<FormerCopy>& copy = disk.former_copies[extent];
     if (!copy) {
       copy = std::make_shared<FormerCopy>();
+      for (const BlockInfo& block : disk.store->get_table(extent, 0, extent_blocks)) {
+        if (disk.store->has_slot(extent, block.index)) copy->lost_indices.insert(block.index);
+      }
       disk.former_copy_added.notify_all();
     }
     copy->observed = {*entry, revision};
