@@ -9,14 +9,22 @@ returned with that block intact, saw an entry without itself, and freed the exte
 
 **Fix.** A cutover with lost blocks lists the members that did not answer as `former_holders`. Such a disk keeps its copy,
 also if it is chosen as a target again. It sends each lost block to the members that have exactly its version, so no
-discarded write can return. It frees the copy once a member has read each block back, or the block was overwritten.
+discarded write can return. It frees the copy once a member has read each of its blocks from the medium.
 If the block is unreadable or has another version, the copy stays until `evac disk accept-loss`.
 
 **Tests.** In `blocked_move_test.cc`: `ReturningDiskRestoresLostBlockBeforeItFreesItsCopy`,
 `RejoiningDiskRestoresLostBlockBeforeItDropsItsCopy` and `ReturningDiskKeepsUnreadableCopyUntilOperatorGivesItUp`. All fail
 without the fix.
 
-**Cost.** None for an extent without lost blocks, except that this list and `synchronized_members` add 48 bytes to each entry
+**Bugs of the first version.**
+
+- It trusted the members' tables. `spec/freeing.pml` showed that a survivor's table forgets a corrupt block at a restart, so
+  the holder freed the last copy. `ReturningDiskRestoresLostBlockBeforeItFreesItsCopy` now restarts the survivor.
+- copies-1, found by an independent tester (a model) of this fix: a holder that became a target refused table requests, and waited for a
+  read quorum. The repair needed its answer, so both waited for ever. It now answers with an empty table, and accepts the union
+  rule. `ReturningDiskBecomesTargetOfSoleSurvivor` and `RepairEndsBesideTargetThatKeepsItsFormerCopy` fail without that.
+
+**Cost.** A returning holder has its extent read once. None for an extent without lost blocks, except that this list and `synchronized_members` add 48 bytes to each entry
 in memory. Tagged fields in the entry, the synchronization response and the disk report; the rule needs format 3.
 
 **Rejected on paper.** Asking the members before any disk frees any extent needs no field, but adds a round to every move.

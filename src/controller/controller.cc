@@ -13,6 +13,7 @@
 #include "controller/services/ownership_service.h"
 #include "controller/services/recovery_service.h"
 #include "controller/services/registration_service.h"
+#include "controller/services/relay_service.h"
 #include "controller/services/revocation_service.h"
 #include "controller/services/shard_service.h"
 #include "controller/services/status_service.h"
@@ -55,6 +56,7 @@ class Controller {
                                          : create_shard_caller(network)),
         registration_service_(state_, *server_),
         floor_service_(state_, *server_),
+        relay_service_(state_, *server_),
         shard_service_(state_, *server_),
         client_service_(state_, *server_),
         ownership_service_(state_, *server_, options),
@@ -117,6 +119,7 @@ class Controller {
   std::optional<RpcServer> server_{std::in_place};
   RegistrationService registration_service_;
   FloorService floor_service_;
+  RelayService relay_service_;
   ShardService shard_service_;
   ClientService client_service_;
   OwnershipService ownership_service_;

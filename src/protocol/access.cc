@@ -54,6 +54,7 @@ bool is_permitted(std::string_view role, Method method) {
     case Method::register_disks:
     case Method::heartbeat:
     case Method::raise_fence:
+    case Method::relay_table:
     case Method::append_audit:
       return is_storage;
     case Method::watch_revocations:

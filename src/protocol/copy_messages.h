@@ -31,6 +31,15 @@ struct FetchBlocksRequest {
   uint32_t shared_remaining_count = 0;
 };
 
+/// Has a controller send `table_request` to a member that the sender cannot reach.
+struct RelayTableRequest {
+  static constexpr Method kMethod = Method::relay_table;
+  static constexpr size_t kPositionalFieldCount = 1;
+  using Response = GetTableRequest::Response;
+
+  GetTableRequest table_request;
+};
+
 /// Returns a range of a staged batch from memory, so that its round trip contains no disk time.
 /// The source frees the batch once all of it has been pulled.
 struct PullChunkRequest {

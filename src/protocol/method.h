@@ -47,6 +47,7 @@ enum class Method : uint16_t {
   exchange_keys = 151,
   record_disk_key = 152,
   raise_fence = 140,
+  relay_table = 145,
   watch_revocations = 160,
   report_process = 170,
   append_audit = 171,

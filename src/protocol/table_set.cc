@@ -12,12 +12,16 @@ void TableSet::request_tables(ReplicaRound& round, const DiskList& disks,
                               const GetTableRequest& request) {
   for (const DiskId disk : disks) {
     round.send(disk, request, [this, disk](GetTableRequest::Response& response) {
-      Table& table = tables_[disk] = {std::move(response)};
-      table.positions.reserve(table.response.blocks.size());
-      for (uint32_t position = 0; const BlockInfo& block : table.response.blocks) {
-        table.positions.emplace(block.index, position++);
-      }
+      add_table(disk, std::move(response));
     });
+  }
+}
+
+void TableSet::add_table(DiskId disk, GetTableRequest::Response response) {
+  Table& table = tables_[disk] = {std::move(response)};
+  table.positions.reserve(table.response.blocks.size());
+  for (uint32_t position = 0; const BlockInfo& block : table.response.blocks) {
+    table.positions.emplace(block.index, position++);
   }
 }
 

@@ -20,6 +20,7 @@ class TableSet {
 
   /// Sends `request` to each of `disks`. This object must outlive the round's requests.
   void request_tables(ReplicaRound& round, const DiskList& disks, const GetTableRequest& request);
+  void add_table(DiskId disk, GetTableRequest::Response response);
 
   /// Makes the tables report no version of a fenced generation that is disproved
   /// (Quorum::is_disproved). Returns those blocks of `disk`. Precondition: the answers suffice for

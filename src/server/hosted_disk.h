@@ -64,6 +64,8 @@ struct Replica {
   std::set<uint32_t> unverified_blocks;
   /// The latest epoch at which a synchronization has obtained every version.
   Epoch synchronized_epoch = Epoch::none;
+  /// The latest synchronization has failed because the disk did not store a block.
+  bool has_write_error = false;
   Revision peer_start_revision = Revision::none;
   /// By index, the blocks to read back before a cutover. Empty until a transition synchronizes.
   std::vector<bool> unread_blocks;
@@ -90,9 +92,9 @@ struct Replica {
 struct FormerCopy {
   /// The latest entry of the extent.
   ObservedEntry observed;
-  /// The stored blocks that the members have lost, until one of them has read the block back.
-  std::set<uint32_t> lost_indices;
-  /// Those that are unreadable, or have another version than on the members.
+  /// The stored blocks that no member has read from its medium yet.
+  std::set<uint32_t> unread_indices;
+  /// Those that this disk cannot restore: they are unreadable, or the members have another version.
   std::set<uint32_t> retained_indices;
   /// Those that an operator has given up.
   std::set<uint32_t> accepted_indices;

@@ -146,6 +146,38 @@ TEST_F(BlockedMoveTest, RejoiningDiskRestoresLostBlockBeforeItDropsItsCopy) {
   });
 }
 
+/// The repair needs the returned disk as a target, and has no read quorum before its cutover.
+TEST_F(BlockedMoveTest, ReturningDiskBecomesTargetOfSoleSurvivor) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await repair_with_lost_block(client));
+    DiskList new_members;
+    for (const DiskId disk : map.find_entry(extent)->current) {
+      if (disk != entry.current[0]) new_members.push_back(disk);
+    }
+    co_await fail_disks(new_members);
+    co_await return_disk(entry.current[1]);
+    EXPECT_TRUE(contains_disk(map.find_entry(extent)->current, entry.current[1]));
+    co_return co_await expect_blocks(client, 0);
+  });
+}
+
+TEST_F(BlockedMoveTest, RepairEndsBesideTargetThatKeepsItsFormerCopy) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await repair_with_lost_block(client));
+    const DiskId holder = entry.current[1];
+    corrupt_blocks(holder, kCorruptValue);
+    co_await return_disk(holder);
+    const ExtentEntry repaired = *map.find_entry(extent);
+    cluster.inject_faults(get_slot(repaired.current[0]), {.fail = true});
+    EVAC_CO_TRY(co_await commit_entry(
+        repaired.start_transition({repaired.current[1], repaired.current[2], holder})));
+    co_await sleep_for(4 * kStartTime);
+    EXPECT_FALSE(map.find_entry(extent)->is_moving());
+    EXPECT_TRUE(EVAC_CO_TRY(co_await has_copy(client, holder)));
+    co_return co_await expect_blocks(client, 1);
+  });
+}
+
 TEST_F(BlockedMoveTest, ReturningDiskKeepsUnreadableCopyUntilOperatorGivesItUp) {
   run_client([&](VolumeClient& client) -> Task<Result<void>> {
     EVAC_CO_TRY(co_await repair_with_lost_block(client));

@@ -99,6 +99,41 @@ TEST_F(DyingDiskTest, DiskThatReturnsOnlyZerosIsNoCopyUntilItRecovers) {
   });
 }
 
+TEST_F(DyingDiskTest, CopyThatItsDiskCannotRewriteIsRepairedDuringAPause) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await create_filled_extent(client));
+    EVAC_CO_TRY(co_await client.get_controllers().call(
+        UpdateSettingsRequest{.is_evacuation_paused = true}));
+    const DiskId disk = entry.current[0];
+    co_await sleep_for(kStartTime);
+    cluster.inject_faults(get_slot(disk), {.write_error_rate = 1});
+    corrupt_blocks(disk, 1);
+    EXPECT_FALSE(EVAC_CO_TRY(co_await read_replica(client, disk)).has_content);
+    co_await sleep_for(20s);
+    EXPECT_FALSE(map.find_disk(disk)->is_lost());
+    EXPECT_FALSE(is_member(disk));
+    co_return {};
+  });
+}
+
+TEST_F(DyingDiskTest, RepairEndsBesideMemberThatItsPeersCannotReach) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await create_filled_extent(client));
+    const std::string host = get_server(entry.current[0]).get_host();
+    for (const Machine& server : cluster.get_servers()) {
+      if (server.get_host() == host) continue;
+      fabric.block_link(host, server.get_host());
+      fabric.block_link(server.get_host(), host);
+    }
+    cluster.inject_faults(get_slot(entry.current[1]), {.fail = true});
+    co_await sleep_for(20s);
+    EXPECT_FALSE(is_member(entry.current[1]));
+    EXPECT_TRUE(map.get_leader()->blocked.unreachable_disks.empty());
+    EXPECT_EQ(EVAC_CO_TRY(co_await read_value(client)), 1);
+    co_return {};
+  });
+}
+
 TEST_F(DyingDiskTest, DiskThatFailsOnlyWritesRemainsACopy) {
   run_client([&](VolumeClient& client) -> Task<Result<void>> {
     EVAC_CO_TRY(co_await create_extent(client));

@@ -30,20 +30,26 @@ class Restoration {
 
   Task<Result<void>> run() {
     co_await collect_tables(shard_.view.get_cluster().extent_blocks);
-    if (!tables_.get_quorum(observed_.entry).get_read_floor()) co_return {};
-    const std::vector indices(copy_->lost_indices.begin(), copy_->lost_indices.end());
+    const Quorum quorum = tables_.get_quorum(observed_.entry);
+    if (!quorum.get_read_floor()) {
+      co_await shard_.directory.refresh_locations(observed_.entry.get_members());
+    }
+    if (!quorum.can_synchronize(
+            [&](DiskId disk) { return shard_.directory.get_presence(disk, observed_.revision); })) {
+      co_return {};
+    }
+    const std::vector indices(copy_->unread_indices.begin(), copy_->unread_indices.end());
     EVAC_CO_TRY(co_await run_concurrently(indices.size(), kBlocksInParallel, [&](size_t position) {
       return restore_block(indices[position]);
     }));
-    copy_->is_released = copy_->lost_indices.empty();
+    copy_->is_released = copy_->unread_indices.empty();
     co_return {};
   }
 
  private:
   Task<void> collect_tables(uint32_t block_count) {
     ReplicaRound round(shard_.directory, extent_, observed_);
-    tables_.request_tables(round, observed_.entry.get_active_members(),
-                           {.block_count = block_count});
+    tables_.request_tables(round, observed_.entry.get_members(), {.block_count = block_count});
     const TimePoint deadline = get_now() + kTableTimeout;
     while (!round.get_pending_disks().empty()) {
       const bool has_floor = tables_.get_quorum(observed_.entry).get_read_floor().has_value();
@@ -58,7 +64,7 @@ class Restoration {
   /// Returns true if a member has read a version that reads return from its medium. A table proves
   /// nothing, because it shows damage only after a read by the present process.
   Task<bool> read_back_block(uint32_t index) {
-    const Version floor = *tables_.get_quorum(observed_.entry, index).get_read_floor();
+    const Version floor = tables_.get_quorum(observed_.entry, index).get_synchronization_floor();
     for (const auto& [member, table] : tables_.get_tables()) {
       const BlockInfo block = table.get_block(index);
       if (block.version < floor || block.state == BlockState::corrupt) continue;
@@ -92,7 +98,7 @@ class Restoration {
 
   Task<Result<void>> restore_block(uint32_t index) {
     if (copy_->accepted_indices.contains(index) || co_await read_back_block(index)) {
-      copy_->lost_indices.erase(index);
+      copy_->unread_indices.erase(index);
       copy_->retained_indices.erase(index);
     } else if (co_await send_block(index)) {
       copy_->retained_indices.erase(index);
@@ -114,7 +120,7 @@ class Restoration {
 
 }  // namespace
 
-bool update_former_copy(HostedDisk& disk, const ExtentUpdate& update, Revision revision, uint32_t extent_blocks) {
+bool update_former_copy(HostedDisk& disk, const ExtentUpdate& update, Revision revision) {
   const auto& [extent, entry] = update;
   const bool is_former_copy =
       entry && !entry->is_unconfirmed && contains_disk(entry->former_holders, disk.id) &&
@@ -124,8 +130,9 @@ bool update_former_copy(HostedDisk& disk, const ExtentUpdate& update, Revision r
     std::shared_ptr<FormerCopy>& copy = disk.former_copies[extent];
     if (!copy) {
       copy = std::make_shared<FormerCopy>();
+      const uint32_t extent_blocks = disk.store->get_superblock().extent_blocks;
       for (const BlockInfo& block : disk.store->get_table(extent, 0, extent_blocks)) {
-        if (disk.store->has_slot(extent, block.index)) copy->lost_indices.insert(block.index);
+        if (disk.store->has_slot(extent, block.index)) copy->unread_indices.insert(block.index);
       }
       disk.former_copy_added.notify_all();
     }
@@ -143,6 +150,23 @@ Result<void> check_former_copy(const HostedDisk& disk, ExtentId extent) {
   }
   return make_error(ErrorCode::io_error,
                     "{} keeps a former copy of extent={}, which has lost blocks", disk.id, extent);
+}
+
+std::optional<GetTableRequest::Response> make_former_copy_table(const ShardState& shard,
+                                                                const ReplicaHeader& header) {
+  const std::shared_ptr<HostedDisk> disk = shard.disks.find_disk(header.disk);
+  if (disk == nullptr || !disk->is_serving() || header.generation != Generation::none ||
+      check_former_copy(*disk, header.extent)) {
+    return std::nullopt;
+  }
+  const ExtentEntry& entry = disk->former_copies.at(header.extent)->observed.entry;
+  if (entry.epoch != header.epoch) return std::nullopt;
+  // A disk that the map shows as synchronized was rolled back.
+  return GetTableRequest::Response{
+      .status = {.map_revision = shard.view.get_revision(),
+                 .peer_start_revision = disk->start_revision},
+      .is_salvaged = contains_disk(entry.current, disk->id) ||
+                     contains_disk(entry.synchronized_members, disk->id)};
 }
 
 Task<void> restore_from_former_copies(ShardState& shard, HostedDisk& disk) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/storage_messages.h"
 #include "server/shard_state.h"
 
 /// A disk that was absent from a cutover with lost blocks can hold their last intact copies; see
@@ -13,6 +14,11 @@ bool update_former_copy(HostedDisk& disk, const ExtentUpdate& update, Revision r
 /// Fails with ErrorCode::io_error if `disk` is a new member of `extent` and still keeps its former
 /// copy, so that the controller chooses another disk.
 Result<void> check_former_copy(const HostedDisk& disk, ExtentId extent);
+
+/// Returns the empty table of such a member at the epoch of `header`, because it has stored no
+/// write since it joined, and a synchronization can need the answer of every member.
+std::optional<GetTableRequest::Response> make_former_copy_table(const ShardState& shard,
+                                                                const ReplicaHeader& header);
 
 /// Sends the members the blocks that only the former copies of `disk` hold, and releases each copy
 /// that has no such block left. It runs until it is cancelled or the disk fails.

@@ -13,6 +13,7 @@ namespace {
 
 /// How long sufficient answers wait for the other members, which may be better sources.
 constexpr Duration kStragglerTimeout = 100ms;
+constexpr Duration kRelayTimeout = 3s;
 /// Up to this extent size, a table costs no more than the round trip that a digest could save.
 constexpr uint32_t kSmallExtentBlocks = 64;
 /// The tables of a smaller extent are together no larger than one block.
@@ -289,15 +290,31 @@ class Synchronization {
     co_return co_await collect_tables(shard_.view.get_cluster().extent_blocks);
   }
 
+  bool is_unreachable(DiskId disk) const {
+    const RpcClient* connection = shard_.directory.find_connection(disk);
+    return connection != nullptr && connection->is_down();
+  }
+
+  /// No rule does without an online member, so a controller asks those that this shard cannot
+  /// reach.
+  Task<void> relay_table_requests(GetTableRequest request) {
+    for (const DiskId disk : list_silent_members()) {
+      if (!is_unreachable(disk) || make_presence_lookup()(disk) != DiskPresence::online) continue;
+      request.header = {disk, replica_.extent, observed_.entry.epoch, observed_.revision};
+      auto table = co_await shard_.controllers.call(RelayTableRequest{request}, kRelayTimeout);
+      if (table) tables_.add_table(disk, *std::move(table));
+    }
+  }
+
   Task<Result<void>> collect_tables(uint32_t block_count) {
     const ExtentEntry& entry = observed_.entry;
     tables_ = {};
     ReplicaRound round(shard_.directory, replica_.extent, observed_);
     const Revision start_revision = replica_.is_verified ? Revision::none : disk_.start_revision;
-    tables_.request_tables(
-        round, entry.get_members(),
-        {.block_count = block_count,
-         .peer_start_revision = std::max(start_revision, replica_.reversion_revision)});
+    const GetTableRequest request{
+        .block_count = block_count,
+        .peer_start_revision = std::max(start_revision, replica_.reversion_revision)};
+    tables_.request_tables(round, entry.get_members(), request);
     while (!round.get_pending_disks().empty() && !round.get_redirect()) {
       const Quorum quorum = tables_.get_quorum(entry);
       const bool can_proceed = quorum.get_read_floor() && quorum.find_answer(disk_.id) != nullptr;
@@ -308,6 +325,7 @@ class Synchronization {
     }
     if (!round.get_redirect() && !tables_.get_quorum(entry).get_read_floor()) {
       co_await refresh_silent_members();
+      if (entry.is_moving()) co_await relay_table_requests(request);
     }
     if (round.get_redirect()) co_return std::unexpected(round.describe_failure());
     const Quorum quorum = tables_.get_quorum(entry);
@@ -347,8 +365,9 @@ class Synchronization {
     }
     std::ranges::sort(sources, {}, [&](DiskId disk) {
       const ReplicaStatus& status = tables_.get_tables().at(disk).response.status;
-      return std::tuple(disk != job_.preferred_source, status.is_slow, status.is_flagged,
-                        !contains_disk(observed_.entry.current, disk), status.queue_length, disk);
+      return std::tuple(is_unreachable(disk), disk != job_.preferred_source, status.is_slow,
+                        status.is_flagged, !contains_disk(observed_.entry.current, disk),
+                        status.queue_length, disk);
     });
     return sources;
   }
@@ -427,6 +446,7 @@ Task<void> run_job(ShardState& shard, HostedDisk& disk, Replica& replica, Synchr
                                  : has_untried_source;
     if (!is_repeated) job.result = std::move(result);
   }
+  replica.has_write_error = !*job.result && job.result->error().code == ErrorCode::io_error;
   job.ended.notify_all();
 }
 

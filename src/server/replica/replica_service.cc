@@ -448,7 +448,7 @@ Result<OfferEntryRequest::Response> ReplicaService::accept_offer(const OfferEntr
 Task<Result<GetTableRequest::Response>> ReplicaService::get_table(const GetTableRequest& request,
                                                                   const RpcServer::Peer& peer) {
   if (request.peer_start_revision != Revision::none && peer->identity &&
-      peer->identity->role != kStorageRole) {
+      peer->identity->role != kStorageRole && peer->identity->role != kControllerRole) {
     co_return make_error(ErrorCode::permission_denied, "role={} cannot send peer_start_revision={}",
                          peer->identity->role, request.peer_start_revision);
   }
@@ -457,6 +457,7 @@ Task<Result<GetTableRequest::Response>> ReplicaService::get_table(const GetTable
     co_return make_error(ErrorCode::retry, "map revision={} is behind peer start revision={}",
                          shard_.view.get_revision(), request.peer_start_revision);
   }
+  if (auto table = make_former_copy_table(shard_, request.header)) co_return *std::move(table);
   const Target target = EVAC_CO_TRY(co_await admit_request(request.header, peer.get()));
   EVAC_CO_TRY(validate_index(request.first_index));
   if (!target.is_stale()) {

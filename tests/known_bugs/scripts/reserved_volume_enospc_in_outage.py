@@ -1,8 +1,8 @@
 """A reserved volume gets ENOSPC while one server is down, also on extents that have no copy on it.
 
 A thin volume fills the cluster, and a server stops without a maintenance window, which the cluster
-would refuse. The reserved volume is then written whole: first the extents with a copy on that server,
-then the others.
+would refuse. The reserved volume is then written whole: first the extents with a copy on that
+server, then the others.
 
 Usage: reserved_volume_enospc_in_outage.py [--control]   (--control keeps the server running)
 """
