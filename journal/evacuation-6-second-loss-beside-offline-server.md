@@ -14,8 +14,8 @@ were neither readable nor repaired until the server returned.
 
 C holds v1 in both runs, and C, the map and every reachable process are in the same state. A repair or a read from C alone
 must return v1 in run 2, so it does in run 1, where an earlier read has returned v2. A still has v2, so waiting gives the right
-answer. The model has this counterexample as `REMOVED_RULE=union_one_missing` with two offline members; that a member has failed
-instead only removes a copy. Acknowledged writes are on C and on A meanwhile.
+answer. The model's search `DISK_COUNT=5 TARGET_1=ADE FAILURES=2` expects the same inversion for a repair from one member. A search
+with one failure and one outage exceeded 2 GB. Acknowledged writes are on C and on A meanwhile.
 
 `evac disk fail` for A gives that write up, and the repair then starts.
 

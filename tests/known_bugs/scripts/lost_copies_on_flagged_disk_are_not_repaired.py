@@ -1,4 +1,4 @@
-"""Copies that a dying disk has lost and cannot store again are only drained, not repaired.
+"""With --garbage, the copies on a drive that corrupts every transfer are only drained.
 
 Usage: lost_copies_on_flagged_disk_are_not_repaired.py [--rack] [--two] [--garbage] [--control]
 A drive (two with --two) gets bad sectors and fails its writes, or, with --garbage, corrupts every
