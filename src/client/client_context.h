@@ -30,7 +30,7 @@ struct ClientContext {
   RpcClientPool connections;
   ControllerClient controllers;
   ReportProgress reports{controllers};
-  /// By controller. An element is empty until that controller has answered a report.
+  /// By controller.
   SenderHosts hosts = SenderHosts(controllers.get_connections().size());
   DiskDirectory directory;
   ReplicaSelector selector;

@@ -36,7 +36,8 @@ struct OpenedVolume {
 struct VolumeClient::State {
   State(Network& network, const VolumeClientOptions& options,
         std::shared_ptr<ClusterBinding> shared_binding)
-      : context(network, options),
+      : network(network),
+        context(network, options),
         binding(std::move(shared_binding)),
         certificates(network.get_client_registry()) {}
 
@@ -103,14 +104,21 @@ struct VolumeClient::State {
 
   /// Tells one controller that the owners are reachable, and learns of fences and deletions.
   Task<void> report_sessions(RpcClient& controller, size_t controller_index) {
+    SenderHost& sender = context.hosts[controller_index];
     while (true) {
+      if (sender.controller.empty()) {
+        sender.source_host = co_await network.find_source_host(controller.get_address());
+      }
       const uint64_t change_count = context.reports.get_change_count();
       const ReportSessionsRequest request{instance, list_sessions(), context.is_polled,
                                           context.hosts, get_revocation_digest()};
       const TimePoint next_time = get_now() + kSessionReportInterval;
       const auto response = co_await controller.call(request);
-      if (response) revoke_serials(response->revoked_serials);
-      if (response) context.hosts[controller_index] = response->sender_host;
+      if (response) {
+        revoke_serials(response->revoked_serials);
+        sender.controller = response->controller_name;
+        sender.host = response->sender_host;
+      }
       if (response && response->statuses.size() == request.sessions.size()) {
         for (size_t index = 0; index < request.sessions.size(); ++index) {
           apply_status(request.sessions[index].volume, response->statuses[index], *response);
@@ -185,6 +193,7 @@ struct VolumeClient::State {
     }
   }
 
+  Network& network;
   ClientContext context;
   std::shared_ptr<ClusterBinding> binding;
   CertificateRegistry* certificates;

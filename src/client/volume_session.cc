@@ -308,8 +308,8 @@ void VolumeSession::observe_generation(Generation generation) {
 }
 
 void VolumeSession::observe_owner(const std::string& owner) {
-  const auto is_own_host = [&](const std::string& host) {
-    return host == std::string_view(owner).substr(owner.rfind('@') + 1);
+  const auto is_own_host = [&](const SenderHost& sender) {
+    return sender.host == std::string_view(owner).substr(owner.rfind('@') + 1);
   };
   if (!owner.empty() && (owner == client_name_ || client_name_.empty() ||
                          std::ranges::any_of(context_.hosts, is_own_host))) {

@@ -77,6 +77,7 @@ Task<void> run_and_complete(Executor& executor, ResultTask<void> request, Comple
   const Result<void> result = to_public_result(co_await ResultTask<void>(std::move(request)));
   executor.count_completion();
   if (completion) completion(result);
+  executor.leave_loop_if_forked();
 }
 
 void submit_request(Executor& executor, ResultTask<void> request, Completion completion) {
@@ -207,9 +208,11 @@ struct Volume::State {
         size(volume->handle->get_size()),
         is_shared(volume->handle->is_shared()) {}
   ~State() {
+    // Another host can write as soon as this returns. It is refused within a completion.
+    if (executor->check_process() && volume.use_count() == 1) {
+      std::ignore = executor->run_task(close_volume(*volume->handle));
+    }
     if (executor->check_process()) {
-      // Another host can write as soon as this returns. It is refused within a completion.
-      if (volume.use_count() == 1) std::ignore = executor->run_task(close_volume(*volume->handle));
       executor->submit_task_in_order(release_volume(std::move(volume)));
     } else {
       // The volume belongs to the parent process, so this reference is never dropped.

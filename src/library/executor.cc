@@ -1,5 +1,8 @@
 #include "library/executor.h"
 
+#include <sys/syscall.h>
+#include <unistd.h>
+
 #include "base/log.h"
 #include "base/signal_blocker.h"
 #include "library/process_hooks.h"
@@ -43,6 +46,8 @@ evac::Result<std::shared_ptr<Executor>> Executor::create_shared(
   try {
     return std::shared_ptr<Executor>(new Executor(options, security, is_polled),
                                      [](Executor* executor) {
+                                       if (executor->check_process()) executor->shut_down();
+                                       // A completion can have forked meanwhile.
                                        if (executor->check_process()) delete executor;
                                      });
   } catch (const std::system_error& error) {
@@ -78,11 +83,27 @@ Executor::Executor(const evac::VolumeClientOptions& options,
   }
 }
 
-Executor::~Executor() {
+evac::Result<void> Executor::run_polled(const auto& function) {
+  std::jmp_buf return_point;
+  std::jmp_buf* const outer_point = std::exchange(return_point_, &return_point);
+  const evac::ScopeExit restore_point([&] { return_point_ = outer_point; });
+  if (setjmp(return_point) != 0) return check_process();
+  function();
+  return {};
+}
+
+void Executor::leave_loop_if_forked() {
+  if (fork_count_ == get_fork_count()) return;
+  // Nothing is unwound, because the loop's objects share their epoll instance with the parent.
+  if (polled_loop_) std::longjmp(*return_point_, 1);
+  ::syscall(SYS_exit, 0);
+}
+
+void Executor::shut_down() {
   EVAC_CHECK(check_may_block().has_value());
   if (polled_loop_) {
     const PollingScope scope(*polled_loop_, is_polling_);
-    polled_loop_->run(close_client());
+    std::ignore = run_polled([&] { polled_loop_->run(close_client()); });
     return;
   }
   std::promise<void> closed;
@@ -103,7 +124,7 @@ void Executor::submit_task(Task<void> task) {
 void Executor::submit_task_in_order(Task<void> task) {
   if (polled_loop_) {
     const Runtime::Activation activation(*polled_loop_);
-    tasks_.spawn(std::move(task));
+    std::ignore = run_polled([&] { tasks_.spawn(std::move(task)); });
   } else {
     thread_->post([this, task = std::move(task)]() mutable { tasks_.spawn(std::move(task)); });
   }
@@ -120,9 +141,9 @@ evac::Result<size_t> Executor::poll(Duration timeout) {
   Duration remaining = timeout = std::max(timeout, 0ns);
   // Sends the submitted requests before any response is read. The servers then work while this
   // thread reads, and the requests carry TCP acknowledgements that would be packets of their own.
-  polled_loop_->run_round();
+  EVAC_TRY(run_polled([&] { polled_loop_->run_round(); }));
   do {
-    polled_loop_->run_once(completion_count_ == 0 ? remaining : 0ns);
+    EVAC_TRY(run_polled([&] { polled_loop_->run_once(completion_count_ == 0 ? remaining : 0ns); }));
     remaining = timeout - (evac::get_now() - start_time);
   } while (completion_count_ == 0 && remaining > 0ns);
   return completion_count_;
@@ -132,8 +153,7 @@ evac::Result<void> Executor::run_to_completion(Task<void> task) {
   EVAC_TRY(check_may_block());
   if (polled_loop_) {
     const PollingScope scope(*polled_loop_, is_polling_);
-    polled_loop_->run(std::move(task));
-    return {};
+    return run_polled([&] { polled_loop_->run(std::move(task)); });
   }
   std::promise<void> completed;
   const std::future<void> is_completed = completed.get_future();

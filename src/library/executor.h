@@ -1,5 +1,6 @@
 #pragma once
 
+#include <csetjmp>
 #include <memory>
 #include <optional>
 
@@ -41,13 +42,20 @@ class Executor {
 
   /// Only for use within tasks; ends the current `poll`.
   void count_completion() { ++completion_count_; }
+  /// Call after each completion. If that has forked and this is the child, it does not return: the
+  /// call that runs a polled loop fails, and a client's thread ends.
+  void leave_loop_if_forked();
   evac::Result<size_t> poll(evac::Duration timeout);
 
  private:
   Executor(const evac::VolumeClientOptions& options, const evac::TransportSecurity& security,
            bool is_polled);
-  ~Executor();
+  ~Executor() = default;
 
+  /// Waits for all tasks, and ends the thread.
+  void shut_down();
+  /// Calls `function`, which runs tasks of the polled loop. Fails after `leave_loop_if_forked`.
+  evac::Result<void> run_polled(const auto& function);
   evac::Result<void> run_to_completion(evac::Task<void> task);
   /// Fails within a completion, where waiting for the loop would never end.
   evac::Result<void> check_may_block() const;
@@ -59,11 +67,13 @@ class Executor {
   std::optional<evac::EventLoop> polled_loop_;
   std::optional<evac::EventLoopThread> thread_;
   bool is_polling_ = false;
+  /// That of the innermost `run_polled`.
+  std::jmp_buf* return_point_ = nullptr;
   size_t completion_count_ = 0;
   evac::ClusterNetwork network_;
   std::optional<evac::VolumeClient> client_;
   evac::TaskScope tasks_;
-  /// Holds the task of the destructor, which waits until `tasks_` is empty.
+  /// Holds the task of `shut_down`, which waits until `tasks_` is empty.
   evac::TaskScope shutdown_tasks_;
 };
 

@@ -145,6 +145,22 @@ struct VolumeOrigin {
   uint32_t access_digest = 0;
 };
 
+/// The name under which one controller sees a client.
+struct ClientAlias {
+  auto operator<=>(const ClientAlias&) const = default;
+
+  /// The client has derived `name` from its route to a controller that has not answered it.
+  bool is_predicted() const { return controller.empty(); }
+
+  std::string controller;
+  std::string name;
+};
+
+struct OwnerAliases {
+  std::string owner;
+  std::vector<ClientAlias> aliases;
+};
+
 struct VolumeRecord {
   static constexpr size_t kPositionalFieldCount = 7;
 
@@ -190,6 +206,8 @@ struct VolumeRecord {
   VolumeOrigin origin;
   /// The value of `generation` when the latest owner followed another owner, or none.
   Generation preceding_generation = Generation::none;
+  /// Of the latest owner and the fenced ones, if they have several names; see map/owner_aliases.h.
+  std::vector<OwnerAliases> owner_aliases;
   UnknownFields unknown_fields;
 };
 

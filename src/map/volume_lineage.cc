@@ -45,6 +45,11 @@ void merge_missed_change(VolumeRecord& volume, const VolumeRecord& copy, Revisio
   for (const std::string& owner : copy.fenced_owners) {
     if (std::ranges::count(volume.fenced_owners, owner) == 0) volume.fenced_owners.push_back(owner);
   }
+  for (const OwnerAliases& entry : copy.owner_aliases) {
+    if (std::ranges::count(volume.owner_aliases, entry.owner, &OwnerAliases::owner) == 0) {
+      volume.owner_aliases.push_back(entry);
+    }
+  }
   if (!volume.holds_name() || std::ranges::count(volume.fenced_owners, volume.owner) > 0) {
     volume.owner.clear();
   }

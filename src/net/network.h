@@ -64,6 +64,8 @@ class Network {
   /// Has no timeout of its own.
   virtual Task<Result<std::unique_ptr<Stream>>> connect(std::string address) = 0;
   virtual Result<std::unique_ptr<Listener>> listen(const std::string& address) = 0;
+  /// The numeric address from which `connect` would reach `address`; empty if it is unknown.
+  virtual Task<std::string> find_source_host(std::string /*address*/) { co_return ""; }
   /// Where a client records the revocations that it learns. Null if it need not learn any.
   virtual CertificateRegistry* get_client_registry() const { return nullptr; }
 };

@@ -1,5 +1,6 @@
 #include "protocol/cluster_network.h"
 
+#include "net/source_host.h"
 #include "protocol/access.h"
 
 namespace evac {
@@ -12,6 +13,10 @@ Task<Result<std::unique_ptr<Stream>>> ClusterNetwork::connect(std::string addres
 
 Result<std::unique_ptr<Listener>> ClusterNetwork::listen(const std::string& address) {
   return tls_ ? TlsNetwork(tcp_, *tls_).listen(address) : tcp_.listen(address);
+}
+
+Task<std::string> ClusterNetwork::find_source_host(std::string address) {
+  return look_up_source_host(std::move(address));
 }
 
 CertificateRegistry* ClusterNetwork::get_client_registry() const {

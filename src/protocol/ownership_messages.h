@@ -20,9 +20,17 @@ struct ClientIdentity {
   std::string host;
 };
 
-/// The addresses under which the controllers see a sender, which differ on a host with several
-/// interfaces.
-using SenderHosts = std::vector<std::string>;
+/// A sender's address on its route to one controller.
+struct SenderHost {
+  /// The controller's name, and the address that it sees. Empty until it has answered.
+  std::string controller;
+  std::string host;
+  /// The address before any translation. Empty if it is unknown.
+  std::string source_host;
+};
+
+/// They differ on a host with several interfaces.
+using SenderHosts = std::vector<SenderHost>;
 
 /// Takes the ownership of an ordinary volume. A refusal is ErrorCode::fenced.
 struct AttachVolumeRequest {
@@ -143,6 +151,7 @@ struct ReportSessionsRequest {
     std::string sender_host;
     /// All revoked serial numbers, unless they have `revocation_digest`.
     std::vector<std::string> revoked_serials;
+    std::string controller_name;
   };
 
   Uuid instance;

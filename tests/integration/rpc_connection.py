@@ -74,6 +74,7 @@ class RpcConnection:
             connection = context.wrap_socket(connection)
         with connection:
             self._stream = connection.makefile("rwb")
+        self.last_body = b""
 
     def send_header(self, method: int, body_size: int, body_checksum: int) -> None:
         self._send_bytes(encode_header(method, body_size, body_checksum))
@@ -99,6 +100,7 @@ class RpcConnection:
             _, _, kind, _, _, body_size, payload_size, _ = struct.unpack_from(HEADER_FORMAT, header)
             body = self._stream.read(body_size + payload_size)
             if kind != KEEPALIVE_KIND:
+                self.last_body = body
                 return body[0] if kind == ERROR_KIND else SUCCESS
 
     def call(self, method: int, *fields: int | str | bytes) -> int:

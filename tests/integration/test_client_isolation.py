@@ -77,3 +77,17 @@ def test_client_can_offer_only_the_entry_of_another_member(cluster, credentials)
     wait_until(lambda: offer_entry(first, 1, 0, epoch=2) == SUCCESS, "a newer entry at disk 1")
     assert offer_entry(client, 2, 0, epoch=3) == RETRY
     wait_until(lambda: offer_entry(client, 2, 0, epoch=2) == SUCCESS, "a confirmed offer")
+
+
+def test_usage_of_a_trashed_namesake_is_not_listed(cluster, credentials):
+    cluster.run("volume", "delete", "scans", "--force")
+    cluster.create_volume("scans", "1MiB")
+    connection = connect_rpc(cluster, "controller-0", credentials)
+
+    def fetch_prefix():
+        """Returns the row count and the first row's volume id."""
+        if connection.call(METHODS["list_volume_usage"]) != SUCCESS:
+            return b""
+        return connection.last_body[:2]
+
+    wait_until(lambda: fetch_prefix() == bytes([1, VOLUME_ID + 1]), "only the new volume")

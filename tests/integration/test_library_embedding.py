@@ -56,6 +56,33 @@ assert write_sector() == 0
 """)
 
 
+def test_child_that_returns_from_a_completion_runs_no_request_of_the_parent(module_cluster, flags):
+    run_script(module_cluster.directory, flags, """
+import time
+# The child of a thread must not wait for the interpreter lock.
+sys.setswitchinterval(1000)
+name, buffer, child_pids = b"completion-" + sys.argv[3].encode(), ctypes.c_buffer(512), []
+assert (open_client(), create_volume(name), open_volume(name)) == (0, 0, 0)
+@ctypes.CFUNCTYPE(None, ctypes.c_void_p, ctypes.c_int, ctypes.c_char_p)
+def complete_read(context, status, message):
+    if child_pids == [0]:
+        os._exit(1)
+    child_pids.append(-1 if child_pids else ctypes.PyDLL(None).fork())
+for _ in range(2):
+    library.evac_submit_read(volume, ctypes.c_uint64(0), buffer, ctypes.c_size_t(512),
+                             complete_read, None)
+while len(child_pids) < 2:
+    if sys.argv[3] == "0":
+        time.sleep(0.01)
+        continue
+    status = library.evac_poll(client, ctypes.c_uint64(10**7), ctypes.byref(ctypes.c_size_t()))
+    if child_pids == [0]:
+        os._exit(0 if status != 0 and b"fork" in library.evac_get_error_message() else 2)
+assert os.wait()[1] == 0
+assert library.evac_read(volume, ctypes.c_uint64(0), buffer, ctypes.c_size_t(512)) == 0
+""")
+
+
 def test_signal_stays_pending_for_the_application(module_cluster, flags):
     run_script(module_cluster.directory, flags, """
 assert open_client() == 0

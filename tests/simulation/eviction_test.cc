@@ -17,9 +17,15 @@ class TwoAddressNetwork final : public Network {
   Task<Result<std::unique_ptr<Stream>>> connect(std::string address) override {
     return (address == second_route_ ? *second_ : first_).connect(address);
   }
+  Task<std::string> find_source_host(std::string address) override {
+    co_return address == second_route_ ? second_source_host : first_source_host;
+  }
   Result<std::unique_ptr<Listener>> listen(const std::string& address) override {
     return first_.listen(address);
   }
+
+  std::string first_source_host;
+  std::string second_source_host;
 
  private:
   Network& first_;
@@ -85,6 +91,88 @@ TEST_F(EvictionTest, HostWithTwoAddressesIsOneOwner) {
     co_await fence_volume(client);
     for (int count = 0; count < 20; ++count) EXPECT_FALSE(co_await write_and_crash());
     co_return {};
+  });
+}
+
+class HostAddressTest : public ScriptedGatewaysTest {
+ protected:
+  /// A host's addresses toward controller 0 and the others, and before their translation.
+  struct Host {
+    std::string first;
+    std::string others;
+    std::string first_source = first;
+    std::string others_source = others;
+  };
+
+  /// Writes from a new process of `host`, while only the controllers at `indexes` run.
+  Task<Result<void>> write_from_host(Host host, std::vector<size_t> indexes) {
+    stop_controllers();
+    for (const size_t index : indexes) cluster.get_controllers()[index].start_process();
+    const ScopeExit restart([&] {
+      for (const size_t index : indexes) {
+        cluster.get_controllers()[index].stop_process(StopKind::kill);
+      }
+      start_controllers();
+    });
+    const std::unique_ptr<Network> others = fabric.create_network(host.others);
+    TwoAddressNetwork network(*others, fabric.create_network(host.first),
+                              cluster.get_controller_addresses()[0]);
+    network.first_source_host = host.others_source;
+    network.second_source_host = host.first_source;
+    VolumeClient program(network, {.controllers = cluster.get_controller_addresses()});
+    const Connection volume = EVAC_CO_TRY(co_await program.open_volume("volume"));
+    co_return co_await volume->write(0, make_block(1));
+  }
+
+  Task<void> expect_refusal(Host host, std::vector<size_t> indexes, std::string cause) {
+    const Result<void> result = co_await write_from_host(host, indexes);
+    EXPECT_THAT(result ? "" : result.error().message, HasSubstr(cause));
+  }
+};
+
+TEST_F(HostAddressTest, OwnerIsRecognizedByControllersThatWereDownWhenItTookTheVolume) {
+  run_gateways([&](VolumeClient& client, VolumeClient&) -> Task<Result<void>> {
+    const Host host{"first", "second"};
+    EVAC_CO_TRY(co_await write_from_host(host, {0}));
+    EVAC_CO_TRY(co_await write_from_host(host, {1}));
+    EXPECT_EQ(get_record().owner, "first");
+    co_await fence_volume(client);
+    co_await expect_refusal(host, {1}, "first is fenced");
+    co_await expect_refusal({"first", "second", "", "second"}, {1}, "first is fenced");
+    co_return co_await write_from_host({"third", "fourth"}, {1});
+  });
+}
+
+TEST_F(HostAddressTest, OwnerWithTranslatedAddressesIsRecognizedWhileAControllerIsDown) {
+  run_gateways([&](VolumeClient& client, VolumeClient&) -> Task<Result<void>> {
+    const Host host{"first", "second", "private", "private"};
+    EVAC_CO_TRY(co_await write_from_host(host, {0}));
+    EVAC_CO_TRY(co_await write_from_host(host, {0, 1}));
+    EVAC_CO_TRY(co_await write_from_host(host, {1}));
+    co_await fence_volume(client);
+    co_await expect_refusal(host, {1}, "first is fenced");
+    co_return {};
+  });
+}
+
+TEST_F(HostAddressTest, FenceOfAGatewaysClientCoversItsOtherAddress) {
+  run_gateways([&](VolumeClient& gateway, VolumeClient&) -> Task<Result<void>> {
+    const Connection connection = co_await connect(gateway, "first");
+    EVAC_CO_TRY(co_await connection->write(0, make_block(1)));
+    co_await fence_volume(gateway);
+    co_await expect_refusal({"first", "second"}, {1}, "first is fenced");
+    co_return {};
+  });
+}
+
+TEST_F(HostAddressTest, HostsWithOnePrivateAddressAreTwoOwners) {
+  run_gateways([&](VolumeClient& client, VolumeClient&) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await write_from_host({"private", "a"}, {0}));
+    co_await expect_refusal({"private", "b"}, {1}, "owned by private");
+    co_await expect_refusal({"b", "b", "private", "private"}, {1}, "owned by private");
+    co_await expect_refusal({"b", "a"}, {1}, "owned by private");
+    co_await fence_volume(client);
+    co_return co_await write_from_host({"private", "b"}, {1});
   });
 }
 

@@ -1,6 +1,7 @@
 #include "controller/services/ownership_service.h"
 
 #include "controller/map/volume_update.h"
+#include "map/owner_aliases.h"
 #include "map/volume_layout.h"
 #include "protocol/access.h"
 #include "protocol/heartbeat_timing.h"
@@ -164,6 +165,7 @@ Task<Result<AttachVolumeRequest::Response>> OwnershipService::attach_volume(
       response.unconfirmed_generation = volume.generation;
       return {};
     }
+    record_owner_aliases(volume, sessions_.list_aliases(*peer, request.client, request.hosts));
     if (!previous.has_owner() && previous.former_owner != client) {
       transaction.changes.push_back(encode_event(
           "owned", DiskId::none, fmt::format("{} took volume '{}'", client, volume.name)));
@@ -285,6 +287,7 @@ Task<Result<ReportSessionsRequest::Response>> OwnershipService::report_sessions(
                                            state.is_upgraded(),
                                            state.uses_format_3(),
                                            sessions_.resolve_sender_host(*peer)};
+  response.controller_name = sessions_.get_controller_name();
   for (const SessionReport& session : request.sessions) {
     const VolumeRecord* volume = state.find_volume(session.volume);
     response.statuses.push_back(

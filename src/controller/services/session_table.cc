@@ -2,14 +2,15 @@
 
 #include <ranges>
 
+#include "map/owner_aliases.h"
 #include "net/socket_owner.h"
 #include "protocol/access.h"
 
 namespace evac {
 namespace {
 
-/// Bounds the work for one session of a report.
-constexpr size_t kMaximumSenderHosts = 16;
+/// Bounds what a sender can add to a volume's record.
+constexpr size_t kMaximumHostLength = 300;
 
 constexpr std::string_view kLocalHostPrefix = "localhost.";
 
@@ -36,7 +37,7 @@ std::string resolve_client_name(const RpcPeer& peer, const ClientIdentity& clien
   return format_client_name(peer, peer.host, client);
 }
 
-SessionTable::SessionTable(const ControllerOptions& options) {
+SessionTable::SessionTable(const ControllerOptions& options) : controller_name_(options.name) {
   if (!is_loopback_address(options.listen_address)) {
     local_host_ = fmt::format("{}{}", kLocalHostPrefix, options.name);
   }
@@ -47,21 +48,60 @@ std::string SessionTable::resolve_sender_host(const RpcPeer& peer) const {
                                                                              : peer.host;
 }
 
+std::vector<ClientAlias> SessionTable::list_aliases(const RpcPeer& peer,
+                                                    const ClientIdentity& client,
+                                                    const SenderHosts& hosts) const {
+  std::vector<ClientAlias> aliases;
+  const auto add_alias = [&](const std::string& controller, const std::string& host) {
+    if (host.empty() || std::max(controller.size(), host.size()) > kMaximumHostLength) return;
+    ClientAlias alias{controller, format_client_name(peer, host, client)};
+    if (std::ranges::count(aliases, alias) == 0) aliases.push_back(std::move(alias));
+  };
+  add_alias(controller_name_, resolve_sender_host(peer));
+  const auto senders = hosts | std::views::take(kMaximumAliasCount);
+  for (const SenderHost& sender : senders) {
+    const auto is_translated = [&](const SenderHost& other) {
+      return other.source_host == sender.source_host && !other.host.empty() &&
+             other.host != other.source_host;
+    };
+    if (!sender.controller.empty()) {
+      if (sender.controller != controller_name_) add_alias(sender.controller, sender.host);
+    } else if (!is_loopback_host(normalize_host(sender.source_host)) &&
+               std::ranges::none_of(senders, is_translated)) {
+      add_alias("", sender.source_host);
+    }
+  }
+  return aliases;
+}
+
 std::string SessionTable::resolve_owner_name(const VolumeRecord& volume, const RpcPeer& peer,
                                              const ClientIdentity& client,
                                              const SenderHosts& hosts) const {
-  std::vector<std::string> candidates = {resolve_sender_host(peer)};
-  for (const std::string& host : hosts | std::views::take(kMaximumSenderHosts)) {
-    if (!host.empty()) candidates.push_back(host);
-  }
-  const auto get_rank = [&](const std::string& host) {
-    const std::string name = format_client_name(peer, host, client);
-    return std::tuple(std::ranges::count(volume.fenced_owners, name),
-                      name == volume.owner || name == volume.former_owner,
-                      !host.starts_with(kLocalHostPrefix),
-                      std::count(candidates.begin() + 1, candidates.end(), host));
+  const std::vector<ClientAlias> aliases = list_aliases(peer, client, hosts);
+  const auto count_observers = [&](const std::string& name) {
+    return std::ranges::count_if(aliases, [&](const ClientAlias& alias) {
+      return alias.name == name && !alias.is_predicted();
+    });
   };
-  return format_client_name(peer, *std::ranges::max_element(candidates, {}, get_rank), client);
+  std::vector<std::string> names = {format_client_name(peer, resolve_sender_host(peer), client)};
+  for (const ClientAlias& alias : aliases) {
+    if (!alias.is_predicted()) names.push_back(alias.name);
+  }
+  const auto add_if_alias = [&](const std::string& owner) {
+    if (is_alias_of(volume, owner, aliases)) names.push_back(owner);
+  };
+  add_if_alias(volume.has_owner() ? volume.owner : volume.former_owner);
+  std::ranges::for_each(volume.fenced_owners, add_if_alias);
+  const auto get_rank = [&](const std::string& name) {
+    const bool is_fenced = std::ranges::count(volume.fenced_owners, name) > 0;
+    const bool is_owner = name == volume.owner || name == volume.former_owner;
+    const auto observer_count = count_observers(name);
+    const bool is_observed = observer_count > 0;
+    return std::tuple(is_observed && is_fenced, is_observed && is_owner, is_fenced, is_owner,
+                      !name.substr(name.rfind('@') + 1).starts_with(kLocalHostPrefix),
+                      observer_count);
+  };
+  return *std::ranges::max_element(names, {}, get_rank);
 }
 
 void SessionTable::advance_time(const MapState& state, Duration elapsed) {

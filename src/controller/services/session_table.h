@@ -22,8 +22,12 @@ class SessionTable {
   /// The address of `peer`. A loopback address identifies no host, so this controller's name
   /// replaces it, unless the controller listens only on loopback.
   std::string resolve_sender_host(const RpcPeer& peer) const;
-  /// Like resolve_client_name, but prefers the one of the peer's `hosts` that `volume` records as
-  /// fenced, or else as its owner or former owner, or else the address that most controllers see.
+  const std::string& get_controller_name() const { return controller_name_; }
+  /// The names of `client` at this controller, which is the first, and at the others.
+  std::vector<ClientAlias> list_aliases(const RpcPeer& peer, const ClientIdentity& client,
+                                        const SenderHosts& hosts) const;
+  /// Like resolve_client_name, but prefers the name under which `volume` records the client as
+  /// fenced, or else as its owner or former owner, or else the name that most controllers see.
   std::string resolve_owner_name(const VolumeRecord& volume, const RpcPeer& peer,
                                  const ClientIdentity& client, const SenderHosts& hosts) const;
 
@@ -72,6 +76,7 @@ class SessionTable {
   /// Makes `report` current, and ends the silence of the owners that it lists.
   void renew_report(const MapState& state, Report& report);
 
+  std::string controller_name_;
   /// Empty if the controller listens only on loopback.
   std::string local_host_;
   Duration time_{};

@@ -63,7 +63,9 @@ Task<Result<ListVolumeUsageRequest::Response>> VolumeUsageService::list_volume_u
   ListVolumeUsageRequest::Response rows;
   for (const auto& [id, usage] : *table) {
     const VolumeRecord* volume = controller_.get_map().find_volume(id);
-    if (volume != nullptr && check_volume_access(peer->identity, volume->name)) {
+    // A volume in the trash has no name, so no certificate refers to it.
+    if (volume != nullptr &&
+        check_volume_access(peer->identity, volume->holds_name() ? volume->name : "")) {
       rows.push_back({id, usage});
     }
   }

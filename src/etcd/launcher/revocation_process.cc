@@ -11,6 +11,7 @@
 #include "base/log.h"
 #include "config/text_file.h"
 #include "etcd/client/key_space.h"
+#include "etcd/launcher/listener_monitor.h"
 #include "map/map_keys.h"
 #include "net/tcp.h"
 #include "net/tls/revocation_list.h"
@@ -167,7 +168,12 @@ Result<void> start_revocation_process(const EtcdMemberOptions& options,
   TcpNetwork tcp;
   TlsNetwork tls(tcp, context, std::vector<std::string>{kEtcdRole});
   RevocationEnforcer enforcer(tls, options, serials);
-  EventLoop().run(enforcer.poll_members());
+  EventLoop loop;
+  TaskScope background;
+  background.spawn(enforcer.poll_members());
+  const std::string address = loop.run(wait_for_failed_listener(tls, options));
+  log_message(LogLevel::error, "ending etcd, which accepts no connection at address={}", address);
+  ::kill(parent, SIGKILL);
   std::_Exit(EXIT_FAILURE);
 }
 

@@ -10,7 +10,8 @@ std::filesystem::path get_revocation_list_path(const EtcdMemberOptions& options)
 
 /// Creates that file if it is missing, and forks a process that ends with this one. That process
 /// adds the map's revocations of controllers to the file, and then closes the connections that
-/// etcd has accepted. `options` are normalized and have TLS.
+/// etcd has accepted. It also kills a member whose listener has failed. `options` are normalized
+/// and have TLS.
 Result<void> start_revocation_process(const EtcdMemberOptions& options,
                                       const DataDirectory& directory);
 

@@ -13,6 +13,8 @@ namespace {
 constexpr Duration kPollInterval = 25ms;
 /// A leader without a quorum steps down within two election timeouts.
 constexpr Duration kLeaderExpiry = 2 * kElectionTimeout + 200ms;
+/// Each check of the peers' quorum is a commit.
+constexpr Duration kUnreachablePeerInterval = 100ms;
 constexpr Duration kFirstReportDelay = 3s;
 constexpr Duration kReportInterval = 30s;
 
@@ -65,6 +67,12 @@ class StartGuard {
   }
 
   std::string describe_wait() const {
+    if (do_peers_have_quorum_) {
+      return fmt::format(
+          "etcd is not started: the other members have a quorum, but must answer on their peer "
+          "ports before this member can rejoin. {}; {}",
+          describe_peer(evidence_.peers[0]), describe_peer(evidence_.peers[1]));
+    }
     return fmt::format(
         "etcd is not started: the other members have no quorum, and this member (term={} index={}) "
         "may have lost committed writes. {}; {}. Start the missing members. If one is lost for "
@@ -106,9 +114,15 @@ class StartGuard {
   Task<Result<EtcdStart>> rejoin_cluster() {
     for (uint64_t added_id = 0;; co_await sleep_for(kPollInterval)) {
       const Result<Membership::Status> status = co_await membership_.read_members();
+      do_peers_have_quorum_ = status.has_value();
       if (!status) continue;
       const std::optional<MemberEntry> own_entry = EVAC_CO_TRY(find_own_entry(status->members));
       if (own_entry) EVAC_CO_TRY(co_await check_predecessor_stopped(*own_entry));
+      // A member that cannot reach both peers could not start with an empty directory.
+      if (!evidence_.peers[0].running_view || !evidence_.peers[1].running_view) {
+        co_await sleep_for(kUnreachablePeerInterval);
+        continue;
+      }
       EVAC_CO_TRY(discard_data(status->cluster_id));
       if (own_entry && own_entry->id == added_id) {
         if (!is_known_to_peers(added_id)) continue;
@@ -180,6 +194,7 @@ class StartGuard {
   const DataDirectory& directory_;
   StartEvidence evidence_;
   Membership membership_;
+  bool do_peers_have_quorum_ = false;
 };
 
 }  // namespace

@@ -1,0 +1,13 @@
+#pragma once
+
+#include "etcd/launcher/etcd_member.h"
+#include "net/network.h"
+
+namespace evac {
+
+/// A TLS listener of etcd ends at its first error, such as EMFILE, while the open connections keep
+/// working. Completes when that has happened to this member and both other members answer, so that
+/// it can restart. Returns the listener's address. `options` are normalized.
+Task<std::string> wait_for_failed_listener(Network& network, const EtcdMemberOptions& options);
+
+}  // namespace evac
