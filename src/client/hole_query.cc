@@ -27,6 +27,7 @@ Task<Result<HoleMap>> attempt_hole_query(ReplicaRound& round, uint32_t first_ind
   holes.write_fence = entry.fence.version;
   for (const auto& [disk, table] : tables.get_tables()) {
     holes.is_fenced |= table.response.is_fenced;
+    holes.is_index_filling |= table.response.is_index_filling;
     if (table.response.has_write_below_fence) holes.write_fence = {};
   }
   for (const uint32_t index : tables.get_written_indices()) {

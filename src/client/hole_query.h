@@ -21,6 +21,8 @@ struct HoleMap {
   std::vector<std::optional<Version>> saved_versions;
   /// No replica that answered can still store a client's write up to this version.
   Version write_fence;
+  /// StoreUsage::is_index_filling of any replica that answered.
+  bool is_index_filling = false;
 };
 
 /// One attempt, at one epoch, to find the holes among `count` blocks from `first_index`.

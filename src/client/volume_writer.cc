@@ -25,6 +25,21 @@ constexpr Duration kDiscardTimeout = 5s;
 constexpr Duration kCompletionTimeout = 5s;
 constexpr Duration kCompletionPollInterval = 50ms;
 
+/// How long a trim waits for the replacement of a silent member before it writes the holes.
+constexpr Duration kRepairTimeout = 30s;
+constexpr Duration kRepairPollInterval = 100ms;
+
+/// True if only a silent member keeps a trim from skipping many holes, whose records could fill an
+/// index. The controllers then replace that member without a grace period.
+bool awaits_repair(const HoleMap& holes) {
+  if (!holes.is_index_filling || holes.has_all_answers) return false;
+  size_t unsettled_count = 0;
+  for (size_t index = 0; index < holes.is_hole.size(); ++index) {
+    unsettled_count += holes.is_unwritten[index] && !holes.is_hole[index] ? 1 : 0;
+  }
+  return unsettled_count > kMaximumRangeBlocks;
+}
+
 bool covers_block(const VolumeWriter::Patch& patch) { return patch.length >= kBlockSize; }
 
 /// `data` is whole blocks, or empty for zeros.
@@ -55,7 +70,12 @@ Task<Result<std::vector<bool>>> VolumeWriter::find_zeroed_blocks(ExtentRange ran
     return failed_blocks_.contains(block_number) || queues_.contains(block_number);
   };
   for (uint32_t index = 0; index < count; ++index) is_zeroed[index] = !has_open_write(index);
-  const HoleMap holes = EVAC_CO_TRY(co_await settler_->find_holes(range));
+  HoleMap holes = EVAC_CO_TRY(co_await settler_->find_holes(range));
+  const TimePoint deadline = get_now() + std::min(blocks_.get_io_timeout(), kRepairTimeout);
+  while (awaits_repair(holes) && status_ && get_now() < deadline) {
+    co_await sleep_for(kRepairPollInterval);
+    holes = EVAC_CO_TRY(co_await settler_->find_holes(range));
+  }
   // The holes can hide an unacknowledged write of a later writer.
   if (holes.is_fenced || !status_) co_return std::vector<bool>(count);
   for (uint32_t index = 0; index < count; ++index) {

@@ -143,6 +143,8 @@ struct GetTableRequest {
     bool is_relocated = false;
     /// A synchronization at this epoch has obtained every version, some possibly as lost blocks.
     bool has_all_versions = false;
+    /// As in StoreUsage.
+    bool is_index_filling = false;
   };
 
   ReplicaHeader header;

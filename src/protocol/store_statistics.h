@@ -25,6 +25,8 @@ struct StoreUsage {
   std::array<uint64_t, 3> limit_bytes{};
   /// What the extents of reserved volumes have not written yet.
   uint64_t held_bytes = 0;
+  /// Trim records have brought the index to the size from which they are reclaimed urgently.
+  bool is_index_filling = false;
 };
 
 /// A disk is stalled once a device request has taken this long.

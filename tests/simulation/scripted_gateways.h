@@ -9,6 +9,7 @@ namespace evac::simulation {
 /// A ScriptedExtentTest in which hosts connect to the volume through two gateways.
 class ScriptedGatewaysTest : public ScriptedExtentTest {
  protected:
+  using ScriptedExtentTest::ScriptedExtentTest;
   using Connection = std::shared_ptr<Volume>;
 
   void run_gateways(const std::function<Task<Result<void>>(VolumeClient&, VolumeClient&)>& script) {

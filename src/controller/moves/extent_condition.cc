@@ -109,7 +109,13 @@ std::optional<MoveKind> find_repair_kind(const Fleet& fleet, const Settings& set
     });
   };
   if (has_substitute(&DiskRecord::is_lost)) return MoveKind::repair;
-  if (has_disk(is_unreliable) || has_only_suspects || has_substitute(&DiskRecord::is_flagged)) {
+  // While a member is absent, no floor rises, and trims cannot skip unsettled holes.
+  const bool is_index_filling = std::ranges::any_of(entry.get_members(), [&](DiskId id) {
+    const FleetDisk& disk = fleet.get_disk(id);
+    return !is_absent(disk) && disk.report.usage.is_index_filling;
+  });
+  if (is_index_filling || has_disk(is_unreliable) || has_only_suspects ||
+      has_substitute(&DiskRecord::is_flagged)) {
     return MoveKind::early_repair;
   }
   if (has_disk(is_flagged) && count_disks(fleet, entry.current, is_absent) == 1) {

@@ -25,7 +25,11 @@ class DiskStore final : public BlockStore {
 
   Uuid get_uuid() const override { return layout_.uuid; }
   MonitoredDevice& get_device() override { return *device_; }
-  StoreUsage get_usage() const override { return metadata_.get_space().get_usage(); }
+  StoreUsage get_usage() const override {
+    StoreUsage usage = metadata_.get_space().get_usage();
+    usage.is_index_filling = get_trim_pressure() == TrimPressure::index_space;
+    return usage;
+  }
   void set_latency_ratio(double latency_ratio) override {
     scheduler_.set_latency_ratio(latency_ratio);
   }

@@ -486,6 +486,7 @@ Task<Result<GetTableRequest::Response>> ReplicaService::get_table(const GetTable
   const Version fence = target.replica->entry.fence.version;
   response.has_write_below_fence = fence > response.summary.version_floor &&
                                    store.has_incomplete_write(request.header.extent, fence);
+  response.is_index_filling = store.get_trim_pressure() == TrimPressure::index_space;
   response.is_fenced = request.header.generation < shard_.view.get_generation(target.extent.volume);
   if (request.block_count > 0) {
     const uint32_t block_count = std::min(
