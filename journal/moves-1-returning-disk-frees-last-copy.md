@@ -19,7 +19,7 @@ without the fix.
 **Bugs of the first version.**
 
 - It trusted the members' tables. `spec/freeing.pml` showed that a survivor's table forgets a corrupt block at a restart, so
-  the holder freed the last copy. `ReturningDiskRestoresLostBlockBeforeItFreesItsCopy` now restarts the survivor.
+  the holder freed the last copy. Only the model shows that: in the scripted test, the peers read the block again first.
 - copies-1, found by an independent tester (a model) of this fix: a holder that became a target refused table requests, and waited for a
   read quorum. The repair needed its answer, so both waited for ever. It now answers with an empty table, and accepts the union
   rule. `ReturningDiskBecomesTargetOfSoleSurvivor` and `RepairEndsBesideTargetThatKeepsItsFormerCopy` fail without that.

@@ -15,7 +15,8 @@ served until every survivor has been copied.
 
 **Tests.** `SkippedHoleTest.SurvivorOfAnAcceptedLossDoesNotUndoAcknowledgedZeros`, and
 `MapRecoveryTest.AcceptedLossZeroesOnlyExtentsWithoutCopyInThatVolume`, which now expects a refusal before `disk fail`.
-Both fail without the fix.
+Both fail without the refusal. Neither fails without the transition, probably because the union rule now waits for an offline
+member of `current` too.
 
 **Cost.** The operator must start or fail the offline disks first. With survivors, the failed disks can be removed only
 after that move. No format changes.
