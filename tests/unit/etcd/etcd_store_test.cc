@@ -118,7 +118,8 @@ TEST_F(ThreadedEtcdStoreTest, WatchEndsWhenHistoryIsCompactedOrAhead) {
 }
 
 TEST_F(EtcdStoreTest, CompareAndSwapAndWatchContinueWhileEachMemberIsPausedOrKilled) {
-  Revision revision = put_value("counter", "0").value();
+  // Without a condition, a hedged duplicate could change the key after an increment.
+  Revision revision = commit({{{"counter", Revision::none}}, {{"counter", "0"}}}).value();
   WatchedMap watched(*store, revision);
   int counter = 0;
   const auto increment_counter = [&] {
