@@ -168,6 +168,7 @@ struct UnassignedExtent {
   std::optional<ExtentEntry> entry;
   /// Of the disk's copy of the volume's record.
   Revision volume_revision = Revision::none;
+  uint64_t volume_size_bytes = 0;
 };
 
 /// What a controller needs to recognize a lost or rolled-back map.

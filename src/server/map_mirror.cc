@@ -62,11 +62,12 @@ std::optional<StoredCopy> find_volume_copy(const BlockStore& store, VolumeId vol
   return find_record<StoredCopy>(store, make_copy_key(make_volume_key(volume)));
 }
 
-Uuid find_creation_id(const BlockStore& store, VolumeId volume) {
+/// Returns an empty record if the disk has none, or one of a creation that is not final.
+VolumeRecord find_created_volume(const BlockStore& store, VolumeId volume) {
   const auto copy = find_volume_copy(store, volume);
   if (!copy) return {};
   const Result<VolumeRecord> record = decode_record<VolumeRecord>(copy->value);
-  return record && record->state != VolumeState::creating ? record->creation_id : Uuid();
+  return record && record->state != VolumeState::creating ? *record : VolumeRecord();
 }
 
 /// A volume never shrinks, so a rebuild of the map has missed the growth that `stored` records.
@@ -93,7 +94,7 @@ void MapMirror::detect_conflict(const HeartbeatRequest::Response& update) {
     const Result<VolumeRecord> volume = decode_record<VolumeRecord>(copy.value);
     // A record that a rebuild has invented has no creation id.
     if (!volume || volume->creation_id == Uuid() || !has_volume(volume->id)) continue;
-    const Uuid creation_id = find_creation_id(store_, volume->id);
+    const Uuid creation_id = find_created_volume(store_, volume->id).creation_id;
     if (creation_id == Uuid() || creation_id == volume->creation_id) continue;
     has_conflict_ = true;
     log_message(LogLevel::error,
@@ -303,11 +304,13 @@ void MapMirror::extend_heartbeat(HeartbeatRequest& request) {
     if (next == unassigned_extents_.end()) next = unassigned_extents_.begin();
     const ExtentId extent = report_cursor_ = *next;
     const auto entry = find_record<ExtentEntry>(store_, make_entry_key(extent));
+    const VolumeRecord volume = find_created_volume(store_, extent.volume);
     report.unassigned_extents.push_back(
-        {extent, entry ? entry->epoch : Epoch::none, find_creation_id(store_, extent.volume),
+        {extent, entry ? entry->epoch : Epoch::none, volume.creation_id,
          store_.get_summary(extent).digest != 0 && (entry || !was_salvaged_),
          store_.is_salvaged() ? std::nullopt : entry,
-         find_volume_copy(store_, extent.volume).value_or(StoredCopy()).revision});
+         find_volume_copy(store_, extent.volume).value_or(StoredCopy()).revision,
+         volume.size_bytes});
   }
 }
 

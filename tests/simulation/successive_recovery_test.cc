@@ -159,7 +159,7 @@ TEST_P(SuccessiveRecoveryTest, ConfirmedExtentsHaveEveryAcknowledgedWrite) {
   run_operator([&] { return run_history(); });
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, SuccessiveRecoveryTest, testing::Range<uint64_t>(0, 50));
+INSTANTIATE_TEST_SUITE_P(Seeds, SuccessiveRecoveryTest, testing::Range<uint64_t>(0, 60));
 
 }  // namespace
 }  // namespace evac::simulation

@@ -37,7 +37,11 @@ bool is_accounted_for(const MapState& state, const UnassignedExtent& extent,
   if (const VolumeRecord* volume = state.find_volume(id)) {
     if (is_other_volume(*volume, extent)) return false;
     const ExtentEntry* entry = state.find_entry(extent.extent);
-    if (entry == nullptr) return volume->state == VolumeState::deleting || !extent.has_data;
+    if (entry == nullptr) {
+      // An empty extent keeps the record of a growth that a rebuild has missed on its disk.
+      return volume->state == VolumeState::deleting ||
+             (!extent.has_data && extent.volume_size_bytes <= volume->size_bytes);
+    }
     return entry->epoch > extent.epoch && (entry->is_unconfirmed || !extent.has_data ||
                                            has_moved(*entry, extent, is_disk_unreconciled));
   }
