@@ -2,6 +2,7 @@
 
 #include "base/checksum.h"
 #include "controller/recovery/extent_evidence.h"
+#include "protocol/loss_messages.h"
 #include "protocol/storage_messages.h"
 #include "simulation/map_recovery_fixture.h"
 #include "support/journal_damage.h"
@@ -382,6 +383,20 @@ TEST(ExtentEvidenceTest, MajorityKeepsItsCopiesAgainstAHigherEpochOfAnotherHisto
   }
   const ExtentEntry entry = evidence.resolve_entry({table, source_ids});
   EXPECT_THAT(entry.get_members(), testing::IsSupersetOf(source_ids));
+}
+
+TEST_F(IncompleteMapTest, RebuildKeepsALossThatWasAcceptedWithAnIntactMap) {
+  run_operator([&]() -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await create_volume(1));
+    stop_members({volume_id_, 0});
+    co_await sleep_for(kStartTime);
+    EVAC_CO_TRY(co_await change_disks(DiskAction::mark_failed, members_));
+    EVAC_CO_TRY(co_await call_controller(AcceptLossRequest{volume_id_, {0}}));
+    EVAC_CO_TRY(co_await expect_value("scans", 0, 1));
+    EVAC_CO_TRY(co_await rebuild_from(list_other_servers({})));
+    EVAC_CO_TRY(co_await wait_until_healthy());
+    co_return co_await expect_value("scans", 0, 1);
+  });
 }
 
 /// The parameter tells whether the map is lost again before the disks return.

@@ -6,6 +6,7 @@
 
 #include "controller/moves/placement.h"
 #include "controller/recovery/loss_event.h"
+#include "map/entry_lineage.h"
 
 namespace evac {
 namespace {
@@ -105,6 +106,7 @@ Task<Result<EmptyResponse>> LossService::accept_loss(const AcceptLossRequest& re
           ExtentPage page = *state.find_page(extent);
           page[index % kEntriesPerPage] =
               EVAC_TRY(replace_lost_members(controller_.fleet, state, *entry));
+          if (state.is_upgraded()) record_accepted_loss(page[index % kEntriesPerPage]);
           add_guarded_change(transaction, state, encode_record(make_page_key(extent), page));
           // A member that returns meanwhile cancels the loss, and a target must not be removed.
           for (const ExtentEntry& value : {*entry, page[index % kEntriesPerPage]}) {
