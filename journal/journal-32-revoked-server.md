@@ -26,6 +26,10 @@ each handshake and checks no signature, so a child of the launcher keeps the lis
 connection again, and cannot be asked to close one. The child therefore duplicates etcd's sockets with `pidfd_getfd`
 and shuts them down.
 
+A tester of this fix found two faults (edges-2, edges-4). Emptying a waiting member's directory removed the list, without which
+etcd refuses everybody, so the child now restores it. A killed child left etcd without later revocations, so etcd now ends with it.
+`test_etcd_neither_outlives_its_revocation_process_nor_lacks_its_list` shows both.
+
 **Rejected.** Restarting the members would stop the map until `force-start` whenever one is absent. A TLS proxy before
 etcd would put our code on the path of every map request.
 

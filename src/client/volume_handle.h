@@ -43,6 +43,15 @@ class VolumeHandle final : public Volume {
   }
   Task<Result<void>> write(uint64_t offset, Buffer data) override;
   Task<Result<void>> write_zeroes(uint64_t offset, uint64_t length) override;
+  /// A failure counts as that of the write which does not follow it.
+  Task<Result<void>> acquire_writer() override {
+    const TimePoint start_time = get_now();
+    const Result<void> result = co_await Volume::acquire_writer();
+    if (!result)
+      session_->get_latency_reporter().record_request(record_.id, RequestKind::write,
+                                                      get_now() - start_time, std::nullopt);
+    co_return result;
+  }
   Task<Result<std::vector<AllocationRange>>> get_allocation(uint64_t offset,
                                                             uint64_t length) override;
 

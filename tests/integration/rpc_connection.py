@@ -41,16 +41,16 @@ def encode_fields(*fields: int | str | bytes) -> bytes:
     return bytes(body)
 
 
-def encode_header(method: int, body_size: int, body_checksum: int) -> bytes:
+def encode_header(method: int, body_size: int, body_checksum: int, payload_size: int = 0) -> bytes:
     header = struct.pack(
-        HEADER_FORMAT, b"EVAC", 3, REQUEST_KIND, method, 1, body_size, 0, body_checksum
+        HEADER_FORMAT, b"EVAC", 3, REQUEST_KIND, method, 1, body_size, payload_size, body_checksum
     )
     return header + struct.pack("<I", compute_crc32c(header))
 
 
-def encode_request(method: int, *fields: int | str | bytes) -> bytes:
+def encode_request(method: int, *fields: int | str | bytes, payload: bytes = b"") -> bytes:
     body = encode_fields(*fields)
-    return encode_header(method, len(body), compute_crc32c(body)) + body
+    return encode_header(method, len(body), compute_crc32c(body), len(payload)) + body + payload
 
 
 def create_tls_context(authority_directory: Path, identity: Path | None) -> ssl.SSLContext:
@@ -103,6 +103,6 @@ class RpcConnection:
                 self.last_body = body
                 return body[0] if kind == ERROR_KIND else SUCCESS
 
-    def call(self, method: int, *fields: int | str | bytes) -> int:
-        self.send_request(method, *fields)
+    def call(self, method: int, *fields: int | str | bytes, payload: bytes = b"") -> int:
+        self._send_bytes(encode_request(method, *fields, payload=payload))
         return self.receive_status()

@@ -1,7 +1,9 @@
 """The stolen credentials of a revoked storage server or controller."""
 
 import http.client
+import os
 import shutil
+import signal
 import socketserver
 import ssl
 import threading
@@ -9,6 +11,7 @@ import threading
 import pytest
 
 from harness.polling import wait_until
+from harness.process_table import list_process_tree
 from rpc_connection import SOCKET_TIMEOUT, split_address
 
 
@@ -93,6 +96,17 @@ def test_etcd_refuses_revoked_controller(cluster):
     cluster.start_process("etcd-0")
     wait_until(lambda: can_read_map(cluster, "etcd-0", "controller-1"), "the emptied member")
     assert not can_read_map(cluster, "etcd-0", "controller-0")
+
+
+def test_etcd_neither_outlives_its_revocation_process_nor_lacks_its_list(cluster):
+    next(cluster.directory.glob("**/etcd-1/**/revoked.crl")).unlink()
+    wait_until(lambda: can_read_map(cluster, "etcd-1", "controller-1"), "the new list")
+    pid = cluster.get_process("etcd-0")["pid"]
+    (child_pid,) = set(list_process_tree(pid)) - {pid}
+    cluster.stopped_names.add("etcd-0")
+    os.kill(child_pid, signal.SIGKILL)
+    wait_until(lambda: cluster.get_process("etcd-0")["pid"] is None, "the end of etcd-0")
+    cluster.start_process("etcd-0")
 
 
 def test_etcd_refuses_only_superseded_certificate_of_controller(cluster):

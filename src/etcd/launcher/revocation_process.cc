@@ -1,5 +1,6 @@
 #include "etcd/launcher/revocation_process.h"
 
+#include <fcntl.h>
 #include <netinet/in.h>
 #include <sys/prctl.h>
 #include <sys/socket.h>
@@ -33,11 +34,16 @@ Result<void> store_list(const EtcdMemberOptions& options, const Serials& serials
                          EVAC_TRY(encode_revocation_list(serials, *options.tls)));
 }
 
+/// Without the file, etcd refuses every connection.
+Result<void> store_missing_list(const EtcdMemberOptions& options, const Serials& serials) {
+  std::error_code error;
+  if (std::filesystem::exists(get_revocation_list_path(options), error) || error) return {};
+  return store_list(options, serials);
+}
+
 Result<Serials> load_list(const EtcdMemberOptions& options) {
   const std::filesystem::path path = get_revocation_list_path(options);
-  if (std::error_code error; !std::filesystem::exists(path, error) && !error) {
-    EVAC_TRY(store_list(options, {}));
-  }
+  EVAC_TRY(store_missing_list(options, {}));
   Result<Serials> serials =
       decode_revocation_list(EVAC_TRY(read_text_file(path, kMaximumListSize)));
   if (serials) return serials;
@@ -98,6 +104,16 @@ Result<void> close_accepted_connections(const EtcdMemberOptions& options) {
   return make_system_error(ErrorCode::io_error, "cannot list etcd's descriptors", error.value());
 }
 
+/// Returns the write end of a pipe whose closing kills this process, also after it has become etcd.
+Result<FileDescriptor> create_termination_pipe() {
+  std::array<int, 2> ends{};
+  if (::pipe(ends.data()) != 0 || ::fcntl(ends[0], F_SETOWN, ::getpid()) != 0 ||
+      ::fcntl(ends[0], F_SETSIG, SIGKILL) != 0 || ::fcntl(ends[0], F_SETFL, O_ASYNC) != 0) {
+    return make_system_error(ErrorCode::io_error, "cannot create a pipe", errno);
+  }
+  return FileDescriptor(ends[1]);
+}
+
 class RevocationEnforcer {
  public:
   RevocationEnforcer(Network& network, const EtcdMemberOptions& options, Serials serials)
@@ -109,7 +125,9 @@ class RevocationEnforcer {
     for (const EtcdMemberAddresses& member : options_.members) {
       pollers.spawn(poll_member(member.client_address));
     }
-    co_await Signal().wait();
+    // An operator can empty the data directory while the launcher waits. A failure is retried.
+    for (;; co_await sleep_for(kRevocationPollInterval))
+      std::ignore = store_missing_list(options_, stored_);
   }
 
  private:
@@ -154,6 +172,7 @@ Result<void> start_revocation_process(const EtcdMemberOptions& options,
                                       const DataDirectory& directory) {
   const Serials serials = EVAC_TRY(load_list(options));
   const TlsContext context = EVAC_TRY(TlsContext::load_files(*options.tls));
+  const FileDescriptor termination_pipe = EVAC_TRY(create_termination_pipe());
   const pid_t parent = ::getpid();
   const pid_t child = ::fork();
   if (child < 0) return make_system_error(ErrorCode::io_error, "cannot fork", errno);
@@ -162,6 +181,9 @@ Result<void> start_revocation_process(const EtcdMemberOptions& options,
     ::prctl(PR_SET_PTRACER, child);
     return {};
   }
+  // A signal to the whole service must let etcd stop in order.
+  for (const int signal_number : {SIGINT, SIGTERM})
+    std::ignore = std::signal(signal_number, SIG_IGN);
   ::prctl(PR_SET_PDEATHSIG, SIGKILL);
   if (::getppid() != parent) std::_Exit(EXIT_SUCCESS);
   ::close(directory.get_lock_descriptor());
@@ -173,7 +195,6 @@ Result<void> start_revocation_process(const EtcdMemberOptions& options,
   background.spawn(enforcer.poll_members());
   const std::string address = loop.run(wait_for_failed_listener(tls, options));
   log_message(LogLevel::error, "ending etcd, which accepts no connection at address={}", address);
-  ::kill(parent, SIGKILL);
   std::_Exit(EXIT_FAILURE);
 }
 
