@@ -113,6 +113,7 @@ Task<Result<std::vector<Buffer>>> VolumeHandle::read_runs(uint64_t offset, size_
           blocks =
               EVAC_CO_TRY(co_await settler->read(get_first_block(run), range, run_destination));
         }
+        if (connection_ && !connection_->writer) session_->log_reads(get_first_block(run), blocks);
         for (uint32_t position = 0; position < blocks.size(); ++position) {
           Buffer& data = blocks[position].data;
           buffers[get_first_block(run) - get_first_block(bytes) + position] =

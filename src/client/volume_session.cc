@@ -54,6 +54,7 @@ void VolumeSession::remove_connection(bool is_clean) {
   const bool has_failed_write =
       settler_->get_role() == Role::owner && settler_->has_provisional_reads();
   settler_->resign();
+  read_log_ = ReadLog();
   std::shared_ptr<VolumeWriter> writer = std::move(writer_);
   const Generation generation = std::exchange(requested_generation_, Generation::none);
   if (is_read_only() || is_shared_) return;
@@ -86,6 +87,9 @@ Task<void> VolumeSession::release_volume(ReleaseVolumeRequest request,
     co_await writer->wait_until_idle();
     request.has_failed_write |= writer->has_failed_write();
   }
+  request.is_completed =
+      writer ? !request.has_failed_write && request.generation != interrupted_generation_
+             : request.generation == completed_generation_;
   co_await send_release(std::move(request));
   --release_count_;
   released_.notify_all();
@@ -249,10 +253,11 @@ Task<Result<void>> VolumeSession::start_writer(const OwnershipClaim& claim,
   if (settler_->get_generation() > claim.generation) {
     co_return std::unexpected(make_superseded_error());
   }
-  const Generation former_generation = settler_->get_generation();
   replace_settler(claim.generation, Role::owner, grant.is_settled);
   const std::shared_ptr<VolumeSettler> settler = settler_;
-  if (grant.is_settled) settler->forget_final_reads();
+  // The ballots of the sweep would replace the logged versions.
+  co_await compare_logged_reads(claim.generation, grant);
+  if (settler != settler_) co_return std::unexpected(make_superseded_error());
   settler->start_sweep(size_bytes_);
   if (settler->has_provisional_reads()) {
     // Unless they are confirmed, no connection that can have made these reads may write.
@@ -260,9 +265,6 @@ Task<Result<void>> VolumeSession::start_writer(const OwnershipClaim& claim,
     if (const Result<void> result = co_await settler->confirm_provisional_reads(); !result) {
       co_return make_error(ErrorCode::fenced, "write refused: volume '{}': {}; reconnect to write",
                            name_, result.error().message);
-    }
-    if (settler->has_overwritten_read() && co_await wait_for_completed_writer(former_generation)) {
-      settler->forget_final_reads();
     }
     if (settler != settler_) co_return std::unexpected(make_superseded_error());
   }
@@ -272,6 +274,33 @@ Task<Result<void>> VolumeSession::start_writer(const OwnershipClaim& claim,
   writer_ = std::make_shared<VolumeWriter>(settler, false);
   owner_name_ = grant.owner;
   co_return {};
+}
+
+void VolumeSession::log_reads(uint64_t first_block_number, std::span<const Block> blocks) {
+  if (is_read_only() || is_shared_ || !blocks_->can_settle()) return;
+  for (uint64_t block_number = first_block_number; const Block& block : blocks) {
+    // The settler compares the contents of a provisional read.
+    if (!settler_->is_provisional(block_number)) {
+      read_log_.record_read(block_number, block, settler_->get_generation(),
+                            latest_connection_number_);
+    }
+    ++block_number;
+  }
+}
+
+Task<void> VolumeSession::compare_logged_reads(Generation generation,
+                                               const AttachVolumeRequest::Response& grant) {
+  ReadLog log = std::exchange(read_log_, ReadLog());
+  if (!log.overlaps_writer(grant.unfinished_generation)) co_return;
+  // If this task is cancelled, no connection that can have made these reads may write.
+  const uint64_t previous_number =
+      std::exchange(outdated_connection_number_, latest_connection_number_);
+  uint64_t changed_number = co_await log.compare_reads(*blocks_, generation);
+  if (changed_number > 0 && !log.overlaps_writer(grant.earlier_unfinished_generation) &&
+      co_await wait_for_completed_writer(grant.unfinished_generation)) {
+    changed_number = 0;
+  }
+  outdated_connection_number_ = std::max(previous_number, changed_number);
 }
 
 Task<bool> VolumeSession::wait_for_completed_writer(Generation generation) {

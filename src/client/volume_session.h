@@ -1,5 +1,6 @@
 #pragma once
 
+#include "client/read_log.h"
 #include "client/volume_writer.h"
 #include "runtime/semaphore.h"
 
@@ -44,6 +45,8 @@ class VolumeSession {
 
   /// Gives `connection` a writer, for which it takes the ownership if necessary.
   Task<Result<void>> acquire_writer(Connection& connection, const WriteGate& gate);
+  /// The present settler has returned `blocks` to a connection that has no writer.
+  void log_reads(uint64_t first_block_number, std::span<const Block> blocks);
   void record_write() { is_interrupted_ = false; }
 
   bool is_read_only() const { return options_.is_read_only; }
@@ -81,6 +84,9 @@ class VolumeSession {
   Result<void> check_connection(const Connection& connection) const;
   Task<Result<void>> allocate_generation(OwnershipClaim& claim);
   Task<Result<void>> start_writer(const OwnershipClaim& claim,
+                                  const AttachVolumeRequest::Response& grant);
+  /// Refuses the connections whose logged reads an unfinished writer has changed.
+  Task<void> compare_logged_reads(Generation generation,
                                   const AttachVolumeRequest::Response& grant);
   /// Returns whether the session of the superseded writer of `generation` reports it as completed.
   Task<bool> wait_for_completed_writer(Generation generation);
@@ -125,6 +131,7 @@ class VolumeSession {
   /// The generation of the latest writer whose release has started.
   Generation released_generation_ = Generation::none;
 
+  ReadLog read_log_;
   std::shared_ptr<VolumeSettler> settler_;
   std::shared_ptr<VolumeWriter> writer_;
   /// What the connection that started `writer_` had observed, and the name under which it did.

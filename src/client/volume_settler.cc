@@ -7,8 +7,6 @@
 namespace evac {
 namespace {
 
-/// Bounds the memory, and the queries for which the first write waits.
-constexpr size_t kMaximumFinalReadCount = 1024;
 constexpr size_t kExtentsInParallel = 8;
 constexpr size_t kBlocksInParallel = 16;
 /// After this time, as in a cluster that cannot take writes, a read stays provisional.
@@ -38,16 +36,8 @@ VolumeSettler::ProvisionalReads VolumeSettler::resign() {
   return std::exchange(provisional_reads_, {});
 }
 
-void VolumeSettler::forget_final_reads() {
-  std::erase_if(provisional_reads_.blocks,
-                [](const auto& read) { return read.second.final_version.has_value(); });
-  provisional_reads_.overwritten_connection_number = 0;
-}
-
 bool VolumeSettler::is_provisional(uint64_t block_number) const {
-  const auto read = provisional_reads_.blocks.find(block_number);
-  return read != provisional_reads_.blocks.end() &&
-         (role_ == Role::owner || !read->second.final_version);
+  return provisional_reads_.blocks.contains(block_number);
 }
 
 bool VolumeSettler::is_extent_settled(uint64_t block_number) const {
@@ -119,8 +109,7 @@ Task<Result<Block>> VolumeSettler::settle_read(uint64_t block_number, BlockRange
   const Finality finality =
       EVAC_CO_TRY(co_await blocks_->query_finality(block_number, generation_));
   if (role_ == Role::reader) co_return block;
-  if (finality.final_version == block.version && try_final_read(block_number, range, block))
-    co_return block;
+  if (finality.final_version == block.version && !is_provisional(block_number)) co_return block;
   block = EVAC_CO_TRY(co_await (role_ == Role::owner
                                     ? settle_as_owner(block_number)
                                     : read_as_candidate(block_number, finality.has_all_answers)));
@@ -128,34 +117,16 @@ Task<Result<Block>> VolumeSettler::settle_read(uint64_t block_number, BlockRange
   co_return block;
 }
 
-bool VolumeSettler::try_final_read(uint64_t block_number, BlockRange range, const Block& block) {
-  const auto read = provisional_reads_.blocks.find(block_number);
-  const bool is_recorded = read != provisional_reads_.blocks.end();
-  const bool is_unchanged = is_recorded && read->second.final_version == block.version;
-  if (role_ == Role::owner) {
-    if (is_unchanged) provisional_reads_.blocks.erase(read);
-    return is_unchanged || !is_recorded;
-  }
-  if (is_unchanged) read->second.connection_number = connection_number_;
-  if (is_unchanged || !has_other_writer_) return true;
-  if (!is_recorded && provisional_reads_.blocks.size() >= kMaximumFinalReadCount) return true;
-  if (range.length < kBlockSize && !block.data.empty()) return false;
-  record_read(block_number, block, true);
-  return true;
-}
-
-void VolumeSettler::record_read(uint64_t block_number, const Block& block, bool is_final) {
-  if (role_ != Role::candidate || (is_final && !has_other_writer_)) return;
-  const ProvisionalRead latest{hash_contents(block), connection_number_,
-                               is_final ? std::optional(block.version) : std::nullopt};
+void VolumeSettler::record_read(uint64_t block_number, const Block& block) {
+  if (role_ != Role::candidate) return;
+  const ProvisionalRead latest{hash_contents(block), connection_number_};
   ProvisionalRead& read = provisional_reads_.blocks.try_emplace(block_number, latest).first->second;
   if (read.hash != latest.hash) record_change(read);
   read = latest;
 }
 
 void VolumeSettler::record_change(const ProvisionalRead& read) {
-  uint64_t& number = read.final_version ? provisional_reads_.overwritten_connection_number
-                                        : provisional_reads_.outdated_connection_number;
+  uint64_t& number = provisional_reads_.outdated_connection_number;
   number = std::max(number, read.connection_number);
 }
 
@@ -165,12 +136,12 @@ Task<Result<Block>> VolumeSettler::read_as_candidate(uint64_t block_number, bool
     const auto settlement = co_await run_with_timeout(
         kRewriteTimeout, blocks_->settle_block(block_number, generation_, SettlingGoal::complete));
     if (settlement && settlement->is_final) {
-      record_read(block_number, settlement->block, true);
+      if (is_provisional(block_number)) record_read(block_number, settlement->block);
       co_return settlement->block;
     }
   }
   const Block block = EVAC_CO_TRY(co_await blocks_->read(block_number, generation_))[0];
-  record_read(block_number, block, false);
+  record_read(block_number, block);
   co_return block;
 }
 

@@ -23,16 +23,12 @@ class VolumeSettler {
     uint64_t hash = 0;
     /// The number of the latest connection at a candidate's read, or 0 for the owner's read.
     uint64_t connection_number = 0;
-    /// Present if only a later write of the client's other writer can change the block.
-    std::optional<Version> final_version;
   };
   struct ProvisionalReads {
     /// By block number.
     std::map<uint64_t, ProvisionalRead> blocks;
     /// Connections up to this number can have read a block that has changed since.
     uint64_t outdated_connection_number = 0;
-    /// The same for the reads with a `final_version`.
-    uint64_t overwritten_connection_number = 0;
   };
 
   VolumeSettler(ControllerClient& controllers, std::shared_ptr<BlockRegister> blocks,
@@ -60,13 +56,9 @@ class VolumeSettler {
   }
   /// The numbers of a session's connections ascend from 1.
   void observe_connection(uint64_t connection_number) { connection_number_ = connection_number; }
-  /// Takes note that the client's other writer has ended without an abandoned write.
-  void forget_final_reads();
-  bool has_overwritten_read() const { return provisional_reads_.overwritten_connection_number > 0; }
   /// Connections up to this number must not write, because a block has changed since it was read.
   uint64_t get_outdated_connection_number() const {
-    return std::max(provisional_reads_.outdated_connection_number,
-                    provisional_reads_.overwritten_connection_number);
+    return provisional_reads_.outdated_connection_number;
   }
   /// Continues as a reader.
   ProvisionalReads resign();
@@ -104,10 +96,8 @@ class VolumeSettler {
   Task<Result<Block>> rewrite_block(uint64_t block_number);
 
   /// Has an effect only for a candidate. `block` is whole.
-  void record_read(uint64_t block_number, const Block& block, bool is_final);
+  void record_read(uint64_t block_number, const Block& block);
   void record_change(const ProvisionalRead& read);
-  /// Returns false if the whole block is needed to record or compare a read of the final `block`.
-  bool try_final_read(uint64_t block_number, BlockRange range, const Block& block);
   /// If `block` is no write of the owner and differs from its provisional read, fails for the
   /// owner's read, and records the change for a candidate's.
   Result<void> check_unchanged(uint64_t block_number, const Block& block);

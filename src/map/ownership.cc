@@ -31,6 +31,11 @@ Result<void> check_claim(const VolumeRecord& volume, const std::string& client,
                     volume.name);
 }
 
+void record_unfinished_writer(VolumeRecord& volume) {
+  volume.earlier_unfinished_generation =
+      std::exchange(volume.unfinished_generation, volume.generation);
+}
+
 }  // namespace
 
 Generation compute_generation_limit(const VolumeRecord& volume) {
@@ -53,6 +58,9 @@ Result<void> take_ownership(VolumeRecord& volume, const std::string& client,
       claim.generation > volume.generation) {
     volume.preceding_generation = volume.generation;
   }
+  if (volume.has_owner() && !has_no_writer && claim.generation > volume.generation) {
+    record_unfinished_writer(volume);
+  }
   volume.generation = claim.generation;
   volume.owner = client;
   volume.former_owner.clear();
@@ -64,7 +72,10 @@ bool close_writer(VolumeRecord& volume, Generation generation, bool has_failed_w
   if (!volume.has_owner() || volume.generation != generation) return false;
   if (is_release_pending(volume)) return false;
   volume.former_owner = volume.owner;
-  if (has_failed_write) volume.generation = Generation{std::to_underlying(generation) + 1};
+  if (has_failed_write) {
+    record_unfinished_writer(volume);
+    volume.generation = Generation{std::to_underlying(generation) + 1};
+  }
   return true;
 }
 

@@ -47,6 +47,9 @@ struct AttachVolumeRequest {
     /// If set, nothing was changed: the sender must repeat the request with this
     /// `confirmed_generation`.
     Generation unconfirmed_generation = Generation::none;
+    /// See VolumeRecord.
+    Generation unfinished_generation = Generation::none;
+    Generation earlier_unfinished_generation = Generation::none;
   };
 
   VolumeId volume = VolumeId::none;
@@ -80,6 +83,8 @@ struct ReleaseVolumeRequest {
   Uuid instance;
   Generation latest_claim = Generation::none;
   SenderHosts hosts;
+  /// The writer of `generation` has had no failed write and no unclean close.
+  bool is_completed = false;
 };
 
 /// Records that the replicas of every extent agree on the versions below `generation`. Has no

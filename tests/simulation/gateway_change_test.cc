@@ -94,6 +94,73 @@ TEST_F(GatewayChangeTest, FirstWriteDoesNotQueryAllThatWasRead) {
   });
 }
 
+TEST_F(GatewayChangeTest, DelayedWriteOfAWriterThatStartedAfterTheOpenIsNoticed) {
+  run_gateways([&](VolumeClient& gateway, VolumeClient& other) -> Task<Result<void>> {
+    for (const bool has_earlier_writer : {false, true}) {
+      const Connection earlier = co_await connect(other, "a");
+      if (has_earlier_writer) EVAC_CO_TRY(co_await earlier->write(0, make_block(1)));
+      Connection failing = co_await connect(gateway, "a");
+      const Connection reader = co_await connect(other, "a");
+      EVAC_CO_TRY(co_await failing->write(0, make_block(2)));
+      if (has_earlier_writer) co_await sleep_for(kReportLifetime);
+      EXPECT_EQ(co_await read_block(reader), 2);
+      EVAC_CO_TRY(co_await failing->write(0, make_block(kAbandonedValue)));
+      failing.reset();
+      EXPECT_THAT(co_await get_refusal(reader), HasSubstr("since it was read"));
+    }
+    co_return {};
+  });
+}
+
+TEST_F(GatewayChangeTest, DelayedWriteIsNoticedAfterManyReads) {
+  static constexpr uint64_t kSize = 128 * kMiB;
+  run_gateways([&](VolumeClient& gateway, VolumeClient& other) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await gateway.get_controllers().call(GrowVolumeRequest{extent.volume, kSize}));
+    co_await sleep_for(kStartTime);
+    Connection former = co_await connect(gateway, "a");
+    EVAC_CO_TRY(co_await former->write(0, make_block(1)));
+    const Connection reconnected = co_await connect(other, "a");
+    for (uint64_t offset = 0; offset < kSize; offset += 16 * kMiB) {
+      EVAC_CO_TRY(co_await reconnected->read(offset, 16 * kMiB));
+    }
+    EVAC_CO_TRY(co_await former->write(kSize - kBlockSize, make_block(kAbandonedValue)));
+    former.reset();
+    EXPECT_THAT(co_await get_refusal(reconnected), HasSubstr("since it was read"));
+    co_return {};
+  });
+}
+
+TEST_F(GatewayChangeTest, UnchangedReadRefusesNoWriteWhileAMemberIsDown) {
+  run_gateways([&](VolumeClient& gateway, VolumeClient& other) -> Task<Result<void>> {
+    Connection former = co_await connect(gateway, "a");
+    EVAC_CO_TRY(co_await former->write(0, make_block(1)));
+    former.reset();
+    const Connection reconnected = co_await connect(other, "a");
+    EVAC_CO_TRY(co_await reconnected->read(0, 2 * kBlockSize));
+    get_holder().stop_process(StopKind::kill);
+    co_return co_await reconnected->write(0, make_block(2));
+  });
+}
+
+TEST_F(GatewayChangeTest, CleanCloseDuringTheTakeoverRefusesNoFirstWrite) {
+  run_gateways([&](VolumeClient& gateway, VolumeClient& other) -> Task<Result<void>> {
+    const Connection former = co_await connect(gateway, "a");
+    EVAC_CO_TRY(co_await former->write(0, make_block(1)));
+    const Connection standby = co_await connect(other, "a");
+    EXPECT_EQ(co_await read_block(standby), 1);
+    EVAC_CO_TRY(co_await former->write(0, make_block(2)));
+    const auto close_when_superseded = [&](Generation generation) -> Task<void> {
+      while (get_record().generation == generation) co_await sleep_for(100us);
+      co_await former->close();
+    };
+    TaskScope closing;
+    closing.spawn(close_when_superseded(get_record().generation));
+    const Result<void> result = co_await standby->write(0, make_block(3));
+    co_await closing.join();
+    co_return result;
+  });
+}
+
 TEST_F(GatewayChangeTest, WritesBeforeACleanCloseRefuseNoFirstWrite) {
   run_gateways([&](VolumeClient& gateway, VolumeClient& other) -> Task<Result<void>> {
     const Connection former = co_await connect(gateway, "a");

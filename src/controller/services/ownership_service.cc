@@ -172,6 +172,8 @@ Task<Result<AttachVolumeRequest::Response>> OwnershipService::attach_volume(
     }
     response.owner = client;
     response.is_settled = volume.is_settled();
+    response.unfinished_generation = volume.unfinished_generation;
+    response.earlier_unfinished_generation = volume.earlier_unfinished_generation;
     return {};
   };
   const Result<Revision> revision =
@@ -219,6 +221,10 @@ Task<Result<EmptyResponse>> OwnershipService::release_volume(const ReleaseVolume
         const bool is_owner = close_writer(volume, request.generation, request.has_failed_write) ||
                               volume.owner == sessions_.resolve_owner_name(
                                                   volume, *peer, request.client, request.hosts);
+        if (is_owner && request.is_completed &&
+            request.generation == volume.unfinished_generation) {
+          sessions_.record_completed_writer(volume.id, request.generation);
+        }
         if (!is_owner || !is_release_pending(volume)) return {};
         pending = volume;
         instances = sessions_.find_owner_instances(volume, request);

@@ -146,8 +146,7 @@ void SessionTable::renew_report(const MapState& state, Report& report) {
         (connection.client == volume->owner || session.generation == volume->generation)) {
       Owner& owner = owners_[volume->id];
       owner.report_time = owner.silence_start = time_;
-      owner.completed_generation =
-          std::max(owner.completed_generation, session.completed_generation);
+      record_completed_writer(volume->id, session.completed_generation);
     }
   }
 }
@@ -165,6 +164,11 @@ void SessionTable::observe_owner(const VolumeRecord& volume) {
 Duration SessionTable::get_owner_silence(VolumeId volume) const {
   const auto owner = owners_.find(volume);
   return owner != owners_.end() ? time_ - owner->second.silence_start : Duration(0);
+}
+
+void SessionTable::record_completed_writer(VolumeId volume, Generation generation) {
+  Generation& completed = owners_[volume].completed_generation;
+  completed = std::max(completed, generation);
 }
 
 Generation SessionTable::get_completed_generation(VolumeId volume) const {

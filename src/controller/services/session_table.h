@@ -42,6 +42,7 @@ class SessionTable {
   Duration get_time() const { return time_; }
   Duration get_owner_silence(VolumeId volume) const;
   /// See SessionStatus::completed_generation.
+  void record_completed_writer(VolumeId volume, Generation generation);
   Generation get_completed_generation(VolumeId volume) const;
   /// True if this controller has a current report of the owner.
   bool has_owner_report(VolumeId volume) const;
