@@ -7,4 +7,7 @@
 - **Fix.** The replica sends the same request itself, so role `storage` may now call `replace_replica`.
 - **Tests.** `FullReplicaTest.RestartedFullDisksAreReplacedWithAddedOnes` fails without the fix;
   `test_added_disks_replace_restarted_full_ones` runs the tester's case.
+- **A gap of the first fix** (copies-4, found by an independent tester (a model) of it). The controller replaced all full members or
+  none, so space on two servers repaired nothing. It now replaces a degraded copy alone.
+  `RestartedFullDiskIsReplacedBesideFullMemberWithoutReplacement` fails without that.
 - **Cost.** Up to ten requests a second from each such disk while no other has space. No format changes.

@@ -23,8 +23,11 @@ without the fix.
 - copies-1, found by an independent tester (a model) of this fix: a holder that became a target refused table requests, and waited for a
   read quorum. The repair needed its answer, so both waited for ever. It now answers with an empty table, and accepts the union
   rule. `ReturningDiskBecomesTargetOfSoleSurvivor` and `RepairEndsBesideTargetThatKeepsItsFormerCopy` fail without that.
+- copies-2, found by the same tester, showed the first of these bugs on the real programs. A review of it found a sibling: a holder
+  that kept one block never compared the others again, so it freed those that the members had lost meanwhile. The last comparison
+  now reads every block. `FormerHolderRestoresBlocksThatWereDamagedWhileItKeptItsCopy` fails without that.
 
-**Cost.** A returning holder has its extent read once. None for an extent without lost blocks, except that this list and `synchronized_members` add 48 bytes to each entry
+**Cost.** A returning holder has its extent read once, or at least twice if it sends or keeps a block (not measured). None for an extent without lost blocks, except that this list and `synchronized_members` add 48 bytes to each entry
 in memory. Tagged fields in the entry, the synchronization response and the disk report; the rule needs format 3.
 
 **Rejected on paper.** Asking the members before any disk frees any extent needs no field, but adds a round to every move.

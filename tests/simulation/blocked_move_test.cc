@@ -195,5 +195,19 @@ TEST_F(BlockedMoveTest, ReturningDiskKeepsUnreadableCopyUntilOperatorGivesItUp) 
   });
 }
 
+TEST_F(BlockedMoveTest, FormerHolderRestoresBlocksThatWereDamagedWhileItKeptItsCopy) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await repair_with_lost_block(client));
+    const DiskId holder = entry.current[1];
+    corrupt_blocks(holder, kCorruptValue);
+    co_await return_disk(holder);
+    // No table shows this damage, and the holder has already compared these blocks.
+    for (const DiskId disk : map.find_entry(extent)->current) corrupt_blocks(disk, kIntactValue);
+    EVAC_CO_TRY(co_await call_replica(client, holder, Generation::none, AcceptBlockLossRequest{}));
+    co_await sleep_for(8 * kStartTime);
+    co_return co_await expect_blocks(client, 1);
+  });
+}
+
 }  // namespace
 }  // namespace evac::simulation

@@ -152,6 +152,22 @@ TEST_F(FullReplicaTest, RestartedFullDisksAreReplacedWithAddedOnes) {
   });
 }
 
+TEST_F(FullReplicaTest, RestartedFullDiskIsReplacedBesideFullMemberWithoutReplacement) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    const auto writer = EVAC_CO_TRY(co_await create_refused_writes(client));
+    for (Machine& server : cluster.get_servers()) server.stop_process(StopKind::kill);
+    for (Machine& server : cluster.get_servers()) server.start_process();
+    EVAC_CO_TRY(co_await expect_readable_within_limit(client));
+    const DiskId disk = list_small_disks()[0];
+    RpcClient& server = client.get_connections().get_client(map.find_disk(disk)->address);
+    EVAC_CO_TRY(co_await server.call(AddDiskRequest{"added", 128 * kMiB}));
+    co_await wait_until_replaced(disk);
+    EXPECT_EQ(EVAC_CO_TRY(co_await read_value(client)), kValue);
+    EXPECT_EQ(EVAC_CO_TRY(co_await read_value(client, kFittingBlockCount)), 2);
+    co_return {};
+  });
+}
+
 TEST_F(FullReplicaTest, PartialTrimNeedsNoSpaceAfterWriteThatNoReplicaStored) {
   cluster.get_slots()[2].image->size_bytes = 64 * kMiB;
   run_client([&](VolumeClient& client) -> Task<Result<void>> {

@@ -76,7 +76,8 @@ Result<ReplicaSet> ReplicaReplacer::choose_set(const ExtentEntry& entry,
 /// must not choose one by an outdated report, nor promise the same space twice.
 ///
 /// Adds the other full members to `entry.evicted`, and replaces all or none. They would otherwise
-/// take turns in the write set, and each turn would copy the refused write into that reserve.
+/// take turns in the write set, and each turn would copy the refused write into that reserve. A
+/// degraded copy is replaced alone, because the extent gains a copy even if writes still fail.
 Task<Result<ReplicaSet>> ReplicaReplacer::choose_set_with_space(
     const ReplaceReplicaRequest& request, const ObservedEntry& observed, ExtentEntry& entry) {
   const uint64_t stored_bytes =
@@ -86,8 +87,10 @@ Task<Result<ReplicaSet>> ReplicaReplacer::choose_set_with_space(
                              controller_.get_map().get_cluster()->get_extent_size()),
       .space_class = SpaceClass::client,
       .excluded_disk = request.disk};
+  const bool is_repair =
+      !entry.is_moving() && controller_.fleet.get_disk(request.disk).is_degraded(request.extent);
   for (const DiskId disk : entry.current) {
-    if (disk == request.disk || contains_disk(entry.evicted, disk)) continue;
+    if (is_repair || disk == request.disk || contains_disk(entry.evicted, disk)) continue;
     co_await controller_.fleet.refresh_report(disk);
     if (!has_free_space(controller_.fleet, disk, kBlockSize, SpaceClass::client)) {
       entry.evicted.push_back(disk);
@@ -99,7 +102,7 @@ Task<Result<ReplicaSet>> ReplicaReplacer::choose_set_with_space(
   DiskList refreshed_disks = entry.get_active_members();
   while (true) {
     const ReplicaSet target = EVAC_CO_TRY(choose_set(entry, placement));
-    if (std::ranges::any_of(target, is_full_member)) {
+    if (!is_repair && std::ranges::any_of(target, is_full_member)) {
       co_return make_error(ErrorCode::no_space,
                            "no other servers have {} free bytes for the copies on full disks",
                            placement.size_bytes);

@@ -17,6 +17,14 @@ constexpr size_t kBlocksInParallel = 8;
 /// A hung member must not delay the other extents for longer.
 constexpr Duration kTableTimeout = 2s;
 
+std::set<uint32_t> list_stored_indices(const BlockStore& store, ExtentId extent) {
+  std::set<uint32_t> indices;
+  for (const BlockInfo& block : store.get_table(extent, 0, store.get_superblock().extent_blocks)) {
+    if (store.has_slot(extent, block.index)) indices.insert(block.index);
+  }
+  return indices;
+}
+
 /// One comparison of a former copy with the members of its extent.
 class Restoration {
  public:
@@ -38,15 +46,26 @@ class Restoration {
             [&](DiskId disk) { return shard_.directory.get_presence(disk, observed_.revision); })) {
       co_return {};
     }
-    const std::vector indices(copy_->unread_indices.begin(), copy_->unread_indices.end());
-    EVAC_CO_TRY(co_await run_concurrently(indices.size(), kBlocksInParallel, [&](size_t position) {
-      return restore_block(indices[position]);
-    }));
+    std::set<uint32_t> earlier_indices = list_stored_indices(*disk_.store, extent_);
+    for (const uint32_t index : copy_->unread_indices) earlier_indices.erase(index);
+    EVAC_CO_TRY(co_await restore_unread_blocks());
+    if (copy_->unread_indices.empty()) {
+      // The members can have lost a block since an earlier comparison, which can be days old.
+      copy_->unread_indices = std::move(earlier_indices);
+      EVAC_CO_TRY(co_await restore_unread_blocks());
+    }
     copy_->is_released = copy_->unread_indices.empty();
     co_return {};
   }
 
  private:
+  Task<Result<void>> restore_unread_blocks() {
+    const std::vector indices(copy_->unread_indices.begin(), copy_->unread_indices.end());
+    co_return co_await run_concurrently(indices.size(), kBlocksInParallel, [&](size_t position) {
+      return restore_block(indices[position]);
+    });
+  }
+
   Task<void> collect_tables(uint32_t block_count) {
     ReplicaRound round(shard_.directory, extent_, observed_);
     tables_.request_tables(round, observed_.entry.get_members(), {.block_count = block_count});
@@ -130,10 +149,7 @@ bool update_former_copy(HostedDisk& disk, const ExtentUpdate& update, Revision r
     std::shared_ptr<FormerCopy>& copy = disk.former_copies[extent];
     if (!copy) {
       copy = std::make_shared<FormerCopy>();
-      const uint32_t extent_blocks = disk.store->get_superblock().extent_blocks;
-      for (const BlockInfo& block : disk.store->get_table(extent, 0, extent_blocks)) {
-        if (disk.store->has_slot(extent, block.index)) copy->unread_indices.insert(block.index);
-      }
+      copy->unread_indices = list_stored_indices(*disk.store, extent);
       disk.former_copy_added.notify_all();
     }
     copy->observed = {*entry, revision};
