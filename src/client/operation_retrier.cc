@@ -71,6 +71,16 @@ void record_blocking_disk(BlockOperation& operation, DiskId disk, Error error) {
   operation.blocking_failure = {disk, std::move(error)};
 }
 
+/// An outage counts as one retry. A reset would let alternating errors last until the I/O timeout.
+void record_error(BlockOperation& operation, bool is_permanent) {
+  if (const auto previous_time = std::exchange(operation.permanent_error_time, std::nullopt)) {
+    const Duration interval = operation.elapsed - *previous_time;
+    operation.permanent_error_duration +=
+        is_permanent ? interval : std::min(interval, kMaximumRetryDelay);
+  }
+  if (is_permanent) operation.permanent_error_time = operation.elapsed;
+}
+
 }  // namespace
 
 void BlockOperation::update_elapsed() {
@@ -150,8 +160,8 @@ Task<Result<void>> OperationRetrier::recover(BlockOperation& operation,
   }
   if (!lookup) error.message += "; " + lookup.error().message;
   if (operation.elapsed > context_.io_timeout) {
-    const bool is_permanent = error.code == ErrorCode::no_space || error.code == ErrorCode::corrupt;
-    co_return make_error(is_permanent ? ErrorCode::io_error : ErrorCode::timeout,
+    const bool is_io_error = error.code == ErrorCode::no_space || error.code == ErrorCode::corrupt;
+    co_return make_error(is_io_error ? ErrorCode::io_error : ErrorCode::timeout,
                          "{} of block={} failed for io_timeout={:.3g}s: {}",
                          operation.is_write ? "write" : "read",
                          layout_.get_block_number({extent_index, operation.index}),
@@ -170,14 +180,15 @@ Task<Result<void>> OperationRetrier::recover(BlockOperation& operation,
   bool is_lost = std::ranges::all_of(observed.entry.get_members(), has_failed);
   if (is_lost) is_lost = co_await cache_.refresh_entry(extent_index) && !has_newer_entry();
   if (is_lost) error = {ErrorCode::io_error, "every disk has failed: " + error.message};
-  if (is_lost || error.code == ErrorCode::no_space || error.code == ErrorCode::corrupt) {
-    if (!operation.permanent_error_start) operation.permanent_error_start = operation.elapsed;
-    if (operation.elapsed - *operation.permanent_error_start > kPermanentErrorTimeout) {
-      co_return std::unexpected(std::move(error));
-    }
+  const bool is_permanent =
+      is_lost || error.code == ErrorCode::no_space || error.code == ErrorCode::corrupt;
+  record_error(operation, is_permanent);
+  if (is_permanent && operation.permanent_error_duration > kPermanentErrorTimeout) {
+    co_return std::unexpected(std::move(error));
   }
   const Duration delay = operation.backoff.take_delay({kMaximumRetryDelay});
-  if (delay == kMaximumRetryDelay && !operation.probe && !operation.permanent_error_start) {
+  if (delay == kMaximumRetryDelay && !operation.probe && !is_permanent &&
+      operation.permanent_error_duration == Duration::zero()) {
     const RetryGate::Key key(extent_index, operation.is_write);
     operation.probe = gate_.start_probe(key);
     if (!operation.probe) {

@@ -29,8 +29,10 @@ struct BlockOperation {
   Backoff backoff{kFirstRetryDelay};
   /// For one attempt. It doubles whenever it expires, so that slow replicas complete an attempt.
   Duration read_timeout = kFirstReadTimeout;
-  /// Value of `elapsed` at the first error that is probably permanent.
-  std::optional<Duration> permanent_error_start;
+  /// Value of `elapsed` at the latest error, if that is probably permanent.
+  std::optional<Duration> permanent_error_time;
+  /// How long such errors have been retried, without the outages between them.
+  Duration permanent_error_duration{};
   /// The member of the write set that kept the last attempt from completing.
   std::optional<ReplicaRound::Failure> blocking_failure;
   /// Value of `elapsed` when `blocking_failure` first named its disk.

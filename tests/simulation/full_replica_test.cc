@@ -168,6 +168,29 @@ TEST_F(FullReplicaTest, RestartedFullDiskIsReplacedBesideFullMemberWithoutReplac
   });
 }
 
+TEST_F(FullReplicaTest, OutageDoesNotShortenRetriesOfRefusedWrite) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    const std::shared_ptr<Volume> volume = EVAC_CO_TRY(co_await fill_disks(client));
+    const auto trim_after_outage = [&] -> Task<void> {
+      co_await sleep_for(100ms);
+      for (Machine& server : cluster.get_servers()) fabric.block_link("client", server.get_host());
+      fabric.reset_connections("client", 1);
+      co_await sleep_for(2s);
+      for (Machine& server : cluster.get_servers()) {
+        fabric.unblock_link("client", server.get_host());
+      }
+      for (const DiskId disk : entry.current) co_await wait_until_serving(client, disk);
+      co_await sleep_for(200ms);
+      EXPECT_TRUE(co_await volume->write_zeroes(0, kBlockSize));
+    };
+    TaskScope trim;
+    trim.spawn(trim_after_outage());
+    EVAC_CO_TRY(co_await volume->write(kFittingBlockCount * kBlockSize, make_block(2)));
+    co_await trim.join();
+    co_return {};
+  });
+}
+
 TEST_F(FullReplicaTest, PartialTrimNeedsNoSpaceAfterWriteThatNoReplicaStored) {
   cluster.get_slots()[2].image->size_bytes = 64 * kMiB;
   run_client([&](VolumeClient& client) -> Task<Result<void>> {
