@@ -41,5 +41,6 @@ that follows a sibling's write takes four more system calls; CPU not measured. N
 
 **Open (edges-6).** An independent tester (a model) of edge cases sent `FLUSH` on A directly after closing B. It succeeded
 although the write was dropped, in 29 or 30 of 30 trials; 0.5 s later it always failed. The gateway answers `FLUSH` at once,
-but reports the drop only after B's requests have ended. No fix has been attempted, and no test shows it. `FLUSH` could wait
+but reports the drop only after B's requests have ended. No fix has been attempted;
+`test_immediate_flush_reports_a_write_dropped_before_disconnect` is expected to fail. `FLUSH` could wait
 for the client's other connections whose peer has shut down (`POLLRDHUP`); B's segments can still arrive later than that.

@@ -86,6 +86,25 @@ def test_write_dropped_before_disconnect_fails_the_next_flush_of_its_client(clus
     assert sibling.pread(BLOCK_SIZE, 0) == b"O" * BLOCK_SIZE
 
 
+@pytest.mark.xfail(reason="FLUSH does not wait for the client's closed connections", strict=False)
+def test_immediate_flush_reports_a_write_dropped_before_disconnect(cluster):
+    cluster.create_volume("scans", "4MiB")
+    sibling = connect_from(cluster, HOST_A, "scans")
+    connection = connect_raw(cluster, "scans")
+    write_block(sibling, b"O")
+    write_and_close_during_pause(cluster, connection)
+    cookie = sibling.aio_flush()
+    resume_gateway(cluster)
+    while sibling.aio_in_flight():
+        sibling.poll(-1)
+    try:
+        sibling.aio_command_completed(cookie)
+    except nbd.Error as error:
+        assert error.errno == "EIO"
+    else:
+        assert sibling.pread(1, 0) == b"A", "FLUSH succeeded although the write was dropped"
+
+
 @pytest.mark.parametrize("has_failed_write", [False, True])
 def test_conflicting_writes_leave_probe_bytes_for_the_first_write(cluster, has_failed_write):
     def start_write(offset, length):
