@@ -39,8 +39,9 @@ that follows a sibling's write takes four more system calls; CPU not measured. N
 `test_write_dropped_before_disconnect_fails_the_next_flush_of_its_client`. The remaining case is
 `test_write_before_disconnect_follows_an_earlier_write_of_a_sibling`, expected to fail.
 
-**Open (edges-6).** An independent tester (a model) of edge cases sent `FLUSH` on A directly after closing B. It succeeded
-although the write was dropped, in 29 or 30 of 30 trials; 0.5 s later it always failed. The gateway answers `FLUSH` at once,
-but reports the drop only after B's requests have ended. No fix has been attempted;
-`test_immediate_flush_reports_a_write_dropped_before_disconnect` is expected to fail. `FLUSH` could wait
-for the client's other connections whose peer has shut down (`POLLRDHUP`); B's segments can still arrive later than that.
+**An immediate FLUSH missed the drop (edges-6).** An independent tester (a model) of edge cases sent `FLUSH` on A directly after
+closing B. It succeeded in 29 or 30 of 30 trials, because the drop is reported only after B's requests have ended. `FLUSH` now waits
+for the requests of the client's connections whose peer has shut down. One on such a connection does not wait, since two would
+deadlock. B's segments can still arrive after the `FLUSH`. The cost is one `poll` per sibling and `FLUSH`, and in an outage a `FLUSH`
+waits with those requests; not measured. Tests: `test_immediate_flush_reports_a_write_dropped_before_disconnect` and
+`ConnectionOrderTest.Flush*`.

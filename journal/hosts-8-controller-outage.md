@@ -11,3 +11,4 @@
 
 **Cost.** Deep queues of one client name get 96 MiB of the shared memory instead of 128 MiB; throughput not measured. Waiting
 connections whose first requests exceed 4 MiB can still use up the rest.
+`test_large_first_writes_block_no_read_of_another_volume` shows that, and is expected to fail. No fix has been attempted.

@@ -49,6 +49,7 @@ class Session {
         memory_(std::make_shared<RequestMemory>(std::move(context.memory_budget))),
         reader_(stream),
         writer_(stream) {
+    write_order_->set_shutdown_check(has_peer_shut_down_);
     WriteGate gate{[this] { return hold_abandoned_write(); }};
     if (context.get_send_progress) {
       gate.probe_peer = [this] { return peer_probe_.confirm_open(peer_probe_.create_mark()); };
@@ -207,7 +208,7 @@ class Session {
                                   co_await volume_.get_allocation(request.offset, request.length));
       case Command::flush:
         // Every acknowledged write is durable already.
-        co_return send_status(request, write_order_->take_reported_error());
+        co_return send_status(request, co_await write_order_->take_reported_error());
       default:
         // The gateway caches nothing.
         co_return send_status(request, {});

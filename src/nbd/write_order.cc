@@ -46,11 +46,32 @@ Task<Result<void>> WriteOrder::run_write(Volume& volume, uint64_t offset, uint64
 }
 
 void WriteOrder::report_dropped_write() {
+  mark_requests_complete();
   const Result<void> error = std::exchange(dropped_write_error_, {});
   if (error) return;
   for (WriteOrder& connection : group_->connections) {
-    if (&connection != this && connection.client_ == client_) connection.reported_error_ = error;
+    if (is_sibling(connection)) connection.reported_error_ = error;
   }
+}
+
+Task<Result<void>> WriteOrder::take_reported_error() {
+  std::vector<std::shared_ptr<Completion>> completions;
+  for (const WriteOrder& connection : group_->connections) {
+    if (is_sibling(connection) && connection.has_peer_shut_down_()) {
+      completions.push_back(connection.completion_);
+    }
+  }
+  // Two closed connections would wait for each other. Checking this one last excludes any cycle.
+  if (!completions.empty() && has_peer_shut_down_()) completions.clear();
+  for (const auto& completion : completions) {
+    while (!completion->is_complete) co_await completion->completed.wait();
+  }
+  co_return std::exchange(reported_error_, {});
+}
+
+void WriteOrder::mark_requests_complete() {
+  completion_->is_complete = true;
+  completion_->completed.notify_all();
 }
 
 WriteOrder::ActiveWrite* WriteOrder::find_predecessor(const ActiveWrite& write) const {

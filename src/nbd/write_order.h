@@ -22,7 +22,9 @@ class WriteOrder : public ListHook {
   explicit WriteOrder(std::shared_ptr<Group> group = std::make_shared<Group>(),
                       ClientIdentity client = {});
   WriteOrder(const WriteOrder&) = delete;
+  ~WriteOrder() { mark_requests_complete(); }
 
+  void set_shutdown_check(std::function<bool()> check) { has_peer_shut_down_ = std::move(check); }
   PeerProbe& get_peer_probe() { return peer_probe_; }
 
   /// Runs `write` to `volume` after the overlapping writes that other connections have begun. Fails
@@ -30,10 +32,11 @@ class WriteOrder : public ListHook {
   Task<Result<void>> run_write(Volume& volume, uint64_t offset, uint64_t length,
                                Task<Result<void>> write);
   /// A closed socket receives no reply, so this passes the error of a dropped write to the client's
-  /// other connections.
+  /// other connections. Precondition: all requests of this connection have completed.
   void report_dropped_write();
-  /// Returns such an error of another connection, once.
-  Result<void> take_reported_error() { return std::exchange(reported_error_, {}); }
+  /// Returns such an error of another connection, once. It first waits for the requests of the
+  /// client's connections whose peer has shut down, unless this connection is one of them.
+  Task<Result<void>> take_reported_error();
 
  private:
   using MarkMap = boost::icl::interval_map<uint64_t, PeerProbe::Mark, boost::icl::partial_absorber,
@@ -44,7 +47,16 @@ class WriteOrder : public ListHook {
     uint64_t sequence_number = 0;
     Signal ended;
   };
+  /// Shared with its waiters, which can outlive the connection.
+  struct Completion {
+    bool is_complete = false;
+    Signal completed;
+  };
 
+  bool is_sibling(const WriteOrder& other) const {
+    return &other != this && other.client_ == client_;
+  }
+  void mark_requests_complete();
   /// Returns an earlier write of another connection that overlaps `write`, or null.
   ActiveWrite* find_predecessor(const ActiveWrite& write) const;
   void record_foreign_write(Range range);
@@ -60,6 +72,8 @@ class WriteOrder : public ListHook {
   PeerProbe::Mark start_mark_ = 0;
   Result<void> dropped_write_error_;
   Result<void> reported_error_;
+  std::function<bool()> has_peer_shut_down_ = [] { return false; };
+  std::shared_ptr<Completion> completion_ = std::make_shared<Completion>();
 };
 
 }  // namespace evac::nbd

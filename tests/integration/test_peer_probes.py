@@ -86,7 +86,6 @@ def test_write_dropped_before_disconnect_fails_the_next_flush_of_its_client(clus
     assert sibling.pread(BLOCK_SIZE, 0) == b"O" * BLOCK_SIZE
 
 
-@pytest.mark.xfail(reason="FLUSH does not wait for the client's closed connections", strict=False)
 def test_immediate_flush_reports_a_write_dropped_before_disconnect(cluster):
     cluster.create_volume("scans", "4MiB")
     sibling = connect_from(cluster, HOST_A, "scans")

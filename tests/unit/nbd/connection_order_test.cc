@@ -101,6 +101,35 @@ TEST_F(ConnectionOrderTest, AcknowledgedReplyOrdersClosedConnectionAfterEarlierW
   EXPECT_EQ(volume.bytes[1], std::byte{'l'});
 }
 
+TEST_F(ConnectionOrderTest, FlushWaitsForTheDroppedWriteOfAClosedConnection) {
+  ASSERT_EQ(write_byte(second, 0, 'l'), 0);
+  first.is_closed = first.has_shut_down = true;
+  second.stream.append_input(encode_request(Command::flush));
+  run_until([] { return true; });
+  ASSERT_EQ(second.stream.output.size(), sizeof(SimpleReply));
+  first.stream.append_input(encode_request(Command::write, 0, 1) + 'a' +
+                            encode_request(Command::disconnect));
+  EXPECT_EQ(receive_reply(second), EIO);
+}
+
+TEST_F(ConnectionOrderTest, FlushContinuesIfAClosedConnectionEndsWithoutDisconnect) {
+  first.has_shut_down = true;
+  second.stream.append_input(encode_request(Command::flush));
+  run_until([] { return true; });
+  first.stream.append_input(std::string(sizeof(Request), 'x'));
+  EXPECT_EQ(receive_reply(second), 0);
+}
+
+TEST_F(ConnectionOrderTest, FlushesOfClosedConnectionsDoNotWaitForEachOther) {
+  for (TestConnection* connection : {&first, &second}) {
+    connection->has_shut_down = true;
+    connection->stream.append_input(encode_request(Command::flush) +
+                                    encode_request(Command::disconnect));
+  }
+  run_until([] { return true; });
+  EXPECT_TRUE(first.result && second.result);
+}
+
 TEST_F(ConnectionOrderTest, UnacknowledgedReplyProvesNothing) {
   first.is_closed = true;
   ASSERT_EQ(write_byte(second, 0, 'l'), 0);
