@@ -70,8 +70,20 @@ Task<void> ReadLog::compare_extent(BlockRegister& blocks, Generation generation,
             (read.version ? table->saved_versions[index] == read.version : table->is_hole[index])) {
           co_return {};
         }
+        // A repeated settlement has the ballot of an earlier one as its source, so it is compared
+        // by its contents.
+        Buffer logged_data;
+        if (read.version) {
+          const auto present = co_await blocks.read(block_number, generation);
+          if (present && present->front().version == *read.version)
+            logged_data = present->front().data;
+        }
         const auto settlement =
             co_await blocks.settle_block(block_number, generation, SettlingGoal::decided);
+        if (settlement && !logged_data.empty() &&
+            std::ranges::equal(settlement->block.data.get_span(), logged_data.get_span())) {
+          co_return {};
+        }
         if (!settlement ||
             (get_data_version(settlement->block, settlement->source_version) != read.version &&
              settlement->block.version != read.version)) {

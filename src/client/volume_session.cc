@@ -85,11 +85,12 @@ Task<void> VolumeSession::release_volume(ReleaseVolumeRequest request,
                                          std::shared_ptr<VolumeWriter> writer) {
   if (writer) {
     co_await writer->wait_until_idle();
-    request.has_failed_write |= writer->has_failed_write();
+    // The client of an interrupted connection does not know when its writes took effect.
+    request.has_failed_write |=
+        writer->has_failed_write() || request.generation == interrupted_generation_;
   }
   request.is_completed =
-      writer ? !request.has_failed_write && request.generation != interrupted_generation_
-             : request.generation == completed_generation_;
+      writer ? !request.has_failed_write : request.generation == completed_generation_;
   co_await send_release(std::move(request));
   --release_count_;
   released_.notify_all();
@@ -163,7 +164,7 @@ Result<void> VolumeSession::check_connection(const Connection& connection) const
   if (connection.number > outdated_connection_number_) return {};
   return make_error(ErrorCode::fenced,
                     "write refused: volume '{}': a former writer has changed a block since it was "
-                    "read; reconnect to write",
+                    "read, or too many reads cannot be compared; reconnect to write",
                     name_);
 }
 

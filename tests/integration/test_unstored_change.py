@@ -39,6 +39,14 @@ def test_confirmed_restore_survives_map_loss_while_servers_are_stopped(cluster):
     assert not is_confirmed or list_volume_names(cluster) == ["scans"]
 
 
+def test_confirmed_unfence_survives_map_loss_while_servers_are_stopped(cluster):
+    cluster.create_volume("scans", MIB)
+    write_random_data(cluster, "scans", MIB)
+    owner = cluster.run_json("volume", "fence", "scans")["owner"]
+    is_confirmed = lose_map_after_command(cluster, "volume", "unfence", "scans", owner)
+    assert not is_confirmed or cluster.run_json("volume", "show", "scans")["fenced_owners"] == []
+
+
 def test_confirmed_setting_survives_map_loss_while_servers_are_stopped(cluster):
     create_fenced_volume(cluster)
     is_confirmed = lose_map_after_command(cluster, "settings", "set", "--latency-ratio", 2)

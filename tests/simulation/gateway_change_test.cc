@@ -112,6 +112,22 @@ TEST_F(GatewayChangeTest, DelayedWriteOfAWriterThatStartedAfterTheOpenIsNoticed)
   });
 }
 
+TEST_F(GatewayChangeTest, CleanCloseOfASiblingExcusesNoDelayedWrite) {
+  run_gateways([&](VolumeClient& gateway, VolumeClient& other) -> Task<Result<void>> {
+    Connection failing = co_await connect(gateway, "a");
+    const Connection sibling = co_await connect(gateway, "a");
+    EVAC_CO_TRY(co_await failing->write(0, make_block(1)));
+    const Connection reader = co_await connect(other, "a");
+    EXPECT_EQ(co_await read_block(reader), 1);
+    EVAC_CO_TRY(co_await failing->write(0, make_block(kAbandonedValue)));
+    failing.reset();
+    EVAC_CO_TRY(co_await sibling->write(kBlockSize, make_block(2)));
+    co_await sibling->close();
+    EXPECT_THAT(co_await get_refusal(reader), HasSubstr("since it was read"));
+    co_return {};
+  });
+}
+
 TEST_F(GatewayChangeTest, DelayedWriteIsNoticedAfterManyReads) {
   static constexpr uint64_t kSize = 128 * kMiB;
   run_gateways([&](VolumeClient& gateway, VolumeClient& other) -> Task<Result<void>> {
@@ -137,6 +153,23 @@ TEST_F(GatewayChangeTest, UnchangedReadRefusesNoWriteWhileAMemberIsDown) {
     former.reset();
     const Connection reconnected = co_await connect(other, "a");
     EVAC_CO_TRY(co_await reconnected->read(0, 2 * kBlockSize));
+    get_holder().stop_process(StopKind::kill);
+    co_return co_await reconnected->write(0, make_block(2));
+  });
+}
+
+TEST_F(GatewayChangeTest, RepeatedSettlingOfAnUnchangedReadRefusesNoWrite) {
+  run_gateways([&](VolumeClient& gateway, VolumeClient& other) -> Task<Result<void>> {
+    Connection former = co_await connect(gateway, "a");
+    for (uint64_t index = 0; index < kExtentBlocks; ++index) {
+      EVAC_CO_TRY(co_await former->write(index * kBlockSize, make_block(1)));
+    }
+    former.reset();
+    const Connection reconnected = co_await connect(other, "a");
+    EVAC_CO_TRY(co_await reconnected->read(0, kExtentSize));
+    // A slow settlement is hedged, and the two overtake each other.
+    for (const DiskId disk : entry.current)
+      cluster.inject_faults(get_slot(disk), {.latency = 400ms});
     get_holder().stop_process(StopKind::kill);
     co_return co_await reconnected->write(0, make_block(2));
   });

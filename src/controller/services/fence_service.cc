@@ -2,6 +2,7 @@
 
 #include "controller/map/volume_update.h"
 #include "controller/services/fence_wait.h"
+#include "controller/services/record_wait.h"
 
 namespace evac {
 namespace {
@@ -115,6 +116,7 @@ Task<Result<EmptyResponse>> FenceService::unfence_volume(const UnfenceVolumeRequ
                                      request.owner, volume.name)));
         return {};
       }));
+  EVAC_CO_TRY(co_await confirm_stored_change(controller_, request.volume));
   co_return EmptyResponse{};
 }
 

@@ -242,6 +242,10 @@ Task<Result<RevokeCertificatesRequest::Response>> RevocationService::revoke_cert
     if (request.is_forced) followers_.erase({certificate.role, certificate.name});
   }
   const TimePoint deadline = get_now() + kConfirmationTimeout;
+  // The members of etcd poll like the followers, but confirm nothing.
+  if (std::ranges::count(request.certificates, kControllerRole, &CertificateSummary::role) > 0) {
+    co_await sleep_for(2 * kRevocationPollInterval);
+  }
   while (get_now() < deadline && !list_unconfirmed_names(request).empty()) {
     co_await sleep_for(kConfirmationCheckInterval);
   }

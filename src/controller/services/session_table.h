@@ -41,8 +41,8 @@ class SessionTable {
 
   Duration get_time() const { return time_; }
   Duration get_owner_silence(VolumeId volume) const;
-  /// See SessionStatus::completed_generation.
   void record_completed_writer(VolumeId volume, Generation generation);
+  /// See SessionStatus::completed_generation.
   Generation get_completed_generation(VolumeId volume) const;
   /// True if this controller has a current report of the owner.
   bool has_owner_report(VolumeId volume) const;
