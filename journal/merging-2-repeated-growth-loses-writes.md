@@ -39,3 +39,10 @@ map causes while only outdated servers run, are still merged by version.
 
 **Rejected.** No floors and no skipped holes in recovered extents: the map cannot know whether a disk is missing, so
 the trim records would stay forever.
+
+## Attempts to show the merge after a rollback
+
+The limit above has not been shown on real processes. In eight runs with six servers, each group of three grew the
+volume and wrote the new extent, the second group on the rolled-back map. No block was lost, whether the histories
+wrote different blocks, with trims and reconnections in the second, or the same blocks. The runs did not check that
+the second history had raised the version floor, which the loss probably needs.
