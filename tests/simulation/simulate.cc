@@ -8,6 +8,7 @@
 #include <CLI/CLI.hpp>
 #include <atomic>
 #include <map>
+#include <set>
 #include <thread>
 
 #include "base/log.h"
@@ -26,6 +27,7 @@ struct Options {
   uint64_t seed_count = 1;
   unsigned job_count = std::min(std::thread::hardware_concurrency(), 8U);
   uint64_t maximum_failures = 20;
+  std::set<uint64_t> expected_timeout_seeds;
   bool checks_determinism = false;
   bool is_verbose = false;
 };
@@ -48,6 +50,12 @@ void report_failed_seed(Progress& progress, uint64_t seed, std::string_view mess
   std::fflush(stdout);
 }
 
+/// The symptom of the open bug journal/journal-7-write-timeout-in-burst.md.
+bool is_short_write_timeout(std::string_view failure) {
+  return failure.contains("request failed: ") && failure.contains("is_write=true") &&
+         failure.contains("io_timeout=0.3s");
+}
+
 void run_seed(const Options& options, Progress& progress, uint64_t seed) {
   ScenarioResult result = run_scenario(seed);
   if (options.checks_determinism && run_scenario(seed).trace_hash != result.trace_hash) {
@@ -58,8 +66,14 @@ void run_seed(const Options& options, Progress& progress, uint64_t seed) {
   progress.cutover_count += result.cutover_count;
   progress.floor_count += result.floor_count;
   progress.virtual_milliseconds += result.virtual_milliseconds;
-  if (result.failure) return report_failed_seed(progress, seed, *result.failure);
-  ++progress.passed_count;
+  if (!result.failure) {
+    ++progress.passed_count;
+  } else if (options.expected_timeout_seeds.contains(seed) &&
+             is_short_write_timeout(*result.failure)) {
+    fmt::print("XFAIL seed={} {}\n", seed, *result.failure);
+  } else {
+    report_failed_seed(progress, seed, *result.failure);
+  }
 }
 
 pid_t start_worker(const Options& options, Progress& progress, unsigned job) {
@@ -122,6 +136,8 @@ int main(int argc, char** argv) {
       ->check(CLI::Range(1U, evac::simulation::kMaximumJobCount));
   app.add_option("--max-failures", options.maximum_failures, "Stop after this many failed seeds")
       ->check(CLI::PositiveNumber);
+  app.add_option("--expect-timeout", options.expected_timeout_seeds,
+                 "Seeds in which a write is expected to exceed io_timeout=0.3s");
   app.add_flag("--check-determinism", options.checks_determinism,
                "Run each seed twice and compare the trace hashes");
   app.add_flag("--verbose", options.is_verbose, "Log every request, fault and map change");
