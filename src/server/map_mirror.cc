@@ -158,6 +158,8 @@ void MapMirror::apply_extent(const ExtentUpdate& update, std::vector<ExtentId>& 
     const bool is_created =
         entry->epoch == Epoch::first ||
         (!entry->origins.empty() && !entry->is_moving() && get_stored_epoch(extent) == Epoch::none);
+    is_commit_urgent_ |=
+        !entry->origins.empty() && precedes_accepted_loss(*entry, {get_stored_epoch(extent)});
     put_record(key, encode_value(*entry));
     // A cutover waits only for the records of the members that stay.
     is_commit_urgent_ |= is_created || !share_majority(entry->current, entry->get_write_set());
