@@ -32,15 +32,13 @@ void merge_missed_change(VolumeRecord& volume, const VolumeRecord& copy, Revisio
   if (copy.reserved_bytes > 0 && volume.reserved_bytes == 0)
     volume.reserved_bytes = volume.size_bytes;
   if (!has_other_access(volume, copy)) return;
-  if (compute_access_digest(volume) == volume.origin.access_digest) {
-    volume.name = copy.name;
-    volume.state = VolumeState::trashed;
+  const bool is_unchanged = compute_access_digest(volume) == volume.origin.access_digest;
+  if (is_unchanged) volume.fenced_owners.clear();
+  if (volume.name_revision < volume.origin.revision_base && (is_unchanged || copy.holds_name())) {
+    if (is_unchanged || copy.name_revision > volume.name_revision) volume.name = copy.name;
+    volume.name_revision = std::max(volume.name_revision, copy.name_revision);
+    volume.state = copy.holds_name() ? VolumeState::ready : VolumeState::trashed;
     volume.trash_time_left = copy.trash_time_left;
-    volume.fenced_owners.clear();
-  }
-  if (copy.holds_name()) {
-    volume.state = VolumeState::ready;
-    volume.trash_time_left = {};
   }
   for (const std::string& owner : copy.fenced_owners) {
     if (std::ranges::count(volume.fenced_owners, owner) == 0) volume.fenced_owners.push_back(owner);

@@ -11,8 +11,8 @@ uint32_t compute_access_digest(const VolumeRecord& volume);
 /// True if `copy`, which has `revision`, holds a change that the rebuild of `volume` has missed.
 bool has_missed_change(const VolumeRecord& volume, const VolumeRecord& copy, Revision revision);
 
-/// Applies the missed change of `copy` to `volume`. If both have changed, it keeps all fences, and
-/// leaves the volume in the trash only if both have it there.
+/// Applies the missed change of `copy` to `volume`. A rename, deletion or restore since the rebuild
+/// stays. If both have changed, it keeps all fences, and does not move the volume to the trash.
 void merge_missed_change(VolumeRecord& volume, const VolumeRecord& copy, Revision revision);
 
 }  // namespace evac

@@ -1,0 +1,47 @@
+#include "map/volume_lineage.h"
+
+#include <gtest/gtest.h>
+
+namespace evac {
+namespace {
+
+constexpr Revision kMissedRevision{20};
+constexpr Revision kRevisionBase{100};
+
+VolumeRecord make_rebuilt_volume(VolumeState state) {
+  VolumeRecord volume{.name = "scans", .state = state};
+  volume.origin = {Revision{10}, kRevisionBase, compute_access_digest(volume)};
+  return volume;
+}
+
+void merge_copy(VolumeRecord& volume, const std::string& name, VolumeState state) {
+  const VolumeRecord copy{.name = name, .state = state, .name_revision = kMissedRevision};
+  ASSERT_TRUE(has_missed_change(volume, copy, kMissedRevision));
+  merge_missed_change(volume, copy, kMissedRevision);
+  EXPECT_FALSE(has_missed_change(volume, copy, kMissedRevision));
+}
+
+TEST(VolumeLineageTest, MissedDeletionDoesNotUndoALaterRestore) {
+  VolumeRecord volume = make_rebuilt_volume(VolumeState::ready);
+  volume.name_revision = kRevisionBase;
+  merge_copy(volume, "scans", VolumeState::trashed);
+  EXPECT_EQ(volume.state, VolumeState::ready);
+}
+
+TEST(VolumeLineageTest, MissedRestoreDoesNotUndoALaterDeletion) {
+  VolumeRecord volume = make_rebuilt_volume(VolumeState::trashed);
+  volume.name_revision = kRevisionBase;
+  merge_copy(volume, "scans", VolumeState::ready);
+  EXPECT_EQ(volume.state, VolumeState::trashed);
+}
+
+TEST(VolumeLineageTest, MissedRenameIsMergedWithALaterFence) {
+  VolumeRecord volume = make_rebuilt_volume(VolumeState::ready);
+  volume.fenced_owners = {"host"};
+  merge_copy(volume, "renamed", VolumeState::ready);
+  EXPECT_EQ(volume.name, "renamed");
+  EXPECT_EQ(volume.fenced_owners, std::vector<std::string>{"host"});
+}
+
+}  // namespace
+}  // namespace evac
