@@ -22,3 +22,5 @@ that a rolled-back map has overtaken.
 **Failed attempt.** The first version trusted one empty member even if the other two still held the extent. A
 rolled-back map can list an absent disk as empty, so that could drop the true copies; `ExtentEvidenceTest` shows
 it. Two outdated members that return together are therefore still merged.
+
+A [later fix](recovery-26-unrelated-copies.md) ends both merges.

@@ -4,13 +4,11 @@ import pytest
 
 from harness.cluster import MIB
 from harness.polling import wait_until
-from test_map_recovery import replace_map, start_processes
+from data_directories import restore_snapshot, save_snapshot
+from test_map_recovery import replace_map, start_processes, wait_for_check, write_random_data
+from volume_data import assert_contents, create_filled_volume
 
 EXTENT_SIZE = MIB
-
-
-class DeletionUndone(Exception):
-    """A deleted volume has left the trash without `volume restore`."""
 
 
 @pytest.fixture
@@ -35,7 +33,6 @@ def wait_for_online_servers(cluster, servers):
     wait_until(has_expected_servers, f"exactly {servers} are online")
 
 
-@pytest.mark.xfail(raises=DeletionUndone, reason="a missed change restores the volume")
 def test_missed_rename_does_not_undo_later_deletion(cluster):
     cluster.create_volume("scans", 8 * EXTENT_SIZE)
     current_servers, outdated_servers = split_servers(cluster, "scans")
@@ -54,5 +51,36 @@ def test_missed_rename_does_not_undo_later_deletion(cluster):
     start_processes(cluster, current_servers)
     wait_for_online_servers(cluster, current_servers + outdated_servers)
     cluster.run("map", "reconcile")
-    if volumes := cluster.run_json("volume", "list"):
-        raise DeletionUndone(f"`volume list` shows {volumes}")
+    assert cluster.run_json("volume", "list") == []
+
+
+def fail_servers(cluster, servers, remaining_servers):
+    wait_for_online_servers(cluster, remaining_servers)
+    cluster.run("disk", "fail", *(cluster.list_disk_ids(server)[0] for server in servers))
+
+
+def test_rebuild_keeps_writes_of_both_histories_of_a_rolled_back_map(cluster):
+    create_filled_volume(cluster, "scans", EXTENT_SIZE)
+    holders, others = split_servers(cluster, "scans")
+    outdated_servers, current_servers = holders[:2] + others[:1], holders[2:] + others[1:]
+    cluster.kill_processes(*outdated_servers)
+    for name in cluster.list_process_names("etcd"):
+        save_snapshot(cluster, name)
+    fail_servers(cluster, outdated_servers, current_servers)
+    handle, expected = write_random_data(cluster, "scans", EXTENT_SIZE)
+    handle.shutdown()
+    cluster.run("disk", "wait", *(cluster.list_disk_ids(name)[0] for name in outdated_servers))
+
+    cluster.kill_processes(*current_servers, "gateway-0")
+    replace_map(cluster, restore_snapshot)
+    start_processes(cluster, [*outdated_servers, "gateway-0"])
+    fail_servers(cluster, current_servers, outdated_servers)
+    write_random_data(cluster, "scans", EXTENT_SIZE)[0].shutdown()
+    start_processes(cluster, current_servers)
+    wait_for_check(cluster, "map_recovering")
+    assert "two histories" in cluster.run("map", "reconcile", expected_status=1).stdout
+
+    cluster.kill_processes(*outdated_servers)
+    fail_servers(cluster, outdated_servers, current_servers)
+    cluster.run("volume", "accept-loss", "scans")
+    assert_contents(cluster.connect("scans"), expected)

@@ -330,6 +330,52 @@ TEST_F(IncompleteMapTest, FormerMemberIsNotMergedAfterAllOthersWereReplaced) {
   });
 }
 
+TEST_F(IncompleteMapTest, FormerMemberIsNotMergedWhileBothOthersAreMissing) {
+  run_operator([&]() -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await replace_member_with_abandoned_write());
+    const std::vector<Machine*> absent = {members_[1], members_[2]};
+    const auto report = EVAC_CO_TRY(co_await rebuild_from(list_other_servers(absent)));
+    EXPECT_TRUE(report.incomplete_volumes.empty());
+    co_await start_servers(absent);
+    co_return co_await expect_no_abandoned_write();
+  });
+}
+
+TEST_F(IncompleteMapTest, FormerMemberLeavesAMovedExtentUnconfirmedUntilAnotherReturns) {
+  run_operator([&]() -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await call_controller(UpdateSettingsRequest{.is_rebalancing_enabled = false}));
+    EVAC_CO_TRY(co_await replace_member_with_abandoned_write());
+    const std::vector<Machine*> absent = {members_[1], members_[2]};
+    EVAC_CO_TRY(co_await change_disks(DiskAction::drain, absent));
+    EVAC_CO_TRY(co_await change_disks(DiskAction::undrain, absent));
+    EVAC_CO_TRY(co_await rebuild_from(list_other_servers(absent)));
+    EVAC_CO_TRY(co_await expect_value("scans", -1, 1));
+    co_await start_servers(absent);
+    EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{}));
+    co_return co_await expect_no_abandoned_write();
+  });
+}
+
+TEST_F(IncompleteMapTest, TwoFormerMembersLeaveAnExtentUnconfirmedUntilTheyAreStopped) {
+  run_operator([&]() -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await create_volume(1));
+    const std::vector<Machine*> failed = {members_[0], members_[1]};
+    EVAC_CO_TRY(co_await write_replicas({failed[0]}, {volume_id_, 0}, 1));
+    for (Machine* server : failed) server->stop_process(StopKind::kill);
+    co_await sleep_for(kStartTime);
+    EVAC_CO_TRY(co_await change_disks(DiskAction::mark_failed, failed));
+    EVAC_CO_TRY(co_await change_disks(DiskAction::drain, {members_[2]}));
+    const auto report = EVAC_CO_TRY(co_await rebuild_from(list_other_servers({})));
+    EXPECT_THAT(report.notes, testing::Contains(testing::HasSubstr("two histories")));
+    EVAC_CO_TRY(co_await expect_value("scans", -1, 1));
+    for (Machine* server : failed) server->stop_process(StopKind::kill);
+    co_await sleep_for(kStartTime);
+    EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{}));
+    co_await start_servers(failed);
+    co_return co_await expect_no_abandoned_write();
+  });
+}
+
 TEST_F(IncompleteMapTest, FormerMemberIsNotMergedAfterMissingTwoRebuilds) {
   run_operator([&]() -> Task<Result<void>> {
     EVAC_CO_TRY(co_await replace_member_with_abandoned_write());
@@ -382,6 +428,26 @@ TEST(ExtentEvidenceTest, MajorityKeepsItsCopiesAgainstAHigherEpochOfAnotherHisto
     evidence.add_holding(index, {{}, index < kMajority ? lost_entry : rolled_back_entry, true});
   }
   const ExtentEntry entry = evidence.resolve_entry({table, source_ids});
+  EXPECT_THAT(entry.get_members(), testing::IsSupersetOf(source_ids));
+}
+
+TEST(ExtentEvidenceTest, WriteSetOfAnUnfinishedMoveKeepsItsCopiesAgainstAnotherHistory) {
+  const ReplicaSet first_disks = {DiskId{1}, DiskId{2}, DiskId{4}};
+  const ReplicaSet second_disks = {DiskId{3}, DiskId{5}, DiskId{6}};
+  const ExtentEntry common{Epoch::first, {DiskId{1}, DiskId{2}, DiskId{3}}};
+  std::vector<DiskId> source_ids;
+  DiskTable table;
+  ExtentEvidence evidence;
+  for (const ExtentEntry& stored :
+       {common.start_transition(first_disks), common.start_transition(second_disks).cut_over()}) {
+    for (const DiskId id : stored.get_write_set()) {
+      table.add_disk({.record = {.id = id}, .is_present = true, .is_witness = true});
+      evidence.add_holding(static_cast<uint32_t>(source_ids.size()), {{}, stored, true});
+      source_ids.push_back(id);
+    }
+  }
+  const ExtentEntry entry = evidence.resolve_entry({table, source_ids});
+  EXPECT_TRUE(entry.is_unconfirmed);
   EXPECT_THAT(entry.get_members(), testing::IsSupersetOf(source_ids));
 }
 

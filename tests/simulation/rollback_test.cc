@@ -73,6 +73,42 @@ TEST_F(RollbackTest, RecordOfTheRolledBackMapLosesDespiteItsHigherRevision) {
   });
 }
 
+TEST_F(RollbackTest, WritesOfBothHistoriesAreKeptUntilTheOperatorSelectsOne) {
+  run_operator([&]() -> Task<Result<void>> {
+    const VolumeId id = EVAC_CO_TRY(co_await create_filled_volume("scans", 1, 1)).id;
+    co_await sleep_for(2s);
+    std::vector<Machine*> outdated = list_members({id, 0});
+    outdated.back() = list_other_servers(outdated)[0];
+    const std::vector<Machine*> current = list_other_servers(outdated);
+    const auto fail_servers = [&](std::vector<Machine*> servers) -> Task<Result<void>> {
+      for (Machine* server : servers) {
+        if (server->is_running()) server->stop_process(StopKind::kill);
+      }
+      co_await sleep_for(kStartTime);
+      co_return co_await change_disks(DiskAction::mark_failed, servers);
+    };
+    MapDatabase::Image image = database.save_image();
+    EVAC_CO_TRY(co_await fail_servers(outdated));
+    EVAC_CO_TRY(co_await fill_volume("scans", 2, 1));
+    co_await sleep_for(2s);
+
+    stop_running_servers();
+    replace_map(std::move(image));
+    co_await start_servers(outdated);
+    EVAC_CO_TRY(co_await fail_servers(current));
+    EVAC_CO_TRY(co_await fill_volume("scans", 3, 1));
+    co_await start_servers(current);
+    const auto report = EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{}));
+    EXPECT_THAT(report.notes, testing::Contains(testing::HasSubstr("two histories")));
+    EVAC_CO_TRY(co_await expect_value("scans", -1, 1));
+
+    EVAC_CO_TRY(co_await fail_servers(outdated));
+    EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{true, {id}}));
+    co_await start_servers(outdated);
+    co_return co_await expect_value("scans", 2, 1);
+  });
+}
+
 TEST_F(RollbackTest, StaleReadOfEtcdIsNoRollback) {
   run_operator([&]() -> Task<Result<void>> {
     EVAC_CO_TRY(co_await create_filled_volume("scans", 1, 1));

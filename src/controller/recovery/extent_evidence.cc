@@ -1,6 +1,7 @@
 #include "controller/recovery/extent_evidence.h"
 
 #include "map/entry_lineage.h"
+#include "map/quorum.h"
 
 namespace evac {
 namespace {
@@ -28,6 +29,23 @@ ReplicaSet fill_replica_set(DiskTable& table, const DiskList& holders) {
   }
   std::ranges::sort(disks);
   return disks;
+}
+
+/// True if one of `disks` is in the write set of `entry`, and has the same join epoch in `later`.
+bool has_continuing_member(const ExtentEntry& entry, const ExtentEntry& later,
+                           const ReplicaSet& disks) {
+  return std::ranges::any_of(disks, [&](DiskId disk) {
+    return contains_disk(entry.get_write_set(), disk) &&
+           entry.get_join_epoch(disk) == later.get_join_epoch(disk);
+  });
+}
+
+/// True if a disk of the write set of `entry` has taken part in a cutover between the two epochs.
+/// A disk follows only one history of a rolled-back map.
+bool has_common_cutover(const ExtentEntry& entry, const ExtentEntry& later) {
+  const auto is_new = [&](DiskId disk) { return later.get_join_epoch(disk) >= entry.epoch; };
+  return std::ranges::any_of(later.current, is_new) &&
+         has_continuing_member(entry, later, later.current);
 }
 
 }  // namespace
@@ -61,19 +79,36 @@ bool ExtentEvidence::has_former_member(const Context& context, const ExtentEntry
          });
 }
 
-/// A higher epoch alone proves nothing, because a rolled-back map can have issued it. It has to be
-/// stored by a disk that also took part in the claim's entry, and so has the same history, or
-/// follow an accepted loss, unless the claim's entry has been replaced in its own history.
+bool ExtentEvidence::has_excluded_write_set(const Context& context, const ExtentEntry& entry,
+                                            const ExtentEntry& later) const {
+  const auto is_excluded = [&](const Claim& claim) {
+    const DiskId disk = context.source_ids[claim.source_index];
+    const ExtentEntry* stored = find_entry(claim);
+    return stored != nullptr && stored->epoch == entry.epoch &&
+           contains_disk(entry.get_write_set(), disk) && !later.has_member(disk);
+  };
+  return share_majority(entry.current, entry.get_write_set()) &&
+         std::cmp_equal(std::ranges::count_if(claims_, is_excluded), kReplicaCount);
+}
+
+/// A higher epoch alone proves nothing, because a rolled-back map can have issued it. A disk that
+/// took part in the claim's entry has to store it or to have taken part in its cutover, or it has
+/// to follow an accepted loss, unless the claim's entry has been replaced in its own history.
 bool ExtentEvidence::is_superseded(const Context& context, const Claim& claim) const {
   const ExtentEntry* entry = find_entry(claim);
-  return entry != nullptr && std::ranges::any_of(claims_, [&](const Claim& other) {
-           const ExtentEntry* later = find_entry(other);
-           return later != nullptr && later->epoch > entry->epoch &&
-                  compare_lineage(*later, *entry) == Lineage::included &&
-                  (contains_disk(entry->current, context.source_ids[other.source_index]) ||
-                   precedes_accepted_loss(*later, *entry) || has_former_member(context, *entry)) &&
-                  !later->has_member(context.source_ids[claim.source_index]);
-         });
+  if (entry == nullptr) return false;
+  return std::ranges::any_of(claims_, [&](const Claim& other) {
+    const ExtentEntry* later = find_entry(other);
+    if (later == nullptr || later->epoch <= entry->epoch ||
+        compare_lineage(*later, *entry) != Lineage::included ||
+        later->has_member(context.source_ids[claim.source_index])) {
+      return false;
+    }
+    if (precedes_accepted_loss(*later, *entry)) return true;
+    return !has_excluded_write_set(context, *entry, *later) &&
+           (contains_disk(entry->current, context.source_ids[other.source_index]) ||
+            has_common_cutover(*entry, *later) || has_former_member(context, *entry));
+  });
 }
 
 bool ExtentEvidence::is_holder(const Context& context, const Claim& claim) const {
@@ -95,6 +130,19 @@ bool ExtentEvidence::has_diverged_histories(const Context& context) const {
       return later.epoch > stored->epoch &&
              has_diverged(later, *stored, later.epoch < context.first_unwritten_epoch);
     });
+  });
+}
+
+bool ExtentEvidence::has_unrelated_copy(const Context& context) const {
+  if (entries_.size() < 2) return false;
+  const ExtentEntry& latest = *std::ranges::max_element(entries_, {}, &ExtentEntry::epoch);
+  return std::ranges::any_of(claims_, [&](const Claim& claim) {
+    const ExtentEntry* stored = find_entry(claim);
+    return stored != nullptr && claim.has_data &&
+           !latest.has_member(context.source_ids[claim.source_index]) &&
+           compare_lineage(latest, *stored) == Lineage::included &&
+           !has_continuing_member(*stored, latest, latest.get_write_set()) &&
+           is_holder(context, claim);
   });
 }
 
@@ -148,9 +196,18 @@ ExtentEntry ExtentEvidence::resolve_entry(const Context& context,
            (context.has_copy_of_every_write && !was_unconfirmed) ||
            (is_witnessed(entry.current) && is_witnessed(entry.get_write_set()));
   };
+  DiskList absent_holders;
+  for (const DiskId disk : previous != nullptr ? previous->get_members() : DiskList()) {
+    if (!table.get_disk(disk).is_present && !table.get_disk(disk).record.is_lost()) {
+      absent_holders.push_back(disk);
+    }
+  }
+  const bool may_lack_history = std::ranges::any_of(
+      absent_holders, [&](DiskId disk) { return latest != nullptr && !latest->has_member(disk); });
   const bool is_confirmed =
       !context.is_layout_unknown && !has_diverged_histories(context) &&
-      (has_new_holder || context.has_copy_of_unconfirmed_writes) &&
+      !has_unrelated_copy(context) &&
+      ((has_new_holder && !may_lack_history) || context.has_copy_of_unconfirmed_writes) &&
       (latest == nullptr ? holders.size() >= kMajority
                          : is_current(*latest) &&
                                std::ranges::all_of(latest->get_copy_sets(), has_present_member));
@@ -168,12 +225,8 @@ ExtentEntry ExtentEvidence::resolve_entry(const Context& context,
       return join.disk == context.source_ids[claim.source_index];
     });
   }
-  for (const DiskId disk : previous != nullptr ? previous->get_members() : DiskList()) {
-    if (!table.get_disk(disk).is_present && !table.get_disk(disk).record.is_lost()) {
-      holders.push_back(disk);
-    }
-  }
   if (latest == nullptr || !is_confirmed) {
+    holders.insert(holders.end(), absent_holders.begin(), absent_holders.end());
     entry.current = fill_replica_set(table, holders);
     entry.next.reset();
     entry.retained.clear();

@@ -36,6 +36,9 @@ class ExtentEvidence {
   /// True if the holders have two histories that cannot be merged, which leaves the extent
   /// unconfirmed.
   bool has_diverged_histories(const Context& context) const;
+  /// True if a holder's copy is either outdated or from another history of a rolled-back map. That
+  /// also leaves the extent unconfirmed, but a missing disk can prove the former.
+  bool has_unrelated_copy(const Context& context) const;
 
   /// Calls `visitor(source_index, entry)` for each disk with data. `entry` can be null.
   void visit_data_holders(auto visitor) const {
@@ -56,6 +59,10 @@ class ExtentEvidence {
   const ExtentEntry* find_entry(const Claim& claim) const;
   /// True if a member of `entry.current` is known to have left the extent, and at most one has it.
   bool has_former_member(const Context& context, const ExtentEntry& entry) const;
+  /// True if the whole write set of `entry`, with a majority of its `current`, still stores it and
+  /// is outside `later`, which then cannot have its writes.
+  bool has_excluded_write_set(const Context& context, const ExtentEntry& entry,
+                              const ExtentEntry& later) const;
   bool is_superseded(const Context& context, const Claim& claim) const;
   bool is_holder(const Context& context, const Claim& claim) const;
   void set_origins(const Context& context, const DiskList& holders, ExtentEntry& entry) const;

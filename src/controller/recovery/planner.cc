@@ -143,6 +143,13 @@ ExtentEntry Planner::resolve_entry(ExtentId extent, bool is_layout_unknown,
         "data; `evac volume accept-loss` merges those that are on working disks",
         extent.volume));
   }
+  if (previous == nullptr && entry.is_unconfirmed && found->has_unrelated_copy(context_) &&
+      diverged_volumes_.insert(extent.volume).second) {
+    notes_.push_back(fmt::format(
+        "volume id={} has outdated copies, or two histories from a rolled-back map; start any "
+        "missing servers and repeat the command, or see \"Two histories\" in map-recovery.md",
+        extent.volume));
+  }
   // Clients may remember epochs of the former map, all of which are below the base.
   entry.epoch = Epoch{previous != nullptr ? std::to_underlying(previous->epoch) + 1
                                           : std::to_underlying(plan_.cluster.revision_base)};

@@ -1,0 +1,27 @@
+# A rebuild merged outdated copies, and both histories of a rolled-back map
+
+**Found by** a developer (a model) from reading. Scripted simulations then showed both, and real processes the second.
+
+**How it showed.** A failed disk took part in a rebuild while the two other members of its entry were missing or outdated,
+and its abandoned write replaced zeros. Separately, three outdated servers ran on a rolled-back map and took writes, and the
+next rebuild merged them with the true history by version. That needs `evac disk fail` in both histories.
+
+**Cause.** A rollback does not change the range of epochs, so a lower epoch counted as an earlier state of one history. A copy
+that nothing proved to be superseded became a member.
+
+**Fix.** Three rules, in docs/map-format.md:
+
+- A copy is also superseded if the join epochs show that a disk of its write set took part in a later cutover.
+- Any other copy that the latest entry excludes, and whose write set has no disk in common with it, leaves the extent
+  unconfirmed. Both sides keep their data.
+- A write set that still stores its entry on all three disks is never superseded by a mere member of `current`. That freed the
+  writes of a history whose move had not ended.
+
+A completion no longer makes an absent holder a member of the entry that it confirms, which would merge it after all.
+
+**Test.** `FormerMemberIsNotMergedWhileBothOthersAreMissing`, `FormerMemberLeavesAMovedExtentUnconfirmedUntilAnotherReturns`,
+`TwoFormerMembersLeaveAnExtentUnconfirmedUntilTheyAreStopped`, `WriteSetOfAnUnfinishedMoveKeepsItsCopiesAgainstAnotherHistory`,
+`WritesOfBothHistoriesAreKeptUntilTheOperatorSelectsOne`, and `test_rebuild_keeps_writes_of_both_histories_of_a_rolled_back_map`.
+
+**Cost.** An extent that has left all three disks of an outdated copy returns errors until a missing member is back or the
+outdated disks are stopped, even if a merge would have been harmless.
