@@ -6,7 +6,7 @@
 
 **Cause.** It lacked the [wait for a disk](journal-13-unstored-restore.md).
 
-**Fix.** It waits like the other commands. `volume accept-loss` still does not.
+**Fix.** It waits like the other commands.
 
 **Test.** `test_confirmed_unfence_survives_map_loss_while_servers_are_stopped`.
 

@@ -14,5 +14,5 @@ they report an error after 5 s.
 **Test.** tests/integration/test_unstored_change.py.
 
 **Cost and limits.** Each command takes a journal commit and two heartbeats longer (not measured), and heartbeats have
-one more tagged field. Servers of 0.2 report only the receipt. Fences, revocations and accepted losses do not use
-this wait. In a cluster of 64 disks or more, the two servers need not be in the group of a changed disk.
+one more tagged field. Servers of 0.2 report only the receipt. Fences, revocations, accepted losses and the groups of
+a large cluster [followed later](recovery-27-unstored-commands.md).

@@ -83,6 +83,7 @@ class Controller {
   Task<Result<Revision>> run() {
     server_->set_authorizer([this](const RpcPeer& peer, uint16_t method) -> Result<void> {
       EVAC_TRY(check_controller_access(peer, method, options_.certificate_name));
+      EVAC_TRY(revocation_service_.check_operator(peer, method));
       return rate_limiter_.admit_request(peer, method);
     });
     EVAC_CO_TRY(start_listening());

@@ -51,6 +51,8 @@ struct RevokeCertificatesRequest {
 
     /// The processes that have not confirmed the revocation yet.
     std::vector<std::string> unconfirmed_names;
+    /// Set if no disk has stored the revocation, which is in the map nevertheless.
+    std::string storage_error;
   };
 
   std::vector<CertificateSummary> certificates;

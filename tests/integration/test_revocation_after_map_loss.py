@@ -3,6 +3,7 @@
 import pytest
 
 from harness.polling import wait_until
+from test_map_recovery import start_processes
 from test_revocation import connect_rpc, issue_credentials
 from test_revocation_spread import is_refused, replace_controller_machines
 
@@ -30,3 +31,33 @@ def test_emptied_controller_refuses_revoked_certificate_without_servers(start_cl
     wait_until(lambda: is_accepted(cluster, "controller-0", valid), "the controller's listener")
     if is_accepted(cluster, "controller-0", revoked):
         raise RevokedCertificateAccepted("controller-0 accepts the certificate `former`")
+
+
+def test_emptied_controller_runs_no_command_before_a_server_reports(start_cluster):
+    cluster = start_cluster(tls=True, servers=3, disks_per_server=1, racks=3)
+    revoked = issue_credentials(cluster, "operator", "former")
+    cluster.run("certificates", "revoke", "former")
+    servers = cluster.list_process_names("storage")
+    cluster.kill_processes(*servers)
+    replace_controller_machines(cluster)
+    wait_until(lambda: cluster.run("status", expected_status=None).stdout, "a status")
+    result = cluster.run(
+        "certificates", "revoke", "operator", "--cluster", revoked, expected_status=1
+    )
+    assert "no storage server has reported the revoked certificates" in result.stderr
+    start_processes(cluster, servers)
+    cluster.run("map", "reconcile")
+    assert is_refused(cluster, "controller-0", revoked)
+
+
+def test_revocation_that_no_disk_stores_is_enforced_but_fails(start_cluster):
+    cluster = start_cluster(tls=True, servers=3, disks_per_server=1, racks=3)
+    revoked = issue_credentials(cluster, "operator", "former")
+    servers = cluster.list_process_names("storage")
+    cluster.kill_processes(*servers)
+    result = cluster.run("certificates", "revoke", "former", expected_status=1)
+    assert "no disk has stored it" in result.stderr
+    wait_until(lambda: is_refused(cluster, "controller-0", revoked), "a refusal")
+    start_processes(cluster, servers)
+    cluster.wait_until_healthy()
+    cluster.run("certificates", "revoke", "former")

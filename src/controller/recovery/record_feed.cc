@@ -20,6 +20,12 @@ DiskCopy make_disk_copy(const MapState& state, DiskRecord record) {
 
 }  // namespace
 
+DiskGrouping compute_disk_grouping(const MapState& state, size_t live_disk_count) {
+  const auto group_count = static_cast<uint32_t>(
+      std::bit_floor(std::max<size_t>(live_disk_count / kMinimumGroupSize, 1)));
+  return {group_count, group_count > 1 && state.uses_format_3()};
+}
+
 RecordFeed::RecordFeed(MapCache& cache) : cache_(cache) {
   cache.add_listener([this](const MapState::Changes& changes) { apply_changes(changes); });
 }
@@ -43,9 +49,7 @@ void RecordFeed::apply_changes(const MapState::Changes& changes) {
     const DiskRecord* record = state.find_disk(id);
     if (record != nullptr && (record->is_flagged() || record->is_lost())) update_disk(id);
   }
-  const auto group_count = static_cast<uint32_t>(
-      std::bit_floor(std::max<size_t>(live_disks_.size() / kMinimumGroupSize, 1)));
-  const DiskGrouping grouping{group_count, group_count > 1 && state.uses_format_3()};
+  const DiskGrouping grouping = compute_disk_grouping(state, live_disks_.size());
   if (std::exchange(grouping_, grouping) != grouping) {
     regrouping_revision_ = state.get_revision();
   }

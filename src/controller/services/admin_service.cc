@@ -196,7 +196,7 @@ Task<Result<EmptyResponse>> AdminService::change_disks(const ChangeDisksRequest&
         }));
     completed.insert(batch.begin(), batch.end());
   }
-  EVAC_CO_TRY(co_await confirm_stored_change(controller_));
+  EVAC_CO_TRY(co_await confirm_stored_disks(controller_, request.disks));
   co_return EmptyResponse{};
 }
 
@@ -219,7 +219,9 @@ Task<Result<EmptyResponse>> AdminService::set_disk_risk(const SetDiskRiskRequest
   EVAC_CO_TRY(
       co_await run_concurrently(divide_rounding_up(request.scores.size(), kDisksPerTransaction),
                                 kConcurrentScoreCommits, commit_batch));
-  EVAC_CO_TRY(co_await confirm_stored_change(controller_));
+  std::vector<DiskId> disks(request.scores.size());
+  std::ranges::transform(request.scores, disks.begin(), &ExternalRisk::disk);
+  EVAC_CO_TRY(co_await confirm_stored_disks(controller_, disks));
   co_return EmptyResponse{};
 }
 

@@ -88,7 +88,10 @@ Task<Result<FenceVolumeRequest::Response>> FenceService::fence_volume(
       }));
 
   std::vector<std::string> servers = co_await wait_for_fence(controller_, request.volume, revision);
-  if (servers.empty()) co_await wait_for_writers(request.volume);
+  if (servers.empty()) {
+    co_await wait_for_writers(request.volume);
+    EVAC_CO_TRY(co_await confirm_stored_change(controller_, request.volume));
+  }
   // A purged volume has no entries, although lagging servers can still serve it.
   EVAC_CO_TRY(find_ready_volume(controller_.get_map(), request.volume));
   co_return FenceVolumeRequest::Response{std::move(servers)};

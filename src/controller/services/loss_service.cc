@@ -6,6 +6,7 @@
 
 #include "controller/moves/placement.h"
 #include "controller/recovery/loss_event.h"
+#include "controller/services/record_wait.h"
 #include "map/entry_lineage.h"
 
 namespace evac {
@@ -118,6 +119,9 @@ Task<Result<EmptyResponse>> LossService::accept_loss(const AcceptLossRequest& re
               encode_loss_event(*state.get_cluster(), *state.find_volume(request.volume), index));
           return {};
         }));
+  }
+  if (!request.extent_indices.empty()) {
+    EVAC_CO_TRY(co_await confirm_stored_losses(controller_, request.volume));
   }
   co_return EmptyResponse{};
 }

@@ -2,6 +2,8 @@
 
 #include <set>
 
+#include "controller/recovery/record_feed.h"
+#include "map/entry_lineage.h"
 #include "protocol/heartbeat_timing.h"
 
 namespace evac {
@@ -33,39 +35,90 @@ bool has_stored(const FleetDisk& disk, Revision revision) {
          (uncommitted == Revision::none || uncommitted > revision);
 }
 
-}  // namespace
+struct StorageProgress {
+  bool is_complete() const {
+    return servers.size() >= kMajority || (!servers.empty() && awaited_sessions.empty());
+  }
 
-Task<Result<void>> confirm_stored_change(const ControllerState& controller, VolumeId volume) {
-  const MapState& state = controller.get_map();
-  // The disks of format 1 store no records.
-  if (!state.is_upgraded()) co_return {};
-  const Revision revision = state.get_revision();
-  const std::vector<DiskId> holders = list_record_holders(state, volume);
-  if (holders.empty()) co_return {};
-  const TimePoint deadline = get_now() + kStorageTimeout;
+  /// Those that have stored the revision.
   std::set<uint32_t> servers;
+  std::vector<std::shared_ptr<ShardSession>> awaited_sessions;
+};
+
+void update_progress(StorageProgress& progress, const Fleet& fleet,
+                     const std::vector<DiskId>& holders, Revision revision) {
+  progress.awaited_sessions.clear();
+  for (const DiskId id : holders) {
+    const FleetDisk& disk = fleet.get_disk(id);
+    if (has_stored(disk, revision)) {
+      progress.servers.insert(disk.server_number);
+    } else if (fleet.is_readable(disk)) {
+      progress.awaited_sessions.push_back(disk.session);
+    }
+  }
+}
+
+/// Each element of `holder_sets` lists the disks that store one of the changed records.
+Task<Result<void>> wait_for_holders(const ControllerState& controller,
+                                    std::set<std::vector<DiskId>> holder_sets) {
+  // The disks of format 1 store no records.
+  if (!controller.get_map().is_upgraded()) co_return {};
+  const Revision revision = controller.get_map().get_revision();
+  std::map<std::vector<DiskId>, StorageProgress> pending_sets;
+  for (const std::vector<DiskId>& holders : holder_sets) {
+    if (!holders.empty()) pending_sets.try_emplace(holders);
+  }
+  const TimePoint deadline = get_now() + kStorageTimeout;
   for (Duration interval = kFirstPollInterval;;
        interval = std::min<Duration>(2 * interval, kHeartbeatInterval)) {
-    std::vector<std::shared_ptr<ShardSession>> awaited_sessions;
-    for (const DiskId id : holders) {
-      const FleetDisk& disk = controller.fleet.get_disk(id);
-      if (has_stored(disk, revision)) {
-        servers.insert(disk.server_number);
-      } else if (controller.fleet.is_readable(disk)) {
-        awaited_sessions.push_back(disk.session);
-      }
+    for (auto& [holders, progress] : pending_sets) {
+      update_progress(progress, controller.fleet, holders, revision);
     }
-    if (servers.size() >= kMajority || (!servers.empty() && awaited_sessions.empty())) co_return {};
-    if (get_now() >= deadline) break;
+    std::erase_if(pending_sets, [](const auto& element) { return element.second.is_complete(); });
+    if (pending_sets.empty() || get_now() >= deadline) break;
     // The answer to the open heartbeat makes the shard send the next one.
-    for (const auto& session : awaited_sessions) session->map_changed.notify_all();
+    for (const auto& [holders, progress] : pending_sets) {
+      for (const auto& session : progress.awaited_sessions) session->map_changed.notify_all();
+    }
     co_await sleep_for(interval);
   }
-  if (!servers.empty()) co_return {};
+  const auto is_unstored = [](const auto& element) { return element.second.servers.empty(); };
+  if (std::ranges::none_of(pending_sets, is_unstored)) co_return {};
   co_return make_error(ErrorCode::io_error,
                        "the change has been made, but no disk has stored it within timeout={}s, so "
                        "a loss of the map can undo it until the storage servers are back",
                        to_seconds(kStorageTimeout));
+}
+
+}  // namespace
+
+Task<Result<void>> confirm_stored_change(const ControllerState& controller, VolumeId volume) {
+  return wait_for_holders(controller, {list_record_holders(controller.get_map(), volume)});
+}
+
+Task<Result<void>> confirm_stored_disks(const ControllerState& controller,
+                                        const std::vector<DiskId>& disks) {
+  const std::vector<DiskId> live_disks = list_record_holders(controller.get_map(), VolumeId::none);
+  const DiskGrouping grouping = compute_disk_grouping(controller.get_map(), live_disks.size());
+  std::vector<std::vector<DiskId>> groups(grouping.group_count);
+  for (const DiskId id : live_disks) groups[grouping.get_group(id)].push_back(id);
+  std::set<std::vector<DiskId>> holder_sets;
+  for (const DiskId id : disks) holder_sets.insert(groups[grouping.get_group(id)]);
+  return wait_for_holders(controller, std::move(holder_sets));
+}
+
+Task<Result<void>> confirm_stored_losses(const ControllerState& controller, VolumeId volume) {
+  const MapState& state = controller.get_map();
+  std::set<std::vector<DiskId>> holder_sets;
+  for (uint32_t index = 0; const ExtentEntry* entry = state.find_entry({volume, index}); ++index) {
+    if (!precedes_accepted_loss(*entry, ExtentEntry())) continue;
+    std::vector<DiskId> members;
+    for (const DiskId id : entry->get_members()) {
+      if (!state.find_disk(id)->is_lost()) members.push_back(id);
+    }
+    holder_sets.insert(std::move(members));
+  }
+  return wait_for_holders(controller, std::move(holder_sets));
 }
 
 }  // namespace evac

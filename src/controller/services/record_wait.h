@@ -10,4 +10,11 @@ namespace evac {
 Task<Result<void>> confirm_stored_change(const ControllerState& controller,
                                          VolumeId volume = VolumeId::none);
 
+/// Like confirm_stored_change, for the record of each of `disks`, which only its group stores.
+Task<Result<void>> confirm_stored_disks(const ControllerState& controller,
+                                        const std::vector<DiskId>& disks);
+
+/// Like confirm_stored_change, for each entry of `volume` that records an accepted loss.
+Task<Result<void>> confirm_stored_losses(const ControllerState& controller, VolumeId volume);
+
 }  // namespace evac

@@ -6,6 +6,7 @@
 #include "controller/recovery/completion_plan.h"
 #include "controller/recovery/map_writer.h"
 #include "controller/recovery/recovery_checks.h"
+#include "controller/services/record_wait.h"
 #include "map/volume_layout.h"
 #include "protocol/heartbeat_timing.h"
 
@@ -348,6 +349,9 @@ Task<Result<ReconcileMapRequest::Response>> RecoveryService::reconcile_map(
     co_return make_error(ErrorCode::retry, "waiting for the disks to register");
   }
   EVAC_CO_TRY(co_await complete_map(request.accepted_volumes));
+  for (const VolumeId id : request.accepted_volumes) {
+    EVAC_CO_TRY(co_await confirm_stored_losses(controller_, id));
+  }
   co_return summarize_map(state);
 }
 

@@ -4,9 +4,11 @@
 
 #include "base/log.h"
 #include "config/revocation_file.h"
+#include "controller/services/record_wait.h"
 #include "net/tls/certificate_registry.h"
 #include "net/tls/tls_files.h"
 #include "protocol/access.h"
+#include "protocol/recovery_messages.h"
 
 namespace evac {
 namespace {
@@ -125,6 +127,20 @@ Task<bool> RevocationService::is_map_authoritative() {
   co_return !controller_.get_map().get_disks().empty() && controller_.check_reconciled();
 }
 
+Result<void> RevocationService::check_operator(const RpcPeer& peer, uint16_t method) const {
+  // `evac status` tells why the map is empty. No other role can change a map without disks.
+  const bool is_command = Method{method} >= Method::create_volume &&
+                          Method{method} != Method::get_status &&
+                          Method{method} != Method::list_disks;
+  if (has_server_revocations_ || !controller_.get_map().get_disks().empty() || !is_command ||
+      !peer.identity || peer.identity->role != kOperatorRole) {
+    return {};
+  }
+  return make_error(ErrorCode::retry,
+                    "no storage server has reported the revoked certificates, and {}",
+                    controller_.cache.is_loaded() ? kEmptyMapMessage : "the map is not loaded");
+}
+
 Task<Result<void>> RevocationService::check_key_source(const ExchangeKeysRequest& request) {
   if (!has_other_revocations(request, options_)) co_return {};
   // The sender can know serials that the map has never held, such as those of a former cluster.
@@ -162,6 +178,9 @@ Task<Result<WatchRevocationsRequest::Response>> RevocationService::watch_revocat
   if (role == kStorageRole && !serials.empty() && !co_await is_map_authoritative()) {
     co_await store_revocations(std::move(serials));
   }
+  has_server_revocations_ |=
+      role == kStorageRole && (!request.serials.empty() ||
+                               request.digest == options_.certificates->get_revocation_digest());
   // The first answer lets its receiver accept connections, so it must not be outdated.
   if (!request.digest) EVAC_CO_TRY(co_await controller_.prepare_read());
   const bool has_own_name = role == kGatewayRole && !request.name.empty();
@@ -246,10 +265,12 @@ Task<Result<RevokeCertificatesRequest::Response>> RevocationService::revoke_cert
   if (std::ranges::count(request.certificates, kControllerRole, &CertificateSummary::role) > 0) {
     co_await sleep_for(2 * kRevocationPollInterval);
   }
+  const Result<void> stored = co_await confirm_stored_change(controller_);
   while (get_now() < deadline && !list_unconfirmed_names(request).empty()) {
     co_await sleep_for(kConfirmationCheckInterval);
   }
-  co_return RevokeCertificatesRequest::Response{list_unconfirmed_names(request)};
+  co_return RevokeCertificatesRequest::Response{list_unconfirmed_names(request),
+                                                stored ? "" : stored.error().message};
 }
 
 std::vector<std::string> RevocationService::list_unconfirmed_names(

@@ -15,6 +15,9 @@ class RevocationService {
   RevocationService(ControllerState& controller, RpcServer& server,
                     const ControllerOptions& options, const ProcessMonitor& processes);
 
+  /// ErrorCode::retry for an operator's command while the map has no disks and no storage server
+  /// has sent its revocations, because the map may then have replaced one that revoked `peer`.
+  Result<void> check_operator(const RpcPeer& peer, uint16_t method) const;
   /// ErrorCode::retry if this controller may lack a revocation that the sender knows.
   Task<Result<void>> check_key_source(const ExchangeKeysRequest& request);
   /// ErrorCode::retry if the sender may lack a revocation that this controller knows.
@@ -50,6 +53,7 @@ class RevocationService {
   std::map<std::string, CertificateSummary> revoked_;
   /// By role and process name.
   std::map<std::pair<std::string, std::string>, Follower> followers_;
+  bool has_server_revocations_ = false;
   TaskScope tasks_;
 };
 

@@ -95,15 +95,16 @@ Result<void> revoke_certificates(Invocation& invocation, ClusterSession& session
                       "certificates rotate` for an authority and for etcd",
                       options.certificate_path);
   }
-  std::vector<std::string> unconfirmed_names;
+  RevokeCertificatesRequest::Response response;
   for (std::span rest = certificates; !rest.empty();) {
     const auto batch =
         rest.first(std::min(rest.size(), RevokeCertificatesRequest::kMaximumCertificateCount));
     rest = rest.subspan(batch.size());
     const RevokeCertificatesRequest request{
         {batch.begin(), batch.end()}, options.is_forced, tls->get_certificate().serial};
-    unconfirmed_names = EVAC_TRY(session.call_controller(request)).unconfirmed_names;
+    response = EVAC_TRY(session.call_controller(request));
   }
+  const auto& [unconfirmed_names, storage_error] = response;
   Json document = {{"revoked", Json::array()}, {"unconfirmed", unconfirmed_names}};
   std::vector<std::string> lines;
   for (const CertificateSummary& certificate : certificates) {
@@ -124,7 +125,9 @@ Result<void> revoke_certificates(Invocation& invocation, ClusterSession& session
   }
   print_result(invocation, document, fmt::to_string(fmt::join(lines, "\n")));
   const auto directory = select_certificate_directory(invocation, options.directory);
-  return directory ? record_revocations(*directory, certificates) : Result<void>();
+  if (directory) EVAC_TRY(record_revocations(*directory, certificates));
+  if (storage_error.empty()) return {};
+  return make_error(ErrorCode::io_error, "{}", storage_error);
 }
 
 }  // namespace
