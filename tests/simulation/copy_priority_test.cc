@@ -1,6 +1,7 @@
 // Directed tests of copies on links that are slower than the disks.
 
 #include "simulation/scripted_cluster.h"
+#include "support/expected_failure.h"
 
 namespace evac::simulation {
 namespace {
@@ -50,7 +51,10 @@ class CopyPriorityTest : public ScriptedClusterTest {
 
 struct OvertakingCase {
   double link_bytes_per_second;
+  /// For the median of the runs.
   Duration time_limit;
+  /// For every run.
+  Duration target_time;
 };
 
 struct OvertakingFigures {
@@ -127,11 +131,16 @@ TEST_P(OvertakingTest, RunningMoveOvertakesOthersWhenItsExtentIsAtRisk) {
   EXPECT_LE(get_median(&OvertakingFigures::time) / 1ms, GetParam().time_limit / 1ms);
   EXPECT_GE(get_median(&OvertakingFigures::overtaken_count), 20);
   EXPECT_LE(get_median(&OvertakingFigures::drain_time_share), 0.6);
+  const auto is_on_target = [&](const OvertakingFigures& figures) {
+    return figures.time <= GetParam().target_time && figures.overtaken_count >= 20;
+  };
+  EXPECT_KNOWN_FAILURE(EXPECT_TRUE(std::ranges::all_of(runs, is_on_target)));
 }
 
 // The busiest source supplies 12 MiB of extents at risk, which take the slower link 1.6 s.
 INSTANTIATE_TEST_SUITE_P(Links, OvertakingTest,
-                         testing::Values(OvertakingCase{8e6, 7s}, OvertakingCase{40e6, 2s}));
+                         testing::Values(OvertakingCase{8e6, 7s, 5s},
+                                         OvertakingCase{40e6, 2s, 1s}));
 
 TEST_F(CopyPriorityTest, RepairOnFullLinksStallsNoReadAndLosesNoHeartbeat) {
   run_client([&](VolumeClient& client) -> Task<Result<void>> {
@@ -150,6 +159,7 @@ TEST_F(CopyPriorityTest, RepairOnFullLinksStallsNoReadAndLosesNoHeartbeat) {
     }
     // The five links need 1.7 s for the repair, and the disk and a link 17 ms for a read.
     EXPECT_LT(get_now() - start_time, 7s);
+    EXPECT_KNOWN_FAILURE(EXPECT_LT((get_now() - start_time) / 1ms, 4000));
     EXPECT_LT(longest_read, 100ms);
     co_return {};
   });

@@ -2,6 +2,7 @@
 
 #include <numeric>
 
+#include "support/expected_failure.h"
 #include "support/store_fixture.h"
 #include "support/storm_model.h"
 
@@ -44,6 +45,7 @@ TEST_F(StoreSchedulingTest, WriteCostsOneDeviceRequestAndOneCommit) {
   write_request_count = 0;
   rewrite_random_blocks(2000);
   EXPECT_LT(write_request_count, 6100);
+  EXPECT_KNOWN_FAILURE(EXPECT_LT(write_request_count, 2100));
 }
 
 TEST_F(StoreSchedulingTest, ReadsAgedExtentAlmostSequentially) {
@@ -69,7 +71,9 @@ TEST_F(StoreSchedulingTest, MergesQueuedWritesToHotBlock) {
     scope.spawn(write_once(++counter_));
     runtime.run_for(2ms);
   }
-  runtime.run_for(100ms);
+  runtime.run_for(40ms);
+  EXPECT_KNOWN_FAILURE(EXPECT_TRUE(scope.is_empty() && longest_latency < 40ms));
+  runtime.run_for(60ms);
   EXPECT_TRUE(scope.is_empty());
   EXPECT_LT(longest_latency, 100ms);
 }
@@ -103,6 +107,7 @@ TEST_F(StoreSchedulingTest, HotBlockLeavesTheDiskToItsExtentsCopy) {
   const uint64_t initial_counter = counter_;
   runtime.run_for(1s);
   EXPECT_GT(counter_ - initial_counter, 35);
+  EXPECT_KNOWN_FAILURE(EXPECT_GT(counter_ - initial_counter, 50));
 }
 
 TEST_F(StoreSchedulingTest, PopularBlockIsNotDelayedDuringItsExtentsCopy) {
@@ -163,16 +168,19 @@ TEST(StormSchedulingTest, CopiesKeepClientP99WithinLatencyRatio) {
   struct Case {
     StormModelOptions options;
     double minimum_bytes_per_second;
+    double target_bytes_per_second;
   };
-  for (auto [options, minimum_bytes_per_second] :
-       {Case{{}, 7.3e6}, Case{{.load_factor = 0.4}, 25e6}, Case{{.load_factor = 1.3}, 2.8e6},
-        Case{{.model = DiskModel::hdd}, 15e6}, Case{{.latency_ratio = 1.1}, 1.3e6},
-        Case{{.load_factor = 1.3, .volume_count = 1}, 2.6e6}}) {
+  for (auto [options, minimum_bytes_per_second, target_bytes_per_second] :
+       {Case{{}, 7.3e6, 15e6}, Case{{.load_factor = 0.4}, 25e6, 28e6},
+        Case{{.load_factor = 1.3}, 2.8e6, 7e6}, Case{{.model = DiskModel::hdd}, 15e6, 24e6},
+        Case{{.latency_ratio = 1.1}, 1.3e6, 3e6},
+        Case{{.load_factor = 1.3, .volume_count = 1}, 2.6e6, 7e6}}) {
     SCOPED_TRACE(minimum_bytes_per_second);
     options.duration = 60s;
     const StormFigures before = StormModel(options).measure_phase(false);
     const StormFigures during = StormModel(options).measure_phase(true);
     EXPECT_GE(during.copy_bytes_per_second, minimum_bytes_per_second);
+    EXPECT_KNOWN_FAILURE(EXPECT_GE(during.copy_bytes_per_second, target_bytes_per_second));
     EXPECT_LE(during.read_p99_ms, options.latency_ratio * before.read_p99_ms);
     EXPECT_LE(during.write_p99_ms, options.latency_ratio * before.write_p99_ms);
   }
@@ -189,7 +197,9 @@ TEST(StormSchedulingTest, CriticalCopyPreemptsClientsForBoundedTime) {
   const StormFigures figures =
       StormModel({.priority = IoPriority::critical, .duration = 30s}).measure_phase(true);
   EXPECT_GE(figures.copy_bytes_per_second, 21e6);
+  EXPECT_KNOWN_FAILURE(EXPECT_GE(figures.copy_bytes_per_second, 25e6));
   EXPECT_LT(figures.maximum_ms, 850);
+  EXPECT_KNOWN_FAILURE(EXPECT_LT(figures.maximum_ms, 500));
 }
 
 TEST(StormSchedulingTest, SingleCriticalCopyKeepsReadP99WithinLatencyRatio) {
@@ -198,8 +208,10 @@ TEST(StormSchedulingTest, SingleCriticalCopyKeepsReadP99WithinLatencyRatio) {
   const StormFigures before = StormModel(options).measure_phase(false);
   const StormFigures during = StormModel(options).measure_phase(true);
   EXPECT_GE(during.copy_bytes_per_second, 50e6);
+  EXPECT_KNOWN_FAILURE(EXPECT_GE(during.copy_bytes_per_second, 58e6));
   EXPECT_LE(during.read_p99_ms, 1.25 * before.read_p99_ms);
   EXPECT_LE(during.write_p99_ms, 1.75 * before.write_p99_ms);
+  EXPECT_KNOWN_FAILURE(EXPECT_LE(during.write_p99_ms, 1.25 * before.write_p99_ms));
 }
 
 TEST(StormSchedulingTest, SaturatingVolumeYieldsToQuietVolumesAndToTheMinimumCopyShare) {
@@ -212,6 +224,7 @@ TEST(StormSchedulingTest, SaturatingVolumeYieldsToQuietVolumesAndToTheMinimumCop
     EXPECT_LE(before.write_p99_ms, 1.5 * alone.write_p99_ms);
     const StormFigures during = StormModel(options).measure_phase(true);
     EXPECT_GE(during.copy_bytes_per_second, 1.4e6);
+    EXPECT_KNOWN_FAILURE(EXPECT_GE(during.copy_bytes_per_second, 1.5e6));
     EXPECT_LE(during.read_p99_ms, 1.25 * before.read_p99_ms);
     EXPECT_LE(during.write_p99_ms, 1.25 * before.write_p99_ms);
   }

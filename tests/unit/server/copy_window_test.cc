@@ -119,7 +119,7 @@ TEST_F(CopyWindowTest, RecoversFromLongerRoute) {
   measure_second();
   EXPECT_GT(rates[IoPriority::evacuation], 0);
   measure_second(3min);
-  EXPECT_GT(rates[IoPriority::evacuation], 0.5 * link_rate);
+  EXPECT_GT(rates[IoPriority::evacuation], 0.9 * link_rate);
 }
 
 }  // namespace
