@@ -12,7 +12,7 @@ certificate could hold all slots.
 most half of the slots, whatever they wait for.
 
 **Tests.** `test_reads_with_false_revision_hold_no_request_slots`,
-`test_one_client_holds_at_most_half_of_the_request_slots`.
+`ClientShareTest`, which checks the share to the slot in virtual time.
 
 **Cost.** A library client with a restricted certificate gets a retry hint above 32 MiB in progress on one
 disk, instead of 64 MiB. Two names together can still take all slots.

@@ -47,16 +47,6 @@ def test_reads_with_false_revision_hold_no_request_slots(cluster, credentials):
     assert OVERLOADED not in statuses and statuses.count(RETRY) == 100
 
 
-def test_one_client_holds_at_most_half_of_the_request_slots(cluster, credentials):
-    connection = connect_disk(cluster, 1, credentials)
-    other_credentials = issue_credentials(cluster, "client", "bob", "--volume", "scans")
-    other_connection = connect_disk(cluster, 1, other_credentials)
-    for _ in range(200):
-        connection.send_request(*make_range_read(generation=FALSE_REVISION))
-    assert any(connection.receive_status() == OVERLOADED for _ in range(200))
-    assert OVERLOADED not in other_connection.call_concurrently([make_range_read()] * 32)
-
-
 def test_requests_above_the_share_wait_up_to_the_limit_of_the_disk(cluster, credentials):
     connection = connect_disk(cluster, 1, credentials)
     waiting_read = make_range_read(generation=FALSE_REVISION)

@@ -56,6 +56,9 @@ class NetworkFabric::PipeStream : public Stream, public ListHook {
 
   const std::string& get_host() const { return output_->source; }
   std::string get_peer_host() const override { return output_->destination; }
+  std::optional<PeerIdentity> get_peer_identity() const override {
+    return fabric_.identities_[output_->destination];
+  }
 
   void reset_connection() {
     input_->end_stream();

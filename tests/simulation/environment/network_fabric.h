@@ -39,6 +39,11 @@ class NetworkFabric {
   /// segment's next retransmission.
   void set_loss_rate(const std::string& host, double rate) { loss_rates_[host] = rate; }
 
+  /// The peers of `host` see `identity` on its connections, as if it had that certificate.
+  void set_identity(const std::string& host, PeerIdentity identity) {
+    identities_[host] = std::move(identity);
+  }
+
   /// Blocks one direction. Calls nest: the link is open after as many calls of unblock_link.
   void block_link(const std::string& source, const std::string& destination);
   void unblock_link(const std::string& source, const std::string& destination);
@@ -73,6 +78,7 @@ class NetworkFabric {
   std::multiset<std::pair<std::string, std::string>> blocked_links_;
   std::map<std::string, Link> capped_links_;
   std::map<std::string, double> loss_rates_;
+  std::map<std::string, std::optional<PeerIdentity>> identities_;
   std::set<std::string> unpowered_hosts_;
   std::map<std::string, QueueListener*> listeners_;
   IntrusiveList<ListHook> streams_;
