@@ -12,6 +12,7 @@
 #include "net/tls/certificates.h"
 #include "net/tls/tls_support.h"
 #include "support/temporary_directory.h"
+#include "support/tls_record.h"
 
 namespace evac {
 namespace {
@@ -146,14 +147,7 @@ class RecordLayerTest : public testing::Test {
   std::string seal_records(const std::vector<std::string>& inner_plaintexts) const {
     RecordCipher cipher(options.read_secret, AesGcm::Direction::encrypt);
     std::string records;
-    for (std::string text : inner_plaintexts) {
-      const size_t length = text.size() + 16;
-      const std::string header{23, 3, 3, static_cast<char>(length >> 8U),
-                               static_cast<char>(length)};
-      AesGcm& message = cipher.start_record(to_bytes(header));
-      message.transform_text(to_bytes(text), reinterpret_cast<std::byte*>(text.data()));
-      records.append(header).append(text).append(to_text(message.compute_tag()));
-    }
+    for (const std::string& text : inner_plaintexts) records += seal_tls_record(cipher, text);
     return records;
   }
 
