@@ -10,6 +10,8 @@ constexpr Duration kProbeInterval = 500ms;
 constexpr uint32_t kProbeFailureLimit = 2;
 /// By this many failures of a move, which take 3 s or more, a failed source has been detected.
 constexpr uint32_t kCopyFailureLimit = 7;
+/// The next two attempts after a source's outage can still fail on its former connections.
+constexpr Duration kSourceRecoveryTime = 5s;
 /// Only a copy shows that an excluded shard works again, so one is tried at this interval.
 constexpr Duration kExclusionPeriod = 60s;
 /// Likewise for a rack that clients have left. Two copies share a rack meanwhile.
@@ -39,12 +41,18 @@ void ReachabilityMonitor::report_failure(ExtentId extent, const Error& error,
     return;
   const ExtentEntry& entry = *stored;
   const Fleet& fleet = controller_.fleet;
-  const bool has_working_sources = std::ranges::all_of(entry.current, [&](DiskId id) {
+  for (const DiskId id : entry.current) {
     const FleetDisk& disk = fleet.get_disk(id);
     const auto probe = probe_failure_counts_.find(disk.record.address);
-    return !contains_disk(entry.get_write_set(), id) ||
-           (fleet.is_writable(disk) && disk.report.degraded_extent_count == 0 &&
-            (probe == probe_failure_counts_.end() || probe->second == 0));
+    if (!fleet.is_writable(disk) || disk.report.degraded_extent_count > 0 ||
+        (probe != probe_failure_counts_.end() && probe->second > 0)) {
+      source_failure_times_[id] = get_now();
+    }
+  }
+  const bool has_working_sources = std::ranges::all_of(entry.current, [&](DiskId id) {
+    const auto failure = source_failure_times_.find(id);
+    return !contains_disk(entry.get_write_set(), id) || failure == source_failure_times_.end() ||
+           get_now() >= failure->second + kSourceRecoveryTime;
   });
   // If several targets have failed in turn, the cause is the extent.
   const bool is_target_at_fault = failure_count >= kCopyFailureLimit && has_working_sources &&

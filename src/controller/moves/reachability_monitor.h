@@ -31,6 +31,8 @@ class ReachabilityMonitor {
   std::map<std::string, uint32_t> probe_failure_counts_;
   /// By address: until when a shard that answers probes, but cannot reach its sources, is avoided.
   std::map<std::string, TimePoint> exclusion_ends_;
+  /// When a move last failed while the disk, one of its sources, did not work.
+  std::map<DiskId, TimePoint> source_failure_times_;
   TimePoint rack_exclusion_end_;
   TaskScope probes_;
 };

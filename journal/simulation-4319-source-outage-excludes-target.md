@@ -1,0 +1,15 @@
+# The outage of a source excluded a healthy target for 60 s
+
+**Found by** the cluster simulation, in seed 4319 of release 0.2.
+
+**Symptom.** After the faults had ended, a drain stayed blocked because no disk "has room". The only possible target was empty.
+
+**Cause.** A target counts as unreachable for 60 s if its move fails for the seventh time while the sources work. The earlier
+failures were those of a source's outage. The source returned, and one more attempt failed on a connection from before its power loss.
+
+**Fix.** A failure counts against the target only if no move has failed during an outage of its sources in the last 5 s.
+With that change, the seed passes on release 0.2.
+
+**Test.** `TargetExclusionTest` fails without the fix. It was not repeated on real processes.
+
+**Cost.** After a source's outage, a target that really cannot reach its sources is excluded about 6 s later; not measured.

@@ -1,0 +1,47 @@
+#include "simulation/scripted_extent.h"
+
+namespace evac::simulation {
+namespace {
+
+/// The parameter is the duration of the source's outage, in milliseconds.
+class TargetExclusionTest : public ScriptedExtentTest, public testing::WithParamInterface<int> {
+ protected:
+  TargetExclusionTest()
+      : ScriptedExtentTest({.server_count = 4, .rack_count = 4, .extent_blocks = kExtentBlocks}) {}
+};
+
+TEST_P(TargetExclusionTest, OutageOfASourceDoesNotExcludeTheOnlyTarget) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await create_extent(client));
+    const auto volume = EVAC_CO_TRY(co_await client.open_volume("volume"));
+    EVAC_CO_TRY(co_await volume->write(0, make_block(1)));
+    const auto change_disk = [&](DiskAction action, DiskId disk) {
+      return client.get_controllers().call(ChangeDisksRequest{action, {disk}});
+    };
+    // These moves open connections to `source`, which fail only after its return.
+    const DiskId source = entry.current[2];
+    for (const DiskId disk : {source, find_other_disk()}) {
+      EVAC_CO_TRY(co_await change_disk(DiskAction::drain, disk));
+      co_await wait_until_replaced(disk);
+      EVAC_CO_TRY(co_await change_disk(DiskAction::undrain, disk));
+    }
+    const DiskId draining = entry.current[1];
+    for (const DiskId disk : {source, draining})
+      get_server(disk).stop_process(StopKind::power_loss);
+    get_server(draining).start_process();
+    co_await sleep_for(1s);
+    EVAC_CO_TRY(co_await change_disk(DiskAction::drain, draining));
+    co_await sleep_for(GetParam() * 1ms);
+    get_server(source).start_process();
+
+    co_await sleep_for(3 * kStartTime);
+    EXPECT_FALSE(map.find_entry(extent)->has_member(draining));
+    EXPECT_TRUE(map.get_leader()->blocked.unreachable_disks.empty());
+    co_return {};
+  });
+}
+
+INSTANTIATE_TEST_SUITE_P(Outages, TargetExclusionTest, testing::Range(5000, 9000, 1000));
+
+}  // namespace
+}  // namespace evac::simulation
