@@ -3,7 +3,7 @@
 from data_directories import find_stored_copies
 from harness.cluster import MIB
 from harness.polling import wait_until
-from volume_data import assert_contents, assert_three_copies, create_filled_volume
+from volume_data import assert_contents, assert_three_copies, create_filled_volume, wait_for_repair
 
 
 def test_bad_sector_is_counted_once_and_rewritten_from_a_peer(start_cluster):
@@ -15,8 +15,7 @@ def test_bad_sector_is_counted_once_and_rewritten_from_a_peer(start_cluster):
     assert "exceed size_bytes" in result.stderr
     cluster.run("sim", "bad-sectors", disk_id, "--offset", f"{offset // 1024}KiB", "--delay", "2s")
 
-    cluster.run("fsck", expected_status=None)
-    wait_until(lambda: cluster.run("fsck", expected_status=None).returncode == 0, "a clean fsck")
+    wait_for_repair(cluster, disk_id)
     assert_contents(cluster.connect("volume"), contents)
     assert_three_copies(cluster)
     wait_until(lambda: cluster.get_disk(disk_id)["read_errors"] > 0, "a reported read error")

@@ -49,6 +49,7 @@ def test_fsck_repairs_metadata_so_that_either_copy_can_be_lost(start_cluster):
     for disk in disks:
         overwrite_range(disk, 0, JOURNAL_OFFSET + 2 * PAGE_SIZE)
     assert cluster.run_json("fsck")["metadata_pages_repaired"] == 3 * 4
+    assert cluster.run_json("fsck")["metadata_pages_repaired"] == 0
     cluster.stop_all()
     for disk in disks:
         overwrite_range(disk, JOURNAL_OFFSET + COPY_DISTANCE, COPY_DISTANCE)

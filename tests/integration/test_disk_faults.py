@@ -7,24 +7,25 @@ import nbd
 import pytest
 from history.records import Outcome
 
-from background import require_two_copies, set_disk_latency, try_json_command
+from background import require_two_copies, set_disk_latency
 from data_directories import damage_stored_copy, find_stored_copies, list_disk_files
 from harness.cluster import BLOCK_SIZE, MIB
 from harness.polling import wait_until
 from recorded_load import record_load, record_load_during_drains
-from volume_data import assert_contents, assert_three_copies, create_filled_volume, get_used_bytes
-
-
-def wait_for_clean_fsck(cluster):
-    wait_until(lambda: try_json_command(cluster, "fsck"), "fsck without errors", interval=1)
+from volume_data import (
+    assert_contents, assert_three_copies, create_filled_volume, get_used_bytes, wait_for_repair,
+)
 
 
 def damage_copies(cluster, contents, copy_count):
-    """Damages `copy_count` of the three stored copies of the block that `contents` starts with."""
+    """Damages `copy_count` copies of the first block of `contents`. Returns their disks' ids."""
     copies = find_stored_copies(cluster, contents)
     assert len(copies) == 3
-    for path, offset in list(copies.items())[:copy_count]:
-        damage_stored_copy(path, offset)
+    disk_ids = {disk["path"]: disk["id"] for disk in cluster.list_disks()}
+    paths = list(copies)[:copy_count]
+    for path in paths:
+        damage_stored_copy(path, copies[path])
+    return [disk_ids[str(path)] for path in paths]
 
 
 def start_slow_move(cluster, disk_id):
@@ -97,7 +98,7 @@ def test_disk_errors_are_hidden_from_clients_and_raise_the_risk(cluster, flag, p
 
         wait_until(is_reported, f"a risk above {disk['risk']} for disk {disk['id']}")
         cluster.run("sim", "heal", disk["id"])
-        wait_for_clean_fsck(cluster)
+        wait_for_repair(cluster, disk["id"])
 
 
 def test_drain_does_not_copy_corrupt_data(cluster):
@@ -128,12 +129,12 @@ def test_corrupt_rate_damages_stored_data(start_cluster):
 def test_two_damaged_copies_are_never_served_and_are_repaired(start_cluster):
     cluster = start_cluster(plaintext_disks="true")
     contents = create_filled_volume(cluster, "volume", MIB)
-    damage_copies(cluster, contents, 2)
+    damaged_ids = damage_copies(cluster, contents, 2)
     for gateway in (0, 1):
         handle = cluster.connect("volume", gateway)
         for _ in range(20):
             assert_contents(handle, contents[:BLOCK_SIZE])
-    wait_for_clean_fsck(cluster)
+    wait_for_repair(cluster, *damaged_ids)
     assert len(find_stored_copies(cluster, contents)) >= 3
 
 

@@ -5,6 +5,7 @@ from typing import Any
 
 from harness.cluster import BLOCK_SIZE, MIB
 from harness.local_cluster import LocalCluster
+from harness.polling import wait_until
 
 
 def write_contents(handle: Any, contents: bytes) -> None:
@@ -46,6 +47,18 @@ def assert_intact_copies(cluster: LocalCluster) -> None:
     report = cluster.run_json("fsck")
     assert (report["min_copies"], report["errors"]) == (3, []), report
     assert report["blocks_checked"] > 0, report
+
+
+def wait_for_repair(cluster: LocalCluster, *damaged_ids: str) -> None:
+    """Repeats fsck, which starts repairs. Each error of each run must name one of `damaged_ids`."""
+
+    def is_clean() -> bool:
+        report = cluster.run_json("fsck", expected_status=None)
+        assert all(set(damaged_ids) & set(error.split()) for error in report["errors"]), report
+        assert report["min_copies"] >= 3 - len(damaged_ids), report
+        return not report["errors"] and report["min_copies"] == 3
+
+    wait_until(is_clean, "fsck without errors", interval=1)
 
 
 def get_used_bytes(cluster: LocalCluster) -> int:

@@ -12,11 +12,7 @@ constexpr Duration kPollInterval = 250ms;
 
 Task<void> DiskFaults::kill_disk() { return kill_targets(draw_targets(1)); }
 
-Task<void> DiskFaults::kill_two_disks() {
-  std::vector<Target> targets = draw_targets(2);
-  if (targets.size() == 2) testbed_.workload.record_double_loss();
-  co_await kill_targets(std::move(targets));
-}
+Task<void> DiskFaults::kill_two_disks() { return kill_targets(draw_targets(2)); }
 
 Task<void> DiskFaults::empty_disk() {
   for (const Target& target : draw_targets(1)) {
@@ -72,7 +68,6 @@ Task<void> DiskFaults::swap_disks() {
 
 Task<void> DiskFaults::confirm_disk_failure() {
   const std::vector<Target> targets = draw_targets(1 + simulator_.get_random().draw_below(2));
-  if (targets.size() == 2) testbed_.workload.record_double_loss();
   TaskScope outages;
   for (const Target& target : targets) outages.spawn(hold_confirmed_failure(target));
   co_await outages.join();
@@ -101,6 +96,7 @@ Task<void> DiskFaults::fail_disk_requests() {
 
 Task<void> DiskFaults::corrupt_disk() {
   for (const Target& target : draw_targets(1)) {
+    testbed_.damaged_disk = target.record.id;
     MemoryDisk& image = *target.slot->image;
     for (uint64_t count = simulator_.get_random().draw_below(20); count > 0; --count) {
       const uint64_t page_index = simulator_.draw_element(image.pages).first;
@@ -113,6 +109,7 @@ Task<void> DiskFaults::corrupt_disk() {
         target, {.corruption_rate = simulator_.draw_element(kRates), .bad_sectors = sectors});
     // The damage can stay latent for any time, so only the death of the disk ends this fault.
     co_await sleep_for(simulator_.draw_duration(1s, 60s));
+    testbed_.damaged_disk = DiskId::none;
     co_await kill_targets({target});
   }
 }

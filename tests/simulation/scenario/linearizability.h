@@ -17,6 +17,8 @@ struct Attachment {
 
   Duration open_start{};
   Duration open_end{};
+  /// Empty unless the history is checked by an OwnershipMonitor.
+  std::string host;
 };
 
 /// A read or write of one block, as its client saw it. Times are virtual.

@@ -54,10 +54,10 @@ bool OwnershipMonitor::has_fence_returned(const Connection& connection, bool is_
 }
 
 void OwnershipMonitor::check_operation(Connection& connection, BlockAddress address,
-                                       Operation operation) {
+                                       Operation operation, const std::deque<Operation>& history) {
   operation.end = simulator_.get_elapsed();
   operation.is_write ? check_write(connection, address, operation)
-                     : check_read(connection, address, operation);
+                     : check_read(connection, address, operation, history);
 }
 
 void OwnershipMonitor::check_write(Connection& connection, BlockAddress address,
@@ -88,20 +88,48 @@ void OwnershipMonitor::check_write(Connection& connection, BlockAddress address,
 }
 
 void OwnershipMonitor::check_read(Connection& connection, BlockAddress address,
-                                  const Operation& read) {
-  const std::vector<State>& states = states_.at(connection.volume);
-  if (connection.generation != states.back().generation || read.start < connection.owner_time)
+                                  const Operation& read, const std::deque<Operation>& history) {
+  std::vector<Operation>& reads = connection.reads[address];
+  reads.push_back(read);
+  if (!read.attachment || read.start < connection.owner_time ||
+      connection.generation != states_.at(connection.volume).back().generation) {
     return;
-  for (size_t segment = read.range.first; segment < read.range.end; ++segment) {
-    const Operation& first = connection.reads.try_emplace({address, segment}, read).first->second;
-    const WriteId id = read.value[segment];
-    if (first.end >= read.start || id == first.value[segment] || id == 0) continue;
-    const std::optional<Version> version = copies_.find_first_version(address, id);
-    if (!version || Generation{version->major} == connection.generation) continue;
-    simulator_.report_failure(
-        fmt::format("extent={} block_index={} changed under its owner: {} after {}", address.extent,
-                    address.index, format_operation(read), format_operation(first)));
   }
+  for (const Operation& earlier : reads) {
+    if (earlier.end >= read.start) continue;
+    const size_t end = std::min(read.range.end, earlier.range.end);
+    for (size_t segment = std::max(read.range.first, earlier.range.first); segment < end;
+         ++segment) {
+      const auto is_cause = [&](const Operation& write) {
+        return write.is_write && write.range.first <= segment && segment < write.range.end &&
+               write.value[segment] == read.value[segment] &&
+               is_permitted_change(connection, address, earlier, write);
+      };
+      if (read.value[segment] == earlier.value[segment] || std::ranges::any_of(history, is_cause)) {
+        continue;
+      }
+      return simulator_.report_failure(fmt::format(
+          "extent={} block_index={} changed under its owner: {} after {}", address.extent,
+          address.index, format_operation(read), format_operation(earlier)));
+    }
+  }
+}
+
+bool OwnershipMonitor::is_permitted_change(const Connection& connection, BlockAddress address,
+                                           const Operation& earlier, const Operation& write) const {
+  if (write.attachment->host != connection.host ||
+      (write.is_successful && write.end < earlier.start)) {
+    return false;
+  }
+  if (earlier.start < connection.owner_time) return true;
+  if (const std::optional<Version> version = copies_.find_first_version(address, write.value[0])) {
+    return Generation{version->major} == connection.generation;
+  }
+  // Zeros identify no version. A trim can have the generation if its client and its time match.
+  const auto state =
+      std::ranges::find(states_.at(connection.volume), connection.generation, &State::generation);
+  return write.attachment->open_start == earlier.attachment->open_start &&
+         write.end >= state->start_time;
 }
 
 }  // namespace evac::simulation

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 
 #include "simulation/scenario/copy_monitor.h"
@@ -10,7 +11,8 @@ namespace evac::simulation {
 /// Checks the clients' successful operations against the owners that the map has recorded:
 /// - Only the owner writes, and only if nobody else has been the owner since it connected.
 /// - No write that starts after `volume fence` has returned succeeds on a fenced connection.
-/// - A block that the owner has read changes only by the owner's writes.
+/// - A block that the owner has read changes only by the writes of its generation. Since a read
+///   before its first write, the block has changed only by the writes of its host.
 class OwnershipMonitor {
  public:
   struct Connection {
@@ -25,8 +27,7 @@ class OwnershipMonitor {
     /// The generation with which the connection has written, and since when.
     Generation generation = Generation::none;
     Duration owner_time = Duration::max();
-    /// By block and segment, the first read as the owner.
-    std::map<std::pair<BlockAddress, size_t>, Operation> reads;
+    std::map<BlockAddress, std::vector<Operation>> reads;
   };
 
   OwnershipMonitor(Simulator& simulator, const MapState& map, const CopyMonitor& copies)
@@ -39,8 +40,9 @@ class OwnershipMonitor {
   /// `volume fence` has succeeded for the connections of `generation`.
   void record_fence(VolumeId volume, Generation generation);
 
-  /// `operation` has just succeeded.
-  void check_operation(Connection& connection, BlockAddress address, Operation operation);
+  /// `operation` has just succeeded. `history` has all operations on its block.
+  void check_operation(Connection& connection, BlockAddress address, Operation operation,
+                       const std::deque<Operation>& history);
   /// True if the map has given a cause to refuse a write of `connection`.
   bool can_be_refused(const Connection& connection) const;
   /// True if `volume fence` has returned since `start_time` for the generation of `connection`.
@@ -55,7 +57,11 @@ class OwnershipMonitor {
   };
 
   void check_write(Connection& connection, BlockAddress address, const Operation& write);
-  void check_read(Connection& connection, BlockAddress address, const Operation& read);
+  void check_read(Connection& connection, BlockAddress address, const Operation& read,
+                  const std::deque<Operation>& history);
+  /// True if `write` may take effect after the read `earlier` of the owner's `connection`.
+  bool is_permitted_change(const Connection& connection, BlockAddress address,
+                           const Operation& earlier, const Operation& write) const;
 
   Simulator& simulator_;
   const MapState& map_;

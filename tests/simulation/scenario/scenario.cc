@@ -33,9 +33,8 @@ class Supervisor {
     EVAC_CO_TRY(co_await actions_.fill_disks(network_));
     co_await run_fault_phase();
     testbed_.plan.burst_period = kPollInterval;
-    // A burst of long writes can keep a healthy hard disk busy beyond the shorter I/O timeouts.
-    if (testbed_.plan.io_timeout < VolumeClientOptions().io_timeout)
-      testbed_.plan.range_probability = 0;
+    // A burst of long writes can keep a healthy hard disk busy beyond the shortest I/O timeout.
+    if (testbed_.plan.io_timeout < 2s) testbed_.plan.range_probability = 0;
     co_await sleep_for(kFaultExpiryTime);
 
     EVAC_CO_TRY(co_await wait_until_success("recovery", &Supervisor::check_recovery));
@@ -115,12 +114,28 @@ class Supervisor {
 
   Task<Result<void>> check_final_state() {
     EVAC_CO_TRY(co_await check_recovery());
-    const auto report = EVAC_CO_TRY(co_await check_cluster(controllers_, connections_));
-    if (!report.errors.empty() || report.min_copies != kReplicaCount) {
-      co_return make_error(ErrorCode::corrupt, "check_cluster: min_copies={} {}", report.min_copies,
-                           fmt::join(report.errors, "; "));
+    EVAC_CO_TRY(testbed_.monitor.check_space());
+    // Like `evac fsck`, it uses no connection from before a server's power loss.
+    RpcClientPool connections(network_);
+    const auto report = EVAC_CO_TRY(co_await check_cluster(controllers_, connections));
+    const bool has_new_damage = has_clean_report_ && report.metadata_pages_repaired > 0;
+    if (report.errors.empty() && report.min_copies == kReplicaCount && !has_new_damage) {
+      has_clean_report_ = true;
+      co_return testbed_.monitor.check_space();
     }
-    co_return testbed_.monitor.check_space();
+    const auto error = make_error(
+        ErrorCode::corrupt, "check_cluster: min_copies={} metadata_pages_repaired={} {}",
+        report.min_copies, report.metadata_pages_repaired, fmt::join(report.errors, "; "));
+    // The check starts repairs, so a repetition would hide what it has found.
+    if (!has_only_injected_damage(report)) testbed_.simulator.report_failure(error.error().message);
+    co_return error;
+  }
+
+  bool has_only_injected_damage(const ClusterCheckReport& report) const {
+    const std::string disk = fmt::format("{} ", testbed_.damaged_disk);
+    return testbed_.damaged_disk != DiskId::none && report.min_copies >= kReplicaCount - 1 &&
+           std::ranges::all_of(report.errors,
+                               [&](const std::string& error) { return error.contains(disk); });
   }
 
   Testbed& testbed_;
@@ -128,6 +143,7 @@ class Supervisor {
   RpcClientPool connections_;
   ControllerClient controllers_;
   OperatorActions actions_;
+  bool has_clean_report_ = false;
 };
 
 Task<void> supervise_run(Testbed& testbed, Network& network, bool& is_complete) {

@@ -52,7 +52,7 @@ std::vector<FaultKind> draw_fault_kinds(Simulator& simulator) {
 
 }  // namespace
 
-ScenarioPlan draw_scenario_plan(Simulator& simulator) {
+ScenarioPlan draw_scenario_plan(Simulator& simulator, bool has_long_outages) {
   ScenarioPlan plan{.layout = draw_layout(simulator),
                     .network = draw_network_conditions(simulator)};
   plan.map = {.fault_probability = draw_option(simulator, {0.0, 0.01, 0.05}),
@@ -88,6 +88,13 @@ ScenarioPlan draw_scenario_plan(Simulator& simulator) {
   plan.stripe_width = draw_option(simulator, {1, 1, 2, 3});
   plan.stripe_unit_blocks =
       std::min(draw_option(simulator, {1U, 2U, 4U}), plan.layout.extent_blocks);
+  if (has_long_outages) {
+    plan.fault_phase = simulator.draw_duration(30s, 150s);
+    plan.burst_period = plan.fault_phase / kBurstCount;
+    plan.operator_interval *= 8;
+    plan.fault_interval = plan.fault_phase / draw_option(simulator, {2, 4, 10});
+    plan.maximum_fault_duration = plan.fault_phase;
+  }
   return plan;
 }
 

@@ -67,7 +67,10 @@ struct ScenarioPlan {
   bool is_reclamation_forced = false;
 };
 
-ScenarioPlan draw_scenario_plan(Simulator& simulator);
+/// From this seed on, a fault can outlast the I/O timeout and the expiry of an absent owner.
+inline constexpr uint64_t kFirstLongOutageSeed = 1'000'000'000;
+
+ScenarioPlan draw_scenario_plan(Simulator& simulator, bool has_long_outages);
 
 /// Sleeps for up to a few network round trips.
 WaitAwaiter sleep_for_jitter(Simulator& simulator, const ScenarioPlan& plan);

@@ -24,6 +24,8 @@ struct Testbed {
   /// Notified at every cutover, with the disks that it has removed from the extent.
   ProcessSignal cutover_committed;
   DiskList former_members;
+  /// The disk that can still have injected corruption or bad sectors which nothing has read.
+  DiskId damaged_disk = DiskId::none;
   /// The identity of each image that a store has opened. Used for lookups only.
   std::map<std::shared_ptr<MemoryDisk>, Uuid> image_uuids;
   SimulatedCluster cluster;

@@ -1,5 +1,7 @@
 #include "simulation/scenario/workload.h"
 
+#include <ranges>
+
 #include "client/volume_handle.h"
 #include "protocol/client_messages.h"
 
@@ -37,6 +39,7 @@ struct Workload::Request {
 void Workload::add_volume(const VolumeRecord& record) {
   volumes_.push_back({.record = record});
   volumes_.back().histories.resize(record.size_bytes / kBlockSize);
+  volumes_.back().double_loss_times.resize(record.size_bytes / kBlockSize);
 }
 
 Task<void> Workload::run_client(Network& network, size_t client_index) {
@@ -113,6 +116,7 @@ Task<Result<void>> Workload::open_session(VolumeClient& client, Session& session
   ownership_.record_open(session.connection,
                          dynamic_cast<VolumeHandle&>(*session.handle).get_record());
   session.attachment.open_end = simulator_.get_elapsed();
+  session.attachment.host = session.connection.host;
   co_return {};
 }
 
@@ -223,11 +227,10 @@ Task<Result<void>> Workload::execute_request(Session& session, Request request) 
     // No read may return the bytes of a refused write.
     if (!result && result.error().code == ErrorCode::fenced) operation->is_write = false;
   }
-  // Closing a connection ends its ownership, also if the map does not show that yet.
-  const bool needs_ownership_check = result && (request.is_write || !session.is_closed);
-  for (size_t index = 0; needs_ownership_check && index < operations.size(); ++index) {
-    ownership_.check_operation(session.connection, get_address(volume, request.first_block + index),
-                               *operations[index]);
+  for (size_t index = 0; result && index < operations.size(); ++index) {
+    const size_t block = request.first_block + index;
+    ownership_.check_operation(session.connection, get_address(volume, block), *operations[index],
+                               volume.histories[block]);
   }
   successful_count_ += result ? 1 : 0;
   if (!result) check_error(session, request, result.error(), is_success_required);
@@ -250,8 +253,9 @@ void Workload::check_error(Session& session, const Request& request, const Error
   session.is_writer_refused |= has_refusal && session.connection.generation != Generation::none;
   const bool is_fenced =
       has_refusal && request.is_write && ownership_.can_be_refused(session.connection);
-  const bool is_unavailable = is_transient(error.code) || error.code == ErrorCode::io_error ||
-                              error.code == ErrorCode::no_space;
+  const bool lacks_space = request.is_write && error.message.contains("the disk is full") &&
+                           (error.code == ErrorCode::io_error || error.code == ErrorCode::no_space);
+  const bool is_unavailable = is_transient(error.code) || lacks_space;
   session.is_fenced |= is_fenced;
   if (is_fenced || volume.is_deleted || (is_unavailable && !is_success_required)) return;
   simulator_.report_failure(fmt::format("request failed: volume={} block={} is_write={}: {}",
@@ -339,11 +343,25 @@ Task<void> Workload::verify_volumes(Network& network) {
   }
 }
 
+void Workload::observe_commit() {
+  ownership_.observe_commit();
+  const auto lost_count =
+      std::ranges::count_if(map_.get_disks() | std::views::values, &DiskRecord::is_lost);
+  if (std::exchange(lost_disk_count_, lost_count) >= lost_count) return;
+  for (TestVolume& volume : volumes_) {
+    for (size_t block = 0; block < volume.histories.size(); ++block) {
+      if (!monitor_.has_double_loss(get_address(volume, block))) continue;
+      log_message(LogLevel::debug, "volume={} block={}: double loss", volume.record.id, block);
+      volume.double_loss_times[block].push_back(simulator_.get_elapsed());
+    }
+  }
+}
+
 Result<void> Workload::check_histories() const {
   for (const TestVolume& volume : volumes_) {
     for (size_t block = 0; const std::deque<Operation>& history : volume.histories) {
       if (const Result<void> result =
-              check_history({history.begin(), history.end()}, double_loss_times_);
+              check_history({history.begin(), history.end()}, volume.double_loss_times[block]);
           !result) {
         return make_error(ErrorCode::corrupt, "volume={} block={}: {}", volume.record.id, block,
                           result.error().message);

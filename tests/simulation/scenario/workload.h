@@ -17,6 +17,8 @@ struct TestVolume {
   bool is_deleted = false;
   /// The history of each block.
   std::deque<std::deque<Operation>> histories;
+  /// By block; see check_history.
+  std::vector<std::vector<Duration>> double_loss_times;
 };
 
 /// The clients' requests and their recorded history.
@@ -42,9 +44,7 @@ class Workload {
   /// Reads, writes and rereads every block through a new client.
   Task<void> verify_volumes(Network& network);
 
-  void observe_commit() { ownership_.observe_commit(); }
-  /// Two disks died at this instant; see check_history.
-  void record_double_loss() { double_loss_times_.push_back(simulator_.get_elapsed()); }
+  void observe_commit();
   /// A fault of `host` starts. A fence need not wait for a client whose reports it interrupts.
   void record_fault(const std::string& host) {
     if (!host.starts_with("client") && !host.starts_with("controller")) return;
@@ -81,7 +81,7 @@ class Workload {
   std::vector<std::string> controllers_;
   std::deque<TestVolume> volumes_;
   OwnershipMonitor ownership_{simulator_, map_, monitor_};
-  std::vector<Duration> double_loss_times_;
+  ptrdiff_t lost_disk_count_ = 0;
   size_t host_offset_ = simulator_.get_random().draw_below(2);
   Duration report_recovery_time_{};
   WriteId last_write_id_ = 0;
