@@ -189,6 +189,7 @@ struct VolumeClient::State {
       session->observe_owner(status.owner);
       session->observe_completed_writer(status.completed_generation);
       session->get_settler()->observe_settled(status.settled_generation);
+      session->get_settler()->observe_size(status.size_bytes);
       if (response.is_upgraded) session->observe_upgrade();
     }
   }

@@ -47,6 +47,10 @@ class VolumeSettler {
 
   /// Settles the first `size_bytes` of the volume in the background, and records that in the map.
   void start_sweep(uint64_t size_bytes);
+  /// Extends a sweep that has started, because the map records only one of the whole volume.
+  void observe_size(uint64_t size_bytes) {
+    if (!settled_extents_.empty()) start_sweep(size_bytes);
+  }
   /// Takes note that the map records `generation` as settled.
   void observe_settled(Generation generation) { is_volume_settled_ |= generation == generation_; }
   /// Takes note that a candidate's client owns the volume through another writer, which can have

@@ -30,5 +30,24 @@ TEST_F(UnsettledTrimTest, TrimOfHolesBesideDeadServerDoesNotFillTheIndex) {
   });
 }
 
+TEST_F(UnsettledTrimTest, VolumeThatGrowsBeforeTheFirstWriteIsSettled) {
+  run_client([&](VolumeClient& gateway) -> Task<Result<void>> {
+    extent = {EVAC_CO_TRY(co_await create_volume(gateway, "volume", kVolumeSize / 2)).id, 0};
+    co_await sleep_for(kStartTime);
+    const Connection former_owner = co_await connect(gateway, "a");
+    EVAC_CO_TRY(co_await former_owner->write(0, make_block(1)));
+    co_await fence_volume(gateway);
+
+    const Connection owner = co_await connect(gateway, "b");
+    EVAC_CO_TRY(
+        co_await gateway.get_controllers().call(GrowVolumeRequest{extent.volume, kVolumeSize}));
+    co_await sleep_for(kStartTime);
+    EVAC_CO_TRY(co_await owner->write(0, make_block(2)));
+    co_await sleep_for(30s);
+    EXPECT_TRUE(get_record().is_settled());
+    co_return {};
+  });
+}
+
 }  // namespace
 }  // namespace evac::simulation

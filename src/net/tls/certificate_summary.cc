@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ctime>
 
+#include "base/fork_guard.h"
 #include "net/tls/tls_stream.h"
 
 namespace evac {
@@ -17,6 +18,7 @@ std::string format_serial(const ASN1_INTEGER& serial) {
 }
 
 CertificateSummary summarize_certificate(const X509& certificate) {
+  const ForkGuard guard;  // timegm holds the C library's time zone lock.
   PeerIdentity identity = read_identity(certificate);
   CertificateSummary summary{format_serial(*X509_get0_serialNumber(&certificate)),
                              std::move(identity.role), std::move(identity.name)};

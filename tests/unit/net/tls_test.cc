@@ -1,8 +1,23 @@
 #include "net/tls/tls.h"
 
+#include <dlfcn.h>
+
+#include <future>
+
+#include "base/fork_guard.h"
 #include "net/tls/certificates.h"
 #include "rpc_fixture.h"
 #include "support/temporary_directory.h"
+
+namespace {
+std::function<void()> on_time_conversion;
+}  // namespace
+
+// NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name): glibc's name is reserved.
+extern "C" time_t timegm(tm* time) noexcept {
+  if (on_time_conversion) on_time_conversion();
+  return reinterpret_cast<time_t (*)(tm*)>(::dlsym(RTLD_NEXT, "timegm"))(time);
+}
 
 namespace evac {
 namespace {
@@ -60,6 +75,21 @@ TEST_F(TlsTest, RejectsForeignExpiredAndPlaintextPeersAndWrongRole) {
   RpcClient plaintext_client(tcp, address);
   EXPECT_FALSE(loop.run(plaintext_client.call(EchoRequest{})));
   EXPECT_EQ(started_count, 0);
+}
+
+TEST_F(TlsTest, ForkWaitsForTheTimeZoneLockOfACertificateSummary) {
+  const TlsContext context = load_context({{"client", "a"}});
+  std::future<void> fork_handlers;
+  on_time_conversion = [&] {
+    fork_handlers = std::async(std::launch::async, [] {
+      ForkGuard::block_other_threads();
+      ForkGuard::unblock_in_parent();
+    });
+    EXPECT_EQ(fork_handlers.wait_for(200ms), std::future_status::timeout);
+  };
+  EXPECT_EQ(context.get_certificate().name, "a");
+  on_time_conversion = nullptr;
+  EXPECT_TRUE(fork_handlers.valid());
 }
 
 TEST_F(TlsTest, AuthorizerRunsBeforeTheHandler) {
