@@ -25,3 +25,13 @@ A completion no longer makes an absent holder a member of the entry that it conf
 
 **Cost.** An extent that has left all three disks of an outdated copy returns errors until a missing member is back or the
 outdated disks are stopped, even if a merge would have been harmless.
+
+An independent tester (a model) of the runbook found the same merge after a loss that release 0.2 had accepted, where it undid
+zeros. That extent is now unconfirmed too, and the loss has to be accepted again.
+
+## A history that the rebuild missed
+
+If the map was rebuilt from the outdated servers alone, the returning disks freed the true history, because their epoch did not
+exceed the origin's. Their entry now counts as another history if it lacks a disk that the map records as a member at that epoch.
+`HistoryThatARebuildHasMissedIsNotFreed` shows it. That evidence ends once those members have left the extent; a complete fix needs a
+timeline in each entry.

@@ -28,6 +28,17 @@ Lineage compare_holders(const EntryOrigin& origin, const ExtentEntry& stored) {
   return holder_count > 0 ? Lineage::unknown : Lineage::missed;
 }
 
+/// True if a disk of `entry` was a member at the epoch of `stored`, which lacks it. A rolled-back
+/// map has then issued that epoch again.
+bool has_conflicting_join(const ExtentEntry& entry, const ExtentEntry& stored) {
+  // Some callers know only the epoch of `stored`.
+  return stored.current[0] != DiskId::none &&
+         std::ranges::any_of(entry.joins, [&](const MemberJoin& join) {
+           return is_same_history(join.epoch, stored.epoch) && join.epoch <= stored.epoch &&
+                  !stored.has_member(join.disk);
+         });
+}
+
 }  // namespace
 
 ExtentEntry make_first_entry(const ClusterRecord& cluster, VolumeId volume, ReplicaSet disks) {
@@ -46,7 +57,9 @@ Lineage compare_lineage(const ExtentEntry& entry, const ExtentEntry& stored) {
   }
   for (const EntryOrigin& origin : entry.origins) {
     if (!is_same_history(stored.epoch, origin.epoch)) continue;
-    return stored.epoch <= origin.epoch ? Lineage::included : compare_holders(origin, stored);
+    return stored.epoch <= origin.epoch && !has_conflicting_join(entry, stored)
+               ? Lineage::included
+               : compare_holders(origin, stored);
   }
   if (entry.origins.empty() || stored.epoch < entry.origins.front().epoch) return Lineage::unknown;
   // No holder has taken part in the history of `stored`, so a disk that this history has added is
@@ -91,6 +104,7 @@ bool has_diverged(const ExtentEntry& entry, const ExtentEntry& stored, bool may_
            compare_lineage(stored, {origin.epoch}) != Lineage::included;
   };
   return may_be_written || entry.fence.version > stored.fence.version ||
+         has_conflicting_join(entry, stored) ||
          std::ranges::any_of(entry.origins, is_other_history);
 }
 

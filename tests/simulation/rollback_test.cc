@@ -73,39 +73,63 @@ TEST_F(RollbackTest, RecordOfTheRolledBackMapLosesDespiteItsHigherRevision) {
   });
 }
 
-TEST_F(RollbackTest, WritesOfBothHistoriesAreKeptUntilTheOperatorSelectsOne) {
-  run_operator([&]() -> Task<Result<void>> {
-    const VolumeId id = EVAC_CO_TRY(co_await create_filled_volume("scans", 1, 1)).id;
+/// "scans" holds 2 in the true history, and 3 in that of a rolled-back map.
+class DivergedRollbackTest : public MapRecoveryTest {
+ protected:
+  Task<Result<void>> fail_servers(std::vector<Machine*> servers) {
+    for (Machine* server : servers) {
+      if (server->is_running()) server->stop_process(StopKind::kill);
+    }
+    co_await sleep_for(kStartTime);
+    co_return co_await change_disks(DiskAction::mark_failed, servers);
+  }
+
+  /// Leaves only `outdated_servers_` running.
+  Task<Result<void>> write_both_histories() {
+    volume_id_ = EVAC_CO_TRY(co_await create_filled_volume("scans", 1, 1)).id;
     co_await sleep_for(2s);
-    std::vector<Machine*> outdated = list_members({id, 0});
-    outdated.back() = list_other_servers(outdated)[0];
-    const std::vector<Machine*> current = list_other_servers(outdated);
-    const auto fail_servers = [&](std::vector<Machine*> servers) -> Task<Result<void>> {
-      for (Machine* server : servers) {
-        if (server->is_running()) server->stop_process(StopKind::kill);
-      }
-      co_await sleep_for(kStartTime);
-      co_return co_await change_disks(DiskAction::mark_failed, servers);
-    };
+    outdated_servers_ = list_members({volume_id_, 0});
+    outdated_servers_.back() = list_other_servers(outdated_servers_)[0];
     MapDatabase::Image image = database.save_image();
-    EVAC_CO_TRY(co_await fail_servers(outdated));
+    EVAC_CO_TRY(co_await fail_servers(outdated_servers_));
     EVAC_CO_TRY(co_await fill_volume("scans", 2, 1));
     co_await sleep_for(2s);
 
     stop_running_servers();
     replace_map(std::move(image));
-    co_await start_servers(outdated);
-    EVAC_CO_TRY(co_await fail_servers(current));
-    EVAC_CO_TRY(co_await fill_volume("scans", 3, 1));
-    co_await start_servers(current);
+    co_await start_servers(outdated_servers_);
+    EVAC_CO_TRY(co_await fail_servers(list_other_servers(outdated_servers_)));
+    co_return co_await fill_volume("scans", 3, 1);
+  }
+
+  Task<Result<void>> select_true_history() {
+    co_await start_servers(list_other_servers(outdated_servers_));
     const auto report = EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{}));
     EXPECT_THAT(report.notes, testing::Contains(testing::HasSubstr("two histories")));
     EVAC_CO_TRY(co_await expect_value("scans", -1, 1));
 
-    EVAC_CO_TRY(co_await fail_servers(outdated));
-    EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{true, {id}}));
-    co_await start_servers(outdated);
+    EVAC_CO_TRY(co_await fail_servers(outdated_servers_));
+    EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{true, {volume_id_}}));
+    co_await start_servers(outdated_servers_);
     co_return co_await expect_value("scans", 2, 1);
+  }
+
+  VolumeId volume_id_ = VolumeId::none;
+  std::vector<Machine*> outdated_servers_;
+};
+
+TEST_F(DivergedRollbackTest, WritesOfBothHistoriesAreKeptUntilTheOperatorSelectsOne) {
+  run_operator([&]() -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await write_both_histories());
+    co_return co_await select_true_history();
+  });
+}
+
+TEST_F(DivergedRollbackTest, HistoryThatARebuildHasMissedIsNotFreed) {
+  run_operator([&]() -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await write_both_histories());
+    EVAC_CO_TRY(co_await rebuild_from(outdated_servers_));
+    co_return co_await select_true_history();
   });
 }
 
