@@ -19,5 +19,5 @@ gateway reports that it was superseded without a failed write or an unclean clos
 **Cost** (not measured). One map entry and one hash for each such block, a read of the whole block, and a query at the first write.
 After a change that write waits up to 4 s. If the other gateway has crashed, even an acknowledged change refuses it.
 
-**Remaining.** Holes that block status reports are not recorded. Writes before a `DISC`, and those of a connection
+**Remaining.** Writes before a `DISC`, and those of a connection
 whose close has not reached its gateway, count as the owner's own.

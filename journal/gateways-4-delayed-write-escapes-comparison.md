@@ -23,5 +23,12 @@ without a comparison would fail every reconnect that reads first after a gateway
 before its first write, up to about 80 MiB for each session; CPU not measured. With a silent member, the first write after an unfinished
 writer settles every logged block. A change is refused if two writers were superseded since the first read, even healthy ones.
 
-**Remaining.** Holes that block status reports are not logged. Writes of a connection whose close has not reached its gateway
+**Remaining.** Writes of a connection whose close has not reached its gateway
 count as the owner's own.
+
+## Block status
+
+The same tester showed that a delayed write filled a hole which block status had reported. Such holes are now logged as
+reads, which the [compact log](relay-1-3-read-log.md) makes affordable. They add to what a first write settles while a
+member is silent. Reporting no holes beside another writer was rejected: it misses a writer that starts after the query.
+Test: `GatewayChangeTest.FirstWriteIsRefusedIfADelayedWriteHasFilledAReportedHole`.

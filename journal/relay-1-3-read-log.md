@@ -8,11 +8,27 @@
 **Cause.** A hedged settlement has the other settlement's ballot as its source, which the log took for a change. Reads
 beyond the log's limit count as changed.
 
-**Fix.** Such a block is read before its settlement, and the contents are compared. **Still open:** the limit
-(`long_read_refuses_write.py`), and the time of that comparison (`dead_server_stalls_first_write.py`). A digest of each
-extent's table could replace the log. The log stays, because the wrong answer that it ended is worse.
+**Fix.** Such a block is read before its settlement, and the contents are compared.
 
 **Test.** `GatewayChangeTest.RepeatedSettlingOfAnUnchangedReadRefusesNoWrite`.
 
 **Cost.** While a member is silent, one more read of each logged block. That first write took 49 s, against 11 s before
 the log (measured, one run each, `hdd`, loaded machine).
+
+## The limit (relay-1)
+
+**Fix.** The log has no limit. For each extent it has a bitmap of the holes, one of the data blocks, and a digest of the
+versions of their first reads. Versions only rise, so the digest shows each change that a later read has seen. Concurrent
+reads can complete in the other order, so they compare their versions directly.
+
+**Test.** `LargeReadLogTest`. After 65 GiB of reads, the gateway had grown by 12 MiB, and the first write took 1.1 s
+(measured, one run).
+
+**Cost.** At most 4 KiB for each GiB of the extents that were read, times up to four if connections were opened in between. A
+gateway has no total limit. Above 1,048,576 logged blocks, a first write waits for a silent member or its replacement.
+
+## The stall (relay-3)
+
+**Still open** (`dead_server_stalls_first_write.py`; 45 s with the compact log, one run). The silent member can hold a delayed
+write to any logged block, which wins if it returns while another is silent. Settling after the first write was rejected,
+because a second gateway restart would lose the log. A fix needs one ballot for a whole extent, which was not built.

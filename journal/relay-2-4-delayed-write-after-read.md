@@ -8,9 +8,17 @@ gateway.
 **Cause.** The clean close released the writer as finished. On one gateway, reads do not wait for a closed connection's
 queued writes, and its writer is shared without a comparison.
 
-**Fix.** A writer that has had an unclean close is released as unfinished. **Still open, not attempted:** the same
-gateway (`same_gateway_read_changes.py`), and holes in block status (`delayed_write_fills_reported_hole.py`).
+**Fix.** A writer that has had an unclean close is released as unfinished. On one gateway, a read waits for those writes
+to its blocks that were in progress at an unclean close, or when its own connection was opened. The latter covers a close
+that has not arrived. It also waits for a closed connection that still has a write to its range before a `DISC`.
 
-**Test.** `GatewayChangeTest.CleanCloseOfASiblingExcusesNoDelayedWrite`.
+**Rejected.** Waiting for every write of another connection would stop more reads in an outage that stops only writes.
 
-**Cost.** Such a release leaves the volume unsettled, so the next owner compares its digests.
+**Test.** `GatewayChangeTest.CleanCloseOfASiblingExcusesNoDelayedWrite`, `DelayedWriteTest` and
+`ConnectionOrderTest.ReadsWaitForOverlappingWritesOfAClosedConnection`.
+
+**Cost.** Such a release leaves the volume unsettled, so the next owner compares its digests. Such a read waits for as long
+as writes do. Each read scans the writes of its sibling connections; CPU not measured.
+
+**Remaining.** A write that has failed at a configured `io_timeout` can still take effect, and so can one that the gateway
+starts before the close has reached it.

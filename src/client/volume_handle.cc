@@ -91,10 +91,16 @@ void VolumeHandle::append_runs(ByteRange bytes, bool is_write, RunList& runs) co
   }
 }
 
+Task<Result<void>> VolumeHandle::wait_for_earlier_writes(ByteRange bytes) const {
+  return session_->wait_for_earlier_writes(connection_ ? connection_->number : 0,
+                                           get_first_block(bytes), count_blocks(bytes));
+}
+
 Task<Result<std::vector<Buffer>>> VolumeHandle::read_runs(uint64_t offset, size_t length,
                                                           std::span<std::byte> destination) {
   EVAC_CO_TRY(validate_range(offset, length));
   const ByteRange bytes{offset, length};
+  EVAC_CO_TRY(co_await wait_for_earlier_writes(bytes));
   blocks_.get_read_ahead().record_request(bytes, get_size());
   RunList runs;
   append_runs(bytes, false, runs);
@@ -107,13 +113,16 @@ Task<Result<std::vector<Buffer>>> VolumeHandle::read_runs(uint64_t offset, size_
                                          ? destination
                                          : destination.subspan(run.offset - offset, run.length);
         std::vector<Block> blocks;
+        ReadLog::ActiveRead logged_read;
+        logged_read.first_block_number = get_first_block(run);
+        if (logs_reads()) session_->start_logged_read(logged_read);
         // A read that overlaps a takeover is repeated, so that the new owner has settled it.
         for (std::shared_ptr<VolumeSettler> settler; settler != session_->get_settler();) {
           settler = session_->get_settler();
           blocks =
               EVAC_CO_TRY(co_await settler->read(get_first_block(run), range, run_destination));
         }
-        if (connection_ && !connection_->writer) session_->log_reads(get_first_block(run), blocks);
+        if (logs_reads()) session_->complete_logged_read(logged_read, blocks);
         for (uint32_t position = 0; position < blocks.size(); ++position) {
           Buffer& data = blocks[position].data;
           buffers[get_first_block(run) - get_first_block(bytes) + position] =
@@ -196,6 +205,7 @@ Task<Result<std::vector<AllocationRange>>> VolumeHandle::get_allocation(uint64_t
   EVAC_CO_TRY(validate_range(offset, length));
   const VolumeLayout& layout = blocks_.get_layout();
   const ByteRange bytes{offset, length};
+  EVAC_CO_TRY(co_await wait_for_earlier_writes(bytes));
   const uint64_t first_block = get_first_block(bytes);
   const uint64_t group_count =
       divide_rounding_up(kMaximumExtentsPerAllocationQuery, layout.get_stripe_width());
@@ -206,10 +216,18 @@ Task<Result<std::vector<AllocationRange>>> VolumeHandle::get_allocation(uint64_t
   EVAC_CO_TRY(co_await run_concurrently(
       extents.size(), kExtentsInParallel, [&](size_t extent) -> Task<Result<void>> {
         const ExtentRange range = extents[extent];
-        const std::shared_ptr<VolumeSettler> settler = session_->get_settler();
-        const HoleMap holes = EVAC_CO_TRY(co_await settler->find_holes(range));
+        HoleMap holes;
+        // Like a read, a query that overlaps a takeover is repeated.
+        for (std::shared_ptr<VolumeSettler> settler; settler != session_->get_settler();) {
+          settler = session_->get_settler();
+          holes = EVAC_CO_TRY(co_await settler->find_holes(range));
+        }
+        const Block hole;
         for (uint32_t index = 0; index < range.block_count; ++index) {
-          is_hole[blocks_.get_block_number(range, index) - first_block] = holes.is_hole[index];
+          if (!holes.is_hole[index]) continue;
+          const uint64_t block_number = blocks_.get_block_number(range, index);
+          is_hole[block_number - first_block] = true;
+          if (logs_reads()) session_->log_reads(block_number, {&hole, 1});
         }
         co_return {};
       }));

@@ -66,6 +66,8 @@ class VolumeHandle final : public Volume {
   void append_runs(ByteRange bytes, bool is_write, RunList& runs) const;
   /// `data` is the bytes of `runs`, which are then contiguous, or empty for zeros.
   Task<Result<void>> write_runs(RunList runs, Buffer data);
+  Task<Result<void>> wait_for_earlier_writes(ByteRange bytes) const;
+  bool logs_reads() const { return connection_ && !connection_->writer; }
   /// `destination` is empty or has `length` bytes.
   Task<Result<std::vector<Buffer>>> read_runs(uint64_t offset, size_t length,
                                               std::span<std::byte> destination);

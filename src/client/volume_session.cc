@@ -34,6 +34,8 @@ VolumeSession::Connection VolumeSession::add_connection(const VolumeRecord& reco
                     record.is_settled());
   }
   settler_->observe_connection(++latest_connection_number_);
+  // The peer can have closed an earlier connection without this session's knowledge.
+  if (writer_) writer_->order_before_reads(latest_connection_number_);
   observe_owner(record.owner);
   settler_->start_sweep(size_bytes_);
   const bool is_fenced = std::ranges::count(record.fenced_owners, client_name_) > 0;
@@ -48,7 +50,10 @@ VolumeSession::Connection VolumeSession::add_connection(const VolumeRecord& reco
 void VolumeSession::remove_connection(bool is_clean) {
   context_.reports.record_change();
   is_interrupted_ |= !is_clean;
-  if (!is_clean && writer_) interrupted_generation_ = writer_->get_generation();
+  if (!is_clean && writer_) {
+    interrupted_generation_ = writer_->get_generation();
+    writer_->order_before_reads(0);
+  }
   if (--connection_count_ > 0 || (is_interrupted_ && writer_ && !is_shared_)) return;
   // The rewrite of a provisional read is a failed write.
   const bool has_failed_write =
@@ -277,12 +282,21 @@ Task<Result<void>> VolumeSession::start_writer(const OwnershipClaim& claim,
   co_return {};
 }
 
+Task<Result<void>> VolumeSession::wait_for_earlier_writes(uint64_t connection_number,
+                                                          uint64_t first_block_number,
+                                                          uint64_t block_count) {
+  const std::shared_ptr<VolumeWriter> writer = writer_;
+  if (!writer) co_return {};
+  co_return co_await writer->wait_for_earlier_writes(connection_number, first_block_number,
+                                                     block_count);
+}
+
 void VolumeSession::log_reads(uint64_t first_block_number, std::span<const Block> blocks) {
-  if (is_read_only() || is_shared_ || !blocks_->can_settle()) return;
+  if (!has_read_log()) return;
   for (uint64_t block_number = first_block_number; const Block& block : blocks) {
     // The settler compares the contents of a provisional read.
     if (!settler_->is_provisional(block_number)) {
-      read_log_.record_read(block_number, block, settler_->get_generation(),
+      read_log_.record_read(blocks_->get_layout(), block_number, block, settler_->get_generation(),
                             latest_connection_number_);
     }
     ++block_number;

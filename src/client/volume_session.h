@@ -45,8 +45,19 @@ class VolumeSession {
 
   /// Gives `connection` a writer, for which it takes the ownership if necessary.
   Task<Result<void>> acquire_writer(Connection& connection, const WriteGate& gate);
+  /// See VolumeWriter::wait_for_earlier_writes.
+  Task<Result<void>> wait_for_earlier_writes(uint64_t connection_number,
+                                             uint64_t first_block_number, uint64_t block_count);
   /// The present settler has returned `blocks` to a connection that has no writer.
   void log_reads(uint64_t first_block_number, std::span<const Block> blocks);
+  /// The same for a read that can return data.
+  void start_logged_read(ReadLog::ActiveRead& read) {
+    if (has_read_log()) read_log_.start_read(read);
+  }
+  void complete_logged_read(ReadLog::ActiveRead& read, std::span<const Block> blocks) {
+    read_log_.complete_read(read, blocks, latest_connection_number_);
+    log_reads(read.first_block_number, blocks);
+  }
   void record_write() { is_interrupted_ = false; }
 
   bool is_read_only() const { return options_.is_read_only; }
@@ -74,6 +85,7 @@ class VolumeSession {
   void observe_upgrade();
 
  private:
+  bool has_read_log() const { return !is_read_only() && !is_shared_ && blocks_->can_settle(); }
   void replace_settler(Generation generation, VolumeSettler::Role role, bool is_settled);
   /// Returns whether a connection with `claim` may use `writer_`.
   bool can_share_writer(const OwnershipClaim& claim) const;

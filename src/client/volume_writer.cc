@@ -93,6 +93,37 @@ Task<void> VolumeWriter::wait_until_idle() {
   while (!queues_.empty()) co_await queues_emptied_.wait();
 }
 
+void VolumeWriter::order_before_reads(uint64_t connection_number) {
+  for (const auto& [block_number, next_batch] : queues_) {
+    EarlierWrites& writes = earlier_writes_[block_number];
+    writes.batch_count = next_batch ? 2 : 1;
+    writes.first_connection_number = std::min(writes.first_connection_number, connection_number);
+  }
+}
+
+Task<Result<void>> VolumeWriter::wait_for_earlier_writes(uint64_t connection_number,
+                                                         uint64_t first_block_number,
+                                                         uint64_t block_count) {
+  if (earlier_writes_.empty()) co_return {};
+  const TimePoint deadline = get_now() + blocks_.get_io_timeout();
+  auto entry = earlier_writes_.lower_bound(first_block_number);
+  while (entry != earlier_writes_.end() && entry->first - first_block_number < block_count) {
+    const uint64_t block_number = entry->first;
+    // Later connections can raise the entry's count without end.
+    size_t batch_count =
+        connection_number >= entry->second.first_connection_number ? entry->second.batch_count : 0;
+    for (; batch_count > 0 && earlier_writes_.contains(block_number); --batch_count) {
+      if (co_await earlier_writes_.at(block_number).batch_completed.wait_until(deadline)) continue;
+      co_return make_error(
+          ErrorCode::timeout,
+          "read of block={} has waited for an earlier write for io_timeout={:.3g}s", block_number,
+          to_seconds(blocks_.get_io_timeout()));
+    }
+    entry = earlier_writes_.upper_bound(block_number);
+  }
+  co_return {};
+}
+
 Task<Result<void>> VolumeWriter::write_shared_blocks(uint64_t block_number, Patch patch,
                                                      const WriteGate& gate, size_t attempt) {
   const Version highest =
@@ -209,7 +240,12 @@ Task<void> VolumeWriter::run_batch(uint64_t first_block_number, std::shared_ptr<
   batch->completed.notify_all();
   for (uint64_t block_number = first_block_number; block_number < end_block_number;
        ++block_number) {
-    if (const std::shared_ptr<Batch> next = queues_[block_number]) {
+    const std::shared_ptr<Batch> next = queues_[block_number];
+    if (const auto entry = earlier_writes_.find(block_number); entry != earlier_writes_.end()) {
+      entry->second.batch_completed.notify_all();
+      if (--entry->second.batch_count == 0 || !next) earlier_writes_.erase(entry);
+    }
+    if (next) {
       next->follows_timeout = !*batch->result && batch->result->error().code == ErrorCode::timeout;
       if (next->follows_timeout) next->completed.notify_all();
       block_tasks_.spawn(run_batch(block_number, nullptr));

@@ -35,6 +35,12 @@ class VolumeWriter {
 
   /// Waits for the writes to an ordinary volume, which continue when their callers are cancelled.
   Task<void> wait_until_idle();
+  /// Makes the writes in progress precede the later reads of the connections from
+  /// `connection_number` on, whose peer can have abandoned them.
+  void order_before_reads(uint64_t connection_number);
+  /// Waits, at most for the I/O timeout, for the writes that have to precede a read.
+  Task<Result<void>> wait_for_earlier_writes(uint64_t connection_number,
+                                             uint64_t first_block_number, uint64_t block_count);
   /// True if a write that has failed can still change its block.
   bool has_failed_write() const { return !failed_blocks_.empty(); }
 
@@ -48,6 +54,13 @@ class VolumeWriter {
     bool follows_timeout = false;
     /// Also notified when `follows_timeout` is set.
     Signal completed;
+  };
+
+  /// The first batches of a block's queue, for which reads wait.
+  struct EarlierWrites {
+    size_t batch_count = 0;
+    uint64_t first_connection_number = std::numeric_limits<uint64_t>::max();
+    Signal batch_completed;
   };
 
   struct FailedWrite {
@@ -115,6 +128,8 @@ class VolumeWriter {
   /// The blocks with a write in progress, each with the batch that follows it, if any.
   boost::unordered_flat_map<uint64_t, std::shared_ptr<Batch>> queues_;
   Signal queues_emptied_;
+  /// By block number.
+  std::map<uint64_t, EarlierWrites> earlier_writes_;
   /// The results of the latest acknowledged partial writes, oldest first, which spare the next one
   /// a read. Within one epoch, only a newer writer can have changed them, and then that write
   /// fails.

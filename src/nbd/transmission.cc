@@ -37,6 +37,11 @@ size_t get_memory_cost(const Request& request) {
   return divide_rounding_up(request.offset % kBlockSize + request.length, kBlockSize) * kBlockSize;
 }
 
+bool is_write(const Request& request) {
+  const Command command = request.get_command();
+  return command == Command::write || command == Command::trim || command == Command::write_zeroes;
+}
+
 class Session {
  public:
   Session(Stream& stream, Volume& volume, SessionFeatures features, SessionContext context)
@@ -155,6 +160,7 @@ class Session {
       if (memory) {
         start_request(request, std::move(payload), std::move(memory));
       } else {
+        if (is_write(request)) write_order_->record_deferred_write(request.offset, request.length);
         deferred_requests_.emplace_back(
             request, std::vector(payload.data(), payload.data() + payload.size()));
       }
@@ -194,6 +200,9 @@ class Session {
   Task<void> serve_request(Request request, Buffer payload, RequestMemory::Permit memory) {
     switch (request.get_command()) {
       case Command::read:
+        if (write_order_->has_closed_writer(request.offset, request.length)) {
+          co_await postpone_read(request, memory);
+        }
         co_return send_data(request, co_await volume_.read(request.offset, request.length),
                             std::move(memory));
       case Command::write:
@@ -204,6 +213,7 @@ class Session {
         co_return co_await serve_write(request,
                                        volume_.write_zeroes(request.offset, request.length));
       case Command::block_status:
+        co_await write_order_->wait_for_closed_writers(request.offset, request.length);
         co_return send_allocation(request,
                                   co_await volume_.get_allocation(request.offset, request.length));
       case Command::flush:
@@ -213,6 +223,15 @@ class Session {
         // The gateway caches nothing.
         co_return send_status(request, {});
     }
+  }
+
+  /// The writes for which the read waits can need its memory.
+  Task<void> postpone_read(const Request& request, RequestMemory::Permit& memory) {
+    memory.reset();
+    memory = co_await memory_->acquire_bytes(kBlockSize);
+    co_await write_order_->wait_for_closed_writers(request.offset, request.length);
+    memory.reset();
+    memory = co_await memory_->acquire_bytes(get_memory_cost(request));
   }
 
   Task<void> serve_write(Request request, Task<Result<void>> write) {

@@ -55,18 +55,35 @@ void WriteOrder::report_dropped_write() {
 }
 
 Task<Result<void>> WriteOrder::take_reported_error() {
+  co_await wait_for_closed_siblings(std::nullopt);
+  co_return std::exchange(reported_error_, {});
+}
+
+std::vector<std::shared_ptr<WriteOrder::Completion>> WriteOrder::list_closed_siblings(
+    std::optional<Range> range) const {
   std::vector<std::shared_ptr<Completion>> completions;
   for (const WriteOrder& connection : group_->connections) {
-    if (is_sibling(connection) && connection.has_peer_shut_down_()) {
+    if (is_sibling(connection) && (!range || connection.has_write(*range)) &&
+        connection.has_peer_shut_down_()) {
       completions.push_back(connection.completion_);
     }
   }
   // Two closed connections would wait for each other. Checking this one last excludes any cycle.
   if (!completions.empty() && has_peer_shut_down_()) completions.clear();
-  for (const auto& completion : completions) {
+  return completions;
+}
+
+Task<void> WriteOrder::wait_for_closed_siblings(std::optional<Range> range) {
+  for (const auto& completion : list_closed_siblings(range)) {
     while (!completion->is_complete) co_await completion->completed.wait();
   }
-  co_return std::exchange(reported_error_, {});
+}
+
+bool WriteOrder::has_write(Range range) const {
+  return intersects(deferred_writes_, range) ||
+         std::ranges::any_of(active_writes_, [&](const ActiveWrite& write) {
+           return intersects(write.range, range);
+         });
 }
 
 void WriteOrder::mark_requests_complete() {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/icl/interval_map.hpp>
+#include <boost/icl/interval_set.hpp>
 #include <memory>
 
 #include "client/volume.h"
@@ -31,6 +32,18 @@ class WriteOrder : public ListHook {
   /// instead if the client can have closed this connection before it sent one of those.
   Task<Result<void>> run_write(Volume& volume, uint64_t offset, uint64_t length,
                                Task<Result<void>> write);
+  /// Takes note of a write that the peer sent before it shut down, and that waits for memory.
+  void record_deferred_write(uint64_t offset, uint64_t length) {
+    deferred_writes_.add(Range::right_open(offset, offset + length));
+  }
+  /// True if a closed connection of the client can still write to the range.
+  bool has_closed_writer(uint64_t offset, uint64_t length) const {
+    return !list_closed_siblings(Range::right_open(offset, offset + length)).empty();
+  }
+  /// Waits for the requests of those connections.
+  Task<void> wait_for_closed_writers(uint64_t offset, uint64_t length) {
+    return wait_for_closed_siblings(Range::right_open(offset, offset + length));
+  }
   /// A closed socket receives no reply, so this passes the error of a dropped write to the client's
   /// other connections. Precondition: all requests of this connection have completed.
   void report_dropped_write();
@@ -56,6 +69,10 @@ class WriteOrder : public ListHook {
   bool is_sibling(const WriteOrder& other) const {
     return &other != this && other.client_ == client_;
   }
+  /// With `range`, only those that have a write to it. Empty if this connection is closed too.
+  std::vector<std::shared_ptr<Completion>> list_closed_siblings(std::optional<Range> range) const;
+  Task<void> wait_for_closed_siblings(std::optional<Range> range);
+  bool has_write(Range range) const;
   void mark_requests_complete();
   /// Returns an earlier write of another connection that overlaps `write`, or null.
   ActiveWrite* find_predecessor(const ActiveWrite& write) const;
@@ -66,6 +83,7 @@ class WriteOrder : public ListHook {
   ClientIdentity client_;
   PeerProbe peer_probe_;
   IntrusiveList<ActiveWrite> active_writes_;
+  boost::icl::interval_set<uint64_t> deferred_writes_;
   /// When another connection last began to write each range.
   MarkMap foreign_writes_;
   /// When the first write was ready to start; for a shared volume, the latest.

@@ -146,6 +146,52 @@ TEST_F(GatewayChangeTest, DelayedWriteIsNoticedAfterManyReads) {
   });
 }
 
+TEST_F(GatewayChangeTest, FirstWriteIsRefusedIfADelayedWriteHasFilledAReportedHole) {
+  run_gateways([&](VolumeClient& gateway, VolumeClient& other) -> Task<Result<void>> {
+    Connection former = co_await connect(gateway, "a");
+    EVAC_CO_TRY(co_await former->write(kBlockSize, make_block(1)));
+    const Connection reconnected = co_await connect(other, "a");
+    const auto ranges = EVAC_CO_TRY(co_await reconnected->get_allocation(0, kExtentSize));
+    EXPECT_TRUE(ranges.front().is_hole);
+    EVAC_CO_TRY(co_await former->write(0, make_block(kAbandonedValue)));
+    former.reset();
+    EXPECT_THAT(co_await get_refusal(reconnected), HasSubstr("since it was read"));
+    co_return {};
+  });
+}
+
+TEST_F(GatewayChangeTest, DelayedTrimIsNoticedAlthoughTheFirstReadWasOfAHole) {
+  run_gateways([&](VolumeClient& gateway, VolumeClient& other) -> Task<Result<void>> {
+    Connection former = co_await connect(gateway, "a");
+    const Connection reader = co_await connect(other, "a");
+    EXPECT_EQ(co_await read_block(reader), 0);
+    EVAC_CO_TRY(co_await former->write(0, make_block(1)));
+    EXPECT_EQ(co_await read_block(reader), 1);
+    EVAC_CO_TRY(co_await former->write_zeroes(0, kBlockSize));
+    former.reset();
+    EXPECT_THAT(co_await get_refusal(reader), HasSubstr("since it was read"));
+    co_return {};
+  });
+}
+
+TEST_F(GatewayChangeTest, DelayedWriteRefusesNoConnectionThatWasOpenedAfterIt) {
+  run_gateways([&](VolumeClient& gateway, VolumeClient& other) -> Task<Result<void>> {
+    Connection former = co_await connect(gateway, "a");
+    std::vector<Connection> readers;
+    for (uint8_t value = 1; value <= 8; ++value) {
+      EVAC_CO_TRY(co_await former->write(0, make_block(value)));
+      readers.push_back(co_await connect(other, "a"));
+      EXPECT_EQ(co_await read_block(readers.back()), value);
+    }
+    former.reset();
+    EVAC_CO_TRY(co_await readers.back()->write(kBlockSize, make_block(1)));
+    for (const Connection& reader : std::span(readers).first(readers.size() - 1)) {
+      EXPECT_THAT(co_await get_refusal(reader), HasSubstr("since it was read"));
+    }
+    co_return {};
+  });
+}
+
 TEST_F(GatewayChangeTest, UnchangedReadRefusesNoWriteWhileAMemberIsDown) {
   run_gateways([&](VolumeClient& gateway, VolumeClient& other) -> Task<Result<void>> {
     Connection former = co_await connect(gateway, "a");

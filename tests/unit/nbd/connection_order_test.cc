@@ -180,6 +180,35 @@ TEST_F(ConnectionOrderTest, WriteWaitsForOverlappingTrimOfAnotherConnection) {
   EXPECT_EQ(volume.bytes[1], std::byte{'l'});
 }
 
+TEST_F(ConnectionOrderTest, ReadsWaitForOverlappingWritesOfAClosedConnection) {
+  // The last of them wait for memory.
+  constexpr size_t kRequestCount = 2000;
+  Signal writes_resumed;
+  bool is_paused = true;
+  volume.before_request = [&](uint64_t offset) -> Task<Result<void>> {
+    if (is_paused && offset % 2 == 0) co_await writes_resumed.wait();
+    co_return {};
+  };
+  for (size_t index = 0; index < kRequestCount; ++index) {
+    first.stream.append_input(encode_request(Command::write, 2 * index, 2) + "nn");
+  }
+  first.stream.append_input(encode_request(Command::disconnect));
+  first.has_shut_down = true;
+  run_until([] { return true; });
+  for (const uint64_t offset : {size_t{1}, 2 * kRequestCount - 1, 2 * kRequestCount + 1}) {
+    second.stream.append_input(encode_request(Command::read, offset, 1));
+  }
+  run_until([] { return true; });
+  const std::string& output = second.stream.output;
+  constexpr size_t kReplySize = sizeof(SimpleReply) + 1;
+  EXPECT_EQ(output.size(), kReplySize);
+  is_paused = false;
+  writes_resumed.notify_all();
+  run_until([&] { return output.size() == 3 * kReplySize; });
+  EXPECT_EQ(output[2 * kReplySize - 1], 'n');
+  EXPECT_EQ(output.back(), 'n');
+}
+
 TEST_F(ConnectionOrderTest, DisconnectCompletesMoreRequestsThanFitInMemory) {
   constexpr size_t kRequestCount = 3000;
   volume.before_request = [&](uint64_t) -> Task<Result<void>> {

@@ -1,0 +1,126 @@
+// An owner that reads while a write of its former connection can still be in progress.
+
+#include "client/read_log.h"
+#include "simulation/scripted_gateways.h"
+
+namespace evac::simulation {
+namespace {
+
+class DelayedWriteTest : public ScriptedGatewaysTest {
+ protected:
+  static constexpr int kDelayedValue = 7;
+
+  /// Returns while a write to block 0, which is a hole, waits in the queues of all disks.
+  Task<Result<void>> start_delayed_write(Volume& volume, TaskScope& writes) {
+    EVAC_CO_TRY(co_await volume.write(kBlockSize, make_block(1)));
+    for (const DiskId disk : entry.current)
+      cluster.inject_faults(get_slot(disk), {.latency = 400ms});
+    writes.spawn(write_delayed_value(volume));
+    co_await sleep_for(10ms);
+    co_return {};
+  }
+
+ private:
+  static Task<void> write_delayed_value(Volume& volume) {
+    std::ignore = co_await volume.write(0, make_block(kDelayedValue));
+  }
+};
+
+TEST_F(DelayedWriteTest, ReadWaitsForTheWriteOfAClosedConnection) {
+  run_gateways([&](VolumeClient& gateway, VolumeClient&) -> Task<Result<void>> {
+    Connection failing = co_await connect(gateway, "a");
+    const Connection sibling = co_await connect(gateway, "a");
+    TaskScope writes;
+    EVAC_CO_TRY(co_await start_delayed_write(*failing, writes));
+    writes.cancel_all();
+    failing.reset();
+    EXPECT_EQ(co_await read_block(sibling), kDelayedValue);
+    co_return {};
+  });
+}
+
+TEST_F(DelayedWriteTest, ReadWaitsForAWriteThatPrecedesItsConnection) {
+  run_gateways([&](VolumeClient& gateway, VolumeClient&) -> Task<Result<void>> {
+    const Connection half_open = co_await connect(gateway, "a");
+    TaskScope writes;
+    EVAC_CO_TRY(co_await start_delayed_write(*half_open, writes));
+    const Connection reconnected = co_await connect(gateway, "a");
+    EXPECT_EQ(co_await read_block(half_open), 0);
+    EXPECT_EQ(co_await read_block(reconnected), kDelayedValue);
+    co_return {};
+  });
+}
+
+TEST_F(DelayedWriteTest, LogNoticesALowerVersionThatAConcurrentReadReturnsLast) {
+  run_gateways([&](VolumeClient&, VolumeClient&) -> Task<Result<void>> {
+    ReadLog log;
+    ReadLog::ActiveRead slow_read;
+    ReadLog::ActiveRead fast_read;
+    fast_read.first_block_number = 1;
+    log.start_read(slow_read);
+    log.start_read(fast_read);
+    log.complete_read(fast_read, std::array{Block{1, {1, 2}, 0, make_block(2)}}, 1);
+    log.complete_read(slow_read, std::array{Block{}, Block{1, {1, 1}, 0, make_block(1)}}, 2);
+    ClientContext context(*client_network, {.controllers = cluster.get_controller_addresses()});
+    BlockRegister blocks(context, extent.volume, VolumeLayout(*map.get_cluster(), get_record()));
+    EXPECT_EQ(co_await log.compare_reads(blocks, Generation::none), 2);
+    co_return {};
+  });
+}
+
+/// Its volume has more than 1,048,576 blocks.
+class LargeReadLogTest : public ScriptedGatewaysTest {
+ protected:
+  static constexpr uint64_t kSize = kMiB * 1024 * 65;
+
+  LargeReadLogTest() : ScriptedGatewaysTest({.maximum_disk_latency = 5ms, .extent_blocks = 16384}) {
+    script_timeout = 10min;
+  }
+
+  Task<Result<void>> grow_volume(VolumeClient& client) {
+    EVAC_CO_TRY(co_await client.get_controllers().call(GrowVolumeRequest{extent.volume, kSize}));
+    co_await sleep_for(kStartTime);
+    co_return {};
+  }
+};
+
+TEST_F(LargeReadLogTest, UnchangedReadsRefuseNoWrite) {
+  run_gateways([&](VolumeClient& gateway, VolumeClient& other) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await grow_volume(gateway));
+    Connection former = co_await connect(gateway, "a");
+    const Connection reader = co_await connect(other, "a");
+    for (uint64_t offset = 32 * kMiB; offset < kSize; offset += 32 * kMiB) {
+      EVAC_CO_TRY(co_await reader->read(offset, 32 * kMiB));
+    }
+    EVAC_CO_TRY(co_await former->write(0, make_block(1)));
+    former.reset();
+    co_return co_await reader->write(0, make_block(2));
+  });
+}
+
+TEST_F(LargeReadLogTest, FirstWriteWaitsForASilentMemberInsteadOfSettlingEachHole) {
+  run_gateways([&](VolumeClient& gateway, VolumeClient& other) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await grow_volume(gateway));
+    Connection former = co_await connect(gateway, "a");
+    EVAC_CO_TRY(co_await former->write(0, make_block(1)));
+    former.reset();
+    const Connection reader = co_await connect(other, "a");
+    EVAC_CO_TRY(co_await reader->get_allocation(0, kSize));
+    Machine& server = get_server(entry.current[0]);
+    server.stop_process(StopKind::kill);
+    const auto start_server_later = [&]() -> Task<void> {
+      co_await sleep_for(kStartTime);
+      server.start_process();
+    };
+    TaskScope tasks;
+    tasks.spawn(start_server_later());
+    EVAC_CO_TRY(co_await reader->write(0, make_block(2)));
+    const auto table = EVAC_CO_TRY(co_await call_replica(other, entry.current[1], Generation::none,
+                                                         GetTableRequest{.block_count = 16384}));
+    EXPECT_EQ(table.blocks.size(), 1);
+    co_return {};
+  });
+}
+
+}  // namespace
+}  // namespace evac::simulation
