@@ -30,6 +30,13 @@ def has_received_response(pid, port):
     return any(int(idle_time) >= 200 for idle_time in idle_times)
 
 
+def wait_for_monitor(member):
+    peer_port = int(member["address"].rsplit(":", 1)[1]) + 1
+    (monitor_pid,) = set(list_process_tree(member["pid"])) - {member["pid"]}
+    wait_until(lambda: has_received_response(monitor_pid, peer_port), "the monitor's connection")
+    return monitor_pid, peer_port
+
+
 def fail_listener(pid, port):
     limits = resource.prlimit(pid, resource.RLIMIT_NOFILE)
     resource.prlimit(pid, resource.RLIMIT_NOFILE, (0, limits[1]))
@@ -40,9 +47,7 @@ def fail_listener(pid, port):
 
 def test_member_rejoins_after_the_listener_of_a_peer_has_failed(cluster):
     member = cluster.get_process("etcd-0")
-    peer_port = int(member["address"].rsplit(":", 1)[1]) + 1
-    (monitor_pid,) = set(list_process_tree(member["pid"])) - {member["pid"]}
-    wait_until(lambda: has_received_response(monitor_pid, peer_port), "the monitor's connection")
+    monitor_pid, peer_port = wait_for_monitor(member)
     cluster.kill_processes("etcd-1")
     fail_listener(member["pid"], peer_port)
     wait_until(lambda: "once both other members answer" in read_log(cluster, "etcd-0"),
@@ -61,3 +66,21 @@ def test_member_rejoins_after_the_listener_of_a_peer_has_failed(cluster):
     cluster.start_process("etcd-0")
     cluster.wait_until_healthy()
     assert [volume["name"] for volume in cluster.run_json("volume", "list")] == ["scans"]
+
+
+def test_monitor_keeps_its_connection_while_a_peer_is_paused(cluster):
+    member = cluster.get_process("etcd-0")
+    _, peer_port = wait_for_monitor(member)
+    peer_pid = cluster.get_process("etcd-1")["pid"]
+    os.kill(peer_pid, signal.SIGSTOP)
+    try:
+        fail_listener(member["pid"], peer_port)
+        wait_until(lambda: read_log(cluster, "etcd-0").count("once both other members answer") >= 2,
+                   "a detection after the peer's timeout", timeout=60)
+        cluster.stopped_names.add("etcd-0")
+    finally:
+        os.kill(peer_pid, signal.SIGCONT)
+    wait_until(lambda: cluster.get_process("etcd-0")["pid"] is None, "the end of the member",
+               timeout=60)
+    cluster.start_process("etcd-0")
+    cluster.wait_until_healthy()

@@ -46,12 +46,28 @@ Task<bool> are_peers_responsive(Network& network, const EtcdMemberOptions& optio
   co_return true;
 }
 
+/// Runs are_peers_responsive while it polls `established`, which etcd closes after 5 idle seconds.
+Task<bool> check_peers_with_keepalive(Network& network, const EtcdMemberOptions& options,
+                                      HttpClient& established) {
+  std::optional<bool> are_responsive;
+  const auto check_peers = [&]() -> Task<void> {
+    are_responsive = co_await are_peers_responsive(network, options);
+  };
+  TaskScope checks;
+  checks.spawn(check_peers());
+  for (bool is_connected = true; !are_responsive.has_value();) {
+    co_await sleep_for(kResponseInterval);
+    if (is_connected) is_connected = (co_await request_version(established)).has_value();
+  }
+  co_return *are_responsive;
+}
+
 Task<std::string> monitor_listener(Network& network, const EtcdMemberOptions& options,
                                    std::string address) {
   HttpClient established(network, address);
   for (;; co_await sleep_for(kProbeInterval)) {
     if (!co_await has_listener_failed(network, established)) continue;
-    if (co_await are_peers_responsive(network, options)) co_return address;
+    if (co_await check_peers_with_keepalive(network, options, established)) co_return address;
     log_message(LogLevel::error,
                 "etcd accepts no connection at address={}, and is restarted once both other "
                 "members answer on their peer ports",
