@@ -9,7 +9,7 @@
 **Fix.** If the fleet has a disk for each copy, a group is planned whole, and planned again if a disk exceeds its share.
 A volume may discard 32 plans in a row, and four for each group on average. The script then finds 48 disks in all 100 groups.
 
-**Test.** `VolumePlacementTest.StripeGroupTakesEveryDiskOfThreeRacksAndFiveBatches` fails without the fix.
+**Test.** `BatchCountTest.StripeGroupTakesEveryDiskOfThreeRacks` has three and five batches. With five, it fails without the fix.
 
 **Cost.** About two plans for each group in such a fleet. CPU time was not measured.
 

@@ -52,9 +52,13 @@ TEST_F(VolumePlacementTest, StripeGroupTakesDistinctDisksAndEqualSharesOfServers
   }
 }
 
-TEST_F(VolumePlacementTest, StripeGroupTakesEveryDiskOfThreeRacksAndFiveBatches) {
+class BatchCountTest : public VolumePlacementTest, public testing::WithParamInterface<int> {};
+
+INSTANTIATE_TEST_SUITE_P(Batches, BatchCountTest, testing::Values(3, 5));
+
+TEST_P(BatchCountTest, StripeGroupTakesEveryDiskOfThreeRacks) {
   for (int index = 0; index < 48; ++index) {
-    add_disk(index / 4, index / 4 % 3, fmt::format("firmware-{}", index % 5));
+    add_disk(index / 4, index / 4 % 3, fmt::format("firmware-{}", index % GetParam()));
   }
   const std::vector<ReplicaSet> sets = place_extents(64 * kWidth, false);
   for (size_t first = 0; first < sets.size(); first += kWidth) {
