@@ -28,7 +28,10 @@ New members copy as before, so a visible version stays visible.
 returned, then kept two copies and failed `fsck`, in 4 of 18 runs of a capacity test. Such a version may take the
 reserve again; `CheckCompletesARefusedWriteThatAMajorityHolds` shows it.
 
-**Cost.** See durability-1. All 896 acknowledged blocks are readable after the restart, but `min_copies` is 1 while
+**Restarts with continuity.** A replica that [proves that it has lost nothing](copies-3-restart-beside-dead-server.md) is verified
+without the refused writes. `ContinuousFullReplicaTest` fails without that.
+
+**Cost.** See durability-1. All 896 acknowledged blocks are readable after a power loss, but `min_copies` is 1 while
 the refused writes exceed the reserve. `test_restart_after_refusals.py` expects that failure.
 
 **Why that stays open.** A [full replica is replaced](merging-4-added-disks-do-not-unblock.md) once other disks have space.

@@ -7,5 +7,6 @@
   version, nobody has read it and no replica can still store it, so it is repeated with a new version.
 - **Open.** A hole below the floor has lost its history: the write may have been read and then trimmed. That write
   still fails, as does one whose members do not all answer or agree within 5 s.
-- **Test.** `FloorTest.RepeatsOvertakenSharedWriteUnlessItsBlockIsAHole`.
+- **Test.** `FloorTest.RepeatsOvertakenSharedWriteUnlessItsBlockIsAHole`, and `shared_write_fails_after_outage.py --overwrite`. On holes,
+  that script and `slow_clock_fails_shared_writes.py` are expected to fail.
 - **Cost.** One query for each block of such a write, and up to 5 s before it fails. No format changes.

@@ -22,8 +22,8 @@ checks `no_inversion`. The first attempt also waited for the disks that a rebuil
 of map recovery failed; there the operator has already decided, so the wait does not apply.
 
 **The union rule uses a ballot** if it does without a member of `current`, because a `failed` disk can return too.
-`union_copy_needs_ballot` is the counterexample in Spin. A sole survivor has no majority and still copies; see the
-[limits](../docs/takeover.md#limits).
+`union_copy_needs_ballot` is the counterexample in Spin. A sole survivor has no majority and still copies, which was
+[made safe later](union-rule-after-takeover.md).
 
 **Tests.** `SynchronizationTest.KeepsVisibleWriteAcrossRollbackBesideOutage` and
 `TakeoverTest.ReadSurvivesTheReturnOfAFailedMemberWithAnUndecidedBallot` fail without them.

@@ -32,10 +32,14 @@ struct WriteFence {
 
 /// The transition that made a disk a member.
 struct MemberJoin {
+  static constexpr size_t kPositionalFieldCount = 2;
+
   bool operator==(const MemberJoin&) const = default;
 
   DiskId disk = DiskId::none;
   Epoch epoch = Epoch::none;
+  /// A map revision shortly before the transition, if known.
+  Revision revision = Revision::none;
 };
 
 /// What one reconciliation of the map derived an entry from.

@@ -85,13 +85,23 @@ bool Quorum::permits_fenced_copy(DiskId target, Version version) const {
          sort_answers(entry_.current, false).size() != kMajority;
 }
 
+bool Quorum::has_only_salvaged_holders(DiskId disk) const {
+  const Version version = find_answer(disk)->version;
+  return std::ranges::all_of(answers_, [&](const ReplicaResponse& answer) {
+    return answer.is_salvaged || answer.version < version;
+  });
+}
+
+bool Quorum::is_ambiguous(DiskId disk) const {
+  return entry_.get_join_epoch(disk) != Epoch::none && has_only_salvaged_holders(disk) &&
+         !is_disproved(disk);
+}
+
 bool Quorum::is_disproved(DiskId disk) const {
-  const ReplicaResponse& salvaged = *find_answer(disk);
-  if (!salvaged.is_salvaged) return false;
+  if (!has_only_salvaged_holders(disk)) return false;
   size_t witness_count = 0;
   for (const ReplicaResponse& answer : answers_) {
     if (answer.is_salvaged) continue;
-    if (answer.version >= salvaged.version) return false;
     // A single unverified member can have been rolled back.
     if (contains_disk(entry_.current, answer.disk))
       witness_count += answer.is_verified ? kMajority : 1;

@@ -65,6 +65,9 @@ class Quorum {
   /// True if `disk` is salvaged, and the other members show that its version was never saved. It
   /// can then come from a freed slot.
   bool is_disproved(DiskId disk) const;
+  /// True if only salvaged members have the version of `disk`, and it can be either a saved one or
+  /// one of a former membership, which a takeover has discarded.
+  bool is_ambiguous(DiskId disk) const;
   /// Returns the lowest version whose contents a ballot may have. Precondition:
   /// `has_read_quorum()`.
   Version get_proposal_floor() const;
@@ -111,6 +114,8 @@ class Quorum {
   using AnswerList = boost::container::small_vector<ReplicaResponse, 6>;
 
   size_t count_holders(const ReplicaSet& disks, Version version) const;
+  /// True if `disk` is salvaged, and its version exceeds those of all members that are not.
+  bool has_only_salvaged_holders(DiskId disk) const;
   /// Returns the answers of `disks`, lowest version first.
   AnswerList sort_answers(const ReplicaSet& disks, bool needs_verified) const;
   /// Returns the highest version that all of `disks` can have held, if one of them was rolled back.

@@ -50,6 +50,8 @@ struct PrepareBlockRequest {
     Version version;
     /// The promise before this request, which is a ballot of the replica's generation.
     Version promise;
+    /// As in GetTableRequest::Response.
+    bool is_salvaged = false;
   };
 
   ReplicaHeader header;

@@ -42,6 +42,18 @@ std::vector<BlockInfo> TableSet::erase_disproved_blocks(const ExtentEntry& entry
   return erased_blocks;
 }
 
+DiskId TableSet::find_ambiguous_member(const ExtentEntry& entry, Generation generation) const {
+  for (const auto& [member, table] : tables_) {
+    const auto is_ambiguous = [&](const BlockInfo& block) {
+      return is_fenced_version(block.version, generation) &&
+             get_quorum(entry, block.index).is_ambiguous(member);
+    };
+    if (table.response.is_salvaged && std::ranges::any_of(table.response.blocks, is_ambiguous))
+      return member;
+  }
+  return DiskId::none;
+}
+
 std::vector<uint32_t> TableSet::get_written_indices() const {
   std::vector<uint32_t> indices;
   const Table* first_table = nullptr;

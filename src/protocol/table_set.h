@@ -27,6 +27,9 @@ class TableSet {
   /// a synchronization.
   std::vector<BlockInfo> erase_disproved_blocks(const ExtentEntry& entry, Generation generation,
                                                 DiskId disk);
+  /// Returns a member with a version of a fenced generation that is ambiguous
+  /// (Quorum::is_ambiguous), or DiskId::none.
+  DiskId find_ambiguous_member(const ExtentEntry& entry, Generation generation) const;
 
   const std::map<DiskId, Table>& get_tables() const { return tables_; }
   /// Returns, in ascending order, the indices that any table lists.

@@ -49,6 +49,7 @@ void HostedDisk::apply_entry(ExtentId extent, const std::optional<ExtentEntry>& 
     found->second->entry = {};
     replicas.erase(found);
     unverified_extents.erase(extent);
+    continuous_extents.erase(extent);
     if (!mirror.is_unassigned(extent)) store->drop_extent(extent);
     return;
   }
@@ -68,6 +69,7 @@ void HostedDisk::apply_entry(ExtentId extent, const std::optional<ExtentEntry>& 
   // A member of any copy set can have lost an acknowledged write before this process started.
   if (!replica->is_verified && (contains_disk(entry->current, id) || !is_loaded)) {
     unverified_extents.insert(extent);
+    if (!continuous_extents.contains(extent)) continuity.set_complete(false);
     degraded.notify_all();
   }
 }
@@ -89,6 +91,27 @@ bool HostedDisk::expedite_verification(ExtentId extent) {
 void HostedDisk::mark_verified(Replica& replica) {
   replica.is_verified = true;
   unverified_extents.erase(replica.extent);
+  continuous_extents.erase(replica.extent);
+  record_completeness();
+}
+
+void HostedDisk::mark_unverified(Replica& replica) {
+  replica.is_verified = false;
+  replica.unverified_blocks.clear();
+  unverified_extents.insert(replica.extent);
+  continuous_extents.erase(replica.extent);
+  continuity.set_complete(false);
+  degraded.notify_all();
+}
+
+bool HostedDisk::restore_verification(Replica& replica) {
+  if (!continuous_extents.contains(replica.extent)) return false;
+  mark_verified(replica);
+  return true;
+}
+
+void HostedDisk::record_completeness() {
+  if (is_loaded && unverified_extents.empty()) continuity.set_complete(true);
 }
 
 std::vector<ExtentId> HostedDisk::list_degraded_extents() const {

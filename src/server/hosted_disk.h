@@ -8,6 +8,7 @@
 #include "disk/engine/block_store.h"
 #include "protocol/shard_messages.h"
 #include "runtime/key_locks.h"
+#include "server/continuity_record.h"
 #include "server/map_mirror.h"
 #include "server/replica/disk_monitor.h"
 
@@ -116,6 +117,11 @@ struct HostedDisk {
   /// If the extent awaits its verification, makes that precede the others and returns true.
   bool expedite_verification(ExtentId extent);
   void mark_verified(Replica& replica);
+  void mark_unverified(Replica& replica);
+  /// Verifies `replica` and returns true if it is one of `continuous_extents`.
+  bool restore_verification(Replica& replica);
+  /// Updates `continuity` if no replica awaits its verification.
+  void record_completeness();
   /// Returns the extents that need a synchronization: unverified, or with a corrupt block.
   std::vector<ExtentId> list_degraded_extents() const;
 
@@ -123,6 +129,7 @@ struct HostedDisk {
   std::unique_ptr<BlockStore> store;
   MapMirror mirror{id, *store};
   DiskMonitor monitor{*store};
+  ContinuityRecord continuity;
   Revision start_revision;
   /// The shard's view of the map covers this disk.
   bool is_loaded = false;
@@ -131,6 +138,8 @@ struct HostedDisk {
   boost::unordered_flat_map<ExtentId, std::shared_ptr<Replica>> replicas;
   /// The unverified replicas that are members of `current` or older than this process.
   std::set<ExtentId> unverified_extents;
+  /// Those that an earlier process has verified, and of which the disk has lost nothing since.
+  std::set<ExtentId> continuous_extents;
   /// Those that a client has asked for, and whether their verification has started.
   std::map<ExtentId, bool> expedited_extents;
   Signal expedited;

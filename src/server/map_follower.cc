@@ -100,16 +100,16 @@ void apply_map_update(ShardState& shard, const HeartbeatRequest::Response& updat
       disk.is_loaded = false;
       continue;
     }
-    disk.store->raise_map_revision(update.revision);
     std::set<ExtentId> kept_extents;
     for (const ExtentUpdate& extent : update.extents) {
       if (disk.mirror.find_lineage(extent) != Lineage::included) continue;
       if (update_former_copy(disk, extent, update.revision)) {
         kept_extents.insert(extent.extent);
       } else {
-        prepare_entry_change(disk, extent, update.revision);
+        prepare_entry_change(disk, shard.view.get_cluster(), extent, update.revision);
       }
     }
+    disk.store->raise_map_revision(update.revision);
     for (const ExtentId extent : disk.mirror.apply_update(update, kept_extents)) {
       if (!disk.replicas.contains(extent)) disk.store->drop_extent(extent);
     }
@@ -127,6 +127,7 @@ void apply_map_update(ShardState& shard, const HeartbeatRequest::Response& updat
     }
     if (update.is_snapshot) drop_unlisted_extents(disk, update);
     disk.is_loaded = !disk.instruction.is_removed;
+    disk.record_completeness();
   }
   shard.disks.drop_removed_disks();
   apply_reservations(shard, update);

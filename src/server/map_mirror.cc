@@ -13,6 +13,9 @@ namespace {
 constexpr std::string_view kEntryPrefix = "e";
 /// Followed by a map key; holds a StoredCopy.
 constexpr std::string_view kCopyPrefix = "m";
+/// Followed by an encoded ExtentId; empty.
+constexpr std::string_view kSurvivorPrefix = "u";
+constexpr const char* kOfferKey = "offer";
 constexpr const char* kPositionKey = "position";
 /// Stored after the records of the disk's first snapshot.
 constexpr const char* kDescribedKey = "described";
@@ -36,6 +39,10 @@ struct StoredPosition {
 
 std::string make_entry_key(ExtentId extent) {
   return std::string(kEntryPrefix) + encode_value(extent);
+}
+
+std::string make_survivor_key(ExtentId extent) {
+  return std::string(kSurvivorPrefix) + encode_value(extent);
 }
 
 std::string make_copy_key(std::string_view map_key) {
@@ -162,11 +169,14 @@ void MapMirror::apply_extent(const ExtentUpdate& update, std::vector<ExtentId>& 
         !entry->origins.empty() && precedes_accepted_loss(*entry, {get_stored_epoch(extent)});
     put_record(key, encode_value(*entry));
     // A cutover waits only for the records of the members that stay.
-    is_commit_urgent_ |= is_created || !share_majority(entry->current, entry->get_write_set());
+    is_commit_urgent_ |= is_created || !share_majority(entry->current, entry->get_write_set()) ||
+                         contains_disk(entry->synchronized_members, id_);
+    if (!entry->is_moving()) erase_survivor_mark(extent);
     if (is_enabled_ && entry->is_moving()) ++stored_transition_count_;
   } else {
     store_position();
     store_.get_records().erase_record(key);
+    erase_survivor_mark(extent);
     extents_.erase(extent);
     unassigned_extents_.erase(extent);
     lost_extents.push_back(extent);
@@ -206,15 +216,39 @@ void MapMirror::apply_records(const RecordUpdate& update) {
   for (const std::string& key : unneeded_keys) store_.get_records().erase_record(key);
 }
 
+Revision MapMirror::get_offer_revision() const {
+  return find_record<Revision>(store_, kOfferKey).value_or(Revision::none);
+}
+
+bool MapMirror::raise_offer_revision(Revision revision) {
+  return put_with_eviction(kOfferKey, encode_value(std::max(revision, get_offer_revision())));
+}
+
+bool MapMirror::has_survivor_mark(ExtentId extent) const {
+  return store_.get_records().list_records().contains(make_survivor_key(extent));
+}
+
+bool MapMirror::put_survivor_mark(ExtentId extent) {
+  return put_with_eviction(make_survivor_key(extent), "");
+}
+
+void MapMirror::erase_survivor_mark(ExtentId extent) {
+  store_.get_records().erase_record(make_survivor_key(extent));
+}
+
+std::optional<ExtentEntry> MapMirror::find_stored_entry(ExtentId extent) const {
+  return find_record<ExtentEntry>(store_, make_entry_key(extent));
+}
+
 Epoch MapMirror::get_stored_epoch(ExtentId extent) const {
-  const auto entry = find_record<ExtentEntry>(store_, make_entry_key(extent));
+  const auto entry = find_stored_entry(extent);
   return entry ? entry->epoch : Epoch::none;
 }
 
 Lineage MapMirror::find_lineage(const ExtentUpdate& update) const {
   const auto& [extent, entry] = update;
   if (!entry || entry->is_unconfirmed || !extents_.contains(extent)) return Lineage::included;
-  const auto stored = find_record<ExtentEntry>(store_, make_entry_key(extent));
+  const auto stored = find_stored_entry(extent);
   const Lineage lineage = stored ? compare_lineage(*entry, *stored) : Lineage::included;
   if (lineage == Lineage::included || store_.get_summary(extent).digest == 0) {
     return Lineage::included;
@@ -252,15 +286,18 @@ void MapMirror::put_record(const std::string& key, const std::string& value) {
 }
 
 /// A missing entry makes at worst its own extent unconfirmed, so entries yield to other records.
-void MapMirror::put_with_eviction(const std::string& key, const std::string& value) {
+bool MapMirror::put_with_eviction(const std::string& key, const std::string& value) {
   RecordStore& records = store_.get_records();
   while (true) {
     const Result<void> result = records.put_record(key, value);
-    if (result) return;
+    if (result) return true;
     is_complete_ = false;
     const auto entries = list_records(store_, kEntryPrefix);
-    if (key.starts_with(kEntryPrefix)) return records.erase_record(key);
-    if (result.error().code != ErrorCode::no_space || entries.empty()) return;
+    if (key.starts_with(kEntryPrefix)) {
+      records.erase_record(key);
+      return false;
+    }
+    if (result.error().code != ErrorCode::no_space || entries.empty()) return false;
     records.erase_record(std::string(entries.back().first));
   }
 }
@@ -305,7 +342,7 @@ void MapMirror::extend_heartbeat(HeartbeatRequest& request) {
   for (size_t index = 0; index < count; ++index, ++next) {
     if (next == unassigned_extents_.end()) next = unassigned_extents_.begin();
     const ExtentId extent = report_cursor_ = *next;
-    const auto entry = find_record<ExtentEntry>(store_, make_entry_key(extent));
+    const auto entry = find_stored_entry(extent);
     const VolumeRecord volume = find_created_volume(store_, extent.volume);
     report.unassigned_extents.push_back(
         {extent, entry ? entry->epoch : Epoch::none, volume.creation_id,

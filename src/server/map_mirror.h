@@ -26,6 +26,7 @@ class MapMirror {
   /// the disk. The `kept_extents` become unassigned instead.
   std::vector<ExtentId> apply_update(const HeartbeatRequest::Response& update,
                                      const std::set<ExtentId>& kept_extents = {});
+  std::optional<ExtentEntry> find_stored_entry(ExtentId extent) const;
   /// Returns the epoch of the entry that the disk stores for `extent`, or Epoch::none.
   Epoch get_stored_epoch(ExtentId extent) const;
   /// Completes when the entries of all transitions are durable.
@@ -38,6 +39,17 @@ class MapMirror {
   void extend_heartbeat(HeartbeatRequest& request);
   /// Returns DiskReport::uncommitted_revision.
   Revision get_uncommitted_revision() const;
+  bool was_salvaged() const { return was_salvaged_; }
+
+  /// The highest revision of an offer that has created a replica on the disk.
+  Revision get_offer_revision() const;
+  /// Returns false if the disk cannot store the record, as `put_survivor_mark` does.
+  bool raise_offer_revision(Revision revision);
+  /// The mark of an extent whose sole survivor has copied a fenced version without a ballot; see
+  /// docs/takeover.md. It ends with the transition at the latest.
+  bool has_survivor_mark(ExtentId extent) const;
+  bool put_survivor_mark(ExtentId extent);
+  void erase_survivor_mark(ExtentId extent);
 
  private:
   void apply_extent(const ExtentUpdate& update, std::vector<ExtentId>& lost_extents);
@@ -45,7 +57,7 @@ class MapMirror {
   bool keeps_volume_copy(const RecordCopy& copy);
   bool has_volume(VolumeId volume) const;
   void put_record(const std::string& key, const std::string& value);
-  void put_with_eviction(const std::string& key, const std::string& value);
+  bool put_with_eviction(const std::string& key, const std::string& value);
   void store_position();
   Task<void> commit_urgent_records();
 

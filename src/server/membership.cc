@@ -5,18 +5,48 @@
 namespace evac {
 namespace {
 
+void record_rollback(HostedDisk& disk, ExtentId extent, std::string_view key) {
+  if (disk.store->get_records().put_record(std::string(key), "")) return;
+  log_message(LogLevel::warning, "cannot record a rollback: disk={} extent={}", disk.id, extent);
+}
+
 /// The blocks can include writes that a takeover has discarded without this disk.
 void drop_former_membership(HostedDisk& disk, ExtentId extent, const ExtentEntry& entry,
                             Revision revision) {
   // The cutover needed a synchronization, which the disk has therefore lost. Its empty replica must
   // not pass for an extent that was never written.
-  if ((contains_disk(entry.current, disk.id) ||
-       contains_disk(entry.synchronized_members, disk.id)) &&
-      !disk.store->get_records().put_record(std::string(kSalvagedKey), "")) {
-    log_message(LogLevel::warning, "cannot record a rollback: disk={} extent={}", disk.id, extent);
-  }
+  if (contains_disk(entry.current, disk.id) || contains_disk(entry.synchronized_members, disk.id))
+    record_rollback(disk, extent, kSalvagedKey);
   disk.apply_entry(extent, std::nullopt, revision, /*is_snapshot=*/false);
   disk.store->drop_extent(extent);
+}
+
+/// True if the last commit of the disk precedes the transition that added it to `entry`.
+bool predates_join(const HostedDisk& disk, const ExtentEntry& entry) {
+  const auto join = std::ranges::find(entry.joins, disk.id, &MemberJoin::disk);
+  const Revision revision = disk.store->get_map_revision();
+  // A salvage can lose the revision.
+  return join != entry.joins.end() && revision != Revision::none && !disk.mirror.was_salvaged() &&
+         std::max(revision, disk.mirror.get_offer_revision()) <= join->revision;
+}
+
+/// Compares an entry of the disk's first snapshot with what earlier processes have stored.
+void compare_stored_entry(HostedDisk& disk, const ClusterRecord& cluster, ExtentId extent,
+                          const ExtentEntry& entry, Revision revision) {
+  const std::optional<ExtentEntry> stored = disk.mirror.find_stored_entry(extent);
+  if (contains_disk(entry.synchronized_members, disk.id) &&
+      !(stored && contains_disk(stored->synchronized_members, disk.id))) {
+    record_rollback(disk, extent, kRelocatedKey);
+  }
+  // A rebuilt map can merge several histories.
+  if (disk.store->get_map_revision() < cluster.revision_base) return;
+  if (!stored) {
+    if (predates_join(disk, entry) && disk.store->get_summary(extent).digest != 0)
+      drop_former_membership(disk, extent, entry, revision);
+  } else if (disk.continuity.is_complete() && contains_disk(stored->current, disk.id) &&
+             !stored->is_unconfirmed && stored->origins == entry.origins) {
+    disk.continuous_extents.insert(extent);
+  }
 }
 
 }  // namespace
@@ -30,15 +60,19 @@ bool has_former_membership(const HostedDisk& disk, ExtentId extent, const Extent
   return known_epoch != Epoch::none && known_epoch < join_epoch;
 }
 
-void prepare_entry_change(HostedDisk& disk, const ExtentUpdate& update, Revision revision) {
+void prepare_entry_change(HostedDisk& disk, const ClusterRecord& cluster,
+                          const ExtentUpdate& update, Revision revision) {
   const auto& [extent, entry] = update;
   const auto found = disk.replicas.find(extent);
   const Replica* replica = found != disk.replicas.end() ? found->second.get() : nullptr;
   if ((entry && entry->is_unconfirmed) ||
       (replica != nullptr && revision < replica->offer_revision))
     return;
-  if (entry && has_former_membership(disk, extent, *entry))
+  if (entry && has_former_membership(disk, extent, *entry)) {
     drop_former_membership(disk, extent, *entry, revision);
+  } else if (entry && !disk.is_loaded && cluster.uses_format_3() && entry->has_member(disk.id)) {
+    compare_stored_entry(disk, cluster, extent, *entry, revision);
+  }
 }
 
 }  // namespace evac

@@ -10,6 +10,7 @@ bool has_former_membership(const HostedDisk& disk, ExtentId extent, const Extent
 
 /// Discards the state of `disk` that `update`, of the map at `revision`, makes invalid. Call it
 /// before the mirror and the replica take the new entry.
-void prepare_entry_change(HostedDisk& disk, const ExtentUpdate& update, Revision revision);
+void prepare_entry_change(HostedDisk& disk, const ClusterRecord& cluster,
+                          const ExtentUpdate& update, Revision revision);
 
 }  // namespace evac

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "config/runtime_file.h"
 #include "config/state_directory.h"
 #include "disk/device/open_device.h"
 #include "disk/engine/block_store.h"
@@ -42,6 +43,8 @@ struct ServerContext {
   RpcServerGroup* server_group = nullptr;
   /// Null without TLS.
   const CertificateRegistry* certificates = nullptr;
+  std::function<Result<RuntimeFile>(const std::string&)> open_runtime_file =
+      evac::open_runtime_file;
 };
 
 struct ShardOptions {

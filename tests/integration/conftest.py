@@ -7,6 +7,7 @@ cluster in seconds. Logs and histories stay in the test's temporary directory; d
 import contextlib
 import os
 import shutil
+import tempfile
 import threading
 from collections.abc import Callable, Generator, Iterator
 from pathlib import Path
@@ -68,6 +69,19 @@ def module_cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[LocalCl
     """A cluster for all tests of a module, which inject no fault and use distinct volume names."""
     with open_cluster(tmp_path_factory.mktemp("module")) as shared_cluster:
         yield shared_cluster
+
+
+@pytest.fixture
+def erase_runtime_files(monkeypatch: pytest.MonkeyPatch) -> Iterator[Callable[[], None]]:
+    """Returns a function that erases the runtime files of all servers, as a power loss does."""
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as directory:
+        monkeypatch.setenv("RUNTIME_DIRECTORY", directory)
+
+        def erase_files() -> None:
+            for path in Path(directory).iterdir():
+                path.unlink()
+
+        yield erase_files
 
 
 @pytest.fixture

@@ -62,6 +62,10 @@ def test_bug_is_fixed(bug, tmp_path):
         raise BugShown(result_lines[-1])
 
 
+def test_shared_overwrite_succeeds_after_outage(tmp_path):
+    test_bug_is_fixed(["history-6", "shared_write_fails_after_outage.py", "--overwrite"], tmp_path)
+
+
 def test_readme_links_the_script_of_each_open_bug():
     readme = (REPOSITORY_ROOT / "README.md").read_text()
     assert set(re.findall(r"known_bugs/scripts/(\w+\.py)", readme)) == {bug[1] for bug in BUGS}

@@ -98,6 +98,22 @@ TEST_F(BlockedMoveTest, ReturningSourcesKeepTheirBlocks) {
   });
 }
 
+TEST_F(BlockedMoveTest, ServesNoZerosAfterSourcesFailAndTargetsAreRolledBack) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    std::map<DiskId, MemoryDisk> images;
+    for (const auto& [disk, record] : map.get_disks()) images.emplace(disk, get_image(disk));
+    EVAC_CO_TRY(co_await create_blocked_move(client));
+    for (Machine& server : cluster.get_servers()) server.stop_process(StopKind::power_loss);
+    for (const DiskId disk : entry.current) cluster.inject_faults(get_slot(disk), {.fail = true});
+    for (const DiskId disk : map.find_entry(extent)->get_write_set())
+      get_image(disk) = images.at(disk);
+    for (Machine& server : cluster.get_servers()) server.start_process();
+    co_await fail_sources();
+    EXPECT_FALSE(co_await run_with_timeout(10s, read_value(client, 1)));
+    co_return {};
+  });
+}
+
 TEST_F(BlockedMoveTest, ServesCopiedBlocksAfterSourcesFailAndTargetsRestart) {
   run_client([&](VolumeClient& client) -> Task<Result<void>> {
     EVAC_CO_TRY(co_await create_blocked_move(client));

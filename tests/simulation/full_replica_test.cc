@@ -16,11 +16,12 @@ constexpr uint8_t kValue = 1;
 /// Of the three disks, only the last has space beyond kFittingBlockCount.
 class FullReplicaTest : public ScriptedExtentTest {
  protected:
-  FullReplicaTest()
+  explicit FullReplicaTest(bool keeps_runtime_files = false)
       : ScriptedExtentTest({.server_count = 3,
                             .rack_count = 3,
                             .disk_size = 128 * kMiB,
-                            .extent_blocks = kBlockCount}) {
+                            .extent_blocks = kBlockCount,
+                            .keeps_runtime_files = keeps_runtime_files}) {
     for (const size_t index : {0, 1}) cluster.get_slots()[index].image->size_bytes = 64 * kMiB;
   }
 
@@ -128,6 +129,22 @@ TEST_F(FullReplicaTest, ServesAcknowledgedBlocksAfterAllServersRestart) {
     for (Machine& server : cluster.get_servers()) server.stop_process(StopKind::kill);
     for (Machine& server : cluster.get_servers()) server.start_process();
     co_return co_await expect_readable_within_limit(client);
+  });
+}
+
+class ContinuousFullReplicaTest : public FullReplicaTest {
+ protected:
+  ContinuousFullReplicaTest() : FullReplicaTest(/*keeps_runtime_files=*/true) {}
+};
+
+TEST_F(ContinuousFullReplicaTest, ServesAcknowledgedBlocksAfterAllServersRestart) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    const auto writer = EVAC_CO_TRY(co_await create_refused_writes(client));
+    for (Machine& server : cluster.get_servers()) server.stop_process(StopKind::kill);
+    for (Machine& server : cluster.get_servers()) server.start_process();
+    EVAC_CO_TRY(co_await expect_verified_within_limit(client));
+    EXPECT_EQ(EVAC_CO_TRY(co_await read_value(client)), kValue);
+    co_return {};
   });
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include "map/ballot.h"
+#include "protocol/settling_messages.h"
 #include "simulation/scripted_gateways.h"
 
 namespace evac::simulation {
@@ -7,6 +9,8 @@ namespace evac::simulation {
 /// A ScriptedGatewaysTest in which the last write of host "a" reaches only `get_holder()`.
 class ScriptedTakeoverTest : public ScriptedGatewaysTest {
  protected:
+  using ScriptedGatewaysTest::ScriptedGatewaysTest;
+
   static constexpr int kAcknowledgedValue = 1;
   static constexpr int kAbandonedValue = 7;
 
@@ -50,6 +54,21 @@ class ScriptedTakeoverTest : public ScriptedGatewaysTest {
     std::ignore = co_await call_replica(
         client, entry.current[1], Generation::none,
         RepairBlockRequest{.version = abandoned_version_, .source = entry.current[0]});
+  }
+
+  /// Stores block 0 of `acceptor` there under a ballot that `promiser` has only promised.
+  Task<Result<void>> interrupt_ballot(VolumeClient& gateway, DiskId acceptor, DiskId promiser) {
+    const Generation generation = get_record().generation;
+    Block block = EVAC_CO_TRY(co_await read_replica(gateway, acceptor)).block;
+    block.version =
+        EVAC_CO_TRY(make_next_ballot(make_first_ballot(generation, database.get_revision())));
+    for (const DiskId disk : {acceptor, promiser}) {
+      EVAC_CO_TRY(co_await call_replica(gateway, disk, generation,
+                                        PrepareBlockRequest{.ballot = block.version}));
+    }
+    EVAC_CO_TRY(
+        co_await call_replica(gateway, acceptor, generation, AcceptBlockRequest{.block = block}));
+    co_return {};
   }
 
   /// Returns once the extent has left `disk`.

@@ -147,16 +147,7 @@ TEST_F(TakeoverTest, ReadSurvivesTheReturnOfAFailedMemberWithAnUndecidedBallot) 
   run_after_eviction([&](VolumeClient& gateway) -> Task<Result<void>> {
     const DiskId failed = entry.current[1];
     const DiskId restarted = entry.current[2];
-    const Generation generation = get_record().generation;
-    Block block = EVAC_CO_TRY(co_await read_replica(gateway, failed)).block;
-    block.version =
-        EVAC_CO_TRY(make_next_ballot(make_first_ballot(generation, database.get_revision())));
-    for (const DiskId disk : {failed, restarted}) {
-      EVAC_CO_TRY(co_await call_replica(gateway, disk, generation,
-                                        PrepareBlockRequest{.ballot = block.version}));
-    }
-    EVAC_CO_TRY(
-        co_await call_replica(gateway, failed, generation, AcceptBlockRequest{.block = block}));
+    EVAC_CO_TRY(co_await interrupt_ballot(gateway, failed, restarted));
     // Without a spare server, the failed disk stays a member.
     for (Machine& server : cluster.get_servers()) {
       if (&server != &get_holder() && &server != &get_server(restarted)) {

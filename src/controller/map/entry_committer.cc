@@ -21,6 +21,10 @@ EntryCommitter::EntryCommitter(MapCache& cache) : cache_(cache) {
 
 Task<Result<void>> EntryCommitter::commit(Change change, bool is_urgent) {
   if (!cache_.get_state().is_upgraded()) change.entry.joins.clear();
+  for (MemberJoin& join : change.entry.joins) {
+    if (join.epoch == change.entry.epoch && cache_.get_state().uses_format_3())
+      join.revision = cache_.get_state().get_revision();
+  }
   const auto request = std::make_shared<Request>(std::move(change));
   RequestQueue& queue = is_urgent ? urgent_queue_ : queue_;
   queue.push_back(request);

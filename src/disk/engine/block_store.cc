@@ -143,6 +143,12 @@ class DiskStore final : public BlockStore {
     const Semaphore::Permit permit = co_await journal_scrub_lock_.acquire();
     co_return co_await store::scrub_journal(layout_, scheduler_, metadata_.get_journal());
   }
+  CommitPosition get_opening_position() const override {
+    return metadata_.get_journal().get_opening_position();
+  }
+  void set_commit_observer(CommitObserver observer) override {
+    metadata_.get_journal().set_commit_observer(std::move(observer));
+  }
 
   Revision get_map_revision() const override { return metadata_.get_journal().get_map_revision(); }
   void raise_map_revision(Revision revision) override {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "disk/device/monitored_device.h"
+#include "disk/engine/commit_position.h"
 #include "disk/engine/record_store.h"
 #include "disk/engine/superblock_writer.h"
 #include "protocol/block.h"
@@ -135,6 +136,10 @@ class BlockStore {
   }
   /// Verifies both copies of the journal and repairs them. Returns the number of damaged pages.
   virtual Task<Result<uint32_t>> scrub_journal() = 0;
+  /// Returns the end of the journal that the opening found.
+  virtual store::CommitPosition get_opening_position() const = 0;
+  /// Calls `observer` at once, and after each commit before any method reports its changes.
+  virtual void set_commit_observer(store::CommitObserver observer) = 0;
 
   /// The highest map revision that this disk has seen. It is stored with the next metadata commit,
   /// so it is durable no later than a following drop_extent.

@@ -134,6 +134,8 @@ struct JournalTail {
   uint32_t page_index = 0;
   uint64_t sequence = 0;
   uint32_t previous_checksum = 0;
+  /// Of the last page that was replayed.
+  uint64_t replayed_session_id = 0;
   Revision map_revision = Revision::none;
   /// Set while the snapshot of this half is incomplete.
   std::optional<SnapshotCursor> snapshot_cursor;

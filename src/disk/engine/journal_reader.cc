@@ -288,6 +288,7 @@ Result<void> JournalReader::apply_page(const StoredPage& page) {
   ++tail.page_index;
   ++tail.sequence;
   tail.previous_checksum = page.checksum;
+  tail.replayed_session_id = page.header.session_id;
   tail.map_revision = std::max(tail.map_revision, page.header.map_revision);
   return {};
 }

@@ -92,6 +92,11 @@ void JournalWriter::raise_map_revision(Revision revision) {
   tail_.map_revision = std::max(tail_.map_revision, revision);
 }
 
+void JournalWriter::set_commit_observer(CommitObserver observer) {
+  commit_observer_ = std::move(observer);
+  commit_observer_(commit_position_);
+}
+
 void JournalWriter::repair_page(PageRepair repair) {
   tail_.repairs.push_back(std::move(repair));
   commit_requested_.notify_all();
@@ -184,6 +189,8 @@ Task<bool> JournalWriter::write_commit(IoStream& stream) {
                          std::move(pages));
   }
   co_await erase_older_end_marker(stream);
+  commit_position_ = {session_id_, tail_.sequence, tail_.previous_checksum};
+  if (commit_observer_) commit_observer_(commit_position_);
   durable_position_ = end_position;
   source_.complete_commit();
   written_pages_ = {tail_.half, tail_.sequence - tail_.page_index, tail_.page_index};

@@ -3,6 +3,7 @@
 #include <deque>
 #include <span>
 
+#include "disk/engine/commit_position.h"
 #include "disk/engine/io_scheduler.h"
 #include "disk/engine/journal_page.h"
 #include "runtime/task_scope.h"
@@ -71,6 +72,8 @@ class JournalWriter {
   uint64_t get_record_size_limit() const { return get_index_size_limit() / 2; }
   Revision get_map_revision() const { return tail_.map_revision; }
   void raise_map_revision(Revision revision);
+  CommitPosition get_opening_position() const { return opening_position_; }
+  void set_commit_observer(CommitObserver observer);
 
   WrittenPages get_written_pages() const { return written_pages_; }
   /// False once the journal has continued in the other half.
@@ -114,6 +117,10 @@ class JournalWriter {
   WrittenPages written_pages_;
   const uint64_t session_id_ = get_random()();
   const size_t backlog_page_limit_;
+  const CommitPosition opening_position_{tail_.replayed_session_id, tail_.sequence,
+                                         tail_.previous_checksum};
+  CommitPosition commit_position_{session_id_, tail_.sequence, tail_.previous_checksum};
+  CommitObserver commit_observer_;
 
   std::deque<PageContents> queue_;
   uint64_t queued_size_ = 0;

@@ -36,10 +36,7 @@ Version get_next_version(Version version) { return {version.major, version.minor
 
 void start_reversion(HostedDisk& disk, Replica& replica, Version version) {
   replica.reverted_version = std::max(version, replica.reverted_version.value_or(Version{}));
-  replica.is_verified = false;
-  replica.unverified_blocks.clear();
-  disk.unverified_extents.insert(replica.extent);
-  disk.degraded.notify_all();
+  disk.mark_unverified(replica);
 }
 
 }  // namespace
@@ -90,8 +87,18 @@ Task<Result<void>> revert_disproved_blocks(ShardState& shard, HostedDisk& disk, 
                                            const ObservedEntry& observed, TableSet& tables) {
   if (!shard.view.get_cluster().uses_format_3()) co_return {};
   const ExtentId extent = replica.extent;
-  const std::vector<BlockInfo> blocks = tables.erase_disproved_blocks(
-      observed.entry, shard.view.get_generation(extent.volume), disk.id);
+  const Generation generation = shard.view.get_generation(extent.volume);
+  if (const DiskId salvaged = tables.find_ambiguous_member(observed.entry, generation);
+      salvaged != DiskId::none) {
+    // A verified member of `current` decides the next attempt.
+    disk.restore_verification(replica);
+    co_return make_error(ErrorCode::unavailable,
+                         "only salvaged {0} has a write to extent={1}, which a takeover can have "
+                         "discarded; restore another member, or run `evac disk accept-salvage {0}`",
+                         salvaged, extent);
+  }
+  const std::vector<BlockInfo> blocks =
+      tables.erase_disproved_blocks(observed.entry, generation, disk.id);
   // A salvage finds no floor, so a replica that has one has been compared since.
   if (blocks.empty() || disk.store->get_summary(extent).version_floor != Version{}) co_return {};
   log_message(

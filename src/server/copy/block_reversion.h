@@ -14,7 +14,8 @@ Task<Result<bool>> revert_corrupt_blocks(ShardState& shard, HostedDisk& disk, Re
                                          const ObservedEntry& observed, const TableSet& tables);
 
 /// Erases the disproved blocks of salvaged members from `tables`, and those of `replica` from its
-/// disk. If it has one, the error is ErrorCode::retry.
+/// disk. If it has one, the error is ErrorCode::retry. Fails with ErrorCode::unavailable if a
+/// salvaged version is ambiguous (Quorum::is_ambiguous).
 Task<Result<void>> revert_disproved_blocks(ShardState& shard, HostedDisk& disk, Replica& replica,
                                            const ObservedEntry& observed, TableSet& tables);
 

@@ -20,9 +20,13 @@ class DisputedBlocks {
   /// Settles the disputed ones of `missing_blocks` that no other source has supplied. Those without
   /// a readable version stay missing.
   Task<Result<void>> settle_blocks(const std::vector<MissingBlock>& missing_blocks);
+  /// Erases the survivor mark, if any, unless this replica is still the only member of `current`
+  /// that answers. Precondition: it has every version of the tables.
+  Task<Result<void>> settle_survivor_copies();
 
  private:
   BlockInfo get_local_block(uint32_t index) const;
+  size_t count_current_answers() const;
   Task<Result<void>> settle_block(const MissingBlock& block);
 
   ShardState& shard_;

@@ -55,7 +55,7 @@ class Synchronization {
     std::erase_if(replica_.accepted_losses, [&](const auto& loss) {
       return get_local_block(loss.first).state != BlockState::corrupt;
     });
-    record_verification();
+    EVAC_CO_TRY(co_await record_verification());
     EVAC_CO_TRY(co_await verify_copies());
     record_possible_holders();
     if (!needs_read_back() && job_.copied_block_count > 0 &&
@@ -67,9 +67,12 @@ class Synchronization {
   }
 
  private:
-  void record_verification() {
+  Task<Result<void>> record_verification() {
+    EVAC_CO_TRY(co_await disputes_.settle_survivor_copies());
+    if (disk_.mirror.has_survivor_mark(replica_.extent)) co_return {};
     replica_.unverified_blocks = unverified_blocks_;
     if (unverified_blocks_.empty()) disk_.mark_verified(replica_);
+    co_return {};
   }
 
   /// A cutover frees the former copies, so the new ones must be known to be intact. The exception
@@ -129,7 +132,7 @@ class Synchronization {
       const Result<void> result = co_await resolve_unreadable_blocks();
       // The floor of a read needs only versions, so the other blocks do not wait for this data.
       if (has_all_versions() && co_await adopt_floor()) {
-        record_verification();
+        EVAC_CO_TRY(co_await record_verification());
         if (!result && copier_.is_new_member()) EVAC_CO_TRY(co_await verify_copies());
       }
       EVAC_CO_TRY(result);
@@ -146,8 +149,13 @@ class Synchronization {
     if (missing_.empty()) co_return {};
     // The trims can free the space that the other blocks need.
     EVAC_CO_TRY(co_await store_zero_blocks());
-    const CopySpace space =
-        EVAC_CO_TRY(reserve_copy_space(disk_, replica_, tables_, select_space_class(), missing_));
+    auto reservation = reserve_copy_space(disk_, replica_, tables_, select_space_class(), missing_);
+    // A verified replica needs no space for the writes that it has refused.
+    if ((!reservation || !reservation->status) && disk_.restore_verification(replica_)) {
+      co_return make_error(ErrorCode::retry, "{} has lost no block of extent={}", disk_.id,
+                           replica_.extent);
+    }
+    const CopySpace space = EVAC_CO_TRY(std::move(reservation));
     space_status_ = space.status;
     unverified_blocks_ = space.unverified_blocks;
     Result<void> source_status;
@@ -332,6 +340,7 @@ class Synchronization {
     // An operator who rebuilds the map without a disk has decided not to wait for it.
     if (const DiskId awaited = quorum.find_awaited_member(make_presence_lookup());
         awaited != DiskId::none && !shard_.directory.is_unregistered(awaited)) {
+      if (disk_.restore_verification(replica_)) co_return co_await collect_tables(block_count);
       co_return make_error(ErrorCode::unavailable,
                            "extent={} waits for offline {}; start its server, or confirm its loss "
                            "with `evac disk fail {}`",

@@ -23,6 +23,7 @@ class DiskOpener {
   /// Reads the cluster record and the records of this server's disks from the map.
   Task<Result<void>> load_records();
   const GetClusterRequest::Response& get_records() const { return records_; }
+  const DiskRecord* find_record(Uuid uuid) const;
   /// Waits for a controller, and fails if a running server has the same name.
   Task<Result<void>> join_cluster();
   /// Fails if the name belongs to a stopped server with another address and other disks. Until it
@@ -50,7 +51,6 @@ class DiskOpener {
   };
 
   ShardIdentity get_identity() const;
-  const DiskRecord* find_record(Uuid uuid) const;
   Task<Result<IdentifiedDevice>> identify_device(DiskSpecification specification);
   /// Identifies the device without creating a file, and enters the result in the survey.
   Task<Result<IdentifiedDevice>> survey_path(DiskSpecification specification);

@@ -229,6 +229,14 @@ Result<DiskId> DiskRegistrar::host_disk(PendingDisk& disk, DiskId id, Revision s
   attached_paths_.insert(disk.registration.path);
   shard_.directory.add_locations({{id, options_.advertised_address}});
   HostedDisk& hosted = shard_.disks.add_disk(id, std::move(disk.store), start_revision);
+  const Uuid uuid = hosted.store->get_uuid();
+  if (auto file = context_.open_runtime_file(fmt::format("evacstore-disk-{}", uuid))) {
+    hosted.continuity.start_recording(*std::move(file), *hosted.store, opener_.find_record(uuid),
+                                      shard_.instance);
+  } else {
+    log_message(LogLevel::warning, "cannot record the journal's position: disk={} cause={}", id,
+                file.error().message);
+  }
   hosted.on_close =
       std::bind_front(&DiskSurvey::record_closing, &context_.survey, disk.registration.path);
   hosted.maintenance.spawn(maintain_disk(shard_, hosted));

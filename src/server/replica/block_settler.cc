@@ -79,6 +79,7 @@ class SettlingAttempt {
 
   bool needs_ballot(Version version) const {
     if (!is_fenced(version)) return false;
+    if (union_floor_) return true;
     const bool needs_decision = goal_ == SettlingGoal::decided || goal_ == SettlingGoal::complete;
     return needs_decision ? !is_decided(version) : !quorum_->is_agreed(version);
   }
@@ -98,6 +99,7 @@ class SettlingAttempt {
                    highest_promise_ = std::max(highest_promise_, response.promise);
                    ReplicaResponse answer = make_answer(disk, response.status, response.version);
                    answer.is_verified |= union_floor_.has_value();
+                   answer.is_salvaged = response.is_salvaged;
                    quorum_->record_answer(answer);
                  });
     }
@@ -114,7 +116,19 @@ class SettlingAttempt {
     const auto silent = std::ranges::remove_if(
         members_, [&](DiskId disk) { return quorum_->find_answer(disk) == nullptr; });
     members_.erase(silent.begin(), silent.end());
+    erase_disproved_versions();
     co_return {};
+  }
+
+  void erase_disproved_versions() {
+    for (const DiskId disk : members_) {
+      ReplicaResponse answer = *quorum_->find_answer(disk);
+      if (!is_fenced(answer.version) || answer.version == union_floor_ ||
+          !quorum_->is_disproved(disk))
+        continue;
+      answer.version = {};
+      quorum_->record_answer(answer);
+    }
   }
 
   /// Returns the floor version, unless the goal is to complete a higher one. If that is unreadable,

@@ -354,7 +354,8 @@ Task<Result<PrepareBlockRequest::Response>> ReplicaService::prepare_block(
   status.is_verified = !target.is_stale() && target.replica->are_blocks_verified(request.index, 1);
   co_return PrepareBlockRequest::Response{
       std::move(status), target.disk->store->get_block_info(target.extent, request.index).version,
-      promise};
+      promise,
+      !target.is_stale() && !target.replica->is_verified && target.disk->store->is_salvaged()};
 }
 
 Task<Result<AcceptBlockRequest::Response>> ReplicaService::accept_block(
@@ -437,6 +438,12 @@ Result<OfferEntryRequest::Response> ReplicaService::accept_offer(const OfferEntr
   }
   if (has_former_membership(*disk, header.extent, request.entry)) {
     return make_error(ErrorCode::retry, "the rejoin of extent={} has to come from the map",
+                      header.extent);
+  }
+  // After a restart, the replica's blocks would otherwise seem to precede its membership.
+  if (shard_.view.get_cluster().is_upgraded() && !disk->replicas.contains(header.extent) &&
+      !disk->mirror.raise_offer_revision(header.map_revision)) {
+    return make_error(ErrorCode::retry, "{} cannot record the offer of extent={}", disk->id,
                       header.extent);
   }
   disk->apply_entry(header.extent, request.entry, header.map_revision, true);

@@ -1,9 +1,11 @@
 """A gateway waits out an outage, so a write to a shared volume must not fail with EIO.
 
 One gateway is cut off for 75 s during a write to a hole, while another trims other blocks of the
-extent. docs/version-floor.md states this limit. --control omits the trim.
+extent. docs/version-floor.md states this limit. --control omits the trim. --overwrite writes to a
+block that has data, which must succeed.
 """
 
+import sys
 
 from fault_cluster import (
     BLOCK_SIZE,
@@ -28,7 +30,7 @@ def run_test():
         cluster.set_rules(
             "cut", cluster.make_rules(["gateway-0"], cluster.names, "meta length > 2000 drop")
         )
-        cookie = start_write(first, b"n" * BLOCK_SIZE, 3 * MIB)
+        cookie = start_write(first, b"n" * BLOCK_SIZE, 0 if "--overwrite" in sys.argv else 3 * MIB)
         wait_for_command(first, cookie, 0.5)
         cluster.set_rules("cut", cluster.make_rules(["gateway-0"], cluster.names, is_two_way=True))
         if not IS_CONTROL:

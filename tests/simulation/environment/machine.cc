@@ -15,6 +15,7 @@ void Machine::stop_process(StopKind kind) {
   ++stop_count_;
   if (kind == StopKind::power_loss) fabric_.set_powered(host_, false);
   process_.reset();
+  if (kind == StopKind::power_loss) runtime_files_.clear();
 }
 
 void Machine::start_process() {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "simulation/environment/network_fabric.h"
 
 namespace evac::simulation {
@@ -21,6 +23,8 @@ class Machine {
   Machine(const Machine&) = delete;
 
   const std::string& get_host() const { return host_; }
+  /// The files in the host's memory, by name, which a power loss erases.
+  std::map<std::string, std::string>& get_runtime_files() { return runtime_files_; }
   bool is_running() const { return stop_count_ == 0; }
 
   void stop_process(StopKind kind);
@@ -44,6 +48,7 @@ class Machine {
   int stop_count_ = 1;
   int pause_count_ = 0;
   Duration wall_clock_offset_{};
+  std::map<std::string, std::string> runtime_files_;
   std::shared_ptr<Process> process_;
 };
 

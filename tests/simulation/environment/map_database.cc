@@ -140,6 +140,10 @@ void MapDatabase::restore_image(Image image) {
 }
 
 Result<Revision> MapDatabase::apply_transaction(const Transaction& transaction) {
+  for (const KeyValue& change : transaction.changes) {
+    if (change.key == conditions_.read_only_key)
+      return make_error(ErrorCode::unavailable, "key={} is read-only", change.key);
+  }
   for (const Transaction::Condition& condition : transaction.conditions) {
     const auto found = values_.find(condition.key);
     const Revision revision = found == values_.end() ? Revision::none : found->second.revision;

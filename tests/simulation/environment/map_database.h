@@ -16,6 +16,8 @@ struct MapConditions {
   Duration maximum_watch_lag = 2s;
   /// If set, get_revision returns it, as a deposed etcd leader can.
   std::optional<Revision> stale_revision;
+  /// Transactions that change this key fail.
+  std::optional<std::string> read_only_key;
 };
 
 /// An in-memory linearizable replacement of etcd. It is the host kHost of the network, so

@@ -78,6 +78,11 @@ Task<void> SimulatedCluster::run_server_process(Network& network, size_t index) 
                         std::bind_front(&SimulatedCluster::open_store, this, index),
                         get_state_directory(options.server), DiskSurvey(options.shard_count),
                         get_random()()};
+  context.open_runtime_file = [&](const std::string& name) -> Result<RuntimeFile> {
+    std::string& file = servers_[index].get_runtime_files()[name];
+    return RuntimeFile{layout_.keeps_runtime_files ? file : "",
+                       [&file](std::string_view content) { file = content; }};
+  };
   TaskScope shards;
   for (; options.shard_index < options.shard_count; ++options.shard_index) {
     options.listen_address = get_shard_address(options.server, options.shard_index);

@@ -25,6 +25,8 @@ struct ClusterLayout {
   Settings settings;
   /// Off by default, so that a script can find a block on a disk by its contents.
   bool encrypts_disks = false;
+  /// Off by default, so that no server of a script can tell its restart from a rollback.
+  bool keeps_runtime_files = false;
 };
 
 /// A disk path of a server, and the state of its disk that outlives processes.

@@ -57,6 +57,12 @@ class ObservedStore final : public BlockStore {
   RecordStore& get_records() override { return inner_->get_records(); }
   const RecordStore& get_records() const override { return inner_->get_records(); }
   Task<Result<uint32_t>> scrub_journal() override { return inner_->scrub_journal(); }
+  store::CommitPosition get_opening_position() const override {
+    return inner_->get_opening_position();
+  }
+  void set_commit_observer(store::CommitObserver observer) override {
+    inner_->set_commit_observer(std::move(observer));
+  }
   Revision get_map_revision() const override { return inner_->get_map_revision(); }
   void raise_map_revision(Revision revision) override { inner_->raise_map_revision(revision); }
 

@@ -1,0 +1,99 @@
+// A journal position outside the disk tells a restart from a rollback; see docs/protocol.md.
+
+#include "simulation/scripted_extent.h"
+
+namespace evac::simulation {
+namespace {
+
+constexpr Generation kWriter{5};
+constexpr uint8_t kSavedValue = 1;
+constexpr uint8_t kVisibleValue = 2;
+
+class ContinuityTest : public ScriptedExtentTest {
+ protected:
+  ContinuityTest()
+      : ScriptedExtentTest({.maximum_disk_latency = 5ms, .keeps_runtime_files = true}) {}
+
+  /// Runs `script` after a write that only `restarted` and a stopped server hold. The members below
+  /// have the state from before that write.
+  void run_beside_outage(const std::function<Task<Result<void>>(VolumeClient&)>& script) {
+    run_client([&](VolumeClient& client) -> Task<Result<void>> {
+      EVAC_CO_TRY(co_await create_extent(client));
+      EVAC_CO_TRY(co_await write_replicas(client, entry.current, kWriter, kSavedValue));
+      restarted = entry.current[0];
+      old_image = get_image(restarted);
+      old_files = get_server(restarted).get_runtime_files();
+      for (const DiskId disk : {entry.current[1], restarted}) {
+        EVAC_CO_TRY(co_await write_block(client, disk, kWriter, kVisibleValue, 2));
+      }
+      get_server(entry.current[1]).stop_process(StopKind::power_loss);
+      co_return co_await script(client);
+    });
+  }
+
+  static Task<Result<void>> expect_visible_value(VolumeClient& client) {
+    EXPECT_EQ(EVAC_CO_TRY(co_await read_value(client)), kVisibleValue);
+    co_return {};
+  }
+
+  Task<Result<void>> expect_wait_for_offline_member(VolumeClient& client) {
+    EXPECT_FALSE(co_await run_with_timeout(30s, read_value(client)));
+    get_server(entry.current[1]).start_process();
+    co_return co_await expect_visible_value(client);
+  }
+
+  DiskId restarted = DiskId::none;
+  std::optional<MemoryDisk> old_image;
+  std::map<std::string, std::string> old_files;
+};
+
+TEST_F(ContinuityTest, ServesAndRepairsAfterRestartsBesideDeadServer) {
+  run_beside_outage([&](VolumeClient& client) -> Task<Result<void>> {
+    for (const DiskId disk : {restarted, entry.current[2], restarted}) {
+      co_await restart_server(client, disk);
+      EVAC_CO_TRY(co_await expect_visible_value(client));
+    }
+    EVAC_CO_TRY(co_await client.get_controllers().call(UpdateSettingsRequest{.grace_period = 1s}));
+    co_await wait_until_replaced(entry.current[1]);
+    co_return co_await expect_visible_value(client);
+  });
+}
+
+TEST_F(ContinuityTest, AcceptsCommitThatCompletedAfterTheLastRecordedOne) {
+  run_beside_outage([&](VolumeClient& client) -> Task<Result<void>> {
+    get_server(restarted).stop_process(StopKind::kill);
+    get_server(restarted).get_runtime_files() = old_files;
+    get_server(restarted).start_process();
+    co_return co_await expect_visible_value(client);
+  });
+}
+
+TEST_F(ContinuityTest, WaitsAfterRollbackAndFurtherRestart) {
+  run_beside_outage([&](VolumeClient& client) -> Task<Result<void>> {
+    co_await restart_server(client, restarted, old_image);
+    co_await restart_server(client, restarted);
+    co_return co_await expect_wait_for_offline_member(client);
+  });
+}
+
+TEST_F(ContinuityTest, WaitsAfterRollbackTogetherWithTheFileOfAnEarlierProcess) {
+  run_beside_outage([&](VolumeClient& client) -> Task<Result<void>> {
+    co_await restart_server(client, restarted);
+    Machine& server = get_server(restarted);
+    server.stop_process(StopKind::power_loss);
+    get_image(restarted) = old_image.value();
+    server.get_runtime_files() = old_files;
+    server.start_process();
+    co_return co_await expect_wait_for_offline_member(client);
+  });
+}
+
+TEST(CommitPositionTest, IncludesNoPositionOfAnotherHistory) {
+  const store::CommitPosition end{.session_id = 1, .sequence = 10, .checksum = 7};
+  EXPECT_TRUE(end.includes_position({.session_id = 2, .sequence = 10, .checksum = 7}));
+  EXPECT_FALSE(end.includes_position({.session_id = 2, .sequence = 10, .checksum = 8}));
+  EXPECT_FALSE(end.includes_position({.session_id = 2, .sequence = 9, .checksum = 8}));
+}
+
+}  // namespace
+}  // namespace evac::simulation

@@ -1,0 +1,160 @@
+// The union rule changes no decision of a takeover, even after several faults.
+
+#include "simulation/scripted_takeover.h"
+#include "support/journal_damage.h"
+
+namespace evac::simulation {
+namespace {
+
+class DiscardedWriteTest : public ScriptedTakeoverTest {
+ protected:
+  using ScriptedTakeoverTest::ScriptedTakeoverTest;
+
+  /// Lets an owner read block 0 while the holder is no member, and then moves the extent back.
+  Task<Result<Connection>> discard_write_and_rejoin(VolumeClient& gateway) {
+    EVAC_CO_TRY(co_await drain_disk(gateway, entry.current[0]));
+    const Connection owner = co_await connect(gateway, "b");
+    EVAC_CO_TRY(co_await owner->write(0, {}));
+    EXPECT_EQ(co_await read_block(owner), kAcknowledgedValue);
+    for (const auto& [disk, record] : auto(map.get_disks())) {
+      if (disk == entry.current[1] || disk == entry.current[2]) continue;
+      const DiskAction action = entry.has_member(disk) ? DiskAction::undrain : DiskAction::drain;
+      EVAC_CO_TRY(co_await gateway.get_controllers().call(ChangeDisksRequest{action, {disk}}));
+    }
+    while (map.find_entry(extent)->current != entry.current) co_await sleep_for(100ms);
+    co_await sleep_for(kStartTime);
+    co_return owner;
+  }
+
+  Task<Result<void>> fail_disk(VolumeClient& gateway, DiskId disk) {
+    get_server(disk).stop_process(StopKind::kill);
+    co_await sleep_for(kStartTime);
+    EVAC_CO_TRY(co_await gateway.get_controllers().call(
+        ChangeDisksRequest{DiskAction::mark_failed, {disk}}));
+    co_return {};
+  }
+
+  /// Restarts the holder with `image` together with the third member.
+  Task<void> restart_with_image(const MemoryDisk& image, StopKind kind) {
+    for (const size_t index : {0, 2}) get_server(entry.current[index]).stop_process(kind);
+    get_image(entry.current[0]) = image;
+    for (const size_t index : {0, 2}) get_server(entry.current[index]).start_process();
+    co_await sleep_for(2 * kStartTime);
+  }
+
+  /// Erases the extent's entry from `image`, as a full record space does.
+  Task<Result<void>> erase_stored_entry(std::shared_ptr<MemoryDisk> image) {
+    const auto store = EVAC_CO_TRY(co_await open_block_store(
+        std::make_unique<MemoryDevice>(image), {map.get_cluster()->id, kExtentBlocks}));
+    const std::string key = "e" + encode_value(extent);
+    EXPECT_TRUE(store->get_records().list_records().contains(key));
+    store->get_records().erase_record(key);
+    co_return co_await store->get_records().commit_records();
+  }
+
+  void block_cutover() { database.set_conditions({.read_only_key = make_page_key(extent)}); }
+};
+
+/// The parameter is how the third member stops.
+class SalvageBesideFailureTest : public DiscardedWriteTest,
+                                 public testing::WithParamInterface<StopKind> {
+ protected:
+  SalvageBesideFailureTest() : DiscardedWriteTest({.keeps_runtime_files = true}) {}
+};
+
+INSTANTIATE_TEST_SUITE_P(, SalvageBesideFailureTest,
+                         testing::Values(StopKind::kill, StopKind::power_loss));
+
+TEST_P(SalvageBesideFailureTest, RevivesNoWriteOfAFormerMembership) {
+  run_after_eviction([&](VolumeClient& gateway) -> Task<Result<void>> {
+    // The disk has not reused its freed slots.
+    MemoryDisk image = get_image(entry.current[0]);
+    erase_journal(image);
+    const Connection owner = EVAC_CO_TRY(co_await discard_write_and_rejoin(gateway));
+    block_cutover();
+    EVAC_CO_TRY(co_await fail_disk(gateway, entry.current[1]));
+    co_await restart_with_image(image, GetParam());
+    if (GetParam() == StopKind::power_loss) {
+      EXPECT_FALSE(co_await run_with_timeout(10s, read_value(gateway)));
+      get_server(entry.current[1]).start_process();
+    }
+    co_await expect_reads(owner, kAcknowledgedValue);
+    co_return {};
+  });
+}
+
+TEST_F(DiscardedWriteTest, RollbackWithoutStoredEntryBesideRestartRevivesNoWrite) {
+  run_after_eviction([&](VolumeClient& gateway) -> Task<Result<void>> {
+    const auto image = std::make_shared<MemoryDisk>(get_image(entry.current[0]));
+    EVAC_CO_TRY(co_await erase_stored_entry(image));
+    const Connection owner = EVAC_CO_TRY(co_await discard_write_and_rejoin(gateway));
+    co_await restart_with_image(*image, StopKind::power_loss);
+    co_await expect_reads(owner, kAcknowledgedValue);
+    co_return {};
+  });
+}
+
+TEST_F(DiscardedWriteTest, UnionBallotTakesNoDisprovedVersion) {
+  run_gateways([&](VolumeClient& gateway, VolumeClient& other) -> Task<Result<void>> {
+    constexpr uint8_t kMirroredValue = 3;
+    const auto [failed, salvaged, survivor] = entry.current;
+    const Connection owner = co_await connect(gateway, "a");
+    EVAC_CO_TRY(co_await owner->write(0, make_block(kAcknowledgedValue)));
+    const DiskId target = EVAC_CO_TRY(co_await open_transition(gateway));
+    block_cutover();
+    const Generation generation = get_record().generation;
+    EVAC_CO_TRY(co_await write_block(gateway, target, generation, kMirroredValue, 2));
+    EVAC_CO_TRY(co_await write_block(gateway, salvaged, generation, kAbandonedValue, 3));
+    co_await fence_volume(other);
+    get_server(salvaged).stop_process(StopKind::kill);
+    EVAC_CO_TRY(co_await fail_disk(other, failed));
+    erase_journal(get_image(salvaged));
+    // This delays the synchronization in which the salvaged disk reverts its version.
+    fabric.block_link(get_server(salvaged).get_host(), get_server(target).get_host());
+    get_server(salvaged).start_process();
+    co_await wait_until_serving(other, salvaged);
+    while (!co_await call_replica(other, survivor, Generation::none, SynchronizeRequest{}))
+      co_await sleep_for(10ms);
+    fabric.unblock_link(get_server(salvaged).get_host(), get_server(target).get_host());
+    co_await expect_reads(co_await connect(other, "b", true), kMirroredValue);
+    co_return {};
+  });
+}
+
+/// The parameter tells whether the sole survivor restarts after its copy.
+class SoleSurvivorTest : public DiscardedWriteTest, public testing::WithParamInterface<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(, SoleSurvivorTest, testing::Bool());
+
+TEST_P(SoleSurvivorTest, ReadSurvivesTheReturnOfTwoFailedMembers) {
+  run_gateways([&](VolumeClient& gateway, VolumeClient& other) -> Task<Result<void>> {
+    const auto [acceptor, holder, survivor] = entry.current;
+    const Connection owner = co_await connect(gateway, "a");
+    EVAC_CO_TRY(co_await owner->write(0, make_block(kAcknowledgedValue)));
+    const DiskId target = EVAC_CO_TRY(co_await open_transition(gateway));
+    for (const DiskId disk : {holder, target}) {
+      EVAC_CO_TRY(co_await write_block(gateway, disk, get_record().generation, kAbandonedValue, 2));
+    }
+    co_await fence_volume(other);
+    EVAC_CO_TRY(co_await interrupt_ballot(other, acceptor, survivor));
+    block_cutover();
+    get_server(holder).stop_process(StopKind::kill);
+    for (const DiskId disk : {acceptor, holder}) EVAC_CO_TRY(co_await fail_disk(other, disk));
+    for (int count = GetParam() ? 2 : 1; count > 0; --count) {
+      co_await restart_server(other, survivor);
+    }
+
+    for (int count = 0; count < 2; ++count) get_server(holder).start_process();
+    const Connection reader = co_await connect(other, "b", true);
+    co_await expect_reads(reader, kAbandonedValue);
+    get_server(acceptor).start_process();
+    co_await sleep_for(kStartTime);
+    EXPECT_EQ(map.find_entry(extent)->current, entry.current);
+    get_server(holder).stop_process(StopKind::kill);
+    co_await expect_reads(reader, kAbandonedValue);
+    co_return {};
+  });
+}
+
+}  // namespace
+}  // namespace evac::simulation
