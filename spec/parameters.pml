@@ -120,6 +120,10 @@
 #define PROPERTY all_properties
 #endif
 
+/* Do not check this property. */
+#ifndef IGNORED_PROPERTY
+#define IGNORED_PROPERTY no_property
+#endif
 /* When faults have destroyed an unacknowledged write on two disks, the reads that have returned it
  * so far do not count for `no_inversion`. Needs WRITE_COUNT=1. */
 #ifndef EXEMPTS_DOUBLE_LOSS

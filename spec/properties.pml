@@ -1,12 +1,13 @@
 /* The properties, and the history that they need. A version identifies the data of its write. */
 
 mtype:property = {
-  all_properties,
+  all_properties, no_property,
   copy_count, no_stale_read, no_inversion, write_order, abandoned_write, no_lost_update,
   no_undone_write, whole_block, intact_copy
 };
 
-#define IS_CHECKED(name) (PROPERTY == name || PROPERTY == all_properties)
+#define IS_CHECKED(name) \
+  (PROPERTY == name || (PROPERTY == all_properties && IGNORED_PROPERTY != name))
 #define CHECK(name, condition) assert(!IS_CHECKED(name) || (condition))
 
 byte acknowledged_version;  /* the highest one */

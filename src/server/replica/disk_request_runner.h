@@ -68,10 +68,14 @@ class DiskRequestRunner {
     EVAC_CO_TRY(co_await wait_for_view(shard_, header));
     const std::shared_ptr<HostedDisk> disk = shard_.disks.find_disk(header.disk);
     if (disk == nullptr) co_return co_await handler();
+    // The RPC server destroys this task, and so its permit, after the runner.
+    std::shared_ptr<ClientShare> share;
     Semaphore::Permit permit;
     if (is_restricted(peer.identity)) {
-      ClientShare& share = shares_[peer.identity->name][disk->id];
-      permit = EVAC_CO_TRY(co_await share.acquire_slots(disk->monitor, block_count));
+      std::shared_ptr<ClientShare>& stored = shares_[peer.identity->name][disk->id];
+      if (!stored) stored = std::make_shared<ClientShare>();
+      share = stored;
+      permit = EVAC_CO_TRY(co_await share->acquire_slots(disk->monitor, block_count));
     }
     const uint64_t stall_count = disk->monitor.get_stall_count();
     const auto call = std::make_shared<Call<Response>>(disk, block_count, std::move(permit));
@@ -85,7 +89,7 @@ class DiskRequestRunner {
   ShardState& shard_;
   RpcServer& server_;
   /// By certificate name and disk.
-  std::map<std::string, std::map<DiskId, ClientShare>> shares_;
+  std::map<std::string, std::map<DiskId, std::shared_ptr<ClientShare>>> shares_;
   TaskScope handlers_;
 };
 
