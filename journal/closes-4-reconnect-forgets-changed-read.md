@@ -1,4 +1,4 @@
-# Reconnect forgets changed read (connectors-4, open)
+# Reconnect forgets changed read (closes-4, open)
 
 - **Found by** an independent tester (a model) of the clients and connectors.
 - **Symptom.** Wrong answer. After qemu's automatic reconnect, a delayed write's change of a block that it had read goes unnoticed.

@@ -1,4 +1,4 @@
-# Own release refuses next write (connectors-3, open)
+# Own release refuses next write (closes-3, open)
 
 - **Found by** an independent tester (a model) of the clients and connectors.
 - **Symptom.** False `EPERM`. For an owner's next connection after a clean release, if an idle connection had ended without `DISC`.

@@ -1,4 +1,4 @@
-# Dropped first write passes flush (connectors-1, open)
+# Dropped first write passes flush (closes-1, open)
 
 - **Found by** an independent tester (a model) of the clients and connectors.
 - **Symptom.** Loss. After a gateway restart, a first write just before `DISC` can be dropped, unacknowledged, and a later `FLUSH` succeeds.

@@ -1,4 +1,4 @@
-# Unanswered write counts as completed (connectors-2, open)
+# Unanswered write counts as completed (closes-2, open)
 
 - **Found by** an independent tester (a model) of the clients and connectors.
 - **Symptom.** Wrong answer. A delayed write changes a block that its owner has since read through another gateway, if its connection sent `DISC` or its close was lost.

@@ -1,4 +1,4 @@
-# Flush waits for closed reader (connectors-5, open)
+# Flush waits for closed reader (closes-5, open)
 
 - **Found by** an independent tester (a model) of the clients and connectors.
 - **Symptom.** Hang. `FLUSH` waits for a read that another connection of its client sent before `DISC`.
