@@ -15,5 +15,6 @@ and `--two` it passes only after an `fsck`, because a bad sector is repaired onc
 
 **Cost.** One write error in a synchronization moves the extent. No format changes.
 
-**Still open.** With `--garbage`, every transfer has other wrong bytes. The disk is flagged, but no block is marked as corrupt and
-the disk is not stalled, so it counts as a copy until it is drained. No fix was attempted.
+**A disk that corrupts every transfer** marks no block as corrupt. After a checksum error, its monitor now compares repeated reads of a
+superblock. If they keep differing, the disk is slow: it is repaired, and remains a source.
+`DyingDiskTest.DiskThatCorruptsEveryTransferIsRepairedDuringAPause` fails without that. The script passes with `--garbage`.

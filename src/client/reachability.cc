@@ -7,13 +7,17 @@ namespace {
 
 /// At the lowest threshold, the controllers have noticed a silent server by then.
 constexpr int kPersistenceFactor = 4;
+/// Leaves time to replace the member within the bound of 1 s on a write's stall.
+constexpr Duration kMaximumThreshold = 800ms;
 
 /// A burst of writes to one extent delays only the connections to its members.
-Duration get_member_delay(const DiskDirectory& directory, const ReplicaSet& members) {
+Duration get_member_delay(const DiskDirectory& directory, const ReplicaSet& members,
+                          bool includes_peaks) {
   std::array<Duration, kReplicaCount> delays{};
   std::ranges::transform(members, delays.begin(), [&](DiskId disk) {
     const RpcClient* connection = directory.find_connection(disk);
     if (connection == nullptr) return Duration(0);
+    if (!includes_peaks) return connection->get_delay();
     return std::max(connection->get_delay(), connection->get_peer().get_peak_delay().value_or(0s));
   });
   return find_median_delay(delays);
@@ -27,14 +31,18 @@ Reachability assess_reachability(ClientContext& context, const ExtentEntry& entr
   if (!connection->is_late()) {
     return connection->is_down() ? Reachability::unknown : Reachability::reachable;
   }
+  const Duration median_delay = context.connections.get_peers().get_median_delay();
   // A client that saturates the cluster causes retransmissions and queues on single connections.
-  const Duration threshold =
-      get_outlier_threshold(std::max({context.connections.get_peers().get_median_delay(),
-                                      get_member_delay(context.directory, entry.current),
-                                      context.write_attempts.get_saturated_latency()}),
-                            kMinimumLateDelay);
+  const Duration threshold = get_outlier_threshold(
+      std::max({median_delay, get_member_delay(context.directory, entry.current, true),
+                context.write_attempts.get_saturated_latency()}),
+      kMinimumLateDelay);
+  // Only a delay of most machines, or of most members at present, raises the limit.
+  const Duration threshold_limit = get_outlier_threshold(
+      std::max(median_delay, get_member_delay(context.directory, entry.current, false)),
+      kMaximumThreshold);
   const Duration delay = connection->get_delay();
-  if (delay < threshold) return Reachability::unknown;
+  if (delay < std::min(threshold, threshold_limit)) return Reachability::unknown;
   const Duration duration = std::max(delay, connection->get_peer().get_late_duration());
   return duration >= kPersistenceFactor * threshold ? Reachability::persistently_unreachable
                                                     : Reachability::unreachable;

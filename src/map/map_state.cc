@@ -157,6 +157,11 @@ void MapState::index_entry(ExtentId extent, const ExtentEntry* before, const Ext
   }
   if (before != nullptr && before->is_unconfirmed) unconfirmed_extents_.erase(extent);
   if (after != nullptr && after->is_unconfirmed) unconfirmed_extents_.insert(extent);
+  if (after != nullptr && !after->former_holders.empty()) {
+    extents_with_former_holders_.insert(extent);
+  } else if (before != nullptr && !before->former_holders.empty()) {
+    extents_with_former_holders_.erase(extent);
+  }
 }
 
 void MapState::log_change(DiskId disk, ExtentId extent, Revision revision) {

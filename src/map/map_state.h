@@ -110,6 +110,7 @@ class MapState {
   uint32_t get_extent_count(VolumeId volume) const;
   const ExtentSet& get_moving_extents() const { return moving_extents_; }
   const ExtentSet& get_unconfirmed_extents() const { return unconfirmed_extents_; }
+  const ExtentSet& get_extents_with_former_holders() const { return extents_with_former_holders_; }
   const ExtentSet& get_disk_extents(DiskId disk) const;
   /// Adds the extents of `disk` that changed after `revision`; false if the log is too short.
   bool collect_changed_extents(DiskId disk, Revision revision, ExtentSet& extents) const;
@@ -170,6 +171,7 @@ class MapState {
   uint64_t extent_count_ = 0;
   ExtentSet moving_extents_;
   ExtentSet unconfirmed_extents_;
+  ExtentSet extents_with_former_holders_;
   boost::unordered_flat_map<DiskId, DiskIndex> disk_indexes_;
 };
 

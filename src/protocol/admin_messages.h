@@ -62,7 +62,7 @@ struct DiskSummary {
   bool is_stalled() const { return record.is_online() && service_time >= kDeviceDeadline; }
   /// The map records no copy on the disk, and its server stores none.
   bool is_safe_to_pull() const {
-    return !is_map_outdated && extent_count == 0 && !record.is_unreconciled &&
+    return !is_map_outdated && extent_count == 0 && !record.is_unreconciled && !is_needed_holder &&
            (state == DiskState::drained || state == DiskState::failed);
   }
 
@@ -82,6 +82,8 @@ struct DiskSummary {
   uint64_t held_bytes = 0;
   /// etcd has not confirmed that the controller's map is current.
   bool is_map_outdated = false;
+  /// The disk is a former holder that can have the last copy of a lost block.
+  bool is_needed_holder = false;
 };
 
 struct ListDisksRequest {

@@ -70,6 +70,8 @@ struct Replica {
   Revision peer_start_revision = Revision::none;
   /// By index, the blocks to read back before a cutover. Empty until a transition synchronizes.
   std::vector<bool> unread_blocks;
+  /// The latest epoch of a cancellation whose freed blocks were added to `unread_blocks`.
+  Epoch cancellation_epoch = Epoch::none;
   /// The stored blocks that the latest synchronization did not replace with lost blocks.
   std::vector<BlockInfo> retained_blocks;
   /// By index, the versions that an operator has given up.

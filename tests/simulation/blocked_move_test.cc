@@ -148,6 +148,28 @@ TEST_F(BlockedMoveTest, ReturningDiskRestoresLostBlockBeforeItFreesItsCopy) {
   });
 }
 
+TEST_F(BlockedMoveTest, FailedFormerHolderIsNotSafeToPullUntilLostBlockIsRewritten) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await repair_with_lost_block(client));
+    ControllerClient& controllers = client.get_controllers();
+    const auto volume = EVAC_CO_TRY(co_await client.open_volume("volume"));
+    for (const bool is_block_lost : {true, false}) {
+      const auto listing = EVAC_CO_TRY(co_await controllers.call(ListDisksRequest{}));
+      EXPECT_EQ(std::ranges::count_if(listing.disks, &DiskSummary::is_safe_to_pull),
+                is_block_lost ? 0 : 2);
+      const auto status = EVAC_CO_TRY(co_await controllers.call(GetStatusRequest{}));
+      EXPECT_EQ(std::ranges::count(status.checks, "former_holders", &HealthCheck::code),
+                is_block_lost ? 1 : 0);
+      const auto removal =
+          co_await controllers.call(ChangeDisksRequest{DiskAction::remove, {entry.current[1]}});
+      EXPECT_EQ(removal.has_value(), !is_block_lost);
+      EVAC_CO_TRY(co_await volume->write(0, make_block(kIntactValue)));
+      co_await sleep_for(kStartTime);
+    }
+    co_return {};
+  });
+}
+
 TEST_F(BlockedMoveTest, RejoiningDiskRestoresLostBlockBeforeItDropsItsCopy) {
   run_client([&](VolumeClient& client) -> Task<Result<void>> {
     EVAC_CO_TRY(co_await repair_with_lost_block(client));

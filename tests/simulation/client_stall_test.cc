@@ -95,6 +95,19 @@ TEST_P(ClientPartitionTest, BoundsStallsWhenOneServerAfterAnotherIsUnreachable) 
   EXPECT_LT(reads.longest_latency, 100ms);
 }
 
+TEST_P(ClientPartitionTest, BoundsWriteStallsAfterARecentDelayOfAnotherMember) {
+  run_under_load([&](VolumeClient&) -> Task<Result<void>> {
+    const ReplicaSet members = map.find_entry({map.get_volumes().begin()->first, 0})->current;
+    get_server(members[0]).pause_process();
+    co_await sleep_for(300ms);
+    get_server(members[0]).resume_process();
+    co_await sleep_for(500ms);
+    co_await partition_hosts({get_server(members[1]).get_host()});
+    co_return {};
+  });
+  EXPECT_LT(writes.longest_latency / 1ms, 1000);
+}
+
 TEST_P(ClientPartitionTest, BoundsReadStallsOfADeepQueueOnOneExtent) {
   static constexpr size_t kQueueDepth = 256;
   run_client([&](VolumeClient& client) -> Task<Result<void>> {

@@ -99,6 +99,27 @@ TEST_F(DyingDiskTest, DiskThatReturnsOnlyZerosIsNoCopyUntilItRecovers) {
   });
 }
 
+TEST_F(DyingDiskTest, DiskThatCorruptsEveryTransferIsRepairedDuringAPause) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await create_filled_extent(client));
+    EVAC_CO_TRY(co_await client.get_controllers().call(
+        UpdateSettingsRequest{.is_evacuation_paused = true}));
+    const DiskId disk = entry.current[0];
+    cluster.inject_faults(get_slot(disk), {.corruption_rate = 1});
+    for (const TimePoint end_time = get_now() + 20s; get_now() < end_time;
+         co_await sleep_for(100ms)) {
+      std::ignore = co_await read_replica(client, disk);
+    }
+    EXPECT_TRUE(map.find_disk(disk)->is_slow);
+    EXPECT_FALSE(is_member(disk));
+
+    cluster.inject_faults(get_slot(disk), {.heal = true});
+    co_await sleep_for(kStartTime);
+    EXPECT_FALSE(map.find_disk(disk)->is_slow);
+    co_return {};
+  });
+}
+
 TEST_F(DyingDiskTest, CopyThatItsDiskCannotRewriteIsRepairedDuringAPause) {
   run_client([&](VolumeClient& client) -> Task<Result<void>> {
     EVAC_CO_TRY(co_await create_filled_extent(client));
@@ -217,6 +238,21 @@ TEST_F(ThreeServerDrainTest, SlowMemberWithoutReplacementDoesNotBlockADrain) {
   });
 }
 
+TEST_F(ThreeServerDrainTest, DiskThatCorruptsEveryTransferRemainsASource) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await create_filled_extent(client));
+    const DiskId disk = entry.current[0];
+    cluster.inject_faults(get_slot(disk), {.corruption_rate = 1});
+    for (; !map.find_disk(disk)->is_slow; co_await sleep_for(100ms)) {
+      std::ignore = co_await read_replica(client, disk);
+    }
+    co_await sleep_for(kStartTime);
+    // One injected corruption in 17 hits the padding of the slot header.
+    while (!EVAC_CO_TRY(co_await read_replica(client, disk)).has_content) co_await sleep_for(100ms);
+    co_return {};
+  });
+}
+
 struct SaturationCase {
   FaultInjection fault;
   uint32_t extent_blocks = 0;
@@ -266,6 +302,66 @@ TEST_P(SaturatedDiskTest, DelaysWritesOnlyBriefly) {
 INSTANTIATE_TEST_SUITE_P(Faults, SaturatedDiskTest,
                          testing::Values(SaturationCase{{.write_error_rate = 1}, 2},
                                          SaturationCase{{.latency = 28ms}, 256}));
+
+class SlowSourceTest : public DyingDiskTest {
+ protected:
+  static constexpr uint32_t kBlockCount = 1024;
+  static constexpr FaultInjection kSlowness{.latency = 2s};
+
+  SlowSourceTest()
+      : DyingDiskTest({.server_count = 8,
+                       .rack_count = 8,
+                       .disk_size = 256 * kMiB,
+                       .disk_model = DiskModel::hdd,
+                       .extent_blocks = kBlockCount}) {
+    script_timeout = 8min;
+  }
+
+  Task<Result<void>> create_large_extent(VolumeClient& client) {
+    constexpr uint64_t kSize = uint64_t{kBlockCount} * kBlockSize;
+    extent = {EVAC_CO_TRY(co_await create_volume(client, "volume", kSize)).id, 0};
+    const auto volume = EVAC_CO_TRY(co_await client.open_volume("volume"));
+    for (uint64_t offset = 0; offset < kSize; offset += kBlockSize) {
+      EVAC_CO_TRY(co_await volume->write(offset, make_block(1)));
+    }
+    entry = *map.find_entry(extent);
+    co_return {};
+  }
+};
+
+class RecurringHangTest : public SlowSourceTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(RecurringHangTest, RepairFromSlowSourcesKeepsItsTargets) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await create_large_extent(client));
+    cluster.inject_faults(get_slot(entry.current[0]), {.hang = Hang{7s, 20s}});
+    // This source cannot send the extent between two hangs.
+    fabric.limit_bandwidth(get_server(entry.current[0]).get_host(), 16 * kBlockSize);
+    cluster.inject_faults(get_slot(entry.current[1]), kSlowness);
+    cluster.inject_faults(get_slot(entry.current[2]), kSlowness);
+    if (GetParam())
+      EVAC_CO_TRY(co_await change_disks(client, DiskAction::drain, {entry.current[0]}));
+    co_await wait_until_replaced(entry.current[1]);
+    EXPECT_LE(std::to_underlying(map.find_entry(extent)->epoch), GetParam() ? 6 : 9);
+    EXPECT_EQ(EVAC_CO_TRY(co_await read_value(client)), 1);
+    co_return {};
+  });
+}
+
+INSTANTIATE_TEST_SUITE_P(IsFlagged, RecurringHangTest, testing::Bool());
+
+TEST_F(SlowSourceTest, MoveThatCopiesAgainIsNotReportedAsBlocked) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await create_large_extent(client));
+    for (const DiskId disk : entry.current) cluster.inject_faults(get_slot(disk), {.hang = Hang{}});
+    while (map.get_leader()->blocked.extent_count == 0) co_await sleep_for(1s);
+    cluster.inject_faults(get_slot(entry.current[0]), {.heal = true, .latency = kSlowness.latency});
+    co_await sleep_for(70s);
+    EXPECT_EQ(map.find_entry(extent)->current, entry.current);
+    EXPECT_EQ(map.get_leader()->blocked.extent_count, 0);
+    co_return {};
+  });
+}
 
 class HungTargetTest : public ScriptedExtentTest {
  protected:

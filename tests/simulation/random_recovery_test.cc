@@ -48,8 +48,11 @@ class RandomRecoveryTest : public RecoveryFixture, public testing::WithParamInte
       if (draw_bool(stop_probability)) stop_server(index);
     }
     damage_map();
+    std::set<std::string> missing_servers = list_unreconciled_servers(before);
     if (!stopped_servers_.empty() && draw_bool(0.3)) {
-      replace_disk(simulator.draw_element(stopped_servers_));
+      const size_t index = simulator.draw_element(stopped_servers_);
+      replace_disk(index);
+      missing_servers.insert(cluster.get_servers()[index].get_host());
     }
     for (size_t count = draw_below(7); count > 0; --count) {
       co_await make_mistake();
@@ -59,9 +62,13 @@ class RandomRecoveryTest : public RecoveryFixture, public testing::WithParamInte
 
     log_step("documented recovery");
     while (!stopped_servers_.empty()) start_server(*stopped_servers_.begin());
-    EVAC_CO_TRY(co_await recover_map());
+    // Destroyed disks of three servers can have held a whole volume, so the operator must decide.
+    const bool needs_decision = missing_servers.size() >= kReplicaCount &&
+                                !co_await recover_map(/*allows_incomplete=*/false);
+    EVAC_CO_TRY(co_await recover_map(needs_decision));
     EVAC_CO_TRY(co_await check_blocks(/*allows_errors=*/false));
     check_records(before, load_map());
+    if (needs_decision) EVAC_CO_TRY(co_await remove_failed_disks());
     EVAC_CO_TRY(co_await end_drains());
     EVAC_CO_TRY(co_await wait_until_healthy());
     const auto client = create_client();
@@ -272,9 +279,30 @@ class RandomRecoveryTest : public RecoveryFixture, public testing::WithParamInte
     replace_map(database.save_image());
   }
 
-  Task<Result<void>> recover_map() {
+  /// Returns the servers of the disks that a rebuild has missed, and that have not been removed.
+  static std::set<std::string> list_unreconciled_servers(const MapState& state) {
+    std::set<std::string> servers;
+    for (const auto& [id, disk] : state.get_disks()) {
+      if (disk.is_unreconciled && disk.presence == DiskPresence::failed)
+        servers.insert(disk.server);
+    }
+    return servers;
+  }
+
+  Task<Result<void>> remove_failed_disks() {
+    const MapState state = load_map();
+    for (const auto& [id, disk] : state.get_disks()) {
+      if (disk.presence != DiskPresence::failed) continue;
+      while (!load_map().get_disk_extents(id).empty()) co_await sleep_for(1s);
+      EVAC_CO_TRY(co_await call_controller(ChangeDisksRequest{DiskAction::remove, {id}}));
+    }
+    co_return {};
+  }
+
+  Task<Result<void>> recover_map(bool allows_incomplete) {
     co_await sleep_for(2s);
-    const auto report = EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{}, 1min));
+    const auto report =
+        EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{allows_incomplete}, 1min));
     if (report.incomplete_volumes.empty()) co_return {};
     co_return make_error(ErrorCode::corrupt, "volume '{}' is incomplete",
                          report.incomplete_volumes[0].name);

@@ -62,5 +62,67 @@ TEST_F(ReadBackTest, KeepsDrainingMembersWhileAllTargetsCorruptWrites) {
   });
 }
 
+class CancelledMoveTest : public ScriptedExtentTest {
+ protected:
+  /// Returns the target of an open drain. It has the only intact copy of block 0, and no table
+  /// shows the damage of the others.
+  Task<Result<DiskId>> create_last_copy(VolumeClient& client) {
+    EVAC_CO_TRY(co_await create_extent(client));
+    const DiskId target = EVAC_CO_TRY(co_await open_transition(client));
+    for (const DiskId disk : map.find_entry(extent)->get_members()) {
+      EVAC_CO_TRY(co_await write_block(client, disk, kWriter, kValue));
+    }
+    for (const DiskId disk : entry.current) corrupt_blocks(disk, kValue);
+    co_return target;
+  }
+
+  Task<Result<EmptyResponse>> cancel_drain(VolumeClient& client) {
+    co_return co_await client.get_controllers().call(
+        ChangeDisksRequest{DiskAction::undrain, {entry.current[0]}});
+  }
+
+  Task<Result<void>> expect_intact_members(VolumeClient& client) {
+    while (map.find_entry(extent)->is_moving()) co_await sleep_for(100ms);
+    const ReplicaSet members = map.find_entry(extent)->current;
+    for (const DiskId disk : members) {
+      EXPECT_TRUE(EVAC_CO_TRY(co_await read_replica(client, disk)).has_content);
+    }
+    EXPECT_EQ(EVAC_CO_TRY(co_await read_value(client)), kValue);
+    co_return {};
+  }
+};
+
+TEST_F(CancelledMoveTest, RestoresDamagedMembersBeforeItFreesTheTarget) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await create_last_copy(client));
+    EVAC_CO_TRY(co_await cancel_drain(client));
+    co_return co_await expect_intact_members(client);
+  });
+}
+
+TEST_F(CancelledMoveTest, WaitsForOfflineTargetThatHasTheLastCopy) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    const DiskId target = EVAC_CO_TRY(co_await create_last_copy(client));
+    get_server(target).stop_process(StopKind::kill);
+    EVAC_CO_TRY(co_await cancel_drain(client));
+    co_await sleep_for(2 * kStartTime);
+    EXPECT_TRUE(map.find_entry(extent)->has_member(target));
+    get_server(target).start_process();
+    co_return co_await expect_intact_members(client);
+  });
+}
+
+TEST_F(CancelledMoveTest, FailedTargetRestoresTheLastCopyWhenItReturns) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    const DiskId target = EVAC_CO_TRY(co_await create_last_copy(client));
+    cluster.inject_faults(get_slot(target), {.fail = true});
+    EVAC_CO_TRY(co_await cancel_drain(client));
+    co_await wait_until_replaced(target);
+    get_slot(target).faults = {};
+    co_await restart_server(client, target);
+    co_return co_await expect_intact_members(client);
+  });
+}
+
 }  // namespace
 }  // namespace evac::simulation

@@ -161,6 +161,21 @@ uint32_t count_copies(const Fleet& fleet, ExtentId extent, const ExtentEntry& en
   return count;
 }
 
+std::set<DiskId> list_needed_holders(const Fleet& fleet, const MapState& state) {
+  std::set<DiskId> holders;
+  for (const ExtentId extent : state.get_extents_with_former_holders()) {
+    const ExtentEntry& entry = *state.find_entry(extent);
+    // The entry keeps its list after the lost blocks are rewritten or restored.
+    if (count_copies(fleet, extent, entry) == kReplicaCount) continue;
+    for (const DiskId id : entry.former_holders) {
+      const FleetDisk& disk = fleet.get_disk(id);
+      const bool is_empty = fleet.is_available(disk) && disk.report.usage.used_bytes == 0;
+      if (!is_empty && disk.record.presence != DiskPresence::removed) holders.insert(id);
+    }
+  }
+  return holders;
+}
+
 bool is_at_risk(const Fleet& fleet, const ExtentEntry& entry) {
   return count_disks(fleet, entry.current, [](const FleetDisk& disk) {
            return is_flagged(disk) || disk.record.is_lost();

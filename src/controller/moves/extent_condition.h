@@ -36,6 +36,10 @@ struct Urgency {
 /// The copies on one server count as one.
 uint32_t count_copies(const Fleet& fleet, ExtentId extent, const ExtentEntry& entry);
 
+/// Returns the former holders of extents with fewer than three intact copies. Each can have the
+/// last copy of a block.
+std::set<DiskId> list_needed_holders(const Fleet& fleet, const MapState& state);
+
 /// True if two or more of `current` are flagged or lost.
 bool is_at_risk(const Fleet& fleet, const ExtentEntry& entry);
 

@@ -5,6 +5,9 @@
 namespace evac {
 namespace {
 
+/// Once a target has seen this many new epochs, a repair takes no recovered member back.
+constexpr uint64_t kMaximumInterruptions = 3;
+
 /// Returns the least busy healthy member. `present_source` has the copy already, and wins a tie.
 DiskId select_source(const Fleet& fleet, ExtentId extent, const ExtentEntry& entry, Urgency urgency,
                      DiskId present_source) {
@@ -16,6 +19,29 @@ DiskId select_source(const Fleet& fleet, ExtentId extent, const ExtentEntry& ent
     return std::tuple(!fleet.is_writable(disk), is_spared, load, id != present_source,
                       mix_bits(hash_value(extent) + std::to_underlying(id)));
   });
+}
+
+/// True if a repair keeps the present write set of `entry`. A member that has recovered is taken
+/// back only if it is likely to stay, because each new write set interrupts the copies.
+bool can_keep_targets(const Fleet& fleet, const Placement& placement, const ExtentEntry& entry) {
+  const bool is_often_interrupted = std::ranges::any_of(entry.joins, [&](const MemberJoin& join) {
+    return !contains_disk(entry.current, join.disk) &&
+           std::to_underlying(entry.epoch) - std::to_underlying(join.epoch) >=
+               kMaximumInterruptions;
+  });
+  bool has_recovered_member = false;
+  for (const DiskId id : entry.get_active_members()) {
+    const FleetDisk& disk = fleet.get_disk(id);
+    const bool is_usable = placement.is_usable(entry, id) && !placement.is_unreachable(id);
+    if (contains_disk(entry.get_write_set(), id)) {
+      if (!is_usable || (disk.record.is_flagged() && !contains_disk(entry.current, id)))
+        return false;
+    } else if (is_usable) {
+      if (!disk.record.is_flagged() && !is_often_interrupted) return false;
+      has_recovered_member = true;
+    }
+  }
+  return has_recovered_member;
 }
 
 }  // namespace
@@ -65,6 +91,9 @@ ReplicaSet ExtentMove::choose_disks(DiskId excluded_disk) const {
   }
   // A slow member that has no replacement must not block the drain of another member.
   const auto repair_or_drain = [&](SpaceClass space_class) {
+    if (excluded_disk == DiskId::none && can_keep_targets(controller_.fleet, placement, entry)) {
+      return entry.get_write_set();
+    }
     const ReplicaSet disks =
         placement.choose_write_set(entry, {*size_bytes_, space_class, excluded_disk});
     return disks != entry.current || controller_.get_map().get_settings().is_evacuation_paused
@@ -246,6 +275,7 @@ Task<Result<void>> ExtentMove::synchronize_member(DiskId disk) {
       co_return make_error(ErrorCode::retry, "{} is stalled, and cannot synchronize extent={}",
                            disk, extent_);
     }
+    is_copying_ |= !response.is_complete && response.copied_block_count > 0;
     if (!response.is_complete) continue;
     copied_block_count_ += response.copied_block_count;
     if (const auto& holders = response.possible_holders) {

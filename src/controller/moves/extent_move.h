@@ -29,6 +29,8 @@ class ExtentMove {
 
   Urgency get_urgency() const { return urgency_; }
   std::optional<uint64_t> get_size() const { return size_bytes_; }
+  /// True once an unfinished synchronization has copied a block.
+  bool is_copying() const { return is_copying_; }
   /// False if a change of some disk's condition calls for another write set.
   bool is_plan_valid() const;
 
@@ -56,6 +58,7 @@ class ExtentMove {
   std::optional<ReplicaSet> target_;
   /// A member of `current` cannot store its blocks, so the move replaces it whatever its kind.
   bool has_failed_member_ = false;
+  bool is_copying_ = false;
   /// One for each new member.
   std::list<MoveLedger::Reservation> copies_;
   uint64_t copied_block_count_ = 0;

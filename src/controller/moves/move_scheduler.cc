@@ -323,6 +323,8 @@ void MoveScheduler::summarize_moves(LeaderRecord& record) const {
   for (const auto& [extent, deferral] : deferrals_) {
     // Racks and batches that cannot be restored have health checks of their own.
     if (!deferral.blocking_error || deferral.kind > MoveKind::drain) continue;
+    const auto running = moves_.find(extent);
+    if (running != moves_.end() && running->second->move.is_copying()) continue;
     if (blocked.extent_count++ == 0) blocked.reason = deferral.blocking_error->message;
     const ExtentEntry* entry = controller_.get_map().find_entry(extent);
     if (!deferral.lacks_space() || entry == nullptr) continue;

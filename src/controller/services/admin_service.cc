@@ -3,6 +3,7 @@
 #include "controller/fleet/disk_risk.h"
 #include "controller/map/removal_guard.h"
 #include "controller/moves/evacuation_plan.h"
+#include "controller/moves/extent_condition.h"
 #include "controller/recovery/recovery_checks.h"
 #include "controller/services/cluster_status.h"
 #include "controller/services/record_wait.h"
@@ -57,6 +58,13 @@ Result<std::string> apply_action(const Fleet& fleet, const MapState& state, Disk
                           "cannot remove {}: it can hold the only copies of extents, because the "
                           "map is incomplete. Start its server and run `evac map reconcile`; if "
                           "it is destroyed, run `evac disk fail` and `evac volume accept-loss`",
+                          record.id);
+      }
+      if (list_needed_holders(fleet, state).contains(record.id)) {
+        return make_error(ErrorCode::conflict,
+                          "cannot remove {}: it can hold the last copy of a lost block. Return it "
+                          "to a server, or rewrite the blocks that `evac fsck` lists and wait for "
+                          "min_copies=3",
                           record.id);
       }
       record.is_drain_recorded = !record.is_lost() && !fleet.get_disk(record.id).report.has_failed;

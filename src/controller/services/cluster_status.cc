@@ -141,6 +141,7 @@ Task<ClusterStatus> compute_status(const ControllerState& controller) {
 std::vector<DiskSummary> summarize_disks(const ControllerState& controller,
                                          const std::vector<DiskId>& removed_disks) {
   std::vector<DiskSummary> summaries;
+  const std::set<DiskId> holders = list_needed_holders(controller.fleet, controller.get_map());
   for (const FleetDisk& disk : controller.fleet.get_disks()) {
     if (disk.record.presence == DiskPresence::removed &&
         !contains_disk(removed_disks, disk.record.id)) {
@@ -159,7 +160,8 @@ std::vector<DiskSummary> summarize_disks(const ControllerState& controller,
          .faults = disk.report.statistics.faults,
          .service_time = disk.report.statistics.service_time,
          .last_scrub_time = disk.report.last_scrub_time,
-         .held_bytes = state == DiskState::failed ? 0 : disk.report.usage.held_bytes});
+         .held_bytes = state == DiskState::failed ? 0 : disk.report.usage.held_bytes,
+         .is_needed_holder = holders.contains(disk.record.id)});
     summaries.back().record.is_unreconciled =
         may_hold_unrecorded_copies(controller.fleet, controller.get_map(), disk.record.id);
   }

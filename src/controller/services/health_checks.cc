@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "controller/moves/extent_condition.h"
 #include "controller/recovery/recovery_checks.h"
 #include "controller/services/loss_service.h"
 #include "controller/services/maintenance_service.h"
@@ -102,6 +103,18 @@ void check_former_copies(const Fleet& fleet, Checks& checks) {
        "ID`."});
 }
 
+void check_former_holders(const ControllerState& controller, Checks& checks) {
+  std::vector<std::string> disks;
+  for (const DiskId id : list_needed_holders(controller.fleet, controller.get_map())) {
+    if (!controller.fleet.get_disk(id).record.is_online()) disks.push_back(fmt::format("{}", id));
+  }
+  if (disks.empty()) return;
+  checks.push_back({"former_holders", CheckSeverity::info,
+                    fmt::format("These absent disks can hold the last copy of a lost block: {}",
+                                summarize_names(disks)),
+                    "Return one to a server, or rewrite the blocks that `evac fsck` lists."});
+}
+
 void check_format(const MapState& map, Checks& checks) {
   if (map.uses_format_3()) return;
   checks.push_back(
@@ -176,6 +189,7 @@ Checks run_health_checks(const ControllerState& controller, const ClusterStatus&
   if (status.min_copies == 0) check_lost_extents(controller.get_map(), checks);
   check_salvaged_disks(controller, checks);
   check_former_copies(controller.fleet, checks);
+  check_former_holders(controller, checks);
   check_format(controller.get_map(), checks);
   check_encryption(controller.get_map(), checks);
   add_recovery_checks(controller.get_map(), controller.recovery.get_census(), checks);

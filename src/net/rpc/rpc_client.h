@@ -56,10 +56,10 @@ class RpcClient {
     return is_down() && get_carrier().last_error_.code == ErrorCode::permission_denied;
   }
   /// The time that a message spends in the network and in the queues of both ends, but not in a
-  /// handler: the round trip of a ping, or the time since the connection failed.
+  /// handler: the round trip of a ping, plus the time since the connection failed.
   Duration get_delay() const {
     const RpcClient& carrier = get_carrier();
-    return std::max(carrier.delay_, is_down() ? get_now() - *down_since_ : Duration(0));
+    return carrier.delay_ + (is_down() ? get_now() - *down_since_ : Duration(0));
   }
   bool is_late() const { return get_delay() >= kMinimumLateDelay; }
   const PeerMonitor::Peer& get_peer() const { return peer_; }

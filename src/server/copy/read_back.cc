@@ -1,6 +1,31 @@
 #include "server/copy/read_back.h"
 
+#include "protocol/table_set.h"
+
 namespace evac {
+
+Task<void> mark_freed_blocks(ShardState& shard, HostedDisk& disk, Replica& replica,
+                             const ObservedEntry& observed) {
+  const ExtentEntry& entry = observed.entry;
+  if (entry.next != entry.current || replica.cancellation_epoch == entry.epoch) co_return;
+  DiskList targets;
+  std::ranges::copy_if(entry.get_members(), std::back_inserter(targets),
+                       [&](DiskId member) { return !contains_disk(entry.current, member); });
+  const uint32_t block_count = shard.view.get_cluster().extent_blocks;
+  TableSet tables;
+  ReplicaRound round(shard.directory, replica.extent, observed);
+  tables.request_tables(round, targets, {.block_count = block_count});
+  co_await round.wait_for_responses();
+  const bool has_silent_target = tables.get_tables().size() < targets.size();
+  const std::vector<uint32_t> freed_indices = tables.get_written_indices();
+  for (const BlockInfo& block : disk.store->get_table(replica.extent, 0, block_count)) {
+    if (block.state == BlockState::data &&
+        (has_silent_target || std::ranges::binary_search(freed_indices, block.index))) {
+      replica.unread_blocks[block.index] = true;
+    }
+  }
+  replica.cancellation_epoch = entry.epoch;
+}
 
 Task<Result<uint32_t>> read_back_blocks(ShardState& shard, HostedDisk& disk, Replica& replica,
                                         const BlockCopier& copier, IoPriority priority) {

@@ -4,6 +4,11 @@
 
 namespace evac {
 
+/// If `observed` is a cancelled transition, adds the blocks that its former targets can store to
+/// the `unread_blocks` of `replica`, because no new member replaces those copies.
+Task<void> mark_freed_blocks(ShardState& shard, HostedDisk& disk, Replica& replica,
+                             const ObservedEntry& observed);
+
 /// Reads the `unread_blocks` of `replica` from the disk at `priority`, and returns how many are
 /// corrupt. Fails with ErrorCode::io_error if the disk cannot tell, and like `copier` if the job
 /// must stop. A further call continues where this one ended.

@@ -95,6 +95,7 @@ class Synchronization {
 
   /// Precondition: the replica has every version.
   Task<Result<void>> verify_copies() {
+    co_await mark_freed_blocks(shard_, disk_, replica_, observed_);
     // No peer has supplied an intact copy of these blocks.
     for (const MissingBlock& block : missing_) {
       if (get_local_block(block.index).state == BlockState::corrupt) set_unread(block.index, false);

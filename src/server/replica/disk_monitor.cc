@@ -8,6 +8,7 @@ namespace {
 
 constexpr Duration kTickInterval = 50ms;
 constexpr Duration kProbeInterval = 1s;
+constexpr Duration kMaximumUnstalledTime = kDeviceDeadline - kTickInterval;
 
 }  // namespace
 
@@ -19,6 +20,8 @@ DiskMonitor::Request::Request(DiskMonitor& monitor, size_t block_count)
 
 Task<void> DiskMonitor::run(Signal& report_changed) {
   TaskScope probes;
+  TaskScope transfer_check;
+  uint64_t checked_error_count = 0;
   for (Duration reported_time{};;) {
     // A single slow request and the end of a stall need a second opinion now.
     const bool is_settled =
@@ -34,6 +37,11 @@ Task<void> DiskMonitor::run(Signal& report_changed) {
     const bool was_stalled = is_stalled();
     record_tick();
     record_faults();
+    const uint64_t error_count = get_faults().checksum_errors;
+    if (std::exchange(checked_error_count, error_count) != error_count &&
+        transfer_check.is_empty()) {
+      transfer_check.spawn(check_transfers());
+    }
     if (is_stalled() && !was_stalled) {
       ++stall_count_;
       for (Request& request : requests_) request.changed.notify_all();
@@ -45,6 +53,10 @@ Task<void> DiskMonitor::run(Signal& report_changed) {
       report_changed.notify_all();
     }
   }
+}
+
+Duration DiskMonitor::get_service_time() const {
+  return corrupts_transfers_ ? std::max(service_time_, kMaximumUnstalledTime) : service_time_;
 }
 
 ObservedFaults DiskMonitor::get_faults() const {
@@ -81,7 +93,7 @@ void DiskMonitor::record_tick() {
   std::ranges::rotate(window_, window_.begin() + 1);
   window_.back() = std::max(oldest_age_, latest_latency_);
   if (is_stalled() && latest_latency_ >= kDeviceDeadline) return;
-  service_time_ = std::min(std::ranges::min(window_), kDeviceDeadline - kTickInterval);
+  service_time_ = std::min(std::ranges::min(window_), kMaximumUnstalledTime);
 }
 
 /// A drive would answer a repeated offset from its cache.
@@ -99,6 +111,19 @@ Task<void> DiskMonitor::probe_device() {
     is_readable = (co_await device_.read(offset, Buffer::allocate(kPageSize))).has_value();
   }
   if (!is_readable && read_failure_time_ >= kDeviceDeadline) ++probe_error_count_;
+}
+
+Task<void> DiskMonitor::check_transfers() {
+  const store::Layout layout(store_.get_superblock());
+  for (Duration failure_time{};; failure_time += kProbeInterval) {
+    co_await sleep_for(kProbeInterval);
+    if (co_await store::probe_device(std::bind_front(&Device::read, &device_), layout,
+                                     store::ReadFault::unstable, store::kProbeReadCount)) {
+      break;
+    }
+    corrupts_transfers_ = failure_time >= kDeviceDeadline;
+  }
+  corrupts_transfers_ = false;
 }
 
 Result<void> DiskMonitor::check_admission() const {

@@ -33,8 +33,9 @@ class DiskMonitor {
   /// Notifies `report_changed` when the controllers should learn the service time at once.
   Task<void> run(Signal& report_changed);
 
-  /// See StoreStatistics::service_time.
-  Duration get_service_time() const { return service_time_; }
+  /// See StoreStatistics::service_time. A disk that corrupts its transfers has the highest value
+  /// that is no stall: writes leave it, but a repeated read can still obtain a last copy.
+  Duration get_service_time() const;
   /// True from when a device request passes kDeviceDeadline, until that request has ended and
   /// another one has completed in time. Also true while all reads have failed for that long.
   bool is_stalled() const { return service_time_ >= kDeviceDeadline; }
@@ -57,6 +58,8 @@ class DiskMonitor {
   void record_tick();
   void record_faults();
   Task<void> probe_device();
+  /// Returns once repeated reads of a superblock agree.
+  Task<void> check_transfers();
 
   const BlockStore& store_;
   MonitoredDevice& device_;
@@ -66,6 +69,7 @@ class DiskMonitor {
   /// The time since the first failed read that no successful one has followed.
   Duration read_failure_time_{};
   uint64_t probe_error_count_ = 0;
+  bool corrupts_transfers_ = false;
   std::vector<FaultInterval> fault_intervals_;
   /// For each of the latest ticks, the larger of `oldest_age_` and `latest_latency_`.
   std::array<Duration, kWindowTicks> window_{};

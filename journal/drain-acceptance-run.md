@@ -1,0 +1,25 @@
+# A storm whose disks die, hang, return errors and slow down
+
+**Found by** a developer (a model) of moves and placement.
+
+**Method.** `bench/failover/check_drains.py` fills 36 extents of 1 GiB on 36 `nearline` disks, and drains 12 disks under 660 verified
+requests a second. Two pairs of them die, and the others hang, return errors or slow down. Every move with a readable source must end
+within an hour. The script then checks the reports of the others, and destroys two servers.
+
+**Result (measured on a loaded host): all three runs failed** the first check, so the later ones have never run. No member of an
+unfinished extent was listed as safe to pull.
+
+| Seed | Extents left after an hour | Of those, with a readable source | Reported as blocked |
+|---|---|---|---|
+| 1 | 3 | 2 | 2 |
+| 2 | 3 | 2 | 2 |
+| 3 | 1 | 1 | 0 |
+
+**Still open, and not traced.** Each of these extents had two dead or stalled members, and a third that was slow or failed its writes.
+Two such sources refused the copy with `request_count=1025, above the limit of 1024`.
+
+**Fixed.** An earlier run showed two further bugs. Each test fails without its fix.
+
+- A repair took back a member that hung for 7 s of every 20, and each new write set interrupted its copies: 236 epochs without a
+  cutover. It now keeps its targets if the member is flagged, or after three epochs. Test: `RecurringHangTest`.
+- A move stayed `blocked` while it copied again. Test: `SlowSourceTest.MoveThatCopiesAgainIsNotReportedAsBlocked`.
