@@ -31,7 +31,15 @@ run_pytest() {
   local worker_count=$((core_count / 4))
   ((worker_count >= 1)) || worker_count=1
   ((worker_count <= 8)) || worker_count=8
-  /usr/bin/python3 -m pytest --numprocesses "$worker_count" --durations 10 "$@"
+  # A stall of the machine's drive, as during a build, would make the clusters' disks slow.
+  local parent_directory=${TMPDIR:-/tmp} directory
+  if (($(df --block-size=1G --output=avail /dev/shm | tail -1) >= 32)) &&
+    [[ $(findmnt --noheadings --output OPTIONS /dev/shm) != *noexec* ]]; then
+    parent_directory=/dev/shm
+  fi
+  directory=$(mktemp --directory --tmpdir="$parent_directory" evac-tests-XXXX)
+  /usr/bin/python3 -m pytest --numprocesses "$worker_count" --durations 10 --basetemp "$directory" "$@"
+  rm -rf "$directory"
 }
 
 # The simulation is 20 times slower here, so only its determinism test runs a few seeds.

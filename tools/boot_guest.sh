@@ -25,7 +25,7 @@ if [[ ! -f $directory/vmlinuz ]]; then
 fi
 exec {lock}<&-
 
-mkdir -p "$root"/{lower,changes,host}
+mkdir -p "$root"/{lower,changes,host,shm}
 cp /bin/busybox "$root"
 {
   echo '#!/busybox sh'
@@ -44,7 +44,10 @@ cp /bin/busybox "$root"
 /busybox mount -t overlay -o lowerdir=/lower,upperdir=/changes/upper,workdir=/changes/work overlay /host
 /busybox mount -t proc proc /host/proc
 /busybox mount -t sysfs sysfs /host/sys
+/busybox mount --bind /host/dev/shm /shm
 /busybox mount -t devtmpfs devtmpfs /host/dev
+/busybox mkdir /host/dev/shm
+/busybox mount --bind /shm /host/dev/shm
 /busybox mount -t tmpfs tmpfs /host/run
 echo 1 >/host/proc/sys/net/ipv4/conf/all/route_localnet
 /busybox ip address add 127.0.0.15/24 scope global dev eth0

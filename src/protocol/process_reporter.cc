@@ -29,13 +29,22 @@ Task<void> ProcessReporter::send_reports(Network& network, size_t controller_ind
   ControllerContact& contact = report_.controllers[controller_index];
   RpcClient controller(network, contact.address);
   for (TimePoint outage_start;;) {
-    const auto identity = co_await run_with_timeout(kResponseTimeout, controller.call(report_));
+    // A report that arrives proves the contact with its receiver.
+    ReportProcessRequest report = report_;
+    report.controllers[controller_index].error.clear();
+    report.controllers[controller_index].outage_duration = {};
+    const uint64_t other_return_count = return_count_;
+    const auto identity = co_await run_with_timeout(kResponseTimeout, controller.call(report));
     // A controller of version 0.1 refuses the method.
     if (identity || (!is_transient(identity.error().code) && !controller.is_down())) {
       if (identity) contact.identity = *identity;
       contact.outage_duration = {};
-      if (!std::exchange(contact.error, {}).empty()) controller_returned_.notify_all();
-      co_await controller_returned_.wait_for(kProcessReportInterval);
+      const bool is_outdated = return_count_ != other_return_count;
+      if (!std::exchange(contact.error, {}).empty()) {
+        ++return_count_;
+        controller_returned_.notify_all();
+      }
+      if (!is_outdated) co_await controller_returned_.wait_for(kProcessReportInterval);
       continue;
     }
     if (contact.error.empty()) outage_start = get_now();

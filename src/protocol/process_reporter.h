@@ -20,6 +20,7 @@ class ProcessReporter {
   Task<void> send_reports(Network& network, size_t controller_index);
 
   ReportProcessRequest report_;
+  uint64_t return_count_ = 0;
   Signal controller_returned_;
   TaskScope tasks_;
   EventLoopThread thread_;

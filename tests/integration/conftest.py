@@ -15,6 +15,7 @@ from typing import Any
 
 import pytest
 
+from guest import GUEST_TIMEOUT
 from harness.local_cluster import DEFAULT_OPTIONS, LocalCluster
 from harness.port_ranges import claim_port_range
 
@@ -25,13 +26,19 @@ ClusterFactory = Callable[..., LocalCluster]
 active_clusters: list[LocalCluster] = []
 
 
+def uses_guest(item: pytest.Item) -> bool:
+    return hasattr(getattr(item, "module", None), "boot_guest")
+
+
 @contextlib.contextmanager
-def open_cluster(parent_directory: Path, **options: object) -> Iterator[LocalCluster]:
+def open_cluster(
+    parent_directory: Path, lifetime: float = CLUSTER_TIMEOUT, **options: object
+) -> Iterator[LocalCluster]:
     """Starts a cluster; on exit, fails if a process crashed or logged a sanitizer report."""
     with claim_port_range() as base_port:
         cluster = LocalCluster(parent_directory / f"cluster-{base_port}", base_port)
         active_clusters.append(cluster)
-        watchdog = threading.Timer(CLUSTER_TIMEOUT, cluster.abort)
+        watchdog = threading.Timer(lifetime, cluster.abort)
         watchdog.start()
         try:
             cluster.start_all(**(DEFAULT_OPTIONS | options), base_port=base_port)
@@ -52,10 +59,11 @@ def open_cluster(parent_directory: Path, **options: object) -> Iterator[LocalClu
 
 
 @pytest.fixture
-def start_cluster(tmp_path: Path) -> Iterator[ClusterFactory]:
+def start_cluster(request: pytest.FixtureRequest, tmp_path: Path) -> Iterator[ClusterFactory]:
     """Returns a factory; `start_cluster(servers=4)` overrides DEFAULT_OPTIONS of `cluster up`."""
+    lifetime = max(CLUSTER_TIMEOUT, GUEST_TIMEOUT if uses_guest(request.node) else 0)
     with contextlib.ExitStack() as stack:
-        yield lambda **options: stack.enter_context(open_cluster(tmp_path, **options))
+        yield lambda **options: stack.enter_context(open_cluster(tmp_path, lifetime, **options))
 
 
 @pytest.fixture
@@ -93,7 +101,7 @@ def base_port() -> Iterator[int]:
 
 def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
     """Spreads the slow tests with a guest, because a worker takes consecutive tests."""
-    guest_items = [item for item in items if hasattr(getattr(item, "module", None), "boot_guest")]
+    guest_items = [item for item in items if uses_guest(item)]
     items[:] = [item for item in items if item not in guest_items]
     for index, item in enumerate(guest_items):
         items.insert(index * 20, item)
