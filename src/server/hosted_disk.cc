@@ -67,9 +67,11 @@ void HostedDisk::apply_entry(ExtentId extent, const std::optional<ExtentEntry>& 
   replica->entry = *entry;
   if (!entry->is_moving()) replica->unread_blocks = std::vector<bool>();
   // A member of any copy set can have lost an acknowledged write before this process started.
-  if (!replica->is_verified && (contains_disk(entry->current, id) || !is_loaded)) {
+  const bool is_current = contains_disk(entry->current, id);
+  if (!replica->is_verified && (is_current || !is_loaded)) {
     unverified_extents.insert(extent);
-    if (!continuous_extents.contains(extent)) continuity.set_complete(false);
+    // Only a replica that is stored as a member of `current` can be continuous after a restart.
+    if (is_current && !continuous_extents.contains(extent)) continuity.set_complete(false);
     degraded.notify_all();
   }
 }

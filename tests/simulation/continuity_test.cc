@@ -59,6 +59,29 @@ TEST_F(ContinuityTest, ServesAndRepairsAfterRestartsBesideDeadServer) {
   });
 }
 
+TEST_F(ContinuityTest, ServesAfterRestartsOfAnUnverifiedTargetOfAnotherExtent) {
+  run_beside_outage([&](VolumeClient& client) -> Task<Result<void>> {
+    ExtentId other = extent;
+    for (int index = 0; map.find_entry(other)->has_member(restarted) ||
+                        map.find_entry(other)->has_member(entry.current[2]);
+         ++index) {
+      other.volume = EVAC_CO_TRY(co_await create_volume(client, fmt::format("v{}", index))).id;
+    }
+    const ExtentEntry other_entry = *map.find_entry(other);
+    for (const DiskId disk : other_entry.current) get_server(disk).stop_process(StopKind::kill);
+    const ExtentId first = std::exchange(extent, other);
+    EVAC_CO_TRY(co_await commit_entry(
+        other_entry.start_transition({other_entry.current[1], other_entry.current[2], restarted})));
+    extent = first;
+    co_await sleep_for(kStartTime);
+    for (int count = 0; count < 2; ++count) {
+      co_await restart_server(client, restarted);
+      EVAC_CO_TRY(co_await run_with_timeout(30s, expect_visible_value(client)));
+    }
+    co_return {};
+  });
+}
+
 TEST_F(ContinuityTest, AcceptsCommitThatCompletedAfterTheLastRecordedOne) {
   run_beside_outage([&](VolumeClient& client) -> Task<Result<void>> {
     get_server(restarted).stop_process(StopKind::kill);
