@@ -33,9 +33,13 @@ void merge_missed_change(VolumeRecord& volume, const VolumeRecord& copy, Revisio
     volume.reserved_bytes = volume.size_bytes;
   if (!has_other_access(volume, copy)) return;
   const bool is_unchanged = compute_access_digest(volume) == volume.origin.access_digest;
-  if (is_unchanged) volume.fenced_owners.clear();
-  if (volume.name_revision < volume.origin.revision_base && (is_unchanged || copy.holds_name())) {
-    if (is_unchanged || copy.name_revision > volume.name_revision) volume.name = copy.name;
+  // A fence that was lifted and repeated leaves the same digest, but a higher generation.
+  if (is_unchanged &&
+      Revision{std::to_underlying(volume.generation)} <= volume.origin.revision_base)
+    volume.fenced_owners.clear();
+  const bool has_later_name = is_unchanged || copy.name_revision > volume.name_revision;
+  if (volume.name_revision < volume.origin.revision_base && (has_later_name || copy.holds_name())) {
+    if (has_later_name) volume.name = copy.name;
     volume.name_revision = std::max(volume.name_revision, copy.name_revision);
     volume.state = copy.holds_name() ? VolumeState::ready : VolumeState::trashed;
     volume.trash_time_left = copy.trash_time_left;

@@ -34,7 +34,14 @@ class CompletionPlanner {
       const VolumeRecord* stored = state_.find_volume(id);
       std::optional<VolumeRecord> volume =
           stored != nullptr ? update_volume(*stored, found) : find_new_volume(id, found);
-      if (volume) EVAC_TRY(add_volume(*std::move(volume), stored));
+      if (volume) changed_volumes_.emplace(id, *std::move(volume));
+    }
+    for (const auto& [id, volume] : changed_volumes_) {
+      if (awaits_name(volume)) {
+        plan_.needs_repetition = true;
+      } else {
+        EVAC_TRY(add_volume(volume, state_.find_volume(id)));
+      }
     }
     for (const auto& [start, page] : pages_) {
       plan_.pages.push_back(encode_record(make_page_key(start), page));
@@ -111,12 +118,27 @@ class CompletionPlanner {
     }
     VolumeRecord volume = stored;
     if (accepted_volumes_.contains(stored.id)) volume.is_layout_unknown = false;
-    if (merge_missed_changes(volume, found) && !volume.has_owner()) {
+    // The owner's connections were authorized for the former name.
+    if (planner_.merge_missed_changes(volume, found) &&
+        (!volume.has_owner() || volume.name != stored.name)) {
       evict_owner(volume, state_.get_revision());
     }
     if (found.record) volume.size_bytes = std::max(volume.size_bytes, found.record->size_bytes);
     planner_.extend_to_data(volume, found);
     return encode_value(volume) != encode_value(stored) ? std::optional(volume) : std::nullopt;
+  }
+
+  /// True if the name of `volume` belongs to another one, which this plan or a repetition renames
+  /// or deletes. Volumes that exchange their names would wait for each other, so they do not.
+  bool awaits_name(const VolumeRecord& volume) const {
+    const VolumeRecord* claimant = &volume;
+    for (size_t count = 0; count < changed_volumes_.size(); ++count) {
+      const VolumeRecord* holder = state_.find_volume(claimant->name);
+      if (!claimant->holds_name() || holder == nullptr) return count > 0;
+      if (holder->id == claimant->id || !changed_volumes_.contains(holder->id)) return false;
+      claimant = &changed_volumes_.at(holder->id);
+    }
+    return false;
   }
 
   Result<void> add_volume(VolumeRecord volume, const VolumeRecord* stored) {
@@ -145,6 +167,7 @@ class CompletionPlanner {
   Planner planner_{evidence_, plan_, {}};
   Placement placement_;
   std::map<ExtentId, ExtentPage> pages_;
+  std::map<VolumeId, VolumeRecord> changed_volumes_;
   std::set<std::string> added_names_;
 };
 

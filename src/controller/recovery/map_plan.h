@@ -19,7 +19,8 @@ struct MapPlan {
   std::vector<KeyValue> volumes;
   /// Of a completion: the disks whose copies the plan takes in, which are committed last.
   std::vector<KeyValue> reconciled_disks;
-  /// Of a completion: a volume has regained its layout, so another one can confirm its extents.
+  /// Of a completion: another one can confirm the extents of a volume that has regained its layout,
+  /// or assign a name that this one releases.
   bool needs_repetition = false;
   uint64_t unconfirmed_extent_count = 0;
   ClusterRecord cluster;

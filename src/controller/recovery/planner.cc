@@ -3,6 +3,7 @@
 #include "map/purge_record.h"
 #include "map/volume_layout.h"
 #include "map/volume_lineage.h"
+#include "protocol/trash_messages.h"
 
 namespace evac {
 namespace {
@@ -35,13 +36,24 @@ Epoch find_first_unwritten_epoch(const VolumeEvidence& found, Revision recorded_
 
 }  // namespace
 
-bool merge_missed_changes(VolumeRecord& volume, const VolumeEvidence& found) {
+bool Planner::merge_missed_changes(VolumeRecord& volume, const VolumeEvidence& found) {
   std::map<Revision, VolumeRecord> copies = found.earlier_records;
   if (found.record) copies[found.latest_copy.revision] = *found.record;
+  if (const Revision purge = find_purge(volume); purge != Revision::none) {
+    VolumeRecord& trashed = copies.try_emplace(purge, volume).first->second;
+    trashed.state = VolumeState::trashed;
+    trashed.trash_time_left = kTrashRetention;
+    trashed.name_revision = CopyRanking::get_revision(purge);
+  }
   for (const auto& [rank, copy] : std::views::reverse(copies)) {
     const Revision revision = CopyRanking::get_revision(rank);
     if (!has_missed_change(volume, copy, revision)) continue;
+    const bool held_name = volume.holds_name();
     merge_missed_change(volume, copy, revision);
+    if (held_name && !volume.holds_name()) {
+      notes_.push_back(fmt::format(
+          "volume '{}' is now in the trash, because a disk records its deletion", volume.name));
+    }
     return true;
   }
   return false;
@@ -92,7 +104,9 @@ std::optional<VolumeRecord> Planner::resolve_volume(VolumeId id, const VolumeEvi
   merge_missed_changes(volume, found);
   volume.origin = {};
   if (context_.has_missing_disk) {
-    volume.origin = {find_highest_revision(found), plan_.cluster.revision_base,
+    // A purge that this rebuild has overruled is no missed change.
+    const Revision purge = CopyRanking::get_revision(find_purge(volume));
+    volume.origin = {std::max(find_highest_revision(found), purge), plan_.cluster.revision_base,
                      compute_access_digest(volume)};
   }
   extend_to_data(volume, found);

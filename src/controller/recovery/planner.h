@@ -4,9 +4,6 @@
 
 namespace evac {
 
-/// Applies the changes that an earlier rebuild has missed, and returns whether there were any.
-bool merge_missed_changes(VolumeRecord& volume, const VolumeEvidence& found);
-
 /// The steps that a rebuild and a completion share.
 class Planner {
  public:
@@ -18,6 +15,10 @@ class Planner {
 
   /// Returns nothing if the volume was purged or its creation was interrupted.
   std::optional<VolumeRecord> resolve_volume(VolumeId id, const VolumeEvidence& found);
+
+  /// Applies the changes that an earlier rebuild has missed, and returns whether there were any. A
+  /// missed purge moves the volume to the trash, because clients can have written to it since.
+  bool merge_missed_changes(VolumeRecord& volume, const VolumeEvidence& found);
 
   /// Makes the size and any reservation cover the volume's last written extent.
   void extend_to_data(VolumeRecord& volume, const VolumeEvidence& found);

@@ -43,5 +43,23 @@ TEST(VolumeLineageTest, MissedRenameIsMergedWithALaterFence) {
   EXPECT_EQ(volume.fenced_owners, std::vector<std::string>{"host"});
 }
 
+TEST(VolumeLineageTest, MissedDeletionIsMergedWithALaterFence) {
+  VolumeRecord volume = make_rebuilt_volume(VolumeState::ready);
+  volume.fenced_owners = {"host"};
+  merge_copy(volume, "scans", VolumeState::trashed);
+  EXPECT_EQ(volume.state, VolumeState::trashed);
+}
+
+TEST(VolumeLineageTest, MissedUnfenceLiftsAFenceOnlyIfItCannotHaveBeenRepeated) {
+  for (const uint64_t generation : {100, 105}) {
+    VolumeRecord volume = make_rebuilt_volume(VolumeState::ready);
+    volume.fenced_owners = {"host"};
+    volume.origin.access_digest = compute_access_digest(volume);
+    volume.generation = Generation{generation};
+    merge_copy(volume, "scans", VolumeState::ready);
+    EXPECT_EQ(volume.fenced_owners.empty(), Revision{generation} == kRevisionBase);
+  }
+}
+
 }  // namespace
 }  // namespace evac

@@ -1,0 +1,96 @@
+#include "map/ownership.h"
+#include "protocol/trash_messages.h"
+#include "simulation/map_recovery_fixture.h"
+
+namespace evac::simulation {
+namespace {
+
+/// The disks of the volume "scans" miss a change of its name, and the map is rebuilt from them.
+class MissedNameTest : public MapRecoveryTest {
+ protected:
+  /// A volume of many extents has a copy of its record on every disk. It has no data, which could
+  /// turn the completion into another rebuild.
+  Task<Result<void>> create_volume_and_stop_members() {
+    const CreateVolumeRequest request{"scans", kExtentCount * kExtentSize, false,
+                                      get_random().draw_uuid()};
+    volume_id_ = EVAC_CO_TRY(co_await call_controller(request)).id;
+    co_await sleep_for(2s);
+    members_ = stop_members({volume_id_, 0});
+    co_await sleep_for(kStartTime);
+    co_return {};
+  }
+
+  /// Bypasses the controller, which waits for the stopped servers.
+  Task<Result<void>> commit_rename(VolumeId id, std::string name) {
+    VolumeRecord volume = *load_map().find_volume(id);
+    volume.name = std::move(name);
+    volume.name_revision = database.get_revision();
+    evict_owner(volume, database.get_revision());
+    EVAC_CO_TRY(co_await commit_change(encode_record(make_volume_key(id), volume)));
+    co_await sleep_for(2s);
+    co_return {};
+  }
+
+  Task<Result<void>> complete_map() {
+    co_await start_servers(list_other_servers(members_));
+    EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{true}));
+    co_return {};
+  }
+
+  /// Creates a volume on the running servers, and names it "scans".
+  Task<Result<VolumeId>> create_successor() {
+    const VolumeId id = EVAC_CO_TRY(co_await create_filled_volume("successor", 2, 1)).id;
+    EVAC_CO_TRY(co_await commit_rename(id, "scans"));
+    co_return id;
+  }
+
+  VolumeId volume_id_ = VolumeId::none;
+  std::vector<Machine*> members_;
+};
+
+TEST_F(MissedNameTest, ReusedNameGoesToTheLaterVolume) {
+  run_operator([&]() -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await create_volume_and_stop_members());
+    EVAC_CO_TRY(co_await commit_rename(volume_id_, "archive"));
+    const VolumeId successor_id = EVAC_CO_TRY(co_await create_successor());
+    EVAC_CO_TRY(co_await rebuild_from(members_));
+    EVAC_CO_TRY(co_await complete_map());
+    EXPECT_EQ(load_map().find_volume(volume_id_)->name, "archive");
+    EXPECT_EQ(load_map().find_volume(successor_id)->name, "scans");
+    co_return co_await expect_value("scans", 2, 1);
+  });
+}
+
+TEST_F(MissedNameTest, PurgedVolumeGoesToTheTrash) {
+  run_operator([&]() -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await create_volume_and_stop_members());
+    // The purge takes effect, but reports the unreachable servers.
+    EXPECT_FALSE(co_await purge_volume(volume_id_));
+    EVAC_CO_TRY(co_await create_successor());
+    EVAC_CO_TRY(co_await rebuild_from(members_));
+    EXPECT_TRUE(load_map().find_volume(volume_id_)->holds_name());
+    EVAC_CO_TRY(co_await complete_map());
+    EXPECT_EQ(load_map().find_volume(volume_id_)->state, VolumeState::trashed);
+    co_return co_await expect_value("scans", 2, 1);
+  });
+}
+
+TEST_F(MissedNameTest, RenameEvictsTheOwnerOfTheFormerName) {
+  run_operator([&]() -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await create_volume_and_stop_members());
+    EVAC_CO_TRY(co_await commit_rename(volume_id_, "archive"));
+    EVAC_CO_TRY(co_await rebuild_from(members_));
+    const auto client = create_client();
+    const auto volume = EVAC_CO_TRY(co_await client->open_volume("scans"));
+    EVAC_CO_TRY(co_await volume->write(0, make_block(3)));
+    EVAC_CO_TRY(co_await complete_map());
+    co_await sleep_for(2s);
+    EXPECT_EQ(load_map().find_volume(volume_id_)->name, "archive");
+    EXPECT_FALSE(load_map().find_volume(volume_id_)->has_owner());
+    EXPECT_FALSE(co_await volume->write(0, make_block(4)));
+    co_return {};
+  });
+}
+
+}  // namespace
+}  // namespace evac::simulation
