@@ -58,8 +58,9 @@ Result<void> take_ownership(VolumeRecord& volume, const std::string& client,
       claim.generation > volume.generation) {
     volume.preceding_generation = volume.generation;
   }
-  if (volume.has_owner() && !has_no_writer && claim.generation > volume.generation) {
-    record_unfinished_writer(volume);
+  if (!has_no_writer && claim.generation > volume.generation) {
+    if (volume.has_owner()) record_unfinished_writer(volume);
+    volume.has_unconfirmed_fence = true;
   }
   volume.generation = claim.generation;
   volume.owner = client;

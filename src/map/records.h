@@ -212,6 +212,9 @@ struct VolumeRecord {
   /// unclean close.
   Generation unfinished_generation = Generation::none;
   Generation earlier_unfinished_generation = Generation::none;
+  /// Servers that lag can still acknowledge the writes of a superseded or evicted writer. No other
+  /// writer starts until a controller has ruled that out.
+  bool has_unconfirmed_fence = false;
   UnknownFields unknown_fields;
 };
 

@@ -28,7 +28,82 @@ class GatewayChangeTest : public ScriptedTakeoverTest {
     co_await sleep_for(kStartTime);
     co_return connection;
   }
+
+  /// Cuts the servers of `entry` and the host "client" off from all other hosts.
+  void partition_extent() {
+    const auto is_member = [&](const Machine& machine) {
+      return std::ranges::any_of(entry.current,
+                                 [&](DiskId disk) { return &get_server(disk) == &machine; });
+    };
+    std::vector<std::string> hosts = {"client"};
+    for (const DiskId disk : entry.current) {
+      hosts.push_back(get_server(disk).get_host());
+      fabric.block_link("remote", hosts.back());
+    }
+    for (const auto* machines : {&cluster.get_controllers(), &cluster.get_servers()}) {
+      for (const Machine& machine : *machines) {
+        if (is_member(machine)) continue;
+        for (const std::string& host : hosts) {
+          fabric.block_link(host, machine.get_host());
+          fabric.block_link(machine.get_host(), host);
+        }
+      }
+    }
+  }
+
+  /// Runs `script` with a gateway on a host of its own.
+  Task<Result<void>> run_remote_gateway(
+      const std::function<Task<Result<void>>(VolumeClient&)>& script) {
+    std::optional<Result<void>> result;
+    const Machine host(simulator, fabric, "remote", [&](Network& network) -> Task<void> {
+      VolumeClient gateway(network, {cluster.get_controller_addresses(), 12s});
+      result = co_await script(gateway);
+    });
+    while (!result) co_await sleep_for(1ms);
+    co_return *result;
+  }
 };
+
+TEST_F(GatewayChangeTest, NoWriterStartsWhileItsPredecessorCanBeAcknowledged) {
+  run_gateways([&](VolumeClient& gateway, VolumeClient&) -> Task<Result<void>> {
+    const Connection earlier = co_await connect(gateway, "a");
+    EVAC_CO_TRY(co_await earlier->write(0, make_block(1)));
+    partition_extent();
+    EVAC_CO_TRY(co_await run_remote_gateway([&](VolumeClient& other) -> Task<Result<void>> {
+      // The second attempt follows the release of the first one's generation.
+      for (int attempt = 0; attempt < 2; ++attempt) {
+        const Connection later = co_await connect(other, "a");
+        EXPECT_FALSE(co_await later->acquire_writer());
+        co_await later->close();
+      }
+      co_return {};
+    }));
+    EVAC_CO_TRY(co_await earlier->write(0, make_block(2)));
+
+    for (const DiskId disk : entry.current) {
+      for (const Machine& controller : cluster.get_controllers()) {
+        fabric.unblock_link(controller.get_host(), get_server(disk).get_host());
+        fabric.unblock_link(get_server(disk).get_host(), controller.get_host());
+      }
+    }
+    EVAC_CO_TRY(co_await run_remote_gateway([&](VolumeClient& other) -> Task<Result<void>> {
+      co_return co_await (co_await connect(other, "a"))->acquire_writer();
+    }));
+    EXPECT_THAT(co_await get_refusal(earlier), HasSubstr("refused"));
+    co_return {};
+  });
+}
+
+TEST_F(GatewayChangeTest, WriterAfterAReleaseNeedsNoServerOnceItsPredecessorsAreFenced) {
+  run_gateways([&](VolumeClient& gateway, VolumeClient& other) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await abandon_write(gateway));
+    const Connection later = co_await connect(other, "a");
+    EVAC_CO_TRY(co_await later->write(0, make_block(2)));
+    for (const DiskId disk : entry.current) get_server(disk).pause_process();
+    co_await later->close();
+    co_return co_await (co_await connect(other, "a"))->acquire_writer();
+  });
+}
 
 TEST_F(GatewayChangeTest, ClosedConnectionSupersedesNoWriter) {
   run_gateways([&](VolumeClient& gateway, VolumeClient& other) -> Task<Result<void>> {

@@ -78,6 +78,17 @@ Task<std::vector<std::string>> wait_for_fence(const ControllerState& controller,
   }
 }
 
+Task<Result<void>> confirm_fence(const ControllerState& controller, VolumeId volume,
+                                 Revision revision) {
+  if (list_unfenced_servers(controller, volume, revision, {}, kReplicaCount).empty()) co_return {};
+  const std::vector<std::string> servers = co_await wait_for_fence(controller, volume, revision);
+  if (servers.empty()) co_return {};
+  co_return make_error(ErrorCode::retry,
+                       "these unreachable servers can acknowledge the writes of the previous "
+                       "writer of volume={} until they are back or their disks have failed: {}",
+                       volume, fmt::join(servers, ", "));
+}
+
 Task<Result<void>> confirm_eviction(const ControllerState& controller, VolumeId volume,
                                     std::string action, std::vector<SharedPage> purged_pages) {
   const std::vector<std::string> servers = co_await wait_for_fence(

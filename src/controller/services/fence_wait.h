@@ -15,6 +15,10 @@ Task<std::vector<std::string>> wait_for_fence(const ControllerState& controller,
                                               std::vector<SharedPage> purged_pages = {},
                                               size_t quorum_size = kReplicaCount);
 
+/// Like wait_for_fence, but waits only for the servers that it needs. A timeout is ErrorCode::retry.
+Task<Result<void>> confirm_fence(const ControllerState& controller, VolumeId volume,
+                                 Revision revision);
+
 /// Like wait_for_fence at the present revision, and also for readers. A timeout is
 /// ErrorCode::io_error, whose message says that the volume has been `action`, such as "renamed".
 Task<Result<void>> confirm_eviction(const ControllerState& controller, VolumeId volume,

@@ -1,6 +1,8 @@
 #include "controller/services/ownership_service.h"
 
+#include "base/log.h"
 #include "controller/map/volume_update.h"
+#include "controller/services/fence_wait.h"
 #include "map/owner_aliases.h"
 #include "map/volume_layout.h"
 #include "protocol/access.h"
@@ -140,6 +142,7 @@ Task<Result<AttachVolumeRequest::Response>> OwnershipService::attach_volume(
   const OwnershipClaim claim{request.generation, request.observed_generation,
                              request.observed_owner, request.was_fenced};
   VolumeRecord previous;
+  bool needs_fence = false;
   AttachVolumeRequest::Response response;
   const auto grant_claim = [&](VolumeRecord& volume, Transaction& transaction) -> Result<void> {
     EVAC_TRY(check_volume_access(peer->identity, volume.name));
@@ -158,7 +161,10 @@ Task<Result<AttachVolumeRequest::Response>> OwnershipService::attach_volume(
       return make_error(ErrorCode::fenced, "generation={} is below {}", request.held_generation,
                         volume.generation);
     }
-    if (!state.is_upgraded()) return raise_generation(volume, claim.generation);
+    if (!state.is_upgraded()) {
+      needs_fence = volume.generation != Generation::none;
+      return raise_generation(volume, claim.generation);
+    }
     EVAC_TRY(take_ownership(volume, client, claim));
     if (needs_confirmation(request, previous)) {
       volume = previous;
@@ -170,6 +176,7 @@ Task<Result<AttachVolumeRequest::Response>> OwnershipService::attach_volume(
       transaction.changes.push_back(encode_event(
           "owned", DiskId::none, fmt::format("{} took volume '{}'", client, volume.name)));
     }
+    needs_fence = volume.has_unconfirmed_fence;
     response.owner = client;
     response.is_settled = volume.is_settled();
     response.unfinished_generation = volume.unfinished_generation;
@@ -193,20 +200,35 @@ Task<Result<AttachVolumeRequest::Response>> OwnershipService::attach_volume(
 
   if (response.unconfirmed_generation != Generation::none) co_return response;
 
-  // Not needed for safety: it makes the previous writer's next write fail on every extent.
+  // The previous writer's next write is then refused, instead of having an unknown outcome.
   const TimePoint deadline = get_now() + kGenerationPropagationTimeout;
   const Fleet& fleet = controller_.fleet;
-  const bool has_previous_writer =
-      !response.is_held && previous.generation != Generation::none && previous.former_owner.empty();
   // Replicas take the generation of a restricted client only from the map.
-  const bool needs_propagation = has_previous_writer || is_restricted(peer->identity);
+  const bool needs_propagation = needs_fence || is_restricted(peer->identity);
   for (size_t index = 0; needs_propagation && index < fleet.get_disks().size(); ++index) {
     const FleetDisk& disk = fleet.get_disks()[index];
     if (disk.session->revision >= *revision) continue;
     co_await fleet.wait_for_view(disk.record.id, *revision, deadline);
     if (get_now() >= deadline) break;
   }
+  if (!needs_fence) co_return response;
+  if (const Result<void> fence = co_await confirm_fence(controller_, request.volume, *revision);
+      !fence) {
+    log_message(LogLevel::warning, "the first write of client={} to volume '{}' waits: {}", client,
+                previous.name, fence.error().message);
+    co_return std::unexpected(fence.error());
+  }
+  fence_updates_.spawn(record_confirmed_fence(request.volume, claim.generation));
   co_return response;
+}
+
+Task<void> OwnershipService::record_confirmed_fence(VolumeId id, Generation generation) {
+  // After a failure, the next writer confirms the fence again.
+  std::ignore = co_await update_volume(
+      controller_.cache, id, [&](VolumeRecord& volume, Transaction&) -> Result<void> {
+        if (volume.generation == generation) volume.has_unconfirmed_fence = false;
+        return {};
+      });
 }
 
 Task<Result<EmptyResponse>> OwnershipService::release_volume(const ReleaseVolumeRequest& request,

@@ -31,6 +31,9 @@ class OwnershipService {
   Task<Result<ReportSessionsRequest::Response>> report_sessions(
       const ReportSessionsRequest& request, const RpcServer::Peer& peer);
 
+  /// No writer below `generation` can get an acknowledgement any more.
+  Task<void> record_confirmed_fence(VolumeId id, Generation generation);
+
   /// The reports that deferred a release can be outdated. Completes the release if they are
   /// withdrawn or expire within their lifetime, unless one of the connections is interrupted.
   Task<void> recheck_release(VolumeRecord pending, ReleaseVolumeRequest request,
@@ -56,6 +59,7 @@ class OwnershipService {
   AdmissionQueue volume_requests_{16, 80ms};
   TaskScope withdrawals_;
   TaskScope release_checks_;
+  TaskScope fence_updates_;
 };
 
 }  // namespace evac
