@@ -160,8 +160,15 @@ Task<Result<void>> VolumeWriter::write_shared_blocks(uint64_t block_number, Patc
 Task<Result<bool>> VolumeWriter::is_overtaken_write_saved(uint64_t block_number, Version version) {
   const TimePoint deadline = get_now() + kCompletionTimeout;
   for (; get_now() < deadline; co_await sleep_for(kCompletionPollInterval)) {
-    const HoleMap table = EVAC_CO_TRY(co_await blocks_.find_holes(
-        blocks_.get_layout().find_run(block_number, 1), Generation::none));
+    const HoleMap table = EVAC_CO_TRY(
+        co_await blocks_.find_holes(blocks_.get_layout().find_run(block_number, 1), generation_));
+    // A replica also reports a conflict if the volume was fenced while it stored the write.
+    if (table.is_fenced) {
+      fence(
+          {ErrorCode::fenced, fmt::format("write refused: volume={} was fenced; reconnect to write",
+                                          blocks_.get_volume())});
+      co_return std::unexpected(status_.error());
+    }
     if (!table.has_all_answers || table.write_fence < version) continue;
     if (table.highest_versions[0] < version) co_return false;
     if (table.saved_versions[0]) co_return true;
@@ -330,7 +337,9 @@ Task<Result<void>> VolumeWriter::resolve_refusal(Error refusal, uint64_t block_n
         const auto settlement = co_await run_with_timeout(
             kDiscardTimeout,
             blocks_.settle_block(block_number + position, generation_, SettlingGoal::decided));
-        if (settlement && settlement->is_final && settlement->source_version < *sent_version) {
+        // Replicas that lag behind the fence can still store the write after their settlement.
+        if (settlement && settlement->is_final && settlement->generation > generation_ &&
+            settlement->source_version < *sent_version) {
           co_return {};
         }
         co_return make_unknown_outcome(refusal);

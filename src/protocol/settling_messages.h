@@ -31,6 +31,8 @@ struct SettleBlockRequest {
     /// No write of a fenced generation can replace the contents, and `source_version` is fenced.
     /// For SettlingGoal::complete: no write that a member has stored can replace them.
     bool is_final = false;
+    /// That of the settling replica. Only lower ones count as fenced.
+    Generation generation = Generation::none;
   };
 
   ReplicaHeader header;

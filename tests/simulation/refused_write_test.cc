@@ -93,6 +93,50 @@ TEST_F(RefusedWriteTest, WriteThatALaggingReplicaStoresIsDiscardedBeforeItIsRefu
   });
 }
 
+TEST_F(RefusedWriteTest, ReplicasThatLagBehindTheFenceDoNotConfirmARefusal) {
+  run_gateways([&](VolumeClient& gateway, VolumeClient&) -> Task<Result<void>> {
+    const Connection owner = co_await connect(gateway, "a");
+    EVAC_CO_TRY(co_await owner->write(kBlockSize, make_block(1)));
+    for (const DiskId disk : {entry.current[1], entry.current[2]}) {
+      // The server thereby learns the addresses of its peers.
+      co_await restart_server(gateway, disk);
+    }
+    EVAC_CO_TRY(co_await owner->write(kBlockSize, make_block(1)));
+    stop_controllers();
+    for (const DiskId disk : {entry.current[1], entry.current[2]}) {
+      cluster.inject_faults(get_slot(disk), {.latency = 1700ms});
+      fabric.block_link(get_holder().get_host(), get_server(disk).get_host());
+    }
+    EVAC_CO_TRY(co_await call_replica(gateway, entry.current[0], Generation{1'000'000},
+                                      ReadBlockRequest{.is_version_only = true}));
+    EXPECT_EQ(get_error_code(co_await owner->write(0, make_block(2))), ErrorCode::unavailable);
+    co_await sleep_for(10s);
+    EXPECT_EQ(co_await read_block(owner), 2);
+    co_return {};
+  });
+}
+
+TEST_F(RefusedWriteTest, SharedWriteThatAFenceInterruptsEndsAtOnce) {
+  run_client([&](VolumeClient& gateway) -> Task<Result<void>> {
+    const CreateVolumeRequest request{"volume", kExtentSize, true};
+    extent.volume = EVAC_CO_TRY(co_await gateway.get_controllers().call(request)).id;
+    entry = *map.find_entry(extent);
+    const Connection writer = co_await connect(gateway, "a");
+    EVAC_CO_TRY(co_await writer->write(0, make_block(1)));
+    for (const DiskId disk : entry.current) {
+      cluster.inject_faults(get_slot(disk), {.latency = 20ms});
+    }
+    std::optional<Result<void>> result;
+    TaskScope write;
+    write.spawn(internal::store_result(writer->write(0, make_block(2)), result));
+    co_await sleep_for(5ms);
+    EVAC_CO_TRY(co_await fence_replicas(gateway));
+    co_await sleep_for(1s);
+    EXPECT_EQ(result.and_then(get_error_code), ErrorCode::unavailable);
+    co_return {};
+  });
+}
+
 TEST_F(RefusedWriteTest, WriteToASharedVolumeAfterTheFenceIsNotSentToALaggingServer) {
   run_client([&](VolumeClient& gateway) -> Task<Result<void>> {
     const CreateVolumeRequest request{"volume", kExtentSize, true};

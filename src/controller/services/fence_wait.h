@@ -15,7 +15,8 @@ Task<std::vector<std::string>> wait_for_fence(const ControllerState& controller,
                                               std::vector<SharedPage> purged_pages = {},
                                               size_t quorum_size = kReplicaCount);
 
-/// Like wait_for_fence, but waits only for the servers that it needs. A timeout is ErrorCode::retry.
+/// Like wait_for_fence, but waits only for the servers that it needs. A timeout is
+/// ErrorCode::retry.
 Task<Result<void>> confirm_fence(const ControllerState& controller, VolumeId volume,
                                  Revision revision);
 

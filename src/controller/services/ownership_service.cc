@@ -224,11 +224,12 @@ Task<Result<AttachVolumeRequest::Response>> OwnershipService::attach_volume(
 
 Task<void> OwnershipService::record_confirmed_fence(VolumeId id, Generation generation) {
   // After a failure, the next writer confirms the fence again.
-  std::ignore = co_await update_volume(
-      controller_.cache, id, [&](VolumeRecord& volume, Transaction&) -> Result<void> {
-        if (volume.generation == generation) volume.has_unconfirmed_fence = false;
-        return {};
-      });
+  std::ignore = co_await update_volume(controller_.cache, id,
+                                       [&](VolumeRecord& volume, Transaction&) -> Result<void> {
+                                         if (volume.generation == generation)
+                                           volume.has_unconfirmed_fence = false;
+                                         return {};
+                                       });
 }
 
 Task<Result<EmptyResponse>> OwnershipService::release_volume(const ReleaseVolumeRequest& request,

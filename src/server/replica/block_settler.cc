@@ -43,7 +43,7 @@ class SettlingAttempt {
               ? quorum_->has_all_answers() && block.version >= quorum_->get_highest_version()
               : is_fenced(block.version) && is_decided(block.version);
       EVAC_CO_TRY(co_await store_block({{}, block, quorum_->is_agreed(block.version)}));
-      co_return Settlement{{}, block, block.version, is_final};
+      co_return Settlement{{}, block, block.version, is_final, generation_};
     }
 
     const Version ballot = EVAC_CO_TRY(make_next_ballot(
@@ -179,11 +179,11 @@ class SettlingAttempt {
     request.is_optional = source.data.empty() && goal_ != SettlingGoal::local &&
                           quorum_->is_agreed(source.version) && quorum_->is_visible(source.version);
     const Result<void> result = co_await store_block(request);
-    if (result) co_return Settlement{{}, request.block, source.version, is_final};
+    if (result) co_return Settlement{{}, request.block, source.version, is_final, generation_};
     if (!request.is_optional || result.error().code != ErrorCode::no_space) {
       co_return std::unexpected(result.error());
     }
-    co_return Settlement{{}, source, source.version, false};
+    co_return Settlement{{}, source, source.version, false, generation_};
   }
 
   Task<Result<void>> store_block(AcceptBlockRequest request) {
