@@ -2,5 +2,4 @@
 
 These commits hold fixes, tests and journal files. The next commit removes them, because the full tests have not run on them.
 
-- 4d14dc6 Attempt: replace a staying member that cannot commit its journal
 - f85acca Attempt: keep a failed disk failed after a duplicate registration

@@ -555,9 +555,14 @@ Task<Result<SynchronizeRequest::Response>> ReplicaService::synchronize(
       get_now() + kSynchronizePollInterval, request.keeps_reserve);
   // After a crash, a member with the former entry would confirm it to a rebuild of the map.
   if (progress && progress->is_complete &&
-      contains_disk(target.replica->entry.current, target.disk->id) &&
-      !co_await run_with_timeout(kSynchronizePollInterval, target.disk->mirror.commit_entries())) {
-    progress->is_complete = false;
+      contains_disk(target.replica->entry.current, target.disk->id)) {
+    const Result<void> committed =
+        co_await run_with_timeout(kSynchronizePollInterval, target.disk->mirror.commit_entries());
+    progress->is_complete = committed.has_value();
+    // The move replaces a member that cannot write its journal.
+    if (!committed && committed.error().code != ErrorCode::timeout) {
+      progress = std::unexpected(committed.error());
+    }
   }
   if (target.is_stale()) co_return SynchronizeRequest::Response{make_status(target)};
   EVAC_CO_TRY(find_serving_disk(request.header.disk));

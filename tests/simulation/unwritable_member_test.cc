@@ -1,0 +1,29 @@
+// A member that stays in a move cannot store the transition's entry.
+
+#include "simulation/scripted_extent.h"
+
+namespace evac::simulation {
+namespace {
+
+class UnwritableMemberTest : public ScriptedExtentTest {};
+
+TEST_F(UnwritableMemberTest, DrainOfAnotherMemberFinishes) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await create_extent(client));
+    const auto volume = EVAC_CO_TRY(co_await client.open_volume("volume"));
+    EVAC_CO_TRY(co_await volume->write(0, make_block(7)));
+    co_await sleep_for(kStartTime);
+    cluster.inject_faults(get_slot(entry.current[0]), {.write_error_rate = 1});
+    const ChangeDisksRequest drain{DiskAction::drain, {entry.current[1]}};
+    EVAC_CO_TRY(co_await client.get_controllers().call(drain));
+    co_await sleep_for(20s);
+    EXPECT_FALSE(map.find_entry(extent)->is_moving());
+    EXPECT_FALSE(map.find_entry(extent)->has_member(entry.current[0]));
+    EXPECT_FALSE(map.find_entry(extent)->has_member(entry.current[1]));
+    EXPECT_EQ(EVAC_CO_TRY(co_await read_value(client)), 7);
+    co_return {};
+  });
+}
+
+}  // namespace
+}  // namespace evac::simulation
