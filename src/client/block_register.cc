@@ -257,7 +257,7 @@ Task<Result<void>> BlockRegister::attempt_write(BlockOperation& operation, Repli
   const Block& block = request.blocks.front();
   const ExtentEntry& entry = round.get_entry();
   Quorum quorum(entry);
-  const DiskList recipients = retrier_.choose_recipients(entry);
+  const DiskList recipients = retrier_.choose_recipients(operation, entry);
   for (const DiskId disk : recipients) {
     send_range_write(round, disk, request, [&, disk](const WriteBlockRequest::Response& response) {
       context_.selector.record_status(disk, response.status);

@@ -231,7 +231,8 @@ Task<void> OperationRetrier::supervise_read(BlockOperation& operation, const Rep
   }
 }
 
-DiskList OperationRetrier::choose_recipients(const ExtentEntry& entry) {
+DiskList OperationRetrier::choose_recipients(const BlockOperation& operation,
+                                             const ExtentEntry& entry) {
   const ReplicaSet& write_set = entry.get_write_set();
   DiskList recipients;
   for (const DiskId disk : write_set) {
@@ -246,12 +247,18 @@ DiskList OperationRetrier::choose_recipients(const ExtentEntry& entry) {
     return recipients;
   }
   recipients = entry.get_active_members();
-  if (!entry.is_moving() || !share_majority(entry.current, write_set)) return recipients;
-  // No write waits for the member that is leaving, so nothing else would bound its queue.
+  if (!entry.is_moving()) return recipients;
+  const auto has_failed = [&](DiskId disk) {
+    return contains_disk(operation.failed_members, disk);
+  };
+  const bool lacks_majority =
+      std::cmp_greater_equal(std::ranges::count_if(entry.current, has_failed), kMajority);
+  // No attempt waits for these leaving members, so nothing else would bound their queues.
   const auto skipped = std::ranges::remove_if(recipients, [&](DiskId disk) {
+    if (contains_disk(write_set, disk)) return false;
+    if (!share_majority(entry.current, write_set)) return lacks_majority && !has_failed(disk);
     const RpcClient* connection = context_.directory.find_connection(disk);
-    return !contains_disk(write_set, disk) && connection != nullptr &&
-           (connection->is_late() || context_.selector.is_slow(disk));
+    return connection != nullptr && (connection->is_late() || context_.selector.is_slow(disk));
   });
   recipients.erase(skipped.begin(), skipped.end());
   return recipients;
@@ -308,6 +315,8 @@ Task<Result<void>> OperationRetrier::wait_for_write_set(BlockOperation& operatio
     if (failure.error.code == ErrorCode::unavailable)
       context_.selector.record_refusal(failure.disk);
   }
+  operation.failed_members.clear();
+  std::ranges::copy_if(entry.current, std::back_inserter(operation.failed_members), has_failed);
   Error error = round.describe_failure();
   if (const auto* disk = std::ranges::find_if(write_set, has_failed); disk != write_set.end()) {
     record_blocking_disk(operation, *disk, round.find_failure(*disk)->error);

@@ -37,6 +37,8 @@ struct BlockOperation {
   std::optional<ReplicaRound::Failure> blocking_failure;
   /// Value of `elapsed` when `blocking_failure` first named its disk.
   Duration blocking_start{};
+  /// The members of `current` that failed the last attempt of a write.
+  DiskList failed_members;
   /// The entry of this epoch was just offered with success, so the next attempt needs no recovery.
   Epoch offered_epoch = Epoch::none;
   RetryGate::Probe probe;
@@ -62,7 +64,7 @@ class OperationRetrier {
   /// entry, or to ask a member again.
   Task<void> supervise_read(BlockOperation& operation, const ReplicaRound& round);
   /// Returns the members to which an attempt sends a write.
-  DiskList choose_recipients(const ExtentEntry& entry);
+  DiskList choose_recipients(const BlockOperation& operation, const ExtentEntry& entry);
   /// Succeeds once `quorum` shows `version` as saved. Meanwhile it asks to replace a member that is
   /// slow or unreachable, and after a failure `operation` names the member that caused it.
   Task<Result<void>> wait_for_write_set(BlockOperation& operation, ReplicaRound& round,

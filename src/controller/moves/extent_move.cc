@@ -1,5 +1,7 @@
 #include "controller/moves/extent_move.h"
 
+#include <ranges>
+
 #include "controller/moves/reachability_monitor.h"
 
 namespace evac {
@@ -8,16 +10,29 @@ namespace {
 /// Once a target has seen this many new epochs, a repair takes no recovered member back.
 constexpr uint64_t kMaximumInterruptions = 3;
 
-/// Returns the least busy healthy member. `present_source` has the copy already, and wins a tie.
+/// A slow source that takes this many times as long as another is not worth sharing the load.
+constexpr int kSlowSourceFactor = 3;
+
+/// Returns the least busy healthy member, or else the least busy of the fastest readable ones.
+/// `present_source` has the copy already, and wins a tie.
 DiskId select_source(const Fleet& fleet, ExtentId extent, const ExtentEntry& entry, Urgency urgency,
                      DiskId present_source) {
+  const auto get_service_time = [&](DiskId id) {
+    const FleetDisk& disk = fleet.get_disk(id);
+    return fleet.is_readable(disk)
+               ? std::max(disk.report.statistics.service_time, kMinimumSlowServiceTime)
+               : kSlowSourceFactor * kDeviceDeadline;
+  };
+  const Duration lowest_time =
+      std::ranges::min(entry.current | std::views::transform(get_service_time));
   return std::ranges::min(entry.current, {}, [&](DiskId id) {
     const FleetDisk& disk = fleet.get_disk(id);
+    const bool is_much_slower = get_service_time(id) >= kSlowSourceFactor * lowest_time;
     // A critical repair has only unsafe sources, and needs the one that is soonest done.
     const bool is_spared = disk.record.is_flagged() && urgency.priority != IoPriority::critical;
     const uint32_t load = fleet.get_ledger().get_copy_count(id) + (id == present_source ? 0 : 1);
-    return std::tuple(!fleet.is_writable(disk), is_spared, load, id != present_source,
-                      mix_bits(hash_value(extent) + std::to_underlying(id)));
+    return std::tuple(!fleet.is_writable(disk), is_much_slower, is_spared, load,
+                      id != present_source, mix_bits(hash_value(extent) + std::to_underlying(id)));
   });
 }
 

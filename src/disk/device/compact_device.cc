@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/ids.h"
+#include "runtime/signal.h"
 
 namespace evac {
 namespace {
@@ -71,6 +72,8 @@ Result<std::unique_ptr<Device>> CompactDevice::open_file(const DiskFile& file) {
 }
 
 Task<Result<void>> CompactDevice::read(uint64_t offset, Buffer destination) {
+  // The read is synchronous, so the scan of an extent would otherwise block its thread for seconds.
+  co_await yield_round();
   for (std::span<std::byte> rest = destination.get_span(); !rest.empty();) {
     const uint64_t group_index = offset / kGroupSize;
     const auto cached = volatile_groups_.find(group_index);

@@ -280,7 +280,9 @@ Task<Result<void>> BlockWriter::write_next_chunk(Request& request, IoStream& str
     end_claims(request, claims, result.has_value());
   }
   request.consecutive_error_count = result ? 0 : request.consecutive_error_count + 1;
-  if (request.consecutive_error_count >= kMaximumAttempts) co_return result;
+  is_unwritable_ =
+      !result && (is_unwritable_ || request.consecutive_error_count >= kMaximumAttempts);
+  if (is_unwritable_) co_return result;
   if (!result) request.next_block = first_block;
   co_return {};
 }
@@ -337,9 +339,10 @@ bool BlockWriter::skip_if_superseded(Request& request) const {
 
 Result<std::vector<SlotClaim>> BlockWriter::claim_chunk(Request& request, uint32_t chunk_slots,
                                                         std::vector<Buffer>& buffers) {
-  const Placement placement = request.consecutive_error_count < kRelocationErrorCount
-                                  ? Placement::clustered
-                                  : Placement::random;
+  const Placement placement =
+      request.consecutive_error_count < kRelocationErrorCount && !is_unwritable_
+          ? Placement::clustered
+          : Placement::random;
   std::vector<SlotClaim> claims;
   while (request.next_block < request.blocks.size() && claims.size() < chunk_slots) {
     if (skip_if_superseded(request)) continue;

@@ -106,6 +106,9 @@ class BlockWriter {
   BlockReader& reader_;
   CacheFlusher flusher_;
   IntrusiveList<Request> requests_;
+  /// A request has used all its attempts, and no device write has succeeded since. Later requests
+  /// get one attempt, because they would otherwise arrive faster than they fail.
+  bool is_unwritable_ = false;
   /// The single-block requests that have not reached the device.
   boost::unordered_flat_map<BlockKey, std::shared_ptr<Request>> mergeable_requests_;
   /// Only for the extents that are being copied to a hard disk.

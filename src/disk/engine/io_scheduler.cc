@@ -16,6 +16,8 @@ constexpr Duration kMinimumChunkTime = 4 * kRotationalSlotTime;
 /// While the disk serves clients, each of whose writes can wait for a chunk up to four times.
 constexpr uint32_t kSolidStateChunkSlots = 2;
 constexpr uint32_t kLargeChunkSlots = 16;
+/// After this many slow requests in a row, the delay is that of the disk and not of one seek.
+constexpr uint64_t kSlowRequestCount = 4;
 constexpr uint32_t kSolidStateBackgroundDepth = 4;
 /// A disk counts as serving clients for this long after a client request.
 constexpr Duration kClientActivityTimeout = 200ms;
@@ -167,10 +169,15 @@ IoScheduler::Request::Request(IoScheduler& scheduler, uint64_t offset, uint64_t 
 }
 
 void IoScheduler::Request::record_completion() const {
+  const TimePoint now = get_now();
+  if (size_ > 0) {
+    const Duration overhead = now - start_time - get_transfer_time(size_);
+    scheduler_.slow_request_count_ =
+        overhead >= kMinimumSlowServiceTime ? scheduler_.slow_request_count_ + 1 : 0;
+  }
   // The average describes a random request of one slot, so that a disk that copies and a disk that
   // only serves clients are comparable.
   if (size_ == 0 || (scheduler_.is_rotational() && (is_sequential_ || size_ > kSlotSize))) return;
-  const TimePoint now = get_now();
   Duration sample = now - start_time;
   if (!scheduler_.is_rotational()) {
     sample /= std::max<int64_t>(static_cast<int64_t>(size_ / kSlotSize), 1);
@@ -185,6 +192,8 @@ IoScheduler::IoScheduler(Device& device) : device_(device) {}
 
 uint32_t IoScheduler::get_chunk_slots(IoPriority priority) {
   if (priority == IoPriority::client || !is_background_limited()) return kLargeChunkSlots;
+  // On a slow disk, a small chunk keeps a client waiting almost as long as a large one.
+  if (slow_request_count_ >= kSlowRequestCount) return kLargeChunkSlots;
   if (!is_rotational()) return kSolidStateChunkSlots;
   // A client that arrives during the seek back to a stream should not wait for a transfer too.
   if (is_seek_pending_) return 1;

@@ -195,6 +195,8 @@ class IoScheduler {
   bool is_seek_pending_ = false;
   uint64_t cache_epoch_ = 0;
   Duration service_time_{};
+  /// The latest consecutive requests that took kMinimumSlowServiceTime beyond their transfer.
+  uint64_t slow_request_count_ = 0;
   TimePoint last_completion_time_;
   ObservedFaults faults_;
 };

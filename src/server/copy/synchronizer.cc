@@ -33,11 +33,13 @@ Task<void> hold_permit(Semaphore::Permit permit, Duration timeout) {
 /// One run of a SynchronizationJob. It is cancelled when the replica's epoch changes.
 class Synchronization {
  public:
-  Synchronization(ShardState& shard, HostedDisk& disk, Replica& replica, SynchronizationJob& job)
+  Synchronization(ShardState& shard, HostedDisk& disk, Replica& replica, SynchronizationJob& job,
+                  bool waits_for_stragglers)
       : shard_(shard),
         disk_(disk),
         replica_(replica),
         job_(job),
+        waits_for_stragglers_(waits_for_stragglers),
         observed_{replica.entry, std::max(shard.view.get_revision(), replica.offer_revision)},
         copier_(shard, disk, replica.extent, observed_, job,
                 [this](const Block& block) { return disputes_.admit_block(block); }) {}
@@ -65,6 +67,9 @@ class Synchronization {
     // A full member that stays must not block the repair or drain of another one.
     co_return entry.is_moving() ? Result<void>() : space_status_;
   }
+
+  /// True if the run has not waited for the table of some member.
+  bool has_skipped_member() const { return has_skipped_member_; }
 
  private:
   Task<Result<void>> record_verification() {
@@ -326,12 +331,14 @@ class Synchronization {
     tables_.request_tables(round, entry.get_members(), request);
     while (!round.get_pending_disks().empty() && !round.get_redirect()) {
       const Quorum quorum = tables_.get_quorum(entry);
-      const bool can_proceed = quorum.get_read_floor() && quorum.find_answer(disk_.id) != nullptr;
+      const bool can_proceed = !waits_for_stragglers_ && quorum.get_read_floor() &&
+                               quorum.find_answer(disk_.id) != nullptr;
       if (!co_await round.wait_for_progress(can_proceed ? get_now() + kStragglerTimeout
                                                         : TimePoint::max())) {
         break;
       }
     }
+    has_skipped_member_ = !round.get_pending_disks().empty();
     if (!round.get_redirect() && !tables_.get_quorum(entry).get_read_floor()) {
       co_await refresh_silent_members();
       if (entry.is_moving()) co_await relay_table_requests(request);
@@ -433,6 +440,8 @@ class Synchronization {
   HostedDisk& disk_;
   Replica& replica_;
   SynchronizationJob& job_;
+  bool waits_for_stragglers_;
+  bool has_skipped_member_ = false;
   ObservedEntry observed_;
   TableSet tables_;
   DisputedBlocks disputes_{shard_, disk_, replica_, tables_};
@@ -444,10 +453,18 @@ class Synchronization {
 };
 
 Task<void> run_job(ShardState& shard, HostedDisk& disk, Replica& replica, SynchronizationJob& job) {
-  while (!job.result) {
+  for (bool waits_for_stragglers = false; !job.result;) {
     const uint32_t change_count = job.source_change_count;
     const uint32_t failed_count = job.failed_read_back_count;
-    Result<void> result = co_await Synchronization(shard, disk, replica, job).run();
+    Synchronization synchronization(shard, disk, replica, job, waits_for_stragglers);
+    Result<void> result = co_await synchronization.run();
+    // Stalled disks answer from memory, so the only source of a block can always answer last.
+    if (!result && !waits_for_stragglers && synchronization.has_skipped_member() &&
+        (result.error().code == ErrorCode::unavailable ||
+         result.error().code == ErrorCode::corrupt)) {
+      waits_for_stragglers = true;
+      continue;
+    }
     // A run that ends with an unreadable block has tried every source.
     const bool has_untried_source = !result && result.error().code != ErrorCode::corrupt &&
                                     job.source_change_count != change_count;

@@ -520,7 +520,10 @@ Task<Result<FetchBlocksRequest::Response>> ReplicaService::fetch_blocks(
   for (const uint32_t index : request.indices) EVAC_CO_TRY(validate_index(index));
   if (target.is_stale()) co_return FetchBlocksRequest::Response{make_status(target)};
 
-  EVAC_CO_TRY(target.disk->monitor.check_admission());
+  // Staged batches have their own buffers, so the backlog of clients must not exclude them.
+  if (!is_staged || target.disk->monitor.is_stalled()) {
+    EVAC_CO_TRY(target.disk->monitor.check_admission());
+  }
   BlockStore& store = *target.disk->store;
   FetchBlocksRequest::Response response;
   if (is_staged) {
