@@ -63,6 +63,7 @@ struct DiskRegistration {
 
 struct RegisterDisksRequest {
   static constexpr Method kMethod = Method::register_disks;
+  static constexpr size_t kPositionalFieldCount = 7;
   /// One map transaction holds their records.
   static constexpr ptrdiff_t kMaximumDiskCount = 32;
   struct Response {
@@ -79,6 +80,8 @@ struct RegisterDisksRequest {
   Uuid shard_instance;
   Uuid cluster_id;
   std::vector<DiskRegistration> disks;
+  /// The revision of the shard's view when it first sent the request. Absent before release 0.3.
+  std::optional<Revision> view_revision;
 };
 
 /// Commits a write fence at `version`, if the extent still has `epoch` and is not moving.

@@ -34,6 +34,14 @@ void add_missing_disks(const RegisterDisksRequest& request, const std::vector<Di
   transaction.changes.insert(transaction.changes.end(), events.begin(), events.end());
 }
 
+/// True if `request` can be a hedged or retried duplicate from before the failure of `disk`. Its
+/// shard may have closed the disk since, and would not report the failure again.
+bool predates_failure(const RegisterDisksRequest& request, const MapState& state,
+                      const DiskRecord& disk) {
+  return disk.is_lost() && disk.shard_instance == request.shard_instance && request.view_revision &&
+         *request.view_revision < state.make_condition(make_disk_key(disk.id)).revision;
+}
+
 /// Returns the id of each disk of the request.
 Result<std::vector<DiskId>> add_registrations(const RegisterDisksRequest& request,
                                               const MapState& state, Transaction& transaction) {
@@ -60,6 +68,11 @@ Result<std::vector<DiskId>> add_registrations(const RegisterDisksRequest& reques
       return make_error(ErrorCode::invalid_argument,
                         "path={} is a copy of another disk of server={}; remove one of them",
                         disk.path, request.server);
+    }
+    if (stored != nullptr && predates_failure(request, state, *stored)) {
+      // A shard that still serves the disk finds it revoked, and registers it as a new instance.
+      ids.push_back(stored->id);
+      continue;
     }
     DiskRecord record = stored != nullptr ? *stored : DiskRecord{DiskId{++last_number}, *disk.uuid};
     if (stored == nullptr || !stored->is_online()) {

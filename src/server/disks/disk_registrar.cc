@@ -201,6 +201,7 @@ Task<Result<void>> DiskRegistrar::register_disks(std::vector<std::shared_ptr<Pen
   RegisterDisksRequest request{options_.server,      options_.rack,
                                options_.shard_index, options_.advertised_address,
                                shard_.instance,      shard_.view.get_cluster().id};
+  request.view_revision = shard_.view.get_revision();
   for (const auto& disk : disks) request.disks.push_back(disk->registration);
   const ScopeExit end_registration([&] {
     for (const DiskRegistration& disk : request.disks) {
