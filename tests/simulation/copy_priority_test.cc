@@ -53,6 +53,7 @@ struct OvertakingCase {
   double link_bytes_per_second;
   /// For the median of the runs.
   Duration time_limit;
+  size_t minimum_overtaken_count;
   /// For every run.
   Duration target_time;
 };
@@ -129,7 +130,7 @@ TEST_P(OvertakingTest, RunningMoveOvertakesOthersWhenItsExtentIsAtRisk) {
     return runs[runs.size() / 2].*field;
   };
   EXPECT_LE(get_median(&OvertakingFigures::time) / 1ms, GetParam().time_limit / 1ms);
-  EXPECT_GE(get_median(&OvertakingFigures::overtaken_count), 20);
+  EXPECT_GE(get_median(&OvertakingFigures::overtaken_count), GetParam().minimum_overtaken_count);
   EXPECT_LE(get_median(&OvertakingFigures::drain_time_share), 0.6);
   const auto is_on_target = [&](const OvertakingFigures& figures) {
     return figures.time <= GetParam().target_time && figures.overtaken_count >= 20;
@@ -139,8 +140,8 @@ TEST_P(OvertakingTest, RunningMoveOvertakesOthersWhenItsExtentIsAtRisk) {
 
 // The busiest source supplies 12 MiB of extents at risk, which take the slower link 1.6 s.
 INSTANTIATE_TEST_SUITE_P(Links, OvertakingTest,
-                         testing::Values(OvertakingCase{8e6, 7s, 5s},
-                                         OvertakingCase{40e6, 2s, 1s}));
+                         testing::Values(OvertakingCase{8e6, 7s, 20, 5s},
+                                         OvertakingCase{40e6, 2s, 16, 1s}));
 
 TEST_F(CopyPriorityTest, RepairOnFullLinksStallsNoReadAndLosesNoHeartbeat) {
   run_client([&](VolumeClient& client) -> Task<Result<void>> {

@@ -1,7 +1,5 @@
 // A cutover must free a copy only after the journal records of its replacement have been read.
 
-#include <gtest/gtest-spi.h>
-
 #include "simulation/scripted_extent.h"
 #include "support/journal_damage.h"
 
@@ -24,8 +22,7 @@ TEST_F(JournalReadBackTest, KeepsDrainingMembersWhileAllTargetsLoseTheirJournalW
     }
     co_return {};
   });
-  // An expected failure; see the known issues in README.md.
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(map.find_entry(extent)->current, entry.current), "current");
+  EXPECT_EQ(map.find_entry(extent)->current, entry.current);
 }
 
 }  // namespace

@@ -143,6 +143,10 @@ class DiskStore final : public BlockStore {
     const Semaphore::Permit permit = co_await journal_scrub_lock_.acquire();
     co_return co_await store::scrub_journal(layout_, scheduler_, metadata_.get_journal());
   }
+  Task<Result<void>> read_back_journal(IoPriority priority) override {
+    return store::read_back_journal(layout_, scheduler_, metadata_.get_journal(), priority,
+                                    unread_journal_sequence_);
+  }
   CommitPosition get_opening_position() const override {
     return metadata_.get_journal().get_opening_position();
   }
@@ -168,6 +172,8 @@ class DiskStore final : public BlockStore {
   BlockReader reader_;
   BlockWriter writer_;
   Semaphore journal_scrub_lock_{1};
+  /// The opening has read the earlier pages.
+  uint64_t unread_journal_sequence_ = metadata_.get_journal().get_opening_position().sequence;
 };
 
 Result<void> check_superblock(const Superblock& superblock, const StoreOptions& options) {

@@ -13,12 +13,11 @@ constexpr Duration kRetryTimeout = 2s;
 using Copies = std::vector<std::optional<StoredPage>>;
 
 /// Returns one copy of `page_count` pages, with nothing in place of each damaged one.
-Task<Copies> read_copies(const Layout& layout, IoScheduler& scheduler, WrittenPages written,
+Task<Copies> read_copies(const Layout& layout, IoStream& stream, WrittenPages written,
                          uint32_t copy, uint32_t first_index, uint32_t page_count) {
   const auto get_offset = [&](uint32_t position) {
     return get_copy_offset(layout, written.half, first_index + position, copy);
   };
-  IoStream stream(scheduler, IoPriority::scrub);
   const Buffer chunk = Buffer::allocate(get_offset(page_count - 1) - get_offset(0) + kPageSize);
   co_await stream.acquire();
   const bool is_readable = (co_await stream.read(get_offset(0), chunk)).has_value();
@@ -42,7 +41,20 @@ Task<Copies> read_copies(const Layout& layout, IoScheduler& scheduler, WrittenPa
       page.reset();
     }
   }
+  stream.release();
   co_return copies;
+}
+
+Task<bool> has_intact_copies(const Layout& layout, IoStream& stream, WrittenPages written,
+                             uint32_t first_index, uint32_t page_count) {
+  const Copies first = co_await read_copies(layout, stream, written, 0, first_index, page_count);
+  for (uint32_t position = 0; position < page_count; ++position) {
+    if (first[position]) continue;
+    const Copies second =
+        co_await read_copies(layout, stream, written, 1, first_index + position, 1);
+    if (!second[0]) co_return false;
+  }
+  co_return true;
 }
 
 }  // namespace
@@ -50,12 +62,13 @@ Task<Copies> read_copies(const Layout& layout, IoScheduler& scheduler, WrittenPa
 Task<Result<uint32_t>> scrub_journal(const Layout& layout, IoScheduler& scheduler,
                                      JournalWriter& journal) {
   const WrittenPages written = journal.get_written_pages();
+  IoStream stream(scheduler, IoPriority::scrub);
   uint32_t damaged_count = 0;
   for (uint32_t first_index = 0; first_index < written.page_count; first_index += kChunkPages) {
     const uint32_t page_count = std::min(kChunkPages, written.page_count - first_index);
     const std::array copies{
-        co_await read_copies(layout, scheduler, written, 0, first_index, page_count),
-        co_await read_copies(layout, scheduler, written, 1, first_index, page_count)};
+        co_await read_copies(layout, stream, written, 0, first_index, page_count),
+        co_await read_copies(layout, stream, written, 1, first_index, page_count)};
     if (journal.has_failed() || !journal.is_current(written)) break;
     for (uint32_t position = 0; position < page_count; ++position) {
       for (uint32_t copy = 0; copy < kJournalCopyCount; ++copy) {
@@ -76,6 +89,43 @@ Task<Result<uint32_t>> scrub_journal(const Layout& layout, IoScheduler& schedule
     EVAC_CO_TRY(co_await journal.wait_for_repairs());
   }
   co_return damaged_count;
+}
+
+Task<Result<void>> read_back_journal(const Layout& layout, IoScheduler& scheduler,
+                                     JournalWriter& journal, IoPriority priority,
+                                     uint64_t& unread_sequence) {
+  const auto get_oldest_sequence = [&] { return journal.find_needed_pages(0).first_sequence; };
+  uint64_t oldest_sequence = get_oldest_sequence();
+  uint64_t end_sequence = journal.get_written_pages().get_end_sequence();
+  const auto has_unread_page = [&] {
+    // A snapshot has replaced the older half, so its pages hold the earlier records.
+    if (std::exchange(oldest_sequence, get_oldest_sequence()) != get_oldest_sequence()) {
+      end_sequence = journal.get_written_pages().get_end_sequence();
+    }
+    unread_sequence = std::max(unread_sequence, oldest_sequence);
+    return unread_sequence < end_sequence;
+  };
+  IoStream stream(scheduler, priority);
+  while (has_unread_page()) {
+    co_await stream.acquire();
+    if (!has_unread_page()) break;
+    const uint64_t sequence = unread_sequence;
+    const WrittenPages pages = journal.find_needed_pages(sequence);
+    const auto first_index = static_cast<uint32_t>(sequence - pages.first_sequence);
+    const uint32_t page_count = std::min(kChunkPages, pages.page_count - first_index);
+    if (co_await has_intact_copies(layout, stream, pages, first_index, page_count)) {
+      unread_sequence = std::max(unread_sequence, sequence + page_count);
+    } else if (sequence >= get_oldest_sequence()) {
+      log_message(LogLevel::warning, "rewriting the journal after a failed read-back: disk_uuid={}",
+                  layout.uuid);
+      journal.request_rewrite();
+      EVAC_CO_TRY(co_await journal.wait_for_repairs());
+      co_return make_error(ErrorCode::io_error,
+                           "a journal page of disk_uuid={} had no intact copy after its commit",
+                           layout.uuid);
+    }
+  }
+  co_return {};
 }
 
 }  // namespace evac::store

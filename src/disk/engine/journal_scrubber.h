@@ -10,4 +10,10 @@ namespace evac::store {
 Task<Result<uint32_t>> scrub_journal(const Layout& layout, IoScheduler& scheduler,
                                      JournalWriter& journal);
 
+/// Implements BlockStore::read_back_journal. Concurrent calls share `unread_sequence`, the first
+/// page that has not been read since it was written.
+Task<Result<void>> read_back_journal(const Layout& layout, IoScheduler& scheduler,
+                                     JournalWriter& journal, IoPriority priority,
+                                     uint64_t& unread_sequence);
+
 }  // namespace evac::store

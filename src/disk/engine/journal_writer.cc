@@ -248,6 +248,7 @@ void JournalWriter::erase_older_half() {
                  get_zero_block().slice(0, kPageSize)});
   }
   tail_.older_half.reset();
+  older_pages_.reset();
 }
 
 uint32_t JournalWriter::get_page_limit() const {
@@ -264,6 +265,7 @@ void JournalWriter::rotate_if_due() {
       std::min<uint64_t>(std::max(useful_pages, kMinimumRotationPages), get_page_limit());
   if (tail_.page_index < page_limit && !is_rewriting()) return;
   is_rewrite_requested_ = false;
+  older_pages_ = written_pages_;
   tail_.start_other_half();
 }
 

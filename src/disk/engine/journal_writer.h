@@ -16,6 +16,8 @@ using JournalPosition = uint64_t;
 
 /// The pages of one half whose copies have both been written.
 struct WrittenPages {
+  uint64_t get_end_sequence() const { return first_sequence + page_count; }
+
   JournalHalf half;
   uint64_t first_sequence = 0;
   uint32_t page_count = 0;
@@ -76,6 +78,11 @@ class JournalWriter {
   void set_commit_observer(CommitObserver observer);
 
   WrittenPages get_written_pages() const { return written_pages_; }
+  /// Returns the half with the first page from `sequence` on that an opening would replay.
+  WrittenPages find_needed_pages(uint64_t sequence) const {
+    return older_pages_ && sequence < written_pages_.first_sequence ? *older_pages_
+                                                                    : written_pages_;
+  }
   /// False once the journal has continued in the other half.
   bool is_current(const WrittenPages& pages) const {
     return pages.first_sequence == tail_.sequence - tail_.page_index;
@@ -115,6 +122,8 @@ class JournalWriter {
   Source& source_;
   JournalTail tail_;
   WrittenPages written_pages_;
+  /// Set from a rotation by this object until the snapshot is complete.
+  std::optional<WrittenPages> older_pages_;
   const uint64_t session_id_ = get_random()();
   const size_t backlog_page_limit_;
   const CommitPosition opening_position_{tail_.replayed_session_id, tail_.sequence,

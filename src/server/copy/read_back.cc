@@ -32,6 +32,8 @@ Task<Result<uint32_t>> read_back_blocks(ShardState& shard, HostedDisk& disk, Rep
   std::vector<bool>& unread_blocks = replica.unread_blocks;
   if (std::ranges::none_of(unread_blocks, std::identity())) co_return 0;
   BlockStore& store = *disk.store;
+  // This is first, so that `unread_blocks` stays set if it fails or is cancelled.
+  EVAC_CO_TRY(co_await store.read_back_journal(priority));
   std::vector<uint32_t> indices;
   for (const BlockInfo& block : store.get_table(replica.extent, 0, unread_blocks.size())) {
     if (block.state != BlockState::zero && unread_blocks[block.index])

@@ -9,9 +9,9 @@ namespace evac {
 Task<void> mark_freed_blocks(ShardState& shard, HostedDisk& disk, Replica& replica,
                              const ObservedEntry& observed);
 
-/// Reads the `unread_blocks` of `replica` from the disk at `priority`, and returns how many are
-/// corrupt. Fails with ErrorCode::io_error if the disk cannot tell, and like `copier` if the job
-/// must stop. A further call continues where this one ended.
+/// Reads the journal and the `unread_blocks` of `replica` from the disk at `priority`, and returns
+/// how many are corrupt. Fails with ErrorCode::io_error if the disk cannot tell, and like `copier`
+/// if the job must stop. A further call continues where this one ended.
 Task<Result<uint32_t>> read_back_blocks(ShardState& shard, HostedDisk& disk, Replica& replica,
                                         const BlockCopier& copier, IoPriority priority);
 

@@ -57,6 +57,9 @@ class ObservedStore final : public BlockStore {
   RecordStore& get_records() override { return inner_->get_records(); }
   const RecordStore& get_records() const override { return inner_->get_records(); }
   Task<Result<uint32_t>> scrub_journal() override { return inner_->scrub_journal(); }
+  Task<Result<void>> read_back_journal(IoPriority priority) override {
+    return inner_->read_back_journal(priority);
+  }
   store::CommitPosition get_opening_position() const override {
     return inner_->get_opening_position();
   }

@@ -31,6 +31,10 @@ class JournalTest : public testing::Test, protected StoreFixture {
 
   uint32_t scrub_journal() { return runtime.run(store->scrub_journal()).value(); }
 
+  Result<void> read_back_journal() {
+    return runtime.run(store->read_back_journal(IoPriority::evacuation));
+  }
+
   void expect_complete_journal() {
     ASSERT_TRUE(reopen());
     EXPECT_FALSE(store->is_salvaged());
@@ -182,6 +186,42 @@ TEST_F(JournalTest, ScrubRewritesJournalWhenBothCopiesAreDamaged) {
   EXPECT_GT(scrub_journal(), 40);
   expect_complete_journal();
   EXPECT_TRUE(has_expected_data(read(extent_, 0).value()));
+}
+
+TEST_F(JournalTest, ReadBackNeedsOneCopyAndReadsEachPageOnce) {
+  commit_pages(100);
+  disk->pages.erase(get_page_index(0, 70, 0));
+  EXPECT_TRUE(read_back_journal());
+  commit_pages(1);
+  read_byte_count = 0;
+  EXPECT_TRUE(read_back_journal());
+  EXPECT_TRUE(read_back_journal());
+  EXPECT_EQ(read_byte_count, kPageSize);
+}
+
+TEST_F(JournalTest, ReadBackFindsADroppedCommitAtAnyPositionAndRewritesTheJournal) {
+  // With this index, a snapshot takes several commits, during which both halves are needed.
+  std::vector<Block> blocks(64);
+  for (uint32_t index = 0; index < 64; ++index) blocks[index] = {index, {UINT64_MAX, 1}};
+  for (uint32_t index = 1; index <= 60; ++index) {
+    ASSERT_TRUE(write_batch(make_extent(index), blocks));
+  }
+  ASSERT_TRUE(reopen());
+  const MemoryDisk image = *disk;
+  for (uint32_t count = 0; count < layout_.half_page_count + 10; ++count) {
+    SCOPED_TRACE(fmt::format("count={}", count));
+    store.reset();
+    *disk = image;
+    ASSERT_TRUE(reopen());
+    commit_pages(count);
+    const MemoryDisk earlier_image = *disk;
+    commit_pages(1);
+    *disk = earlier_image;
+    commit_pages(1);
+    // A snapshot that has since replaced the dropped commit makes it harmless.
+    if (!read_back_journal()) EXPECT_TRUE(read_back_journal());
+    expect_complete_journal();
+  }
 }
 
 TEST_F(JournalTest, OpeningCompletesSecondCopyOfLastCommit) {
