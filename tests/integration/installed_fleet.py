@@ -102,6 +102,13 @@ class InstalledFleet(LocalCluster):
             self.run("maintenance", "end", "--server", machine)
 
 
+def count_ready_controllers(fleet: InstalledFleet) -> int:
+    """`maintenance check` asks every controller, and lists those that answer."""
+    flags = [f"--rack={disk['rack']}" for disk in fleet.list_disks()]
+    output = fleet.run("maintenance", "check", *set(flags), expected_status=None).stdout
+    return output.count(", the controller")
+
+
 @contextlib.contextmanager
 def install_fleet(parent_directory: Path) -> Iterator[InstalledFleet]:
     with claim_port_range() as base_port:
@@ -116,6 +123,7 @@ def install_fleet(parent_directory: Path) -> Iterator[InstalledFleet]:
                 lambda: fleet.run("disk", "list", expected_status=None).stdout.count("active") == 8,
                 "8 active disks",
             )
+            wait_until(lambda: count_ready_controllers(fleet) == 3, "3 ready controllers")
             yield fleet
             for machine in fleet.machine_roles:
                 fleet.stop_roles(machine)

@@ -34,6 +34,19 @@ def test_name_covers_renamed_credentials_without_record(cluster):
         connect_rpc(cluster, "storage-0", former_credentials)
 
 
+def revoke_without_directory(cluster, certificate, tmp_path):
+    remote = shutil.copytree(cluster.directory / "certificates/operator", tmp_path / "remote")
+    shutil.copy(certificate.parent / "client.toml", remote)
+    cluster.run("certificates", "revoke", "--certificate", certificate, "--cluster", remote)
+
+
+def test_renewal_skips_a_revocation_that_only_the_cluster_records(cluster, tmp_path):
+    certificate = issue_credentials(cluster, "operator", "alice") / "client-cert.pem"
+    revoke_without_directory(cluster, certificate, tmp_path)
+    names = cluster.run_json("certificates", "renew", "--all")["names"]
+    assert "operator" in names and "alice" not in names
+
+
 def test_revoked_credentials_are_renewed_only_by_name(cluster, tmp_path):
     paths = [
         issue_credentials(cluster, "operator", name) / "client-cert.pem"
@@ -43,9 +56,7 @@ def test_revoked_credentials_are_renewed_only_by_name(cluster, tmp_path):
     revoked_certificates = [paths[0].read_text()]
     assert "bob" in cluster.run_json("certificates", "renew", "--all")["names"]
     revoked_certificates.append(paths[1].read_text())
-    remote = shutil.copytree(cluster.directory / "certificates/operator", tmp_path / "remote")
-    shutil.copy(paths[1].parent / "client.toml", remote)
-    cluster.run("certificates", "revoke", "--certificate", paths[1], "--cluster", remote)
+    revoke_without_directory(cluster, paths[1], tmp_path)
 
     cluster.run("certificates", "rotate", "trust")
     cluster.stop_all()

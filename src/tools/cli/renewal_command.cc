@@ -30,13 +30,27 @@ struct RenewalOptions {
   bool is_forced = false;
 };
 
+/// A revocation needs no certificate directory, so `directory` can lack some.
+Result<void> fetch_revocations(Invocation& invocation, const fs::path& directory) {
+  ClusterSession session(EVAC_TRY(invocation.load_client_config()));
+  const auto certificates = EVAC_TRY(session.call_controller(ListCertificatesRequest{}));
+  return record_revocations(directory, certificates.revoked);
+}
+
 Result<void> renew_certificates(Invocation& invocation, const RenewalOptions& options) {
   if (options.names.empty() != options.renews_all)
     return invocation.make_usage_error("pass either names or --all");
   const fs::path directory = EVAC_TRY(select_certificate_directory(invocation, options.directory));
   const std::vector<std::string> all_names = EVAC_TRY(list_credential_names(directory));
   std::vector<std::string> names = options.names;
-  if (options.renews_all) names = EVAC_TRY(list_unrevoked_names(directory));
+  if (options.renews_all) {
+    // Expired certificates must stay renewable, although they reach no controller.
+    if (const Result<void> fetched = fetch_revocations(invocation, directory); !fetched) {
+      print_diagnostic("Warning: only the revocations recorded in {} are skipped: {}\n",
+                       directory.string(), fetched.error().message);
+    }
+    names = EVAC_TRY(list_unrevoked_names(directory));
+  }
   for (const std::string& name : names) {
     if (std::ranges::binary_search(all_names, name)) continue;
     return make_error(ErrorCode::not_found, "{} has no credentials with name={}",
@@ -117,10 +131,8 @@ Result<std::set<std::string>> list_outdated_peers(ClusterSession& session,
 /// Refuses a step whose files would cut off processes that lack those of the preceding step.
 Result<void> check_previous_step_installed(Invocation& invocation, const fs::path& directory,
                                            RotationStep step) {
+  EVAC_TRY(fetch_revocations(invocation, directory));
   ClusterSession session(EVAC_TRY(invocation.load_client_config()));
-  // A revocation needs no certificate directory.
-  const auto certificates = EVAC_TRY(session.call_controller(ListCertificatesRequest{}));
-  EVAC_TRY(record_revocations(directory, certificates.revoked));
   const std::set<std::string> names =
       EVAC_TRY(step == RotationStep::reissue ? list_distrusting_servers(session, directory)
                                              : list_outdated_peers(session, directory));
