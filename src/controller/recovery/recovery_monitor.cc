@@ -102,6 +102,12 @@ Task<Result<void>> RecoveryMonitor::check_registration(const RegisterDisksReques
                          request.cluster_id);
   }
   if (state.get_cluster()->is_recovering) {
+    for (const DiskRegistration& disk : request.disks) {
+      if (!disk.foreign || !state.get_cluster()->has_id(disk.foreign->cluster_id)) continue;
+      // The shard then loads the cluster's record again, and opens the disk.
+      co_return make_error(ErrorCode::conflict, "the map now includes cluster={}",
+                           disk.foreign->cluster_id);
+    }
     record_waiting_disks(request);
     co_return check_reconciled(*state.get_cluster());
   }
