@@ -74,7 +74,8 @@ step_fuzz() { tools/fuzz.sh "${FUZZ_SECONDS:-20}"; }
 
 steps=("$@")
 if [[ $* == all ]]; then
-  steps=(lint unit spec integration known_bugs asan tsan fuzz tidy)
+  # The clusters' timeouts need an idle machine, so their tests follow all background work.
+  steps=(lint unit spec asan tsan fuzz tidy integration known_bugs)
 elif (($# == 0)); then
   steps=(lint unit smoke)
 fi

@@ -7,5 +7,6 @@
 | `test_paused_evacuation_holds_planned_moves_but_not_writes_or_repair` | The machine's drive, which the sanitizers' builds share, stalled. Four of 12 disks were rightly judged slow, and a slow flagged disk is repaired even in a pause. Any test could meet that fault. | `test.sh` keeps the clusters on tmpfs. The test is unchanged. |
 | `test_mounts_once_the_cluster_returns_and_unmounts_before_the_network_stops` | CI's output was cut off before this failure. At a load of 130 on 32 cores, it failed 4 of 4 runs while it polled for a state of systemd that lasts 5 s, for at most 120 s. | It reads the count of restarts, and waits as long as the guest may run. |
 | `test_databases_survive_an_upgrade_a_storm_kills_and_an_outage` | The cluster's watchdog of 400 s ended before the emulated guest's of 900 s. | A test with a guest has the guest's limit. No assertion depends on it. |
+| The same test | At a load of 100, a command in the emulated guest exceeded its own timeout of 10 s. | The cluster tests run last, after the background builds and clang-tidy. |
 | `test_machine_without_working_disks_still_counts` | Its fleet was used before the last controller had loaded the map. | The fixture waits for all three. |
 | `test_dead_processes_are_named_until_they_return_or_are_forgotten` | A bug of the product: a server's first report told a returned controller that it was down, so `status` showed `controller_down` for another second. | A report lists its receiver as reachable, and is repeated at once if another controller returned meanwhile. `ProcessReporterTest` shows it. |
