@@ -71,6 +71,15 @@ void record_blocking_disk(BlockOperation& operation, DiskId disk, Error error) {
   operation.blocking_failure = {disk, std::move(error)};
 }
 
+/// True if a full member refuses the write only until it has copied the writes that it has missed:
+/// for such a member, an overwrite can be a new block.
+bool awaits_missed_writes(const BlockOperation& operation, const ExtentEntry& entry) {
+  const std::optional<ReplicaRound::Failure>& failure = operation.blocking_failure;
+  return failure && failure->error.code == ErrorCode::no_space &&
+         contains_disk(entry.current, failure->disk) &&
+         entry.count_copy_sets_without(failure->disk) > 0;
+}
+
 /// An outage counts as one retry. A reset would let alternating errors last until the I/O timeout.
 void record_error(BlockOperation& operation, bool is_permanent) {
   if (const auto previous_time = std::exchange(operation.permanent_error_time, std::nullopt)) {
@@ -183,7 +192,11 @@ Task<Result<void>> OperationRetrier::recover(BlockOperation& operation,
   const bool is_permanent =
       is_lost || error.code == ErrorCode::no_space || error.code == ErrorCode::corrupt;
   record_error(operation, is_permanent);
-  if (is_permanent && operation.permanent_error_duration > kPermanentErrorTimeout) {
+  const Duration error_timeout =
+      awaits_missed_writes(operation, observed.entry)
+          ? std::clamp(context_.io_timeout / 2, kPermanentErrorTimeout, kReplacementTimeout)
+          : kPermanentErrorTimeout;
+  if (is_permanent && operation.permanent_error_duration > error_timeout) {
     co_return std::unexpected(std::move(error));
   }
   const Duration delay = operation.backoff.take_delay({kMaximumRetryDelay});

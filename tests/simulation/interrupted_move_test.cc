@@ -88,5 +88,53 @@ TEST_F(InterruptedMoveTest, GracePeriodOutlastsARestartOfTheControllers) {
   });
 }
 
+class FillingClusterTest : public ScriptedClusterTest {
+ protected:
+  static constexpr uint64_t kBlockCount = 4096;
+  static constexpr size_t kQueueDepth = 32;
+
+  FillingClusterTest()
+      : ScriptedClusterTest({.server_count = 4,
+                             .rack_count = 4,
+                             .disks_per_server = 2,
+                             .disk_size = 64 * kMiB,
+                             .disk_model = DiskModel::hdd,
+                             .extent_blocks = 128}) {
+    script_timeout = 10min;
+  }
+};
+
+TEST_F(FillingClusterTest, NoOverwriteFailsWhileFullMembersAreReplaced) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await create_volume(client, "volume", kBlockCount * kBlockSize));
+    const auto volume = EVAC_CO_TRY(co_await client.open_volume("volume"));
+    const Buffer data = make_block(1);
+    std::vector<uint64_t> saved_blocks;
+    TimePoint end_time = TimePoint::max();
+    size_t failure_count = 0;
+    const auto write_blocks = [&] -> Task<void> {
+      while (get_now() < end_time) {
+        Random& random = get_random();
+        const uint64_t block = saved_blocks.empty() || random.draw_bool(0.6)
+                                   ? random.draw_below(kBlockCount)
+                                   : saved_blocks[random.draw_below(saved_blocks.size())];
+        const bool is_overwrite = std::ranges::count(saved_blocks, block) > 0;
+        const bool is_saved = (co_await volume->write(block * kBlockSize, data)).has_value();
+        if (is_saved && !is_overwrite) saved_blocks.push_back(block);
+        if (!is_saved) end_time = std::min(end_time, get_now() + 10s);
+        if (!is_saved && is_overwrite) ++failure_count;
+      }
+    };
+    TaskScope writers;
+    for (size_t count = 0; count < kQueueDepth; ++count) writers.spawn(write_blocks());
+    while (saved_blocks.size() < 900) co_await sleep_for(100ms);
+    EVAC_CO_TRY(
+        co_await client.get_controllers().call(ChangeDisksRequest{DiskAction::drain, {DiskId{1}}}));
+    co_await writers.join();
+    EXPECT_EQ(failure_count, 0);
+    co_return {};
+  });
+}
+
 }  // namespace
 }  // namespace evac::simulation

@@ -166,5 +166,49 @@ TEST_F(LastSourceTest, FastestSlowMemberIsTheSource) {
   });
 }
 
+TEST_F(LastSourceTest, MembersThatPauseGetOneSubstituteEach) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    const auto volume = EVAC_CO_TRY(co_await create_filled_extent(client));
+    // No copy ends between two pauses.
+    for (const Machine& server : cluster.get_servers())
+      fabric.limit_bandwidth(server.get_host(), 2e6);
+    TaskScope load;
+    load.spawn(rewrite_blocks(*volume));
+    const std::vector disks = {entry.current[0], entry.current[1]};
+    EVAC_CO_TRY(
+        co_await client.get_controllers().call(ChangeDisksRequest{DiskAction::drain, disks}));
+    for (const DiskId disk : disks) cluster.inject_faults(get_slot(disk), {.hang = Hang{7s, 20s}});
+    for (const DiskId disk : disks) co_await wait_until_replaced(disk);
+    EXPECT_LE(std::to_underlying(map.find_entry(extent)->epoch), 5);
+    co_return {};
+  });
+}
+
+TEST_F(LastSourceTest, BusyMemberOfADegradedExtentIsNotReplaced) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await create_filled_extent(client));
+    // The repair lasts beyond the test.
+    for (const Machine& server : cluster.get_servers())
+      fabric.limit_bandwidth(server.get_host(), 1e6);
+    cluster.inject_faults(get_slot(entry.current[0]), kDeath);
+    co_await sleep_for(kStartTime);
+    const DiskId busy_disk = entry.current[1];
+    const auto read_byte = [&](uint32_t index) -> Task<void> {
+      while (co_await call_replica(client, busy_disk, Generation::none,
+                                   ReadBlockRequest{.index = index, .range = {0, 1}})) {
+      }
+    };
+    TaskScope load;
+    for (uint32_t index = 0; index < 64; ++index) load.spawn(read_byte(index * 8));
+    co_await sleep_for(2s);
+    const ExtentEntry repaired = *map.find_entry(extent);
+    EXPECT_TRUE(repaired.is_moving());
+    EVAC_CO_TRY(co_await client.get_controllers().call(ReplaceReplicaRequest{
+        extent, repaired.epoch, map.get_revision(), busy_disk, ErrorCode::timeout, true}));
+    EXPECT_EQ(map.find_entry(extent)->epoch, repaired.epoch);
+    co_return {};
+  });
+}
+
 }  // namespace
 }  // namespace evac::simulation

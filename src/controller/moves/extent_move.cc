@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "controller/moves/reachability_monitor.h"
+#include "map/quorum.h"
 
 namespace evac {
 namespace {
@@ -36,7 +37,7 @@ DiskId select_source(const Fleet& fleet, ExtentId extent, const ExtentEntry& ent
   });
 }
 
-/// True if a repair keeps the present write set of `entry`. A member that has recovered is taken
+/// True if a move keeps the present write set of `entry`. A member that has recovered is taken
 /// back only if it is likely to stay, because each new write set interrupts the copies.
 bool can_keep_targets(const Fleet& fleet, const Placement& placement, const ExtentEntry& entry) {
   const bool is_often_interrupted = std::ranges::any_of(entry.joins, [&](const MemberJoin& join) {
@@ -104,11 +105,18 @@ ReplicaSet ExtentMove::choose_disks(DiskId excluded_disk) const {
       is_leaving_unreachable_rack(controller_, entry)) {
     return *entry.next;
   }
+  // A member that pauses again and again would get a new substitute each time.
+  const bool is_repair =
+      urgency_.kind == MoveKind::repair || urgency_.kind == MoveKind::early_repair;
+  const bool has_second_target =
+      (urgency_.kind == MoveKind::drain || urgency_.kind == MoveKind::completion) &&
+      !entry.retained.empty() && !share_majority(entry.current, entry.get_write_set());
+  if ((is_repair || has_second_target) && excluded_disk == DiskId::none &&
+      can_keep_targets(controller_.fleet, placement, entry)) {
+    return entry.get_write_set();
+  }
   // A slow member that has no replacement must not block the drain of another member.
   const auto repair_or_drain = [&](SpaceClass space_class) {
-    if (excluded_disk == DiskId::none && can_keep_targets(controller_.fleet, placement, entry)) {
-      return entry.get_write_set();
-    }
     const ReplicaSet disks =
         placement.choose_write_set(entry, {*size_bytes_, space_class, excluded_disk});
     return disks != entry.current || controller_.get_map().get_settings().is_evacuation_paused

@@ -43,12 +43,24 @@ bool is_bottleneck(const Fleet& fleet, DiskId disk, const ReplicaSet& write_set,
   return has_faster_peer;
 }
 
+/// True if replacing the busy `disk` can shorten the writes of `entry`. Each replacement starts a
+/// copy, which makes the next disk busy if the extent has lost other members or targets already.
+bool can_replace_busy_disk(const Fleet& fleet, const ExtentEntry& entry, DiskId disk) {
+  const size_t working_count = std::ranges::count_if(entry.current, [&](DiskId id) {
+    const FleetDisk& member = fleet.get_disk(id);
+    return id != disk && fleet.is_writable(member) && !contains_disk(entry.evicted, id);
+  });
+  return working_count >= kMajority && entry.retained.empty();
+}
+
 /// True if the writes that `full_disk` refuses can return to `current`, where an overwrite needs no
 /// space.
 bool can_cancel_transition(const Fleet& fleet, const ExtentEntry& entry, DiskId full_disk) {
   return std::ranges::all_of(entry.current, [&](DiskId disk) {
-    return disk != full_disk && fleet.is_readable(fleet.get_disk(disk)) &&
-           !contains_disk(entry.evicted, disk);
+    // A member that was evicted for being full still stores overwrites. Write errors flag a disk.
+    const FleetDisk& member = fleet.get_disk(disk);
+    return disk != full_disk && fleet.is_readable(member) &&
+           !(contains_disk(entry.evicted, disk) && member.record.is_flagged());
   });
 }
 
@@ -185,7 +197,8 @@ Task<Result<void>> ReplicaReplacer::start_replacement(const ReplaceReplicaReques
     target = is_partition ? choose_reachable_set(entry, placement) : choose_set(entry, placement);
   }
   if (is_writable && is_busy && !request.is_unreachable &&
-      !(target && is_bottleneck(fleet, request.disk, entry.get_write_set(), *target))) {
+      !(target && can_replace_busy_disk(fleet, entry, request.disk) &&
+        is_bottleneck(fleet, request.disk, entry.get_write_set(), *target))) {
     co_return {};
   }
   if (!target && fleet.get_detector().has_unheard_disks())
