@@ -121,7 +121,8 @@ Task<Result<EmptyResponse>> LossService::accept_loss(const AcceptLossRequest& re
         }));
   }
   if (!request.extent_indices.empty()) {
-    EVAC_CO_TRY(co_await confirm_stored_losses(controller_, request.volume));
+    const std::set indices(request.extent_indices.begin(), request.extent_indices.end());
+    EVAC_CO_TRY(co_await confirm_stored_losses(controller_, request.volume, indices));
   }
   co_return EmptyResponse{};
 }

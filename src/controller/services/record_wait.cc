@@ -1,7 +1,5 @@
 #include "controller/services/record_wait.h"
 
-#include <set>
-
 #include "controller/recovery/record_feed.h"
 #include "map/entry_lineage.h"
 #include "protocol/heartbeat_timing.h"
@@ -107,10 +105,12 @@ Task<Result<void>> confirm_stored_disks(const ControllerState& controller,
   return wait_for_holders(controller, std::move(holder_sets));
 }
 
-Task<Result<void>> confirm_stored_losses(const ControllerState& controller, VolumeId volume) {
+Task<Result<void>> confirm_stored_losses(const ControllerState& controller, VolumeId volume,
+                                         const std::set<uint32_t>& extent_indices) {
   const MapState& state = controller.get_map();
   std::set<std::vector<DiskId>> holder_sets;
   for (uint32_t index = 0; const ExtentEntry* entry = state.find_entry({volume, index}); ++index) {
+    if (!extent_indices.empty() && !extent_indices.contains(index)) continue;
     if (!precedes_accepted_loss(*entry, ExtentEntry())) continue;
     std::vector<DiskId> members;
     for (const DiskId id : entry->get_members()) {

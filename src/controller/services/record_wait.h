@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "controller/controller_state.h"
 
 namespace evac {
@@ -14,7 +16,9 @@ Task<Result<void>> confirm_stored_change(const ControllerState& controller,
 Task<Result<void>> confirm_stored_disks(const ControllerState& controller,
                                         const std::vector<DiskId>& disks);
 
-/// Like confirm_stored_change, for each entry of `volume` that records an accepted loss.
-Task<Result<void>> confirm_stored_losses(const ControllerState& controller, VolumeId volume);
+/// Like confirm_stored_change, for each entry of `volume` that records an accepted loss. Unless
+/// `extent_indices` is empty, only those entries count.
+Task<Result<void>> confirm_stored_losses(const ControllerState& controller, VolumeId volume,
+                                         const std::set<uint32_t>& extent_indices = {});
 
 }  // namespace evac
