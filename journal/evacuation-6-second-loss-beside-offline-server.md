@@ -19,6 +19,13 @@ with one failure and one outage exceeded 2 GB. Acknowledged writes are on C and 
 
 `evac disk fail` for A gives that write up, and the repair then starts.
 
+**The read of run 1 cannot be made to wait**, by a model's argument that no tool has checked. Add run 3: v2 reaches all three and is
+acknowledged, and then the machine with C and the writer crashes while etcd has no leader. A and B are in the state of run 1, because a
+write takes one round. Promise 1 requires the read to return v2 from them, without C or the map, so it does in run 1 too. Hence, with
+one-round writes, a repair from C is either wrong in run 1 or does not start in run 2. [journal-16](journal-16-read-value-disappears.md)
+has the same cause, and the same remedy of a second round. A search for the counterexample (`REMOVED_RULE=union_one_missing DISK_COUNT=5
+TARGET_1=ADE FAILURES=1 OUTAGES=1`) was stopped after 400 s on a loaded machine.
+
 **Options that change the premises.**
 
 | Option | Verdict |

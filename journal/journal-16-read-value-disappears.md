@@ -43,6 +43,9 @@ Let v1 be acknowledged, and v2 overwrite it. A replica keeps one version, and a 
 3. After 2, A and B die, and C returns with v1.
 4. v2 is never written. A and B die, and C returns with v1. C and the map are in the state of 3.
 
+The argument assumes only that the acknowledgement of 1 does not wait for a second message to A or B, and that the read of 1 does not
+wait for C or the map. It holds for any rule of reads and synchronizations, and any record that A and B keep, because both die.
+
 So C either serves v1 in 3, or serves nothing after any loss of two disks, which would leave the last copy of every
 acknowledged block unrepaired. The corrupt cases have such a twin too: v2 reached only B and was corrupted there, while A
 died or restarted. Refusing v1 then lets an abandoned write destroy an acknowledged block, which was
@@ -53,5 +56,10 @@ died or restarted. Refusing v1 then lets an abandoned write destroy an acknowled
 | A read waits for the third member unless a writer has said that the version is saved | In 2, the crash of one machine makes an acknowledged block unreadable, against promise 1. So does a write that a full disk refuses. |
 | The read first records the version in the map | The same while etcd elects a leader or is down, and a map change for each block that is read during an outage |
 | Replicas keep v1 and serve it until a second round, before the acknowledgement, marks v2 as saved | Breaks no promise. It replaces the write protocol, the index, the journal and ballots, and was not attempted. |
+| Writers tell the replicas afterwards which versions are saved, and only a read of another one records it in the map | In 1, the message is lost with the writer, so that read still needs etcd. Worse, C must then refuse v1, which is the last acknowledged value in 3. |
+| A first round stores only the intention to write on all three | Needs no second slot, but C must refuse v1 after an abandoned write and two lost disks, although acknowledged writes must survive those |
+
+So no fix exists while a write takes one round. The only one that remains is the third of these, which would double the journal commits of
+every write.
 
 `test_read_stability.py` is expected to fail for the loss of both disks.
