@@ -13,3 +13,7 @@ With that change, the seed passes on release 0.2.
 **Test.** `TargetExclusionTest` fails without the fix. It was not repeated on real processes.
 
 **Cost.** After a source's outage, a target that really cannot reach its sources is excluded about 6 s later; not measured.
+
+**A later lead**, a drain that stays blocked after a partial partition and a restart, was searched for in 900 scripted simulations of 4 or 5
+servers. Of those in which the racks permit the drain, all but one ended within 15 s of the last fault. In that one, the only target had
+really been cut off from its sources, and its seventh failure came as the faults ended. The drain resumed after the documented minute.
