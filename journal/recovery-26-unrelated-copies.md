@@ -34,4 +34,4 @@ zeros. That extent is now unconfirmed too, and the loss has to be accepted again
 If the map was rebuilt from the outdated servers alone, the returning disks freed the true history, because their epoch did not
 exceed the origin's. Their entry now counts as another history if it lacks a disk that the map records as a member at that epoch.
 `HistoryThatARebuildHasMissedIsNotFreed` shows it. That evidence ends once those members have left the extent; a complete fix needs a
-timeline in each entry.
+timeline in each entry, which a [later fix](recovery-28-missed-history-after-second-move.md) added.

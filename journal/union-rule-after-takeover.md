@@ -22,7 +22,7 @@ Rejected on paper:
 **Tests.** `discarded_write_test.cc` and `BlockedMoveTest.ServesNoZerosAfterSourcesFailAndTargetsAreRolledBack`. The rules
 are not in the Spin model.
 
-**Left.** A join from before `evac upgrade finish` has no revision.
+**Left.** A join from before `evac upgrade finish` has no revision. That was [fixed later](history-11-rejoin-before-upgrade.md).
 
 **Cost.** After a power loss in the first case, and in the last case, the extent waits for a failed disk or for
 `evac disk accept-salvage`. In the third, every block of a former owner in the extent is rewritten once; not measured. Two tagged

@@ -1,5 +1,7 @@
 #include "map/entry_lineage.h"
 
+#include "base/checksum.h"
+
 namespace evac {
 namespace {
 
@@ -9,6 +11,7 @@ constexpr Epoch kLastOriginalEpoch{UINT32_MAX};
 constexpr uint64_t kHistoryDistance = uint64_t{1} << 20U;
 /// Among the holders of an origin, it stands for the zeros that replaced the lost copies.
 constexpr DiskId kAcceptedLossHolder = DiskId::none;
+constexpr size_t kMaximumMemberChanges = 8;
 
 /// Only the epochs of one history are comparable.
 bool is_same_history(Epoch first, Epoch second) {
@@ -28,15 +31,52 @@ Lineage compare_holders(const EntryOrigin& origin, const ExtentEntry& stored) {
   return holder_count > 0 ? Lineage::unknown : Lineage::missed;
 }
 
-/// True if a disk of `entry` was a member at the epoch of `stored`, which lacks it. A rolled-back
-/// map has then issued that epoch again.
+/// In an entry without member changes, a hash of the members takes the place of the timeline.
+MemberChange get_last_change(const ExtentEntry& entry) {
+  if (!entry.member_changes.empty()) return entry.member_changes.back();
+  std::string members = encode_value(entry.current) + encode_value(entry.get_write_set());
+  for (const DiskId disk : entry.get_members()) members += encode_value(entry.get_join_epoch(disk));
+  return {compute_crc32c(to_bytes(members)), entry.epoch};
+}
+
+void add_member_change(ExtentEntry& entry, MemberChange change) {
+  std::vector<MemberChange>& changes = entry.member_changes;
+  const auto known = std::ranges::find(changes, change.timeline_hash, &MemberChange::timeline_hash);
+  if (known != changes.end()) {
+    change.epoch = std::max(change.epoch, known->epoch);
+    changes.erase(known);
+  }
+  changes.insert(std::ranges::upper_bound(changes, change.epoch, {}, &MemberChange::epoch), change);
+  if (changes.size() > kMaximumMemberChanges) changes.erase(changes.begin());
+}
+
+bool includes_change(const ExtentEntry& entry, const MemberChange& change) {
+  return std::ranges::any_of(entry.member_changes, [&](const MemberChange& known) {
+    return known.timeline_hash == change.timeline_hash && known.epoch >= change.epoch;
+  });
+}
+
+/// True if a disk of `entry` was a member at the epoch of `stored`, which lacks it. Unless `stored`
+/// includes that join, a rolled-back map has then issued its epoch again.
 bool has_conflicting_join(const ExtentEntry& entry, const ExtentEntry& stored) {
   // Some callers know only the epoch of `stored`.
-  return stored.current[0] != DiskId::none &&
-         std::ranges::any_of(entry.joins, [&](const MemberJoin& join) {
-           return is_same_history(join.epoch, stored.epoch) && join.epoch <= stored.epoch &&
-                  !stored.has_member(join.disk);
-         });
+  if (stored.current[0] == DiskId::none) return false;
+  return std::ranges::any_of(entry.joins, [&](const MemberJoin& join) {
+    const auto includes_join = [&](const MemberChange& change) {
+      return is_same_history(change.epoch, join.epoch) && change.epoch >= join.epoch &&
+             includes_change(stored, change);
+    };
+    return is_same_history(join.epoch, stored.epoch) && join.epoch <= stored.epoch &&
+           !stored.has_member(join.disk) &&
+           std::ranges::none_of(entry.member_changes, includes_join);
+  });
+}
+
+/// True if `stored` can be of another history of a rolled-back map, although `entry` has an origin
+/// with its epoch or a higher one.
+bool may_be_other_history(const ExtentEntry& entry, const ExtentEntry& stored) {
+  return stored.member_changes.empty() ? has_conflicting_join(entry, stored)
+                                       : !descends_from(entry, stored);
 }
 
 }  // namespace
@@ -50,6 +90,20 @@ ExtentEntry make_first_entry(const ClusterRecord& cluster, VolumeId volume, Repl
           .origins = {EntryOrigin()}};
 }
 
+void record_member_change(ExtentEntry& entry, const ExtentEntry& previous, Uuid timeline) {
+  if (entry.get_copy_sets() == previous.get_copy_sets()) return;
+  add_member_change(entry, get_last_change(previous));
+  add_member_change(entry, {static_cast<uint32_t>(timeline.low), entry.epoch});
+}
+
+void merge_member_changes(ExtentEntry& entry, const ExtentEntry& stored) {
+  for (const MemberChange& change : stored.member_changes) add_member_change(entry, change);
+}
+
+bool descends_from(const ExtentEntry& entry, const ExtentEntry& stored) {
+  return includes_change(entry, get_last_change(stored));
+}
+
 Lineage compare_lineage(const ExtentEntry& entry, const ExtentEntry& stored) {
   if (stored.epoch > entry.epoch) return Lineage::missed;
   if (is_same_history(stored.epoch, entry.epoch) || precedes_accepted_loss(entry, stored)) {
@@ -57,7 +111,7 @@ Lineage compare_lineage(const ExtentEntry& entry, const ExtentEntry& stored) {
   }
   for (const EntryOrigin& origin : entry.origins) {
     if (!is_same_history(stored.epoch, origin.epoch)) continue;
-    return stored.epoch <= origin.epoch && !has_conflicting_join(entry, stored)
+    return stored.epoch <= origin.epoch && !may_be_other_history(entry, stored)
                ? Lineage::included
                : compare_holders(origin, stored);
   }
@@ -103,8 +157,13 @@ bool has_diverged(const ExtentEntry& entry, const ExtentEntry& stored, bool may_
     return origin.epoch != Epoch::none &&
            compare_lineage(stored, {origin.epoch}) != Lineage::included;
   };
+  // The changes since the rebuild of `entry` are repairs, unless a client has written.
+  const auto is_other_change = [&](const MemberChange& change) {
+    return !is_same_history(change.epoch, entry.epoch) && !includes_change(stored, change);
+  };
   return may_be_written || entry.fence.version > stored.fence.version ||
          has_conflicting_join(entry, stored) ||
+         std::ranges::any_of(entry.member_changes, is_other_change) ||
          std::ranges::any_of(entry.origins, is_other_history);
 }
 

@@ -20,6 +20,16 @@ enum class Lineage : uint8_t {
 /// Returns the entry of a new extent of `volume`.
 ExtentEntry make_first_entry(const ClusterRecord& cluster, VolumeId volume, ReplicaSet disks);
 
+/// Records in `entry`, the successor of `previous`, that `timeline` commits it. Does nothing if
+/// both have the same copy sets.
+void record_member_change(ExtentEntry& entry, const ExtentEntry& previous, Uuid timeline);
+
+/// Records that a rebuild has merged the copy that a disk holds under `stored` into `entry`.
+void merge_member_changes(ExtentEntry& entry, const ExtentEntry& stored);
+
+/// True if the member changes of `entry` prove that its history includes the copy sets of `stored`.
+bool descends_from(const ExtentEntry& entry, const ExtentEntry& stored);
+
 Lineage compare_lineage(const ExtentEntry& entry, const ExtentEntry& stored);
 
 /// Records that a rebuild has derived `entry` from `origin`. The origins stay sorted by epoch, with

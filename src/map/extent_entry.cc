@@ -55,6 +55,8 @@ ExtentEntry ExtentEntry::start_transition(ReplicaSet target, DiskId evicted_disk
   entry.joins = joins;
   entry.origins = origins;
   entry.former_holders = former_holders;
+  entry.member_changes = member_changes;
+  entry.unknown_fields = unknown_fields;
   if (target != current) entry.synchronized_members = synchronized_members;
   const DiskList members = get_members();
   erase_former_joins(entry, members);
@@ -75,7 +77,9 @@ ExtentEntry ExtentEntry::cut_over() const {
                     .fence = fence,
                     .joins = joins,
                     .origins = origins,
-                    .former_holders = former_holders};
+                    .former_holders = former_holders,
+                    .member_changes = member_changes,
+                    .unknown_fields = unknown_fields};
   erase_former_joins(entry, entry.get_members());
   std::erase_if(entry.former_holders, [&](DiskId disk) { return entry.has_member(disk); });
   return entry;

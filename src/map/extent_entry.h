@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/codec.h"
 #include "base/ids.h"
 
 namespace evac {
@@ -40,6 +41,16 @@ struct MemberJoin {
   Epoch epoch = Epoch::none;
   /// A map revision shortly before the transition, if known.
   Revision revision = Revision::none;
+  UnknownFields unknown_fields;
+};
+
+/// The last change of an extent's copy sets that one timeline has committed. Unlike an epoch, it
+/// does not recur after a rollback of the map.
+struct MemberChange {
+  bool operator==(const MemberChange&) const = default;
+
+  uint32_t timeline_hash = 0;
+  Epoch epoch = Epoch::none;
 };
 
 /// What one reconciliation of the map derived an entry from.
@@ -103,6 +114,9 @@ struct ExtentEntry {
   /// Disks that were absent when a cutover with lost blocks removed them. Each keeps its copy until
   /// the members have no lost block that it stores.
   std::vector<DiskId> former_holders;
+  /// Those of the latest timelines, in the order of their epochs. Empty before format 3.
+  std::vector<MemberChange> member_changes;
+  UnknownFields unknown_fields;
 };
 
 /// An entry and a map revision at which it was the latest one.

@@ -30,13 +30,14 @@ std::vector<BlockInfo> TableSet::erase_disproved_blocks(const ExtentEntry& entry
   std::vector<BlockInfo> erased_blocks;
   for (auto& [member, table] : tables_) {
     if (!table.response.is_salvaged) continue;
-    for (const BlockInfo& block : table.response.blocks) {
+    for (BlockInfo& block : table.response.blocks) {
       if (!is_fenced_version(block.version, generation) ||
           !get_quorum(entry, block.index).is_disproved(member)) {
         continue;
       }
-      table.positions.erase(block.index);
       if (member == disk) erased_blocks.push_back(block);
+      // A missing block would have the table's floor, which can exceed the other members' versions.
+      block = {block.index};
     }
   }
   return erased_blocks;

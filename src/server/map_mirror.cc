@@ -216,6 +216,12 @@ void MapMirror::apply_records(const RecordUpdate& update) {
   for (const std::string& key : unneeded_keys) store_.get_records().erase_record(key);
 }
 
+bool MapMirror::has_seen_format_3() const {
+  const auto copy = find_record<StoredCopy>(store_, make_copy_key(kClusterKey));
+  return copy &&
+         decode_record<ClusterRecord>(copy->value).value_or(ClusterRecord()).uses_format_3();
+}
+
 Revision MapMirror::get_offer_revision() const {
   return find_record<Revision>(store_, kOfferKey).value_or(Revision::none);
 }

@@ -40,6 +40,8 @@ class MapMirror {
   /// Returns DiskReport::uncommitted_revision.
   Revision get_uncommitted_revision() const;
   bool was_salvaged() const { return was_salvaged_; }
+  /// True if the disk's copy of the cluster record has format 3.
+  bool has_seen_format_3() const;
 
   /// The highest revision of an offer that has created a replica on the disk.
   Revision get_offer_revision() const;

@@ -30,6 +30,14 @@ bool predates_join(const HostedDisk& disk, const ExtentEntry& entry) {
          std::max(revision, disk.mirror.get_offer_revision()) <= join->revision;
 }
 
+/// True if the transition that added the disk to `entry` has no revision, and the disk's contents
+/// are from before format 3 too, so that nothing orders the two.
+bool may_predate_join(const HostedDisk& disk, const ExtentEntry& entry) {
+  const auto join = std::ranges::find(entry.joins, disk.id, &MemberJoin::disk);
+  return join != entry.joins.end() && join->revision == Revision::none &&
+         !disk.mirror.has_seen_format_3();
+}
+
 /// Compares an entry of the disk's first snapshot with what earlier processes have stored.
 void compare_stored_entry(HostedDisk& disk, const ClusterRecord& cluster, ExtentId extent,
                           const ExtentEntry& entry, Revision revision) {
@@ -41,8 +49,13 @@ void compare_stored_entry(HostedDisk& disk, const ClusterRecord& cluster, Extent
   // A rebuilt map can merge several histories.
   if (disk.store->get_map_revision() < cluster.revision_base) return;
   if (!stored) {
-    if (predates_join(disk, entry) && disk.store->get_summary(extent).digest != 0)
+    if (disk.store->get_summary(extent).digest == 0) return;
+    if (predates_join(disk, entry)) {
       drop_former_membership(disk, extent, entry, revision);
+    } else if (may_predate_join(disk, entry)) {
+      // The disk keeps its blocks, and the other members decide on those of fenced writers.
+      record_rollback(disk, extent, kSalvagedKey);
+    }
   } else if (disk.continuity.is_complete() && contains_disk(stored->current, disk.id) &&
              !stored->is_unconfirmed && stored->origins == entry.origins) {
     disk.continuous_extents.insert(extent);

@@ -72,9 +72,12 @@ class MapRecoveryTest : public RecoveryFixture {
     return servers;
   }
 
+  void use_format_1() { use_format(kFirstMapFormatVersion); }
+
   /// Precondition: no controller has run yet.
-  void use_format_1() {
-    const ClusterRecord record{.id = {1, 1}, .extent_blocks = kExtentBlocks};
+  void use_format(uint8_t version) {
+    ClusterRecord record{.id = {1, 1}, .extent_blocks = kExtentBlocks};
+    record.set_format_version(version);
     database.restore_image(
         {Revision{2},
          {{std::string(kClusterKey), {*encode_record("", record).value, Revision{2}}}}});

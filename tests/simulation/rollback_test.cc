@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "simulation/map_recovery_fixture.h"
+#include "support/expected_failure.h"
 
 namespace evac::simulation {
 namespace {
@@ -76,6 +77,8 @@ TEST_F(RollbackTest, RecordOfTheRolledBackMapLosesDespiteItsHigherRevision) {
 /// "scans" holds 2 in the true history, and 3 in that of a rolled-back map.
 class DivergedRollbackTest : public MapRecoveryTest {
  protected:
+  using MapRecoveryTest::MapRecoveryTest;
+
   Task<Result<void>> fail_servers(std::vector<Machine*> servers) {
     for (Machine* server : servers) {
       if (server->is_running()) server->stop_process(StopKind::kill);
@@ -84,12 +87,15 @@ class DivergedRollbackTest : public MapRecoveryTest {
     co_return co_await change_disks(DiskAction::mark_failed, servers);
   }
 
-  /// Leaves only `outdated_servers_` running.
+  /// Leaves only `outdated_servers_` running, which are all but three.
   Task<Result<void>> write_both_histories() {
     volume_id_ = EVAC_CO_TRY(co_await create_filled_volume("scans", 1, 1)).id;
     co_await sleep_for(2s);
     outdated_servers_ = list_members({volume_id_, 0});
-    outdated_servers_.back() = list_other_servers(outdated_servers_)[0];
+    const std::vector<Machine*> other_servers = list_other_servers(outdated_servers_);
+    outdated_servers_.pop_back();
+    outdated_servers_.insert(outdated_servers_.end(), other_servers.begin(),
+                             other_servers.end() - 2);
     MapDatabase::Image image = database.save_image();
     EVAC_CO_TRY(co_await fail_servers(outdated_servers_));
     EVAC_CO_TRY(co_await fill_volume("scans", 2, 1));
@@ -130,6 +136,57 @@ TEST_F(DivergedRollbackTest, HistoryThatARebuildHasMissedIsNotFreed) {
     EVAC_CO_TRY(co_await write_both_histories());
     EVAC_CO_TRY(co_await rebuild_from(outdated_servers_));
     co_return co_await select_true_history();
+  });
+}
+
+/// The rolled-back map has a fourth server, to which the extent can move.
+class MovedAfterRollbackTest : public DivergedRollbackTest {
+ protected:
+  MovedAfterRollbackTest()
+      : DivergedRollbackTest({.server_count = 7,
+                              .rack_count = 7,
+                              .maximum_disk_latency = 5ms,
+                              .extent_blocks = kExtentBlocks}) {}
+
+  /// Replaces the member that the rolled-back map has added.
+  Task<Result<void>> move_extent_again() {
+    const MapState state = load_map();
+    const DiskId disk = state.find_entry({volume_id_, 0})->joins.at(0).disk;
+    EVAC_CO_TRY(co_await change_disks(DiskAction::drain, {&find_server(*state.find_disk(disk))}));
+    EXPECT_FALSE(load_map().find_entry({volume_id_, 0})->has_member(disk));
+    co_return {};
+  }
+};
+
+TEST_F(MovedAfterRollbackTest, MissedHistoryIsNotFreedAfterAMoveBeforeTheRebuild) {
+  run_operator([&]() -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await write_both_histories());
+    EVAC_CO_TRY(co_await move_extent_again());
+    EVAC_CO_TRY(co_await rebuild_from(outdated_servers_));
+    co_return co_await select_true_history();
+  });
+}
+
+TEST_F(MovedAfterRollbackTest, MissedHistoryIsNotFreedAfterAMoveSinceTheRebuild) {
+  run_operator([&]() -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await write_both_histories());
+    EVAC_CO_TRY(co_await rebuild_from(outdated_servers_));
+    EVAC_CO_TRY(co_await move_extent_again());
+    co_return co_await select_true_history();
+  });
+}
+
+TEST_F(MovedAfterRollbackTest, MissedHistoryOfFormat2IsNotFreed) {
+  use_format(kTaggedMapFormatVersion);
+  run_operator([&]() -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await write_both_histories());
+    EVAC_CO_TRY(co_await move_extent_again());
+    EVAC_CO_TRY(co_await rebuild_from(outdated_servers_));
+    co_await start_servers(list_other_servers(outdated_servers_));
+    const auto report = EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{}));
+    EXPECT_KNOWN_FAILURE(
+        EXPECT_THAT(report.notes, testing::Contains(testing::HasSubstr("two histories"))));
+    co_return {};
   });
 }
 

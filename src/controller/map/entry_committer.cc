@@ -1,6 +1,7 @@
 #include "controller/map/entry_committer.h"
 
 #include "controller/map/removal_guard.h"
+#include "map/entry_lineage.h"
 
 namespace evac {
 namespace {
@@ -24,6 +25,10 @@ Task<Result<void>> EntryCommitter::commit(Change change, bool is_urgent) {
   for (MemberJoin& join : change.entry.joins) {
     if (join.epoch == change.entry.epoch && cache_.get_state().uses_format_3())
       join.revision = cache_.get_state().get_revision();
+  }
+  if (const ExtentEntry* previous = cache_.get_state().find_entry(change.extent);
+      previous != nullptr && cache_.get_state().uses_format_3()) {
+    record_member_change(change.entry, *previous, cache_.get_timeline());
   }
   const auto request = std::make_shared<Request>(std::move(change));
   RequestQueue& queue = is_urgent ? urgent_queue_ : queue_;

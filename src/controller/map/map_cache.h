@@ -60,6 +60,8 @@ class MapCache {
   Result<void> check_confirmed() const;
   /// Makes a new timeline precede the next commit, as one does after every load.
   void start_timeline() { timeline_ = get_random().draw_uuid(); }
+  /// The timeline that the next commit starts, unless an earlier commit of this cache has.
+  Uuid get_timeline() const { return timeline_; }
 
   /// Commits, and waits until the state shows the result, whether a success or a conflict.
   /// While the map is recovering, only the leader record can change.

@@ -93,7 +93,8 @@ bool ExtentEvidence::has_excluded_write_set(const Context& context, const Extent
 
 /// A higher epoch alone proves nothing, because a rolled-back map can have issued it. A disk that
 /// took part in the claim's entry has to store it or to have taken part in its cutover, or it has
-/// to follow an accepted loss, unless the claim's entry has been replaced in its own history.
+/// to descend from that entry or follow an accepted loss, unless the claim's entry has been
+/// replaced in its own history.
 bool ExtentEvidence::is_superseded(const Context& context, const Claim& claim) const {
   const ExtentEntry* entry = find_entry(claim);
   if (entry == nullptr) return false;
@@ -107,7 +108,8 @@ bool ExtentEvidence::is_superseded(const Context& context, const Claim& claim) c
     if (precedes_accepted_loss(*later, *entry)) return true;
     return !has_excluded_write_set(context, *entry, *later) &&
            (contains_disk(entry->current, context.source_ids[other.source_index]) ||
-            has_common_cutover(*entry, *later) || has_former_member(context, *entry));
+            descends_from(*later, *entry) || has_common_cutover(*entry, *later) ||
+            has_former_member(context, *entry));
   });
 }
 
@@ -221,6 +223,7 @@ ExtentEntry ExtentEvidence::resolve_entry(const Context& context,
         compare_lineage(*latest, *stored) == Lineage::included) {
       continue;
     }
+    if (is_holder(context, claim)) merge_member_changes(entry, *stored);
     std::erase_if(entry.joins, [&](const MemberJoin& join) {
       return join.disk == context.source_ids[claim.source_index];
     });

@@ -108,6 +108,10 @@ Task<Result<EmptyResponse>> LossService::accept_loss(const AcceptLossRequest& re
           page[index % kEntriesPerPage] =
               EVAC_TRY(replace_lost_members(controller_.fleet, state, *entry));
           if (state.is_upgraded()) record_accepted_loss(page[index % kEntriesPerPage]);
+          if (state.uses_format_3()) {
+            record_member_change(page[index % kEntriesPerPage], *entry,
+                                 controller_.cache.get_timeline());
+          }
           add_guarded_change(transaction, state, encode_record(make_page_key(extent), page));
           // A member that returns meanwhile cancels the loss, and a target must not be removed.
           for (const ExtentEntry& value : {*entry, page[index % kEntriesPerPage]}) {

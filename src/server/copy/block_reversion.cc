@@ -99,18 +99,29 @@ Task<Result<void>> revert_disproved_blocks(ShardState& shard, HostedDisk& disk, 
   }
   const std::vector<BlockInfo> blocks =
       tables.erase_disproved_blocks(observed.entry, generation, disk.id);
-  // A salvage finds no floor, so a replica that has one has been compared since.
-  if (blocks.empty() || disk.store->get_summary(extent).version_floor != Version{}) co_return {};
+  if (blocks.empty()) co_return {};
   log_message(
       LogLevel::warning,
       "erasing salvaged writes that were never acknowledged: disk={} extent={} block_count={}",
       disk.id, extent, blocks.size());
-  EVAC_CO_TRY(co_await run_concurrently(blocks.size(), kReversionsInParallel, [&](size_t position) {
-    const Version version = blocks[position].version;
-    start_reversion(disk, replica, version);
-    return disk.store->revert_block(extent, Block{blocks[position].index},
-                                    get_next_version(version));
-  }));
+  const ReplicaHeader header{DiskId::none, extent, observed.entry.epoch, observed.revision};
+  const auto revert_block = [&](size_t position) -> Task<Result<void>> {
+    const BlockInfo& disproved = blocks[position];
+    std::optional<Block> block = Block{disproved.index};
+    // A hole would have the version of the floor, and so replace an older block of the others.
+    if (disk.store->get_summary(extent).version_floor != Version{}) {
+      const Version version = tables.get_quorum(observed.entry, block->index).get_highest_version();
+      block = co_await fetch_version(shard.directory, header, tables, block->index, version);
+    }
+    if (!block) {
+      co_return make_error(ErrorCode::unavailable, "no member supplies block_index={} of extent={}",
+                           disproved.index, extent);
+    }
+    start_reversion(disk, replica, disproved.version);
+    co_return co_await disk.store->revert_block(extent, *std::move(block),
+                                                get_next_version(disproved.version));
+  };
+  EVAC_CO_TRY(co_await run_concurrently(blocks.size(), kReversionsInParallel, revert_block));
   co_return make_error(ErrorCode::retry, "{} has erased salvaged blocks of extent={}", disk.id,
                        extent);
 }

@@ -3,7 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "base/random.h"
-#include "support/expected_failure.h"
+#include "map/entry_lineage.h"
 
 namespace evac {
 namespace {
@@ -13,9 +13,14 @@ constexpr uint32_t kDiskCount = 7;
 /// A random history of one extent, on disks in distinct servers that go offline, fail and return.
 class ExtentHistory {
  public:
-  explicit ExtentHistory(uint64_t seed) : random_(seed) { publish_entry(); }
+  /// Without `timeline_length`, the entries have no member changes, as before format 3.
+  ExtentHistory(uint64_t seed, std::optional<size_t> timeline_length)
+      : random_(seed), timeline_length_(timeline_length) {
+    publish_entry();
+  }
 
-  void run_step() {
+  void run_step(size_t step) {
+    const ExtentEntry previous = entry_;
     Disk& disk = disks_[random_.draw_below(kDiskCount)];
     const uint64_t kind = random_.draw_below(10);
     if (kind < 2) {
@@ -32,6 +37,7 @@ class ExtentHistory {
       for (const DiskId id : *entry_.next) get_disk(id).version = saved_version_;
       entry_ = entry_.cut_over();
     }
+    if (timeline_length_) record_member_change(entry_, previous, {0, step / *timeline_length_});
     publish_entry();
     if (count_disks(entry_.get_write_set()) < kReplicaCount ||
         count_disks(entry_.current) < kMajority) {
@@ -109,31 +115,35 @@ class ExtentHistory {
   }
 
   Random random_;
+  std::optional<size_t> timeline_length_;
   std::vector<Disk> disks_ = std::vector<Disk>(kDiskCount);
   ExtentEntry entry_{Epoch::first, {DiskId{1}, DiskId{2}, DiskId{3}}};
   uint64_t saved_version_ = 0;
 };
 
-TEST(ExtentEvidenceTest, ConfirmsOnlyWithTheLatestSavedWriteAndAlwaysWithUpToTwoMissingDisks) {
-  size_t refusal_count = 0;
+void check_histories(std::optional<size_t> timeline_length) {
   for (uint64_t seed = 0; seed < 100; ++seed) {
-    ExtentHistory history(seed);
+    ExtentHistory history(seed, timeline_length);
     for (size_t step = 0; step < 60; ++step) {
-      history.run_step();
+      history.run_step(step);
       for (uint32_t missing_mask = 0; missing_mask < 1U << kDiskCount; ++missing_mask) {
         const auto [is_confirmed, has_saved_version] = history.reconcile_extent(missing_mask);
-        if (!is_confirmed && std::popcount(missing_mask) < 3 &&
-            history.has_outdated_copy(missing_mask)) {
-          ++refusal_count;
-          continue;
-        }
+        // Without member changes, an outdated copy can equal one of a rolled-back map.
+        if (!timeline_length && !is_confirmed && history.has_outdated_copy(missing_mask)) continue;
         ASSERT_TRUE(is_confirmed ? has_saved_version : std::popcount(missing_mask) >= 3)
             << fmt::format("seed={} step={} missing_mask={:07b} is_confirmed={}", seed, step,
                            missing_mask, is_confirmed);
       }
     }
   }
-  EXPECT_KNOWN_FAILURE(EXPECT_EQ(refusal_count, 0));
+}
+
+TEST(ExtentEvidenceTest, ConfirmsOnlyWithTheLatestSavedWriteAndAlwaysWithUpToTwoMissingDisks) {
+  check_histories(10);
+}
+
+TEST(ExtentEvidenceTest, ConfirmsEntriesOfFormat2OnlyWithTheLatestSavedWrite) {
+  check_histories(std::nullopt);
 }
 
 }  // namespace
