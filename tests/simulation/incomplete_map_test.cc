@@ -400,6 +400,27 @@ TEST_F(IncompleteMapTest, FormerMemberIsNotMergedAfterMissingTwoRebuilds) {
   });
 }
 
+TEST_F(IncompleteMapTest, DiskThatIsRolledBackAcrossTwoRebuildsFreesItsFormerExtent) {
+  run_operator([&]() -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await create_volume(1));
+    DiskSlot& slot = *std::ranges::find_if(cluster.get_slots(), [&](const DiskSlot& other) {
+      return &cluster.get_servers()[other.server_index] == members_[0];
+    });
+    const MemoryDisk image = *slot.image;
+    EVAC_CO_TRY(co_await change_disks(DiskAction::drain, {members_[0]}));
+    for (int count = 0; count < 2; ++count) {
+      EVAC_CO_TRY(co_await rebuild_from(list_other_servers({})));
+      EVAC_CO_TRY(co_await fill_volume("scans", 2, 1));
+    }
+    members_[0]->stop_process(StopKind::kill);
+    *slot.image = image;
+    co_await start_servers({members_[0]});
+    EXPECT_FALSE(EVAC_CO_TRY(co_await has_check("map_unknown_extents")));
+    EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{}));
+    co_return co_await expect_value("scans", 2, 1);
+  });
+}
+
 TEST_F(IncompleteMapTest, FenceThatOnlyAbsentDisksRecordIsTakenInAfterARollback) {
   run_operator([&]() -> Task<Result<void>> {
     EVAC_CO_TRY(co_await create_volume(1));

@@ -148,20 +148,16 @@ bool ExtentEvidence::has_unrelated_copy(const Context& context) const {
   });
 }
 
-void ExtentEvidence::set_origins(const Context& context, const DiskList& holders,
-                                 ExtentEntry& entry) const {
+void ExtentEvidence::set_origins(const DiskList& holders, ExtentEntry& entry) const {
   entry.origins.clear();
   if (holders.empty()) return;
   EntryOrigin origin{Epoch::none, {holders.begin(), holders.end()}};
   if (entries_.empty()) return add_origin(entry, origin);
-  const Epoch first_epoch = std::ranges::min(entries_, {}, &ExtentEntry::epoch).epoch;
   for (const ExtentEntry& stored : entries_) {
     origin.epoch = stored.epoch;
     add_origin(entry, origin);
-    // Only a missing disk can need an origin that precedes the entries of all present disks.
-    for (const EntryOrigin& earlier : stored.origins) {
-      if (context.has_missing_disk || earlier.epoch >= first_epoch) add_origin(entry, earlier);
-    }
+    // A disk that is missing, or is rolled back later, can have an entry of any earlier history.
+    for (const EntryOrigin& earlier : stored.origins) add_origin(entry, earlier);
   }
 }
 
@@ -215,7 +211,7 @@ ExtentEntry ExtentEvidence::resolve_entry(const Context& context,
                                std::ranges::all_of(latest->get_copy_sets(), has_present_member));
 
   ExtentEntry entry = latest != nullptr ? *latest : ExtentEntry();
-  set_origins(context, holders, entry);
+  set_origins(holders, entry);
   // A disk drops the copy that precedes its join, and `latest` may lack the writes of that copy.
   for (const Claim& claim : claims_) {
     const ExtentEntry* stored = find_entry(claim);

@@ -65,7 +65,7 @@ class ExtentEvidence {
                               const ExtentEntry& later) const;
   bool is_superseded(const Context& context, const Claim& claim) const;
   bool is_holder(const Context& context, const Claim& claim) const;
-  void set_origins(const Context& context, const DiskList& holders, ExtentEntry& entry) const;
+  void set_origins(const DiskList& holders, ExtentEntry& entry) const;
 
   /// The distinct entries of the claims. Usually all disks have the same.
   boost::container::small_vector<ExtentEntry, 1> entries_;
