@@ -43,5 +43,5 @@ periods of 1.5 s with a timeout. The last three rows had other histories, with 4
 ## What remains
 
 The failure is rarer, not gone. A burst can ask a disk for more than 0.3 s of work. Writes could be served sooner
-only at the expense of quiet volumes, or by starving reads. The simulation's check is unchanged.
-A seed of CI that shows the timeout is marked as an expected failure with `--expect-timeout`.
+only at the expense of quiet volumes, or by starving reads.
+With long requests the timeout is an expected failure. `--expect-timeout` marks a seed that shows it without them.

@@ -61,8 +61,8 @@ class Volume {
   EVAC_API bool is_shared() const;
 
   EVAC_API Result<void> read(uint64_t offset, std::span<std::byte> destination) const;
-  /// The first write to an ordinary volume takes its ownership, which ends when the last handle
-  /// to the volume is destroyed.
+  /// The first write to an ordinary volume takes its ownership, which ends once the owner has
+  /// closed all its writable handles and connections to the volume; see docs/ownership.md.
   EVAC_API Result<void> write(uint64_t offset, std::span<const std::byte> source) const;
   /// Whole blocks release their space.
   EVAC_API Result<void> write_zeroes(uint64_t offset, uint64_t length) const;

@@ -1,11 +1,15 @@
 """Two groups of three servers store different histories of the map, which a rebuild then joins."""
 
+import contextlib
+
+import nbd
 import pytest
 
-from harness.cluster import MIB
+from harness.cluster import BLOCK_SIZE, MIB
 from harness.polling import wait_until
 from data_directories import restore_snapshot, save_snapshot
 from test_map_recovery import replace_map, start_processes, wait_for_check, write_random_data
+from test_restart_beside_outage import ReadTimeout, read_block
 from volume_data import assert_contents, create_filled_volume
 
 EXTENT_SIZE = MIB
@@ -59,8 +63,8 @@ def fail_servers(cluster, servers, remaining_servers):
     cluster.run("disk", "fail", *(cluster.list_disk_ids(server)[0] for server in servers))
 
 
-def test_rebuild_keeps_writes_of_both_histories_of_a_rolled_back_map(cluster):
-    create_filled_volume(cluster, "scans", EXTENT_SIZE)
+def roll_back_to_outdated_servers(cluster):
+    """Overwrites "scans" without three servers, and then runs only those, on an older map."""
     holders, others = split_servers(cluster, "scans")
     outdated_servers, current_servers = holders[:2] + others[:1], holders[2:] + others[1:]
     cluster.kill_processes(*outdated_servers)
@@ -74,6 +78,24 @@ def test_rebuild_keeps_writes_of_both_histories_of_a_rolled_back_map(cluster):
     cluster.kill_processes(*current_servers, "gateway-0")
     replace_map(cluster, restore_snapshot)
     start_processes(cluster, [*outdated_servers, "gateway-0"])
+    return outdated_servers, current_servers, expected
+
+
+def test_outdated_servers_on_a_rolled_back_map_serve_no_overwritten_data(cluster):
+    overwritten = create_filled_volume(cluster, "scans", EXTENT_SIZE)
+    outdated_servers, _, expected = roll_back_to_outdated_servers(cluster)
+    wait_for_online_servers(cluster, outdated_servers)
+    # A refusal or a wait is correct too.
+    with contextlib.suppress(nbd.Error, ReadTimeout):
+        block = read_block(cluster.connect("scans"))
+        if block == overwritten[:BLOCK_SIZE]:
+            pytest.xfail("No running process has seen a change that the map lacks.")
+        assert block == expected[:BLOCK_SIZE]
+
+
+def test_rebuild_keeps_writes_of_both_histories_of_a_rolled_back_map(cluster):
+    create_filled_volume(cluster, "scans", EXTENT_SIZE)
+    outdated_servers, current_servers, expected = roll_back_to_outdated_servers(cluster)
     fail_servers(cluster, current_servers, outdated_servers)
     write_random_data(cluster, "scans", EXTENT_SIZE)[0].shutdown()
     start_processes(cluster, current_servers)

@@ -83,3 +83,11 @@ def test_systemd_accepts_the_units(package_root, tmp_path):
     unit_path = tmp_path / "evacstore@storage.service"
     unit_path.write_text(unit.replace("/usr/bin/evac", str(package_root / "usr/bin/evac")))
     assert run_program("systemd-analyze", "verify", "--man=no", unit_path).stderr == ""
+
+
+def test_removal_stops_attachments_and_then_the_other_units(tmp_path):
+    script = (REPOSITORY_ROOT / "packaging/debian/prerm").read_text()
+    script = 'systemctl() { echo "$@"; }\n' + script.replace("/run/systemd/system", str(tmp_path))
+    assert run_program("sh", "-c", script, "prerm", "upgrade").stdout == ""
+    assert run_program("sh", "-c", script, "prerm", "remove").stdout.splitlines() == [
+        "stop evacstore-attach@*.service", "stop evacstore@*.service"]

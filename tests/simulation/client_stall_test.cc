@@ -4,6 +4,7 @@
 
 #include "protocol/client_messages.h"
 #include "simulation/client_stall_fixture.h"
+#include "support/expected_failure.h"
 
 namespace evac::simulation {
 namespace {
@@ -143,6 +144,19 @@ TEST_P(ClientPartitionTest, ReplacesNoReplicaWhenAllServersAreUnreachable) {
 INSTANTIATE_TEST_SUITE_P(Directions, ClientPartitionTest,
                          testing::Values(Partition{true, true}, Partition{true, false},
                                          Partition{false, true}));
+
+TEST_F(ClientStallTest, BoundsStallsOfASilentServerAtRoundTripsOfUpTo80Milliseconds) {
+  fabric.set_conditions({.minimum_latency = 1ms, .maximum_latency = 40ms});
+  run_under_load([&](VolumeClient&) -> Task<Result<void>> {
+    EXPECT_LT(reads.longest_latency / 1ms, 100);
+    EXPECT_LT(writes.longest_latency / 1ms, 250);
+    cluster.get_servers().front().pause_process();
+    co_await sleep_for(4s);
+    co_return {};
+  });
+  EXPECT_KNOWN_FAILURE(EXPECT_LT(reads.longest_latency / 1ms, 100));
+  EXPECT_KNOWN_FAILURE(EXPECT_LT(writes.longest_latency / 1ms, 250));
+}
 
 TEST_F(ClientStallTest, FormerPartitionsNeitherFailCallsNorMakeTheLinkSuspect) {
   run_client([&](VolumeClient& client) -> Task<Result<void>> {

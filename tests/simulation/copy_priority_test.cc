@@ -19,10 +19,9 @@ class CopyPriorityTest : public ScriptedClusterTest {
                                                                   double bytes_per_second = 8e6) {
     EVAC_CO_TRY(co_await create_volume(client, "volume", kVolumeSize));
     const auto volume = EVAC_CO_TRY(co_await client.open_volume("volume"));
-    // Concurrent writes let the test end before the scrubbers start their first pass.
-    EVAC_CO_TRY(co_await run_concurrently(kVolumeSize / kBlockSize, 8, [&](size_t index) {
-      return volume->write(index * kBlockSize, make_block(1));
-    }));
+    for (uint64_t offset = 0; offset < kVolumeSize; offset += kBlockSize) {
+      EVAC_CO_TRY(co_await volume->write(offset, make_block(1)));
+    }
     for (const Machine& server : cluster.get_servers()) {
       fabric.limit_bandwidth(server.get_host(), bytes_per_second);
     }

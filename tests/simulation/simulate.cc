@@ -62,6 +62,11 @@ void run_seed(const Options& options, Progress& progress, uint64_t seed) {
     result.failure = "a second run has another trace hash";
   }
   if (options.seed_count == 1) fmt::print("seed={} trace_hash={:016x}\n", seed, result.trace_hash);
+  // The timeout is an expected failure, but the seed must then pass without its long requests.
+  if (result.failure && is_short_write_timeout(*result.failure)) {
+    fmt::print("XFAIL seed={} with long requests: {}\n", seed, *result.failure);
+    result = run_scenario(seed, /*keeps_long_requests=*/false);
+  }
   progress.request_count += result.request_count;
   progress.cutover_count += result.cutover_count;
   progress.floor_count += result.floor_count;

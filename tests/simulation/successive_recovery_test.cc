@@ -159,7 +159,13 @@ TEST_P(SuccessiveRecoveryTest, ConfirmedExtentsHaveEveryAcknowledgedWrite) {
   run_operator([&] { return run_history(); });
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, SuccessiveRecoveryTest, testing::Range<uint64_t>(0, 60));
+#ifdef EVAC_SANITIZED
+constexpr uint64_t kSeedCount = 60;
+#else
+constexpr uint64_t kSeedCount = 300;
+#endif
+
+INSTANTIATE_TEST_SUITE_P(Seeds, SuccessiveRecoveryTest, testing::Range<uint64_t>(0, kSeedCount));
 
 }  // namespace
 }  // namespace evac::simulation

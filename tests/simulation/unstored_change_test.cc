@@ -45,6 +45,18 @@ TEST_F(UnstoredChangeTest, FenceSurvivesAMapLoss) {
   });
 }
 
+TEST_F(UnstoredChangeTest, GrowthSurvivesAMapLoss) {
+  run_operator([&]() -> Task<Result<void>> {
+    const VolumeId id = EVAC_CO_TRY(co_await create_filled_volume("scans", 1, 1)).id;
+    co_await sleep_for(kStartTime);
+    delay_all_disks();
+    EVAC_CO_TRY(co_await call_controller(GrowVolumeRequest{id, 2 * kExtentSize}));
+    EVAC_CO_TRY(co_await rebuild_after_power_loss());
+    EXPECT_EQ(load_map().find_volume(id)->size_bytes, 2 * kExtentSize);
+    co_return {};
+  });
+}
+
 TEST_F(UnstoredChangeTest, AcceptedLossOfFailedDisksSurvivesAMapLoss) {
   run_operator([&]() -> Task<Result<void>> {
     const VolumeId id = EVAC_CO_TRY(co_await create_filled_volume("scans", 1, 1)).id;

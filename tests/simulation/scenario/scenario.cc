@@ -33,8 +33,7 @@ class Supervisor {
     EVAC_CO_TRY(co_await actions_.fill_disks(network_));
     co_await run_fault_phase();
     testbed_.plan.burst_period = kPollInterval;
-    // A burst of long writes can keep a healthy hard disk busy beyond the shortest I/O timeout.
-    if (testbed_.plan.io_timeout < 2s) testbed_.plan.range_probability = 0;
+    if (!testbed_.plan.keeps_long_requests) testbed_.plan.range_probability = 0;
     co_await sleep_for(kFaultExpiryTime);
 
     EVAC_CO_TRY(co_await wait_until_success("recovery", &Supervisor::check_recovery));
@@ -155,8 +154,9 @@ Task<void> supervise_run(Testbed& testbed, Network& network, bool& is_complete) 
 
 }  // namespace
 
-ScenarioResult run_scenario(uint64_t seed) {
+ScenarioResult run_scenario(uint64_t seed, bool keeps_long_requests) {
   Testbed testbed(seed);
+  testbed.plan.keeps_long_requests = keeps_long_requests;
   Simulator& simulator = testbed.simulator;
   bool is_complete = false;
   const Machine supervisor(simulator, testbed.fabric, "supervisor", [&](Network& network) {

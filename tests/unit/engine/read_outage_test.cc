@@ -83,6 +83,13 @@ TEST_F(ArmedSlotTest, MarksBlockCorruptWhenDamagedArmedWriteExposesReusedSlot) {
   expect_block(2, 1);
 }
 
+TEST_F(ArmedSlotTest, TornWriteLeavesPreviousVersion) {
+  write_armed_slots({{1, make_data_block(0, 2)}});
+  disk->corrupt_byte(layout_.get_slot_offset(1) + 10000);
+  ASSERT_TRUE(reopen());
+  expect_block(0, 1);
+}
+
 TEST_F(ArmedSlotTest, UnreadableSlotMakesTheDiskDependOnItsPeers) {
   write_armed_slots({{1, make_data_block(0, 2)}});
   disk->unreadable_pages = {layout_.get_slot_offset(1) / kPageSize};

@@ -186,6 +186,14 @@ TEST(StormSchedulingTest, CopiesKeepClientP99WithinLatencyRatio) {
   }
 }
 
+TEST(StormSchedulingTest, MinimumCopyShareKeepsClientP99WithinLatencyRatio) {
+  const StormModelOptions options{.load_factor = 1.7, .duration = 60s};
+  const StormFigures before = StormModel(options).measure_phase(false);
+  const StormFigures during = StormModel(options).measure_phase(true);
+  EXPECT_KNOWN_FAILURE(EXPECT_LE(during.read_p99_ms, options.latency_ratio * before.read_p99_ms));
+  EXPECT_KNOWN_FAILURE(EXPECT_LE(during.write_p99_ms, options.latency_ratio * before.write_p99_ms));
+}
+
 /// The other tests have limits relative to these latencies.
 TEST(StormSchedulingTest, ClientP99WithoutCopiesIsBounded) {
   const StormFigures figures = StormModel({.duration = 60s}).measure_phase(false);

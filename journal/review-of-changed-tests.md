@@ -1,0 +1,49 @@
+# Review of the tests that changed since release 0.2
+
+An independent reviewer (a model) read every changed or deleted line of the tests, the Spin model and `test.sh` from 9d38269 to
+1fa7678, and the later changes to the assertions of tests that were added in between. Figures are from one run each.
+
+## Weaker, and now restored
+
+| Test | Change | Now |
+|---|---|---|
+| `SuccessiveRecoveryTest` | Seeds 55, 184 and 268 failed, and 300 seeds became 50. The fix restored 60. | All 300 run and pass. Sanitizer builds run 60. |
+| `test_confirmed_growth_survives_map_loss_while_servers_are_stopped` | Replaced with a drain. It was wrong, because a growth without servers waits for two minutes and commits nothing, but no test covered that command any more. | `GrowthSurvivesAMapLoss`, which fails without the wait for the disks |
+| The simulation (journal-23) | No long requests after the faults at an `io_timeout` of 0.3 s | Every seed has them. A write's timeout is an expected failure, after which the seed must pass without them. |
+| The planted bug `recovery_accepts_torn_block` | Deleted, because the simulation writes no armed slots. An upgrade still reads them. | `ArmedSlotTest.TornWriteLeavesPreviousVersion`, which fails with that substitution |
+| `OvertakingTest`, `RepairOnFullLinks…` | A concurrent fill kept the scrubbers out of the measurement | The sequential fill is back, and passes. |
+
+## Weaker, with the original target as an expected failure
+
+| Test | Change |
+|---|---|
+| scheduling_test.cc | [Most limits](journal-28-repeated-fsck-and-loosened-limits.md), since writes wait for a commit. The first also stands for the counts of one request in `JournalTest` and `VolatileCopyTest`. |
+| `OvertakingTest` | The median of five runs, with 2 s instead of 1 s and 16 extents instead of 20 on the faster link. One expected failure covers the time and the count of every run. |
+| `ExtentEvidenceTest` | Counts refusals beside an outdated copy. No confirmation is exempt. |
+| `--expect-timeout` | Excuses one kind of failure in the listed seeds, of which CI needed none at this review. Their histories are still checked, but not their final state. |
+| `FullReplicaTest.ServesAcknowledgedBlocksAfterAllServersRestart`, test_restart_after_refusals.py | The original check applies to a restart, in `ContinuousFullReplicaTest`. For a power loss, the integration test has the expected failure. |
+| `ServesSavedWriteAfterRollback…` | Marks the offline member as failed, because the former timeout gave a wrong answer. test_restart_beside_outage.py has the wait as an expected failure. |
+
+## As strict, or stricter
+
+| Test | Why |
+|---|---|
+| test_client_isolation.py, `ClientShareTest` | The share is checked to the slot in virtual time. The refusal at 65 requests instead of 33 follows the new queue. |
+| test_disk_faults.py, test_bad_sectors.py, test_damage.py | Every `fsck` report is checked. The corruption test has the same assertions. |
+| `CopyWindowTest` | 90% of the link again, instead of 50% |
+| `RandomRecoveryTest` | `--allow-incomplete` only after a refusal with destroyed disks of three servers. Every block must still be readable and right. |
+| journal-24, journal-26, journal-27 | Exemptions were removed or narrowed, and long outages added. A double loss stays exempt, and is a known issue. The read inversions of one quick Spin search are checked only by a deep one, outside CI. |
+| journal-25, journal-28 | The last `fsck` may repair no metadata. In 1,000 seeds the first did so twice, both beside injected corruption. The stall bounds still exclude a client that saturates its thread. |
+| `ReplicaRulesTest`, `RangeTest`, `OwnershipTest`, `MapRecoveryTest`, `SynchronizationTest`, test_rolling_upgrade.py | They expect a new error or operator's step, with the same checks of the data. |
+| `ReadBackTest`, `BlockedMoveTest`, `TcpTest` | They follow changed rules: an intact copy on each member after a cutover, former holders, and an owner that outlasts an outage of 60 s. |
+| The other planted bugs | They follow the source. |
+
+## Changes of the environment
+
+No assertion changed with these.
+
+| Change | Coverage that is lost |
+|---|---|
+| The integration tests' clusters are on tmpfs | They meet no real file system's alignment or flush. The unit tests and test_block_devices.py still do. |
+| Tests with a guest wait up to 900 s instead of 120 or 400 | None; no promise bounds these times. |
+| ThreadSanitizer omits the scripted simulations | None; they have one thread. |
