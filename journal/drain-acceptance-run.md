@@ -6,7 +6,7 @@
 requests a second. Two pairs of them die, and the others hang, return errors or slow down. Every move with a readable source must end
 within an hour. The script then checks the reports of the others, and destroys two servers.
 
-**Result (measured on a loaded host): all three runs failed** the first check, so the later ones have never run. No member of an
+**First result (measured on a loaded host): all three runs failed** the first check. No member of an
 unfinished extent was listed as safe to pull.
 
 | Seed | Extents left after an hour | Of those, with a readable source | Reported as blocked |
@@ -15,7 +15,7 @@ unfinished extent was listed as safe to pull.
 | 2 | 3 | 2 | 2 |
 | 3 | 1 | 1 | 0 |
 
-**Still open, and not traced.** Each of these extents had two dead or stalled members, and a third that was slow or failed its writes.
+**Traced** in [storm-1](storm-1-last-source.md) and [storm-2](storm-2-targets-replaced-without-end.md). Each of these extents had two dead or stalled members, and a third that was slow or failed its writes.
 Two such sources refused the copy with `request_count=1025, above the limit of 1024`.
 
 **Fixed.** An earlier run showed two further bugs. Each test fails without its fix.
@@ -23,3 +23,8 @@ Two such sources refused the copy with `request_count=1025, above the limit of 1
 - A repair took back a member that hung for 7 s of every 20, and each new write set interrupted its copies: 236 epochs without a
   cutover. It now keeps its targets if the member is flagged, or after three epochs. Test: `RecurringHangTest`.
 - A move stayed `blocked` while it copied again. Test: `SlowSourceTest.MoveThatCopiesAgainIsNotReportedAsBlocked`.
+- With `sim timing off`, a compact disk read a whole extent without yielding its thread. That is the probable cause of one failed `fsck`,
+  at whose start four servers missed their heartbeats. Each read now yields; no test.
+
+**Result with those fixes** (measured on 32 cores with a load average of 100 to 200): seed 2 passed every check in 1,420 s with only
+those of storm-1, and seed 3 in 1,098 s with both.
