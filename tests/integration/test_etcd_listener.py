@@ -25,7 +25,7 @@ def read_log(cluster, name):
 
 def has_received_response(pid, port):
     """True if process `pid` has a connection to `port` that has been idle for 200 ms."""
-    listing = run_program("ss", "-HOtip", f"dport = :{port}").stdout
+    listing = run_program("ss", "-HOtip", "state", "established", f"dport = :{port}").stdout
     idle_times = re.findall(rf"pid={pid},.*bytes_received:.* lastrcv:(\d+)", listing)
     return any(int(idle_time) >= 200 for idle_time in idle_times)
 
@@ -80,6 +80,23 @@ def test_monitor_keeps_its_connection_while_a_peer_is_paused(cluster):
         cluster.stopped_names.add("etcd-0")
     finally:
         os.kill(peer_pid, signal.SIGCONT)
+    wait_until(lambda: cluster.get_process("etcd-0")["pid"] is None, "the end of the member",
+               timeout=60)
+    cluster.start_process("etcd-0")
+    cluster.wait_until_healthy()
+
+
+def test_failed_listener_is_detected_after_the_monitor_has_lost_its_connection(cluster):
+    member = cluster.get_process("etcd-0")
+    monitor_pid, peer_port = wait_for_monitor(member)
+    os.kill(monitor_pid, signal.SIGSTOP)
+    try:
+        fail_listener(member["pid"], peer_port)
+        wait_until(lambda: not has_received_response(monitor_pid, peer_port),
+                   "etcd's close of the idle connection", timeout=60)
+        cluster.stopped_names.add("etcd-0")
+    finally:
+        os.kill(monitor_pid, signal.SIGCONT)
     wait_until(lambda: cluster.get_process("etcd-0")["pid"] is None, "the end of the member",
                timeout=60)
     cluster.start_process("etcd-0")

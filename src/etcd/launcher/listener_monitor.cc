@@ -18,11 +18,28 @@ Task<Result<HttpResponse>> request_version(HttpClient& client) {
   co_return co_await client.fetch({.target = "/version"});
 }
 
-/// True if `established` keeps answering while a new connection is neither served nor refused.
-Task<bool> has_listener_failed(Network& network, HttpClient& established) {
-  // These requests have no timeout, which would close the only usable connection.
-  if (!co_await request_version(established)) co_return false;
-  HttpClient fresh(network, established.get_address());
+/// Keeps a connection to one port of the member open, and counts its responses.
+struct PortPoller {
+  /// etcd closes a peer connection after 5 idle seconds.
+  Task<void> poll_port(Network& network) {
+    HttpClient established(network, address);
+    for (;; co_await sleep_for(kResponseInterval)) {
+      // This request has no timeout, which would close the only usable connection.
+      const Result<HttpResponse> response = co_await request_version(established);
+      if (response && response->status == 200) ++response_count;
+    }
+  }
+
+  std::string address;
+  size_t response_count = 0;
+};
+
+/// True if either port keeps answering while a new connection to `port` is neither served nor
+/// refused. The poller of a failed listener cannot reconnect, so the other one also counts.
+Task<bool> has_listener_failed(Network& network, const PortPoller& port, const PortPoller& other) {
+  // A starting member serves its peer port long before its client port.
+  if (port.response_count == 0) co_return false;
+  HttpClient fresh(network, port.address);
   bool is_pending = true;
   const auto send_request = [&]() -> Task<void> {
     std::ignore = co_await request_version(fresh);
@@ -30,9 +47,10 @@ Task<bool> has_listener_failed(Network& network, HttpClient& established) {
   };
   TaskScope requests;
   requests.spawn(send_request());
-  for (size_t count = 0; count < kResponseCount; ++count) {
+  const size_t port_limit = port.response_count + kResponseCount;
+  const size_t other_limit = other.response_count + kResponseCount;
+  while (is_pending && port.response_count < port_limit && other.response_count < other_limit) {
     co_await sleep_for(kResponseInterval);
-    if (!is_pending || !co_await request_version(established)) co_return false;
   }
   co_return is_pending;
 }
@@ -46,42 +64,30 @@ Task<bool> are_peers_responsive(Network& network, const EtcdMemberOptions& optio
   co_return true;
 }
 
-/// Runs are_peers_responsive while it polls `established`, which etcd closes after 5 idle seconds.
-Task<bool> check_peers_with_keepalive(Network& network, const EtcdMemberOptions& options,
-                                      HttpClient& established) {
-  std::optional<bool> are_responsive;
-  const auto check_peers = [&]() -> Task<void> {
-    are_responsive = co_await are_peers_responsive(network, options);
-  };
-  TaskScope checks;
-  checks.spawn(check_peers());
-  for (bool is_connected = true; !are_responsive.has_value();) {
-    co_await sleep_for(kResponseInterval);
-    if (is_connected) is_connected = (co_await request_version(established)).has_value();
-  }
-  co_return *are_responsive;
-}
-
 Task<std::string> monitor_listener(Network& network, const EtcdMemberOptions& options,
-                                   std::string address) {
-  HttpClient established(network, address);
+                                   const PortPoller& port, const PortPoller& other) {
   for (;; co_await sleep_for(kProbeInterval)) {
-    if (!co_await has_listener_failed(network, established)) continue;
-    if (co_await check_peers_with_keepalive(network, options, established)) co_return address;
+    if (!co_await has_listener_failed(network, port, other)) continue;
+    if (co_await are_peers_responsive(network, options)) co_return port.address;
     log_message(LogLevel::error,
                 "etcd accepts no connection at address={}, and is restarted once both other "
                 "members answer on their peer ports",
-                address);
+                port.address);
   }
 }
 
 }  // namespace
 
 Task<std::string> wait_for_failed_listener(Network& network, const EtcdMemberOptions& options) {
+  PortPoller client_port{options.listen_client_address};
+  PortPoller peer_port{options.listen_peer_address};
+  TaskScope pollers;
+  pollers.spawn(client_port.poll_port(network));
+  pollers.spawn(peer_port.poll_port(network));
   std::vector<Task<std::string>> monitors;
-  monitors.push_back(monitor_listener(network, options, options.listen_client_address));
-  monitors.push_back(monitor_listener(network, options, options.listen_peer_address));
-  return wait_for_first(std::move(monitors));
+  monitors.push_back(monitor_listener(network, options, client_port, peer_port));
+  monitors.push_back(monitor_listener(network, options, peer_port, client_port));
+  co_return co_await wait_for_first(std::move(monitors));
 }
 
 }  // namespace evac
