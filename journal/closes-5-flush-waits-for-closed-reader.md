@@ -1,7 +1,8 @@
-# Flush waits for closed reader (closes-5, open)
+# FLUSH waited for a closed connection's read (closes-5)
 
 - **Found by** an independent tester (a model) of the clients and connectors.
-- **Symptom.** Hang. `FLUSH` waits for a read that another connection of its client sent before `DISC`.
-- **Cause, by reading.** It waits for all requests of a closed connection, not only for its writes.
-- **Fix.** Not attempted.
-- **Test.** `tests/known_bugs/scripts/flush_waits_for_closed_reader.py` is expected to fail.
+- **Symptom.** `FLUSH` hung behind a read of an unavailable extent, which another connection of its client had sent before `DISC`.
+- **Cause.** It waited for all requests of a closed connection. So did a read that overlapped one of its writes.
+- **Fix.** Both wait only until the closed connection's last write has a reply.
+- **Test.** `ConnectionOrderTest.FlushWaitsForNoReadOfAClosedConnection`.
+- **Cost.** None.

@@ -26,6 +26,8 @@ struct WriteGate {
   /// Optional. Returns true if the peer still had its connection open at some time after the call.
   /// Only then does the connection supersede another writer of its client.
   std::function<Task<bool>()> probe_peer;
+  /// Optional. True while the peer can lack the reply to a write that can take effect.
+  std::function<bool()> has_unanswered_write;
 };
 
 /// An open volume, used on the thread of its VolumeClient. Any number of requests may be in

@@ -29,15 +29,16 @@ BlockRange make_block_range(ByteRange run) {
 }  // namespace
 
 VolumeHandle::~VolumeHandle() {
-  if (connection_) session_->remove_connection(false);
+  if (connection_) session_->remove_connection(*connection_, false);
 }
 
 Task<void> VolumeHandle::close() {
   is_closing_ = true;
   while (active_write_count_ > 0) co_await write_ended_.wait();
-  if (!std::exchange(connection_, std::nullopt)) co_return;
+  if (!connection_) co_return;
   const bool was_releasing = session_->is_releasing();
-  session_->remove_connection(true);
+  session_->remove_connection(*connection_, true);
+  connection_.reset();
   if (!was_releasing) co_await session_->wait_for_release();
 }
 
@@ -146,7 +147,12 @@ Task<Result<void>> VolumeHandle::run_write(uint64_t offset, uint64_t length,
   if (!connection_->writer) EVAC_CO_TRY(co_await session_->acquire_writer(*connection_, gate_));
   EVAC_CO_TRY(connection_->writer->get_status());
   session_->record_write();
-  co_return co_await execute_writes();
+  const Result<void> result = co_await execute_writes();
+  // A queued write continues after its timeout, and its success erases the record of a failure.
+  if (!result && result.error().code == ErrorCode::timeout) {
+    connection_->writer->record_unanswered_write();
+  }
+  co_return result;
 }
 
 Task<Result<void>> VolumeHandle::write_runs(RunList runs, Buffer data) {

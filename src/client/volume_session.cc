@@ -47,12 +47,13 @@ VolumeSession::Connection VolumeSession::add_connection(const VolumeRecord& reco
   return {.writer = writer_};
 }
 
-void VolumeSession::remove_connection(bool is_clean) {
+void VolumeSession::remove_connection(const Connection& connection, bool is_clean) {
   context_.reports.record_change();
   is_interrupted_ |= !is_clean;
-  if (!is_clean && writer_) {
-    interrupted_generation_ = writer_->get_generation();
-    writer_->order_before_reads(0);
+  if (!is_clean && writer_) writer_->order_before_reads(0);
+  const auto writing = writing_connections_.extract(connection.number);
+  if (writing && (!is_clean || writing.mapped().has_unanswered_write())) {
+    connection.writer->record_unanswered_write();
   }
   if (--connection_count_ > 0 || (is_interrupted_ && writer_ && !is_shared_)) return;
   // The rewrite of a provisional read is a failed write.
@@ -90,12 +91,13 @@ Task<void> VolumeSession::release_volume(ReleaseVolumeRequest request,
                                          std::shared_ptr<VolumeWriter> writer) {
   if (writer) {
     co_await writer->wait_until_idle();
-    // The client of an interrupted connection does not know when its writes took effect.
-    request.has_failed_write |=
-        writer->has_failed_write() || request.generation == interrupted_generation_;
+    request.has_failed_write |= writer->has_failed_write();
+    request.has_unanswered_write = writer->has_unanswered_write();
+    request.is_completed = !request.has_failed_write && !request.has_unanswered_write;
+  } else {
+    co_await completion_checks_.join();
+    request.is_completed = request.generation == completed_generation_;
   }
-  request.is_completed =
-      writer ? !request.has_failed_write : request.generation == completed_generation_;
   co_await send_release(std::move(request));
   --release_count_;
   released_.notify_all();
@@ -155,6 +157,7 @@ Task<Result<void>> VolumeSession::acquire_writer(Connection& connection, const W
     connection.is_abandoned = !co_await gate.probe_peer();
   }
   EVAC_CO_TRY(check_connection(connection));
+  writing_connections_[connection.number] = {writer->get_generation(), &gate};
   connection.writer = std::move(writer);
   co_return {};
 }
@@ -183,6 +186,7 @@ Task<Result<std::shared_ptr<VolumeWriter>>> VolumeSession::find_or_start_writer(
     if (claim.generation == Generation::none) {
       if (claim.was_fenced) co_return std::unexpected(make_superseded_error());
       EVAC_CO_TRY(co_await run_with_timeout(deadline - get_now(), allocate_generation(claim)));
+      continue;
     }
     if (claim.generation <= spent_claim_) co_return std::unexpected(make_superseded_error());
 
@@ -233,12 +237,20 @@ Task<Result<void>> VolumeSession::allocate_generation(OwnershipClaim& claim) {
       OpenVolumeRequest{name_, false, options_.client, true}, context_.io_timeout));
   const VolumeRecord& record = response.volume;
   // The generation is later than the open, so the map cannot detect an owner in between.
-  const bool is_own_generation = record.generation == settler_->get_generation() &&
-                                 claim.observed_generation >= writer_observed_generation_ &&
-                                 record.generation <= spent_claim_;
-  if (record.id != blocks_->get_volume() ||
-      (record.generation != claim.observed_generation && !is_own_generation)) {
-    co_return std::unexpected(make_superseded_error());
+  const bool is_own_generation =
+      claim.observed_generation >= writer_observed_generation_ &&
+      ((record.generation == settler_->get_generation() && record.generation <= spent_claim_) ||
+       follows_own_release(record.generation));
+  if (record.id != blocks_->get_volume()) co_return std::unexpected(make_superseded_error());
+  if (record.generation != claim.observed_generation && !is_own_generation) {
+    // If one client has had every generation since, the claim counts as an open under that owner.
+    const std::string& latest_owner = record.has_owner() ? record.owner : record.former_owner;
+    if (!blocks_->can_settle() || latest_owner.empty() || !claim.permits_writes(latest_owner) ||
+        record.preceding_generation > claim.observed_generation) {
+      co_return std::unexpected(make_superseded_error());
+    }
+    claim.observed_owner = latest_owner;
+    claim.observed_generation = record.generation;
   }
   apply_generation_limit(claim, record);
   claim.generation = response.generation;
@@ -246,16 +258,18 @@ Task<Result<void>> VolumeSession::allocate_generation(OwnershipClaim& claim) {
   co_return {};
 }
 
+bool VolumeSession::follows_own_release(Generation generation) const {
+  return released_generation_ != Generation::none &&
+         std::to_underlying(generation) == std::to_underlying(released_generation_) + 1;
+}
+
 Task<Result<void>> VolumeSession::start_writer(const OwnershipClaim& claim,
                                                const AttachVolumeRequest::Response& grant) {
   observe_generation(claim.generation);
   requested_generation_ = spent_claim_ = claim.generation;
-  // This session's own release raises the generation by one if a write has failed.
-  const bool follows_own_release =
-      released_generation_ != Generation::none &&
-      std::to_underlying(claim.observed_generation) == std::to_underlying(released_generation_) + 1;
-  writer_observed_generation_ =
-      follows_own_release ? released_generation_ : claim.observed_generation;
+  writer_observed_generation_ = follows_own_release(claim.observed_generation)
+                                    ? released_generation_
+                                    : claim.observed_generation;
   if (settler_->get_generation() > claim.generation) {
     co_return std::unexpected(make_superseded_error());
   }
@@ -344,11 +358,23 @@ SessionReport VolumeSession::make_report() const {
 void VolumeSession::observe_generation(Generation generation) {
   known_generation_ = std::max(known_generation_, generation);
   if (!writer_ || writer_->get_generation() >= generation) return;
-  if (writer_->get_generation() != interrupted_generation_ && !writer_->has_failed_write()) {
-    observe_completed_writer(writer_->get_generation());
-  }
+  if (!is_shared_) completion_checks_.spawn(check_completion(writer_));
   std::exchange(writer_, nullptr)->fence(make_superseded_error());
   settler_->resign();
+}
+
+Task<void> VolumeSession::check_completion(std::shared_ptr<VolumeWriter> writer) {
+  co_await writer->wait_until_idle();
+  const auto awaits_reply = [&](const auto& entry) {
+    return entry.second.generation == writer->get_generation() &&
+           entry.second.has_unanswered_write();
+  };
+  while (std::ranges::any_of(writing_connections_, awaits_reply)) {
+    co_await sleep_for(kCompletionPollInterval);
+  }
+  if (writer->has_failed_write() || writer->has_unanswered_write()) co_return;
+  observe_completed_writer(writer->get_generation());
+  context_.reports.record_change();
 }
 
 void VolumeSession::observe_owner(const std::string& owner) {

@@ -37,13 +37,14 @@ class VolumeSession {
   Connection add_connection(const VolumeRecord& record, Generation generation);
   /// The last connection starts to release the volume, unless one was not closed cleanly since the
   /// latest write.
-  void remove_connection(bool is_clean);
+  void remove_connection(const Connection& connection, bool is_clean);
   /// Waits briefly for a release that has started.
   Task<void> wait_for_release();
   /// Fails if a release that has started is still incomplete at `deadline`.
   Task<Result<void>> complete_release(TimePoint deadline);
 
-  /// Gives `connection` a writer, for which it takes the ownership if necessary.
+  /// Gives `connection` a writer, for which it takes the ownership if necessary. `gate` must
+  /// outlive the connection.
   Task<Result<void>> acquire_writer(Connection& connection, const WriteGate& gate);
   /// See VolumeWriter::wait_for_earlier_writes.
   Task<Result<void>> wait_for_earlier_writes(uint64_t connection_number,
@@ -85,6 +86,15 @@ class VolumeSession {
   void observe_upgrade();
 
  private:
+  struct WritingConnection {
+    bool has_unanswered_write() const {
+      return gate->has_unanswered_write && gate->has_unanswered_write();
+    }
+
+    Generation generation = Generation::none;
+    const WriteGate* gate = nullptr;
+  };
+
   bool has_read_log() const { return !is_read_only() && !is_shared_ && blocks_->can_settle(); }
   void replace_settler(Generation generation, VolumeSettler::Role role, bool is_settled);
   /// Returns whether a connection with `claim` may use `writer_`.
@@ -102,6 +112,10 @@ class VolumeSession {
                                   const AttachVolumeRequest::Response& grant);
   /// Returns whether the session of the superseded writer of `generation` reports it as completed.
   Task<bool> wait_for_completed_writer(Generation generation);
+  /// Records the superseded `writer` as completed once its connections have all their replies.
+  Task<void> check_completion(std::shared_ptr<VolumeWriter> writer);
+  /// True if the generation is the one to which the release after a failed write has raised it.
+  bool follows_own_release(Generation generation) const;
   Task<void> record_owner(Generation generation);
   Task<void> release_volume(ReleaseVolumeRequest request, std::shared_ptr<VolumeWriter> writer);
   /// Completes a release that only this session's connections have deferred.
@@ -129,8 +143,8 @@ class VolumeSession {
   /// The highest generation that the map has shown.
   Generation known_generation_ = Generation::none;
   Generation completed_generation_ = Generation::none;
-  /// That of the writer at the latest close that was not clean.
-  Generation interrupted_generation_ = Generation::none;
+  /// By connection number.
+  std::map<uint64_t, WritingConnection> writing_connections_;
   /// A connection has ended without a clean close, and none has written since.
   bool is_interrupted_ = false;
   /// Until when reports say that the last connection ended without a clean close.
@@ -155,6 +169,7 @@ class VolumeSession {
   bool is_reporting_close_ = false;
   TimePoint close_report_deadline_{};
   Signal released_;
+  TaskScope completion_checks_;
   TaskScope owner_recording_;
   TaskScope releases_;
   TaskScope close_report_;

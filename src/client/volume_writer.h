@@ -43,6 +43,9 @@ class VolumeWriter {
                                              uint64_t first_block_number, uint64_t block_count);
   /// True if a write that has failed can still change its block.
   bool has_failed_write() const { return !failed_blocks_.empty(); }
+  /// Takes note that a client does not know when one of its writes took effect.
+  void record_unanswered_write() { has_unanswered_write_ = true; }
+  bool has_unanswered_write() const { return has_unanswered_write_; }
 
  private:
   /// Patches that are saved under one version.
@@ -116,6 +119,7 @@ class VolumeWriter {
   Generation generation_;
   bool is_shared_;
   Result<void> status_;
+  bool has_unanswered_write_ = false;
 
   uint64_t write_count_ = 0;
   uint64_t client_id_;

@@ -69,14 +69,13 @@ Result<void> take_ownership(VolumeRecord& volume, const std::string& client,
   return {};
 }
 
-bool close_writer(VolumeRecord& volume, Generation generation, bool has_failed_write) {
+bool close_writer(VolumeRecord& volume, Generation generation, bool has_failed_write,
+                  bool has_unanswered_write) {
   if (!volume.has_owner() || volume.generation != generation) return false;
   if (is_release_pending(volume)) return false;
   volume.former_owner = volume.owner;
-  if (has_failed_write) {
-    record_unfinished_writer(volume);
-    volume.generation = Generation{std::to_underlying(generation) + 1};
-  }
+  if (has_failed_write || has_unanswered_write) record_unfinished_writer(volume);
+  if (has_failed_write) volume.generation = Generation{std::to_underlying(generation) + 1};
   return true;
 }
 

@@ -35,8 +35,10 @@ Result<void> take_ownership(VolumeRecord& volume, const std::string& client,
                             const OwnershipClaim& claim);
 
 /// Ends the writer of `generation`, but keeps the owner. Returns false if it has ended already.
-/// `has_failed_write` means that a write of `generation` can still reach a replica.
-bool close_writer(VolumeRecord& volume, Generation generation, bool has_failed_write);
+/// `has_failed_write` means that a write of `generation` can still reach a replica, and
+/// `has_unanswered_write` that a client does not know when one took effect.
+bool close_writer(VolumeRecord& volume, Generation generation, bool has_failed_write,
+                  bool has_unanswered_write);
 
 /// True if the owner's writer has closed, so that only its other connections keep the ownership.
 bool is_release_pending(const VolumeRecord& volume);

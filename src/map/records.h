@@ -208,8 +208,8 @@ struct VolumeRecord {
   Generation preceding_generation = Generation::none;
   /// Of the latest owner and the fenced ones, if they have several names; see map/owner_aliases.h.
   std::vector<OwnerAliases> owner_aliases;
-  /// The two latest writers that their owner superseded, or released after a failed write or an
-  /// unclean close.
+  /// The two latest writers that their owner superseded, or released after a failed or
+  /// unanswered write.
   Generation unfinished_generation = Generation::none;
   Generation earlier_unfinished_generation = Generation::none;
   /// Servers that lag can still acknowledge the writes of a superseded or evicted writer. No other

@@ -142,13 +142,17 @@ class Server::Worker {
     const ScopeExit end_registration([&] {
       if (registry != nullptr) registry->remove_connection(registration);
     });
-    std::shared_ptr<MemoryBudget> budget = server_.memory_budget_;
     const auto identity = connection->negotiation.get_stream().get_peer_identity();
-    if (is_restricted(identity)) budget = {budget, &budget->get_share(identity->name)};
-    SessionContext context{[&] { return has_peer_shut_down(socket); }, std::move(budget),
-                           [&] { return get_send_progress(socket); },
-                           std::move((*selection)->write_order),
-                           [&] { return get_receive_state(socket); }};
+    const auto select_share = [&](const std::shared_ptr<MemoryBudget>& budget) {
+      return is_restricted(identity)
+                 ? std::shared_ptr<MemoryBudget>(budget, &budget->get_share(identity->name))
+                 : budget;
+    };
+    SessionContext context{
+        [&] { return has_peer_shut_down(socket); }, select_share(server_.memory_budget_),
+        [&] { return get_send_progress(socket); },  std::move((*selection)->write_order),
+        [&] { return get_receive_state(socket); },  nullptr,
+        select_share(server_.first_write_budget_)};
     const Result<void> result =
         co_await serve_requests(connection->negotiation.get_stream(), *(*selection)->volume,
                                 (*selection)->features, std::move(context));

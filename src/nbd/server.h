@@ -34,6 +34,8 @@ class Server {
   ConnectionRegistry* registry_;
   ThreadAssignment assignment_;
   std::shared_ptr<MemoryBudget> memory_budget_ = std::make_shared<MemoryBudget>();
+  /// While the controllers are down, this leaves 128 MiB of `memory_budget_` for other requests.
+  std::shared_ptr<MemoryBudget> first_write_budget_ = std::make_shared<MemoryBudget>(384 * kMiB);
   std::vector<std::unique_ptr<Worker>> workers_;
 };
 

@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "nbd/request_validation.h"
+#include "nbd/write_replies.h"
 #include "net/stream_reader.h"
 #include "net/stream_writer.h"
 #include "runtime/task_scope.h"
@@ -52,12 +53,15 @@ class Session {
         peer_probe_(write_order_->get_peer_probe()),
         request_tracker_(context.request_tracker),
         memory_(std::make_shared<RequestMemory>(std::move(context.memory_budget))),
+        first_write_memory_(std::move(context.first_write_budget)),
         reader_(stream),
-        writer_(stream) {
+        writer_(stream),
+        write_replies_(writer_, context.get_send_progress) {
     write_order_->set_shutdown_check(has_peer_shut_down_);
     WriteGate gate{[this] { return hold_abandoned_write(); }};
     if (context.get_send_progress) {
       gate.probe_peer = [this] { return peer_probe_.confirm_open(peer_probe_.create_mark()); };
+      gate.has_unanswered_write = [this] { return write_replies_.has_unanswered_write(); };
     }
     volume_.set_write_gate(std::move(gate));
     peer_probe_.set_transport({std::move(context.get_send_progress),
@@ -91,7 +95,7 @@ class Session {
   Task<void> complete_requests() {
     co_await requests_.join();
     if (!is_disconnect_requested_) co_return;
-    write_order_->report_dropped_write();
+    co_await write_replies_.wait_for_delivery();
     co_await volume_.close();
   }
 
@@ -140,6 +144,7 @@ class Session {
       if (request.get_command() == Command::disconnect) {
         is_disconnect_requested_ = true;
         requests_.spawn(serve_deferred_requests());
+        requests_.spawn(complete_writes());
         co_return {};
       }
       if (const Result<void> validity = validate_request(request, volume_, features_); !validity) {
@@ -148,7 +153,12 @@ class Session {
       }
       // The writes that hold the memory can be waiting for the end of the input.
       RequestMemory::Permit memory;
+      RequestMemory::Permit first_write_memory;
       if (deferred_requests_.empty()) {
+        if (request.get_command() == Command::write && !has_writer_) {
+          first_write_memory = co_await first_write_memory_.acquire_bytes(
+              get_memory_cost(request), [this] { return has_writer_ || has_peer_shut_down_(); });
+        }
         memory = co_await memory_->acquire_bytes(get_memory_cost(request), has_peer_shut_down_);
       }
       Buffer payload;
@@ -157,8 +167,10 @@ class Session {
         EVAC_CO_TRY(co_await reader_.read_exact(payload.get_span()));
       }
       if (result_) co_return {};
+      if (is_write(request)) write_replies_.record_request();
       if (memory) {
-        start_request(request, std::move(payload), std::move(memory));
+        start_request(request, std::move(payload), std::move(memory),
+                      std::move(first_write_memory));
       } else {
         if (is_write(request)) write_order_->record_deferred_write(request.offset, request.length);
         deferred_requests_.emplace_back(
@@ -173,6 +185,12 @@ class Session {
       RequestMemory::Permit memory = co_await memory_->acquire_bytes(get_memory_cost(request));
       start_request(request, Buffer::copy_from(payload), std::move(memory));
     }
+  }
+
+  /// Starts after the tasks of all earlier requests.
+  Task<void> complete_writes() {
+    write_order_->record_input_end();
+    write_order_->complete_writes(co_await write_replies_.find_undelivered_error());
   }
 
   Task<Result<void>> reject_request(const Request& request, const Error& error) {
@@ -191,15 +209,19 @@ class Session {
     co_return {};
   }
 
-  void start_request(const Request& request, Buffer payload, RequestMemory::Permit memory) {
-    Task<void> task = serve_request(request, std::move(payload), std::move(memory));
+  void start_request(const Request& request, Buffer payload, RequestMemory::Permit memory,
+                     RequestMemory::Permit first_write_memory = {}) {
+    Task<void> task = serve_request(request, std::move(payload), std::move(memory),
+                                    std::move(first_write_memory));
     if (request_tracker_ != nullptr) task = request_tracker_->run_request(std::move(task));
     requests_.spawn(std::move(task));
   }
 
-  Task<void> serve_request(Request request, Buffer payload, RequestMemory::Permit memory) {
+  Task<void> serve_request(Request request, Buffer payload, RequestMemory::Permit memory,
+                           RequestMemory::Permit first_write_memory) {
     switch (request.get_command()) {
       case Command::read:
+        co_await write_order_->order_read(volume_, request.offset, request.length);
         if (write_order_->has_closed_writer(request.offset, request.length)) {
           co_await postpone_read(request, memory);
         }
@@ -207,12 +229,14 @@ class Session {
                             std::move(memory));
       case Command::write:
         co_return co_await serve_write(
-            request, write_payload(request.offset, std::move(payload), std::move(memory)));
+            request, write_payload(request.offset, std::move(payload), std::move(memory),
+                                   std::move(first_write_memory)));
       case Command::trim:
       case Command::write_zeroes:
         co_return co_await serve_write(request,
                                        volume_.write_zeroes(request.offset, request.length));
       case Command::block_status:
+        co_await write_order_->order_read(volume_, request.offset, request.length);
         co_await write_order_->wait_for_closed_writers(request.offset, request.length);
         co_return send_allocation(request,
                                   co_await volume_.get_allocation(request.offset, request.length));
@@ -235,11 +259,17 @@ class Session {
   }
 
   Task<void> serve_write(Request request, Task<Result<void>> write) {
-    send_status(request, co_await write_order_->run_write(volume_, request.offset, request.length,
-                                                          std::move(write)));
+    const Result<void> result =
+        co_await write_order_->run_write(volume_, request.offset, request.length, std::move(write));
+    send_status(request, result);
+    write_replies_.record_reply(result);
   }
 
-  Task<Result<void>> write_payload(uint64_t offset, Buffer payload, RequestMemory::Permit memory) {
+  /// Starts once the connection has its writer.
+  Task<Result<void>> write_payload(uint64_t offset, Buffer payload, RequestMemory::Permit memory,
+                                   RequestMemory::Permit first_write_memory) {
+    has_writer_ = true;
+    first_write_memory.reset();
     const auto owner = std::make_shared<AccountedPayload>(memory_, std::move(memory), payload);
     const Buffer accounted_payload(owner, payload.get_span());
     const Result<void> result = co_await volume_.write(offset, accounted_payload);
@@ -343,8 +373,12 @@ class Session {
   std::deque<std::pair<Request, std::vector<std::byte>>> deferred_requests_;
   /// Declared before the writer, whose queue holds permits.
   std::shared_ptr<RequestMemory> memory_;
+  /// Also counts the writes that can wait for a controller.
+  RequestMemory first_write_memory_;
+  bool has_writer_ = volume_.is_shared();
   StreamReader reader_;
   StreamWriter writer_;
+  WriteReplies write_replies_;
   /// How much of the next reply the probes have sent.
   size_t sent_prefix_size_ = 0;
   TimePoint next_log_time_;

@@ -26,6 +26,8 @@ struct SessionContext {
   std::function<ReceiveState()> get_receive_state;
   /// Optional; it must outlive the session.
   RequestTracker* request_tracker = nullptr;
+  /// Limits the part of `memory_budget` that writes hold before their connection has a writer.
+  std::shared_ptr<MemoryBudget> first_write_budget = std::make_shared<MemoryBudget>();
 };
 
 /// Serves the requests of one connection concurrently, until the client disconnects (success), the

@@ -7,23 +7,24 @@
 #include "client/volume.h"
 #include "nbd/peer_probe.h"
 #include "protocol/ownership_messages.h"
+#include "runtime/task_scope.h"
 
 namespace evac::nbd {
 
 /// Orders the writes of one connection against those of the other connections in its group, so that
-/// an abandoned write never follows a later one; see "Abandoned requests" in docs/nbd.md.
+/// an abandoned write never follows a later request; see "Abandoned requests" in docs/nbd.md.
 class WriteOrder : public ListHook {
  public:
   /// The connections of one writer, which are on one thread.
   struct Group {
     IntrusiveList<WriteOrder> connections;
-    uint64_t write_count = 0;
+    uint64_t request_count = 0;
   };
 
   explicit WriteOrder(std::shared_ptr<Group> group = std::make_shared<Group>(),
                       ClientIdentity client = {});
   WriteOrder(const WriteOrder&) = delete;
-  ~WriteOrder() { mark_requests_complete(); }
+  ~WriteOrder() { complete_writes({}); }
 
   void set_shutdown_check(std::function<bool()> check) { has_peer_shut_down_ = std::move(check); }
   PeerProbe& get_peer_probe() { return peer_probe_; }
@@ -32,22 +33,29 @@ class WriteOrder : public ListHook {
   /// instead if the client can have closed this connection before it sent one of those.
   Task<Result<void>> run_write(Volume& volume, uint64_t offset, uint64_t length,
                                Task<Result<void>> write);
+  /// Precedes a read. On an ordinary volume, waits for each overlapping write of the client's other
+  /// connections until it ends, or its socket is known to have been open after the call. Their
+  /// later writes to the range first probe their socket.
+  Task<void> order_read(const Volume& volume, uint64_t offset, uint64_t length);
   /// Takes note of a write that the peer sent before it shut down, and that waits for memory.
   void record_deferred_write(uint64_t offset, uint64_t length) {
     deferred_writes_.add(Range::right_open(offset, offset + length));
   }
-  /// True if a closed connection of the client can still write to the range.
+  /// Takes note that every write of the connection has begun or is deferred.
+  void record_input_end();
+  /// True if a closed connection of the client can still write to the range. Precondition:
+  /// `order_read` has completed.
   bool has_closed_writer(uint64_t offset, uint64_t length) const {
     return !list_closed_siblings(Range::right_open(offset, offset + length)).empty();
   }
-  /// Waits for the requests of those connections.
+  /// Waits for the writes of those connections.
   Task<void> wait_for_closed_writers(uint64_t offset, uint64_t length) {
     return wait_for_closed_siblings(Range::right_open(offset, offset + length));
   }
-  /// A closed socket receives no reply, so this passes the error of a dropped write to the client's
-  /// other connections. Precondition: all requests of this connection have completed.
-  void report_dropped_write();
-  /// Returns such an error of another connection, once. It first waits for the requests of the
+  /// Takes note that the connection's last write has ended. A closed socket receives no reply, so
+  /// this passes `undelivered_error` to the client's other connections.
+  void complete_writes(const Result<void>& undelivered_error);
+  /// Returns such an error of another connection, once. It first waits for the writes of the
   /// client's connections whose peer has shut down, unless this connection is one of them.
   Task<Result<void>> take_reported_error();
 
@@ -58,12 +66,16 @@ class WriteOrder : public ListHook {
   struct ActiveWrite : ListHook {
     Range range;
     uint64_t sequence_number = 0;
+    /// It is past the point at which it looks for the reads of other connections.
+    bool precedes_reads = false;
+    /// Also notified when `confirmed_read_number_` rises.
     Signal ended;
   };
   /// Shared with its waiters, which can outlive the connection.
   struct Completion {
+    bool has_input_ended = false;
     bool is_complete = false;
-    Signal completed;
+    Signal changed;
   };
 
   bool is_sibling(const WriteOrder& other) const {
@@ -73,11 +85,13 @@ class WriteOrder : public ListHook {
   std::vector<std::shared_ptr<Completion>> list_closed_siblings(std::optional<Range> range) const;
   Task<void> wait_for_closed_siblings(std::optional<Range> range);
   bool has_write(Range range) const;
-  void mark_requests_complete();
   /// Returns an earlier write of another connection that overlaps `write`, or null.
   ActiveWrite* find_predecessor(const ActiveWrite& write) const;
-  void record_foreign_write(Range range);
-  PeerProbe::Mark find_latest_foreign_write(Range range) const;
+  /// Returns a write for which a sibling's read of `range` with `sequence_number` waits, or null.
+  ActiveWrite* find_unconfirmed_write(Range range, uint64_t sequence_number);
+  Task<void> confirm_open_for_read(uint64_t sequence_number);
+  void record_foreign_request(MarkMap& marks, Range range);
+  static PeerProbe::Mark find_latest_mark(const MarkMap& marks, Range range);
 
   std::shared_ptr<Group> group_;
   ClientIdentity client_;
@@ -86,12 +100,16 @@ class WriteOrder : public ListHook {
   boost::icl::interval_set<uint64_t> deferred_writes_;
   /// When another connection last began to write each range.
   MarkMap foreign_writes_;
+  /// When a sibling last began to read each range, since the first write.
+  MarkMap foreign_reads_;
+  /// The socket was open after the siblings' reads up to this sequence number had begun.
+  uint64_t confirmed_read_number_ = 0;
   /// When the first write was ready to start; for a shared volume, the latest.
   PeerProbe::Mark start_mark_ = 0;
-  Result<void> dropped_write_error_;
   Result<void> reported_error_;
   std::function<bool()> has_peer_shut_down_ = [] { return false; };
   std::shared_ptr<Completion> completion_ = std::make_shared<Completion>();
+  TaskScope read_probes_;
 };
 
 }  // namespace evac::nbd

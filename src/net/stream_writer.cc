@@ -24,12 +24,14 @@ void StreamWriter::append_copy(std::span<const std::byte> bytes) {
   if (start > 0 && !queue_.empty() && queue_.back().data() + queue_.back().size() == destination) {
     start -= queue_.back().size();
     queued_bytes_ -= queue_.back().size();
+    appended_bytes_ -= queue_.back().size();
     queue_.pop_back();
   }
   append_buffer(arena_.slice(start, arena_used_ - start));
 }
 
 void StreamWriter::append_buffer(Buffer buffer) {
+  appended_bytes_ += buffer.size();
   if (buffer.empty() || has_failed_) return;
   queued_bytes_ += buffer.size();
   queue_.push_back(std::move(buffer));
@@ -47,6 +49,7 @@ Task<Error> StreamWriter::run() {
     }
     Result<size_t> size = co_await stream_.write_some(buffers);
     has_failed_ = !size;
+    sent_bytes_ += size.value_or(0);
     consume_bytes(size.value_or(queued_bytes_));
     if (!size) co_return std::move(size).error();
   }

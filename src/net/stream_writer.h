@@ -25,6 +25,10 @@ class StreamWriter {
   Task<Error> run();
 
   size_t get_queued_bytes() const { return queued_bytes_; }
+  /// Includes what was dropped because the stream had failed.
+  uint64_t get_appended_bytes() const { return appended_bytes_; }
+  /// What the stream has accepted.
+  uint64_t get_sent_bytes() const { return sent_bytes_; }
   /// Waits until at most `byte_count` bytes are queued or the stream has failed.
   Task<void> wait_until_at_most(size_t byte_count);
 
@@ -38,6 +42,8 @@ class StreamWriter {
   Buffer arena_;
   size_t arena_used_ = 0;
   size_t queued_bytes_ = 0;
+  uint64_t appended_bytes_ = 0;
+  uint64_t sent_bytes_ = 0;
   bool has_failed_ = false;
   Signal appended_;
   Signal sent_;

@@ -83,8 +83,10 @@ struct ReleaseVolumeRequest {
   Uuid instance;
   Generation latest_claim = Generation::none;
   SenderHosts hosts;
-  /// The writer of `generation` has had no failed write and no unclean close.
+  /// The writer of `generation` has had no failed write and no unanswered one.
   bool is_completed = false;
+  /// A connection of that writer has ended before it had the replies to all its writes.
+  bool has_unanswered_write = false;
 };
 
 /// Records that the replicas of every extent agree on the versions below `generation`. Has no
@@ -117,7 +119,7 @@ struct SessionReport {
   bool has_writer = false;
   /// The session sends no write of a lower generation.
   std::optional<Generation> known_generation;
-  /// That of the latest writer which was superseded without a failed write or an unclean close.
+  /// That of the latest writer which was superseded without a failed or unanswered write.
   Generation completed_generation = Generation::none;
 };
 

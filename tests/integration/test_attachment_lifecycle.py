@@ -178,3 +178,29 @@ def test_growth_with_an_outstanding_request(host, signal_name, is_killed_later):
     cluster.resume_processes(*servers)
     assert wait_for_read_status(guest) == 0
     wait_until(lambda: int(guest.run(f"blockdev --getsize64 {LINK}")) == 32 << 20, "the new size")
+
+
+@pytest.mark.xfail(raises=TimeoutError, strict=False,
+                   reason="the kernel's resize holds the lock that the reconnection needs")
+@pytest.mark.parametrize("host", ["6.12"], indirect=True)
+def test_kill_during_a_resize_that_waits_for_a_later_request(host):
+    cluster, guest = host
+    pid = get_serving_pid(guest, "scans")
+    servers, controllers = map(cluster.list_process_names, ("storage", "controller"))
+    # The first open scans the partitions, and blocks other opens until its read completes.
+    guest.run(f"{READ}; kill -STOP {pid}")
+    start_read(guest)
+    guest.run("until grep -q 1 /sys/block/nbd0/inflight; do sleep 0.1; done")
+    cluster.run("volume", "grow", "scans", "--size", "32MiB")
+    cluster.pause_processes(*servers)
+    guest.run(f"kill -CONT {pid}; sleep 5")
+    # The resize waits for the read, and then starts although the first write needs a controller.
+    cluster.pause_processes(*controllers)
+    guest.run(f"(({WRITE} 2>/dev/null; touch /run/written) &)")
+    guest.run("timeout 20 sh -c 'until grep -q \"1$\" /sys/block/nbd0/inflight; do sleep 0.1; done'"
+              "; sleep 1")
+    cluster.resume_processes(*servers)
+    guest.run(f"sleep 3; kill -KILL {pid}")
+    cluster.resume_processes(*controllers)
+    if guest.run("timeout 15 sh -c 'until [ -e /run/written ]; do sleep 0.1; done'; echo $?") != "0":
+        raise TimeoutError("the write has not completed within timeout=15s")

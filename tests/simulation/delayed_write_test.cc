@@ -2,6 +2,7 @@
 
 #include "client/read_log.h"
 #include "simulation/scripted_gateways.h"
+#include "support/expected_failure.h"
 
 namespace evac::simulation {
 namespace {
@@ -47,6 +48,102 @@ TEST_F(DelayedWriteTest, ReadWaitsForAWriteThatPrecedesItsConnection) {
     const Connection reconnected = co_await connect(gateway, "a");
     EXPECT_EQ(co_await read_block(half_open), 0);
     EXPECT_EQ(co_await read_block(reconnected), kDelayedValue);
+    co_return {};
+  });
+}
+
+TEST_F(DelayedWriteTest, WriteWhoseReplyIsNotReceivedRefusesAReaderOnAnotherGateway) {
+  run_gateways([&](VolumeClient& gateway, VolumeClient& other) -> Task<Result<void>> {
+    for (const bool is_closed : {false, true}) {
+      const Connection failing = co_await connect(gateway, "a");
+      failing->set_write_gate({.has_unanswered_write = [] { return true; }});
+      EVAC_CO_TRY(co_await failing->write(0, make_block(1)));
+      const Connection reader = co_await connect(other, "a");
+      EXPECT_EQ(co_await read_block(reader), 1);
+      EVAC_CO_TRY(co_await failing->write(0, make_block(kDelayedValue)));
+      if (is_closed) co_await failing->close();
+      EXPECT_THAT(co_await get_refusal(reader), testing::HasSubstr("since it was read"));
+    }
+    co_return {};
+  });
+}
+
+TEST_F(DelayedWriteTest, ReleaseAfterAnUncleanCloseRefusesNoStandby) {
+  run_gateways([&](VolumeClient& gateway, VolumeClient& other) -> Task<Result<void>> {
+    for (const bool has_written : {false, true}) {
+      const Connection writing = co_await connect(gateway, "a");
+      const Connection standby = co_await connect(other, "a");
+      EVAC_CO_TRY(co_await writing->write(0, make_block(1)));
+      Connection interrupted = co_await connect(gateway, "a");
+      if (has_written) EVAC_CO_TRY(co_await interrupted->write(0, make_block(2)));
+      interrupted.reset();
+      EVAC_CO_TRY(co_await writing->write(0, make_block(3)));
+      co_await writing->close();
+      EVAC_CO_TRY(co_await standby->write(0, make_block(4)));
+      co_await standby->close();
+    }
+    co_return {};
+  });
+}
+
+TEST_F(DelayedWriteTest, OwnReleaseRefusesNoConnectionThatWasOpenedWithoutControllers) {
+  run_gateways([&](VolumeClient& gateway, VolumeClient&) -> Task<Result<void>> {
+    const Connection closed = co_await connect(gateway, "a");
+    EVAC_CO_TRY(co_await closed->write(0, make_block(1)));
+    stop_controllers();
+    for (Machine& server : cluster.get_servers()) server.pause_process();
+    EXPECT_FALSE(co_await closed->write(0, make_block(2)));
+    for (Machine& server : cluster.get_servers()) server.resume_process();
+    co_await closed->close();
+    const Connection reopened = co_await connect(gateway, "a");
+    const Generation generation = get_record().generation;
+    start_controllers();
+    while (get_record().generation == generation) co_await sleep_for(100ms);
+    co_return co_await reopened->write(0, make_block(3));
+  });
+}
+
+TEST_F(DelayedWriteTest, OutdatedRecordRefusesAWriteOnlyAfterAnotherOwner) {
+  run_gateways([&](VolumeClient& gateway, VolumeClient& other) -> Task<Result<void>> {
+    for (const std::vector<std::string>& hosts :
+         {std::vector<std::string>{"a"}, {"b"}, {"b", "a"}}) {
+      // The record that this caches is not updated before the next report.
+      co_await (co_await connect(gateway, "a"))->close();
+      co_await sleep_for(100ms);
+      for (const std::string& host : hosts) {
+        const Connection writer = co_await connect(other, host);
+        EVAC_CO_TRY(co_await writer->write(0, make_block(1)));
+        co_await writer->close();
+      }
+      stop_controllers();
+      const Connection first = co_await connect(gateway, "a");
+      const Connection second = co_await connect(gateway, "a");
+      start_controllers();
+      co_await sleep_for(2 * kStartTime);
+      for (const Connection& connection : {first, second, first}) {
+        EXPECT_EQ((co_await get_refusal(connection)).empty(), hosts.front() == "a");
+      }
+      co_await first->close();
+      co_await second->close();
+    }
+    co_return {};
+  });
+}
+
+TEST_F(DelayedWriteTest, WriteThatHasTimedOutChangesNoLaterRead) {
+  run_gateways([&](VolumeClient&, VolumeClient&) -> Task<Result<void>> {
+    VolumeClient gateway(*client_network,
+                         {.controllers = cluster.get_controller_addresses(), .io_timeout = 200ms});
+    const Connection owner = co_await connect(gateway, "a");
+    EVAC_CO_TRY(co_await owner->write(kBlockSize, make_block(1)));
+    for (const DiskId disk : entry.current) cluster.inject_faults(get_slot(disk), {.latency = 2s});
+    EXPECT_FALSE(co_await owner->write(0, make_block(kDelayedValue)));
+    const int first_value = co_await read_block(owner);
+    for (const DiskId disk : entry.current) cluster.inject_faults(get_slot(disk), {});
+    co_await sleep_for(10s);
+    const int second_value = co_await read_block(owner);
+    EXPECT_KNOWN_FAILURE(EXPECT_EQ(first_value, second_value));
+    EXPECT_EQ(std::pair(first_value, second_value), std::pair(0, kDelayedValue));
     co_return {};
   });
 }

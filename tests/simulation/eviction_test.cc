@@ -2,6 +2,7 @@
 
 #include "protocol/trash_messages.h"
 #include "simulation/scripted_gateways.h"
+#include "support/expected_failure.h"
 
 namespace evac::simulation {
 namespace {
@@ -151,6 +152,17 @@ TEST_F(HostAddressTest, OwnerWithTranslatedAddressesIsRecognizedWhileAController
     EVAC_CO_TRY(co_await write_from_host(host, {1}));
     co_await fence_volume(client);
     co_await expect_refusal(host, {1}, "first is fenced");
+    co_return {};
+  });
+}
+
+TEST_F(HostAddressTest, FenceCoversATranslatedAddressThatNoClaimHasShown) {
+  run_gateways([&](VolumeClient& client, VolumeClient&) -> Task<Result<void>> {
+    const Host host{"first", "second", "private", "private"};
+    EVAC_CO_TRY(co_await write_from_host(host, {0}));
+    co_await fence_volume(client);
+    const Result<void> result = co_await write_from_host(host, {1});
+    EXPECT_KNOWN_FAILURE(EXPECT_FALSE(result));
     co_return {};
   });
 }

@@ -47,7 +47,7 @@ class MemoryVolume final : public Volume {
     co_return {};
   }
 
-  Task<Result<void>> acquire_writer() override { co_return {}; }
+  Task<Result<void>> acquire_writer() override { co_return acquisition_result; }
 
   Task<Result<std::vector<AllocationRange>>> get_allocation(uint64_t offset,
                                                             uint64_t length) override {
@@ -69,6 +69,7 @@ class MemoryVolume final : public Volume {
   std::function<Task<void>()> after_request;
   /// That of the latest user. Only `before_request` awaits it.
   WriteGate write_gate;
+  Result<void> acquisition_result;
   size_t close_count = 0;
   /// Writes succeed without effect.
   bool drops_writes = false;

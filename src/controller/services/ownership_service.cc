@@ -241,7 +241,8 @@ Task<Result<EmptyResponse>> OwnershipService::release_volume(const ReleaseVolume
       controller_.cache, request.volume, [&](VolumeRecord& volume, Transaction&) -> Result<void> {
         EVAC_TRY(check_volume_access(peer->identity, volume.name));
         instances.clear();
-        const bool is_owner = close_writer(volume, request.generation, request.has_failed_write) ||
+        const bool is_owner = close_writer(volume, request.generation, request.has_failed_write,
+                                           request.has_unanswered_write) ||
                               volume.owner == sessions_.resolve_owner_name(
                                                   volume, *peer, request.client, request.hosts);
         if (is_owner && request.is_completed &&

@@ -3,6 +3,7 @@
 #include "messages.h"
 #include "nbd/transmission.h"
 #include "runtime/event_loop.h"
+#include "support/expected_failure.h"
 #include "support/memory_volume.h"
 #include "support/scripted_stream.h"
 
@@ -153,6 +154,104 @@ TEST_F(ConnectionOrderTest, OnlyWriteDroppedBeforeDisconnectFailsOneFlushOfSibli
   EXPECT_EQ(flush_second(), 0);
 }
 
+TEST_F(ConnectionOrderTest, FlushReportsTheFailedFirstWriteOfAClosedConnection) {
+  volume.acquisition_result = make_error(ErrorCode::unavailable, "write dropped");
+  first.is_closed = true;
+  ASSERT_EQ(write_byte(first, 0, 'a'), EIO);
+  first.stream.append_input(encode_request(Command::disconnect));
+  run_until([&] { return first.result.has_value(); });
+  second.stream.append_input(encode_request(Command::flush));
+  EXPECT_EQ(receive_reply(second), EIO);
+}
+
+TEST_F(ConnectionOrderTest, FlushReportsNoErrorThatItsConnectionHasReceived) {
+  volume.acquisition_result = make_error(ErrorCode::unavailable, "no controller");
+  ASSERT_EQ(write_byte(first, 0, 'a'), EIO);
+  first.acknowledged_bytes = first.stream.output.size();
+  first.is_closed = true;
+  first.stream.append_input(encode_request(Command::flush) + encode_request(Command::disconnect));
+  run_until([&] { return first.result.has_value(); });
+  second.stream.append_input(encode_request(Command::flush));
+  EXPECT_EQ(receive_reply(second), 0);
+}
+
+TEST_F(ConnectionOrderTest, FlushWaitsForNoReadOfAClosedConnection) {
+  volume.before_request = [](uint64_t offset) -> Task<Result<void>> {
+    if (offset == kMiB) co_await sleep_until(TimePoint::max());
+    co_return {};
+  };
+  first.has_shut_down = true;
+  first.stream.append_input(encode_request(Command::read, kMiB, 1) +
+                            encode_request(Command::disconnect));
+  second.stream.append_input(encode_request(Command::flush));
+  run_until([] { return true; });
+  EXPECT_EQ(second.stream.output.size(), sizeof(SimpleReply));
+}
+
+TEST_F(ConnectionOrderTest, WriteIsUnansweredUntilItsReplyIsAcknowledged) {
+  ASSERT_EQ(write_byte(second, 0, 'o'), 0);
+  EXPECT_FALSE(volume.write_gate.has_unanswered_write());
+  Signal write_resumed;
+  volume.after_request = [&]() -> Task<void> { co_await write_resumed.wait(); };
+  second.stream.append_input(encode_request(Command::write, 0, 1) + 'a');
+  run_until([] { return true; });
+  EXPECT_TRUE(volume.write_gate.has_unanswered_write());
+  second.is_closed = true;
+  write_resumed.notify_all();
+  ASSERT_EQ(receive_reply(second), 0);
+  EXPECT_TRUE(volume.write_gate.has_unanswered_write());
+  second.is_closed = false;
+  EXPECT_FALSE(volume.write_gate.has_unanswered_write());
+}
+
+TEST_F(ConnectionOrderTest, ReadWaitsForAWriteOnlyIfItsSocketCanBeClosed) {
+  Signal write_resumed;
+  bool has_write_started = false;
+  volume.before_request = [&](uint64_t offset) -> Task<Result<void>> {
+    has_write_started = true;
+    if (offset == 0) co_await write_resumed.wait();
+    co_return {};
+  };
+  first.stream.append_input(encode_request(Command::write, 0, 2) + "aa");
+  run_until([&] { return has_write_started; });
+  const std::string& output = second.stream.output;
+  constexpr size_t kReplySize = sizeof(SimpleReply) + 1;
+  second.stream.append_input(encode_request(Command::read, 1, 1));
+  run_until([&] { return output.size() == kReplySize; });
+  EXPECT_EQ(output.back(), '\0');
+
+  first.is_closed = true;
+  second.stream.append_input(encode_request(Command::read, 1, 1));
+  run_until([] { return true; });
+  write_resumed.notify_all();
+  run_until([&] { return output.size() == 2 * kReplySize; });
+  EXPECT_EQ(output.back(), 'a');
+}
+
+// The gateway receives the same if the write follows the read, and then it must take effect.
+TEST_F(ConnectionOrderTest, RetransmittedWriteBeforeDisconnectChangesNoLaterRead) {
+  ASSERT_EQ(write_byte(first, 0, 'o'), 0);
+  first.is_closed = true;
+  second.stream.append_input(encode_request(Command::read, 0, 1));
+  run_until([&] { return second.stream.output.size() > sizeof(SimpleReply); });
+  ASSERT_EQ(second.stream.output.back(), 'o');
+  first.has_shut_down = true;
+  first.stream.append_input(encode_request(Command::write, 0, 1) + 'a' +
+                            encode_request(Command::disconnect));
+  run_until([&] { return first.result.has_value(); });
+  EXPECT_KNOWN_FAILURE(EXPECT_EQ(volume.bytes[0], std::byte{'o'}));
+}
+
+TEST_F(ConnectionOrderTest, ReadWaitsForTheUnparsedWriteOfAClosedConnection) {
+  first.has_shut_down = true;
+  second.stream.append_input(encode_request(Command::read, 0, 1));
+  run_until([] { return true; });
+  first.stream.append_input(encode_request(Command::write, 0, 1) + 'a' +
+                            encode_request(Command::disconnect));
+  run_until([&] { return second.stream.output.size() > sizeof(SimpleReply); });
+  EXPECT_EQ(second.stream.output.back(), 'a');
+}
+
 TEST_F(ConnectionOrderTest, ManyLaterWritesStayProtected) {
   ASSERT_EQ(write_byte(first, 0, 'o'), 0);
   first.is_closed = true;
@@ -253,6 +352,28 @@ TEST(WriteOrderTest, ProbesBeforeWritesThatCanFollowOneThroughAnotherGateway) {
       EXPECT_EQ(probe_count, is_shared ? write_count : 1);
     }
   }
+}
+
+TEST(WriteOrderTest, ProbesBeforeAWriteToARangeThatASiblingHasRead) {
+  EventLoop loop;
+  MemoryVolume volume(kBlockSize);
+  const auto group = std::make_shared<WriteOrder::Group>();
+  WriteOrder writing(group);
+  WriteOrder reading(group);
+  size_t probe_count = 0;
+  writing.get_peer_probe().set_transport(
+      {.get_send_progress = [&] { return SendProgress{probe_count, probe_count}; },
+       .count_prefix_bytes = [] { return 1; },
+       .try_send_prefix_byte = [&] { return ++probe_count > 0; }});
+  const auto count_probes = [&](uint64_t offset) {
+    const size_t previous_count = probe_count;
+    EXPECT_TRUE(loop.run(writing.run_write(volume, offset, 1, volume.write_zeroes(offset, 1))));
+    return probe_count - previous_count;
+  };
+  ASSERT_EQ(count_probes(0), 1);
+  loop.run(reading.order_read(volume, 1, 1));
+  EXPECT_EQ(count_probes(0), 0);
+  EXPECT_EQ(count_probes(1), 1);
 }
 
 }  // namespace
