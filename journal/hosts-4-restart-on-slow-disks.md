@@ -1,4 +1,4 @@
-# A gateway's restart on slow disks makes qemu's later writes fail
+# A gateway's restart on slow disks made qemu's later writes fail
 
 **Found by** an independent tester (a model) of the clients and connectors.
 
@@ -8,8 +8,14 @@ later write got `EPERM`, from which neither qemu nor an attachment reconnects.
 **Cause.** The read does not wait for an admitted write of the same generation, and a change is detected for the whole
 block.
 
-**Fix.** **Still open, not attempted.** The query of finality could wait for the admitted writes.
+**Fix.** The volume record has a hash of the writer's host and listen address. If the owner opens the volume from there through another process, and no
+report lists a connection of that writer, the open raises the generation. The reads are then those of a takeover: they wait for the admitted writes, and fence
+the others. An attachment does the same.
 
-**Test.** `gateway_restart_fails_qemu_writes.py` is expected to fail.
+**Rejected.** Letting the query of finality wait for admitted writes would miss those that are still in the network.
 
-**Cost.** None.
+**Test.** `GatewayRestartTest.ReadBesideAWriteInTheDiskQueuesRefusesNoWrite`, and `OpenFencesNoWriterOfARunningProcess` for the opposite.
+
+**Cost.** Tagged fields of format 3. The volume becomes unsettled at the open instead of at the first write.
+
+**Limits.** The reads are compared as before if the host reconnects to another gateway, has a later connection through one, or opens in a controller's first 2 s.

@@ -29,6 +29,14 @@ gateway has no total limit. Above 1,048,576 logged blocks, a first write waits f
 
 ## The stall (relay-3)
 
-**Still open** (`dead_server_stalls_first_write.py`; 45 s with the compact log, one run). The silent member can hold a delayed
-write to any logged block, which wins if it returns while another is silent. Settling after the first write was rejected,
-because a second gateway restart would lose the log. A fix needs one ballot for a whole extent, which was not built.
+**Cause.** The silent member can hold a delayed write to any logged block, which wins if it returns while another is silent. The first write took 45 s
+with the compact log (one run).
+
+**Fix.** A restarted gateway [fences its predecessor's writer at the open](hosts-4-restart-on-slow-disks.md), so no writer overlaps the log.
+
+**Rejected.** Settling after the first write, because a second gateway restart would lose the log.
+
+**Test.** `GatewayRestartTest.FirstWriteSettlesNoEarlierReadWhileAMemberIsDown`.
+
+**Still open** after a change to another gateway, whose reads cannot fence a writer that may be alive (`dead_server_stalls_first_write.py`). A fix needs one
+ballot for a whole extent, which was not built.

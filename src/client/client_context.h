@@ -14,6 +14,7 @@ struct ClientContext {
   ClientContext(Network& network, const VolumeClientOptions& options)
       : io_timeout(options.io_timeout),
         is_polled(options.is_polled),
+        location(options.location),
         connections(network),
         controllers(connections, options.controllers),
         directory(controllers, connections),
@@ -24,6 +25,7 @@ struct ClientContext {
 
   Duration io_timeout;
   bool is_polled;
+  std::string location;
   /// Every server knows the requests of protocol/range_messages.h.
   bool is_cluster_upgraded = false;
   bool uses_format_3 = false;

@@ -102,6 +102,14 @@ struct VolumeClient::State {
                          (size_bytes ? make_lost_name_error(name) : size_bytes.error()).message);
   }
 
+  Generation find_held_generation(const std::string& name, const OpenOptions& options) const {
+    const auto key = volume_keys.find(name);
+    if (key == volume_keys.end()) return Generation::none;
+    const auto& sessions = volumes.at(key->second).sessions;
+    const auto session = sessions.find(options);
+    return session != sessions.end() ? session->second->get_held_generation() : Generation::none;
+  }
+
   /// Tells one controller that the owners are reachable, and learns of fences and deletions.
   Task<void> report_sessions(RpcClient& controller, size_t controller_index) {
     SenderHost& sender = context.hosts[controller_index];
@@ -249,6 +257,10 @@ RpcClientPool& VolumeClient::get_connections() { return state_->context.connecti
 Task<Result<std::shared_ptr<Volume>>> VolumeClient::open_volume(std::string name,
                                                                 OpenOptions options) {
   const bool is_known = is_volume_known(name);
+  // The session is the same with and without a UUID and a generation limit.
+  const std::optional<Uuid> expected_uuid = std::exchange(options.volume_uuid, {});
+  const Generation generation_limit = std::exchange(options.generation_limit, Generation::none);
+  const Uuid open_id = generation_limit != Generation::none ? get_random().draw_uuid() : Uuid();
   const auto request_volume = [&]() -> Task<Result<OpenVolumeRequest::Response>> {
     // A connection that saw the former owner would have to be opened again.
     if (is_volume_known(name)) {
@@ -259,7 +271,8 @@ Task<Result<std::shared_ptr<Volume>>> VolumeClient::open_volume(std::string name
     }
     co_return co_await get_controllers().call(
         OpenVolumeRequest{name, options.is_read_only, options.client, true,
-                          state_->get_revocation_digest()},
+                          state_->get_revocation_digest(), state_->context.location,
+                          state_->find_held_generation(name, options), generation_limit, open_id},
         is_known ? kReopenTimeout : kOpenTimeout);
   };
   auto response = co_await request_volume();
@@ -289,13 +302,11 @@ Task<Result<std::shared_ptr<Volume>>> VolumeClient::open_volume(std::string name
 
   OpenedVolume& volume = state_->volumes.at(state_->volume_keys.at(name));
   const Uuid uuid = compute_volume_uuid(*state_->binding->get_cluster_id(), volume.record);
-  // The session is the same with and without a UUID and a generation limit.
-  if (const auto expected = std::exchange(options.volume_uuid, {}); expected && expected != uuid) {
+  if (expected_uuid && expected_uuid != uuid) {
     co_return make_error(ErrorCode::not_found,
                          "the name '{}' now belongs to another volume: uuid={} instead of {}", name,
-                         uuid, *expected);
+                         uuid, *expected_uuid);
   }
-  const Generation generation_limit = std::exchange(options.generation_limit, Generation::none);
   const std::shared_ptr<BlockRegister> blocks = volume.blocks;
   std::shared_ptr<VolumeSession>& session = volume.sessions[options];
   if (!session) {
@@ -305,7 +316,7 @@ Task<Result<std::shared_ptr<Volume>>> VolumeClient::open_volume(std::string name
   auto handle =
       response ? std::make_shared<VolumeHandle>(session, response->volume, response->generation)
                : std::make_shared<VolumeHandle>(session, volume.record, Generation::none);
-  handle->set_generation_limit(generation_limit);
+  handle->set_generation_limit(generation_limit, open_id);
   if (response) {
     // Entries that fail to load here are looked up by the requests that need them.
     std::ignore = co_await blocks->preload_map(handle->get_size(), response->revision);

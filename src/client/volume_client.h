@@ -17,6 +17,8 @@ struct VolumeClientOptions {
   Duration io_timeout = 30s;
   /// The event loop runs only within the application's calls.
   bool is_polled = false;
+  /// See AttachVolumeRequest::location.
+  std::string location;
 };
 
 struct OpenOptions {

@@ -42,7 +42,8 @@ Task<void> VolumeHandle::close() {
   if (!was_releasing) co_await session_->wait_for_release();
 }
 
-void VolumeHandle::set_generation_limit(Generation limit) {
+void VolumeHandle::set_generation_limit(Generation limit, Uuid open_id) {
+  connection_->claim.open_id = open_id;
   connection_->claim.generation_limit = limit;
   apply_generation_limit(connection_->claim, record_);
   is_fenced_ =

@@ -15,6 +15,14 @@ constexpr Duration kCompletionPollInterval = 100ms;
 
 }  // namespace
 
+template <typename Request>
+Task<void> VolumeSession::deliver_request(Request request) {
+  while (true) {
+    const auto response = co_await context_.controllers.call(request);
+    if (response || !is_transient(response.error().code)) break;
+  }
+}
+
 VolumeSession::Connection VolumeSession::add_connection(const VolumeRecord& record,
                                                         Generation generation) {
   name_ = record.name;
@@ -55,6 +63,7 @@ void VolumeSession::remove_connection(const Connection& connection, bool is_clea
   if (writing && (!is_clean || writing.mapped().has_unanswered_write())) {
     connection.writer->record_unanswered_write();
   }
+  if (is_clean) start_host_cache_update(connection, true);
   if (--connection_count_ > 0 || (is_interrupted_ && writer_ && !is_shared_)) return;
   // The rewrite of a provisional read is a failed write.
   const bool has_failed_write =
@@ -98,22 +107,15 @@ Task<void> VolumeSession::release_volume(ReleaseVolumeRequest request,
     co_await completion_checks_.join();
     request.is_completed = request.generation == completed_generation_;
   }
-  co_await send_release(std::move(request));
+  co_await deliver_request(std::move(request));
   --release_count_;
   released_.notify_all();
 }
 
 Task<void> VolumeSession::report_close(ReleaseVolumeRequest request) {
-  co_await send_release(std::move(request));
+  co_await deliver_request(std::move(request));
   is_reporting_close_ = false;
   released_.notify_all();
-}
-
-Task<void> VolumeSession::send_release(ReleaseVolumeRequest request) {
-  while (true) {
-    const auto response = co_await context_.controllers.call(request);
-    if (response || !is_transient(response.error().code)) break;
-  }
 }
 
 Task<void> VolumeSession::wait_for_release() {
@@ -152,6 +154,7 @@ Task<Result<void>> VolumeSession::acquire_writer(Connection& connection, const W
   if (connection.writer) co_return {};
   std::shared_ptr<VolumeWriter> writer =
       EVAC_CO_TRY(co_await find_or_start_writer(connection, gate, deadline));
+  co_await check_former_reads(connection);
   // The other writer is fenced now, so it has no write that the peer sends after this probe.
   if (gate.probe_peer && connection.number <= concurrent_connection_number_) {
     connection.is_abandoned = !co_await gate.probe_peer();
@@ -159,7 +162,28 @@ Task<Result<void>> VolumeSession::acquire_writer(Connection& connection, const W
   EVAC_CO_TRY(check_connection(connection));
   writing_connections_[connection.number] = {writer->get_generation(), &gate};
   connection.writer = std::move(writer);
+  if (confirmed_limits_.insert(connection.claim.generation_limit).second) {
+    start_host_cache_update(connection, false);
+  }
   co_return {};
+}
+
+Task<void> VolumeSession::check_former_reads(Connection& connection) {
+  const OwnershipClaim& claim = connection.claim;
+  if (claim.uncompared_generation == Generation::none ||
+      confirmed_limits_.contains(claim.generation_limit)) {
+    co_return;
+  }
+  connection.has_uncompared_reads =
+      !co_await wait_for_completed_writers(claim.uncompared_generation);
+}
+
+void VolumeSession::start_host_cache_update(const Connection& connection, bool is_closed) {
+  const OwnershipClaim& claim = connection.claim;
+  if (claim.generation_limit == Generation::none || !has_read_log()) return;
+  host_cache_updates_.spawn(deliver_request(UpdateHostCacheRequest{
+      blocks_->get_volume(), claim.generation_limit, claim.open_id,
+      connection.writer ? connection.writer->get_generation() : Generation::none, is_closed}));
 }
 
 Result<void> VolumeSession::check_connection(const Connection& connection) const {
@@ -167,6 +191,12 @@ Result<void> VolumeSession::check_connection(const Connection& connection) const
     return make_error(ErrorCode::unavailable,
                       "write dropped: its connection is closed, and volume '{}' has had another "
                       "writer since it was opened",
+                      name_);
+  }
+  if (connection.has_uncompared_reads) {
+    return make_error(ErrorCode::fenced,
+                      "write refused: volume '{}': a former writer can have changed a block that "
+                      "this host read before it reconnected; attach it again, or print new options",
                       name_);
   }
   if (connection.number > outdated_connection_number_) return {};
@@ -201,7 +231,8 @@ Task<Result<std::shared_ptr<VolumeWriter>>> VolumeSession::find_or_start_writer(
                 blocks_->get_volume(), claim.generation, claim.observed_generation,
                 claim.observed_owner, options_.client,
                 held ? held->get_generation() : Generation::none, claim.was_fenced, context_.hosts,
-                gate.probe_peer ? std::optional(connection.confirmed_generation) : std::nullopt},
+                gate.probe_peer ? std::optional(connection.confirmed_generation) : std::nullopt,
+                context_.location, claim.generation_limit},
             context_.io_timeout));
     if (grant && gate.probe_peer && grant->unconfirmed_generation != Generation::none) {
       // A closed connection must not fence its client's open ones.
@@ -273,10 +304,13 @@ Task<Result<void>> VolumeSession::start_writer(const OwnershipClaim& claim,
   if (settler_->get_generation() > claim.generation) {
     co_return std::unexpected(make_superseded_error());
   }
+  unfinished_generation_ = grant.unfinished_generation;
+  earlier_unfinished_generation_ = grant.earlier_unfinished_generation;
+  confirmed_limits_.clear();
   replace_settler(claim.generation, Role::owner, grant.is_settled);
   const std::shared_ptr<VolumeSettler> settler = settler_;
   // The ballots of the sweep would replace the logged versions.
-  co_await compare_logged_reads(claim.generation, grant);
+  co_await compare_logged_reads(claim.generation);
   if (settler != settler_) co_return std::unexpected(make_superseded_error());
   settler->start_sweep(size_bytes_);
   if (settler->has_provisional_reads()) {
@@ -317,22 +351,25 @@ void VolumeSession::log_reads(uint64_t first_block_number, std::span<const Block
   }
 }
 
-Task<void> VolumeSession::compare_logged_reads(Generation generation,
-                                               const AttachVolumeRequest::Response& grant) {
+Task<void> VolumeSession::compare_logged_reads(Generation generation) {
   ReadLog log = std::exchange(read_log_, ReadLog());
-  if (!log.overlaps_writer(grant.unfinished_generation)) co_return;
+  if (!log.overlaps_writer(unfinished_generation_)) co_return;
   // If this task is cancelled, no connection that can have made these reads may write.
   const uint64_t previous_number =
       std::exchange(outdated_connection_number_, latest_connection_number_);
   uint64_t changed_number = co_await log.compare_reads(*blocks_, generation);
-  if (changed_number > 0 && !log.overlaps_writer(grant.earlier_unfinished_generation) &&
-      co_await wait_for_completed_writer(grant.unfinished_generation)) {
+  if (changed_number > 0 && !log.overlaps_writer(earlier_unfinished_generation_) &&
+      co_await wait_for_completed_writers(unfinished_generation_)) {
     changed_number = 0;
   }
   outdated_connection_number_ = std::max(previous_number, changed_number);
 }
 
-Task<bool> VolumeSession::wait_for_completed_writer(Generation generation) {
+Task<bool> VolumeSession::wait_for_completed_writers(Generation lowest_generation) {
+  const Generation generation = unfinished_generation_;
+  if (generation < lowest_generation) co_return true;
+  // Only the latest completion is known.
+  if (earlier_unfinished_generation_ >= lowest_generation) co_return false;
   const TimePoint deadline = get_now() + std::min(kReportLifetime, context_.io_timeout);
   while (completed_generation_ == Generation::none || completed_generation_ < generation) {
     if (get_now() >= deadline) co_return false;

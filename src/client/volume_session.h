@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "client/read_log.h"
 #include "client/volume_writer.h"
 #include "runtime/semaphore.h"
@@ -22,6 +24,8 @@ class VolumeSession {
     Generation confirmed_generation = Generation::none;
     /// A probe has shown that the peer has closed the connection.
     bool is_abandoned = false;
+    /// A delayed write can have changed what a former connection of the host has read.
+    bool has_uncompared_reads = false;
   };
 
   VolumeSession(ClientContext& context, std::shared_ptr<BlockRegister> blocks, OpenOptions options,
@@ -71,9 +75,13 @@ class VolumeSession {
   /// True if the session has connections, a writer that the next one can use, or a close to report.
   bool is_active() const {
     return has_connections() || writer_ != nullptr || is_reporting_close_ ||
-           is_reporting_interruption();
+           is_reporting_interruption() || !host_cache_updates_.is_empty();
   }
   bool is_releasing() const { return release_count_ > 0; }
+  /// See OpenVolumeRequest::held_generation.
+  Generation get_held_generation() const {
+    return std::max(requested_generation_, released_generation_);
+  }
   SessionReport make_report() const;
   /// Fences the writer if the map has a higher generation.
   void observe_generation(Generation generation);
@@ -108,10 +116,13 @@ class VolumeSession {
   Task<Result<void>> start_writer(const OwnershipClaim& claim,
                                   const AttachVolumeRequest::Response& grant);
   /// Refuses the connections whose logged reads an unfinished writer has changed.
-  Task<void> compare_logged_reads(Generation generation,
-                                  const AttachVolumeRequest::Response& grant);
-  /// Returns whether the session of the superseded writer of `generation` reports it as completed.
-  Task<bool> wait_for_completed_writer(Generation generation);
+  Task<void> compare_logged_reads(Generation generation);
+  /// Returns whether every unfinished writer from `lowest_generation` on is reported as completed.
+  Task<bool> wait_for_completed_writers(Generation lowest_generation);
+  /// Refuses `connection` if a former connection of its host has read beside an unfinished writer.
+  Task<void> check_former_reads(Connection& connection);
+  /// Starts to tell a controller that `connection` has got its writer, or is closed.
+  void start_host_cache_update(const Connection& connection, bool is_closed);
   /// Records the superseded `writer` as completed once its connections have all their replies.
   Task<void> check_completion(std::shared_ptr<VolumeWriter> writer);
   /// True if the generation is the one to which the release after a failed write has raised it.
@@ -120,7 +131,9 @@ class VolumeSession {
   Task<void> release_volume(ReleaseVolumeRequest request, std::shared_ptr<VolumeWriter> writer);
   /// Completes a release that only this session's connections have deferred.
   Task<void> report_close(ReleaseVolumeRequest request);
-  Task<void> send_release(ReleaseVolumeRequest request);
+  /// Repeats `request` until it succeeds or is refused.
+  template <typename Request>
+  Task<void> deliver_request(Request request);
   bool is_reporting_interruption() const { return interruption_expiry_ > get_now(); }
   Error make_superseded_error() const;
 
@@ -143,6 +156,11 @@ class VolumeSession {
   /// The highest generation that the map has shown.
   Generation known_generation_ = Generation::none;
   Generation completed_generation_ = Generation::none;
+  /// Those of the volume record at the start of the latest writer.
+  Generation unfinished_generation_ = Generation::none;
+  Generation earlier_unfinished_generation_ = Generation::none;
+  /// The generation limits of the connections that have used that writer.
+  std::set<Generation> confirmed_limits_;
   /// By connection number.
   std::map<uint64_t, WritingConnection> writing_connections_;
   /// A connection has ended without a clean close, and none has written since.
@@ -170,6 +188,7 @@ class VolumeSession {
   TimePoint close_report_deadline_{};
   Signal released_;
   TaskScope completion_checks_;
+  TaskScope host_cache_updates_;
   TaskScope owner_recording_;
   TaskScope releases_;
   TaskScope close_report_;

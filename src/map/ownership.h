@@ -20,6 +20,10 @@ struct OwnershipClaim {
   bool was_fenced = false;
   /// Set if the connection continues an earlier one; see compute_generation_limit.
   Generation generation_limit = Generation::none;
+  /// Identifies the open, if it has a limit.
+  Uuid open_id;
+  /// See find_uncompared_generation.
+  Generation uncompared_generation = Generation::none;
 };
 
 /// Returns the lowest generation at which `volume` can change from now on. A host that starts to
@@ -27,6 +31,7 @@ struct OwnershipClaim {
 Generation compute_generation_limit(const VolumeRecord& volume);
 
 /// Makes `claim` permit writes only to a client that had every generation from its limit onwards.
+/// Also sets its `uncompared_generation`.
 void apply_generation_limit(OwnershipClaim& claim, const VolumeRecord& volume);
 
 /// Makes `client` the owner at `claim.generation`. Repeating it changes nothing. A refusal is
@@ -39,6 +44,12 @@ Result<void> take_ownership(VolumeRecord& volume, const std::string& client,
 /// `has_unanswered_write` that a client does not know when one took effect.
 bool close_writer(VolumeRecord& volume, Generation generation, bool has_failed_write,
                   bool has_unanswered_write);
+
+/// True if the owner has a writer at the present generation.
+bool has_open_writer(const VolumeRecord& volume);
+
+/// Fences the open writer, whose process has ended, but keeps the owner.
+void fence_lost_writer(VolumeRecord& volume);
 
 /// True if the owner's writer has closed, so that only its other connections keep the ownership.
 bool is_release_pending(const VolumeRecord& volume);

@@ -161,6 +161,18 @@ struct OwnerAliases {
   std::vector<ClientAlias> aliases;
 };
 
+/// What a host caches across the connections that have one generation limit; see
+/// map/host_caches.h.
+struct HostCache {
+  static constexpr size_t kPositionalFieldCount = 3;
+
+  Generation limit = Generation::none;
+  /// An unfinished writer from this generation on can have changed a block that the host has read.
+  Generation uncompared_generation = Generation::none;
+  /// Identifies the first of those connections.
+  Uuid open_id;
+};
+
 struct VolumeRecord {
   static constexpr size_t kPositionalFieldCount = 7;
 
@@ -215,6 +227,11 @@ struct VolumeRecord {
   /// Servers that lag can still acknowledge the writes of a superseded or evicted writer. No other
   /// writer starts until a controller has ruled that out.
   bool has_unconfirmed_fence = false;
+  /// A hash of the host and the location of the latest writer's process, or 0 if it has none.
+  uint64_t writer_location = 0;
+  /// The generation that has fenced a writer whose process had ended. It has no writer itself.
+  Generation vacant_generation = Generation::none;
+  std::vector<HostCache> host_caches;
   UnknownFields unknown_fields;
 };
 

@@ -22,6 +22,7 @@ bool is_permitted(std::string_view role, Method method) {
     case Method::attach_volume:
     case Method::release_volume:
     case Method::mark_settled:
+    case Method::update_host_cache:
       return is_writer;
     case Method::replace_replica:
       return is_writer || is_storage;
@@ -115,9 +116,9 @@ Result<void> check_volume_access(const std::optional<PeerIdentity>& identity,
 }
 
 Result<void> CommitRateLimiter::admit_request(const RpcPeer& peer, uint16_t method) {
-  constexpr std::array kLimitedMethods = {Method::open_volume, Method::attach_volume,
-                                          Method::release_volume, Method::mark_settled,
-                                          Method::replace_replica};
+  constexpr std::array kLimitedMethods = {Method::open_volume,       Method::attach_volume,
+                                          Method::release_volume,    Method::mark_settled,
+                                          Method::update_host_cache, Method::replace_replica};
   if (!is_restricted(peer.identity) || std::ranges::count(kLimitedMethods, Method{method}) == 0) {
     return {};
   }

@@ -63,6 +63,7 @@ enum class Method : uint16_t {
   release_volume = 220,
   mark_settled = 221,
   report_sessions = 222,
+  update_host_cache = 223,
 
   // Served by controllers, for operators.
   create_volume = 300,

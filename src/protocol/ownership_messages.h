@@ -66,6 +66,23 @@ struct AttachVolumeRequest {
   /// Present if `client` can have closed the connection without the sender's knowledge. A writer
   /// that has existed since the open is then superseded only if it has at most this generation.
   std::optional<Generation> confirmed_generation;
+  /// What only one process of a host can have at a time, such as a listen address. Can be empty.
+  std::string location;
+  Generation generation_limit = Generation::none;
+};
+
+/// A connection with `limit` has got a writer or has closed cleanly; see map/host_caches.h.
+struct UpdateHostCacheRequest {
+  static constexpr Method kMethod = Method::update_host_cache;
+  static constexpr size_t kPositionalFieldCount = 5;
+  using Response = EmptyResponse;
+
+  VolumeId volume = VolumeId::none;
+  Generation limit = Generation::none;
+  Uuid open_id;
+  /// None if the connection has not written.
+  Generation writer_generation = Generation::none;
+  bool is_closed = false;
 };
 
 /// The sender's last writable connection of `client` has closed cleanly. Ends the writer of

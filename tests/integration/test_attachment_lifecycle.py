@@ -202,5 +202,6 @@ def test_kill_during_a_resize_that_waits_for_a_later_request(host):
     cluster.resume_processes(*servers)
     guest.run(f"sleep 3; kill -KILL {pid}")
     cluster.resume_processes(*controllers)
-    if guest.run("timeout 15 sh -c 'until [ -e /run/written ]; do sleep 0.1; done'; echo $?") != "0":
+    wait_command = "timeout 15 sh -c 'until [ -e /run/written ]; do sleep 0.1; done'"
+    if guest.run(f"{wait_command}; echo $?") != "0":
         raise TimeoutError("the write has not completed within timeout=15s")

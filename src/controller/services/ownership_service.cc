@@ -1,8 +1,10 @@
 #include "controller/services/ownership_service.h"
 
+#include "base/checksum.h"
 #include "base/log.h"
 #include "controller/map/volume_update.h"
 #include "controller/services/fence_wait.h"
+#include "map/host_caches.h"
 #include "map/owner_aliases.h"
 #include "map/volume_layout.h"
 #include "protocol/access.h"
@@ -38,6 +40,11 @@ bool needs_confirmation(const AttachVolumeRequest& request, const VolumeRecord& 
                                               volume.generation != request.generation));
 }
 
+/// See VolumeRecord::writer_location.
+uint64_t hash_location(const RpcPeer& peer, const std::string& location) {
+  return location.empty() ? 0 : compute_hash(to_bytes(peer.host + " " + location));
+}
+
 /// Like RpcServer::add_method, and adds the revoked serials that the sender lacks to the response.
 template <typename Response, typename Request>
 void add_method_with_revocations(
@@ -64,6 +71,7 @@ OwnershipService::OwnershipService(ControllerState& controller, RpcServer& serve
   server.add_method(*this, &OwnershipService::attach_volume);
   server.add_method(*this, &OwnershipService::release_volume);
   server.add_method(*this, &OwnershipService::mark_settled);
+  server.add_method(*this, &OwnershipService::update_host_cache);
   add_method_with_revocations(server, certificates, this, &OwnershipService::report_sessions);
   controller.cache.add_listener([this](const MapState::Changes& changes) {
     if (!start_time_) {
@@ -118,9 +126,13 @@ Task<Result<OpenVolumeRequest::Response>> OwnershipService::open_volume(
   };
   const Revision revision = EVAC_CO_TRY(co_await controller_.cache.update(
       [&](const MapState& state, Transaction& transaction) -> Result<void> {
-        if (needs_generation(EVAC_TRY(find_volume(state)))) {
-          transaction.changes.push_back(encode_record(kSequenceKey, get_random().draw_uuid()));
-        }
+        VolumeRecord volume = EVAC_TRY(find_volume(state));
+        if (!needs_generation(volume)) return {};
+        transaction.changes.push_back(encode_record(kSequenceKey, get_random().draw_uuid()));
+        const std::string previous_encoding = encode_value(volume);
+        if (state.uses_format_3()) record_open(volume, request, *peer);
+        if (encode_value(volume) != previous_encoding)
+          add_volume_change(transaction, state, volume);
         return {};
       }));
   const MapState& state = controller_.get_map();
@@ -132,6 +144,24 @@ Task<Result<OpenVolumeRequest::Response>> OwnershipService::open_volume(
       state.get_revision(),
       is_reader,
       sessions_.resolve_owner_name(volume, *peer, request.client, {})};
+}
+
+void OwnershipService::record_open(VolumeRecord& volume, const OpenVolumeRequest& request,
+                                   const RpcPeer& peer) const {
+  if (volume.has_owner() &&
+      volume.owner != sessions_.resolve_owner_name(volume, peer, request.client, {})) {
+    return;
+  }
+  // The reports exclude hosts that have one address and location behind address translation.
+  if (has_open_writer(volume) && request.held_generation < volume.generation &&
+      volume.writer_location != 0 &&
+      volume.writer_location == hash_location(peer, request.location) &&
+      check_reports_complete(volume.id) && !sessions_.has_writer_connection(volume)) {
+    fence_lost_writer(volume);
+  }
+  if (request.generation_limit == Generation::none) return;
+  add_host_cache(volume, request.generation_limit, request.open_id,
+                 request.held_generation == volume.generation);
 }
 
 Task<Result<AttachVolumeRequest::Response>> OwnershipService::attach_volume(
@@ -172,6 +202,12 @@ Task<Result<AttachVolumeRequest::Response>> OwnershipService::attach_volume(
       return {};
     }
     record_owner_aliases(volume, sessions_.list_aliases(*peer, request.client, request.hosts));
+    if (state.uses_format_3()) {
+      volume.writer_location = hash_location(*peer, request.location);
+      if (request.generation_limit != Generation::none) {
+        advance_host_cache(volume, request.generation_limit);
+      }
+    }
     if (!previous.has_owner() && previous.former_owner != client) {
       transaction.changes.push_back(encode_event(
           "owned", DiskId::none, fmt::format("{} took volume '{}'", client, volume.name)));
@@ -287,6 +323,25 @@ Task<void> OwnershipService::recheck_release(VolumeRecord pending, ReleaseVolume
     if (revision || !is_transient(revision.error().code)) break;
     co_await sleep_for(kTickInterval);
   }
+}
+
+Task<Result<EmptyResponse>> OwnershipService::update_host_cache(
+    const UpdateHostCacheRequest& request, const RpcServer::Peer& peer) {
+  const Semaphore::Permit permit = EVAC_CO_TRY(co_await volume_requests_.admit_request());
+  const bool has_written = request.writer_generation != Generation::none;
+  EVAC_CO_TRY(co_await update_volume(
+      controller_.cache, request.volume, [&](VolumeRecord& volume, Transaction&) -> Result<void> {
+        EVAC_TRY(check_volume_access(peer->identity, volume.name));
+        if (request.is_closed) {
+          remove_host_cache(volume, request.limit,
+                            has_written ? std::nullopt : std::optional(request.open_id));
+        } else if (controller_.get_map().uses_format_3()) {
+          confirm_host_cache(volume, request.limit,
+                             std::min(request.writer_generation, volume.generation));
+        }
+        return {};
+      }));
+  co_return EmptyResponse{};
 }
 
 Task<Result<EmptyResponse>> OwnershipService::mark_settled(const MarkSettledRequest& request,

@@ -26,6 +26,8 @@ class OwnershipService {
                                                             const RpcServer::Peer& peer);
   Task<Result<EmptyResponse>> release_volume(const ReleaseVolumeRequest& request,
                                              const RpcServer::Peer& peer);
+  Task<Result<EmptyResponse>> update_host_cache(const UpdateHostCacheRequest& request,
+                                                const RpcServer::Peer& peer);
   Task<Result<EmptyResponse>> mark_settled(const MarkSettledRequest& request,
                                            const RpcServer::Peer& peer);
   Task<Result<ReportSessionsRequest::Response>> report_sessions(
@@ -33,6 +35,11 @@ class OwnershipService {
 
   /// No writer below `generation` can get an acknowledgement any more.
   Task<void> record_confirmed_fence(VolumeId id, Generation generation);
+
+  /// Changes `volume` for a writable open: fences the writer that the sender's process has
+  /// replaced, and records the host's cache.
+  void record_open(VolumeRecord& volume, const OpenVolumeRequest& request,
+                   const RpcPeer& peer) const;
 
   /// The reports that deferred a release can be outdated. Completes the release if they are
   /// withdrawn or expire within their lifetime, unless one of the connections is interrupted.

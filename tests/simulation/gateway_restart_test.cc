@@ -1,0 +1,171 @@
+// An owner that reconnects to a gateway whose process has been replaced.
+
+#include "map/ownership.h"
+#include "simulation/scripted_gateways.h"
+
+namespace evac::simulation {
+namespace {
+
+using testing::HasSubstr;
+
+class GatewayRestartTest : public ScriptedGatewaysTest {
+ protected:
+  using Gateway = std::unique_ptr<VolumeClient>;
+
+  Gateway start_gateway(std::string location = "gateway") {
+    return std::make_unique<VolumeClient>(
+        *client_network, VolumeClientOptions{.controllers = cluster.get_controller_addresses(),
+                                             .location = std::move(location)});
+  }
+
+  /// Ends `connection` without a clean close, and replaces it.
+  Task<void> restart_and_reconnect(Gateway& gateway, Connection& connection,
+                                   Generation limit = Generation::none) {
+    connection.reset();
+    gateway = start_gateway();
+    co_await sleep_for(50ms);
+    connection = co_await connect_with_limit(*gateway, limit);
+  }
+
+  static Task<Connection> connect_with_limit(VolumeClient& gateway, Generation limit) {
+    const OpenOptions options{.client = {.host = "a"}, .generation_limit = limit};
+    co_return (co_await gateway.open_volume("volume", options)).value();
+  }
+
+  static Task<void> write_value(Volume& volume, uint8_t value) {
+    std::ignore = co_await volume.write(0, make_block(value));
+  }
+};
+
+TEST_F(GatewayRestartTest, ReconnectionIsRefusedIfItsFormerReadsCanHaveChanged) {
+  run_gateways([&](VolumeClient& other, VolumeClient&) -> Task<Result<void>> {
+    Connection failing = co_await connect(other, "a");
+    EVAC_CO_TRY(co_await failing->write(0, make_block(1)));
+    const Generation limit = compute_generation_limit(get_record());
+    Gateway gateway = start_gateway();
+    Connection host = co_await connect_with_limit(*gateway, limit);
+    EXPECT_EQ(co_await read_block(host), 1);
+    EVAC_CO_TRY(co_await failing->write(0, make_block(2)));
+    failing.reset();
+    for (int restart_count = 0; restart_count < 2; ++restart_count) {
+      co_await restart_and_reconnect(gateway, host, limit);
+      EXPECT_THAT(co_await get_refusal(host), HasSubstr("before it reconnected"));
+    }
+    host = co_await connect_with_limit(*gateway, compute_generation_limit(get_record()));
+    co_return co_await host->write(0, make_block(3));
+  });
+}
+
+TEST_F(GatewayRestartTest, HostThatHasWrittenOutlastsEveryRestart) {
+  run_gateways([&](VolumeClient& other, VolumeClient&) -> Task<Result<void>> {
+    Connection failing = co_await connect(other, "a");
+    EVAC_CO_TRY(co_await failing->write(0, make_block(1)));
+    failing.reset();
+    const Generation limit = compute_generation_limit(get_record());
+    Gateway gateway = start_gateway();
+    Connection host = co_await connect_with_limit(*gateway, limit);
+    for (uint8_t value = 2; value < 8; ++value) {
+      EXPECT_GT(co_await read_block(host), 0);
+      if (value % 3 == 2) EVAC_CO_TRY(co_await host->write(0, make_block(value)));
+      co_await sleep_for(100ms);
+      co_await restart_and_reconnect(gateway, host, limit);
+    }
+    co_return co_await host->write(0, make_block(1));
+  });
+}
+
+TEST_F(GatewayRestartTest, FormerWriterOfTheSameGatewayRefusesNoReconnection) {
+  run_gateways([&](VolumeClient&, VolumeClient&) -> Task<Result<void>> {
+    co_await sleep_for(kStartTime);
+    for (const bool has_restarted : {false, true}) {
+      Gateway gateway = start_gateway();
+      Connection host = co_await connect(*gateway, "a");
+      EVAC_CO_TRY(co_await host->write(0, make_block(1)));
+      if (has_restarted) co_await restart_and_reconnect(gateway, host);
+      const Generation limit = compute_generation_limit(get_record());
+      host.reset();
+      host = co_await connect_with_limit(*gateway, limit);
+      EXPECT_EQ(co_await read_block(host), 1);
+      co_await restart_and_reconnect(gateway, host, limit);
+      EVAC_CO_TRY(co_await host->write(0, make_block(2)));
+      co_await host->close();
+    }
+    co_return {};
+  });
+}
+
+TEST_F(GatewayRestartTest, CleanlyClosedReaderRefusesNoHostWithTheSameLimit) {
+  run_gateways([&](VolumeClient& gateway, VolumeClient& other) -> Task<Result<void>> {
+    Connection failing = co_await connect(other, "a");
+    EVAC_CO_TRY(co_await failing->write(0, make_block(1)));
+    const Generation limit = compute_generation_limit(get_record());
+    Connection host = co_await connect_with_limit(gateway, limit);
+    EXPECT_EQ(co_await read_block(host), 1);
+    co_await host->close();
+    failing.reset();
+    co_await sleep_for(100ms);
+    host = co_await connect_with_limit(gateway, limit);
+    co_return co_await host->write(0, make_block(2));
+  });
+}
+
+TEST_F(GatewayRestartTest, ReadBesideAWriteInTheDiskQueuesRefusesNoWrite) {
+  run_gateways([&](VolumeClient&, VolumeClient&) -> Task<Result<void>> {
+    Gateway gateway = start_gateway();
+    Connection host = co_await connect(*gateway, "a");
+    EVAC_CO_TRY(co_await host->write(kBlockSize, make_block(1)));
+    for (const DiskId disk : entry.current)
+      cluster.inject_faults(get_slot(disk), {.latency = 400ms});
+    TaskScope writes;
+    writes.spawn(write_value(*host, 2));
+    co_await sleep_for(10ms);
+    writes.cancel_all();
+    co_await restart_and_reconnect(gateway, host);
+    const int value = co_await read_block(host);
+    EVAC_CO_TRY(co_await host->write(kBlockSize, make_block(3)));
+    EXPECT_EQ(co_await read_block(host), value);
+    co_return {};
+  });
+}
+
+TEST_F(GatewayRestartTest, FirstWriteSettlesNoEarlierReadWhileAMemberIsDown) {
+  run_gateways([&](VolumeClient& other, VolumeClient&) -> Task<Result<void>> {
+    Gateway gateway = start_gateway();
+    Connection host = co_await connect(*gateway, "a");
+    EVAC_CO_TRY(co_await host->write(0, make_block(1)));
+    const Version version =
+        EVAC_CO_TRY(co_await read_replica(other, entry.current[1])).block.version;
+    co_await sleep_for(100ms);
+    co_await restart_and_reconnect(gateway, host);
+    EXPECT_EQ(co_await read_block(host), 1);
+    get_server(entry.current[0]).stop_process(StopKind::kill);
+    EVAC_CO_TRY(co_await host->write(kBlockSize, make_block(2)));
+    const auto read = EVAC_CO_TRY(
+        co_await call_replica(*gateway, entry.current[1], Generation::none, ReadBlockRequest{}));
+    EXPECT_EQ(read.block.version, version);
+    co_return {};
+  });
+}
+
+TEST_F(GatewayRestartTest, OpenFencesNoWriterOfARunningProcess) {
+  run_gateways([&](VolumeClient&, VolumeClient&) -> Task<Result<void>> {
+    const Gateway gateway = start_gateway();
+    Connection host = co_await connect(*gateway, "a");
+    EVAC_CO_TRY(co_await host->write(0, make_block(1)));
+    const Generation generation = get_record().generation;
+    // The first has the writer's address and location, as behind address translation.
+    for (const char* location : {"gateway", "other"}) {
+      const Gateway other = start_gateway(location);
+      co_await (co_await connect(*other, "a"))->close();
+      host.reset();
+      co_await sleep_for(kReportLifetime);
+    }
+    host = co_await connect(*gateway, "a");
+    co_await sleep_for(100ms);
+    EXPECT_EQ(get_record().generation, generation);
+    co_return {};
+  });
+}
+
+}  // namespace
+}  // namespace evac::simulation
