@@ -1,7 +1,7 @@
 # Review of the tests that changed since release 0.2
 
 An independent reviewer (a model) read every changed or deleted line of the tests, the Spin model and `test.sh` from 9d38269 to
-1fa7678, and the later changes to the assertions of tests that were added in between. Figures are from one run each.
+b565e31, and the later changes to the assertions of tests that were added in between. Figures are from one run each.
 
 ## Weaker, and now restored
 
@@ -19,7 +19,7 @@ An independent reviewer (a model) read every changed or deleted line of the test
 |---|---|
 | scheduling_test.cc | [Most limits](journal-28-repeated-fsck-and-loosened-limits.md), since writes wait for a commit. The first also stands for the counts of one request in `JournalTest` and `VolatileCopyTest`. |
 | `OvertakingTest` | The median of five runs, with 2 s instead of 1 s and 16 extents instead of 20 on the faster link. One expected failure covers the time and the count of every run. |
-| `ExtentEvidenceTest` | Counts refusals beside an outdated copy. No confirmation is exempt. |
+| `ExtentEvidenceTest` | The original check holds in format 3. In format 2, refusals beside an outdated copy are the expected failure, which this review restored. |
 | `--expect-timeout` | Excuses one kind of failure in the listed seeds, of which CI needed none at this review. Their histories are still checked, but not their final state. |
 | `FullReplicaTest.ServesAcknowledgedBlocksAfterAllServersRestart`, test_restart_after_refusals.py | The original check applies to a restart, in `ContinuousFullReplicaTest`. For a power loss, the integration test has the expected failure. |
 | `ServesSavedWriteAfterRollback…` | Marks the offline member as failed, because the former timeout gave a wrong answer. test_restart_beside_outage.py has the wait as an expected failure. |

@@ -4,6 +4,7 @@
 
 #include "base/random.h"
 #include "map/entry_lineage.h"
+#include "support/expected_failure.h"
 
 namespace evac {
 namespace {
@@ -122,6 +123,7 @@ class ExtentHistory {
 };
 
 void check_histories(std::optional<size_t> timeline_length) {
+  size_t refusal_count = 0;
   for (uint64_t seed = 0; seed < 100; ++seed) {
     ExtentHistory history(seed, timeline_length);
     for (size_t step = 0; step < 60; ++step) {
@@ -129,13 +131,17 @@ void check_histories(std::optional<size_t> timeline_length) {
       for (uint32_t missing_mask = 0; missing_mask < 1U << kDiskCount; ++missing_mask) {
         const auto [is_confirmed, has_saved_version] = history.reconcile_extent(missing_mask);
         // Without member changes, an outdated copy can equal one of a rolled-back map.
-        if (!timeline_length && !is_confirmed && history.has_outdated_copy(missing_mask)) continue;
+        if (!timeline_length && !is_confirmed && history.has_outdated_copy(missing_mask)) {
+          refusal_count += std::popcount(missing_mask) < 3 ? 1 : 0;
+          continue;
+        }
         ASSERT_TRUE(is_confirmed ? has_saved_version : std::popcount(missing_mask) >= 3)
             << fmt::format("seed={} step={} missing_mask={:07b} is_confirmed={}", seed, step,
                            missing_mask, is_confirmed);
       }
     }
   }
+  if (!timeline_length) EXPECT_KNOWN_FAILURE(EXPECT_EQ(refusal_count, 0));
 }
 
 TEST(ExtentEvidenceTest, ConfirmsOnlyWithTheLatestSavedWriteAndAlwaysWithUpToTwoMissingDisks) {
