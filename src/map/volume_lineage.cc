@@ -22,9 +22,7 @@ uint32_t compute_access_digest(const VolumeRecord& volume) {
 
 bool has_missed_change(const VolumeRecord& volume, const VolumeRecord& copy, Revision revision) {
   return copy.creation_id == volume.creation_id && revision > volume.origin.revision &&
-         revision < volume.origin.revision_base &&
-         (has_other_access(volume, copy) ||
-          (copy.reserved_bytes > 0 && volume.reserved_bytes == 0));
+         revision < volume.origin.revision_base;
 }
 
 void merge_missed_change(VolumeRecord& volume, const VolumeRecord& copy, Revision revision) {

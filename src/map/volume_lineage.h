@@ -9,6 +9,7 @@ namespace evac {
 uint32_t compute_access_digest(const VolumeRecord& volume);
 
 /// True if `copy`, which has `revision`, holds a change that the rebuild of `volume` has missed.
+/// Even a copy like the rebuilt record counts, because it supersedes those of other disks.
 bool has_missed_change(const VolumeRecord& volume, const VolumeRecord& copy, Revision revision);
 
 /// Applies the missed change of `copy` to `volume`. A rename, deletion or restore since the rebuild

@@ -61,6 +61,21 @@ TEST_F(MissedNameTest, ReusedNameGoesToTheLaterVolume) {
   });
 }
 
+TEST_F(MissedNameTest, RevertedRenameIsNotApplied) {
+  run_operator([&]() -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await create_volume_and_stop_members());
+    EVAC_CO_TRY(co_await commit_rename(volume_id_, "archive"));
+    list_other_servers(members_).front()->stop_process(StopKind::kill);
+    EVAC_CO_TRY(co_await commit_rename(volume_id_, "scans"));
+    EVAC_CO_TRY(co_await rebuild_from(members_));
+    EVAC_CO_TRY(co_await complete_map());
+    EXPECT_EQ(load_map().find_volume(volume_id_)->name, "scans");
+    co_await sleep_for(kStartTime);
+    EXPECT_FALSE(EVAC_CO_TRY(co_await has_check("map_unknown_extents")));
+    co_return {};
+  });
+}
+
 TEST_F(MissedNameTest, PurgedVolumeGoesToTheTrash) {
   run_operator([&]() -> Task<Result<void>> {
     EVAC_CO_TRY(co_await create_volume_and_stop_members());

@@ -49,12 +49,13 @@ bool Planner::merge_missed_changes(VolumeRecord& volume, const VolumeEvidence& f
     const Revision revision = CopyRanking::get_revision(rank);
     if (!has_missed_change(volume, copy, revision)) continue;
     const bool held_name = volume.holds_name();
+    const uint32_t digest = compute_access_digest(volume);
     merge_missed_change(volume, copy, revision);
     if (held_name && !volume.holds_name()) {
       notes_.push_back(fmt::format(
           "volume '{}' is now in the trash, because a disk records its deletion", volume.name));
     }
-    return true;
+    return compute_access_digest(volume) != digest;
   }
   return false;
 }

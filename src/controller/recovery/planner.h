@@ -16,8 +16,9 @@ class Planner {
   /// Returns nothing if the volume was purged or its creation was interrupted.
   std::optional<VolumeRecord> resolve_volume(VolumeId id, const VolumeEvidence& found);
 
-  /// Applies the changes that an earlier rebuild has missed, and returns whether there were any. A
-  /// missed purge moves the volume to the trash, because clients can have written to it since.
+  /// Applies the changes that an earlier rebuild has missed, and returns whether the name, the
+  /// trash or the fences have changed. A missed purge moves the volume to the trash, because
+  /// clients can have written to it since.
   bool merge_missed_changes(VolumeRecord& volume, const VolumeEvidence& found);
 
   /// Makes the size and any reservation cover the volume's last written extent.
