@@ -27,4 +27,4 @@ Two such sources refused the copy with `request_count=1025, above the limit of 1
   at whose start four servers missed their heartbeats. Each read now yields; no test.
 
 **Result with those fixes** (measured on 32 cores with a load average of 100 to 200): seed 2 passed every check in 1,420 s with only
-those of storm-1, and seed 3 in 1,098 s with both.
+those of storm-1, and seeds 3, 4 and 5 in 1,098, 1,572 and 1,277 s with both. All four runs preceded the last fix of storm-1, that of the size query.

@@ -126,6 +126,7 @@ struct OfferEntryRequest {
 /// Returns the version table after the writes admitted before the request have completed.
 struct GetTableRequest {
   static constexpr Method kMethod = Method::get_table;
+  static constexpr size_t kPositionalFieldCount = 4;
   struct Response {
     static constexpr size_t kPositionalFieldCount = 3;
 
@@ -153,6 +154,8 @@ struct GetTableRequest {
   uint32_t block_count = 0;
   /// The start revision of an unverified peer that synchronizes.
   Revision peer_start_revision = Revision::none;
+  /// The answer does not wait for the admitted writes, so it serves only to estimate a size.
+  bool is_estimate = false;
 };
 
 /// Starts or continues the synchronization of a replica from its peers. It answers within

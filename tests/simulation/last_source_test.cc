@@ -144,6 +144,27 @@ TEST_F(LastSourceTest, UnwritableDiskFailsWritesAsFastAsItWouldStoreThem) {
   });
 }
 
+TEST_F(LastSourceTest, RepairStartsBeforeTheQueuedWritesOfItsSourceEnd) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await create_extent(client));
+    const DiskId source = entry.current[2];
+    cluster.inject_faults(get_slot(source), {.latency = 2s});
+    const auto write_source = [&](uint32_t index) -> Task<void> {
+      const Block block{index, {1, 1}, compute_crc32c(data.get_span()), data};
+      EXPECT_TRUE(
+          co_await call_replica(client, source, Generation{1}, WriteBlockRequest{.block = block}));
+    };
+    TaskScope writes;
+    for (uint32_t index = 0; index < kQueueDepth; ++index) writes.spawn(write_source(index));
+    co_await sleep_for(100ms);
+    for (const size_t index : {0, 1}) cluster.inject_faults(get_slot(entry.current[index]), kDeath);
+    co_await sleep_for(kStartTime);
+    EXPECT_FALSE(writes.is_empty());
+    EXPECT_TRUE(map.find_entry(extent)->is_moving());
+    co_return {};
+  });
+}
+
 TEST_F(LastSourceTest, SlowSourceIsReadInLargeChunks) {
   run_client([&](VolumeClient& client) -> Task<Result<void>> {
     EVAC_CO_TRY(co_await create_filled_extent(client));

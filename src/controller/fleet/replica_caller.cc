@@ -23,12 +23,13 @@ Task<Result<uint64_t>> ReplicaCaller::query_extent_size(ExtentId extent,
       volume == nullptr ? 0
                         : VolumeLayout(*cache_.get_state().get_cluster(), *volume)
                               .count_extent_blocks(extent.index, volume->reserved_bytes);
-  const uint64_t stored_size = EVAC_CO_TRY(co_await query_stored_size(extent, observed));
+  const uint64_t stored_size = EVAC_CO_TRY(co_await query_stored_size(extent, observed, true));
   co_return std::max(stored_size, uint64_t{reserved_count} * kBlockSize);
 }
 
 Task<Result<uint64_t>> ReplicaCaller::query_stored_size(ExtentId extent,
-                                                        const ObservedEntry& observed) {
+                                                        const ObservedEntry& observed,
+                                                        bool is_estimate) {
   DiskList members(observed.entry.current.begin(), observed.entry.current.end());
   std::ranges::copy(observed.entry.synchronized_members, std::back_inserter(members));
   std::ranges::sort(members, {}, [&](DiskId id) {
@@ -38,7 +39,8 @@ Task<Result<uint64_t>> ReplicaCaller::query_stored_size(ExtentId extent,
   });
   Error last_error;
   for (const DiskId disk : members) {
-    auto response = co_await call_replica(disk, extent, observed, GetTableRequest{});
+    auto response =
+        co_await call_replica(disk, extent, observed, GetTableRequest{.is_estimate = is_estimate});
     if (response) co_return uint64_t{response->summary.data_block_count} * kBlockSize;
     last_error = std::move(response).error();
   }

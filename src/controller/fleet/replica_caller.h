@@ -46,8 +46,10 @@ class ReplicaCaller {
   /// Returns the space that a new member needs: the data of a member of `current`, or the extent's
   /// reservation.
   Task<Result<uint64_t>> query_extent_size(ExtentId extent, const ObservedEntry& observed);
-  /// Asks a member of `current` how much data the extent holds.
-  Task<Result<uint64_t>> query_stored_size(ExtentId extent, const ObservedEntry& observed);
+  /// Asks a member of `current` how much data the extent holds. An estimate omits the writes in
+  /// progress, which can take a slow disk many seconds.
+  Task<Result<uint64_t>> query_stored_size(ExtentId extent, const ObservedEntry& observed,
+                                           bool is_estimate = false);
 
   /// Returns when a heartbeat may be answered because the map changed, at the latest at `deadline`.
   /// Under a stream of commits, each answer then carries the changes of many.

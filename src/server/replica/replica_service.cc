@@ -473,7 +473,8 @@ Task<Result<GetTableRequest::Response>> ReplicaService::get_table(const GetTable
         std::max(replica.peer_start_revision, request.peer_start_revision);
     const uint64_t last_sequence = write_sequence_;
     const DiskMonitor& monitor = target.disk->monitor;
-    while (replica.has_pending_write(last_sequence, monitor.get_stall_count())) {
+    while (!request.is_estimate &&
+           replica.has_pending_write(last_sequence, monitor.get_stall_count())) {
       co_await replica.write_completed.wait();
     }
     // A new writer must see every write of a former one that can still take effect.
