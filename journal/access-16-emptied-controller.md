@@ -7,14 +7,15 @@ revoked the certificate of the valid one.
 
 **Cause.** Nothing that such a controller can reach knows the revocation.
 
-**Fix.** While its map has no disks, a controller gives an operator only the status until a storage server has sent its serials.
+**Fix.** While its map has had no volume, and has disks of fewer than three servers, a controller gives an operator only the status
+until three storage servers have sent their serials. The first version waited for one server, or one disk. A server that had been
+stopped during the revocation, or was reinstalled, then ended the wait, and the revoked operator revoked the valid one.
 
-**Open.** It still completes the handshake, and believes a revoked storage certificate, whose holder can thus end the wait.
-No fix exists: the controller's state equals that of a new cluster, which must accept its first server. It has no key, volume or
-disk record at that time.
+**Open.** It still completes the handshake and gives the status, and three servers that all lack the revocation end the wait.
+No fix exists: the controller's state equals that of a new cluster, which must accept its first servers.
 
 **Rejected.** Taking serials from gateways helps only while one runs, and lets a stolen gateway certificate revoke all others.
 
 **Test.** tests/integration/test_revocation_after_map_loss.py, where the test of the handshake is expected to fail.
 
-**Cost.** With TLS, commands other than `status` and `disk list` need one running storage server in a new or emptied cluster.
+**Cost.** With TLS, commands other than `status` and `disk list` need three running storage servers in a new or emptied cluster.

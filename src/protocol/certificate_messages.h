@@ -41,6 +41,17 @@ struct WatchRevocationsRequest {
   std::vector<ControllerDigest> controllers;
 };
 
+/// A command sends this to every controller before its first other request.
+struct ListRevokedSerialsRequest {
+  static constexpr Method kMethod = Method::list_revoked_serials;
+  static constexpr size_t kPositionalFieldCount = 0;
+  struct Response {
+    static constexpr size_t kPositionalFieldCount = 1;
+
+    std::vector<std::string> serials;
+  };
+};
+
 struct RevokeCertificatesRequest {
   static constexpr Method kMethod = Method::revoke_certificates;
   static constexpr size_t kPositionalFieldCount = 3;

@@ -64,6 +64,7 @@ enum class Method : uint16_t {
   mark_settled = 221,
   report_sessions = 222,
   update_host_cache = 223,
+  list_revoked_serials = 230,
 
   // Served by controllers, for operators.
   create_volume = 300,

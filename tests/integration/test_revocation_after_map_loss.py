@@ -3,6 +3,8 @@
 import pytest
 
 from harness.polling import wait_until
+from background import try_json_command
+from data_directories import empty_data_directory
 from test_map_recovery import start_processes
 from test_revocation import connect_rpc, issue_credentials
 from test_revocation_spread import is_refused, replace_controller_machines
@@ -44,10 +46,33 @@ def test_emptied_controller_runs_no_command_before_a_server_reports(start_cluste
     result = cluster.run(
         "certificates", "revoke", "operator", "--cluster", revoked, expected_status=1
     )
-    assert "no storage server has reported the revoked certificates" in result.stderr
+    assert "0 of 3 required storage servers have reported" in result.stderr
     start_processes(cluster, servers)
     cluster.run("map", "reconcile")
     assert is_refused(cluster, "controller-0", revoked)
+
+
+@pytest.mark.parametrize("is_reinstalled", [False, True])
+def test_server_that_lacks_the_revocation_does_not_end_the_wait(start_cluster, is_reinstalled):
+    cluster = start_cluster(tls=True, servers=3, disks_per_server=1, racks=3)
+    revoked = issue_credentials(cluster, "operator", "former")
+    cluster.kill_processes("storage-0")
+    cluster.run("certificates", "revoke", "former")
+    cluster.kill_processes("storage-1", "storage-2")
+    if is_reinstalled:
+        empty_data_directory(cluster, "storage-0")
+    replace_controller_machines(cluster)
+    start_processes(cluster, ["storage-0"])
+    # A server accepts connections once it has exchanged revocations with a controller.
+    wait_until(lambda: is_accepted(cluster, "storage-0", revoked), "the server's listener")
+    if is_reinstalled:
+        wait_until(lambda: try_json_command(cluster, "disk", "list"), "the blank disk")
+    result = cluster.run(
+        "certificates", "revoke", "operator", "--cluster", revoked, expected_status=1
+    )
+    assert "of 3 required storage servers have reported" in result.stderr
+    start_processes(cluster, ["storage-1"])
+    wait_until(lambda: is_refused(cluster, "controller-0", revoked), "a refusal")
 
 
 def test_revocation_that_no_disk_stores_is_enforced_but_fails(start_cluster):

@@ -1,8 +1,13 @@
 """Revocations reach, and stay in, processes that cannot read them from the map."""
 
+import contextlib
 import fcntl
 import os
 import re
+import socketserver
+import ssl
+import struct
+import threading
 from pathlib import Path
 
 import nbd
@@ -11,7 +16,10 @@ import pytest
 from harness.polling import wait_until
 from data_directories import empty_data_directory, get_data_directory
 from role_methods import METHODS
-from rpc_connection import RETRY, SUCCESS, encode_fields
+from rpc_connection import (
+    ERROR_KIND, HEADER_FORMAT, HEADER_SIZE, INVALID_ARGUMENT, KEEPALIVE_KIND, RESPONSE_KIND, RETRY,
+    SUCCESS, compute_crc32c, encode_fields, split_address,
+)
 from test_revocation import connect_nbd, connect_rpc, issue_credentials
 
 
@@ -133,3 +141,58 @@ def test_revoke_names_stopped_gateway_and_controller(cluster):
         cluster.start_process(name)
     unconfirmed_names = cluster.run_json("certificates", "revoke", "former")["unconfirmed"]
     assert {"controller-0", "gateway-0"} <= set(unconfirmed_names)
+
+
+@contextlib.contextmanager
+def serve_as_controller(address, credentials):
+    """Yields the list of requested methods. Conceals revocations, and refuses other requests."""
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain(credentials / "client-cert.pem", credentials / "client-key.pem")
+    methods = []
+
+    def encode_frame(kind, method, call_id, body):
+        header = struct.pack(
+            HEADER_FORMAT, b"EVAC", 3, kind, method, call_id, len(body), 0, compute_crc32c(body))
+        return header + struct.pack("<I", compute_crc32c(header)) + body
+
+    class Handler(socketserver.BaseRequestHandler):
+        def handle(self):
+            with contextlib.suppress(OSError, struct.error), \
+                    context.wrap_socket(self.request, server_side=True) as connection:
+                connection.sendall(encode_frame(KEEPALIVE_KIND, 0, 0, encode_fields(3, 0)))
+                stream = connection.makefile("rb")
+                while True:
+                    header = struct.unpack_from(HEADER_FORMAT, stream.read(HEADER_SIZE))
+                    method, call_id, body_size = header[3:6]
+                    stream.read(body_size)
+                    methods.append(method)
+                    kind, body = ERROR_KIND, encode_fields(INVALID_ARGUMENT, "revoked controller")
+                    if method == METHODS["list_revoked_serials"]:
+                        kind, body = RESPONSE_KIND, encode_fields(0)
+                    connection.sendall(encode_frame(kind, method, call_id, body))
+
+    class Server(socketserver.ThreadingTCPServer):
+        allow_reuse_address = daemon_threads = True
+
+    with Server(split_address(address), Handler) as server:
+        threading.Thread(target=server.serve_forever).start()
+        try:
+            yield methods
+        finally:
+            server.shutdown()
+
+
+def test_command_sends_no_request_to_revoked_controller(cluster):
+    address = cluster.get_process("controller-0")["address"]
+    cluster.kill_processes("controller-0")
+    cluster.run("certificates", "revoke", "controller-0", "--force")
+    with serve_as_controller(address, cluster.directory / "certificates/controller-0") as methods:
+        def is_avoided():
+            methods.clear()
+            # Each command starts at a random controller.
+            for _ in range(25):
+                cluster.run("status", expected_status=None)
+            return METHODS["get_status"] not in methods
+
+        # A command proceeds without the revocations if both other controllers are late.
+        wait_until(is_avoided, "25 commands that avoid controller-0")

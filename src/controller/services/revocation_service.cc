@@ -68,6 +68,17 @@ bool has_working_disk(const MapState& state, const std::string& server) {
   return !std::ranges::all_of(state.list_server_disks(server), &DiskRecord::is_lost);
 }
 
+/// False if the map can have replaced a lost one. One or two servers can have blank disks.
+bool is_established(const MapState& state) {
+  if (state.get_last_volume_id() != VolumeId::none) return true;
+  std::set<std::string_view> servers;
+  for (const auto& [id, disk] : state.get_disks()) {
+    servers.insert(disk.server);
+    if (servers.size() == kReplicaCount) return true;
+  }
+  return false;
+}
+
 /// True unless `used` shows that no server depends on `certificate`. Controllers do not see each
 /// other's certificates, nor that of a stopped server.
 bool may_be_needed(const MapState& state, const CertificateSummary& certificate,
@@ -87,6 +98,7 @@ RevocationService::RevocationService(ControllerState& controller, RpcServer& ser
                                      const ProcessMonitor& processes)
     : controller_(controller), options_(options), processes_(processes) {
   server.add_method(*this, &RevocationService::watch_revocations);
+  server.add_method(*this, &RevocationService::list_revoked_serials);
   server.add_method(*this, &RevocationService::revoke_certificates);
   server.add_method(*this, &RevocationService::list_certificates);
   if (!options.certificates) return;
@@ -124,21 +136,25 @@ Result<void> RevocationService::check_tls() const {
 Task<bool> RevocationService::is_map_authoritative() {
   if (!controller_.cache.is_fresh()) co_return false;
   if (!co_await controller_.prepare_read()) co_return false;
-  co_return !controller_.get_map().get_disks().empty() && controller_.check_reconciled();
+  co_return is_established(controller_.get_map()) && controller_.check_reconciled();
 }
 
 Result<void> RevocationService::check_operator(const RpcPeer& peer, uint16_t method) const {
-  // `evac status` tells why the map is empty. No other role can change a map without disks.
+  // `evac status` tells why the map is empty. No other role can change a map without volumes.
   const bool is_command = Method{method} >= Method::create_volume &&
                           Method{method} != Method::get_status &&
                           Method{method} != Method::list_disks;
-  if (has_server_revocations_ || !controller_.get_map().get_disks().empty() || !is_command ||
-      !peer.identity || peer.identity->role != kOperatorRole) {
+  // One or two servers can have missed a revocation.
+  if (!is_command || !peer.identity || peer.identity->role != kOperatorRole ||
+      reporting_servers_.size() >= kReplicaCount || is_established(controller_.get_map())) {
     return {};
   }
-  return make_error(ErrorCode::retry,
-                    "no storage server has reported the revoked certificates, and {}",
-                    controller_.cache.is_loaded() ? kEmptyMapMessage : "the map is not loaded");
+  return make_error(
+      ErrorCode::retry,
+      "{} of {} required storage servers have reported the revoked certificates, and "
+      "{}; start more of them",
+      reporting_servers_.size(), kReplicaCount,
+      controller_.cache.is_loaded() ? "the map is new or was lost" : "the map is not loaded");
 }
 
 Task<Result<void>> RevocationService::check_key_source(const ExchangeKeysRequest& request) {
@@ -178,9 +194,10 @@ Task<Result<WatchRevocationsRequest::Response>> RevocationService::watch_revocat
   if (role == kStorageRole && !serials.empty() && !co_await is_map_authoritative()) {
     co_await store_revocations(std::move(serials));
   }
-  has_server_revocations_ |=
-      role == kStorageRole && (!request.serials.empty() ||
-                               request.digest == options_.certificates->get_revocation_digest());
+  if (role == kStorageRole && (!request.serials.empty() ||
+                               request.digest == options_.certificates->get_revocation_digest())) {
+    reporting_servers_.insert(certificate_name);
+  }
   // The first answer lets its receiver accept connections, so it must not be outdated.
   if (!request.digest) EVAC_CO_TRY(co_await controller_.prepare_read());
   const bool has_own_name = role == kGatewayRole && !request.name.empty();
@@ -191,6 +208,12 @@ Task<Result<WatchRevocationsRequest::Response>> RevocationService::watch_revocat
     response.serials = options_.certificates->list_revoked_serials();
   }
   co_return response;
+}
+
+Task<Result<ListRevokedSerialsRequest::Response>> RevocationService::list_revoked_serials(
+    const ListRevokedSerialsRequest& /*request*/) {
+  EVAC_CO_TRY(check_tls());
+  co_return ListRevokedSerialsRequest::Response{options_.certificates->list_revoked_serials()};
 }
 
 Result<void> RevocationService::check_lockout(const RevokeCertificatesRequest& request,

@@ -15,8 +15,8 @@ class RevocationService {
   RevocationService(ControllerState& controller, RpcServer& server,
                     const ControllerOptions& options, const ProcessMonitor& processes);
 
-  /// ErrorCode::retry for an operator's command while the map has no disks and no storage server
-  /// has sent its revocations, because the map may then have replaced one that revoked `peer`.
+  /// ErrorCode::retry for an operator's command while the map may have replaced one that revoked
+  /// `peer`, and fewer than kReplicaCount storage servers have sent their revocations.
   Result<void> check_operator(const RpcPeer& peer, uint16_t method) const;
   /// ErrorCode::retry if this controller may lack a revocation that the sender knows.
   Task<Result<void>> check_key_source(const ExchangeKeysRequest& request);
@@ -32,6 +32,8 @@ class RevocationService {
 
   Task<Result<WatchRevocationsRequest::Response>> watch_revocations(
       const WatchRevocationsRequest& request, const RpcServer::Peer& peer);
+  Task<Result<ListRevokedSerialsRequest::Response>> list_revoked_serials(
+      const ListRevokedSerialsRequest& request);
   Task<Result<RevokeCertificatesRequest::Response>> revoke_certificates(
       const RevokeCertificatesRequest& request, const RpcServer::Peer& peer);
   Task<Result<ListCertificatesRequest::Response>> list_certificates(
@@ -53,7 +55,8 @@ class RevocationService {
   std::map<std::string, CertificateSummary> revoked_;
   /// By role and process name.
   std::map<std::pair<std::string, std::string>, Follower> followers_;
-  bool has_server_revocations_ = false;
+  /// The certificate names of the storage servers that have sent their revocations.
+  std::set<std::string> reporting_servers_;
   TaskScope tasks_;
 };
 

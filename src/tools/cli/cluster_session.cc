@@ -2,11 +2,43 @@
 
 #include <set>
 
+#include "net/tls/certificate_registry.h"
+#include "protocol/certificate_messages.h"
 #include "protocol/recovery_messages.h"
 #include "tools/local_cluster/process_control.h"
 
 namespace evac {
 namespace {
+
+/// A revoked controller conceals its revocation, so the answer of a second one is needed.
+constexpr size_t kRevocationSourceCount = 2;
+constexpr Duration kRevocationTimeout = 2s;
+
+Task<void> learn_revocations(Network& network, const std::vector<std::string>& controllers,
+                             CertificateRegistry& registry) {
+  // The command's own connections must not be among those that a revocation interrupts.
+  RpcClientPool connections(network);
+  std::vector<std::string> serials;
+  size_t answer_count = 0;
+  size_t pending_count = controllers.size();
+  Signal call_ended;
+  const auto ask_controller = [&](std::string address) -> Task<void> {
+    const auto response =
+        co_await connections.get_client(address).call(ListRevokedSerialsRequest{});
+    if (response) {
+      ++answer_count;
+      serials.insert(serials.end(), response->serials.begin(), response->serials.end());
+    }
+    --pending_count;
+    call_ended.notify_all();
+  };
+  TaskScope calls;
+  for (const std::string& address : controllers) calls.spawn(ask_controller(address));
+  co_await call_ended.wait_until(get_now() + kRevocationTimeout, [&] {
+    return answer_count >= kRevocationSourceCount || pending_count == 0;
+  });
+  registry.revoke_serials(serials);
+}
 
 Task<void> sleep_as_task(Duration duration) { co_await sleep_for(duration); }
 
@@ -37,6 +69,17 @@ std::unexpected<Error> explain_missing_disk(ClusterSession& session, DiskId id, 
 }
 
 }  // namespace
+
+ClusterSession::ClusterSession(ClientConfig config)
+    : config_(std::move(config)),
+      network_(config_.security, config_.controllers),
+      connections_(network_),
+      controllers_(connections_, config_.controllers) {
+  controllers_.begin_invocation();
+  if (const std::optional<TlsContext>& tls = config_.security.tls) {
+    loop_.run(learn_revocations(network_, config_.controllers, *tls->get_registry()));
+  }
+}
 
 void ClusterSession::wait_for(Duration duration) { loop_.run(sleep_as_task(duration)); }
 

@@ -11,13 +11,8 @@ namespace evac {
 /// One command's connections to a cluster, with a blocking interface.
 class ClusterSession {
  public:
-  explicit ClusterSession(ClientConfig config)
-      : config_(std::move(config)),
-        network_(config_.security, config_.controllers),
-        connections_(network_),
-        controllers_(connections_, config_.controllers) {
-    controllers_.begin_invocation();
-  }
+  /// With TLS, it first learns the revoked certificates, so that no request reaches their holders.
+  explicit ClusterSession(ClientConfig config);
 
   template <typename Request>
   Result<typename Request::Response> call_controller(Request request, Duration timeout = 10s) {
