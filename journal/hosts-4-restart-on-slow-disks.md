@@ -8,7 +8,10 @@ later write got `EPERM`, from which neither qemu nor an attachment reconnects.
 **Cause.** The read does not wait for an admitted write of the same generation, and a change is detected for the whole
 block.
 
-**Fix.** The volume record has a hash of the writer's host and listen address. If the owner opens the volume from there through another process, and no
+**Still open.** The following attempt is switched off: no program sets `VolumeClientOptions::location`. A tester showed that its raised generation can
+equal a closed connection's claim, whose write then needs no probe and replaces an acknowledged one, and that a delayed copy of an open fences a live writer.
+
+**Attempt.** The volume record has a hash of the writer's host and listen address. If the owner opens the volume from there through another process, and no
 report lists a connection of that writer, the open raises the generation. The reads are then those of a takeover: they wait for the admitted writes, and fence
 the others. An attachment does the same.
 

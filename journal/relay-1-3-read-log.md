@@ -32,7 +32,7 @@ gateway has no total limit. Above 1,048,576 logged blocks, a first write waits f
 **Cause.** The silent member can hold a delayed write to any logged block, which wins if it returns while another is silent. The first write took 45 s
 with the compact log (one run).
 
-**Fix.** A restarted gateway [fences its predecessor's writer at the open](hosts-4-restart-on-slow-disks.md), so no writer overlaps the log.
+**Attempt, switched off.** A restarted gateway [fences its predecessor's writer at the open](hosts-4-restart-on-slow-disks.md), so no writer overlaps the log.
 
 **Rejected.** Settling after the first write, because a second gateway restart would lose the log.
 

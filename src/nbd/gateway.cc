@@ -50,14 +50,12 @@ Error run_gateway(const TransportSecurity& security, const GatewayOptions& optio
       options.thread_count != 0 ? options.thread_count
                                 : std::min(get_available_core_count(), kMaximumDefaultThreadCount);
   const auto binding = std::make_shared<ClusterBinding>();
-  VolumeClientOptions client_options = options.client;
-  client_options.location = options.listen_address;
   EventLoop loop;
   nbd::ConnectionRegistry registry(state_directory, options.listen_address);
   loop.run(registry.bind_former_connections());
   nbd::Server server(
       thread_count, options.negotiation_timeout,
-      [&] { return std::make_unique<ClusterCatalog>(network, client_options, binding); },
+      [&] { return std::make_unique<ClusterCatalog>(network, options.client, binding); },
       &registry);
   const Result<void> status = server.listen(options.listen_address, security);
   if (!status) return status.error();

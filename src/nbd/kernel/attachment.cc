@@ -172,8 +172,6 @@ Task<Result<void>> serve_attachment(Network& network, VolumeClientOptions client
   if (index) identity = EVAC_CO_TRY(parse_backend(read_device_backend(*index)));
   const auto cluster = std::make_shared<ClusterBinding>();
   if (identity && identity->binding) cluster->bind_cluster(identity->binding->cluster_id);
-  // One process of a host serves the device of a volume.
-  client_options.location = "attachment";
   VolumeClient client(network, client_options, cluster);
 
   const auto volume = co_await open_device_volume(client, options, identity);
