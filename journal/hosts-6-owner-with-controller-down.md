@@ -18,5 +18,6 @@ address would be one owner.
 **Cost.** A tagged field in the record of a volume whose owner has several names. CPU not measured.
 
 **Limits.** A host behind address translation, or one that reaches a controller over loopback, has no prediction for that route.
-It is not recognized if no controller that answers it now has answered it at one of its claims. A host whose untranslated route has
+It is not recognized if no controller that answers it now has answered it at one of its claims
+(`FenceCoversATranslatedAddressThatNoClaimHasShown` is expected to fail). A host whose untranslated route has
 the address of a fenced host is refused while that route's controller is down.

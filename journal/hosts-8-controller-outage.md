@@ -9,6 +9,10 @@
 
 **Rejected.** Limiting a connection without a writer to 4 MiB would block its own reads sooner, and miss writes that wait for a disk.
 
-**Cost.** Deep queues of one client name get 96 MiB of the shared memory instead of 128 MiB; throughput not measured. Waiting
-connections whose first requests exceed 4 MiB can still use up the rest.
-`test_large_first_writes_block_no_read_of_another_volume` shows that, and is expected to fail. No fix has been attempted.
+**Cost.** Deep queues of one client name get 96 MiB of the shared memory instead of 128 MiB; throughput not measured.
+
+## Large first writes
+
+Eighteen connections with one waiting write of 32 MiB each still used up the memory. Until its connection has a writer, a write now also counts
+against a budget of 384 MiB. The test is `test_large_first_writes_block_no_read_of_another_volume`. When that budget is used up, an owner's new
+connection cannot start a large write either. Requests that wait for unavailable extents can still take all shared memory.

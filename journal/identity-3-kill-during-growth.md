@@ -16,6 +16,7 @@ The driver offers no way to close that window: it cannot pause a device, a resiz
 and a request timeout would close live connections. A helper process for the resize does not help, since the lock is the
 kernel's. One that keeps the socket and the requests could itself be killed. Neither was tried.
 
-**Test.** `test_growth_with_an_outstanding_request`, with `is_killed_later`.
+**Test.** `test_growth_with_an_outstanding_request`, with `is_killed_later`. For what remains,
+`test_kill_during_a_resize_that_waits_for_a_later_request` is expected to fail: its later request is a first write without controllers.
 
 **Cost.** A device does not grow while a request is stalled. CPU not measured.

@@ -38,5 +38,5 @@ with the compact log (one run).
 
 **Test.** `GatewayRestartTest.FirstWriteSettlesNoEarlierReadWhileAMemberIsDown`.
 
-**Still open** after a change to another gateway, whose reads cannot fence a writer that may be alive (`dead_server_stalls_first_write.py`). A fix needs one
+**Still open** (`dead_server_stalls_first_write.py`). A fix needs one
 ballot for a whole extent, which was not built.

@@ -20,5 +20,4 @@ that has not arrived. It also waits for a closed connection that still has a wri
 **Cost.** Such a release leaves the volume unsettled, so the next owner compares its digests. Such a read waits for as long
 as writes do. Each read scans the writes of its sibling connections; CPU not measured.
 
-**Remaining.** A write that has failed at a configured `io_timeout` can still take effect, and so can one that the gateway
-starts before the close has reached it.
+**Remaining.** See [closes-2](closes-2-unanswered-write-counts-as-completed.md).

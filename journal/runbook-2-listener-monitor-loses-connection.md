@@ -15,4 +15,15 @@ after 5 s, and the next probe waited forever on the failed listener.
 
 **Cost.** The restart comes up to one polling interval (0.5 s) later; not measured.
 
-**Limits.** If the monitor loses its connection otherwise after the listener has failed, as in a pause of its own, the member needs a manual restart.
+## The connection was lost otherwise
+
+**Symptom.** After a pause of the monitor itself, the member was never restarted.
+
+**Fix.** A task for each port polls it all the time, and the responses of either port show that the member runs. A port counts as failed only
+after etcd has served it once.
+
+**Test.** `test_failed_listener_is_detected_after_the_monitor_has_lost_its_connection`.
+
+**Cost.** Two requests a second on each port; CPU not measured.
+
+**Limits.** If both listeners have failed and both connections are lost, the member needs a manual restart.

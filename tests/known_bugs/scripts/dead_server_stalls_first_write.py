@@ -1,6 +1,6 @@
-"""After a change of the gateway and a long read, one dead server stalls the owner's first write.
+"""After a gateway restart and a long read, one dead server stalls the owner's first write.
 
-The read precedes the server's death. --control closes the first connection cleanly.
+The read precedes the server's death. --control omits the gateway restart.
 --hdd selects the hard disk model, and --pause sends SIGSTOP instead of SIGKILL.
 """
 import signal
@@ -15,8 +15,7 @@ SIGNAL = signal.SIGSTOP if "--pause" in sys.argv else signal.SIGKILL
 
 
 def check_first_write():
-    with Cluster("--servers", 4, "--disk-size", "768MiB", "--disk-model", MODEL,
-                 "--gateways", 2) as cluster:
+    with Cluster("--servers", 4, "--disk-size", "768MiB", "--disk-model", MODEL) as cluster:
         cluster.run_command("volume", "create", "scans", "--size", VOLUME_SIZE)
         handle = cluster.connect_volume("scans")
         for offset in range(0, VOLUME_SIZE, 32 * MIB):
@@ -25,7 +24,8 @@ def check_first_write():
             handle.shutdown()
         else:
             cluster.signal_process("gateway-0", signal.SIGTERM)
-        handle = cluster.connect_volume("scans", 1)
+            cluster.start_process("gateway-0")
+        handle = cluster.connect_volume("scans")
         for offset in range(0, VOLUME_SIZE, 32 * MIB):
             handle.pread(32 * MIB, offset)
         cluster.signal_process("storage-0", SIGNAL)
@@ -33,7 +33,7 @@ def check_first_write():
         status = write_data(handle, b"C" * BLOCK_SIZE, 0, 70)
         write_time = time.monotonic() - start_time
         cluster.signal_process("storage-0")
-        print(cluster.read_log("gateway-1")[-400:])
+        print(cluster.read_log("gateway-0")[-400:])
     return status == "ok" and write_time < 2, f"{status=} {write_time=:.1f}"
 
 
