@@ -67,7 +67,7 @@ TEST_F(MapRecoveryTest, WaitsForSoleCopyWhoseServerCrashesAfterReconciliation) {
     Machine& holder = *stop_members({id, 0})[2];
     replace_map();
     holder.start_process();
-    EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{}));
+    EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{true}));
 
     holder.stop_process(StopKind::kill);
     EVAC_CO_TRY(co_await call_controller(

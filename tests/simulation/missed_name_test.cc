@@ -107,5 +107,24 @@ TEST_F(MissedNameTest, RenameEvictsTheOwnerOfTheFormerName) {
   });
 }
 
+TEST_F(MissedNameTest, RebuildWaitsIfOneServerAloneHasTheRecordOfAVolume) {
+  run_operator([&]() -> Task<Result<void>> {
+    const VolumeId id = EVAC_CO_TRY(co_await create_filled_volume("scans", 1, 1)).id;
+    co_await sleep_for(2s);
+    const std::vector<Machine*> members = list_members({id, 0});
+    members[0]->stop_process(StopKind::kill);
+    co_await sleep_for(kStartTime);
+    EVAC_CO_TRY(co_await commit_rename(id, "archive"));
+    stop_running_servers();
+    replace_map();
+    const std::vector<Machine*> absent = {members[1], members[2]};
+    co_await start_servers(list_other_servers(absent));
+    EXPECT_FALSE(co_await call_controller(ReconcileMapRequest{}));
+    co_await start_servers({members[1]});
+    EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{}));
+    co_return co_await expect_value("archive", 1, 1);
+  });
+}
+
 }  // namespace
 }  // namespace evac::simulation

@@ -92,20 +92,25 @@ Task<MapPlan> plan_rebuild(const MapEvidence& evidence, ClusterRecord cluster) {
   common_records[std::string(kVolumeCounterKey)] =
       *encode_record("", plan.cluster.last_recovered_volume).value;
 
+  const auto is_present = [&](DiskId disk) { return plan.table.get_disk(disk).is_present; };
   LoopSlicer slicer(kExtentsPerRound);
   for (const VolumeRecord& volume : resolve_volumes(planner, evidence, common_records)) {
     plan.volumes.push_back(encode_record(make_volume_key(volume.id), volume));
     const uint32_t extent_count = planner.count_extents(volume);
+    bool has_present_majority = false;
     for (uint32_t first = 0; first < extent_count; first += kEntriesPerPage) {
       ExtentPage page;
       for (uint32_t index = first; index < std::min(first + kEntriesPerPage, extent_count);
            ++index) {
         page.push_back(
             planner.resolve_entry({volume.id, index}, volume.is_layout_unknown, nullptr));
+        const size_t present_count = std::ranges::count_if(page.back().current, is_present);
+        has_present_majority |= present_count >= kMajority;
       }
       plan.pages.push_back(encode_record(make_page_key({volume.id, first}), page));
       if (slicer.add_steps(page.size())) co_await yield_round();
     }
+    if (!has_present_majority && missing_server_count >= kMajority) ++plan.unconfirmed_volume_count;
   }
   planner.add_records(0);
   for (auto& [key, value] : common_records) plan.records.push_back({key, std::move(value)});

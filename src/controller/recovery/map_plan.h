@@ -23,6 +23,8 @@ struct MapPlan {
   /// or assign a name that this one releases.
   bool needs_repetition = false;
   uint64_t unconfirmed_extent_count = 0;
+  /// Of a rebuild: the volumes whose present disks can all have missed a fence, rename or deletion.
+  uint64_t unconfirmed_volume_count = 0;
   ClusterRecord cluster;
 };
 

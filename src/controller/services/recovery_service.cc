@@ -210,14 +210,17 @@ Result<void> RecoveryService::check_missing_disks(const MapPlan& plan, TimePoint
   });
   // Three servers can hold all copies of a volume, which no present disk then knows.
   const bool are_needed = !has_enough_servers || plan.unconfirmed_extent_count > 0 ||
+                          plan.unconfirmed_volume_count > 0 ||
                           plan.table.count_missing_servers() >= kReplicaCount;
   const TimePoint deadline = arrival_time + kArrivalTimeout;
   if (awaited.empty() || (!are_needed && (!may_arrive || get_now() >= deadline))) return {};
   const Error error{
       ErrorCode::retry,
       fmt::format("waiting for {}. Start them, or repeat the command with --allow-incomplete, "
-                  "after which {} extents return errors until their disks are back",
-                  describe_disks(awaited), plan.unconfirmed_extent_count)};
+                  "after which {} extents return errors until their disks are back, and {} volumes "
+                  "can have outdated names and fences",
+                  describe_disks(awaited), plan.unconfirmed_extent_count,
+                  plan.unconfirmed_volume_count)};
   refusal_ = {error, arrival_time, are_needed ? get_now() + kRefusalLifetime : deadline};
   return std::unexpected(error);
 }
