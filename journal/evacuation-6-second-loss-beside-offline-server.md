@@ -14,17 +14,18 @@ were neither readable nor repaired until the server returned.
 
 C holds v1 in both runs, and C, the map and every reachable process are in the same state. A repair or a read from C alone
 must return v1 in run 2, so it does in run 1, where an earlier read has returned v2. A still has v2, so waiting gives the right
-answer. The model's search `DISK_COUNT=5 TARGET_1=ADE FAILURES=2` expects the same inversion for a repair from one member. A search
-with one failure and one outage exceeded 2 GB. Acknowledged writes are on C and on A meanwhile.
+answer. Acknowledged writes are on C and on A meanwhile.
 
 `evac disk fail` for A gives that write up, and the repair then starts.
 
-**The read of run 1 cannot be made to wait**, by a model's argument that no tool has checked. Add run 3: v2 reaches all three and is
-acknowledged, and then the machine with C and the writer crashes while etcd has no leader. A and B are in the state of run 1, because a
-write takes one round. Promise 1 requires the read to return v2 from them, without C or the map, so it does in run 1 too. Hence, with
-one-round writes, a repair from C is either wrong in run 1 or does not start in run 2. [journal-16](journal-16-read-value-disappears.md)
-has the same cause, and the same remedy of a second round. A search for the counterexample (`REMOVED_RULE=union_one_missing DISK_COUNT=5
-TARGET_1=ADE FAILURES=1 OUTAGES=1`) was stopped after 400 s on a loaded machine.
+**No other protocol avoids the wait.** C cannot tell an offline A from a lost one, so the
+[argument of journal-16](journal-16-read-value-disappears.md#no-complete-fix-exists) applies: with any number of rounds, C alone sometimes
+contradicts a read from A and B. A repair from C would extend that wrong answer from two lost disks to one.
+
+| `MODEL=survivor FAILURES=1` | The repair waits | `REPAIRS_BESIDE_OUTAGE=1` |
+|---|---|---|
+| The present protocol | Safe, 268 states | Violates `no_inversion` |
+| Two rounds and two stored versions | Safe, 492 states | Violates `stable_block`: a discarded write replaces a block that the owner has read |
 
 **Options that change the premises.**
 

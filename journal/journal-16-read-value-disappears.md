@@ -33,33 +33,57 @@ repaired until that one returns or the operator runs `evac disk fail`. That incl
 does not return. It was 10 s. Beside a failed disk, a rolled-back one rewrites each block of an earlier owner that it lacks
 on both members; not measured. Disk locations gain a tagged field.
 
-## Why the rest stays open
+## A second symptom
 
-Let v1 be acknowledged, and v2 overwrite it. A replica keeps one version, and a write takes one round.
+The model below predicted it, and real processes then showed it in 10 of 10 runs. An abandoned write reaches only C, which then is offline.
+The next owner reads the older value, and its ballot discards the write on A and B. Both die, and C serves the discarded write. With one
+lost disk, or none, the block stays unchanged.
 
-1. v2 is on all three and acknowledged. The machine with C and the writer then crashes. By promise 1, a read returns v2
-   from A and B, even if no controller or spare server is available.
-2. As 1, but v2 never reached C. A and B are in the same state, so the read returns v2, and nobody else learns of it.
-3. After 2, A and B die, and C returns with v1.
-4. v2 is never written. A and B die, and C returns with v1. C and the map are in the state of 3.
+`test_read_stability.py` has an expected failure for each symptom.
 
-The argument assumes only that the acknowledgement of 1 does not wait for a second message to A or B, and that the read of 1 does not
-wait for C or the map. It holds for any rule of reads and synchronizations, and any record that A and B keep, because both die.
+## No complete fix exists
 
-So C either serves v1 in 3, or serves nothing after any loss of two disks, which would leave the last copy of every
-acknowledged block unrepaired. The corrupt cases have such a twin too: v2 reached only B and was corrupted there, while A
-died or restarted. Refusing v1 then lets an abandoned write destroy an acknowledged block, which was
-[engine-5](engine-5-corrupt-unacknowledged-copy.md).
+Let v1 be acknowledged, and v2 overwrite it, with any number of rounds and of stored versions. Stop the writer after k of the n steps before
+its acknowledgement, drop the messages in flight, and let another owner take over.
 
-| Escape | Verdict |
+- Let Q(k) be what that owner reads from A and B while C and the map are unreachable. The read must complete, because an acknowledged
+  write stays readable across the crash of one server, and I/O continues without the map.
+- Let S(k) be what C serves once A and B are lost. It must serve, because an acknowledged write survives two lost replicas. Whether that read
+  took place is known only to A, B and a gateway that can have restarted.
+
+Both are v1 for k = 0, and v2 for k = n. A step changes one process, so it changes at most one of Q and S. Hence Q(k) and S(k) differ for some k.
+
+| Changes first | Wrong answer |
 |---|---|
-| A read waits for the third member unless a writer has said that the version is saved | In 2, the crash of one machine makes an acknowledged block unreadable, against promise 1. So does a write that a full disk refuses. |
-| The read first records the version in the map | The same while etcd elects a leader or is down, and a map change for each block that is read during an outage |
-| Replicas keep v1 and serve it until a second round, before the acknowledgement, marks v2 as saved | Breaks no promise. It replaces the write protocol, the index, the journal and ballots, and was not attempted. |
-| Writers tell the replicas afterwards which versions are saved, and only a read of another one records it in the map | In 1, the message is lost with the writer, so that read still needs etcd. Worse, C must then refuse v1, which is the last acknowledged value in 3. |
-| A first round stores only the intention to write on all three | Needs no second slot, but C must refuse v1 after an abandoned write and two lost disks, although acknowledged writes must survive those |
+| Q | A read returns v2, and a later one v1. |
+| S | The owner reads v1, and the former writer's v2 replaces it. |
 
-So no fix exists while a write takes one round. The only one that remains is the third of these, which would double the journal commits of
-every write.
+A protocol can choose the row, but cannot avoid both. This argument is a model's; Spin has checked only the following designs.
 
-`test_read_stability.py` is expected to fail for the loss of both disks.
+## Designs that were tried
+
+`spec/check.sh --only MODEL=survivor --trace` prints the counterexamples. With one lost disk, the present protocol is safe in that model.
+
+| `DESIGN` | Rule | Result |
+|---|---|---|
+| `THREE_COPY_READ` | A read writes back to all three members before it returns. | With one server down and no disk lost, a block is unreadable. A and B cannot tell whether it was acknowledged. |
+| `COMMIT_MARK` | A second round marks v2 before the acknowledgement, and only an unmarked version needs three holders. | A write during the outage of one server has overwritten v1 on A and B, so the block is unreadable. With three servers, that lasts for the whole outage. |
+| `INTENT_RECORD` | A first round stores only the intention to write on all three. | After an abandoned write and two lost disks, C must refuse v1, although it is the acknowledged value. |
+| `TWO_VERSIONS` | Replicas store v2 beside v1, and serve v1 until a second round. A sole survivor serves v2. | No read returns an older value (271 states), but the second symptom remains. |
+| The same with `SURVIVOR_ROUND=2` | A sole survivor serves v1 unless it has the second round. | The first symptom remains. |
+
+The first was also built, with `is_saved` instead of `is_visible` in `ReadAttempt`. After the kill of one of three or of five servers,
+an acknowledged block got no reply within 10 s, and two of the five `ClientStallTest` cases failed. The unchanged build passes all of these.
+A reader could have the member replaced, but only with a controller and a spare server.
+
+Recording the read in the map was rejected on paper: the read then waits for etcd, and C must refuse v1.
+
+## Decision
+
+The protocol stays. `TWO_VERSIONS` is a partial fix that **was modelled, but not built**. It would make these histories linearizable, and
+leave the change of an owner's block. No variant with one stored version achieves even that: just before the last member stores v2, the
+other two can return only v2, and it only v1.
+
+It needs a second live slot for each block in the index, the journal and the space accounting, both versions in tables, digests, ballots and floors, and
+a second journal commit in every write. Every write would depend on that new code, for a fault that needs an unacknowledged write, a read
+that the third member misses, and the loss of both other disks before that member has synchronized.

@@ -51,12 +51,7 @@ mtype:rule = {
 mtype:property = { all_properties, no_stale_read, single_effect };
 
 #define HAS_RULE(name) (REMOVED_RULE != name)
-#define CHECK(name, condition) \
-  assert((PROPERTY != all_properties && PROPERTY != name) || (condition))
-#define REPORT_REACHED(condition, name) \
-  WHEN(condition, c_code { static int is_reported; if (!is_reported) puts("reached " #name); \
-                           is_reported = 1; })
-#define WHEN(condition, statements) if :: (condition) -> statements :: else fi
+#include "macros.pml"
 #define MAX(a, b) ((a) > (b) -> (a) : (b))
 #define MIN(a, b) ((a) < (b) -> (a) : (b))
 #define BIT(d) (1 << (d))

@@ -21,10 +21,7 @@ mtype:rule = {
 };
 
 #define HAS_RULE(name) (REMOVED_RULE != name)
-#define REPORT_REACHED(condition, name) \
-  WHEN(condition, c_code { static int is_reported; if (!is_reported) puts("reached " #name); \
-                           is_reported = 1; })
-#define WHEN(condition, statements) if :: (condition) -> statements :: else fi
+#include "macros.pml"
 
 #define SOURCES 7
 #define LEAVING (SOURCES & ~TARGET)

@@ -10,7 +10,24 @@ from harness.polling import wait_until
 from volume_data import create_filled_volume
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="A read needs only two holders of a write.")
+class BlockChanged(Exception):
+    pass
+
+
+def repair_from_survivor(cluster, survivor, lost_servers):
+    for server in lost_servers:
+        cluster.run("sim", "fail", *cluster.list_disk_ids(server))
+    cluster.start_process(survivor)
+    for server in lost_servers:
+        cluster.run("disk", "add", "--server", server)
+
+
+def check_first_block(handle, expected):
+    if handle.pread(BLOCK_SIZE, 0) != expected:
+        raise BlockChanged("block=0 differs from the result of an earlier read")
+
+
+@pytest.mark.xfail(raises=BlockChanged, reason="A read needs only two holders of a write.")
 def test_read_value_survives_the_loss_of_two_disks(start_cluster):
     cluster = start_cluster(servers=3, racks=3, disks_per_server=1, disk_size="64MiB", gateways=2)
     create_filled_volume(cluster, "volume", MIB)
@@ -26,10 +43,36 @@ def test_read_value_survives_the_loss_of_two_disks(start_cluster):
 
     wait_until(is_write_visible, "a read of the unacknowledged write")
     cluster.kill_processes("gateway-0", "storage-2")
-    for server in ("storage-0", "storage-1"):
-        cluster.run("sim", "fail", *cluster.list_disk_ids(server))
-    cluster.start_process("storage-2")
-    for server in ("storage-0", "storage-1"):
-        cluster.run("disk", "add", "--server", server)
-    is_unchanged = reader.pread(BLOCK_SIZE, 0) == block
-    assert is_unchanged
+    repair_from_survivor(cluster, "storage-2", ["storage-0", "storage-1"])
+    check_first_block(reader, block)
+
+
+@pytest.mark.xfail(raises=BlockChanged, reason="A ballot needs only two holders.")
+def test_discarded_write_stays_discarded_after_the_loss_of_two_disks(start_cluster):
+    cluster = start_cluster(servers=4, racks=4, disks_per_server=1, disk_size="64MiB", gateways=2,
+                            extent_size="1MiB")
+    cluster.create_volume("volume", 16 * MIB)
+    disks = cluster.get_disks_by_id()
+    survivor_id, *lost_ids = cluster.locate_block("volume", 0)["disks"]
+    survivor, *lost_servers = (disks[disk_id]["server"] for disk_id in (survivor_id, *lost_ids))
+    # A step of 17 blocks reaches every extent, with and without stripes.
+    writable_index = next(index for index in range(17, 256, 17)
+                          if survivor_id not in cluster.locate_block("volume", index)["disks"])
+    former_writer = cluster.connect("volume")
+    former_writer.pwrite(os.urandom(BLOCK_SIZE), writable_index * BLOCK_SIZE)
+    cluster.pause_processes(*lost_servers)
+    former_writer.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(os.urandom(BLOCK_SIZE))), 0)
+
+    def is_write_stored():
+        former_writer.poll(10)
+        return cluster.get_disk(survivor_id)["used_bytes"] >= BLOCK_SIZE
+
+    wait_until(is_write_stored, f"the unacknowledged write on {survivor_id}")
+    cluster.kill_processes("gateway-0", survivor, *lost_servers)
+    for server in lost_servers:
+        cluster.start_process(server)
+    owner = cluster.connect("volume", gateway=1)
+    owner.pwrite(os.urandom(BLOCK_SIZE), writable_index * BLOCK_SIZE)
+    assert owner.pread(BLOCK_SIZE, 0) == bytes(BLOCK_SIZE)
+    repair_from_survivor(cluster, survivor, lost_servers)
+    check_first_block(owner, bytes(BLOCK_SIZE))

@@ -1,0 +1,8 @@
+/* Shared by the models that MODEL selects. */
+
+#define WHEN(condition, statements) if :: (condition) -> statements :: else fi
+#define CHECK(property, condition) \
+  assert((PROPERTY != all_properties && PROPERTY != property) || (condition))
+#define REPORT_REACHED(condition, name) \
+  WHEN(condition, c_code { static int is_reported; if (!is_reported) puts("reached " #name); \
+                           is_reported = 1; })
