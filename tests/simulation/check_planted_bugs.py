@@ -15,12 +15,12 @@ SIMULATION_DIRECTORY = Path(__file__).resolve().parent
 REPOSITORY = SIMULATION_DIRECTORY.parents[1]
 
 
-def build_simulation(directory: Path, job_count: int) -> None:
+def build_simulation(directory: Path, job_count: int) -> str | None:
+    """Returns the output of the build if it fails."""
     targets = ["simulate", "simulation_test", "check_scheduling"]
     command = ["ninja", "-C", "build", f"-j{job_count}", *targets]
     result = subprocess.run(command, cwd=directory, capture_output=True, text=True)
-    if result.returncode != 0:
-        sys.exit(f"the build failed:\n{result.stdout}")
+    return result.stdout + result.stderr if result.returncode != 0 else None
 
 
 def run_seeds(program: Path, first_seed: int, seed_count: int, job_count: int) -> dict[int, str]:
@@ -57,8 +57,10 @@ def check_bug(directory: Path, bug: dict[str, str], seed_count: int, job_count: 
     if source.count(bug["old"]) != 1:
         return f"OUTDATED: {bug['file']} does not contain {bug['old']!r} exactly once"
     path.write_text(source.replace(bug["old"], bug["new"]))
-    build_simulation(directory, job_count)
+    build_error = build_simulation(directory, job_count)
     path.write_text(source)
+    if build_error is not None:
+        return f"OUTDATED: the build failed:\n{build_error}"
     if "property" in bug:
         return check_property(directory, bug["property"])
     if "test" in bug:
@@ -88,7 +90,8 @@ def main() -> int:
         shutil.copytree(REPOSITORY, directory, ignore=shutil.ignore_patterns(".git", "build*"))
         subprocess.run(["cmake", "--preset", "release"], cwd=directory, check=True,
                        stdout=subprocess.DEVNULL)
-        build_simulation(directory, arguments.jobs)
+        if (build_error := build_simulation(directory, arguments.jobs)) is not None:
+            sys.exit(f"the build failed:\n{build_error}")
         shutil.copy(directory / "build/bin/simulate", directory / "unmodified")
         shutil.copy(directory / "build/bin/simulation_test", directory / "unmodified_test")
         for name in arguments.names or bugs:
