@@ -11,5 +11,5 @@
 - **Test.** `GatewayRestartTest.ReconnectionIsRefusedIfItsFormerReadsCanHaveChanged`. Three more there guard against false refusals.
 - **Cost.** A tagged field and a method of format 3, and up to two more commits for each run of qemu or attachment. The refusal does not know whether a block
   has changed. It needs a former writer that ended uncleanly, and a reconnection before the host's first write, such as two restarts of its gateway around a restart of qemu. A former writer of the same gateway
-  process is exempt.
+  process is exempt. The false refusal is an expected failure of `FormerWriterOfTheSameGatewayRefusesNoReconnection`.
 - **Limits.** A first open without controllers adds no record, a volume keeps eight, and provisional reads are not covered.

@@ -8,17 +8,18 @@ later write got `EPERM`, from which neither qemu nor an attachment reconnects.
 **Cause.** The read does not wait for an admitted write of the same generation, and a change is detected for the whole
 block.
 
-**Still open.** The following attempt is switched off: no program sets `VolumeClientOptions::location`. A tester showed that its raised generation can
-equal a closed connection's claim, whose write then needs no probe and replaces an acknowledged one, and that a delayed copy of an open fences a live writer.
+**Fix.** While its client owns the volume through another writer, a connection's first read of an extent follows a table query, which
+replicas answer only after their admitted writes. That only delays the read; no rule of fencing or comparison changes.
 
-**Attempt.** The volume record has a hash of the writer's host and listen address. If the owner opens the volume from there through another process, and no
-report lists a connection of that writer, the open raises the generation. The reads are then those of a takeover: they wait for the admitted writes, and fence
-the others. An attachment does the same.
+**Test.** `GatewayRestartTest.ReadBesideAWriteInTheDiskQueuesRefusesNoWrite`. The tester's script failed at its first restart, and now passes three.
 
-**Rejected.** Letting the query of finality wait for admitted writes would miss those that are still in the network.
+**Cost.** One more round trip for each such extent, 50 ms more if a member is silent, and up to 3 s behind slow writes. Not measured.
 
-**Test.** `GatewayRestartTest.ReadBesideAWriteInTheDiskQueuesRefusesNoWrite`, and `OpenFencesNoWriterOfARunningProcess` for the opposite.
+**Removed attempt.** A restarted gateway fenced its predecessor's writer at the open, which it recognized by a hash of the host and the listen
+address. That caused [owners-2](owners-2-delayed-open-fences-writer.md) and [owners-3](owners-3-raised-generation-equals-claim.md).
 
-**Cost.** Tagged fields of format 3. The volume becomes unsettled at the open instead of at the first write.
+**Rejected.** Excusing every change by the host's own former writer. Other connections of the client share that writer, and their delayed
+writes would go unnoticed.
 
-**Limits.** The reads are compared as before if the host reconnects to another gateway, has a later connection through one, or opens in a controller's first 2 s.
+**Still open.** A write that is still in the network at the read changes the block, and the first write is refused.
+`OwnWriteThatArrivesAfterAReadRefusesNoWrite` is expected to fail.

@@ -15,5 +15,5 @@ ports, which is TCP's own discovery of half-open connections, and needs no privi
 0.2 s, a firewall that drops the SYN, and an address that moves to another machine still need the keepalive.
 
 **Still open.** A tester of this fix showed that the usual rule `ct state invalid drop` on qemu's host discards the gateway's SYN
-(edges-3); `firewall_defeats_connection_reset.py` is expected to fail. The gateway cannot send anything that such a firewall
-accepts without the connection's sequence numbers.
+(edges-3); `firewall_defeats_connection_reset.py` is expected to fail. An ordinary socket cannot send anything that such a firewall
+accepts without the connection's sequence numbers. A raw socket was not tried, because the gateway would need `CAP_NET_RAW`.

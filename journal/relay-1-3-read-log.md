@@ -32,11 +32,12 @@ gateway has no total limit. Above 1,048,576 logged blocks, a first write waits f
 **Cause.** The silent member can hold a delayed write to any logged block, which wins if it returns while another is silent. The first write took 45 s
 with the compact log (one run).
 
-**Attempt, switched off.** A restarted gateway [fences its predecessor's writer at the open](hosts-4-restart-on-slow-disks.md), so no writer overlaps the log.
+**Removed attempt.** A restarted gateway [fenced its predecessor's writer at the open](hosts-4-restart-on-slow-disks.md), so no writer overlapped the log.
+That lost an acknowledged write.
 
 **Rejected.** Settling after the first write, because a second gateway restart would lose the log.
 
-**Test.** `GatewayRestartTest.FirstWriteSettlesNoEarlierReadWhileAMemberIsDown`.
+**Test.** `GatewayRestartTest.FirstWriteSettlesNoEarlierReadWhileAMemberIsDown`, expected to fail.
 
 **Still open** (`dead_server_stalls_first_write.py`). A fix needs one
 ballot for a whole extent, which was not built.

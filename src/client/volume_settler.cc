@@ -11,6 +11,8 @@ constexpr size_t kExtentsInParallel = 8;
 constexpr size_t kBlocksInParallel = 16;
 /// After this time, as in a cluster that cannot take writes, a read stays provisional.
 constexpr Duration kRewriteTimeout = 2s;
+/// Exceeds the time after which a disk's admitted writes expire.
+constexpr Duration kAdmittedWriteTimeout = 3s;
 constexpr Duration kFirstSweepDelay = 100ms;
 constexpr Backoff::Growth kSweepDelayGrowth{10s};
 
@@ -84,8 +86,19 @@ Task<Result<HoleMap>> VolumeSettler::find_holes(ExtentRange range) {
   co_return holes;
 }
 
+Task<void> VolumeSettler::wait_for_admitted_writes(uint64_t block_number) {
+  const auto [extent_index, index] = blocks_->get_layout().locate_block(block_number);
+  if (awaited_extents_.contains(extent_index)) co_return;
+  // A replica returns its table only after its admitted writes. After a failure, the comparison of
+  // the read log still detects a change.
+  std::ignore = co_await run_with_timeout(
+      kAdmittedWriteTimeout, blocks_->find_holes({extent_index, index, 1}, generation_));
+  awaited_extents_.insert(extent_index);
+}
+
 Task<Result<std::vector<Block>>> VolumeSettler::read_unsettled_blocks(
     uint64_t first_block_number, BlockRange range, std::span<std::byte> destination) {
+  if (has_other_writer_) co_await wait_for_admitted_writes(first_block_number);
   std::vector<Block> blocks =
       EVAC_CO_TRY(co_await blocks_->read(first_block_number, generation_, range, destination));
   EVAC_CO_TRY(co_await run_concurrently(

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "client/block_register.h"
 #include "runtime/key_locks.h"
@@ -84,6 +85,9 @@ class VolumeSettler {
   bool is_extent_settled(uint64_t block_number) const;
   /// True while the block is being settled, or has a provisional read.
   bool is_settling(uint64_t block_number) const;
+  /// Before the first read of the block's extent, waits for the other writer's writes that its
+  /// members have admitted, because they would change the read and so refuse the first write.
+  Task<void> wait_for_admitted_writes(uint64_t block_number);
   Task<Result<std::vector<Block>>> read_unsettled_blocks(uint64_t first_block_number,
                                                          BlockRange range,
                                                          std::span<std::byte> destination);
@@ -115,6 +119,8 @@ class VolumeSettler {
   Role role_;
   bool is_volume_settled_;
   bool has_other_writer_ = false;
+  /// The extent indices for which wait_for_admitted_writes has completed.
+  std::set<uint32_t> awaited_extents_;
   uint64_t connection_number_ = 0;
   /// Covers the extents of the sweep.
   std::vector<bool> settled_extents_;

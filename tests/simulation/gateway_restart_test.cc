@@ -2,6 +2,7 @@
 
 #include "map/ownership.h"
 #include "simulation/scripted_gateways.h"
+#include "support/expected_failure.h"
 
 namespace evac::simulation {
 namespace {
@@ -12,10 +13,9 @@ class GatewayRestartTest : public ScriptedGatewaysTest {
  protected:
   using Gateway = std::unique_ptr<VolumeClient>;
 
-  Gateway start_gateway(std::string location = "gateway") {
+  Gateway start_gateway() {
     return std::make_unique<VolumeClient>(
-        *client_network, VolumeClientOptions{.controllers = cluster.get_controller_addresses(),
-                                             .location = std::move(location)});
+        *client_network, VolumeClientOptions{.controllers = cluster.get_controller_addresses()});
   }
 
   /// Ends `connection` without a clean close, and replaces it.
@@ -87,9 +87,29 @@ TEST_F(GatewayRestartTest, FormerWriterOfTheSameGatewayRefusesNoReconnection) {
       host = co_await connect_with_limit(*gateway, limit);
       EXPECT_EQ(co_await read_block(host), 1);
       co_await restart_and_reconnect(gateway, host, limit);
-      EVAC_CO_TRY(co_await host->write(0, make_block(2)));
+      const Result<void> result = co_await host->write(0, make_block(2));
+      if (has_restarted) {
+        EXPECT_KNOWN_FAILURE(EXPECT_TRUE(result));
+      } else {
+        EXPECT_TRUE(result);
+      }
       co_await host->close();
     }
+    co_return {};
+  });
+}
+
+TEST_F(GatewayRestartTest, OwnWriteThatArrivesAfterAReadRefusesNoWrite) {
+  run_gateways([&](VolumeClient& former, VolumeClient& gateway) -> Task<Result<void>> {
+    const Generation limit = compute_generation_limit(get_record());
+    Connection interrupted = co_await connect_with_limit(former, limit);
+    EVAC_CO_TRY(co_await interrupted->write(0, make_block(1)));
+    const Connection host = co_await connect_with_limit(gateway, limit);
+    EVAC_CO_TRY(co_await host->read(1, 1));
+    EVAC_CO_TRY(co_await interrupted->write(0, make_block(2).slice(0, 1)));
+    interrupted.reset();
+    const Result<void> result = co_await host->write(0, make_block(2).slice(0, 1));
+    EXPECT_KNOWN_FAILURE(EXPECT_TRUE(result));
     co_return {};
   });
 }
@@ -142,27 +162,49 @@ TEST_F(GatewayRestartTest, FirstWriteSettlesNoEarlierReadWhileAMemberIsDown) {
     EVAC_CO_TRY(co_await host->write(kBlockSize, make_block(2)));
     const auto read = EVAC_CO_TRY(
         co_await call_replica(*gateway, entry.current[1], Generation::none, ReadBlockRequest{}));
-    EXPECT_EQ(read.block.version, version);
+    EXPECT_KNOWN_FAILURE(EXPECT_EQ(read.block.version, version));
     co_return {};
   });
 }
 
-TEST_F(GatewayRestartTest, OpenFencesNoWriterOfARunningProcess) {
+TEST_F(GatewayRestartTest, EarlierClaimOfAPausedGatewayNeedsAProbeAfterTheRestart) {
+  run_gateways([&](VolumeClient& paused, VolumeClient&) -> Task<Result<void>> {
+    Gateway gateway = start_gateway();
+    // Once the map is idle, the next two opens get consecutive generations.
+    co_await (co_await connect(*gateway, "a"))->close();
+    co_await sleep_for(kStartTime);
+    Connection host = co_await connect(*gateway, "a");
+    const auto open = EVAC_CO_TRY(co_await paused.get_controllers().call(
+        OpenVolumeRequest{"volume", false, {.host = "a"}, true}));
+    EVAC_CO_TRY(co_await host->write(0, make_block(1)));
+    EXPECT_EQ(std::to_underlying(open.generation), std::to_underlying(get_record().generation) + 1);
+    co_await restart_and_reconnect(gateway, host);
+    const auto grant = EVAC_CO_TRY(co_await paused.get_controllers().call(
+        AttachVolumeRequest{.volume = extent.volume,
+                            .generation = open.generation,
+                            .observed_generation = open.volume.generation,
+                            .client = {.host = "a"},
+                            .confirmed_generation = Generation::none}));
+    EXPECT_NE(grant.unconfirmed_generation, Generation::none);
+    co_return {};
+  });
+}
+
+TEST_F(GatewayRestartTest, OpenThatAPausedControllerReadsLateFencesNoWriter) {
   run_gateways([&](VolumeClient&, VolumeClient&) -> Task<Result<void>> {
     const Gateway gateway = start_gateway();
-    Connection host = co_await connect(*gateway, "a");
-    EVAC_CO_TRY(co_await host->write(0, make_block(1)));
-    const Generation generation = get_record().generation;
-    // The first has the writer's address and location, as behind address translation.
-    for (const char* location : {"gateway", "other"}) {
-      const Gateway other = start_gateway(location);
-      co_await (co_await connect(*other, "a"))->close();
-      host.reset();
-      co_await sleep_for(kReportLifetime);
+    co_await (co_await connect(*gateway, "a"))->close();
+    for (Machine& controller : cluster.get_controllers()) {
+      controller.pause_process();
+      const Connection host = co_await connect(*gateway, "a");
+      EVAC_CO_TRY(co_await host->write(0, make_block(1)));
+      const Generation generation = get_record().generation;
+      controller.resume_process();
+      co_await sleep_for(kStartTime);
+      EXPECT_EQ(get_record().generation, generation);
+      EVAC_CO_TRY(co_await host->write(0, make_block(2)));
+      co_await host->close();
     }
-    host = co_await connect(*gateway, "a");
-    co_await sleep_for(100ms);
-    EXPECT_EQ(get_record().generation, generation);
     co_return {};
   });
 }
