@@ -1,3 +1,4 @@
+#include "disk/engine/journal_page.h"
 #include "simulation/scripted_extent.h"
 
 namespace evac::simulation {
@@ -10,8 +11,9 @@ class BadSectorTest : public ScriptedExtentTest {
  protected:
   static constexpr uint8_t kBlockCount = 64;
 
-  BadSectorTest()
-      : ScriptedExtentTest({.disk_model = DiskModel::nearline, .extent_blocks = kBlockCount}) {}
+  explicit BadSectorTest(const ClusterLayout& layout = {.disk_model = DiskModel::nearline,
+                                                        .extent_blocks = kBlockCount})
+      : ScriptedExtentTest(layout) {}
 
   Task<Result<void>> fill_extent(VolumeClient& client) {
     extent = {EVAC_CO_TRY(co_await create_volume(client, "volume", kBlockCount * kBlockSize)).id,
@@ -79,6 +81,62 @@ TEST_F(BadSectorTest, DrainReadsEachBadSectorOfItsSourceAtMostTwice) {
       EXPECT_EQ(EVAC_CO_TRY(co_await read_value(client, index)), index + 1);
     }
     EXPECT_LE(EVAC_CO_TRY(co_await count_read_errors(client)), kReplicaCount * kSectorsPerCopy);
+    co_return {};
+  });
+}
+
+TEST_F(BadSectorTest, CancelledMoveEndsAlthoughItsReadBackEvictsTheMember) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await fill_extent(client));
+    EVAC_CO_TRY(co_await open_transition(client));
+    const auto volume = EVAC_CO_TRY(co_await client.open_volume("volume"));
+    EVAC_CO_TRY(co_await volume->write(16 * kBlockSize, make_block(kBlockCount + 1)));
+    damage_block(entry.current[1], kBlockCount);
+    EVAC_CO_TRY(co_await client.get_controllers().call(
+        ChangeDisksRequest{DiskAction::undrain, {entry.current[0]}}));
+    EVAC_CO_TRY(co_await client.get_controllers().call(
+        UpdateSettingsRequest{.is_evacuation_paused = false}));
+    // A write that waits for the stalled member changes the epoch.
+    const auto write_for = [&](Duration duration) -> Task<Result<void>> {
+      for (const TimePoint end_time = get_now() + duration; get_now() < end_time;
+           co_await sleep_for(1s)) {
+        EVAC_CO_TRY(co_await volume->write(0, make_block(1)));
+      }
+      co_return {};
+    };
+    EVAC_CO_TRY(co_await write_for(4 * kDelay));
+    const Epoch epoch = map.find_entry(extent)->epoch;
+    EVAC_CO_TRY(co_await write_for(kDelay));
+    EXPECT_EQ(map.find_entry(extent)->epoch, epoch);
+    EXPECT_FALSE(map.find_entry(extent)->is_moving());
+    EXPECT_EQ(EVAC_CO_TRY(co_await count_read_errors(client)), 1);
+    EXPECT_EQ(EVAC_CO_TRY(co_await read_value(client, 16)), kBlockCount + 1);
+    co_return {};
+  });
+}
+
+class OnlyTargetTest : public BadSectorTest {
+ protected:
+  OnlyTargetTest()
+      : BadSectorTest({.server_count = 4, .rack_count = 4, .extent_blocks = kBlockCount}) {}
+};
+
+TEST_F(OnlyTargetTest, DrainEndsAlthoughTheJournalReadBackStallsTheTarget) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await fill_extent(client));
+    const DiskId target = find_other_disk();
+    const store::Layout layout({.size_bytes = get_image(target).size_bytes});
+    // Page 1 is the first that the disk has written since it opened.
+    const BadSectors sector{.offset = store::get_copy_offset(layout, {0}, 1, 0)};
+    cluster.inject_faults(get_slot(target), {.bad_sectors = sector});
+    EVAC_CO_TRY(co_await client.get_controllers().call(
+        ChangeDisksRequest{DiskAction::drain, {entry.current[0]}}));
+    // This ends before the first scrub pass is due.
+    co_await sleep_for(6 * kDelay);
+    EXPECT_FALSE(map.find_entry(extent)->has_member(entry.current[0]));
+    EXPECT_FALSE(map.find_disk(target)->is_slow);
+    // The large request and the read of the page; the urgent scrub finds the page repaired.
+    EXPECT_EQ(EVAC_CO_TRY(co_await count_read_errors(client)), 2);
     co_return {};
   });
 }

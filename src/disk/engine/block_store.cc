@@ -139,13 +139,14 @@ class DiskStore final : public BlockStore {
   RecordStore& get_records() override { return metadata_.get_records(); }
   const RecordStore& get_records() const override { return metadata_.get_records(); }
   Task<Result<uint32_t>> scrub_journal() override {
-    // Concurrent scrubs would each reread a slow bad sector, and delay the one that repairs it.
+    // Concurrent readers would each reread a slow bad sector, and delay the one that repairs it.
     const Semaphore::Permit permit = co_await journal_scrub_lock_.acquire();
+    co_await journal_read_back_.chunk_read.join();
     co_return co_await store::scrub_journal(layout_, scheduler_, metadata_.get_journal());
   }
   Task<Result<void>> read_back_journal(IoPriority priority) override {
     return store::read_back_journal(layout_, scheduler_, metadata_.get_journal(), priority,
-                                    unread_journal_sequence_);
+                                    journal_read_back_);
   }
   CommitPosition get_opening_position() const override {
     return metadata_.get_journal().get_opening_position();
@@ -173,7 +174,7 @@ class DiskStore final : public BlockStore {
   BlockWriter writer_;
   Semaphore journal_scrub_lock_{1};
   /// The opening has read the earlier pages.
-  uint64_t unread_journal_sequence_ = metadata_.get_journal().get_opening_position().sequence;
+  JournalReadBack journal_read_back_{metadata_.get_journal().get_opening_position().sequence};
 };
 
 Result<void> check_superblock(const Superblock& superblock, const StoreOptions& options) {

@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "disk/engine/startup_io.h"
+#include "runtime/shielded_task.h"
 
 namespace evac::store {
 namespace {
@@ -12,14 +13,14 @@ constexpr Duration kRetryTimeout = 2s;
 
 using Copies = std::vector<std::optional<StoredPage>>;
 
-/// Returns one copy of `page_count` pages, with nothing in place of each damaged one.
+/// Returns one copy of `page_count` pages, with nothing in place of each damaged one. Releases
+/// `stream`, which the caller has acquired.
 Task<Copies> read_copies(const Layout& layout, IoStream& stream, WrittenPages written,
                          uint32_t copy, uint32_t first_index, uint32_t page_count) {
   const auto get_offset = [&](uint32_t position) {
     return get_copy_offset(layout, written.half, first_index + position, copy);
   };
   const Buffer chunk = Buffer::allocate(get_offset(page_count - 1) - get_offset(0) + kPageSize);
-  co_await stream.acquire();
   const bool is_readable = (co_await stream.read(get_offset(0), chunk)).has_value();
   Copies copies(page_count);
   for (uint32_t position = 0; position < page_count; ++position) {
@@ -45,16 +46,43 @@ Task<Copies> read_copies(const Layout& layout, IoStream& stream, WrittenPages wr
   co_return copies;
 }
 
-Task<bool> has_intact_copies(const Layout& layout, IoStream& stream, WrittenPages written,
-                             uint32_t first_index, uint32_t page_count) {
-  const Copies first = co_await read_copies(layout, stream, written, 0, first_index, page_count);
+uint64_t get_oldest_sequence(const JournalWriter& journal) {
+  return journal.find_needed_pages(0).first_sequence;
+}
+
+/// Reads one chunk from the page `sequence` on, repairs it, and raises `unread_sequence` if each
+/// page has an intact copy. Precondition: `stream` is acquired.
+Task<Result<void>> read_back_chunk(const Layout& layout, std::unique_ptr<IoStream> stream,
+                                   JournalWriter& journal, WrittenPages pages, uint64_t sequence,
+                                   uint64_t& unread_sequence) {
+  const auto first_index = static_cast<uint32_t>(sequence - pages.first_sequence);
+  const uint32_t page_count = std::min(kChunkPages, pages.page_count - first_index);
+  const Copies first = co_await read_copies(layout, *stream, pages, 0, first_index, page_count);
+  bool has_repair = false;
   for (uint32_t position = 0; position < page_count; ++position) {
     if (first[position]) continue;
-    const Copies second =
-        co_await read_copies(layout, stream, written, 1, first_index + position, 1);
-    if (!second[0]) co_return false;
+    const uint32_t page_index = first_index + position;
+    co_await stream->acquire();
+    const Copies second = co_await read_copies(layout, *stream, pages, 1, page_index, 1);
+    if (!second[0]) {
+      if (sequence < get_oldest_sequence(journal)) co_return {};
+      log_message(LogLevel::warning, "rewriting the journal after a failed read-back: disk_uuid={}",
+                  layout.uuid);
+      journal.request_rewrite();
+      EVAC_CO_TRY(co_await journal.wait_for_repairs());
+      co_return make_error(ErrorCode::io_error,
+                           "a journal page of disk_uuid={} had no intact copy after its commit",
+                           layout.uuid);
+    }
+    if (journal.has_failed() || !journal.is_current(pages)) continue;
+    journal.repair_page({get_copy_offset(layout, pages.half, page_index, 0), second[0]->bytes});
+    has_repair = true;
   }
-  co_return true;
+  unread_sequence = std::max(unread_sequence, sequence + page_count);
+  if (!has_repair) co_return {};
+  log_message(LogLevel::warning, "repairing the journal after a read-back: disk_uuid={}",
+              layout.uuid);
+  co_return co_await journal.wait_for_repairs();
 }
 
 }  // namespace
@@ -66,9 +94,11 @@ Task<Result<uint32_t>> scrub_journal(const Layout& layout, IoScheduler& schedule
   uint32_t damaged_count = 0;
   for (uint32_t first_index = 0; first_index < written.page_count; first_index += kChunkPages) {
     const uint32_t page_count = std::min(kChunkPages, written.page_count - first_index);
-    const std::array copies{
-        co_await read_copies(layout, stream, written, 0, first_index, page_count),
-        co_await read_copies(layout, stream, written, 1, first_index, page_count)};
+    std::array<Copies, kJournalCopyCount> copies;
+    for (uint32_t copy = 0; copy < kJournalCopyCount; ++copy) {
+      co_await stream.acquire();
+      copies[copy] = co_await read_copies(layout, stream, written, copy, first_index, page_count);
+    }
     if (journal.has_failed() || !journal.is_current(written)) break;
     for (uint32_t position = 0; position < page_count; ++position) {
       for (uint32_t copy = 0; copy < kJournalCopyCount; ++copy) {
@@ -93,37 +123,33 @@ Task<Result<uint32_t>> scrub_journal(const Layout& layout, IoScheduler& schedule
 
 Task<Result<void>> read_back_journal(const Layout& layout, IoScheduler& scheduler,
                                      JournalWriter& journal, IoPriority priority,
-                                     uint64_t& unread_sequence) {
-  const auto get_oldest_sequence = [&] { return journal.find_needed_pages(0).first_sequence; };
-  uint64_t oldest_sequence = get_oldest_sequence();
+                                     JournalReadBack& state) {
+  uint64_t& unread_sequence = state.unread_sequence;
+  uint64_t oldest_sequence = get_oldest_sequence(journal);
   uint64_t end_sequence = journal.get_written_pages().get_end_sequence();
   const auto has_unread_page = [&] {
     // A snapshot has replaced the older half, so its pages hold the earlier records.
-    if (std::exchange(oldest_sequence, get_oldest_sequence()) != get_oldest_sequence()) {
+    if (oldest_sequence != get_oldest_sequence(journal)) {
+      oldest_sequence = get_oldest_sequence(journal);
       end_sequence = journal.get_written_pages().get_end_sequence();
     }
     unread_sequence = std::max(unread_sequence, oldest_sequence);
     return unread_sequence < end_sequence;
   };
-  IoStream stream(scheduler, priority);
   while (has_unread_page()) {
-    co_await stream.acquire();
+    // The stream comes first, so that no caller waits for a queued one of a lower priority.
+    auto stream = std::make_unique<IoStream>(scheduler, priority);
+    co_await stream->acquire();
     if (!has_unread_page()) break;
-    const uint64_t sequence = unread_sequence;
-    const WrittenPages pages = journal.find_needed_pages(sequence);
-    const auto first_index = static_cast<uint32_t>(sequence - pages.first_sequence);
-    const uint32_t page_count = std::min(kChunkPages, pages.page_count - first_index);
-    if (co_await has_intact_copies(layout, stream, pages, first_index, page_count)) {
-      unread_sequence = std::max(unread_sequence, sequence + page_count);
-    } else if (sequence >= get_oldest_sequence()) {
-      log_message(LogLevel::warning, "rewriting the journal after a failed read-back: disk_uuid={}",
-                  layout.uuid);
-      journal.request_rewrite();
-      EVAC_CO_TRY(co_await journal.wait_for_repairs());
-      co_return make_error(ErrorCode::io_error,
-                           "a journal page of disk_uuid={} had no intact copy after its commit",
-                           layout.uuid);
+    if (!state.chunk_read.is_empty()) {
+      stream.reset();
+      co_await state.chunk_read.join();
+      continue;
     }
+    EVAC_CO_TRY(co_await run_shielded(state.chunk_read,
+                                      read_back_chunk(layout, std::move(stream), journal,
+                                                      journal.find_needed_pages(unread_sequence),
+                                                      unread_sequence, unread_sequence)));
   }
   co_return {};
 }

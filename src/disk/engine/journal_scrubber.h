@@ -10,10 +10,18 @@ namespace evac::store {
 Task<Result<uint32_t>> scrub_journal(const Layout& layout, IoScheduler& scheduler,
                                      JournalWriter& journal);
 
-/// Implements BlockStore::read_back_journal. Concurrent calls share `unread_sequence`, the first
-/// page that has not been read since it was written.
+/// What the read-backs of one journal share.
+struct JournalReadBack {
+  /// The first page that has not been read since it was written.
+  uint64_t unread_sequence = 0;
+  /// Reads at most one chunk at a time. A bad sector stalls the disk, which can cancel the caller,
+  /// so this scope owns the read.
+  TaskScope chunk_read;
+};
+
+/// Implements BlockStore::read_back_journal.
 Task<Result<void>> read_back_journal(const Layout& layout, IoScheduler& scheduler,
                                      JournalWriter& journal, IoPriority priority,
-                                     uint64_t& unread_sequence);
+                                     JournalReadBack& state);
 
 }  // namespace evac::store

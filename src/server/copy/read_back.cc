@@ -1,8 +1,23 @@
 #include "server/copy/read_back.h"
 
 #include "protocol/table_set.h"
+#include "runtime/shielded_task.h"
 
 namespace evac {
+namespace {
+
+/// Returns the intact ones of `indices`, and holds `lease` as long as their data.
+Task<std::vector<uint32_t>> find_intact_blocks(BlockStore& store, ExtentId extent,
+                                               std::vector<uint32_t> indices, IoPriority priority,
+                                               [[maybe_unused]] BufferBudget::Lease lease) {
+  const std::vector<Block> blocks =
+      co_await store.read_blocks(extent, std::move(indices), priority);
+  std::vector<uint32_t> intact_indices;
+  std::ranges::transform(blocks, std::back_inserter(intact_indices), &Block::index);
+  co_return intact_indices;
+}
+
+}  // namespace
 
 Task<void> mark_freed_blocks(ShardState& shard, HostedDisk& disk, Replica& replica,
                              const ObservedEntry& observed) {
@@ -41,15 +56,18 @@ Task<Result<uint32_t>> read_back_blocks(ShardState& shard, HostedDisk& disk, Rep
   }
   uint32_t corrupt_count = 0;
   for (std::span<const uint32_t> remaining(indices); !remaining.empty();) {
-    const BufferBudget::Lease lease = co_await shard.copy_target.get_buffers(disk.id).acquire_lease(
+    BufferBudget::Lease lease = co_await shard.copy_target.get_buffers(disk.id).acquire_lease(
         priority, std::min(remaining.size(), BufferBudget::kBatchBlocks));
     EVAC_CO_TRY(copier.check_continuation());
     const std::span batch = remaining.first(BufferBudget::get_block_count(lease));
     remaining = remaining.subspan(batch.size());
-    const std::vector<Block> blocks =
-        co_await store.read_blocks(replica.extent, {batch.begin(), batch.end()}, priority);
-    for (const Block& block : blocks) unread_blocks[block.index] = false;
-    if (!blocks.empty()) disk.last_copy_time = get_now();
+    // A bad sector stalls the disk, which can change the epoch and so cancel this job. The read
+    // must still mark the block, or every later job would stall the disk again.
+    const std::vector<uint32_t> intact_indices = co_await run_shielded(
+        disk.maintenance, find_intact_blocks(store, replica.extent, {batch.begin(), batch.end()},
+                                             priority, std::move(lease)));
+    for (const uint32_t index : intact_indices) unread_blocks[index] = false;
+    if (!intact_indices.empty()) disk.last_copy_time = get_now();
     for (const uint32_t index : batch) {
       if (!unread_blocks[index]) continue;
       if (store.get_block_info(replica.extent, index).state == BlockState::corrupt) {

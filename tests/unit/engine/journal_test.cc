@@ -2,6 +2,7 @@
 
 #include "disk/engine/block_writer.h"
 #include "disk/engine/slot.h"
+#include "disk/engine/startup_io.h"
 #include "support/journal_damage.h"
 #include "support/store_fixture.h"
 
@@ -197,6 +198,16 @@ TEST_F(JournalTest, ReadBackNeedsOneCopyAndReadsEachPageOnce) {
   EXPECT_TRUE(read_back_journal());
   EXPECT_TRUE(read_back_journal());
   EXPECT_EQ(read_byte_count, kPageSize);
+}
+
+TEST_F(JournalTest, ConcurrentReadBacksShareTheirReadsAndRepairADamagedCopy) {
+  commit_pages(100);
+  disk->pages.erase(get_page_index(0, 70, 0));
+  read_byte_count = 0;
+  ASSERT_TRUE(runtime.run(run_concurrently(
+      8, 8, [&](size_t) { return store->read_back_journal(IoPriority::repair); })));
+  EXPECT_LE(read_byte_count, (100 + store::kMaximumAttempts + 1) * kPageSize);
+  EXPECT_EQ(scrub_journal(), 0);
 }
 
 TEST_F(JournalTest, ReadBackFindsADroppedCommitAtAnyPositionAndRewritesTheJournal) {
