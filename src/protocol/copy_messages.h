@@ -29,6 +29,9 @@ struct FetchBlocksRequest {
   uint64_t batch_id = 0;
   /// Unless 0, another target probably copies the same blocks, and this one still lacks this many.
   uint32_t shared_remaining_count = 0;
+  /// Without `batch_id`: the sender is going to free its copy, so the request fails unless the
+  /// journal records of the blocks are readable too.
+  bool reads_back_journal = false;
 };
 
 /// Has a controller send `table_request` to a member that the sender cannot reach.

@@ -70,7 +70,7 @@ void HostedDisk::apply_entry(ExtentId extent, const std::optional<ExtentEntry>& 
   const bool is_current = contains_disk(entry->current, id);
   if (!replica->is_verified && (is_current || !is_loaded)) {
     unverified_extents.insert(extent);
-    // Only a replica that is stored as a member of `current` can be continuous after a restart.
+    // Only a member of `current` can be continuous after a restart.
     if (is_current && !continuous_extents.contains(extent)) continuity.set_complete(false);
     degraded.notify_all();
   }

@@ -38,6 +38,12 @@ bool may_predate_join(const HostedDisk& disk, const ExtentEntry& entry) {
          !disk.mirror.has_seen_format_3();
 }
 
+/// True if the disk is in `current` of `stored`, or of `entry` after a cutover that it has not
+/// stored. That cutover has followed a synchronization, which verifies every new member.
+bool has_been_current(const HostedDisk& disk, const ExtentEntry& stored, const ExtentEntry& entry) {
+  return contains_disk(stored.current, disk.id) || contains_disk(entry.current, disk.id);
+}
+
 /// Compares an entry of the disk's first snapshot with what earlier processes have stored.
 void compare_stored_entry(HostedDisk& disk, const ClusterRecord& cluster, ExtentId extent,
                           const ExtentEntry& entry, Revision revision) {
@@ -56,7 +62,7 @@ void compare_stored_entry(HostedDisk& disk, const ClusterRecord& cluster, Extent
       // The disk keeps its blocks, and the other members decide on those of fenced writers.
       record_rollback(disk, extent, kSalvagedKey);
     }
-  } else if (disk.continuity.is_complete() && contains_disk(stored->current, disk.id) &&
+  } else if (disk.continuity.is_complete() && has_been_current(disk, *stored, entry) &&
              !stored->is_unconfirmed && stored->origins == entry.origins) {
     disk.continuous_extents.insert(extent);
   }

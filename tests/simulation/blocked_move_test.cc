@@ -1,6 +1,7 @@
 // The sources of a move fail while it waits for an unreadable block, and return after the cutover.
 
 #include "simulation/scripted_extent.h"
+#include "support/journal_damage.h"
 
 namespace evac::simulation {
 namespace {
@@ -143,6 +144,25 @@ TEST_F(BlockedMoveTest, ReturningDiskRestoresLostBlockBeforeItFreesItsCopy) {
     // The survivor's table no longer shows its block as corrupt.
     co_await restart_server(client, entry.current[0]);
     co_await return_disk(entry.current[1]);
+    EXPECT_FALSE(EVAC_CO_TRY(co_await has_copy(client, entry.current[1])));
+    co_return co_await expect_blocks(client, 0);
+  });
+}
+
+TEST_F(BlockedMoveTest, FormerHolderKeepsItsCopyWhileAllMembersLoseTheirJournalWrites) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await repair_with_lost_block(client));
+    const auto erase_journals = [&]() -> Task<void> {
+      for (;; co_await sleep_for(50us)) {
+        for (const DiskId disk : map.find_entry(extent)->current) erase_journal(get_image(disk));
+      }
+    };
+    TaskScope fault;
+    fault.spawn(erase_journals());
+    co_await return_disk(entry.current[1]);
+    EXPECT_TRUE(EVAC_CO_TRY(co_await has_copy(client, entry.current[1])));
+    fault.cancel_all();
+    co_await sleep_for(4 * kStartTime);
     EXPECT_FALSE(EVAC_CO_TRY(co_await has_copy(client, entry.current[1])));
     co_return co_await expect_blocks(client, 0);
   });

@@ -23,12 +23,17 @@ class ContinuityTest : public ScriptedExtentTest {
       restarted = entry.current[0];
       old_image = get_image(restarted);
       old_files = get_server(restarted).get_runtime_files();
-      for (const DiskId disk : {entry.current[1], restarted}) {
-        EVAC_CO_TRY(co_await write_block(client, disk, kWriter, kVisibleValue, 2));
-      }
-      get_server(entry.current[1]).stop_process(StopKind::power_loss);
+      EVAC_CO_TRY(co_await stop_server_after_visible_write(client));
       co_return co_await script(client);
     });
+  }
+
+  Task<Result<void>> stop_server_after_visible_write(VolumeClient& client) {
+    for (const DiskId disk : {entry.current[1], restarted}) {
+      EVAC_CO_TRY(co_await write_block(client, disk, kWriter, kVisibleValue, 2));
+    }
+    get_server(entry.current[1]).stop_process(StopKind::power_loss);
+    co_return {};
   }
 
   static Task<Result<void>> expect_visible_value(VolumeClient& client) {
@@ -40,6 +45,19 @@ class ContinuityTest : public ScriptedExtentTest {
     EXPECT_FALSE(co_await run_with_timeout(30s, read_value(client)));
     get_server(entry.current[1]).start_process();
     co_return co_await expect_visible_value(client);
+  }
+
+  /// Drains a member. Kills its replacement, `restarted`, and a member that stays, as soon as the
+  /// map has the cutover.
+  Task<Result<void>> kill_servers_at_cutover(VolumeClient& client) {
+    EVAC_CO_TRY(co_await client.get_controllers().call(
+        ChangeDisksRequest{DiskAction::drain, {entry.current[0]}}));
+    while (map.find_entry(extent)->has_member(entry.current[0])) co_await sleep_for(50us);
+    restarted = *std::ranges::find_if(map.find_entry(extent)->current,
+                                      [&](DiskId disk) { return !entry.has_member(disk); });
+    for (const DiskId disk : {entry.current[1], restarted})
+      get_server(disk).stop_process(StopKind::kill);
+    co_return {};
   }
 
   DiskId restarted = DiskId::none;
@@ -79,6 +97,41 @@ TEST_F(ContinuityTest, ServesAfterRestartsOfAnUnverifiedTargetOfAnotherExtent) {
       EVAC_CO_TRY(co_await run_with_timeout(30s, expect_visible_value(client)));
     }
     co_return {};
+  });
+}
+
+TEST_F(ContinuityTest, ServesAfterRestartAtCutover) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await create_extent(client));
+    EVAC_CO_TRY(co_await write_replicas(client, entry.current, kWriter, kVisibleValue));
+    EVAC_CO_TRY(co_await kill_servers_at_cutover(client));
+    get_server(restarted).start_process();
+    co_return co_await run_with_timeout(30s, expect_visible_value(client));
+  });
+}
+
+TEST_F(ContinuityTest, ServesEmptyExtentAfterRestartAtCutover) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await create_extent(client));
+    EVAC_CO_TRY(co_await kill_servers_at_cutover(client));
+    get_server(restarted).start_process();
+    EXPECT_EQ(EVAC_CO_TRY(co_await run_with_timeout(30s, read_value(client))), 0);
+    co_return {};
+  });
+}
+
+TEST_F(ContinuityTest, WaitsAfterRollbackToTheTransitionAndFurtherRestart) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await create_extent(client));
+    EVAC_CO_TRY(co_await write_replicas(client, entry.current, kWriter, kSavedValue));
+    EVAC_CO_TRY(co_await kill_servers_at_cutover(client));
+    old_image = get_image(restarted);
+    for (const DiskId disk : {entry.current[1], restarted}) get_server(disk).start_process();
+    co_await sleep_for(kStartTime);
+    EVAC_CO_TRY(co_await stop_server_after_visible_write(client));
+    co_await restart_server(client, restarted, old_image);
+    co_await restart_server(client, restarted);
+    co_return co_await expect_wait_for_offline_member(client);
   });
 }
 

@@ -89,6 +89,7 @@ class Restoration {
       if (block.version < floor || block.state == BlockState::corrupt) continue;
       if (block.state == BlockState::zero) co_return true;
       FetchBlocksRequest request{make_header(member), {index}, IoPriority::repair};
+      request.reads_back_journal = true;
       const auto fetched = co_await shard_.directory.call(std::move(request));
       if (fetched && !fetched->blocks.empty() && is_intact(fetched->blocks[0])) co_return true;
     }

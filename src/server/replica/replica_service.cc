@@ -530,6 +530,7 @@ Task<Result<FetchBlocksRequest::Response>> ReplicaService::fetch_blocks(
   if (is_staged) {
     response = EVAC_CO_TRY(co_await shard_.copy_source.stage_batch(request, peer, store));
   } else {
+    if (request.reads_back_journal) EVAC_CO_TRY(co_await store.read_back_journal(request.priority));
     response.blocks =
         co_await store.read_blocks(request.header.extent, request.indices, request.priority);
     EVAC_CO_TRY(check_volume_name(shard_.view, request.header));
@@ -557,9 +558,11 @@ Task<Result<SynchronizeRequest::Response>> ReplicaService::synchronize(
   Result<SynchronizationProgress> progress = co_await synchronize_replica(
       shard_, *target.disk, target.replica, request.priority, request.preferred_source,
       get_now() + kSynchronizePollInterval, request.keeps_reserve);
-  // After a crash, a member with the former entry would confirm it to a rebuild of the map.
+  // After a crash, a member with the former entry would confirm it to a rebuild of the map. A new
+  // member needs a stored entry to be continuous, and has committed it unless it has no block.
   if (progress && progress->is_complete &&
-      contains_disk(target.replica->entry.current, target.disk->id)) {
+      (contains_disk(target.replica->entry.current, target.disk->id) ||
+       target.disk->store->get_summary(target.extent).digest == 0)) {
     const Result<void> committed =
         co_await run_with_timeout(kSynchronizePollInterval, target.disk->mirror.commit_entries());
     progress->is_complete = committed.has_value();
