@@ -1,0 +1,26 @@
+# Overwrites fail or wait in a full cluster while a server is down (open)
+
+**Found by** a developer (a model), after the fix of [traces-2](traces-2-overwrites-in-a-filling-cluster.md).
+
+**Symptom.** Six disks of 64 MiB were full, and one server was killed. In two runs, 342 overwrites succeeded, 10 got `ENOSPC`, and the next
+had no reply after 40 s. It succeeded when the server returned. In a run with the library, all 1,792 blocks stayed readable.
+
+**Cause.** Each overwrite needs a third copy. The absent disk holds 56 MiB, and the reserves of the other five 9.4 MiB, which were all used.
+
+| The write set has | Result |
+|---|---|
+| A substitute that has filled up | `ENOSPC` |
+| The offline disk, because no substitute has space | The write waits as in any outage: for `io_timeout` in the library, and without a limit in a gateway. This is no deadlock; `evac status` shows `extents_blocked` and `stalled_clients`. |
+
+**Not fixed.** No choice of targets avoids it. Options, on paper:
+
+| Option | Flaw |
+|---|---|
+| Acknowledge two copies | Breaks the first promise |
+| Return `ENOSPC` instead of waiting | A restart of one server then fails the writes of file systems that would have survived it |
+| Wait instead of returning `ENOSPC` | Turns the error into the hang |
+| Keep the largest server's data free on the others | Removes the cause, and that of [operator-6](operator-6-reserved-volume-in-outage.md). It costs a sixth of this cluster's capacity, and needs a limit for each disk from the controllers, where each disk now decides alone. |
+
+With a reserve of 2.5%, the space is missing below about 35 servers (calculated).
+
+**Test.** `tests/known_bugs/scripts/full_cluster_overwrites_in_outage.py` is expected to fail.
