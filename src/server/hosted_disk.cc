@@ -90,6 +90,25 @@ bool HostedDisk::expedite_verification(ExtentId extent) {
   return true;
 }
 
+void HostedDisk::record_failed_write(Replica& replica, Generation generation,
+                                     Version version) const {
+  if (generation == Generation::none || !store->has_incomplete_write(replica.extent, version))
+    return;
+  Version& highest_version = replica.failed_write_versions[generation];
+  highest_version = std::max(highest_version, version);
+}
+
+Result<void> HostedDisk::check_failed_writes(Replica& replica, Generation generation) const {
+  std::map<Generation, Version>& versions = replica.failed_write_versions;
+  std::erase_if(versions, [&](const auto& element) {
+    return !store->has_incomplete_write(replica.extent, element.second);
+  });
+  if (versions.empty() || versions.begin()->first >= generation) return {};
+  return make_error(ErrorCode::timeout,
+                    "{} can still commit the failed write of version={} to extent={}", id,
+                    versions.begin()->second, replica.extent);
+}
+
 void HostedDisk::mark_verified(Replica& replica) {
   replica.is_verified = true;
   unverified_extents.erase(replica.extent);

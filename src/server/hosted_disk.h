@@ -87,6 +87,8 @@ struct Replica {
   KeyLocks settling_locks;
   /// Oldest first.
   IntrusiveList<AdmittedWrite> admitted_writes;
+  /// By generation, the highest version of the failed writes that can still take effect.
+  std::map<Generation, Version> failed_write_versions;
   Signal write_completed;
   std::shared_ptr<SynchronizationJob> job;
 };
@@ -118,6 +120,10 @@ struct HostedDisk {
   void record_redirect(ExtentId extent, ObservedEntry observed);
   /// If the extent awaits its verification, makes that precede the others and returns true.
   bool expedite_verification(ExtentId extent);
+  /// Call it after a write has failed. If its commit has, its journal record stays queued.
+  void record_failed_write(Replica& replica, Generation generation, Version version) const;
+  /// Fails like a stalled disk while a failed write below `generation` can still take effect.
+  Result<void> check_failed_writes(Replica& replica, Generation generation) const;
   void mark_verified(Replica& replica);
   void mark_unverified(Replica& replica);
   /// Verifies `replica` and returns true if it is one of `continuous_extents`.

@@ -42,6 +42,7 @@ Task<Result<Version>> promise_ballot(const ShardView& view, HostedDisk& disk, Re
     }
     co_await replica.write_completed.wait_for(kWriteCheckInterval);
   }
+  EVAC_CO_TRY(disk.check_failed_writes(replica, generation));
   // The caller must learn of a higher generation or ballot that has arrived meanwhile.
   const Version latest = get_block_promise(view, disk, replica, index);
   co_return latest > ballot ? latest : previous;

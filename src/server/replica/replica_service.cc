@@ -186,6 +186,7 @@ Task<Result<ReadRangeRequest::Response>> ReplicaService::read_range(const ReadRa
   EVAC_CO_TRY(check_volume_name(shard_.view, request.header));
   ReadRangeRequest::Response response{make_status(target)};
   if (target.is_stale()) co_return response;
+  EVAC_CO_TRY(target.disk->check_failed_writes(*target.replica, request.header.generation));
 
   BlockStore& store = *target.disk->store;
   const ExtentId extent = request.header.extent;
@@ -387,6 +388,10 @@ Task<Result<WriteBlockRequest::Response>> ReplicaService::store_blocks(
   for (const WriteBlockRequest& write : writes) blocks.push_back(write.block);
   const Result<void> result = co_await target.disk->store->write_blocks(
       request.header.extent, std::move(blocks), IoPriority::client, space_class);
+  if (!result) {
+    for (const WriteBlockRequest& write : writes)
+      target.disk->record_failed_write(replica, admitted.generation, write.block.version);
+  }
 
   // A write that completes after a later fence counts, because tables wait for it.
   const bool is_dropped = replica.entry.epoch == Epoch::none;
@@ -486,6 +491,7 @@ Task<Result<GetTableRequest::Response>> ReplicaService::get_table(const GetTable
   EVAC_CO_TRY(check_volume_name(shard_.view, request.header));
   GetTableRequest::Response response{make_status(target)};
   if (target.is_stale()) co_return response;
+  EVAC_CO_TRY(target.disk->check_failed_writes(*target.replica, request.header.generation));
   const BlockStore& store = *target.disk->store;
   response.summary = store.get_summary(request.header.extent);
   response.is_salvaged = !target.replica->is_verified && store.is_salvaged();
