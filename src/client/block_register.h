@@ -72,6 +72,10 @@ class BlockRegister {
                            std::optional<Version>* sent_version = nullptr,
                            bool* has_unanswered_request = nullptr);
   Task<Result<HoleMap>> find_holes(ExtentRange range, Generation generation);
+  /// See OperationRetrier::evict_unreachable_member.
+  Task<void> evict_unreachable_member(uint32_t extent_index) {
+    return retrier_.evict_unreachable_member({volume_, extent_index});
+  }
 
  private:
   BlockOperation start_operation(uint64_t block_number, Generation generation, bool is_write) const;

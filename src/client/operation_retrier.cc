@@ -345,6 +345,21 @@ Task<Result<void>> OperationRetrier::wait_for_write_set(BlockOperation& operatio
   co_return std::unexpected(std::move(error));
 }
 
+Task<void> OperationRetrier::evict_unreachable_member(ExtentId extent) {
+  const ExtentCache::Entry observed = cache_.find_entry(extent.index);
+  const ReplicaSet& write_set = observed->entry.get_write_set();
+  const auto* disk = std::ranges::find_if(write_set, [&](DiskId member) {
+    return assess_reachability(context_, observed->entry, member) ==
+           Reachability::persistently_unreachable;
+  });
+  if (disk == write_set.end()) co_return;
+  const BlockOperation operation{
+      .extent = extent,
+      .elapsed = kReconnectTime,
+      .blocking_failure = ReplicaRound::Failure{*disk, {ErrorCode::unavailable}}};
+  std::ignore = co_await request_replacement(operation, *observed);
+}
+
 Task<Result<void>> OperationRetrier::request_replacement(const BlockOperation& operation,
                                                          const ObservedEntry& observed) {
   const auto& [disk, error] = *operation.blocking_failure;

@@ -69,6 +69,9 @@ class OperationRetrier {
   /// slow or unreachable, and after a failure `operation` names the member that caused it.
   Task<Result<void>> wait_for_write_set(BlockOperation& operation, ReplicaRound& round,
                                         const Quorum& quorum, Version version);
+  /// Asks to replace a member of the write set that this client has long been unable to reach, as a
+  /// write would. Precondition: the cache has an entry of `extent`.
+  Task<void> evict_unreachable_member(ExtentId extent);
 
  private:
   /// What the round of a failed attempt has shown.

@@ -30,7 +30,7 @@ constexpr Duration kRepairTimeout = 30s;
 constexpr Duration kRepairPollInterval = 100ms;
 
 /// True if only a silent member keeps a trim from skipping many holes, whose records could fill an
-/// index. The controllers then replace that member without a grace period.
+/// index. The controllers then replace that member without a grace period, if they miss it too.
 bool awaits_repair(const HoleMap& holes) {
   if (!holes.is_index_filling || holes.has_all_answers) return false;
   size_t unsettled_count = 0;
@@ -73,6 +73,7 @@ Task<Result<std::vector<bool>>> VolumeWriter::find_zeroed_blocks(ExtentRange ran
   HoleMap holes = EVAC_CO_TRY(co_await settler_->find_holes(range));
   const TimePoint deadline = get_now() + std::min(blocks_.get_io_timeout(), kRepairTimeout);
   while (awaits_repair(holes) && status_ && get_now() < deadline) {
+    co_await blocks_.evict_unreachable_member(range.extent_index);
     co_await sleep_for(kRepairPollInterval);
     holes = EVAC_CO_TRY(co_await settler_->find_holes(range));
   }

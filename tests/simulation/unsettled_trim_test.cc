@@ -30,6 +30,22 @@ TEST_F(UnsettledTrimTest, TrimOfHolesBesideDeadServerDoesNotFillTheIndex) {
   });
 }
 
+TEST_F(UnsettledTrimTest, TrimOfHolesReplacesAServerThatOnlyItsGatewayMisses) {
+  run_client([&](VolumeClient& gateway) -> Task<Result<void>> {
+    extent = {EVAC_CO_TRY(co_await create_volume(gateway, "volume", kVolumeSize)).id, 0};
+    co_await sleep_for(kStartTime);
+    const Connection former_owner = co_await connect(gateway, "a");
+    EVAC_CO_TRY(co_await former_owner->write(0, make_block(1)));
+    co_await fence_volume(gateway);
+    fabric.block_link("client", cluster.get_servers()[0].get_host());
+
+    const Connection owner = co_await connect(gateway, "b");
+    EVAC_CO_TRY(co_await run_with_timeout(25s, owner->write_zeroes(0, kVolumeSize)));
+    EXPECT_EQ(co_await read_block(owner), 0);
+    co_return {};
+  });
+}
+
 TEST_F(UnsettledTrimTest, VolumeThatGrowsBeforeTheFirstWriteIsSettled) {
   run_client([&](VolumeClient& gateway) -> Task<Result<void>> {
     extent = {EVAC_CO_TRY(co_await create_volume(gateway, "volume", kVolumeSize / 2)).id, 0};
