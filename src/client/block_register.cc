@@ -10,6 +10,27 @@ namespace {
 
 /// How long a refused write waits for the other replicas, which may all refuse it.
 constexpr Duration kRefusalTimeout = 1s;
+/// A member whose answer is later than this can only make the outcome of a fenced write unknown.
+constexpr Duration kFenceQueryTimeout = 250ms;
+
+Task<Result<bool>> attempt_fence_query(ReplicaRound& round, Generation generation,
+                                       Duration straggler_timeout) {
+  bool is_fenced = false;
+  size_t answer_count = 0;
+  for (const DiskId disk : round.get_entry().get_write_set()) {
+    round.send(disk, ReadBlockRequest{.is_version_only = true},
+               [&](const ReadBlockRequest::Response& response) {
+                 ++answer_count;
+                 is_fenced |= response.generation > generation;
+               });
+  }
+  while (!is_fenced && !round.get_pending_disks().empty() && !round.get_redirect() &&
+         co_await round.wait_for_progress(answer_count >= kMajority ? get_now() + straggler_timeout
+                                                                    : TimePoint::max())) {
+  }
+  if (!is_fenced && round.get_redirect()) co_return std::unexpected(round.describe_failure());
+  co_return is_fenced;
+}
 
 Task<Result<Version>> attempt_version_query(ReplicaRound& round, uint32_t index,
                                             uint32_t block_count) {
@@ -177,6 +198,16 @@ Task<Result<Version>> BlockRegister::query_version(uint64_t first_block_number,
   co_return co_await retrier_.retry_attempts<Version>(operation, [&](ReplicaRound& round) {
     return attempt_version_query(round, operation.index, block_count);
   });
+}
+
+Task<bool> BlockRegister::detect_fence(uint64_t block_number, Generation generation) {
+  if (!context_.uses_format_3 || context_.reports.are_reports_current()) co_return false;
+  BlockOperation operation = start_operation(block_number, Generation::none, false);
+  const Result<bool> is_fenced = co_await run_with_timeout(
+      kFenceQueryTimeout, retrier_.retry_attempts<bool>(operation, [&](ReplicaRound& round) {
+        return attempt_fence_query(round, generation, context_.selector.get_hedge_delay());
+      }));
+  co_return is_fenced.value_or(false);
 }
 
 Task<Result<Finality>> BlockRegister::query_finality(uint64_t block_number, Generation generation) {

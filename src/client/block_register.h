@@ -55,6 +55,9 @@ class BlockRegister {
   Task<Result<Version>> query_version(uint64_t first_block_number, uint32_t block_count = 1);
   /// Returns the block's version if no write below `generation` can replace it any more.
   Task<Result<Finality>> query_finality(uint64_t block_number, Generation generation);
+  /// Returns true if a member of the block's extent knows a generation above `generation`. It asks
+  /// only if a fence can have completed without this client's knowledge, and waits only briefly.
+  Task<bool> detect_fence(uint64_t block_number, Generation generation);
   bool can_settle() const { return context_.uses_format_3; }
   /// Precondition: `can_settle()`.
   Task<Result<SettleBlockRequest::Response>> settle_block(uint64_t block_number,

@@ -2,6 +2,8 @@
 
 #include <ranges>
 
+#include "protocol/ownership_messages.h"
+
 namespace evac {
 namespace {
 
@@ -18,19 +20,31 @@ Task<void> ReportProgress::wait_for_change(uint64_t change_count, TimePoint dead
   co_await changed_.wait_until(deadline, [&] { return change_count_ > change_count; });
 }
 
-void ReportProgress::record_report(size_t controller_index, uint64_t change_count) {
-  reported_counts_[controller_index] = change_count;
+void ReportProgress::record_report(size_t controller_index, uint64_t change_count,
+                                   std::optional<TimePoint> send_time) {
+  reports_[controller_index] = {
+      change_count, send_time ? *send_time + kReportLifetime : TimePoint::min(),
+      controllers_.get_connections()[controller_index]->get_failure_count()};
   reported_.notify_all();
+}
+
+bool ReportProgress::are_reports_current() const {
+  const TimePoint now = get_now();
+  return std::ranges::all_of(std::views::iota(size_t{0}, reports_.size()), [&](size_t index) {
+    const Report& report = reports_[index];
+    return report.change_count == change_count_ && now < report.expiry_time &&
+           report.failure_count == controllers_.get_connections()[index]->get_failure_count();
+  });
 }
 
 Task<void> ReportProgress::wait_for_reports() {
   const uint64_t change_count = change_count_;
   const auto is_complete = [&](size_t index) {
     const RpcClient& controller = *controllers_.get_connections()[index];
-    return reported_counts_[index] >= change_count || controller.is_down();
+    return reports_[index].change_count >= change_count || controller.is_down();
   };
   co_await reported_.wait_until(get_now() + kReportTimeout, [&] {
-    return std::ranges::all_of(std::views::iota(size_t{0}, reported_counts_.size()), is_complete);
+    return std::ranges::all_of(std::views::iota(size_t{0}, reports_.size()), is_complete);
   });
 }
 

@@ -10,7 +10,7 @@ namespace evac {
 class ReportProgress {
  public:
   explicit ReportProgress(ControllerClient& controllers)
-      : controllers_(controllers), reported_counts_(controllers.get_connections().size()) {}
+      : controllers_(controllers), reports_(controllers.get_connections().size()) {}
 
   /// Takes note that a connection has opened or closed.
   void record_change();
@@ -18,16 +18,28 @@ class ReportProgress {
   /// Waits until the change count exceeds `change_count`, or until `deadline`.
   Task<void> wait_for_change(uint64_t change_count, TimePoint deadline);
 
-  /// Takes note that the report which was made at `change_count` has ended.
-  void record_report(size_t controller_index, uint64_t change_count);
+  /// Takes note that the report which was made at `change_count` has ended. `send_time` is absent
+  /// if it has failed.
+  void record_report(size_t controller_index, uint64_t change_count,
+                     std::optional<TimePoint> send_time);
+  /// True if every controller has a valid report of the present connections, so that a fence waits
+  /// until this client knows of it.
+  bool are_reports_current() const;
   /// Waits briefly until every reachable controller has received all changes so far.
   Task<void> wait_for_reports();
 
  private:
+  struct Report {
+    uint64_t change_count = 0;
+    TimePoint expiry_time = TimePoint::min();
+    /// See RpcClient::get_failure_count. A fence ignores a report whose connection has ended.
+    uint64_t failure_count = 0;
+  };
+
   ControllerClient& controllers_;
   uint64_t change_count_ = 0;
   /// By index in `controllers_.get_connections()`.
-  std::vector<uint64_t> reported_counts_;
+  std::vector<Report> reports_;
   Signal changed_;
   Signal reported_;
 };

@@ -120,7 +120,7 @@ struct VolumeClient::State {
       const uint64_t change_count = context.reports.get_change_count();
       const ReportSessionsRequest request{instance, list_sessions(), context.is_polled,
                                           context.hosts, get_revocation_digest()};
-      const TimePoint next_time = get_now() + kSessionReportInterval;
+      const TimePoint send_time = get_now();
       const auto response = co_await controller.call(request);
       if (response) {
         revoke_serials(response->revoked_serials);
@@ -132,10 +132,11 @@ struct VolumeClient::State {
           apply_status(request.sessions[index].volume, response->statuses[index], *response);
         }
       }
-      context.reports.record_report(controller_index, change_count);
+      context.reports.record_report(controller_index, change_count,
+                                    response ? std::optional(send_time) : std::nullopt);
       co_await sleep_for(kMinimumReportInterval);
       if (encode_value(list_sessions()) == encode_value(request.sessions)) {
-        co_await context.reports.wait_for_change(change_count, next_time);
+        co_await context.reports.wait_for_change(change_count, send_time + kSessionReportInterval);
       }
     }
   }

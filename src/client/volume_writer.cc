@@ -40,6 +40,23 @@ bool awaits_repair(const HoleMap& holes) {
   return unsettled_count > kMaximumRangeBlocks;
 }
 
+Error make_fence_error(VolumeId volume) {
+  return {
+      ErrorCode::fenced,
+      fmt::format("write refused: volume={} was fenced or has another writer; reconnect to write",
+                  volume)};
+}
+
+/// Refuses a write before it is sent if `writer` is fenced. A replica that lags behind the fence
+/// would otherwise store it, which can leave its outcome unknown.
+Task<Result<void>> check_unfenced(VolumeWriter& writer, BlockRegister& blocks,
+                                  uint64_t block_number) {
+  if (writer.get_status() && co_await blocks.detect_fence(block_number, writer.get_generation())) {
+    writer.fence(make_fence_error(blocks.get_volume()));
+  }
+  co_return writer.get_status();
+}
+
 bool covers_block(const VolumeWriter::Patch& patch) { return patch.length >= kBlockSize; }
 
 /// `data` is whole blocks, or empty for zeros.
@@ -127,6 +144,7 @@ Task<Result<void>> VolumeWriter::wait_for_earlier_writes(uint64_t connection_num
 
 Task<Result<void>> VolumeWriter::write_shared_blocks(uint64_t block_number, Patch patch,
                                                      const WriteGate& gate, size_t attempt) {
+  EVAC_CO_TRY(co_await check_unfenced(*this, blocks_, block_number));
   const Version highest =
       EVAC_CO_TRY(co_await blocks_.query_version(block_number, patch.count_blocks()));
   const auto wall_time =
@@ -165,9 +183,7 @@ Task<Result<bool>> VolumeWriter::is_overtaken_write_saved(uint64_t block_number,
         co_await blocks_.find_holes(blocks_.get_layout().find_run(block_number, 1), generation_));
     // A replica also reports a conflict if the volume was fenced while it stored the write.
     if (table.is_fenced) {
-      fence(
-          {ErrorCode::fenced, fmt::format("write refused: volume={} was fenced; reconnect to write",
-                                          blocks_.get_volume())});
+      fence(make_fence_error(blocks_.get_volume()));
       co_return std::unexpected(status_.error());
     }
     if (!table.has_all_answers || table.write_fence < version) continue;
@@ -268,6 +284,7 @@ Task<Result<void>> VolumeWriter::save_batch(uint64_t block_number, const Batch& 
   const uint32_t block_count = batch.patches.front().count_blocks();
   std::optional<Version> sent_version;
   Buffer data = EVAC_CO_TRY(co_await merge_patches(block_number, batch));
+  EVAC_CO_TRY(co_await check_unfenced(*this, blocks_, block_number));
   Result<void> result;
   bool has_unanswered_request = false;
   Version version;

@@ -70,6 +70,8 @@ struct ReadBlockRequest {
     bool is_rotational = false;
     /// The size in the shard's view, if only the version was requested.
     uint64_t volume_size_bytes = 0;
+    /// That in the shard's view, if only the version was requested.
+    Generation generation = Generation::none;
   };
 
   ReplicaHeader header;

@@ -93,6 +93,41 @@ TEST_F(RefusedWriteTest, WriteThatALaggingReplicaStoresIsDiscardedBeforeItIsRefu
   });
 }
 
+TEST_F(RefusedWriteTest, GatewayWithoutControllersRefusesAWriteBesideALaggingAndASilentServer) {
+  run_gateways([&](VolumeClient& gateway, VolumeClient&) -> Task<Result<void>> {
+    const Connection owner = co_await connect(gateway, "a");
+    EVAC_CO_TRY(co_await owner->write(0, make_block(1)));
+    for (const Machine& controller : cluster.get_controllers()) {
+      fabric.block_link(controller.get_host(), get_holder().get_host());
+    }
+    co_await fence_from_another_host();
+    get_server(entry.current[1]).pause_process();
+    EXPECT_EQ(get_error_code(co_await owner->write(0, make_block(2))), ErrorCode::fenced);
+    const auto stored = EVAC_CO_TRY(co_await read_replica(gateway, entry.current[0]));
+    EXPECT_EQ(stored.block.data.get_span().back(), std::byte{1});
+    co_return {};
+  });
+}
+
+TEST_F(RefusedWriteTest, SharedWriteAfterAFenceThatFollowsAConnectionResetIsRefused) {
+  run_client([&](VolumeClient& gateway) -> Task<Result<void>> {
+    const CreateVolumeRequest request{"volume", kExtentSize, true};
+    extent.volume = EVAC_CO_TRY(co_await gateway.get_controllers().call(request)).id;
+    entry = *map.find_entry(extent);
+    for (const Machine& controller : cluster.get_controllers()) {
+      fabric.block_link(controller.get_host(), get_holder().get_host());
+    }
+    co_await sleep_for(700ms);
+    const Connection writer = co_await connect(gateway, "a");
+    EVAC_CO_TRY(co_await writer->write(0, make_block(1)));
+    // The controllers thereby forget the report of the writer.
+    fabric.reset_connections("client", 1);
+    co_await fence_from_another_host();
+    EXPECT_EQ(get_error_code(co_await writer->write(0, make_block(2))), ErrorCode::fenced);
+    co_return {};
+  });
+}
+
 TEST_F(RefusedWriteTest, ReplicasThatLagBehindTheFenceDoNotConfirmARefusal) {
   run_gateways([&](VolumeClient& gateway, VolumeClient&) -> Task<Result<void>> {
     const Connection owner = co_await connect(gateway, "a");
@@ -102,9 +137,11 @@ TEST_F(RefusedWriteTest, ReplicasThatLagBehindTheFenceDoNotConfirmARefusal) {
       co_await restart_server(gateway, disk);
     }
     EVAC_CO_TRY(co_await owner->write(kBlockSize, make_block(1)));
-    stop_controllers();
     for (const DiskId disk : {entry.current[1], entry.current[2]}) {
       cluster.inject_faults(get_slot(disk), {.latency = 1700ms});
+      for (const Machine& controller : cluster.get_controllers()) {
+        fabric.block_link(controller.get_host(), get_server(disk).get_host());
+      }
       fabric.block_link(get_holder().get_host(), get_server(disk).get_host());
     }
     EVAC_CO_TRY(co_await call_replica(gateway, entry.current[0], Generation{1'000'000},

@@ -158,6 +158,7 @@ Task<void> RpcClient::run_connection() {
   last_error_ = {code, fmt::format("address={}: {}", address_, error.message)};
   if (!down_since_) down_since_ = get_now();
   next_connect_time_ = get_now() + kReconnectDelay;
+  ++failure_count_;
   fail_calls(last_error_);
 }
 

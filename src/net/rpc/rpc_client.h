@@ -51,6 +51,8 @@ class RpcClient {
   uint8_t get_version() const { return get_carrier().version_; }
   /// True from a failure of the connection until the server answers again.
   bool is_down() const { return get_carrier().down_since_.has_value(); }
+  /// How many of its connections have failed.
+  uint64_t get_failure_count() const { return get_carrier().failure_count_; }
   /// True if it is down because one side has refused the other's certificate or version.
   bool is_rejected() const {
     return is_down() && get_carrier().last_error_.code == ErrorCode::permission_denied;
@@ -138,6 +140,7 @@ class RpcClient {
   /// The call into whose destination `reader_` is receiving, or 0.
   uint64_t receiving_call_id_ = 0;
   std::optional<TimePoint> down_since_;
+  uint64_t failure_count_ = 0;
   TimePoint next_connect_time_;
   bool has_connect_timed_out_ = false;
   Error last_error_;

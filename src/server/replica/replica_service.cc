@@ -167,7 +167,8 @@ Task<Result<ReadBlockRequest::Response>> ReplicaService::read_block(const ReadBl
       std::move(range.answers[0].block),
       range.is_cancelled,
       range.is_rotational,
-      includes_size ? shard_.view.get_volume_size(request.header.extent.volume) : 0};
+      includes_size ? shard_.view.get_volume_size(request.header.extent.volume) : 0,
+      includes_size ? shard_.view.get_generation(request.header.extent.volume) : Generation::none};
 }
 
 Task<Result<ReadRangeRequest::Response>> ReplicaService::read_range(const ReadRangeRequest& request,
