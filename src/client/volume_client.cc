@@ -126,6 +126,10 @@ struct VolumeClient::State {
         revoke_serials(response->revoked_serials);
         sender.controller = response->controller_name;
         sender.host = response->sender_host;
+        if (response->wall_time) {
+          context.clock_origins[controller_index] =
+              *response->wall_time - get_now().time_since_epoch();
+        }
       }
       if (response && response->statuses.size() == request.sessions.size()) {
         for (size_t index = 0; index < request.sessions.size(); ++index) {

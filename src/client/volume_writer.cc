@@ -147,8 +147,8 @@ Task<Result<void>> VolumeWriter::write_shared_blocks(uint64_t block_number, Patc
   EVAC_CO_TRY(co_await check_unfenced(*this, blocks_, block_number));
   const Version highest =
       EVAC_CO_TRY(co_await blocks_.query_version(block_number, patch.count_blocks()));
-  const auto wall_time =
-      static_cast<uint64_t>(std::max<int64_t>(get_wall_time().time_since_epoch().count(), 0));
+  const auto wall_time = static_cast<uint64_t>(
+      std::max<int64_t>(blocks_.estimate_cluster_time().time_since_epoch().count(), 0));
   hybrid_clock_ = (std::max({hybrid_clock_, highest.major, wall_time}) / kSharedClockStep + 1) *
                   kSharedClockStep;
   const Version version{hybrid_clock_, client_id_};

@@ -170,6 +170,24 @@ TEST_F(FloorTest, RepeatsOvertakenSharedWriteUnlessItsBlockIsAHole) {
   });
 }
 
+TEST_F(FloorTest, SlowClockDoesNotLetAFloorOvertakeASharedWrite) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    for (Machine& controller : cluster.get_controllers()) controller.shift_wall_clock(1h);
+    const CreateVolumeRequest request{
+        .name = "volume", .size_bytes = kExtentSize, .is_shared = true};
+    extent = {EVAC_CO_TRY(co_await client.get_controllers().call(request)).id, 0};
+    const auto trimmer = EVAC_CO_TRY(co_await client.open_volume("volume"));
+    const auto delayed = EVAC_CO_TRY(co_await client.open_volume("volume"));
+    const auto trim_other_block = [&]() -> Task<void> {
+      EXPECT_TRUE(co_await trimmer->write(kBlockSize, make_block(2)));
+      EXPECT_TRUE(co_await trimmer->write_zeroes(kBlockSize, kBlockSize));
+      co_await sleep_for(kReclamationTime);
+    };
+    delayed->set_write_gate({.hold_abandoned_write = trim_other_block});
+    co_return co_await delayed->write(0, make_block(3));
+  });
+}
+
 using SalvageTest = FloorTest;
 
 TEST_F(SalvageTest, PeersCorrectTrimmedBlockThatReturns) {
