@@ -11,6 +11,7 @@ constexpr Duration kConfirmationTimeout = 1s;
 constexpr Duration kCloseTimeout = 2s;
 /// The same for a session that has not written, and so seldom releases anything.
 constexpr Duration kCloseReportTimeout = 500ms;
+constexpr size_t kMaximumUnansweredClaimCount = 16;
 constexpr Duration kCompletionPollInterval = 100ms;
 
 }  // namespace
@@ -94,6 +95,8 @@ void VolumeSession::remove_connection(const Connection& connection, bool is_clea
   }
   request.generation = released_generation_ = generation;
   request.has_failed_write = has_failed_write;
+  request.unanswered_claims.assign(unanswered_claims_.begin(), unanswered_claims_.end());
+  unanswered_claims_.clear();
   owner_recording_.cancel_all();
   ++release_count_;
   releases_.spawn(release_volume(std::move(request), std::move(writer)));
@@ -225,7 +228,13 @@ Task<Result<std::shared_ptr<VolumeWriter>>> VolumeSession::find_or_start_writer(
 
     if (gate) co_await gate();
     const Generation previous_request = requested_generation_;
-    if (!held) requested_generation_ = claim.generation;
+    if (!held) {
+      requested_generation_ = claim.generation;
+      if (unanswered_claims_.size() == kMaximumUnansweredClaimCount) {
+        unanswered_claims_.erase(unanswered_claims_.begin());
+      }
+      unanswered_claims_.insert(claim.generation);
+    }
     // The owner may have written through another gateway since `held` was started.
     const auto grant = co_await run_with_timeout(
         held ? kConfirmationTimeout : deadline - get_now(),
@@ -236,7 +245,9 @@ Task<Result<std::shared_ptr<VolumeWriter>>> VolumeSession::find_or_start_writer(
                 held ? held->get_generation() : Generation::none, claim.was_fenced, context_.hosts,
                 gate.probe_peer ? std::optional(connection.confirmed_generation) : std::nullopt,
                 context_.location, claim.generation_limit},
-            context_.io_timeout));
+            // Its error, which names the cause, then precedes that of the deadline.
+            held ? context_.io_timeout : deadline - get_now() - 1ms));
+    if (grant || !is_transient(grant.error().code)) unanswered_claims_.erase(claim.generation);
     if (grant && gate.probe_peer && grant->unconfirmed_generation != Generation::none) {
       // A closed connection must not fence its client's open ones.
       requested_generation_ = previous_request;

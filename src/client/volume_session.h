@@ -172,6 +172,8 @@ class VolumeSession {
   Generation spent_claim_ = Generation::none;
   /// The highest generation at which the map may record this session as the owner.
   Generation requested_generation_ = Generation::none;
+  /// See ReleaseVolumeRequest::unanswered_claims.
+  std::set<Generation> unanswered_claims_;
   /// The generation of the latest writer whose release has started.
   Generation released_generation_ = Generation::none;
 

@@ -5,6 +5,8 @@
 namespace evac {
 namespace {
 
+constexpr size_t kMaximumWithdrawnClaimCount = 16;
+
 Result<void> check_claim(const VolumeRecord& volume, const std::string& client,
                          const OwnershipClaim& claim) {
   if (std::ranges::count(volume.fenced_owners, client) > 0) {
@@ -19,7 +21,9 @@ Result<void> check_claim(const VolumeRecord& volume, const std::string& client,
                       volume.owner);
   }
   const bool is_superseded = claim.generation < volume.generation;
-  const bool is_released = claim.generation == volume.generation && !volume.former_owner.empty();
+  const bool is_released =
+      (claim.generation == volume.generation && !volume.former_owner.empty()) ||
+      std::ranges::count(volume.withdrawn_claims, claim.generation) > 0;
   // The latest owner's connection was opened before this one, and has seen no other owner since.
   const bool is_latest_owner = volume.owner == client || volume.former_owner == client;
   const bool is_unchanged = claim.observed_generation == volume.generation;
@@ -67,6 +71,8 @@ Result<void> take_ownership(VolumeRecord& volume, const std::string& client,
     if (volume.has_owner()) record_unfinished_writer(volume);
     volume.has_unconfirmed_fence = true;
   }
+  std::erase_if(volume.withdrawn_claims,
+                [&](Generation generation) { return generation < claim.generation; });
   volume.generation = claim.generation;
   volume.vacant_generation = Generation::none;
   volume.owner = client;
@@ -95,6 +101,14 @@ void fence_lost_writer(VolumeRecord& volume) {
   volume.generation = Generation{std::to_underlying(volume.generation) + 1};
   volume.vacant_generation = volume.generation;
   volume.has_unconfirmed_fence = true;
+}
+
+void withdraw_claim(VolumeRecord& volume, Generation generation) {
+  std::vector<Generation>& claims = volume.withdrawn_claims;
+  close_writer(volume, generation, false, false);
+  if (generation <= volume.generation || std::ranges::count(claims, generation) > 0) return;
+  if (claims.size() >= kMaximumWithdrawnClaimCount) claims.erase(claims.begin());
+  claims.push_back(generation);
 }
 
 bool is_release_pending(const VolumeRecord& volume) {

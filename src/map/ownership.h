@@ -51,6 +51,9 @@ bool has_open_writer(const VolumeRecord& volume);
 /// Fences the open writer, whose process has ended, but keeps the owner.
 void fence_lost_writer(VolumeRecord& volume);
 
+/// Ends the writer of `generation`, which has never written, or else keeps it from starting.
+void withdraw_claim(VolumeRecord& volume, Generation generation);
+
 /// True if the owner's writer has closed, so that only its other connections keep the ownership.
 bool is_release_pending(const VolumeRecord& volume);
 

@@ -232,6 +232,9 @@ struct VolumeRecord {
   /// The generation that has fenced a writer whose process had ended. It has no writer itself.
   Generation vacant_generation = Generation::none;
   std::vector<HostCache> host_caches;
+  /// The latest generations that were released before they were granted. A delayed request for one
+  /// is refused.
+  std::vector<Generation> withdrawn_claims;
   UnknownFields unknown_fields;
 };
 

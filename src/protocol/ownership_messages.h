@@ -104,6 +104,8 @@ struct ReleaseVolumeRequest {
   bool is_completed = false;
   /// A connection of that writer has ended before it had the replies to all its writes.
   bool has_unanswered_write = false;
+  /// The generations whose AttachVolumeRequest has no result, and can still be granted.
+  std::vector<Generation> unanswered_claims;
 };
 
 /// Records that the replicas of every extent agree on the versions below `generation`. Has no

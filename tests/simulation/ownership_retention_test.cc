@@ -54,6 +54,36 @@ TEST_F(OwnershipRetentionTest, IdlePolledOwnerIsDisplacedOnlyAfterItsProcessEnds
   });
 }
 
+TEST_F(OwnershipRetentionTest, FirstWriteThatTimedOutTakesNoOwnershipAfterTheClose) {
+  std::vector<Generation> claims;
+  database.add_observer([&](const std::vector<KeyValue>& changes, Revision revision) {
+    if (std::ranges::count(changes, kSequenceKey, &KeyValue::key) > 0) {
+      claims.push_back(Generation{std::to_underlying(revision)});
+    }
+  });
+  run_gateways([&](VolumeClient&, VolumeClient& other) -> Task<Result<void>> {
+    VolumeClient library(*client_network, {cluster.get_controller_addresses(), 400ms});
+    claims.clear();
+    const std::array connections = {co_await connect(library, "a"), co_await connect(library, "a")};
+    stop_controllers();
+    for (const Connection& connection : connections) {
+      EXPECT_FALSE(co_await connection->write(0, make_block(1)));
+    }
+    start_controllers();
+    co_await sleep_for(2 * kStartTime);
+    for (const Connection& connection : connections) co_await connection->close();
+    EVAC_CO_TRY(co_await library.complete_releases());
+    // A paused controller reads these requests only now.
+    EXPECT_EQ(claims.size(), 2);
+    for (const Generation claim : claims) {
+      EXPECT_FALSE(co_await library.get_controllers().call(AttachVolumeRequest{
+          .volume = extent.volume, .generation = claim, .client = {.host = "a"}}));
+    }
+    EVAC_CO_TRY(co_await (co_await connect(other, "b"))->write(0, make_block(2)));
+    co_return {};
+  });
+}
+
 TEST_F(OwnershipRetentionTest, CancelledFirstWriteDoesNotPreventTheRelease) {
   run_gateways([&](VolumeClient& gateway, VolumeClient&) -> Task<Result<void>> {
     const Connection first = co_await connect(gateway, "a");

@@ -281,6 +281,9 @@ Task<Result<EmptyResponse>> OwnershipService::release_volume(const ReleaseVolume
                                            request.has_unanswered_write) ||
                               volume.owner == sessions_.resolve_owner_name(
                                                   volume, *peer, request.client, request.hosts);
+        for (const Generation claim : request.unanswered_claims) {
+          if (controller_.get_map().is_upgraded()) withdraw_claim(volume, claim);
+        }
         if (is_owner && request.is_completed &&
             request.generation == volume.unfinished_generation) {
           sessions_.record_completed_writer(volume.id, request.generation);
