@@ -37,6 +37,7 @@ class AttemptLimiter {
 
     /// Serves the oldest operation first, so that a retry does not wait for a backlog once more.
     Task<Permit> acquire_permit(size_t block_count, TimePoint operation_start);
+    bool has_waiting_attempts() const { return !requests_.empty(); }
     /// Call it for a successful attempt, before its permit is released.
     void record_latency(size_t block_count, Duration latency) {
       limiter_.record_latency(block_count, latency);

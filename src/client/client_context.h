@@ -15,6 +15,7 @@ struct ClientContext {
       : io_timeout(options.io_timeout),
         is_polled(options.is_polled),
         location(options.location),
+        has_request_deadlines(options.has_request_deadlines),
         connections(network),
         controllers(connections, options.controllers),
         directory(controllers, connections),
@@ -36,6 +37,7 @@ struct ClientContext {
   Duration io_timeout;
   bool is_polled;
   std::string location;
+  bool has_request_deadlines;
   /// Every server knows the requests of protocol/range_messages.h.
   bool is_cluster_upgraded = false;
   bool uses_format_3 = false;

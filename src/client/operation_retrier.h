@@ -56,6 +56,10 @@ class OperationRetrier {
   /// Refuses reads, also if the replicas have not learned that the volume has lost its name.
   void set_name_lost(bool is_lost) { is_name_lost_ = is_lost; }
 
+  bool has_waiting_attempts(bool is_write) const {
+    return (is_write ? write_attempts_ : read_attempts_).has_waiting_attempts();
+  }
+
   /// `attempt(round)` must not suspend after its last use of the round, whose callbacks refer to
   /// it.
   template <typename T, typename Attempt>

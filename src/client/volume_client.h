@@ -19,6 +19,8 @@ struct VolumeClientOptions {
   bool is_polled = false;
   /// See AttachVolumeRequest::location.
   std::string location;
+  /// `io_timeout` also limits each read and write as a whole; see RequestDeadlines.
+  bool has_request_deadlines = false;
 };
 
 struct OpenOptions {

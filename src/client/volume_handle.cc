@@ -29,6 +29,7 @@ BlockRange make_block_range(ByteRange run) {
 }  // namespace
 
 VolumeHandle::~VolumeHandle() {
+  writer_acquisitions_.cancel_all();
   if (connection_) session_->remove_connection(*connection_, false);
 }
 
@@ -36,6 +37,7 @@ Task<void> VolumeHandle::close() {
   is_closing_ = true;
   while (active_write_count_ > 0) co_await write_ended_.wait();
   if (!connection_) co_return;
+  writer_acquisitions_.cancel_all();
   const bool was_releasing = session_->is_releasing();
   session_->remove_connection(*connection_, true);
   connection_.reset();
@@ -98,7 +100,19 @@ Task<Result<void>> VolumeHandle::wait_for_earlier_writes(ByteRange bytes) const 
                                            get_first_block(bytes), count_blocks(bytes));
 }
 
-Task<Result<std::vector<Buffer>>> VolumeHandle::read_runs(uint64_t offset, size_t length,
+void VolumeHandle::record_progress(Request& request, bool is_write) const {
+  if (blocks_.get_retrier().has_waiting_attempts(is_write)) request.record_queue_progress();
+}
+
+Task<Result<std::vector<Buffer>>> VolumeHandle::run_read(uint64_t offset, size_t length,
+                                                         std::span<std::byte> destination) {
+  Request request;
+  co_return co_await session_->get_deadlines().run_request(
+      request, read_runs(request, offset, length, destination));
+}
+
+Task<Result<std::vector<Buffer>>> VolumeHandle::read_runs(Request& request, uint64_t offset,
+                                                          size_t length,
                                                           std::span<std::byte> destination) {
   EVAC_CO_TRY(validate_range(offset, length));
   const ByteRange bytes{offset, length};
@@ -109,6 +123,7 @@ Task<Result<std::vector<Buffer>>> VolumeHandle::read_runs(uint64_t offset, size_
   std::vector<Buffer> buffers(count_blocks(bytes));
   EVAC_CO_TRY(co_await run_concurrently(
       runs.size(), kRunsInParallel, [&](size_t index) -> Task<Result<void>> {
+        if (index >= kRunsInParallel) request.restart_timeout();
         const ByteRange run = runs[index];
         const BlockRange range = make_block_range(run);
         const auto run_destination = destination.empty()
@@ -125,6 +140,7 @@ Task<Result<std::vector<Buffer>>> VolumeHandle::read_runs(uint64_t offset, size_
               EVAC_CO_TRY(co_await settler->read(get_first_block(run), range, run_destination));
         }
         if (logs_reads()) session_->complete_logged_read(logged_read, blocks);
+        record_progress(request, false);
         for (uint32_t position = 0; position < blocks.size(); ++position) {
           Buffer& data = blocks[position].data;
           buffers[get_first_block(run) - get_first_block(bytes) + position] =
@@ -136,6 +152,24 @@ Task<Result<std::vector<Buffer>>> VolumeHandle::read_runs(uint64_t offset, size_
   co_return buffers;
 }
 
+Task<Result<void>> VolumeHandle::wait_for_writer() {
+  Task<Result<void>> acquisition = session_->acquire_writer(*connection_, gate_);
+  if (!session_->get_deadlines().is_enabled()) co_return co_await acquisition;
+  struct Outcome {
+    Result<void> result;
+    Signal completed;
+  };
+  const auto store_outcome = [](Task<Result<void>> task,
+                                std::shared_ptr<Outcome> outcome) -> Task<void> {
+    outcome->result = co_await task;
+    outcome->completed.notify_all();
+  };
+  const auto outcome = std::make_shared<Outcome>();
+  writer_acquisitions_.spawn(store_outcome(std::move(acquisition), outcome));
+  co_await outcome->completed.wait();
+  co_return outcome->result;
+}
+
 template <typename Function>
 Task<Result<void>> VolumeHandle::run_write(uint64_t offset, uint64_t length,
                                            Function execute_writes) {
@@ -145,54 +179,70 @@ Task<Result<void>> VolumeHandle::run_write(uint64_t offset, uint64_t length,
     --active_write_count_;
     write_ended_.notify_all();
   });
-  if (!connection_->writer) EVAC_CO_TRY(co_await session_->acquire_writer(*connection_, gate_));
-  EVAC_CO_TRY(connection_->writer->get_status());
-  session_->record_write();
-  const Result<void> result = co_await execute_writes();
+  Request request;
+  bool has_started = false;
+  const auto write_as_owner = [&]() -> Task<Result<void>> {
+    if (!connection_->writer) EVAC_CO_TRY(co_await wait_for_writer());
+    EVAC_CO_TRY(connection_->writer->get_status());
+    session_->record_write();
+    has_started = true;
+    co_return co_await execute_writes(request);
+  };
+  const Result<void> result =
+      co_await session_->get_deadlines().run_request(request, write_as_owner());
   // A queued write continues after its timeout, and its success erases the record of a failure.
-  if (!result && result.error().code == ErrorCode::timeout) {
+  if (has_started && !result && result.error().code == ErrorCode::timeout) {
     connection_->writer->record_unanswered_write();
   }
   co_return result;
 }
 
-Task<Result<void>> VolumeHandle::write_runs(RunList runs, Buffer data) {
-  co_return co_await run_write_parts(runs.size(), kRunsInParallel, [&](size_t index) {
-    const ByteRange run = runs[index];
-    const BlockRange range = make_block_range(run);
-    return connection_->writer->write(
-        get_first_block(run),
-        {range.offset, range.length,
-         data.empty() ? data : data.slice(run.offset - runs[0].offset, run.length)},
-        gate_);
-  });
+Task<Result<void>> VolumeHandle::write_runs(Request& request, RunList runs, Buffer data) {
+  co_return co_await run_write_parts(
+      runs.size(), kRunsInParallel, [&](size_t index) -> Task<Result<void>> {
+        if (index >= kRunsInParallel) request.restart_timeout();
+        const ByteRange run = runs[index];
+        const BlockRange range = make_block_range(run);
+        EVAC_CO_TRY(co_await connection_->writer->write(
+            get_first_block(run),
+            {range.offset, range.length,
+             data.empty() ? data : data.slice(run.offset - runs[0].offset, run.length)},
+            gate_));
+        record_progress(request, true);
+        co_return {};
+      });
 }
 
 Task<Result<void>> VolumeHandle::write(uint64_t offset, Buffer data) {
   const ByteRange bytes{offset, data.size()};
-  return measure_request(RequestKind::write, bytes.length,
-                         run_write(offset, bytes.length, [this, bytes, data = std::move(data)] {
-                           RunList runs;
-                           append_runs(bytes, true, runs);
-                           return write_runs(std::move(runs), data);
-                         }));
+  return measure_request(
+      RequestKind::write, bytes.length,
+      run_write(offset, bytes.length, [this, bytes, data = std::move(data)](Request& request) {
+        RunList runs;
+        append_runs(bytes, true, runs);
+        return write_runs(request, std::move(runs), data);
+      }));
 }
 
 Task<Result<void>> VolumeHandle::write_zeroes(uint64_t offset, uint64_t length) {
   return run_write(
-      offset, length, [this, bytes = ByteRange{offset, length}]() -> Task<Result<void>> {
+      offset, length,
+      [this, bytes = ByteRange{offset, length}](Request& request) -> Task<Result<void>> {
         const std::vector<ExtentRange> ranges =
             blocks_.get_layout().split_by_extent(get_first_block(bytes), count_blocks(bytes));
         co_return co_await run_write_parts(ranges.size(), kExtentsInParallel, [&](size_t index) {
-          return zero_extent_range(ranges[index], bytes);
+          if (index >= kExtentsInParallel) request.restart_timeout();
+          return zero_extent_range(request, ranges[index], bytes);
         });
       });
 }
 
-Task<Result<void>> VolumeHandle::zero_extent_range(ExtentRange range, ByteRange bytes) {
+Task<Result<void>> VolumeHandle::zero_extent_range(Request& request, ExtentRange range,
+                                                   ByteRange bytes) {
   VolumeWriter& writer = *connection_->writer;
   // Skipping holes keeps the discard of a whole thin volume from storing a version for each block.
   const std::vector<bool> is_zeroed = EVAC_CO_TRY(co_await writer.find_zeroed_blocks(range));
+  record_progress(request, false);
   RunList runs;
   ByteRange contiguous;
   for (uint32_t index = 0; index < range.block_count; ++index) {
@@ -204,7 +254,7 @@ Task<Result<void>> VolumeHandle::zero_extent_range(ExtentRange range, ByteRange 
     contiguous.length += part.length;
   }
   append_runs(contiguous, true, runs);
-  co_return co_await write_runs(std::move(runs), {});
+  co_return co_await write_runs(request, std::move(runs), {});
 }
 
 Task<Result<std::vector<AllocationRange>>> VolumeHandle::get_allocation(uint64_t offset,

@@ -34,12 +34,12 @@ class VolumeHandle final : public Volume {
   Task<void> close() override;
 
   Task<Result<std::vector<Buffer>>> read(uint64_t offset, size_t length) override {
-    return measure_request(RequestKind::read, length, read_runs(offset, length, {}));
+    return measure_request(RequestKind::read, length, run_read(offset, length, {}));
   }
   Task<Result<std::vector<Buffer>>> read_in_place(uint64_t offset,
                                                   std::span<std::byte> destination) override {
     return measure_request(RequestKind::read, destination.size(),
-                           read_runs(offset, destination.size(), destination));
+                           run_read(offset, destination.size(), destination));
   }
   Task<Result<void>> write(uint64_t offset, Buffer data) override;
   Task<Result<void>> write_zeroes(uint64_t offset, uint64_t length) override;
@@ -57,6 +57,7 @@ class VolumeHandle final : public Volume {
 
  private:
   using RunList = boost::container::small_vector<ByteRange, 4>;
+  using Request = RequestDeadlines::Request;
 
   template <typename T>
   Task<Result<T>> measure_request(RequestKind kind, size_t length, Task<Result<T>> request) {
@@ -65,18 +66,25 @@ class VolumeHandle final : public Volume {
   }
   void append_runs(ByteRange bytes, bool is_write, RunList& runs) const;
   /// `data` is the bytes of `runs`, which are then contiguous, or empty for zeros.
-  Task<Result<void>> write_runs(RunList runs, Buffer data);
+  Task<Result<void>> write_runs(Request& request, RunList runs, Buffer data);
   Task<Result<void>> wait_for_earlier_writes(ByteRange bytes) const;
   bool logs_reads() const { return connection_ && !connection_->writer; }
   /// `destination` is empty or has `length` bytes.
-  Task<Result<std::vector<Buffer>>> read_runs(uint64_t offset, size_t length,
+  Task<Result<std::vector<Buffer>>> run_read(uint64_t offset, size_t length,
+                                             std::span<std::byte> destination);
+  Task<Result<std::vector<Buffer>>> read_runs(Request& request, uint64_t offset, size_t length,
                                               std::span<std::byte> destination);
+  /// Takes note that a part of `request` has succeeded.
+  void record_progress(Request& request, bool is_write) const;
+  /// Gives the connection a writer. That continues after the deadline of its request, because a
+  /// cancelled comparison of the connection's reads would refuse all its later writes.
+  Task<Result<void>> wait_for_writer();
   Result<void> validate_range(uint64_t offset, uint64_t length) const;
-  /// Runs `execute_writes()` once the connection has a writer.
+  /// Runs `execute_writes(request)` once the connection has a writer.
   template <typename Function>
   Task<Result<void>> run_write(uint64_t offset, uint64_t length, Function execute_writes);
   /// Zeroes the part of `bytes` that lies in the blocks of `range`.
-  Task<Result<void>> zero_extent_range(ExtentRange range, ByteRange bytes);
+  Task<Result<void>> zero_extent_range(Request& request, ExtentRange range, ByteRange bytes);
 
   VolumeRecord record_;
   std::shared_ptr<VolumeSession> session_;
@@ -89,6 +97,7 @@ class VolumeHandle final : public Volume {
   bool is_closing_ = false;
   size_t active_write_count_ = 0;
   Signal write_ended_;
+  TaskScope writer_acquisitions_;
 };
 
 }  // namespace evac

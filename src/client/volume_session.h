@@ -3,6 +3,7 @@
 #include <set>
 
 #include "client/read_log.h"
+#include "client/request_deadlines.h"
 #include "client/volume_writer.h"
 #include "runtime/semaphore.h"
 
@@ -33,7 +34,9 @@ class VolumeSession {
       : context_(context),
         blocks_(std::move(blocks)),
         options_(std::move(options)),
-        instance_(instance) {}
+        instance_(instance),
+        deadlines_(context.has_request_deadlines ? std::optional(context.io_timeout)
+                                                 : std::nullopt) {}
 
   /// `name` is that under which the client owns volumes.
   void set_client_name(std::string name) { client_name_ = std::move(name); }
@@ -67,6 +70,7 @@ class VolumeSession {
 
   bool is_read_only() const { return options_.is_read_only; }
   LatencyReporter& get_latency_reporter() const { return context_.latency; }
+  RequestDeadlines& get_deadlines() { return deadlines_; }
   BlockRegister& get_blocks() const { return *blocks_; }
   /// Replaced when the generation changes.
   const std::shared_ptr<VolumeSettler>& get_settler() const { return settler_; }
@@ -141,6 +145,7 @@ class VolumeSession {
   std::shared_ptr<BlockRegister> blocks_;
   OpenOptions options_;
   Uuid instance_;
+  RequestDeadlines deadlines_;
   /// Empty until a controller of format 3 has answered an open.
   std::string client_name_;
   std::string name_;

@@ -72,6 +72,14 @@ Result<T> run_request(Executor& executor, ResultTask<T> request) {
   return to_public_result(executor.run_task(std::move(request)));
 }
 
+/// Runs calls to the controllers, which can each take the I/O timeout, and longer under overload.
+template <typename T>
+Result<T> run_command(Executor& executor, ResultTask<T> command) {
+  // A single call then reports the cause of its own timeout.
+  const evac::Duration timeout = executor.get_io_timeout() + executor.get_io_timeout() / 10;
+  return run_request(executor, evac::run_with_timeout(timeout, std::move(command)));
+}
+
 Task<void> run_and_complete(Executor& executor, ResultTask<void> request, Completion completion) {
   // The request is destroyed first, so that the caller finds no reference to its volume.
   const Result<void> result = to_public_result(co_await ResultTask<void>(std::move(request)));
@@ -190,6 +198,13 @@ ResultTask<void> change_volume(Executor& executor, Request request) {
   co_return {};
 }
 
+ResultTask<void> raise_volume_size(Executor& executor, std::string name, uint64_t size_bytes) {
+  const VolumeListing listing = EVAC_CO_TRY(co_await fetch_volumes(executor));
+  const evac::VolumeRecord volume = EVAC_CO_TRY(find_volume(listing, name));
+  co_return co_await change_volume(
+      executor, evac::GrowVolumeRequest{volume.id, size_bytes, make_reference(volume)});
+}
+
 ResultTask<void> move_to_trash(Executor& executor, std::string name) {
   const VolumeListing listing = EVAC_CO_TRY(co_await fetch_volumes(executor));
   const evac::VolumeRecord volume = EVAC_CO_TRY(find_volume(listing, name));
@@ -268,7 +283,8 @@ Result<Client> Client::open(const std::string& cluster_path, const ClientOptions
   }
   const auto config = EVAC_TRY(to_public_result(evac::load_client_config(cluster_path)));
   const evac::VolumeClientOptions client_options{.controllers = config.controllers,
-                                                 .io_timeout = options.io_timeout};
+                                                 .io_timeout = options.io_timeout,
+                                                 .has_request_deadlines = true};
   return Client(EVAC_TRY(to_public_result(
       Executor::create_shared(client_options, config.security, options.is_polled))));
 }
@@ -280,12 +296,12 @@ Result<void> Client::create_volume(const std::string& name, uint64_t size_bytes,
         *executor_,
         evac::CreateVolumeRequest{name, size_bytes, is_shared, evac::get_random().draw_uuid()});
   };
-  return run_request(*executor_, create());
+  return run_command(*executor_, create());
 }
 
 Result<std::vector<VolumeInfo>> Client::list_volumes() const {
   std::vector<VolumeInfo> volumes;
-  const VolumeListing listing = EVAC_TRY(run_request(*executor_, fetch_volumes(*executor_)));
+  const VolumeListing listing = EVAC_TRY(run_command(*executor_, fetch_volumes(*executor_)));
   volumes.reserve(listing.volumes.size());
   for (const auto& record : listing.volumes) {
     volumes.push_back({record.name, record.size_bytes, record.is_shared});
@@ -294,15 +310,11 @@ Result<std::vector<VolumeInfo>> Client::list_volumes() const {
 }
 
 Result<void> Client::grow_volume(const std::string& name, uint64_t size_bytes) const {
-  const VolumeListing listing = EVAC_TRY(run_request(*executor_, fetch_volumes(*executor_)));
-  const evac::VolumeRecord volume = EVAC_TRY(to_public_result(find_volume(listing, name)));
-  return run_request(*executor_,
-                     change_volume(*executor_, evac::GrowVolumeRequest{volume.id, size_bytes,
-                                                                       make_reference(volume)}));
+  return run_command(*executor_, raise_volume_size(*executor_, name, size_bytes));
 }
 
 Result<void> Client::delete_volume(const std::string& name) const {
-  return run_request(*executor_, move_to_trash(*executor_, name));
+  return run_command(*executor_, move_to_trash(*executor_, name));
 }
 
 Result<Volume> Client::open_volume(const std::string& name) const {

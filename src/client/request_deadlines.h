@@ -1,0 +1,72 @@
+#pragma once
+
+#include "runtime/task_scope.h"
+
+namespace evac {
+
+/// Cancels each request to a volume shortly after the I/O timeout, whatever it is waiting for. A
+/// pause of the thread hardly counts, and neither does the time in a queue that advances.
+class RequestDeadlines {
+ public:
+  class Request : public ListHook {
+   public:
+    /// Restarts the timeout, because a part of the request starts that had to wait for another.
+    void restart_timeout() { timer_ = {get_now()}; }
+    /// The same, also for all later requests, because a part has succeeded while attempts wait for
+    /// a permit.
+    void record_queue_progress() { progress_time_ = get_now(); }
+
+   private:
+    friend RequestDeadlines;
+    struct Timer {
+      TimePoint start_time;
+      /// The time since `start_time` for which the thread was paused.
+      Duration pause{};
+    };
+
+    Timer timer_;
+    TimePoint progress_time_ = TimePoint::min();
+    Signal ended_;
+  };
+
+  /// Without `io_timeout`, requests have no deadline.
+  explicit RequestDeadlines(std::optional<Duration> io_timeout) : io_timeout_(io_timeout) {}
+
+  bool is_enabled() const { return io_timeout_.has_value(); }
+
+  /// Returns the result of `task`, or cancels it and returns ErrorCode::timeout.
+  template <typename T>
+  Task<Result<T>> run_request(Request& request, Task<Result<T>> task) {
+    return io_timeout_ ? run_until_deadline(request, std::move(task)) : std::move(task);
+  }
+
+ private:
+  template <typename T>
+  Task<Result<T>> run_until_deadline(Request& request, Task<Result<T>> task) {
+    std::optional<Result<T>> result;
+    const auto run_task = [&]() -> Task<void> {
+      result.emplace(co_await Task<Result<T>>(std::move(task)));
+      request.ended_.notify_all();
+    };
+    add_request(request);
+    const ScopeExit remove([&] { remove_request(request); });
+    TaskScope scope;
+    scope.spawn(run_task());
+    co_await request.ended_.wait();
+    if (result) co_return std::move(*result);
+    co_return make_error(ErrorCode::timeout,
+                         "the request has not completed within io_timeout={:.3g}s",
+                         to_seconds(*io_timeout_));
+  }
+
+  void add_request(Request& request);
+  void remove_request(Request& request);
+  Task<void> expire_requests();
+
+  std::optional<Duration> io_timeout_;
+  /// Oldest first.
+  IntrusiveList<Request> requests_;
+  TaskScope expiry_;
+};
+
+}  // namespace evac

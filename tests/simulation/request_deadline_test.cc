@@ -1,0 +1,117 @@
+// A request of the library has one deadline.
+
+#include "simulation/scripted_gateways.h"
+
+namespace evac::simulation {
+namespace {
+
+class RequestDeadlineTest : public ScriptedGatewaysTest {
+ protected:
+  static constexpr Duration kIoTimeout = 400ms;
+  static constexpr uint64_t kBlockCount = 512;
+  static constexpr uint64_t kVolumeSize = kBlockCount * kBlockSize;
+
+  void run_library(const std::function<Task<Result<void>>(Connection)>& script) {
+    run_client([&](VolumeClient& gateway) -> Task<Result<void>> {
+      extent = {EVAC_CO_TRY(co_await create_volume(gateway, "volume", kVolumeSize)).id, 0};
+      co_await sleep_for(kStartTime);
+      VolumeClient library(*client_network, {.controllers = cluster.get_controller_addresses(),
+                                             .io_timeout = kIoTimeout,
+                                             .has_request_deadlines = true});
+      co_return co_await script(co_await connect(library, "a"));
+    });
+  }
+
+  static Task<Result<void>> read_bytes(Connection volume, uint64_t offset, size_t length) {
+    EVAC_CO_TRY(co_await volume->read(offset, length));
+    co_return {};
+  }
+};
+
+TEST_F(RequestDeadlineTest, EveryRequestEndsAtItsDeadlineInAPartition) {
+  run_library([&](Connection volume) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await volume->write(0, make_block(1)));
+    for (const auto* machines : {&cluster.get_controllers(), &cluster.get_servers()}) {
+      for (const Machine& machine : *machines) fabric.block_link(machine.get_host(), "client");
+    }
+    Duration longest_duration{};
+    EVAC_CO_TRY(co_await run_concurrently(
+        kBlockCount, kBlockCount, [&](size_t index) -> Task<Result<void>> {
+          const TimePoint start_time = get_now();
+          const uint64_t offset = index * kBlockSize;
+          std::array requests = {read_bytes(volume, offset, kBlockSize),
+                                 volume->write(offset, make_block(2)),
+                                 volume->write(offset, make_block(2).slice(0, 512)),
+                                 volume->write_zeroes(offset, kBlockSize)};
+          const Result<void> result = co_await requests[index % requests.size()];
+          EXPECT_TRUE(!result && result.error().code == ErrorCode::timeout);
+          EXPECT_GE(get_now() - start_time, kIoTimeout);
+          longest_duration = std::max(longest_duration, get_now() - start_time);
+          co_return {};
+        }));
+    EXPECT_LE(longest_duration / 1ms, 445);
+    co_return {};
+  });
+}
+
+TEST_F(RequestDeadlineTest, QueuesAndLargeRequestsThatAdvanceDoNotTimeOut) {
+  run_library([&](Connection volume) -> Task<Result<void>> {
+    const Buffer data = Buffer::copy_from(std::vector(kVolumeSize, std::byte{1}));
+    EVAC_CO_TRY(co_await volume->write(0, data));
+    fabric.limit_bandwidth("client", 64 * kMiB);
+    TimePoint start_time = get_now();
+    const auto expect_longer_than_timeout = [&] {
+      EXPECT_GT(get_now() - std::exchange(start_time, get_now()), kIoTimeout * 11 / 10);
+    };
+    EVAC_CO_TRY(co_await run_concurrently(kBlockCount, kBlockCount, [&](size_t index) {
+      return read_bytes(volume, index * kBlockSize, kBlockSize);
+    }));
+    expect_longer_than_timeout();
+    EVAC_CO_TRY(co_await read_bytes(volume, 0, kVolumeSize));
+    expect_longer_than_timeout();
+    fabric.limit_bandwidth("client", kReplicaCount * 64 * kMiB);
+    EVAC_CO_TRY(co_await volume->write(0, data));
+    expect_longer_than_timeout();
+    co_return {};
+  });
+}
+
+TEST_F(RequestDeadlineTest, PauseOfTheProcessDoesNotEndARequest) {
+  run_library([&](Connection volume) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await volume->write(0, make_block(1)));
+    bool is_reading = false;
+    std::optional<int> value;
+    Machine host(simulator, fabric, "paused", [&](Network& network) -> Task<void> {
+      VolumeClient library(network, {.controllers = cluster.get_controller_addresses(),
+                                     .io_timeout = kIoTimeout,
+                                     .has_request_deadlines = true});
+      const Connection reader = co_await connect(library, "b", true);
+      fabric.limit_bandwidth("paused", kMiB);
+      is_reading = true;
+      value = co_await read_block(reader);
+    });
+    while (!is_reading) co_await sleep_for(1ms);
+    host.pause_process();
+    EXPECT_EQ(value, std::nullopt);
+    co_await sleep_for(5s);
+    host.resume_process();
+    while (!value) co_await sleep_for(1ms);
+    EXPECT_EQ(value, 1);
+    co_return {};
+  });
+}
+
+TEST_F(RequestDeadlineTest, FirstWriteThatTimesOutIsNotSentLater) {
+  run_library([&](Connection volume) -> Task<Result<void>> {
+    stop_controllers();
+    EXPECT_FALSE(co_await volume->write(0, make_block(1)));
+    start_controllers();
+    co_await sleep_for(kStartTime);
+    EVAC_CO_TRY(co_await volume->write(kBlockSize, make_block(2)));
+    EXPECT_EQ(co_await read_block(volume), 0);
+    co_return {};
+  });
+}
+
+}  // namespace
+}  // namespace evac::simulation
