@@ -15,3 +15,7 @@ for the report, so the last one is accurate.
 **Cost.** A polled owner whose host loses power is displaced only after TCP keepalive has ended its connections;
 `volume fence` works at once. A client that stays idle while all controllers restart has no connection left, and can
 be displaced. A reporting thread would close that gap.
+
+**Rejected by reasoning.** The record could say that the owner is polled, and controllers that have never heard from it could refuse to
+displace it. After a power loss of that host and of the controllers, the next host would then need `volume fence`. No controller can
+tell these two cases apart.

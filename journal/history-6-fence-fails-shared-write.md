@@ -5,8 +5,11 @@
 - **Cause.** A write at or below the fence always failed, because it could have been read and overwritten already.
 - **Fix.** The writer asks all members. If they hold the write or a later one, it has succeeded. If all have a lower
   version, nobody has read it and no replica can still store it, so it is repeated with a new version.
+- **Slow clocks.** A controller compares a fence's version with its own clock, so a slow client's writes looked older than 30 s. Reports
+  now return the controllers' times, and a version is at least the highest of them. The test is
+  `FloorTest.SlowClockDoesNotLetAFloorOvertakeASharedWrite`, and the cost one tagged field.
 - **Open.** A hole below the floor has lost its history: the write may have been read and then trimmed. That write
   still fails, as does one whose members do not all answer or agree within 5 s.
 - **Test.** `FloorTest.RepeatsOvertakenSharedWriteUnlessItsBlockIsAHole`, and `shared_write_fails_after_outage.py --overwrite`. On holes,
-  that script and `slow_clock_fails_shared_writes.py` are expected to fail.
+  that script is expected to fail.
 - **Cost.** One query for each block of such a write, and up to 5 s before it fails. No format changes.

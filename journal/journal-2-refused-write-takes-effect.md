@@ -25,3 +25,24 @@ Reasoned through, but not built:
 | Refuse once a majority has refused | If one of them then fails, nobody can tell the remaining copy from a write that was read. |
 | Acknowledge a write that all replicas had admitted | `volume fence` promises that no further write is acknowledged. |
 | Close the NBD connection instead of sending `EIO` | The client reconnects, repeats the write, and gets `EPERM` for bytes that are stored. |
+
+## Writes after the fence
+
+**Found by** independent testers (models) of recorded histories, and by the simulation.
+
+**Symptom.** A write that was sent after `volume fence` had returned got `EIO` instead of `EPERM`.
+
+**Cause.** The command cannot wait for a gateway that is paused or cut off, or whose connection has just been reset. That gateway sent
+the write, a lagging replica stored it, and it could not be discarded: a member was silent, or the volume was shared.
+
+**Fix.** Unless every controller has a valid report of its present connections, a client first asks the write set for the volume's
+generation. It sends nothing if one member knows a higher one. A shared volume's writer is also fenced at once if a report has
+overtaken the response to its open.
+
+**Test.** `RefusedWriteTest.GatewayWithoutControllersRefusesAWriteBesideALaggingAndASilentServer` and
+`SharedWriteAfterAFenceThatFollowsAConnectionResetIsRefused`.
+
+**Cost.** One more round trip for each write while any controller is unreachable, and for a moment after an open or a close; not
+measured. One tagged field.
+
+**What remains.** The query waits only briefly for the third member, so two lagging members beside a slow one still give `EIO`.
