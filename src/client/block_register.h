@@ -24,7 +24,7 @@ class BlockRegister {
   Task<Result<void>> preload_map(uint64_t size_bytes, Revision revision);
   VolumeId get_volume() const { return volume_; }
   Duration get_io_timeout() const { return context_.io_timeout; }
-  WallTime estimate_cluster_time() const { return context_.estimate_cluster_time(); }
+  WallTime estimate_cluster_time() const { return context_.clock.estimate_time(); }
   const VolumeLayout& get_layout() const { return layout_; }
   /// Returns the number of the block that is `offset` blocks from the start of `range`.
   uint64_t get_block_number(ExtentRange range, uint32_t offset) const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "client/attempt_limiter.h"
+#include "client/cluster_clock.h"
 #include "client/latency_reporter.h"
 #include "client/replica_selector.h"
 #include "client/report_progress.h"
@@ -24,16 +25,6 @@ struct ClientContext {
     connections.get_peers().enable_pings();
   }
 
-  /// Returns the highest wall time of this host and of the controllers, whose clocks decide when a
-  /// write fence may overtake the version of a shared write.
-  WallTime estimate_cluster_time() const {
-    WallTime time = get_wall_time();
-    for (const auto& [index, origin] : clock_origins) {
-      time = std::max(time, origin + get_now().time_since_epoch());
-    }
-    return time;
-  }
-
   Duration io_timeout;
   bool is_polled;
   std::string location;
@@ -46,8 +37,7 @@ struct ClientContext {
   ReportProgress reports{controllers};
   /// By controller.
   SenderHosts hosts = SenderHosts(controllers.get_connections().size());
-  /// By controller, its wall time at the zero of this host's monotonic clock.
-  std::map<size_t, WallTime> clock_origins;
+  ClusterClock clock;
   DiskDirectory directory;
   ReplicaSelector selector;
   LatencyReporter latency;

@@ -127,8 +127,7 @@ struct VolumeClient::State {
         sender.controller = response->controller_name;
         sender.host = response->sender_host;
         if (response->wall_time) {
-          context.clock_origins[controller_index] =
-              *response->wall_time - get_now().time_since_epoch();
+          context.clock.record_time(controller_index, *response->wall_time, send_time);
         }
       }
       if (response && response->statuses.size() == request.sessions.size()) {
