@@ -53,10 +53,7 @@ VolumeSession::Connection VolumeSession::add_connection(const VolumeRecord& reco
             .number = latest_connection_number_};
   }
   if (!writer_) writer_ = std::make_shared<VolumeWriter>(settler_, true);
-  Connection connection{.writer = writer_};
-  // A report can have overtaken the response to the open.
-  observe_generation(known_generation_);
-  return connection;
+  return {.writer = writer_};
 }
 
 void VolumeSession::remove_connection(const Connection& connection, bool is_clean) {

@@ -144,9 +144,10 @@ Task<Result<void>> VolumeWriter::wait_for_earlier_writes(uint64_t connection_num
 
 Task<Result<void>> VolumeWriter::write_shared_blocks(uint64_t block_number, Patch patch,
                                                      const WriteGate& gate, size_t attempt) {
-  EVAC_CO_TRY(co_await check_unfenced(*this, blocks_, block_number));
   const Version highest =
       EVAC_CO_TRY(co_await blocks_.query_version(block_number, patch.count_blocks()));
+  // Only the version query waits for connections that are down, so it comes first.
+  EVAC_CO_TRY(co_await check_unfenced(*this, blocks_, block_number));
   const auto wall_time = static_cast<uint64_t>(
       std::max<int64_t>(blocks_.estimate_cluster_time().time_since_epoch().count(), 0));
   hybrid_clock_ = (std::max({hybrid_clock_, highest.major, wall_time}) / kSharedClockStep + 1) *

@@ -79,7 +79,16 @@ TEST_F(RefusedWriteTest, WriteThatALaggingReplicaStoresIsDiscardedBeforeItIsRefu
       }
     }
     co_await fence_from_another_host();
-    EXPECT_THAT(co_await get_refusal(owner), testing::HasSubstr("refused"));
+    // The others answer only after the query for a fence has timed out.
+    const std::array others = {entry.current[1], entry.current[2]};
+    for (const DiskId disk : others) fabric.block_link(get_server(disk).get_host(), "client");
+    std::optional<std::string> refusal;
+    TaskScope write;
+    write.spawn(internal::store_result(get_refusal(owner), refusal));
+    co_await sleep_for(260ms);
+    for (const DiskId disk : others) fabric.unblock_link(get_server(disk).get_host(), "client");
+    co_await write.join();
+    EXPECT_THAT(*refusal, testing::HasSubstr("refused"));
     const auto stored = EVAC_CO_TRY(
         co_await call_replica(gateway, entry.current[0], Generation::none, ReadBlockRequest{}));
     EXPECT_NE(stored.block.data.get_span().back(), std::byte{1});
@@ -137,11 +146,10 @@ TEST_F(RefusedWriteTest, ReplicasThatLagBehindTheFenceDoNotConfirmARefusal) {
       co_await restart_server(gateway, disk);
     }
     EVAC_CO_TRY(co_await owner->write(kBlockSize, make_block(1)));
+    // The gateway's reports thereby stay valid, so it sends the write without a query.
+    for (Machine& controller : cluster.get_controllers()) controller.pause_process();
     for (const DiskId disk : {entry.current[1], entry.current[2]}) {
       cluster.inject_faults(get_slot(disk), {.latency = 1700ms});
-      for (const Machine& controller : cluster.get_controllers()) {
-        fabric.block_link(controller.get_host(), get_server(disk).get_host());
-      }
       fabric.block_link(get_holder().get_host(), get_server(disk).get_host());
     }
     EVAC_CO_TRY(co_await call_replica(gateway, entry.current[0], Generation{1'000'000},
