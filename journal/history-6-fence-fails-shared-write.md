@@ -7,7 +7,8 @@
   version, nobody has read it and no replica can still store it, so it is repeated with a new version.
 - **Slow clocks.** A controller compares a fence's version with its own clock, so a slow client's writes looked older than 30 s. Reports
   now return the controllers' times, and a version is at least the highest of them. The test is
-  `FloorTest.SlowClockDoesNotLetAFloorOvertakeASharedWrite`, and the cost one tagged field.
+  `FloorTest.SlowClockDoesNotLetAFloorOvertakeASharedWrite`, and the cost one tagged field. The first version let a delayed
+  response lower the estimate, and with it a later writer's versions; `ClusterClockTest` covers that.
 - **Open.** A hole below the floor has lost its history: the write may have been read and then trimmed. That write
   still fails, as does one whose members do not all answer or agree within 5 s.
 - **Test.** `FloorTest.RepeatsOvertakenSharedWriteUnlessItsBlockIsAHole`, and `shared_write_fails_after_outage.py --overwrite`. On holes,

@@ -36,13 +36,16 @@ Reasoned through, but not built:
 the write, a lagging replica stored it, and it could not be discarded: a member was silent, or the volume was shared.
 
 **Fix.** Unless every controller has a valid report of its present connections, a client first asks the write set for the volume's
-generation. It sends nothing if one member knows a higher one. A shared volume's writer is also fenced at once if a report has
-overtaken the response to its open.
+generation. It sends nothing if one member knows a higher one. A shared write asks after its version query: before it, the query
+failed at once on connections that had just been reset.
 
 **Test.** `RefusedWriteTest.GatewayWithoutControllersRefusesAWriteBesideALaggingAndASilentServer` and
-`SharedWriteAfterAFenceThatFollowsAConnectionResetIsRefused`.
+`SharedWriteAfterAFenceThatFollowsAConnectionResetIsRefused`. Two earlier tests need their write to be sent, and now keep the query
+from seeing the fence: `WriteThatALaggingReplicaStoresIsDiscardedBeforeItIsRefused` delays two members, and
+`ReplicasThatLagBehindTheFenceDoNotConfirmARefusal` pauses the controllers instead of killing them. Their assertions are unchanged.
 
 **Cost.** One more round trip for each write while any controller is unreachable, and for a moment after an open or a close; not
 measured. One tagged field.
 
-**What remains.** The query waits only briefly for the third member, so two lagging members beside a slow one still give `EIO`.
+**What remains.** The query waits only briefly for the third member, so two lagging members beside a slow one still give `EIO`. So does an
+ordinary volume's write whose query finds all connections down.
