@@ -107,7 +107,8 @@ std::vector<Block> ReadAttempt::take_contents() {
 }
 
 Error ReadAttempt::describe_failure() const {
-  if (round_.get_failures().empty() && !round_.get_redirect() &&
+  // An abandoned attempt has not asked every holder for its copy.
+  if (!is_abandoned_ && round_.get_failures().empty() && !round_.get_redirect() &&
       round_.get_pending_disks().empty()) {
     for (const BlockRead& block : blocks_) {
       if (!block.quorum.has_lowest_read_floor() || block.has_usable_content()) continue;

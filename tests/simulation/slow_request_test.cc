@@ -41,6 +41,41 @@ class SlowRequestTest : public ScriptedExtentTest {
   }
 };
 
+TEST_F(SlowRequestTest, ReadThatTimesOutInAPauseReportsNoCorruption) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await create_extent(client));
+    for (const DiskId outdated_disk : entry.current) {
+      for (const DiskId disk : entry.current) {
+        if (disk == outdated_disk) continue;
+        EVAC_CO_TRY(co_await write_block(client, disk, Generation{1}, 1,
+                                         std::to_underlying(outdated_disk)));
+      }
+      bool is_reading = false;
+      std::optional<Result<std::vector<Buffer>>> result;
+      Machine host(simulator, fabric, "paused", [&](Network& network) -> Task<void> {
+        VolumeClient gateway(network, {cluster.get_controller_addresses(), 300ms});
+        const auto volume =
+            (co_await gateway.open_volume("volume", {.is_read_only = true})).value();
+        EXPECT_TRUE(co_await volume->get_allocation(0, kBlockSize));
+        for (const DiskId disk : entry.current)
+          fabric.block_link(get_server(disk).get_host(), "paused");
+        is_reading = true;
+        result = co_await volume->read(0, kBlockSize);
+      });
+      while (!is_reading) co_await sleep_for(1ms);
+      co_await sleep_for(100ms);
+      host.pause_process();
+      for (const DiskId disk : entry.current)
+        fabric.unblock_link(get_server(disk).get_host(), "paused");
+      co_await sleep_for(2s);
+      host.resume_process();
+      while (!result) co_await sleep_for(1ms);
+      EXPECT_TRUE(*result || result->error().code == ErrorCode::timeout) << result->error().message;
+    }
+    co_return {};
+  });
+}
+
 TEST_F(SlowRequestTest, ReadsWaitForDisksThatAreServingThem) {
   run_client([&](VolumeClient& client) -> Task<Result<void>> {
     const auto volume = EVAC_CO_TRY(co_await open_filled_volume(client));
