@@ -1,5 +1,6 @@
-// A member that stays in a move cannot store the transition's entry.
+// A member that stays in a move cannot store the transition's entry, or a ballot.
 
+#include "protocol/ownership_messages.h"
 #include "simulation/scripted_extent.h"
 
 namespace evac::simulation {
@@ -21,6 +22,26 @@ TEST_F(UnwritableMemberTest, DrainOfAnotherMemberFinishes) {
     EXPECT_FALSE(map.find_entry(extent)->has_member(entry.current[0]));
     EXPECT_FALSE(map.find_entry(extent)->has_member(entry.current[1]));
     EXPECT_EQ(EVAC_CO_TRY(co_await read_value(client)), 7);
+    co_return {};
+  });
+}
+
+TEST_F(UnwritableMemberTest, RepairFinishesAlthoughTheMemberCannotStoreItsBallot) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await create_extent(client));
+    const auto volume = EVAC_CO_TRY(co_await client.open_volume("volume"));
+    EVAC_CO_TRY(co_await volume->write(0, make_block(7)));
+    co_await sleep_for(kStartTime);
+    const VolumeRecord record = *map.find_volume(extent.volume);
+    EVAC_CO_TRY(co_await write_block(client, entry.current[2], record.generation, 8, 2));
+    EVAC_CO_TRY(co_await client.get_controllers().call(
+        FenceVolumeRequest{record.id, map.get_revision(), record.owner}));
+    cluster.inject_faults(get_slot(entry.current[0]), {.write_error_rate = 1});
+    cluster.inject_faults(get_slot(entry.current[1]), {.fail = true});
+    co_await sleep_for(20s);
+    EXPECT_FALSE(map.find_entry(extent)->has_member(entry.current[0]));
+    EXPECT_FALSE(map.find_entry(extent)->has_member(entry.current[1]));
+    EXPECT_EQ(EVAC_CO_TRY(co_await read_value(client)), 8);
     co_return {};
   });
 }

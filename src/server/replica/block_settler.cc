@@ -212,7 +212,13 @@ class SettlingAttempt {
     co_return {};
   }
 
-  static Error describe_refusal(const ReplicaRound& round) {
+  Error describe_refusal(const ReplicaRound& round) const {
+    const ReplicaRound::Failure* local_failure = round.find_failure(disk_);
+    // This code makes the move replace the disk.
+    if (goal_ == SettlingGoal::local && local_failure != nullptr &&
+        local_failure->error.code == ErrorCode::io_error) {
+      return local_failure->error;
+    }
     Error error = round.describe_failure();
     for (const ReplicaRound::Failure& failure : round.get_failures()) {
       const ErrorCode code = failure.error.code;
@@ -252,7 +258,10 @@ Task<Result<Settlement>> settle_replica_block(ShardState& shard, DiskId disk, Re
     Result<Settlement> result = co_await SettlingAttempt(shard, disk, replica.extent, observed,
                                                          index, goal, union_floor, volume_name)
                                     .run();
-    if (result || result.error().code == ErrorCode::corrupt) co_return result;
+    if (result || result.error().code == ErrorCode::corrupt ||
+        result.error().code == ErrorCode::io_error) {
+      co_return result;
+    }
     if (result.error().code != ErrorCode::conflict || attempt == kMaximumAttempts) {
       co_return make_error(ErrorCode::unavailable, "cannot settle block_index={}: {}", index,
                            result.error().message);
