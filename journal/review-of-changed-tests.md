@@ -47,3 +47,19 @@ No assertion changed with these.
 | The integration tests' clusters are on tmpfs | They meet no real file system's alignment or flush. The unit tests and test_block_devices.py still do. |
 | Tests with a guest wait up to 900 s instead of 120 or 400 | None; no promise bounds these times. |
 | ThreadSanitizer omits the scripted simulations | None; they have one thread. |
+
+## From b565e31 to 024b7cb
+
+A second independent reviewer (a model) read the 27 changed or deleted lines of `tests/`, `harness/` and `test.sh`, and the fixture of c9dad36.
+
+| Test | Change | Verdict |
+|---|---|---|
+| test_gateway_memory_exhaustion.py | The read's timeout rose from 5 to 60 s with the fix. | **Weaker, and restored.** Without the budget for first writes it still failed, but it accepted a stall of a minute. The read takes 34 to 59 ms on a loaded machine (three runs). |
+| `test_emptied_controller_runs_no_command_before_a_server_reports` | Another message | As strict. It requires the same exit status, and now the counts of servers. |
+| `WaitsForSoleCopyWhoseServerCrashesAfterReconciliation` | Its set-up passes `allows_incomplete`. | As strict. Here the flag only skips the refusal, after the plan is made. `RebuildWaitsIfOneServerAloneHasTheRecordOfAVolume` requires that refusal. |
+| installed_fleet.py | Waits for three controllers | As strict. No assertion changed, but no test of the fleet now meets a controller's first start. |
+| `simulate` | Repeats a seed after a write's timeout | Stricter. The repetition equals the former run, the first history is checked too, and seed 313 lost its exemption. Nothing bounds the number of repetitions. |
+| test_etcd_listener.py | Lists only established connections | Stricter |
+| role_methods.py | Two more methods | No role gained a former method. |
+| test_diverged_maps.py, `MemoryVolume` | A shared set-up, and a settable result | The same steps and defaults |
+| `CopyPriorityTest`, `SuccessiveRecoveryTest`, `ExtentEvidenceTest` | The restorations above | Stricter |

@@ -31,5 +31,5 @@ def test_large_first_writes_block_no_read_of_another_volume(cluster):
                 connection.sendall(request)
         cookie = reader.aio_pread(nbd.Buffer(REQUEST_SIZE), 0)
         while not reader.aio_command_completed(cookie):
-            if not reader.poll(60_000):
-                raise TimeoutError(f"no reply to a read of length={REQUEST_SIZE} within 60 s")
+            if not reader.poll(5000):
+                raise TimeoutError(f"no reply to a read of length={REQUEST_SIZE} within 5 s")
