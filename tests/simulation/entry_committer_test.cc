@@ -89,6 +89,15 @@ class FlaggedTargetTest : public ScriptedTest {
     });
   }
 
+  /// The commit starts the timeline of `cache`, for which each later one would otherwise wait.
+  Task<Result<void>> load_and_stop_following(MapCache& cache) {
+    TaskScope follower;
+    follower.spawn(follow_map(cache));
+    EVAC_CO_TRY(co_await cache.catch_up());
+    EVAC_CO_TRY(co_await cache.commit({.changes = {encode_record(disk_key, disk)}}));
+    co_return {};
+  }
+
   Transaction build_removal(const MapCache& cache) {
     disk.presence = DiskPresence::removed;
     Transaction removal;
@@ -120,11 +129,7 @@ TEST_F(FlaggedTargetTest, RefusesTransitionWhenStaleMapShowsAnExtentOnTheRemoved
     const std::unique_ptr<MapStore> store = database.create_store("client");
     MapCache stale_cache(*store, Revision::none);
     EntryCommitter stale_committer(stale_cache);
-    {
-      TaskScope follower;
-      follower.spawn(follow_map(stale_cache));
-      EVAC_CO_TRY(co_await stale_cache.catch_up());
-    }
+    EVAC_CO_TRY(co_await load_and_stop_following(stale_cache));
     disk.presence = DiskPresence::removed;
     EVAC_CO_TRY(co_await cache.commit(
         {.changes = {{make_page_key({kVolume, 0})}, encode_record(disk_key, disk)}}));
@@ -144,11 +149,7 @@ TEST_F(FlaggedTargetTest, RefusesTransitionOfControllerWhoseMapPredatesTheFlag) 
     const std::unique_ptr<MapStore> store = database.create_store("client");
     MapCache stale_cache(*store, Revision::none);
     EntryCommitter stale_committer(stale_cache);
-    {
-      TaskScope follower;
-      follower.spawn(follow_map(stale_cache));
-      EVAC_CO_TRY(co_await stale_cache.catch_up());
-    }
+    EVAC_CO_TRY(co_await load_and_stop_following(stale_cache));
     disk.drain_cause = DrainCause::operator_order;
     EVAC_CO_TRY(co_await cache.commit({.changes = {encode_record(disk_key, disk)}}));
     Transaction fence = build_removal(cache);

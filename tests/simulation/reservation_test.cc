@@ -65,6 +65,25 @@ TEST_P(ReservationTest, ConcurrentRequestsPromiseFreeSpaceOnce) {
   });
 }
 
+TEST_P(ReservationTest, ConcurrentReservationsOfExistingVolumesPromiseFreeSpaceOnce) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    std::vector<VolumeId> ids;
+    for (size_t index = 0; index < kVolumeCount; ++index) {
+      const std::string name = fmt::format("volume-{}", index);
+      ids.push_back(EVAC_CO_TRY(co_await create_volume(client, name, kVolumeSize)).id);
+    }
+    size_t reserved_count = 0;
+    const auto reserve_volume = [&](size_t index) -> Task<Result<void>> {
+      const ReserveVolumeRequest request{ids[index], true};
+      if (EVAC_CO_TRY(co_await call_each_controller(request))) ++reserved_count;
+      co_return {};
+    };
+    EVAC_CO_TRY(co_await run_concurrently(kVolumeCount, kVolumeCount, reserve_volume));
+    EXPECT_EQ(reserved_count, 2);
+    co_return {};
+  });
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, ReservationTest, testing::Range<uint64_t>(0, 30));
 
 }  // namespace

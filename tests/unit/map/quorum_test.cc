@@ -101,6 +101,24 @@ TEST(QuorumTest, TakesReadFloorFromVerifiedMembersOfCurrentOnly) {
   EXPECT_EQ(quorum.get_read_floor(), kOld);
 }
 
+TEST(QuorumTest, CountsLaterWriteButNoBallotAsAgreement) {
+  const ExtentEntry entry = make_stable_entry();
+  Quorum quorum = make_quorum(entry, {kB}, true);
+  quorum.record_answer({kA, kOld, true});
+  EXPECT_TRUE(quorum.is_agreed(kOld));
+  quorum.record_answer({kB, make_first_ballot(Generation{kOld.major + 1}, Revision{1}), true});
+  EXPECT_FALSE(quorum.is_agreed(kOld));
+}
+
+TEST(QuorumTest, RaisesProposalFloorToVersionOnTwoOfNext) {
+  const ExtentEntry entry = make_moving_entry();
+  Quorum quorum = make_quorum(entry, {kC, kD}, true);
+  for (const DiskId disk : {kA, kB}) quorum.record_answer({disk, kOld, true});
+  EXPECT_EQ(quorum.get_proposal_floor(), kNew);
+  quorum.record_answer({kD, kOld, true});
+  EXPECT_EQ(quorum.get_proposal_floor(), kOld);
+}
+
 TEST(QuorumTest, DiscardsAnswerSentBeforeRestartThatPeerKnows) {
   const ExtentEntry entry = make_stable_entry();
   Quorum quorum(entry);
