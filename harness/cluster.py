@@ -56,15 +56,16 @@ class Cluster:
     def get_status(self) -> JsonObject:
         return dict(self.run_json("status"))
 
-    def wait_until_healthy(self, timeout: float = DEFAULT_TIMEOUT) -> None:
-        """Waits for health=ok without active moves; tolerates an unavailable map service."""
+    def wait_until_healthy(self, timeout: float = DEFAULT_TIMEOUT) -> JsonObject:
+        """Returns the first status with health=ok and no active move; tolerates a map outage."""
 
-        def is_healthy() -> bool:
+        def find_healthy_status() -> JsonObject | None:
             result = self.run("status", "--json", expected_status=None)
             status = json.loads(result.stdout) if result.returncode == 0 else {}
-            return (status.get("health"), status.get("moves_active")) == ("ok", 0)
+            is_healthy = (status.get("health"), status.get("moves_active")) == ("ok", 0)
+            return status if is_healthy else None
 
-        wait_until(is_healthy, "health=ok and moves_active=0", timeout)
+        return wait_until(find_healthy_status, "health=ok and moves_active=0", timeout)
 
     def list_disks(self) -> list[JsonObject]:
         return list(self.run_json("disk", "list"))

@@ -158,6 +158,7 @@ def test_block_without_an_intact_copy_fails_reads_and_fsck_until_rewritten(start
     assert_contents(handle, contents[BLOCK_SIZE:], BLOCK_SIZE)
     report = cluster.run_json("fsck", expected_status=1)
     assert report["errors"] and report["min_copies"] == 0
+    wait_until(lambda: cluster.get_status()["min_copies"] == 0, "min_copies=0")
     handle.pwrite(contents[:BLOCK_SIZE], 0)
     assert_contents(handle, contents)
     assert_three_copies(cluster)

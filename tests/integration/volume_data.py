@@ -38,12 +38,13 @@ def assert_contents(handle: Any, expected: bytes | bytearray, offset: int = 0) -
 
 def assert_three_copies(cluster: LocalCluster) -> None:
     """Waits for health=ok, at which point fsck must find three intact copies of every block."""
-    cluster.wait_until_healthy()
-    assert_intact_copies(cluster)
+    # Another request could reach a controller whose heartbeats are older.
+    assert_intact_copies(cluster, cluster.wait_until_healthy())
 
 
-def assert_intact_copies(cluster: LocalCluster) -> None:
-    assert cluster.get_status()["min_copies"] == 3, cluster.get_status()
+def assert_intact_copies(cluster: LocalCluster, status: dict | None = None) -> None:
+    status = status or cluster.get_status()
+    assert status["min_copies"] == 3, status
     report = cluster.run_json("fsck")
     assert (report["min_copies"], report["errors"]) == (3, []), report
     assert report["blocks_checked"] > 0, report
