@@ -4,4 +4,5 @@
 - **Symptom.** The map takes no change until an operator runs `etcdctl defrag` and `etcdctl alarm disarm`. No data is lost.
 - **Cause.** etcd never ends the alarm by itself, and nothing else does.
 - **Fix.** None was tried. A controller would have to defragment the members, which blocks each one, and tell a passing cause from a lasting one.
+  Disarming alone would pass the test, which raises the alarm by a request. A database at its quota shrinks only by defragmentation, so etcd would raise a real alarm again.
 - **Test.** `test_nospace_alarm_ends_once_etcd_has_space` is expected to fail.

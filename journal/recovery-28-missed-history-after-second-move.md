@@ -28,6 +28,5 @@ has the rules.
 
 **Cost and limits.** One tagged field with at most eight elements, two after the first move; memory and speed were not measured. If
 eight timelines move an extent while a former member is absent, and the map is then rebuilt, that disk's copy counts as another
-history. Moves before `evac upgrade finish` record nothing, because a controller of 0.2 would drop the field; if both histories
-made only such moves, the loss remains (`MissedHistoryOfFormat2IsNotFreed`). Keeping every copy that lacks the proof would
-also keep ordinary outdated ones, and the next reconciliation would make their healthy extents unconfirmed.
+history. Moves before `evac upgrade finish` record nothing, because a controller of 0.2 would drop the field.
+A [later fix](rebuilds-7-missed-history-without-member-changes.md) covers those, and [another](rebuilds-3-old-copy-stops-cluster.md) the eight timelines.

@@ -9,8 +9,6 @@ namespace {
 constexpr Epoch kLastOriginalEpoch{UINT32_MAX};
 /// The epochs that two rebuilds give differ by about the microseconds between them, or more.
 constexpr uint64_t kHistoryDistance = uint64_t{1} << 20U;
-/// Among the holders of an origin, it stands for the zeros that replaced the lost copies.
-constexpr DiskId kAcceptedLossHolder = DiskId::none;
 constexpr size_t kMaximumMemberChanges = 8;
 
 /// Only the epochs of one history are comparable.
@@ -56,11 +54,17 @@ bool includes_change(const ExtentEntry& entry, const MemberChange& change) {
   });
 }
 
+/// True if the member changes of `stored` include the earliest copy sets that `entry` records.
+/// Otherwise two histories can have placed the extent, or moved it without recording that.
+bool has_common_root(const ExtentEntry& entry, const ExtentEntry& stored) {
+  const MemberChange root =
+      entry.member_changes.empty() ? get_last_change(entry) : entry.member_changes.front();
+  return includes_change(stored, {root.timeline_hash});
+}
+
 /// True if a disk of `entry` was a member at the epoch of `stored`, which lacks it. Unless `stored`
 /// includes that join, a rolled-back map has then issued its epoch again.
 bool has_conflicting_join(const ExtentEntry& entry, const ExtentEntry& stored) {
-  // Some callers know only the epoch of `stored`.
-  if (stored.current[0] == DiskId::none) return false;
   return std::ranges::any_of(entry.joins, [&](const MemberJoin& join) {
     const auto includes_join = [&](const MemberChange& change) {
       return is_same_history(change.epoch, join.epoch) && change.epoch >= join.epoch &&
@@ -72,11 +76,38 @@ bool has_conflicting_join(const ExtentEntry& entry, const ExtentEntry& stored) {
   });
 }
 
-/// True if `stored` can be of another history of a rolled-back map, although `entry` has an origin
-/// with its epoch or a higher one.
-bool may_be_other_history(const ExtentEntry& entry, const ExtentEntry& stored) {
-  return stored.member_changes.empty() ? has_conflicting_join(entry, stored)
-                                       : !descends_from(entry, stored);
+/// True if `stored` can be of another history of a rolled-back map, although `origin` has its
+/// epoch or a higher one.
+bool may_be_other_history(const ExtentEntry& entry, const EntryOrigin& origin,
+                          const ExtentEntry& stored) {
+  if (!stored.member_changes.empty()) {
+    if (descends_from(entry, stored)) return false;
+    // Only a full list can have dropped the last change of `stored`.
+    if (entry.member_changes.size() < kMaximumMemberChanges ||
+        stored.member_changes.back().epoch >= entry.member_changes.front().epoch) {
+      return true;
+    }
+  }
+  // A reconciliation that has read one disk of each write set has seen every history.
+  const bool is_covered = std::ranges::max(stored.get_members()) <= origin.last_covered_disk;
+  return has_conflicting_join(entry, stored) || (!is_covered && !includes_copy_sets(entry, stored));
+}
+
+/// `origin` is that of `entry` whose epoch is comparable with the epoch of `stored`.
+Lineage compare_origin(const ExtentEntry& entry, const EntryOrigin& origin,
+                       const ExtentEntry& stored, DiskId disk) {
+  const bool is_later = stored.epoch > origin.epoch;
+  // Some callers know only the epoch of `stored`.
+  const bool has_members = stored.current[0] != DiskId::none;
+  if (has_members && disk != DiskId::none && !stored.has_member(disk)) {
+    // The disk has a new id, so the ids in `stored` can denote other disks than those in `origin`.
+    return !is_later && (contains_disk(origin.holders, disk) || includes_copy_sets(entry, stored))
+               ? Lineage::included
+               : Lineage::missed;
+  }
+  return is_later || (has_members && may_be_other_history(entry, origin, stored))
+             ? compare_holders(origin, stored)
+             : Lineage::included;
 }
 
 }  // namespace
@@ -104,16 +135,20 @@ bool descends_from(const ExtentEntry& entry, const ExtentEntry& stored) {
   return includes_change(entry, get_last_change(stored));
 }
 
-Lineage compare_lineage(const ExtentEntry& entry, const ExtentEntry& stored) {
+bool includes_copy_sets(const ExtentEntry& entry, const ExtentEntry& stored) {
+  return descends_from(entry, stored) ||
+         (entry.member_changes.empty() &&
+          get_last_change(entry).timeline_hash == get_last_change(stored).timeline_hash);
+}
+
+Lineage compare_lineage(const ExtentEntry& entry, const ExtentEntry& stored, DiskId disk) {
   if (stored.epoch > entry.epoch) return Lineage::missed;
   if (is_same_history(stored.epoch, entry.epoch) || precedes_accepted_loss(entry, stored)) {
     return Lineage::included;
   }
   for (const EntryOrigin& origin : entry.origins) {
     if (!is_same_history(stored.epoch, origin.epoch)) continue;
-    return stored.epoch <= origin.epoch && !may_be_other_history(entry, stored)
-               ? Lineage::included
-               : compare_holders(origin, stored);
+    return compare_origin(entry, origin, stored, disk);
   }
   if (entry.origins.empty() || stored.epoch < entry.origins.front().epoch) return Lineage::unknown;
   // No holder has taken part in the history of `stored`, so a disk that this history has added is
@@ -131,6 +166,8 @@ void add_origin(ExtentEntry& entry, const EntryOrigin& origin) {
   for (EntryOrigin& known : entry.origins) {
     if (!is_same_history(known.epoch, origin.epoch)) continue;
     known.epoch = std::max(known.epoch, origin.epoch);
+    known.loss_epoch = std::max(known.loss_epoch, origin.loss_epoch);
+    known.last_covered_disk = std::max(known.last_covered_disk, origin.last_covered_disk);
     for (const DiskId disk : origin.holders) {
       if (!contains_disk(known.holders, disk)) known.holders.push_back(disk);
     }
@@ -141,21 +178,24 @@ void add_origin(ExtentEntry& entry, const EntryOrigin& origin) {
 }
 
 void record_accepted_loss(ExtentEntry& entry) {
-  add_origin(entry, {entry.epoch, {kAcceptedLossHolder}});
+  add_origin(entry, {.epoch = entry.epoch, .loss_epoch = entry.epoch});
 }
 
 bool precedes_accepted_loss(const ExtentEntry& entry, const ExtentEntry& stored) {
-  return std::ranges::any_of(entry.origins, [&](const EntryOrigin& origin) {
-    return contains_disk(origin.holders, kAcceptedLossHolder) && stored.epoch < origin.epoch;
-  });
+  return std::ranges::any_of(
+      entry.origins, [&](const EntryOrigin& origin) { return stored.epoch < origin.loss_epoch; });
 }
 
-bool has_diverged(const ExtentEntry& entry, const ExtentEntry& stored, bool may_be_written) {
+bool has_diverged(const ExtentEntry& entry, const ExtentEntry& stored, bool may_be_written,
+                  DiskId disk) {
   // An entry that release 0.2 has rebuilt does not record which copies it includes.
-  if (entry.origins.empty() || compare_lineage(entry, stored) == Lineage::included) return false;
+  if (entry.origins.empty() || compare_lineage(entry, stored, disk) == Lineage::included) {
+    return false;
+  }
   const auto is_other_history = [&](const EntryOrigin& origin) {
     return origin.epoch != Epoch::none &&
-           compare_lineage(stored, {origin.epoch}) != Lineage::included;
+           (compare_lineage(stored, {origin.epoch}) != Lineage::included ||
+            (is_same_history(origin.epoch, stored.epoch) && !has_common_root(entry, stored)));
   };
   // The changes since the rebuild of `entry` are repairs, unless a client has written.
   const auto is_other_change = [&](const MemberChange& change) {

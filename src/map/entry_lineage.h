@@ -30,7 +30,13 @@ void merge_member_changes(ExtentEntry& entry, const ExtentEntry& stored);
 /// True if the member changes of `entry` prove that its history includes the copy sets of `stored`.
 bool descends_from(const ExtentEntry& entry, const ExtentEntry& stored);
 
-Lineage compare_lineage(const ExtentEntry& entry, const ExtentEntry& stored);
+/// Precondition: `entry`, or one of its origins, has at least the epoch of `stored`. Like
+/// descends_from, but also true if no move lies between the two.
+bool includes_copy_sets(const ExtentEntry& entry, const ExtentEntry& stored);
+
+/// `disk`, if known, is the present id of the disk that has `stored`.
+Lineage compare_lineage(const ExtentEntry& entry, const ExtentEntry& stored,
+                        DiskId disk = DiskId::none);
 
 /// Records that a rebuild has derived `entry` from `origin`. The origins stay sorted by epoch, with
 /// one for each history.
@@ -47,6 +53,7 @@ bool precedes_accepted_loss(const ExtentEntry& entry, const ExtentEntry& stored)
 /// own. No merge keeps both, because a version floor outranks every block, and zeroing a hole
 /// leaves no version. `may_be_written` is false if no client has written since the rebuild of
 /// `entry`.
-bool has_diverged(const ExtentEntry& entry, const ExtentEntry& stored, bool may_be_written);
+bool has_diverged(const ExtentEntry& entry, const ExtentEntry& stored, bool may_be_written,
+                  DiskId disk = DiskId::none);
 
 }  // namespace evac

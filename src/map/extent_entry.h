@@ -55,10 +55,16 @@ struct MemberChange {
 
 /// What one reconciliation of the map derived an entry from.
 struct EntryOrigin {
+  static constexpr size_t kPositionalFieldCount = 2;
+
   bool operator==(const EntryOrigin&) const = default;
 
   Epoch epoch = Epoch::none;
   std::vector<DiskId> holders;
+  /// A reconciliation has read the disks up to this id, except those of at most two servers.
+  DiskId last_covered_disk = DiskId::none;
+  /// An operator has accepted the loss of all copies with a lower epoch.
+  Epoch loss_epoch = Epoch::none;
 };
 
 /// The map entry of one extent; see docs/protocol.md.

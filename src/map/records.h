@@ -132,6 +132,10 @@ struct DiskRecord {
   bool is_unreconciled = false;
   /// Of an offline or slow disk: the elapsed part of its grace period, recorded in steps.
   Duration absence_balance{};
+  /// The disk's id in another history of the map. This map has given it to another disk.
+  DiskId former_id = DiskId::none;
+  /// Of an offline disk: the servers have not confirmed the map since it became offline.
+  bool is_absence_unconfirmed = false;
   UnknownFields unknown_fields;
 };
 
@@ -235,6 +239,8 @@ struct VolumeRecord {
   /// The latest generations that were released before they were granted. A delayed request for one
   /// is refused.
   std::vector<Generation> withdrawn_claims;
+  /// The origins of the consecutive rebuilds with missing disks that precede `origin`.
+  std::vector<VolumeOrigin> earlier_origins;
   UnknownFields unknown_fields;
 };
 

@@ -5,8 +5,21 @@
 namespace evac {
 namespace {
 
-bool has_other_access(const VolumeRecord& volume, const VolumeRecord& copy) {
-  return compute_access_digest(copy) != volume.origin.access_digest &&
+bool has_missed_revision(const VolumeOrigin& origin, Revision revision) {
+  return revision > origin.revision && revision < origin.revision_base;
+}
+
+/// Returns the origin of the rebuild that has missed `revision`, or else that of the latest one.
+auto& select_origin(auto& volume, Revision revision) {
+  for (auto& origin : volume.earlier_origins) {
+    if (has_missed_revision(origin, revision)) return origin;
+  }
+  return volume.origin;
+}
+
+bool has_other_access(const VolumeRecord& volume, const VolumeOrigin& origin,
+                      const VolumeRecord& copy) {
+  return compute_access_digest(copy) != origin.access_digest &&
          compute_access_digest(copy) != compute_access_digest(volume);
 }
 
@@ -21,22 +34,22 @@ uint32_t compute_access_digest(const VolumeRecord& volume) {
 }
 
 bool has_missed_change(const VolumeRecord& volume, const VolumeRecord& copy, Revision revision) {
-  return copy.creation_id == volume.creation_id && revision > volume.origin.revision &&
-         revision < volume.origin.revision_base;
+  return copy.creation_id == volume.creation_id &&
+         has_missed_revision(select_origin(volume, revision), revision);
 }
 
 void merge_missed_change(VolumeRecord& volume, const VolumeRecord& copy, Revision revision) {
-  volume.origin.revision = revision;
+  VolumeOrigin& origin = select_origin(volume, revision);
+  origin.revision = revision;
   if (copy.reserved_bytes > 0 && volume.reserved_bytes == 0)
     volume.reserved_bytes = volume.size_bytes;
-  if (!has_other_access(volume, copy)) return;
-  const bool is_unchanged = compute_access_digest(volume) == volume.origin.access_digest;
+  if (!has_other_access(volume, origin, copy)) return;
+  const bool is_unchanged = compute_access_digest(volume) == origin.access_digest;
   // A fence that was lifted and repeated leaves the same digest, but a higher generation.
-  if (is_unchanged &&
-      Revision{std::to_underlying(volume.generation)} <= volume.origin.revision_base)
+  if (is_unchanged && Revision{std::to_underlying(volume.generation)} <= origin.revision_base)
     volume.fenced_owners.clear();
   const bool has_later_name = is_unchanged || copy.name_revision > volume.name_revision;
-  if (volume.name_revision < volume.origin.revision_base && (has_later_name || copy.holds_name())) {
+  if (volume.name_revision < origin.revision_base && (has_later_name || copy.holds_name())) {
     if (has_later_name) volume.name = copy.name;
     volume.name_revision = std::max(volume.name_revision, copy.name_revision);
     volume.state = copy.holds_name() ? VolumeState::ready : VolumeState::trashed;
@@ -53,7 +66,7 @@ void merge_missed_change(VolumeRecord& volume, const VolumeRecord& copy, Revisio
   if (!volume.holds_name() || std::ranges::count(volume.fenced_owners, volume.owner) > 0) {
     volume.owner.clear();
   }
-  volume.origin.access_digest = compute_access_digest(copy);
+  origin.access_digest = compute_access_digest(copy);
 }
 
 }  // namespace evac

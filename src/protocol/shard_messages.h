@@ -172,6 +172,7 @@ struct UnassignedExtent {
   /// Of the disk's copy of the volume's record.
   Revision volume_revision = Revision::none;
   uint64_t volume_size_bytes = 0;
+  DiskId disk = DiskId::none;
 };
 
 /// What a controller needs to recognize a lost or rolled-back map.

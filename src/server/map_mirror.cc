@@ -122,6 +122,11 @@ std::vector<ExtentId> MapMirror::apply_update(const HeartbeatRequest::Response& 
     if (is_enabled_) next_snapshot_time_ = get_now() + kSnapshotRetryInterval;
     store_position();
   }
+  if (update.is_snapshot && is_enabled_) {
+    for (const auto& [key, value] : list_records(store_, make_copy_key(kRevocationPrefix))) {
+      missed_revocations_.insert(key.substr(kCopyPrefix.size()));
+    }
+  }
   std::vector<ExtentId> lost_extents;
   for (const ExtentUpdate& extent : update.extents) {
     if (extent.entry && extent.entry->has_member(id_)) extents_.insert(extent.extent);
@@ -201,6 +206,7 @@ void MapMirror::apply_records(const RecordUpdate& update) {
   const bool is_regrouped = std::exchange(grouping_, grouping) != grouping;
   for (const RecordCopy& copy : update.records) {
     if (!is_needed(copy.key)) continue;
+    missed_revocations_.erase(copy.key);
     const std::string key = make_copy_key(copy.key);
     const std::optional<StoredCopy> stored = find_record<StoredCopy>(store_, key);
     if (stored && stored->value == copy.value) continue;
@@ -255,7 +261,7 @@ Lineage MapMirror::find_lineage(const ExtentUpdate& update) const {
   const auto& [extent, entry] = update;
   if (!entry || entry->is_unconfirmed || !extents_.contains(extent)) return Lineage::included;
   const auto stored = find_stored_entry(extent);
-  const Lineage lineage = stored ? compare_lineage(*entry, *stored) : Lineage::included;
+  const Lineage lineage = stored ? compare_lineage(*entry, *stored, id_) : Lineage::included;
   if (lineage == Lineage::included || store_.get_summary(extent).digest == 0) {
     return Lineage::included;
   }
@@ -337,7 +343,7 @@ Task<Result<void>> MapMirror::commit_entries() {
 
 void MapMirror::extend_heartbeat(HeartbeatRequest& request) {
   HistoryReport& report = request.history;
-  report.missed_record_count += missed_volumes_.size();
+  report.missed_record_count += missed_volumes_.size() + missed_revocations_.size();
   if (is_enabled_ && !is_complete_ && !store_.has_failed()) {
     ++report.undescribed_disk_count;
     request.needs_snapshot |= get_now() >= next_snapshot_time_ &&
@@ -354,8 +360,8 @@ void MapMirror::extend_heartbeat(HeartbeatRequest& request) {
         {extent, entry ? entry->epoch : Epoch::none, volume.creation_id,
          store_.get_summary(extent).digest != 0 && (entry || !was_salvaged_),
          store_.is_salvaged() ? std::nullopt : entry,
-         find_volume_copy(store_, extent.volume).value_or(StoredCopy()).revision,
-         volume.size_bytes});
+         find_volume_copy(store_, extent.volume).value_or(StoredCopy()).revision, volume.size_bytes,
+         id_});
   }
 }
 

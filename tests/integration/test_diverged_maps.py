@@ -58,15 +58,36 @@ def test_missed_rename_does_not_undo_later_deletion(cluster):
     assert cluster.run_json("volume", "list") == []
 
 
+def test_rebuild_waits_for_one_of_the_two_servers_that_store_a_rename(cluster):
+    contents = create_filled_volume(cluster, "scans", EXTENT_SIZE)
+    (outdated_server, *current_servers), _ = split_servers(cluster, "scans")
+    cluster.kill_processes(outdated_server)
+    cluster.run("volume", "rename", "scans", "renamed")
+    cluster.kill_processes(*current_servers)
+    replace_map(cluster)
+    start_processes(cluster, [outdated_server])
+    command = ("map", "reconcile", "--timeout", "15s")
+    wait_until(
+        lambda: "1 volumes can have outdated" in cluster.run(*command, expected_status=1).stderr,
+        "the refusal of the rebuild",
+    )
+
+    start_processes(cluster, current_servers[:1])
+    cluster.run("map", "reconcile")
+    assert [volume["name"] for volume in cluster.run_json("volume", "list")] == ["renamed"]
+    start_processes(cluster, current_servers[1:])
+    assert_contents(cluster.connect("renamed"), contents)
+
+
 def fail_servers(cluster, servers, remaining_servers):
     wait_for_online_servers(cluster, remaining_servers)
     cluster.run("disk", "fail", *(cluster.list_disk_ids(server)[0] for server in servers))
 
 
 def roll_back_to_outdated_servers(cluster):
-    """Overwrites "scans" without three servers, and then runs only those, on an older map."""
+    """Overwrites "scans" on three servers, and then runs only the others, on an older map."""
     holders, others = split_servers(cluster, "scans")
-    outdated_servers, current_servers = holders[:2] + others[:1], holders[2:] + others[1:]
+    outdated_servers, current_servers = holders[:2] + others[:-2], holders[2:] + others[-2:]
     cluster.kill_processes(*outdated_servers)
     for name in cluster.list_process_names("etcd"):
         save_snapshot(cluster, name)
@@ -81,7 +102,22 @@ def roll_back_to_outdated_servers(cluster):
     return outdated_servers, current_servers, expected
 
 
-def test_outdated_servers_on_a_rolled_back_map_serve_no_overwritten_data(cluster):
+class OverwrittenBlockServed(Exception):
+    """A read has returned the block that an acknowledged write has replaced."""
+
+
+@pytest.mark.parametrize("server_count", [
+    6,
+    pytest.param(7, marks=pytest.mark.xfail(
+        raises=OverwrittenBlockServed, reason="Most servers have seen no change that the map lacks."
+    )),
+])
+def test_outdated_servers_on_a_rolled_back_map_serve_no_overwritten_data(
+    start_cluster, server_count
+):
+    cluster = start_cluster(
+        servers=server_count, disks_per_server=1, racks=server_count, extent_size="1MiB"
+    )
     overwritten = create_filled_volume(cluster, "scans", EXTENT_SIZE)
     outdated_servers, _, expected = roll_back_to_outdated_servers(cluster)
     wait_for_online_servers(cluster, outdated_servers)
@@ -89,7 +125,7 @@ def test_outdated_servers_on_a_rolled_back_map_serve_no_overwritten_data(cluster
     with contextlib.suppress(nbd.Error, ReadTimeout):
         block = read_block(cluster.connect("scans"))
         if block == overwritten[:BLOCK_SIZE]:
-            pytest.xfail("No running process has seen a change that the map lacks.")
+            raise OverwrittenBlockServed(f"server_count={server_count}")
         assert block == expected[:BLOCK_SIZE]
 
 

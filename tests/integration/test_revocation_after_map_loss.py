@@ -4,8 +4,8 @@ import pytest
 
 from harness.polling import wait_until
 from background import try_json_command
-from data_directories import empty_data_directory
-from test_map_recovery import start_processes
+from data_directories import empty_data_directory, restore_snapshot, save_snapshot
+from test_map_recovery import start_processes, wait_for_check
 from test_revocation import connect_rpc, issue_credentials
 from test_revocation_spread import is_refused, replace_controller_machines
 
@@ -73,6 +73,45 @@ def test_server_that_lacks_the_revocation_does_not_end_the_wait(start_cluster, i
     assert "of 3 required storage servers have reported" in result.stderr
     start_processes(cluster, ["storage-1"])
     wait_until(lambda: is_refused(cluster, "controller-0", revoked), "a refusal")
+
+
+def test_restored_controller_runs_no_command_before_a_server_reports(start_cluster):
+    cluster = start_cluster(tls=True, servers=3, disks_per_server=1, racks=3)
+    revoked = issue_credentials(cluster, "operator", "former")
+    names = cluster.list_process_names("etcd") + cluster.list_process_names("controller")
+    for name in names:
+        save_snapshot(cluster, name)
+    cluster.run("certificates", "revoke", "former")
+    servers = cluster.list_process_names("storage")
+    cluster.kill_processes(*servers, *names)
+    for name in names:
+        restore_snapshot(cluster, name)
+    start_processes(cluster, names)
+    wait_until(lambda: try_json_command(cluster, "disk", "list"), "the restored map")
+    result = cluster.run("audit", "--cluster", revoked, expected_status=1)
+    assert "0 of 1 required storage servers have reported" in result.stderr
+    start_processes(cluster, servers)
+    cluster.run("map", "reconcile")
+    assert is_refused(cluster, "controller-0", revoked)
+
+
+def test_revocation_that_a_rebuild_has_missed_returns_to_the_map(start_cluster):
+    cluster = start_cluster(tls=True, servers=5, disks_per_server=1, racks=5)
+    revoked = issue_credentials(cluster, "operator", "former")
+    servers = cluster.list_process_names("storage")
+    cluster.kill_processes(*servers[:3])
+    result = cluster.run("certificates", "revoke", "former", expected_status=None)
+    cluster.kill_processes(*servers[3:])
+    replace_controller_machines(cluster)
+    start_processes(cluster, servers[:3])
+    cluster.run("map", "reconcile", "--allow-incomplete")
+
+    start_processes(cluster, servers[3:])
+    wait_for_check(cluster, "map_unknown_extents")
+    cluster.run("map", "reconcile")
+    wait_until(lambda: is_refused(cluster, "controller-0", revoked), "a refusal")
+    cluster.wait_until_healthy()
+    assert result.returncode == 1 and "fewer than 3 servers have stored it" in result.stderr
 
 
 def test_revocation_that_no_disk_stores_is_enforced_but_fails(start_cluster):

@@ -241,6 +241,8 @@ TEST_F(MapRecoveryTest, NeverMixesTwoVolumesThatARollbackGaveOneId) {
     replace_map(image);
     co_await sleep_for(kStartTime);
     for (size_t index = 0; index < 6; ++index) servers[index % 3].start_process();
+    EVAC_CO_TRY(
+        co_await change_disks(DiskAction::mark_failed, {&servers[3], &servers[4], &servers[5]}));
     EVAC_CO_TRY(co_await create_filled_volume("reports", 2, 1));
     for (size_t index = 3; index < 6; ++index) servers[index].start_process();
     co_await sleep_for(kStartTime);

@@ -107,6 +107,17 @@ TEST_F(MissedNameTest, RenameEvictsTheOwnerOfTheFormerName) {
   });
 }
 
+TEST_F(MissedNameTest, RenameThatTwoRebuildsHaveMissedIsTakenIn) {
+  run_operator([&]() -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await create_volume_and_stop_members());
+    EVAC_CO_TRY(co_await commit_rename(volume_id_, "archive"));
+    for (int count = 0; count < 2; ++count) EVAC_CO_TRY(co_await rebuild_from(members_));
+    EVAC_CO_TRY(co_await complete_map());
+    EXPECT_EQ(load_map().find_volume(volume_id_)->name, "archive");
+    co_return {};
+  });
+}
+
 TEST_F(MissedNameTest, RebuildWaitsIfOneServerAloneHasTheRecordOfAVolume) {
   run_operator([&]() -> Task<Result<void>> {
     const VolumeId id = EVAC_CO_TRY(co_await create_filled_volume("scans", 1, 1)).id;

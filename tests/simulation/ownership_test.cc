@@ -184,6 +184,11 @@ TEST_F(OwnershipTest, FenceNamesServersThatCanStillAcknowledgeAWrite) {
     for (const DiskId disk : entry.current) get_server(disk).pause_process();
     EXPECT_THAT(co_await fence_volume(gateway), testing::SizeIs(3));
     get_server(entry.current[0]).resume_process();
+    // No write can be acknowledged now, but only one server stores the fence.
+    const auto response = co_await gateway.get_controllers().call(
+        FenceVolumeRequest{extent.volume, map.get_revision(), "a"}, 30s);
+    EXPECT_THAT(response ? "" : response.error().message, HasSubstr("the change has been made"));
+    get_server(entry.current[1]).resume_process();
     EXPECT_THAT(co_await fence_volume(gateway), ElementsAre());
     co_return {};
   });

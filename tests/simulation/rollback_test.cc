@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
+#include "protocol/loss_messages.h"
 #include "simulation/map_recovery_fixture.h"
-#include "support/expected_failure.h"
 
 namespace evac::simulation {
 namespace {
@@ -74,6 +74,37 @@ TEST_F(RollbackTest, RecordOfTheRolledBackMapLosesDespiteItsHigherRevision) {
   });
 }
 
+TEST_F(RollbackTest, HalfOfTheServersConfirmNoMapEvenAfterItRecordsTheOthersAsOffline) {
+  run_operator([&]() -> Task<Result<void>> {
+    const VolumeId id = EVAC_CO_TRY(co_await create_filled_volume("scans", 1, 1)).id;
+    const std::vector<Machine*> members = list_members({id, 0});
+    stop_running_servers();
+    replace_map(database.save_image());
+    co_await start_servers(members);
+    for (int restart_count = 0; restart_count < 2; ++restart_count) {
+      EXPECT_FALSE(co_await count_values("scans", 1)) << restart_count;
+      replace_map(database.save_image());
+    }
+    co_await start_servers({list_other_servers(members)[0]});
+    co_return co_await expect_value("scans", 1, 1);
+  });
+}
+
+TEST_F(RollbackTest, ConfirmationAwaitsNoServerThatAConfirmedMapRecordsAsOffline) {
+  run_operator([&]() -> Task<Result<void>> {
+    const VolumeId id = EVAC_CO_TRY(co_await create_filled_volume("scans", 1, 1)).id;
+    std::vector<Machine*> servers = list_members({id, 0});
+    servers.push_back(list_other_servers(servers)[0]);
+    stop_running_servers();
+    replace_map(database.save_image());
+    co_await sleep_for(1min);
+    co_await start_servers(servers);
+    servers.back()->stop_process(StopKind::kill);
+    replace_map(database.save_image());
+    co_return co_await expect_value("scans", 1, 1);
+  });
+}
+
 /// "scans" holds 2 in the true history, and 3 in that of a rolled-back map.
 class DivergedRollbackTest : public MapRecoveryTest {
  protected:
@@ -87,9 +118,22 @@ class DivergedRollbackTest : public MapRecoveryTest {
     co_return co_await change_disks(DiskAction::mark_failed, servers);
   }
 
-  /// Leaves only `outdated_servers_` running, which are all but three.
+  /// Runs only `outdated_servers_` on `image`, and marks the disks of the others as failed.
+  Task<Result<void>> restore_outdated_cluster(MapDatabase::Image image) {
+    co_await sleep_for(2s);
+    stop_running_servers();
+    replace_map(std::move(image));
+    co_await start_servers(outdated_servers_);
+    co_return co_await fail_servers(list_other_servers(outdated_servers_));
+  }
+
   Task<Result<void>> write_both_histories() {
     volume_id_ = EVAC_CO_TRY(co_await create_filled_volume("scans", 1, 1)).id;
+    co_return co_await overwrite_in_both_histories();
+  }
+
+  /// Leaves only `outdated_servers_` running, which are all but three.
+  Task<Result<void>> overwrite_in_both_histories() {
     co_await sleep_for(2s);
     outdated_servers_ = list_members({volume_id_, 0});
     const std::vector<Machine*> other_servers = list_other_servers(outdated_servers_);
@@ -99,12 +143,7 @@ class DivergedRollbackTest : public MapRecoveryTest {
     MapDatabase::Image image = database.save_image();
     EVAC_CO_TRY(co_await fail_servers(outdated_servers_));
     EVAC_CO_TRY(co_await fill_volume("scans", 2, 1));
-    co_await sleep_for(2s);
-
-    stop_running_servers();
-    replace_map(std::move(image));
-    co_await start_servers(outdated_servers_);
-    EVAC_CO_TRY(co_await fail_servers(list_other_servers(outdated_servers_)));
+    EVAC_CO_TRY(co_await restore_outdated_cluster(std::move(image)));
     co_return co_await fill_volume("scans", 3, 1);
   }
 
@@ -136,6 +175,53 @@ TEST_F(DivergedRollbackTest, HistoryThatARebuildHasMissedIsNotFreed) {
     EVAC_CO_TRY(co_await write_both_histories());
     EVAC_CO_TRY(co_await rebuild_from(outdated_servers_));
     co_return co_await select_true_history();
+  });
+}
+
+TEST_F(DivergedRollbackTest, GrowthThatTheRolledBackMapRepeatsFreesNoExtent) {
+  run_operator([&]() -> Task<Result<void>> {
+    volume_id_ = EVAC_CO_TRY(co_await create_filled_volume("scans", 1, 1)).id;
+    const auto write_new_extent = [&](uint8_t value) -> Task<Result<void>> {
+      EVAC_CO_TRY(co_await call_controller(GrowVolumeRequest{volume_id_, 2 * kExtentSize}));
+      const auto client = create_client();
+      const auto volume = EVAC_CO_TRY(co_await client->open_volume("scans"));
+      co_return co_await volume->write(kExtentSize, make_block(value));
+    };
+    outdated_servers_ = list_members({volume_id_, 0});
+    MapDatabase::Image image = database.save_image();
+    EVAC_CO_TRY(co_await fail_servers(outdated_servers_));
+    EVAC_CO_TRY(co_await write_new_extent(2));
+    EVAC_CO_TRY(co_await restore_outdated_cluster(std::move(image)));
+    EVAC_CO_TRY(co_await write_new_extent(3));
+    EVAC_CO_TRY(co_await rebuild_from(outdated_servers_));
+
+    co_await start_servers(list_other_servers(outdated_servers_));
+    const auto report = EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{}));
+    EXPECT_THAT(report.notes, testing::Contains(testing::HasSubstr("two histories")));
+    const ValueCounts counts = EVAC_CO_TRY(co_await count_values("scans", 2));
+    EXPECT_EQ(counts, (ValueCounts{{1, 1}, {-1, 1}}));
+    co_return {};
+  });
+}
+
+TEST_F(DivergedRollbackTest, PurgeOfAnotherVolumeWithTheSameIdFreesNoData) {
+  run_operator([&]() -> Task<Result<void>> {
+    outdated_servers_ = list_other_servers({});
+    outdated_servers_.resize(kReplicaCount);
+    MapDatabase::Image image = database.save_image();
+    EVAC_CO_TRY(co_await fail_servers(outdated_servers_));
+    volume_id_ = EVAC_CO_TRY(co_await create_filled_volume("scans", 2, 1)).id;
+    EVAC_CO_TRY(co_await restore_outdated_cluster(std::move(image)));
+    const VolumeId other_id = EVAC_CO_TRY(co_await create_filled_volume("temporary", 3, 1)).id;
+    EXPECT_EQ(other_id, volume_id_);
+    EVAC_CO_TRY(co_await purge_volume(other_id));
+    EVAC_CO_TRY(co_await rebuild_from(outdated_servers_));
+
+    for (Machine* server : list_other_servers(outdated_servers_)) {
+      co_await start_servers({server});
+      EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{}));
+    }
+    co_return co_await expect_value("scans", 2, 1);
   });
 }
 
@@ -176,17 +262,100 @@ TEST_F(MovedAfterRollbackTest, MissedHistoryIsNotFreedAfterAMoveSinceTheRebuild)
   });
 }
 
+TEST_F(MovedAfterRollbackTest, LossThatWasAcceptedBeforeBothHistoriesFreesNeither) {
+  run_operator([&]() -> Task<Result<void>> {
+    volume_id_ = EVAC_CO_TRY(co_await create_filled_volume("scans", 1, 1)).id;
+    const std::vector<Machine*> members = list_members({volume_id_, 0});
+    EVAC_CO_TRY(co_await fail_servers(members));
+    EVAC_CO_TRY(co_await call_controller(AcceptLossRequest{volume_id_, {0}}));
+    co_await start_servers(members);
+    EVAC_CO_TRY(co_await overwrite_in_both_histories());
+    EVAC_CO_TRY(co_await move_extent_again());
+    EVAC_CO_TRY(co_await rebuild_from(outdated_servers_));
+    co_return co_await select_true_history();
+  });
+}
+
 TEST_F(MovedAfterRollbackTest, MissedHistoryOfFormat2IsNotFreed) {
   use_format(kTaggedMapFormatVersion);
   run_operator([&]() -> Task<Result<void>> {
     EVAC_CO_TRY(co_await write_both_histories());
     EVAC_CO_TRY(co_await move_extent_again());
     EVAC_CO_TRY(co_await rebuild_from(outdated_servers_));
-    co_await start_servers(list_other_servers(outdated_servers_));
-    const auto report = EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{}));
-    EXPECT_KNOWN_FAILURE(
-        EXPECT_THAT(report.notes, testing::Contains(testing::HasSubstr("two histories"))));
-    co_return {};
+    co_return co_await select_true_history();
+  });
+}
+
+/// Both histories add disks to a cluster of three servers, and give them the same ids. The
+/// parameter is the cluster's format.
+class ReusedDiskIdTest : public DivergedRollbackTest, public testing::WithParamInterface<uint8_t> {
+ protected:
+  ReusedDiskIdTest() { use_format(GetParam()); }
+
+  /// Leaves only `outdated_servers_` running.
+  Task<Result<void>> write_with_new_disks(Network& network) {
+    client_network = &network;
+    const std::vector<Machine*> servers = list_other_servers({});
+    stop_running_servers();
+    co_await start_servers({servers[0], servers[1], servers[2]});
+    volume_id_ = EVAC_CO_TRY(co_await create_filled_volume("scans", 1, 1)).id;
+    co_await sleep_for(2s);
+    MapDatabase::Image image = database.save_image();
+    EVAC_CO_TRY(co_await fail_servers({servers[0], servers[1]}));
+    co_await start_servers({servers[3], servers[4]});
+    EVAC_CO_TRY(co_await fill_volume("scans", 2, 1));
+    co_await sleep_for(kStartTime);
+
+    outdated_servers_ = {servers[0], servers[1], servers[5]};
+    stop_running_servers();
+    replace_map(std::move(image));
+    co_await start_servers(outdated_servers_);
+    EVAC_CO_TRY(co_await fail_servers({servers[2]}));
+    co_return co_await fill_volume("scans", 3, 1);
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(, ReusedDiskIdTest,
+                         testing::Values(kTaggedMapFormatVersion, kMapFormatVersion));
+
+TEST_P(ReusedDiskIdTest, RebuildKeepsBothHistories) {
+  run_script([&](Network& network) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await write_with_new_disks(network));
+    co_return co_await select_true_history();
+  });
+}
+
+TEST_P(ReusedDiskIdTest, HistoryThatARebuildHasMissedIsNotFreed) {
+  run_script([&](Network& network) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await write_with_new_disks(network));
+    EVAC_CO_TRY(co_await rebuild_from(outdated_servers_));
+    co_return co_await select_true_history();
+  });
+}
+
+TEST_F(RollbackTest, CopyThatPrecedesAllMemberChangesIsNoRollback) {
+  run_operator([&]() -> Task<Result<void>> {
+    const ExtentId extent{EVAC_CO_TRY(co_await create_filled_volume("scans", 1, 1)).id, 0};
+    const auto replace_members = [&](std::vector<Machine*> servers) -> Task<Result<void>> {
+      EVAC_CO_TRY(co_await change_disks(DiskAction::drain, servers));
+      co_return co_await change_disks(DiskAction::undrain, servers);
+    };
+    EVAC_CO_TRY(co_await replace_members({list_members(extent)[0]}));
+    const std::vector<Machine*> members = list_members(extent);
+    members[0]->stop_process(StopKind::kill);
+    EVAC_CO_TRY(co_await change_disks(DiskAction::drain, {members[0]}));
+    for (int timeline_count = 0; timeline_count < 8; ++timeline_count) {
+      replace_map(database.save_image());
+      EVAC_CO_TRY(co_await replace_members({list_members(extent)[0]}));
+    }
+    EVAC_CO_TRY(co_await change_disks(DiskAction::drain, members));
+    EVAC_CO_TRY(co_await rebuild_from(list_other_servers({members[0]})));
+    EVAC_CO_TRY(co_await fill_volume("scans", 2, 1));
+
+    co_await start_servers({members[0]});
+    EXPECT_FALSE(load_map().get_cluster()->is_recovering);
+    EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{}));
+    co_return co_await expect_value("scans", 2, 1);
   });
 }
 

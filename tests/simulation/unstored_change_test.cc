@@ -45,6 +45,28 @@ TEST_F(UnstoredChangeTest, FenceSurvivesAMapLoss) {
   });
 }
 
+TEST_F(UnstoredChangeTest, FenceFailsWhileOnlyOneServerHasStoredIt) {
+  run_operator([&]() -> Task<Result<void>> {
+    const VolumeId id = EVAC_CO_TRY(co_await create_filled_volume("scans", 1, 1)).id;
+    const std::string owner = load_map().find_volume(id)->owner;
+    const std::vector<Machine*> members = list_members({id, 0});
+    // The extent then has no target for a repair.
+    for (Machine* server : list_other_servers(members)) server->stop_process(StopKind::kill);
+    co_await sleep_for(kStartTime);
+    EVAC_CO_TRY(co_await change_disks(DiskAction::mark_failed, list_other_servers(members)));
+    for (Machine* server : {members[0], members[1]}) server->stop_process(StopKind::kill);
+    co_await sleep_for(kStartTime);
+
+    const auto result =
+        co_await call_controller(FenceVolumeRequest{id, database.get_revision(), owner});
+    EXPECT_THAT(result ? "" : result.error().message, testing::HasSubstr("can undo it"));
+    EXPECT_THAT(load_map().find_volume(id)->fenced_owners, testing::ElementsAre(owner));
+    co_await start_servers({members[0]});
+    EVAC_CO_TRY(co_await call_controller(FenceVolumeRequest{id, database.get_revision(), owner}));
+    co_return {};
+  });
+}
+
 TEST_F(UnstoredChangeTest, GrowthSurvivesAMapLoss) {
   run_operator([&]() -> Task<Result<void>> {
     const VolumeId id = EVAC_CO_TRY(co_await create_filled_volume("scans", 1, 1)).id;

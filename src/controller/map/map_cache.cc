@@ -73,7 +73,7 @@ Result<void> MapCache::check_confirmed() const {
   if (is_confirmed_ && !is_rolled_back()) return {};
   return make_error(ErrorCode::retry,
                     "the storage servers have not confirmed the map yet; start those that are "
-                    "stopped");
+                    "stopped, or run `evac disk fail` for the disks of destroyed ones");
 }
 
 Task<Result<void>> MapCache::record_rollback() {

@@ -49,6 +49,11 @@ class CompletionPlanner {
     if (!plan_.pages.empty() || !plan_.volumes.empty()) {
       planner_.add_records(state_.get_disks().size());
     }
+    for (const auto& [key, copy] : evidence_.common_records) {
+      if (key.starts_with(kRevocationPrefix) && state_.find_stored_value(key) == nullptr) {
+        plan_.records.push_back({key, copy.value});
+      }
+    }
     for (const DiskRecord& source : evidence_.sources) {
       DiskRecord record = *state_.find_disk(source.id);
       if (plan_.needs_repetition || !std::exchange(record.is_unreconciled, false)) continue;
@@ -185,7 +190,7 @@ std::optional<ExtentId> find_unmerged_extent(const MapEvidence& evidence, const 
       holdings->visit_data_holders([&](uint32_t source_index, const ExtentEntry* stored) {
         const DiskRecord& disk = evidence.sources[source_index];
         if (entry->has_member(disk.id)) return;
-        UnassignedExtent copy{.extent = extent, .has_data = true};
+        UnassignedExtent copy{.extent = extent, .has_data = true, .disk = disk.id};
         if (stored != nullptr) {
           copy.epoch = stored->epoch;
           copy.entry = *stored;

@@ -132,6 +132,7 @@ DiskTable DiskEvidence::build_table(DiskId last_member, std::vector<std::string>
   }
   for (DiskTable::Disk& disk : unnumbered_disks) {
     const DiskId former_id = std::exchange(disk.record.id, DiskId::none);
+    disk.record.former_id = former_id;
     const DiskId id = table.add_disk(disk);
     notes.push_back(fmt::format("the disk at server={} path={} is now {}, because {}",
                                 disk.record.server, disk.record.path, id,

@@ -48,6 +48,17 @@ bool has_common_cutover(const ExtentEntry& entry, const ExtentEntry& later) {
          has_continuing_member(entry, later, later.current);
 }
 
+/// True if both entries name an id that can denote two disks, so that a common member proves no
+/// common history, and nothing else proves one.
+bool has_ambiguous_member(const ExtentEvidence::Context& context, const ExtentEntry& entry,
+                          const ExtentEntry& later) {
+  const auto is_ambiguous = [&](DiskId disk) {
+    return context.reused_ids.contains(disk) && later.has_member(disk);
+  };
+  return std::ranges::any_of(entry.get_members(), is_ambiguous) &&
+         !includes_copy_sets(later, entry);
+}
+
 }  // namespace
 
 void ExtentEvidence::add_holding(uint32_t source_index, ExtentHolding holding) {
@@ -66,17 +77,39 @@ const ExtentEntry* ExtentEvidence::find_entry(const Claim& claim) const {
   return claim.entry_index != kNoEntry ? &entries_[claim.entry_index] : nullptr;
 }
 
-bool ExtentEvidence::has_former_member(const Context& context, const ExtentEntry& entry) const {
-  const auto has_claim = [&](DiskId id) {
-    return std::ranges::any_of(
-        claims_, [&](const Claim& claim) { return context.source_ids[claim.source_index] == id; });
-  };
-  // A rolled-back map can list an absent member as empty, so a majority of claims outweighs that.
-  return std::cmp_less(std::ranges::count_if(entry.current, has_claim), kMajority) &&
-         std::ranges::any_of(entry.current, [&](DiskId id) {
+bool ExtentEvidence::is_included(const Context& context, const ExtentEntry& entry,
+                                 const Claim& claim) const {
+  return compare_lineage(entry, *find_entry(claim), context.source_ids[claim.source_index]) ==
+         Lineage::included;
+}
+
+bool ExtentEvidence::has_claim(const Context& context, DiskId id) const {
+  return std::ranges::any_of(
+      claims_, [&](const Claim& claim) { return context.source_ids[claim.source_index] == id; });
+}
+
+bool ExtentEvidence::lacks_copy(const Context& context, DiskId id) const {
+  const DiskTable::Disk& disk = context.table.get_disk(id);
+  return !disk.is_missing() && !disk.record.is_unreconciled && !has_claim(context, id) &&
+         !context.reused_ids.contains(id);
+}
+
+bool ExtentEvidence::was_freed_by_member(const Context& context) const {
+  const auto latest = std::ranges::max_element(entries_, {}, &ExtentEntry::epoch);
+  return latest != entries_.end() && std::ranges::any_of(latest->current, [&](DiskId id) {
+           // A rolled-back map can list an absent member as empty.
            const DiskTable::Disk& disk = context.table.get_disk(id);
-           return !disk.is_missing() && !disk.record.is_unreconciled && !has_claim(id);
+           return (disk.is_present || disk.record.presence == DiskPresence::removed) &&
+                  lacks_copy(context, id);
          });
+}
+
+bool ExtentEvidence::has_former_member(const Context& context, const ExtentEntry& entry) const {
+  const auto claim_count =
+      std::ranges::count_if(entry.current, [&](DiskId id) { return has_claim(context, id); });
+  // A rolled-back map can list an absent member as empty, so a majority of claims outweighs that.
+  return std::cmp_less(claim_count, kMajority) &&
+         std::ranges::any_of(entry.current, [&](DiskId id) { return lacks_copy(context, id); });
 }
 
 bool ExtentEvidence::has_excluded_write_set(const Context& context, const ExtentEntry& entry,
@@ -100,13 +133,13 @@ bool ExtentEvidence::is_superseded(const Context& context, const Claim& claim) c
   if (entry == nullptr) return false;
   return std::ranges::any_of(claims_, [&](const Claim& other) {
     const ExtentEntry* later = find_entry(other);
-    if (later == nullptr || later->epoch <= entry->epoch ||
-        compare_lineage(*later, *entry) != Lineage::included ||
+    if (later == nullptr || later->epoch <= entry->epoch || !is_included(context, *later, claim) ||
         later->has_member(context.source_ids[claim.source_index])) {
       return false;
     }
     if (precedes_accepted_loss(*later, *entry)) return true;
     return !has_excluded_write_set(context, *entry, *later) &&
+           !has_ambiguous_member(context, *entry, *later) &&
            (contains_disk(entry->current, context.source_ids[other.source_index]) ||
             descends_from(*later, *entry) || has_common_cutover(*entry, *later) ||
             has_former_member(context, *entry));
@@ -125,12 +158,13 @@ bool ExtentEvidence::has_diverged_histories(const Context& context) const {
     const ExtentEntry* stored = find_entry(claim);
     // An earlier reconciliation has taken in the copies that `latest` includes.
     if (stored == nullptr || !claim.has_data || !is_holder(context, claim) ||
-        compare_lineage(latest, *stored) == Lineage::included) {
+        is_included(context, latest, claim)) {
       return false;
     }
     return std::ranges::any_of(entries_, [&](const ExtentEntry& later) {
       return later.epoch > stored->epoch &&
-             has_diverged(later, *stored, later.epoch < context.first_unwritten_epoch);
+             has_diverged(later, *stored, later.epoch < context.first_unwritten_epoch,
+                          context.source_ids[claim.source_index]);
     });
   });
 }
@@ -140,15 +174,16 @@ bool ExtentEvidence::has_unrelated_copy(const Context& context) const {
   const ExtentEntry& latest = *std::ranges::max_element(entries_, {}, &ExtentEntry::epoch);
   return std::ranges::any_of(claims_, [&](const Claim& claim) {
     const ExtentEntry* stored = find_entry(claim);
-    return stored != nullptr && claim.has_data &&
-           !latest.has_member(context.source_ids[claim.source_index]) &&
-           compare_lineage(latest, *stored) == Lineage::included &&
-           !has_continuing_member(*stored, latest, latest.get_write_set()) &&
+    if (stored == nullptr || !claim.has_data || !is_included(context, latest, claim)) return false;
+    const bool has_common_member = latest.has_member(context.source_ids[claim.source_index]) ||
+                                   has_continuing_member(*stored, latest, latest.get_write_set());
+    return (!has_common_member || has_ambiguous_member(context, *stored, latest)) &&
            is_holder(context, claim);
   });
 }
 
-void ExtentEvidence::set_origins(const DiskList& holders, ExtentEntry& entry) const {
+void ExtentEvidence::set_origins(const Context& context, const DiskList& holders,
+                                 ExtentEntry& entry) const {
   entry.origins.clear();
   if (holders.empty()) return;
   EntryOrigin origin{Epoch::none, {holders.begin(), holders.end()}};
@@ -158,6 +193,9 @@ void ExtentEvidence::set_origins(const DiskList& holders, ExtentEntry& entry) co
     add_origin(entry, origin);
     // A disk that is missing, or is rolled back later, can have an entry of any earlier history.
     for (const EntryOrigin& earlier : stored.origins) add_origin(entry, earlier);
+  }
+  for (EntryOrigin& known : entry.origins) {
+    known.last_covered_disk = std::max(known.last_covered_disk, context.last_covered_disk);
   }
 }
 
@@ -211,14 +249,11 @@ ExtentEntry ExtentEvidence::resolve_entry(const Context& context,
                                std::ranges::all_of(latest->get_copy_sets(), has_present_member));
 
   ExtentEntry entry = latest != nullptr ? *latest : ExtentEntry();
-  set_origins(holders, entry);
+  set_origins(context, holders, entry);
   // A disk drops the copy that precedes its join, and `latest` may lack the writes of that copy.
   for (const Claim& claim : claims_) {
     const ExtentEntry* stored = find_entry(claim);
-    if (stored == nullptr || latest == nullptr ||
-        compare_lineage(*latest, *stored) == Lineage::included) {
-      continue;
-    }
+    if (stored == nullptr || latest == nullptr || is_included(context, *latest, claim)) continue;
     if (is_holder(context, claim)) merge_member_changes(entry, *stored);
     std::erase_if(entry.joins, [&](const MemberJoin& join) {
       return join.disk == context.source_ids[claim.source_index];

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "controller/recovery/disk_table.h"
 #include "protocol/recovery_messages.h"
 
@@ -27,6 +29,10 @@ class ExtentEvidence {
     bool is_layout_unknown = false;
     /// No client has written to the volume under an entry with this epoch or a higher one.
     Epoch first_unwritten_epoch{UINT64_MAX};
+    /// See EntryOrigin.
+    DiskId last_covered_disk = DiskId::none;
+    /// The ids that two histories of the map have given to different disks.
+    std::set<DiskId> reused_ids;
   };
 
   /// Returns the extent's entry, without an epoch. `previous` is its unconfirmed entry if the map
@@ -39,6 +45,9 @@ class ExtentEvidence {
   /// True if a holder's copy is either outdated or from another history of a rolled-back map. That
   /// also leaves the extent unconfirmed, but a missing disk can prove the former.
   bool has_unrelated_copy(const Context& context) const;
+
+  /// True if a member of the latest entry is known to have erased its record of the extent.
+  bool was_freed_by_member(const Context& context) const;
 
   /// Calls `visitor(source_index, entry)` for each disk with data. `entry` can be null.
   void visit_data_holders(auto visitor) const {
@@ -57,6 +66,11 @@ class ExtentEvidence {
   };
 
   const ExtentEntry* find_entry(const Claim& claim) const;
+  /// Precondition: `claim` has an entry. True if its lineage with `entry` is Lineage::included.
+  bool is_included(const Context& context, const ExtentEntry& entry, const Claim& claim) const;
+  bool has_claim(const Context& context, DiskId id) const;
+  /// True if the disk `id` is known to have no copy of the extent.
+  bool lacks_copy(const Context& context, DiskId id) const;
   /// True if a member of `entry.current` is known to have left the extent, and at most one has it.
   bool has_former_member(const Context& context, const ExtentEntry& entry) const;
   /// True if the whole write set of `entry`, with a majority of its `current`, still stores it and
@@ -65,7 +79,7 @@ class ExtentEvidence {
                               const ExtentEntry& later) const;
   bool is_superseded(const Context& context, const Claim& claim) const;
   bool is_holder(const Context& context, const Claim& claim) const;
-  void set_origins(const DiskList& holders, ExtentEntry& entry) const;
+  void set_origins(const Context& context, const DiskList& holders, ExtentEntry& entry) const;
 
   /// The distinct entries of the claims. Usually all disks have the same.
   boost::container::small_vector<ExtentEntry, 1> entries_;

@@ -45,19 +45,21 @@ bool Planner::merge_missed_changes(VolumeRecord& volume, const VolumeEvidence& f
     trashed.trash_time_left = kTrashRetention;
     trashed.name_revision = CopyRanking::get_revision(purge);
   }
+  const bool held_name = volume.holds_name();
+  const uint32_t digest = compute_access_digest(volume);
+  // At most one copy is merged for each rebuild that has missed some.
+  Revision merged_revision{UINT64_MAX};
   for (const auto& [rank, copy] : std::views::reverse(copies)) {
     const Revision revision = CopyRanking::get_revision(rank);
-    if (!has_missed_change(volume, copy, revision)) continue;
-    const bool held_name = volume.holds_name();
-    const uint32_t digest = compute_access_digest(volume);
+    if (revision >= merged_revision || !has_missed_change(volume, copy, revision)) continue;
     merge_missed_change(volume, copy, revision);
-    if (held_name && !volume.holds_name()) {
-      notes_.push_back(fmt::format(
-          "volume '{}' is now in the trash, because a disk records its deletion", volume.name));
-    }
-    return compute_access_digest(volume) != digest;
+    merged_revision = revision;
   }
-  return false;
+  if (held_name && !volume.holds_name()) {
+    notes_.push_back(fmt::format(
+        "volume '{}' is now in the trash, because a disk records its deletion", volume.name));
+  }
+  return compute_access_digest(volume) != digest;
 }
 
 Planner::Planner(const MapEvidence& evidence, MapPlan& plan, std::vector<std::string> notes)
@@ -65,6 +67,7 @@ Planner::Planner(const MapEvidence& evidence, MapPlan& plan, std::vector<std::st
   std::map<Uuid, DiskId> ids;
   for (const DiskTable::Disk& disk : plan.table.get_disks()) {
     ids[disk.record.uuid] = disk.record.id;
+    if (disk.record.former_id != DiskId::none) context_.reused_ids.insert(disk.record.former_id);
   }
   for (const DiskRecord& source : evidence.sources) source_ids_.push_back(ids.at(source.uuid));
   context_.source_ids = source_ids_;
@@ -74,6 +77,9 @@ Planner::Planner(const MapEvidence& evidence, MapPlan& plan, std::vector<std::st
   // Disks without records leave the list of disks incomplete.
   context_.has_copy_of_unconfirmed_writes =
       evidence.undescribed_disks.empty() && plan.table.count_absent_servers() < kReplicaCount;
+  if (context_.has_copy_of_unconfirmed_writes) {
+    context_.last_covered_disk = DiskId{static_cast<uint32_t>(plan.table.get_disks().size())};
+  }
 }
 
 uint32_t Planner::count_extents(const VolumeRecord& volume) const {
@@ -91,8 +97,8 @@ std::optional<VolumeRecord> Planner::resolve_volume(VolumeId id, const VolumeEvi
   const bool is_intact = found.record && intact_extent_count == count_extents(volume);
   // A purge that no member has acted on may be from a rolled-back map. Disks keep its record, so
   // it must not apply to a volume that has changed since.
-  const bool is_purged =
-      found.record && find_purge(volume) > found.latest_copy.revision && !is_intact;
+  const bool is_purged = found.record && find_purge(volume) > found.latest_copy.revision &&
+                         !is_intact && !may_have_reused_id(volume, found);
   if (is_purged || volume.state == VolumeState::deleting) return std::nullopt;
   if (volume.state == VolumeState::creating) {
     if (!is_intact && count_data_extents(found) == 0) return std::nullopt;
@@ -103,8 +109,12 @@ std::optional<VolumeRecord> Planner::resolve_volume(VolumeId id, const VolumeEvi
     volume.is_layout_unknown = found.has_described_holder;
   }
   merge_missed_changes(volume, found);
-  volume.origin = {};
-  if (context_.has_missing_disk) {
+  if (!context_.has_missing_disk) {
+    volume.origin = {};
+    volume.earlier_origins.clear();
+  } else {
+    if (volume.origin.revision_base != Revision::none)
+      volume.earlier_origins.push_back(volume.origin);
     // A purge that this rebuild has overruled is no missed change.
     const Revision purge = CopyRanking::get_revision(find_purge(volume));
     volume.origin = {std::max(find_highest_revision(found), purge), plan_.cluster.revision_base,
@@ -185,6 +195,13 @@ void Planner::add_records(size_t first_index) {
   for (const std::string& note : notes_) {
     plan_.records.push_back(encode_event(kRecoveryNoteKind, DiskId::none, note));
   }
+}
+
+bool Planner::may_have_reused_id(const VolumeRecord& volume, const VolumeEvidence& found) const {
+  if (volume.creation_id == Uuid() || evidence_.purges.contains(volume.creation_id)) return false;
+  return std::ranges::any_of(std::views::values(found.extents), [&](const auto& extent) {
+    return extent->has_data() && !extent->was_freed_by_member(context_);
+  });
 }
 
 Revision Planner::find_purge(const VolumeRecord& volume) const {

@@ -223,27 +223,34 @@ void RecoveryMonitor::record_confirmation(const HeartbeatRequest& request) {
   if (cache_.is_confirmed() || request.disks.empty()) return;
   if (confirming_disks_.empty()) first_confirmation_time_ = get_now();
   for (const DiskReport& report : request.disks) {
-    confirming_disks_.insert(report.disk);
+    if (confirming_disks_.insert(report.disk).second) next_evaluation_time_ = get_now();
     if (const DiskRecord* disk = state.find_disk(report.disk)) {
       confirming_servers_.insert(disk->server);
     }
   }
-  cache_.set_confirmed((2 * confirming_disks_.size() > state.get_disks().size() ||
-                        get_now() >= first_confirmation_time_ + kHeartbeatTimeout) &&
-                       has_enough_confirming_servers());
+  if (get_now() < next_evaluation_time_ ||
+      (2 * confirming_disks_.size() <= state.get_disks().size() &&
+       get_now() < first_confirmation_time_ + kHeartbeatTimeout)) {
+    return;
+  }
+  next_evaluation_time_ = get_now() + kHeartbeatInterval;
+  cache_.set_confirmed(has_enough_confirming_servers());
 }
 
-/// One or two servers can have been stopped since the time of etcd's image.
+/// The confirming servers can have been stopped since the time of etcd's image, and three silent
+/// ones can have acknowledged writes since.
 bool RecoveryMonitor::has_enough_confirming_servers() const {
-  if (confirming_servers_.size() >= kReplicaCount) return true;
   std::set<std::string_view> silent_servers;
+  // The silent servers that were not known to be offline while the map was confirmed.
+  std::set<std::string_view> awaited_servers;
   for (const auto& [id, disk] : cache_.get_state().get_disks()) {
-    if (!disk.is_lost() && !confirming_servers_.contains(disk.server)) {
-      silent_servers.insert(disk.server);
-    }
-    if (silent_servers.size() > confirming_servers_.size()) return false;
+    if (disk.is_lost() || confirming_servers_.contains(disk.server)) continue;
+    silent_servers.insert(disk.server);
+    if (disk.is_online() || disk.is_absence_unconfirmed) awaited_servers.insert(disk.server);
   }
-  return true;
+  const size_t confirming_count = confirming_servers_.size();
+  return confirming_count >= kReplicaCount ? confirming_count > awaited_servers.size()
+                                           : confirming_count >= silent_servers.size();
 }
 
 void RecoveryMonitor::record_heartbeat(const HeartbeatRequest& request) {

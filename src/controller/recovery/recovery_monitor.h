@@ -84,6 +84,8 @@ class RecoveryMonitor {
   std::set<DiskId> confirming_disks_;
   std::set<std::string> confirming_servers_;
   TimePoint first_confirmation_time_;
+  /// Limits the rate of `has_enough_confirming_servers`, which visits every disk.
+  TimePoint next_evaluation_time_;
   uint64_t heartbeat_count_ = 0;
   bool is_diagnosing_ = false;
   Census census_;

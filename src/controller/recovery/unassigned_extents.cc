@@ -14,7 +14,7 @@ bool is_other_volume(const VolumeRecord& volume, const UnassignedExtent& extent)
 bool has_moved(const ExtentEntry& entry, const UnassignedExtent& extent,
                bool is_disk_unreconciled) {
   if (extent.epoch != Epoch::none) {
-    return compare_lineage(entry, extent.entry.value_or(ExtentEntry{extent.epoch})) ==
+    return compare_lineage(entry, extent.entry.value_or(ExtentEntry{extent.epoch}), extent.disk) ==
            Lineage::included;
   }
   // The map includes the disk's position, unless a rebuild has missed the disk. Only release 0.1
@@ -74,7 +74,8 @@ bool has_missed_writes(const MapState& state, const UnassignedExtent& extent) {
   const ExtentEntry* entry = state.find_entry(extent.extent);
   return extent.has_data && extent.entry && volume != nullptr && entry != nullptr &&
          volume->state != VolumeState::deleting && !is_other_volume(*volume, extent) &&
-         !entry->is_unconfirmed && compare_lineage(*entry, *extent.entry) == Lineage::missed;
+         !entry->is_unconfirmed &&
+         compare_lineage(*entry, *extent.entry, extent.disk) == Lineage::missed;
 }
 
 }  // namespace evac

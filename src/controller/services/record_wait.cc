@@ -35,9 +35,11 @@ bool has_stored(const FleetDisk& disk, Revision revision) {
 
 struct StorageProgress {
   bool is_complete() const {
-    return servers.size() >= kMajority || (!servers.empty() && awaited_sessions.empty());
+    return servers.size() >= required_server_count &&
+           (servers.size() >= kMajority || awaited_sessions.empty());
   }
 
+  size_t required_server_count = 1;
   /// Those that have stored the revision.
   std::set<uint32_t> servers;
   std::vector<std::shared_ptr<ShardSession>> awaited_sessions;
@@ -58,13 +60,14 @@ void update_progress(StorageProgress& progress, const Fleet& fleet,
 
 /// Each element of `holder_sets` lists the disks that store one of the changed records.
 Task<Result<void>> wait_for_holders(const ControllerState& controller,
-                                    std::set<std::vector<DiskId>> holder_sets) {
+                                    std::set<std::vector<DiskId>> holder_sets,
+                                    size_t required_server_count = 1) {
   // The disks of format 1 store no records.
   if (!controller.get_map().is_upgraded()) co_return {};
   const Revision revision = controller.get_map().get_revision();
   std::map<std::vector<DiskId>, StorageProgress> pending_sets;
   for (const std::vector<DiskId>& holders : holder_sets) {
-    if (!holders.empty()) pending_sets.try_emplace(holders);
+    if (!holders.empty()) pending_sets[holders].required_server_count = required_server_count;
   }
   const TimePoint deadline = get_now() + kStorageTimeout;
   for (Duration interval = kFirstPollInterval;;
@@ -80,18 +83,38 @@ Task<Result<void>> wait_for_holders(const ControllerState& controller,
     }
     co_await sleep_for(interval);
   }
-  const auto is_unstored = [](const auto& element) { return element.second.servers.empty(); };
+  const auto is_unstored = [&](const auto& element) {
+    return element.second.servers.size() < required_server_count;
+  };
   if (std::ranges::none_of(pending_sets, is_unstored)) co_return {};
   co_return make_error(ErrorCode::io_error,
-                       "the change has been made, but no disk has stored it within timeout={}s, so "
+                       "the change has been made, but {} stored it within timeout={}s, so "
                        "a loss of the map can undo it until the storage servers are back",
+                       required_server_count == 1
+                           ? "no disk has"
+                           : fmt::format("fewer than {} servers have", required_server_count),
                        to_seconds(kStorageTimeout));
+}
+
+/// A rebuild without --allow-incomplete reads all servers but two, at least three, and two members
+/// of one extent of each volume. Returns how many servers of `holders` must store a record for that
+/// rebuild to find it.
+size_t count_required_servers(const MapState& state, VolumeId volume,
+                              const std::vector<DiskId>& holders) {
+  std::set<std::string_view> servers;
+  for (const DiskId id : holders) servers.insert(state.find_disk(id)->server);
+  if (state.find_volume(volume) == nullptr) {
+    return std::min(std::max(servers.size(), kReplicaCount) - kMajority, kReplicaCount);
+  }
+  return servers.size() > kReplicaCount ? kReplicaCount : std::min(servers.size(), kMajority);
 }
 
 }  // namespace
 
 Task<Result<void>> confirm_stored_change(const ControllerState& controller, VolumeId volume) {
-  return wait_for_holders(controller, {list_record_holders(controller.get_map(), volume)});
+  const MapState& state = controller.get_map();
+  const std::vector<DiskId> holders = list_record_holders(state, volume);
+  return wait_for_holders(controller, {holders}, count_required_servers(state, volume, holders));
 }
 
 Task<Result<void>> confirm_stored_disks(const ControllerState& controller,

@@ -6,17 +6,17 @@
 
 namespace evac {
 
-/// Waits until disks of two servers have durably stored the present map, so that a rebuild keeps a
-/// command's change. With `volume`, only its members count. One server suffices if no other
-/// answers; with none, returns ErrorCode::io_error.
+/// Waits until so many servers have durably stored the present map that a rebuild keeps a command's
+/// change. With `volume`, only its members count. A timeout is ErrorCode::io_error.
 Task<Result<void>> confirm_stored_change(const ControllerState& controller,
                                          VolumeId volume = VolumeId::none);
 
-/// Like confirm_stored_change, for the record of each of `disks`, which only its group stores.
+/// Like confirm_stored_change, for the record of each of `disks`, which only its group stores. Two
+/// servers suffice, or one if no other answers.
 Task<Result<void>> confirm_stored_disks(const ControllerState& controller,
                                         const std::vector<DiskId>& disks);
 
-/// Like confirm_stored_change, for each entry of `volume` that records an accepted loss. Unless
+/// Like confirm_stored_disks, for each entry of `volume` that records an accepted loss. Unless
 /// `extent_indices` is empty, only those entries count.
 Task<Result<void>> confirm_stored_losses(const ControllerState& controller, VolumeId volume,
                                          const std::set<uint32_t>& extent_indices = {});

@@ -82,6 +82,7 @@ Result<std::vector<DiskId>> add_registrations(const RegisterDisksRequest& reques
     }
     record.uuid = *disk.uuid;
     record.is_unreconciled |= stored == nullptr && disk.map_revision != Revision::none;
+    if (stored == nullptr && disk.recorded_id != record.id) record.former_id = disk.recorded_id;
     // A drive that does not answer has no label, and has not moved if its path is the same.
     if (!disk.serial.empty() || !disk.slot.empty() || record.server != request.server ||
         record.path != disk.path) {

@@ -144,17 +144,21 @@ Result<void> RevocationService::check_operator(const RpcPeer& peer, uint16_t met
   const bool is_command = Method{method} >= Method::create_volume &&
                           Method{method} != Method::get_status &&
                           Method{method} != Method::list_disks;
-  // One or two servers can have missed a revocation.
+  // One or two servers can have missed a revocation, but `evac disk fail` must work beside the last
+  // server of an established map. That map can be rolled back until the servers confirm it.
+  const bool is_map_established = is_established(controller_.get_map());
+  const size_t required_count = is_map_established ? 1 : kReplicaCount;
   if (!is_command || !peer.identity || peer.identity->role != kOperatorRole ||
-      reporting_servers_.size() >= kReplicaCount || is_established(controller_.get_map())) {
+      reporting_servers_.size() >= required_count ||
+      (is_map_established && controller_.cache.is_confirmed())) {
     return {};
   }
-  return make_error(
-      ErrorCode::retry,
-      "{} of {} required storage servers have reported the revoked certificates, and "
-      "{}; start more of them",
-      reporting_servers_.size(), kReplicaCount,
-      controller_.cache.is_loaded() ? "the map is new or was lost" : "the map is not loaded");
+  return make_error(ErrorCode::retry,
+                    "{} of {} required storage servers have reported the revoked certificates, and "
+                    "{}; start more of them",
+                    reporting_servers_.size(), required_count,
+                    controller_.cache.is_loaded() ? "the map can be new, lost or rolled back"
+                                                  : "the map is not loaded");
 }
 
 Task<Result<void>> RevocationService::check_key_source(const ExchangeKeysRequest& request) {
@@ -192,10 +196,11 @@ Task<Result<WatchRevocationsRequest::Response>> RevocationService::watch_revocat
   });
   // While the map can tell, a stolen storage certificate must not revoke others.
   if (role == kStorageRole && !serials.empty() && !co_await is_map_authoritative()) {
-    co_await store_revocations(std::move(serials));
+    co_await store_revocations(std::exchange(serials, {}));
   }
-  if (role == kStorageRole && (!request.serials.empty() ||
-                               request.digest == options_.certificates->get_revocation_digest())) {
+  if (role == kStorageRole && serials.empty() &&
+      (!request.serials.empty() ||
+       request.digest == options_.certificates->get_revocation_digest())) {
     reporting_servers_.insert(certificate_name);
   }
   // The first answer lets its receiver accept connections, so it must not be outdated.
