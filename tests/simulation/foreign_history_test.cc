@@ -34,6 +34,7 @@ TEST_F(ForeignHistoryTest, DiskFailsIfTheMapHasAnotherVolumeWithItsId) {
     stop_running_servers();
     replace_map(image);
     co_await start_servers(second_servers);
+    EVAC_CO_TRY(co_await change_disks(DiskAction::mark_failed, list_other_servers(second_servers)));
     EXPECT_EQ(EVAC_CO_TRY(co_await create_filled_volume("reports", 2, 1)).id, id);
     EVAC_CO_TRY(co_await rebuild_from(list_other_servers(second_servers)));
     co_await start_servers(second_servers);
