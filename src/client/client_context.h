@@ -15,7 +15,6 @@ struct ClientContext {
   ClientContext(Network& network, const VolumeClientOptions& options)
       : io_timeout(options.io_timeout),
         is_polled(options.is_polled),
-        location(options.location),
         has_request_deadlines(options.has_request_deadlines),
         connections(network),
         controllers(connections, options.controllers),
@@ -27,7 +26,6 @@ struct ClientContext {
 
   Duration io_timeout;
   bool is_polled;
-  std::string location;
   bool has_request_deadlines;
   /// Every server knows the requests of protocol/range_messages.h.
   bool is_cluster_upgraded = false;

@@ -275,7 +275,7 @@ Task<Result<std::shared_ptr<Volume>>> VolumeClient::open_volume(std::string name
     }
     co_return co_await get_controllers().call(
         OpenVolumeRequest{name, options.is_read_only, options.client, true,
-                          state_->get_revocation_digest(), state_->context.location,
+                          state_->get_revocation_digest(),
                           state_->find_held_generation(name, options), generation_limit, open_id},
         is_known ? kReopenTimeout : kOpenTimeout);
   };

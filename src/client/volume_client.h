@@ -17,8 +17,6 @@ struct VolumeClientOptions {
   Duration io_timeout = 30s;
   /// The event loop runs only within the application's calls.
   bool is_polled = false;
-  /// See AttachVolumeRequest::location.
-  std::string location;
   /// `io_timeout` also limits each read and write as a whole; see RequestDeadlines.
   bool has_request_deadlines = false;
 };

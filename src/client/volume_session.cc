@@ -241,7 +241,7 @@ Task<Result<std::shared_ptr<VolumeWriter>>> VolumeSession::find_or_start_writer(
                 claim.observed_owner, options_.client,
                 held ? held->get_generation() : Generation::none, claim.was_fenced, context_.hosts,
                 gate.probe_peer ? std::optional(connection.confirmed_generation) : std::nullopt,
-                context_.location, claim.generation_limit},
+                claim.generation_limit},
             // Its error, which names the cause, then precedes that of the deadline.
             held ? context_.io_timeout : deadline - get_now() - 1ms));
     if (grant || !is_transient(grant.error().code)) unanswered_claims_.erase(claim.generation);
@@ -391,15 +391,9 @@ Task<bool> VolumeSession::wait_for_completed_writers(Generation lowest_generatio
 }
 
 SessionReport VolumeSession::make_report() const {
-  return {blocks_->get_volume(),
-          options_.client,
-          is_read_only(),
-          connection_count_,
-          writer_ ? writer_->get_generation() : Generation::none,
-          latest_claim_,
-          is_reporting_interruption(),
-          writer_ != nullptr,
-          known_generation_,
+  return {blocks_->get_volume(),       options_.client,       is_read_only(),
+          connection_count_,           get_held_generation(), latest_claim_,
+          is_reporting_interruption(), writer_ != nullptr,    known_generation_,
           completed_generation_};
 }
 

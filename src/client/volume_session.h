@@ -84,7 +84,7 @@ class VolumeSession {
   bool is_releasing() const { return release_count_ > 0; }
   /// See OpenVolumeRequest::held_generation.
   Generation get_held_generation() const {
-    return std::max(requested_generation_, released_generation_);
+    return writer_ ? writer_->get_generation() : Generation::none;
   }
   SessionReport make_report() const;
   /// Fences the writer if the map has a higher generation.

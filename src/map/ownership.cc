@@ -59,9 +59,7 @@ void apply_generation_limit(OwnershipClaim& claim, const VolumeRecord& volume) {
 Result<void> take_ownership(VolumeRecord& volume, const std::string& client,
                             const OwnershipClaim& claim) {
   EVAC_TRY(check_claim(volume, client, claim));
-  const bool has_no_writer = volume.generation == Generation::none ||
-                             volume.generation == volume.vacant_generation ||
-                             !volume.former_owner.empty();
+  const bool has_no_writer = volume.generation == Generation::none || !volume.former_owner.empty();
   if (has_no_writer && volume.is_settled()) volume.settled_generation = claim.generation;
   if (!volume.has_owner() && volume.former_owner != client &&
       claim.generation > volume.generation) {
@@ -74,7 +72,6 @@ Result<void> take_ownership(VolumeRecord& volume, const std::string& client,
   std::erase_if(volume.withdrawn_claims,
                 [&](Generation generation) { return generation < claim.generation; });
   volume.generation = claim.generation;
-  volume.vacant_generation = Generation::none;
   volume.owner = client;
   volume.former_owner.clear();
   volume.challenge_count = 0;
@@ -89,18 +86,6 @@ bool close_writer(VolumeRecord& volume, Generation generation, bool has_failed_w
   if (has_failed_write || has_unanswered_write) record_unfinished_writer(volume);
   if (has_failed_write) volume.generation = Generation{std::to_underlying(generation) + 1};
   return true;
-}
-
-bool has_open_writer(const VolumeRecord& volume) {
-  return volume.has_owner() && volume.former_owner.empty() &&
-         volume.generation != volume.vacant_generation;
-}
-
-void fence_lost_writer(VolumeRecord& volume) {
-  record_unfinished_writer(volume);
-  volume.generation = Generation{std::to_underlying(volume.generation) + 1};
-  volume.vacant_generation = volume.generation;
-  volume.has_unconfirmed_fence = true;
 }
 
 void withdraw_claim(VolumeRecord& volume, Generation generation) {

@@ -45,12 +45,6 @@ Result<void> take_ownership(VolumeRecord& volume, const std::string& client,
 bool close_writer(VolumeRecord& volume, Generation generation, bool has_failed_write,
                   bool has_unanswered_write);
 
-/// True if the owner has a writer at the present generation.
-bool has_open_writer(const VolumeRecord& volume);
-
-/// Fences the open writer, whose process has ended, but keeps the owner.
-void fence_lost_writer(VolumeRecord& volume);
-
 /// Ends the writer of `generation`, which has never written, or else keeps it from starting.
 void withdraw_claim(VolumeRecord& volume, Generation generation);
 

@@ -50,9 +50,7 @@ struct OpenVolumeRequest {
   bool supports_stripes = false;
   /// See CertificateRegistry::get_revocation_digest. Absent if the sender needs no serials.
   std::optional<uint64_t> revocation_digest;
-  /// See AttachVolumeRequest.
-  std::string location;
-  /// The highest generation at which the sender's process can be the writer for `client`.
+  /// The generation with which the sender writes for other connections of `client`.
   Generation held_generation = Generation::none;
   /// See OwnershipClaim.
   Generation generation_limit = Generation::none;

@@ -66,8 +66,6 @@ struct AttachVolumeRequest {
   /// Present if `client` can have closed the connection without the sender's knowledge. A writer
   /// that has existed since the open is then superseded only if it has at most this generation.
   std::optional<Generation> confirmed_generation;
-  /// What only one process of a host can have at a time, such as a listen address. Can be empty.
-  std::string location;
   Generation generation_limit = Generation::none;
 };
 

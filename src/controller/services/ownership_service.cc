@@ -1,6 +1,5 @@
 #include "controller/services/ownership_service.h"
 
-#include "base/checksum.h"
 #include "base/log.h"
 #include "controller/map/volume_update.h"
 #include "controller/services/fence_wait.h"
@@ -38,11 +37,6 @@ bool needs_confirmation(const AttachVolumeRequest& request, const VolumeRecord& 
   return request.confirmed_generation && *request.confirmed_generation < volume.generation &&
          (!request.observed_owner.empty() || (volume.generation != request.observed_generation &&
                                               volume.generation != request.generation));
-}
-
-/// See VolumeRecord::writer_location.
-uint64_t hash_location(const RpcPeer& peer, const std::string& location) {
-  return location.empty() ? 0 : compute_hash(to_bytes(peer.host + " " + location));
 }
 
 /// Like RpcServer::add_method, and adds the revoked serials that the sender lacks to the response.
@@ -152,13 +146,6 @@ void OwnershipService::record_open(VolumeRecord& volume, const OpenVolumeRequest
       volume.owner != sessions_.resolve_owner_name(volume, peer, request.client, {})) {
     return;
   }
-  // The reports exclude hosts that have one address and location behind address translation.
-  if (has_open_writer(volume) && request.held_generation < volume.generation &&
-      volume.writer_location != 0 &&
-      volume.writer_location == hash_location(peer, request.location) &&
-      check_reports_complete(volume.id) && !sessions_.has_writer_connection(volume)) {
-    fence_lost_writer(volume);
-  }
   if (request.generation_limit == Generation::none) return;
   add_host_cache(volume, request.generation_limit, request.open_id,
                  request.held_generation == volume.generation);
@@ -202,11 +189,8 @@ Task<Result<AttachVolumeRequest::Response>> OwnershipService::attach_volume(
       return {};
     }
     record_owner_aliases(volume, sessions_.list_aliases(*peer, request.client, request.hosts));
-    if (state.uses_format_3()) {
-      volume.writer_location = hash_location(*peer, request.location);
-      if (request.generation_limit != Generation::none) {
-        advance_host_cache(volume, request.generation_limit);
-      }
+    if (state.uses_format_3() && request.generation_limit != Generation::none) {
+      advance_host_cache(volume, request.generation_limit);
     }
     if (!previous.has_owner() && previous.former_owner != client) {
       transaction.changes.push_back(encode_event(

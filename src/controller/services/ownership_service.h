@@ -36,8 +36,7 @@ class OwnershipService {
   /// No writer below `generation` can get an acknowledgement any more.
   Task<void> record_confirmed_fence(VolumeId id, Generation generation);
 
-  /// Changes `volume` for a writable open: fences the writer that the sender's process has
-  /// replaced, and records the host's cache.
+  /// Records the host's cache in `volume` for a writable open.
   void record_open(VolumeRecord& volume, const OpenVolumeRequest& request,
                    const RpcPeer& peer) const;
 

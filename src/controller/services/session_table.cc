@@ -198,19 +198,6 @@ bool SessionTable::has_fenced_writer(const VolumeRecord& volume) const {
   return false;
 }
 
-bool SessionTable::has_writer_connection(const VolumeRecord& volume) const {
-  for (const auto& [instance, report] : reports_) {
-    if (report.peer.expired()) continue;
-    for (const auto& [session, connection] : report.sessions) {
-      if (session.volume == volume.id && session.connection_count > 0 &&
-          session.latest_claim >= volume.generation && connection.client == volume.owner) {
-        return true;
-      }
-    }
-  }
-  return false;
-}
-
 std::vector<ConnectionInfo> SessionTable::list_connections(VolumeId volume) const {
   std::vector<ConnectionInfo> connections;
   for (const auto& [instance, report] : reports_) {

@@ -48,8 +48,6 @@ class SessionTable {
   bool has_owner_report(VolumeId volume) const;
   /// True if a connected client can have a writer of `volume` whose generation is outdated.
   bool has_fenced_writer(const VolumeRecord& volume) const;
-  /// True if a reported connection can be using the writer of the present generation.
-  bool has_writer_connection(const VolumeRecord& volume) const;
   std::vector<ConnectionInfo> list_connections(VolumeId volume) const;
   /// Returns the instances that report a writable connection of the owner of `volume`, whose
   /// release is pending. Ignores the connections of the closed writer, and those that `closed`
