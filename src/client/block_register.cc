@@ -169,13 +169,15 @@ Task<Result<Block>> BlockRegister::find_highest_block(uint64_t block_number, Gen
   co_return block;
 }
 
-Task<Result<uint64_t>> BlockRegister::query_volume_size(uint64_t known_size_bytes) {
+Task<Result<ObservedSize>> BlockRegister::query_volume_size(uint64_t known_size_bytes) {
+  Revision revision = Revision::none;
   BlockOperation operation = start_operation(0, Generation::none, false);
-  const auto attempt = [&](ReplicaRound& round) -> Task<Result<uint64_t>> {
+  const auto attempt = [&](ReplicaRound& round) -> Task<Result<ObservedSize>> {
     Quorum quorum(round.get_entry());
     for (const DiskId disk : round.get_entry().get_active_members()) {
       round.send(disk, ReadBlockRequest{.is_version_only = true},
                  [&, disk](const ReadBlockRequest::Response& response) {
+                   revision = std::max(revision, response.status.map_revision);
                    if (response.volume_size_bytes > known_size_bytes) {
                      known_size_bytes = response.volume_size_bytes;
                      get_cache().require_revision(response.status.map_revision);
@@ -185,11 +187,11 @@ Task<Result<uint64_t>> BlockRegister::query_volume_size(uint64_t known_size_byte
     }
     while (!round.get_pending_disks().empty() && !round.get_redirect()) {
       co_await round.wait_for_progress();
-      if (quorum.has_read_quorum()) co_return known_size_bytes;
+      if (quorum.has_read_quorum()) co_return ObservedSize{known_size_bytes, revision};
     }
     co_return std::unexpected(round.describe_failure());
   };
-  co_return co_await retrier_.retry_attempts<uint64_t>(operation, attempt);
+  co_return co_await retrier_.retry_attempts<ObservedSize>(operation, attempt);
 }
 
 Task<Result<Version>> BlockRegister::query_version(uint64_t first_block_number,

@@ -9,6 +9,12 @@
 
 namespace evac {
 
+/// The highest volume size and map revision that replicas have reported.
+struct ObservedSize {
+  uint64_t size_bytes = 0;
+  Revision revision = Revision::none;
+};
+
 /// The blocks of one volume as linearizable registers. Retries redirects and failures until the
 /// I/O timeout. A block number counts from the start of the volume.
 class BlockRegister {
@@ -51,7 +57,7 @@ class BlockRegister {
                                          bool& has_all_answers);
   /// Returns the largest of `known_size_bytes` and the sizes that a read quorum of the first extent
   /// knows.
-  Task<Result<uint64_t>> query_volume_size(uint64_t known_size_bytes);
+  Task<Result<ObservedSize>> query_volume_size(uint64_t known_size_bytes);
   /// Returns a version that is at least that of every completed operation on a run's blocks.
   Task<Result<Version>> query_version(uint64_t first_block_number, uint32_t block_count = 1);
   /// Returns the block's version if no write below `generation` can replace it any more.

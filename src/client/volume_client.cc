@@ -87,19 +87,19 @@ struct VolumeClient::State {
 
   /// Asks a read quorum of the first extent whether the volume cached for `name` still has it. No
   /// other volume gets the name while such a quorum can be unaware of its release. Also learns of
-  /// growth.
-  Task<Result<void>> confirm_name(const std::string& name) {
+  /// growth. Returns a revision that the map has reached.
+  Task<Result<Revision>> confirm_name(const std::string& name) {
     const VolumeKey key = volume_keys.at(name);
     const std::shared_ptr<BlockRegister> blocks = volumes.at(key).blocks;
-    const Result<uint64_t> size_bytes = co_await run_with_timeout(
+    const Result<ObservedSize> observed = co_await run_with_timeout(
         kOpenTimeout, blocks->query_volume_size(volumes.at(key).record.size_bytes));
-    if (size_bytes && volume_keys.contains(name) && volume_keys.at(name) == key) {
+    if (observed && volume_keys.contains(name) && volume_keys.at(name) == key) {
       VolumeRecord& record = volumes.at(key).record;
-      record.size_bytes = std::max(record.size_bytes, *size_bytes);
-      co_return {};
+      record.size_bytes = std::max(record.size_bytes, observed->size_bytes);
+      co_return std::max(observed->revision, volumes.at(key).revision);
     }
     co_return make_error(ErrorCode::unavailable, "opening volume '{}' needs a controller: {}", name,
-                         (size_bytes ? make_lost_name_error(name) : size_bytes.error()).message);
+                         (observed ? make_lost_name_error(name) : observed.error()).message);
   }
 
   Generation find_held_generation(const std::string& name, const OpenOptions& options) const {
@@ -191,6 +191,7 @@ struct VolumeClient::State {
     volume.record.settled_generation = status.settled_generation;
     volume.record.owner = status.owner;
     volume.record.former_owner = status.former_owner;
+    if (status.fenced_owners) volume.record.fenced_owners = *status.fenced_owners;
     volume.record.preceding_generation =
         std::max(volume.record.preceding_generation, status.preceding_generation);
     if (std::exchange(volume.record.size_bytes, status.size_bytes) != status.size_bytes) {
@@ -287,6 +288,7 @@ Task<Result<std::shared_ptr<Volume>>> VolumeClient::open_volume(std::string name
         kOpenTimeout);
     if (response) response->is_read_only = false;
   }
+  Revision revision = response ? response->revision : Revision::none;
   if (response) {
     EVAC_CO_TRY(state_->bind_cluster(response->cluster.id));
     if (!VolumeLayout::is_valid(response->cluster, response->volume)) {
@@ -301,7 +303,7 @@ Task<Result<std::shared_ptr<Volume>>> VolumeClient::open_volume(std::string name
     if (response.error().code == ErrorCode::not_found) state_->volume_keys.erase(name);
     co_return std::unexpected(response.error());
   } else {
-    EVAC_CO_TRY(co_await state_->confirm_name(name));
+    revision = EVAC_CO_TRY(co_await state_->confirm_name(name));
   }
 
   OpenedVolume& volume = state_->volumes.at(state_->volume_keys.at(name));
@@ -318,8 +320,9 @@ Task<Result<std::shared_ptr<Volume>>> VolumeClient::open_volume(std::string name
   }
   if (response) session->set_client_name(response->client_name);
   auto handle =
-      response ? std::make_shared<VolumeHandle>(session, response->volume, response->generation)
-               : std::make_shared<VolumeHandle>(session, volume.record, Generation::none);
+      response ? std::make_shared<VolumeHandle>(session, response->volume, response->generation,
+                                                revision)
+               : std::make_shared<VolumeHandle>(session, volume.record, Generation::none, revision);
   handle->set_generation_limit(generation_limit, open_id);
   if (response) {
     // Entries that fail to load here are looked up by the requests that need them.

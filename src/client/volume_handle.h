@@ -9,11 +9,12 @@ namespace evac {
 class VolumeHandle final : public Volume {
  public:
   /// `generation` is the one that opening the volume allocated.
-  VolumeHandle(std::shared_ptr<VolumeSession> session, VolumeRecord record, Generation generation)
+  VolumeHandle(std::shared_ptr<VolumeSession> session, VolumeRecord record, Generation generation,
+               Revision revision)
       : record_(std::move(record)),
         session_(std::move(session)),
         blocks_(session_->get_blocks()),
-        connection_(session_->add_connection(record_, generation)) {}
+        connection_(session_->add_connection(record_, generation, revision)) {}
   VolumeHandle(const VolumeHandle&) = delete;
   ~VolumeHandle() override;
 

@@ -1,5 +1,7 @@
 #include "client/volume_session.h"
 
+#include <ranges>
+
 namespace evac {
 namespace {
 
@@ -25,7 +27,7 @@ Task<void> VolumeSession::deliver_request(Request request) {
 }
 
 VolumeSession::Connection VolumeSession::add_connection(const VolumeRecord& record,
-                                                        Generation generation) {
+                                                        Generation generation, Revision revision) {
   name_ = record.name;
   size_bytes_ = std::max(size_bytes_, record.size_bytes);
   is_shared_ = record.is_shared;
@@ -49,8 +51,13 @@ VolumeSession::Connection VolumeSession::add_connection(const VolumeRecord& reco
   settler_->start_sweep(size_bytes_);
   const bool is_fenced = std::ranges::count(record.fenced_owners, client_name_) > 0;
   if (!is_shared_) {
-    return {.claim = {generation, record.generation, record.owner, is_fenced},
-            .number = latest_connection_number_};
+    return {.claim = {.generation = generation,
+                      .observed_generation = record.generation,
+                      .observed_owner = record.owner,
+                      .was_fenced = is_fenced,
+                      .observed_fenced_owners = record.fenced_owners},
+            .number = latest_connection_number_,
+            .open_revision = revision};
   }
   if (!writer_) writer_ = std::make_shared<VolumeWriter>(settler_, true);
   return {.writer = writer_};
@@ -90,9 +97,9 @@ void VolumeSession::remove_connection(const Connection& connection, bool is_clea
     close_report_.spawn(report_close(std::move(request)));
     return;
   }
-  request.generation = released_generation_ = generation;
+  request.generation = generation;
   request.has_failed_write = has_failed_write;
-  request.unanswered_claims.assign(unanswered_claims_.begin(), unanswered_claims_.end());
+  for (const auto& claim : unanswered_claims_) request.unanswered_claims.push_back(claim.first);
   unanswered_claims_.clear();
   owner_recording_.cancel_all();
   ++release_count_;
@@ -110,6 +117,7 @@ Task<void> VolumeSession::release_volume(ReleaseVolumeRequest request,
     co_await completion_checks_.join();
     request.is_completed = request.generation == completed_generation_;
   }
+  if (request.has_failed_write) released_generation_ = request.generation;
   co_await deliver_request(std::move(request));
   --release_count_;
   released_.notify_all();
@@ -218,9 +226,10 @@ Task<Result<std::shared_ptr<VolumeWriter>>> VolumeSession::find_or_start_writer(
     if (held && claim.generation <= std::max(held->get_generation(), spent_claim_)) co_return held;
     if (claim.generation == Generation::none) {
       if (claim.was_fenced) co_return std::unexpected(make_superseded_error());
-      EVAC_CO_TRY(co_await run_with_timeout(deadline - get_now(), allocate_generation(claim)));
+      EVAC_CO_TRY(co_await run_with_timeout(deadline - get_now(), allocate_generation(connection)));
       continue;
     }
+    if (!held) adopt_unanswered_claim(claim);
     if (claim.generation <= spent_claim_) co_return std::unexpected(make_superseded_error());
 
     if (gate) co_await gate();
@@ -230,7 +239,7 @@ Task<Result<std::shared_ptr<VolumeWriter>>> VolumeSession::find_or_start_writer(
       if (unanswered_claims_.size() == kMaximumUnansweredClaimCount) {
         unanswered_claims_.erase(unanswered_claims_.begin());
       }
-      unanswered_claims_.insert(claim.generation);
+      unanswered_claims_.emplace(claim.generation, claim.observed_generation);
     }
     // The owner may have written through another gateway since `held` was started.
     const auto grant = co_await run_with_timeout(
@@ -274,7 +283,17 @@ Task<Result<std::shared_ptr<VolumeWriter>>> VolumeSession::find_or_start_writer(
   }
 }
 
-Task<Result<void>> VolumeSession::allocate_generation(OwnershipClaim& claim) {
+void VolumeSession::adopt_unanswered_claim(OwnershipClaim& claim) {
+  if (unanswered_claims_.empty() || claim.generation <= spent_claim_) return;
+  const auto [generation, observed_generation] = *unanswered_claims_.rbegin();
+  if (generation <= claim.generation || observed_generation > claim.observed_generation) return;
+  claim.generation = generation;
+  // The response to a repeated claim does not show that it has superseded another writer.
+  concurrent_connection_number_ = latest_connection_number_;
+}
+
+Task<Result<void>> VolumeSession::allocate_generation(Connection& connection) {
+  OwnershipClaim& claim = connection.claim;
   const auto response = EVAC_CO_TRY(co_await context_.controllers.call(
       OpenVolumeRequest{name_, false, options_.client, true}, context_.io_timeout));
   const VolumeRecord& record = response.volume;
@@ -283,7 +302,16 @@ Task<Result<void>> VolumeSession::allocate_generation(OwnershipClaim& claim) {
       claim.observed_generation >= writer_observed_generation_ &&
       ((record.generation == settler_->get_generation() && record.generation <= spent_claim_) ||
        follows_own_release(record.generation));
-  if (record.id != blocks_->get_volume()) co_return std::unexpected(make_superseded_error());
+  const bool is_own_writer = writer_ && writer_->get_generation() == record.generation;
+  Generation foreign_claim = is_own_writer ? writer_observed_generation_ : record.generation;
+  if (is_own_generation) foreign_claim = Generation::none;
+  // The new generation would supersede a connection that was opened later.
+  const bool is_superseded =
+      std::to_underlying(foreign_claim) > std::to_underlying(connection.open_revision);
+  if (record.id != blocks_->get_volume() || is_superseded ||
+      std::ranges::count(claim.observed_fenced_owners, response.client_name) > 0) {
+    co_return std::unexpected(make_superseded_error());
+  }
   if (record.generation != claim.observed_generation && !is_own_generation) {
     // If one client has had every generation since, the claim counts as an open under that owner.
     const std::string& latest_owner = record.has_owner() ? record.owner : record.former_owner;
@@ -312,6 +340,11 @@ Task<Result<void>> VolumeSession::start_writer(const OwnershipClaim& claim,
   writer_observed_generation_ = follows_own_release(claim.observed_generation)
                                     ? released_generation_
                                     : claim.observed_generation;
+  for (const auto& [generation, observed_generation] : std::views::reverse(unanswered_claims_)) {
+    // Such a generation has had no writer.
+    if (generation == writer_observed_generation_)
+      writer_observed_generation_ = observed_generation;
+  }
   if (settler_->get_generation() > claim.generation) {
     co_return std::unexpected(make_superseded_error());
   }

@@ -21,6 +21,8 @@ class VolumeSession {
     std::shared_ptr<VolumeWriter> writer;
     /// Ascends from 1 in the order of the opens.
     uint64_t number = 0;
+    /// The generations up to this revision are those of earlier opens.
+    Revision open_revision = Revision::none;
     /// See AttachVolumeRequest::confirmed_generation.
     Generation confirmed_generation = Generation::none;
     /// A probe has shown that the peer has closed the connection.
@@ -40,8 +42,9 @@ class VolumeSession {
 
   /// `name` is that under which the client owns volumes.
   void set_client_name(std::string name) { client_name_ = std::move(name); }
-  /// `generation` is the one that opening the volume allocated.
-  Connection add_connection(const VolumeRecord& record, Generation generation);
+  /// `generation` is the one that opening the volume allocated, and the map had reached
+  /// `revision` by then.
+  Connection add_connection(const VolumeRecord& record, Generation generation, Revision revision);
   /// The last connection starts to release the volume, unless one was not closed cleanly since the
   /// latest write.
   void remove_connection(const Connection& connection, bool is_clean);
@@ -116,7 +119,10 @@ class VolumeSession {
                                                                    TimePoint deadline);
   /// Fails if `connection` is abandoned, or can have read a block that has changed since.
   Result<void> check_connection(const Connection& connection) const;
-  Task<Result<void>> allocate_generation(OwnershipClaim& claim);
+  /// Gives `claim` the generation of a later sibling's unanswered claim, which can have superseded
+  /// it.
+  void adopt_unanswered_claim(OwnershipClaim& claim);
+  Task<Result<void>> allocate_generation(Connection& connection);
   Task<Result<void>> start_writer(const OwnershipClaim& claim,
                                   const AttachVolumeRequest::Response& grant);
   /// Refuses the connections whose logged reads an unfinished writer has changed.
@@ -177,9 +183,9 @@ class VolumeSession {
   Generation spent_claim_ = Generation::none;
   /// The highest generation at which the map may record this session as the owner.
   Generation requested_generation_ = Generation::none;
-  /// See ReleaseVolumeRequest::unanswered_claims.
-  std::set<Generation> unanswered_claims_;
-  /// The generation of the latest writer whose release has started.
+  /// See ReleaseVolumeRequest::unanswered_claims. The values are their observed generations.
+  std::map<Generation, Generation> unanswered_claims_;
+  /// The generation of the latest writer that was released after a failed write.
   Generation released_generation_ = Generation::none;
 
   ReadLog read_log_;

@@ -24,8 +24,8 @@ Result<void> check_claim(const VolumeRecord& volume, const std::string& client,
   const bool is_released =
       (claim.generation == volume.generation && !volume.former_owner.empty()) ||
       std::ranges::count(volume.withdrawn_claims, claim.generation) > 0;
-  // The latest owner's connection was opened before this one, and has seen no other owner since.
-  const bool is_latest_owner = volume.owner == client || volume.former_owner == client;
+  const bool is_latest_owner = (volume.owner == client || volume.former_owner == client) &&
+                               volume.preceding_generation <= claim.observed_generation;
   const bool is_unchanged = claim.observed_generation == volume.generation;
   if (!is_superseded && !is_released && (is_latest_owner || is_unchanged) &&
       claim.permits_writes(client)) {

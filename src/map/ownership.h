@@ -10,7 +10,8 @@ struct OwnershipClaim {
   /// False if the open showed another owner than `client`, or `client` as fenced. The connection
   /// can then never write.
   bool permits_writes(const std::string& client) const {
-    return !was_fenced && (observed_owner.empty() || observed_owner == client);
+    return !was_fenced && std::ranges::count(observed_fenced_owners, client) == 0 &&
+           (observed_owner.empty() || observed_owner == client);
   }
 
   /// Unique, and above that of every earlier open.
@@ -24,6 +25,8 @@ struct OwnershipClaim {
   Uuid open_id;
   /// See find_uncompared_generation.
   Generation uncompared_generation = Generation::none;
+  /// An open without controllers can lack the name of its client, and so `was_fenced`.
+  std::vector<std::string> observed_fenced_owners;
 };
 
 /// Returns the lowest generation at which `volume` can change from now on. A host that starts to

@@ -154,6 +154,8 @@ struct SessionStatus {
   Generation preceding_generation = Generation::none;
   /// The highest one that the owner's sessions have reported.
   Generation completed_generation = Generation::none;
+  /// Absent if the controller is of an earlier release.
+  std::optional<std::vector<std::string>> fenced_owners;
 };
 
 inline constexpr Duration kSessionReportInterval = 2s;
