@@ -10,5 +10,6 @@
   the client has a queue. A polled client must survive the time between its polls, so a pause counts for at most a quarter.
 - **Not cancelled.** Taking the ownership continues, because a cancelled comparison of earlier reads would refuse all later writes.
   So does a write that has entered its block's queue, which keeps the order of that block's writes.
-- **Test.** `RequestDeadlineTest`.
+- **Test.** `RequestDeadlineTest`. With all servers and controllers paused and an `io_timeout` of 0.4 s, a whole and a partial write took
+  1.5 and 2.0 s before, and 0.42 s each after (measured once).
 - **Cost.** One more task for each request; not measured. A slow request that used to succeed after `io_timeout` now fails.

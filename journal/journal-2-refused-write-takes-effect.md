@@ -49,3 +49,11 @@ measured. One tagged field.
 
 **What remains.** The query waits only briefly for the third member, so two lagging members beside a slow one still give `EIO`. So does an
 ordinary volume's write whose query finds all connections down.
+
+## Writes during a takeover
+
+Three recorded histories on real processes, with continuous drains, fences and changes of gateway, had 601,670 requests and no wrong
+read. 92 writes and trims got `EIO`. Each overlapped a `volume fence` or another gateway's first write, and none started after one had completed.
+
+A checker that accepts only success and `EPERM` cannot pass on such a history. If a fence falls between two blocks of one request, the
+first is stored and can have been read, and the second must not be stored. Both answers would be false.

@@ -44,4 +44,5 @@ periods of 1.5 s with a timeout. The last three rows had other histories, with 4
 
 The failure is rarer, not gone. A burst can ask a disk for more than 0.3 s of work. Writes could be served sooner
 only at the expense of quiet volumes, or by starving reads.
-With long requests the timeout is an expected failure. `--expect-timeout` marks a seed that shows it without them.
+One run of 1,000 seeds also had a read that exceeded the timeout; `simulate` does not excuse that.
+With long requests a write's timeout is an expected failure. `--expect-timeout` marks a seed that shows it without them.
