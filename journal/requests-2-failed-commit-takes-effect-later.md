@@ -15,3 +15,6 @@ generations, as it does for a write that a stall has expired.
 
 **Cost.** After a takeover, the reads of an extent wait while two of its members have such a write. With one, reads and writes had the
 same results as before, on real processes with three and with six servers. No format changes.
+
+**The same mistake in the map's records.** A disk reported them as stored after their commit had failed, so `settings set` succeeded although
+no disk could write. It now waits for a successful commit. `FailedCommitTest.CommandFailsUntilADiskHasCommittedItsChange` fails without that.

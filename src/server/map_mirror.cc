@@ -22,6 +22,7 @@ constexpr const char* kDescribedKey = "described";
 
 constexpr size_t kMaximumReportedExtents = 1024;
 constexpr Duration kSnapshotRetryInterval = 2s;
+constexpr Duration kCommitRetryInterval = 100ms;
 /// With less free space, another snapshot would store nothing more.
 constexpr uint64_t kMinimumFreeBytes = 2 * kKiB;
 
@@ -321,10 +322,12 @@ void MapMirror::store_position() {
 }
 
 Task<void> MapMirror::commit_urgent_records() {
-  // A failed commit fails the disk, which the heartbeats report.
   while (queued_revision_ != Revision::none) {
     committing_revision_ = std::exchange(queued_revision_, Revision::none);
-    std::ignore = co_await store_.get_records().commit_records();
+    // The journal retries a failed commit. The heartbeats report a disk that has failed for good.
+    while (!co_await store_.get_records().commit_records() && !store_.has_failed()) {
+      co_await sleep_for(kCommitRetryInterval);
+    }
   }
   committing_revision_ = Revision::none;
 }

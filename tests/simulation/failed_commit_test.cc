@@ -1,4 +1,4 @@
-// The journal record of a write whose commit has failed stays queued, and takes effect later.
+// The journal records of a failed commit stay queued, and take effect later.
 
 #include "protocol/settling_messages.h"
 #include "simulation/scripted_extent.h"
@@ -34,6 +34,20 @@ TEST_F(FailedCommitTest, QueuedTrimIsNotHiddenFromALaterWriter) {
       cluster.inject_faults(get_slot(disk), {.heal = true});
       co_await sleep_for(kStartTime);
     }
+    co_return {};
+  });
+}
+
+TEST_F(FailedCommitTest, CommandFailsUntilADiskHasCommittedItsChange) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await create_extent(client));
+    ControllerClient& controllers = client.get_controllers();
+    const UpdateSettingsRequest request{.grace_period = 1h};
+    for (DiskSlot& slot : cluster.get_slots()) cluster.inject_faults(slot, {.write_error_rate = 1});
+    const auto result = co_await controllers.call(request, 1min);
+    EXPECT_TRUE(!result && result.error().code == ErrorCode::io_error);
+    for (DiskSlot& slot : cluster.get_slots()) cluster.inject_faults(slot, {.heal = true});
+    EVAC_CO_TRY(co_await controllers.call(request));
     co_return {};
   });
 }
