@@ -332,6 +332,13 @@ ReplicaSet Placement::choose_write_set(const ExtentEntry& entry,
   }
   search.excluded_disks.push_back(request.excluded_disk);
   add_best_targets(chosen, search);
+  // A former target needs space only for the blocks that it lacks. If that is missing too, its
+  // synchronization fails and evicts it, so it is tried once.
+  if (request.space_class != SpaceClass::client) {
+    Search former_targets = search;
+    former_targets.members = entry.get_members();
+    if (former_targets.members != search.members) add_best_targets(chosen, former_targets);
+  }
 
   // Without a better disk, a member that is slow or refuses writes is better than an absent one.
   keep_members(entry.current,

@@ -57,10 +57,12 @@ bool can_replace_busy_disk(const Fleet& fleet, const ExtentEntry& entry, DiskId 
 /// space.
 bool can_cancel_transition(const Fleet& fleet, const ExtentEntry& entry, DiskId full_disk) {
   return std::ranges::all_of(entry.current, [&](DiskId disk) {
-    // A member that was evicted for being full still stores overwrites. Write errors flag a disk.
+    // A member that was evicted for being full still stores overwrites, also while it is draining.
     const FleetDisk& member = fleet.get_disk(disk);
+    const bool fails_writes =
+        member.record.is_flagged() && member.report.statistics.faults.write_errors > 0;
     return disk != full_disk && fleet.is_readable(member) &&
-           !(contains_disk(entry.evicted, disk) && member.record.is_flagged());
+           !(contains_disk(entry.evicted, disk) && fails_writes);
   });
 }
 
