@@ -43,5 +43,56 @@ TEST_P(TargetExclusionTest, OutageOfASourceDoesNotExcludeTheOnlyTarget) {
 
 INSTANTIATE_TEST_SUITE_P(Outages, TargetExclusionTest, testing::Range(5000, 9000, 1000));
 
+class StoragePartitionTest : public ScriptedExtentTest {
+ protected:
+  StoragePartitionTest() : ScriptedExtentTest({.server_count = 4}) {}
+
+  /// Starts a drain whose only target cannot reach its sources.
+  Task<Result<void>> start_blocked_drain(VolumeClient& client) {
+    EVAC_CO_TRY(co_await create_extent(client));
+    const auto volume = EVAC_CO_TRY(co_await client.open_volume("volume"));
+    EVAC_CO_TRY(co_await volume->write(0, make_block(1)));
+    for (const DiskId source : entry.current) {
+      fabric.block_link(get_server(find_other_disk()).get_host(), get_server(source).get_host());
+    }
+    EVAC_CO_TRY(co_await client.get_controllers().call(
+        ChangeDisksRequest{DiskAction::drain, {entry.current[0]}}));
+    co_return {};
+  }
+
+  Task<void> wait_for_exclusion_state(bool is_excluded) {
+    while (map.get_leader()->blocked.unreachable_disks.empty() == is_excluded) {
+      co_await sleep_for(100ms);
+    }
+  }
+};
+
+TEST_F(StoragePartitionTest, DrainResumesSoonAfterAShortPartition) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await start_blocked_drain(client));
+    co_await wait_for_exclusion_state(true);
+    for (const DiskId source : entry.current) {
+      fabric.unblock_link(get_server(find_other_disk()).get_host(), get_server(source).get_host());
+    }
+    co_await sleep_for(15s);
+    EXPECT_FALSE(map.find_entry(extent)->has_member(entry.current[0]));
+    co_return {};
+  });
+}
+
+TEST_F(StoragePartitionTest, ExclusionsGrowToAMinuteInALongPartition) {
+  script_timeout = 10min;
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await start_blocked_drain(client));
+    co_await sleep_for(2min);
+    co_await wait_for_exclusion_state(false);
+    co_await wait_for_exclusion_state(true);
+    const TimePoint start_time = get_now();
+    co_await wait_for_exclusion_state(false);
+    EXPECT_NEAR(to_seconds(get_now() - start_time), 60, 2);
+    co_return {};
+  });
+}
+
 }  // namespace
 }  // namespace evac::simulation

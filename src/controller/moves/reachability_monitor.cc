@@ -12,8 +12,10 @@ constexpr uint32_t kProbeFailureLimit = 2;
 constexpr uint32_t kCopyFailureLimit = 7;
 /// The next two attempts after a source's outage can still fail on its former connections.
 constexpr Duration kSourceRecoveryTime = 5s;
-/// Only a copy shows that an excluded shard works again, so one is tried at this interval.
-constexpr Duration kExclusionPeriod = 60s;
+/// Only a copy shows that an excluded shard works again, so one is tried after a period in this
+/// range.
+constexpr Duration kMinimumExclusionPeriod = 10s;
+constexpr Duration kMaximumExclusionPeriod = 60s;
 /// Likewise for a rack that clients have left. Two copies share a rack meanwhile.
 constexpr Duration kRackExclusionPeriod = 20s;
 
@@ -63,9 +65,19 @@ void ReachabilityMonitor::report_failure(ExtentId extent, const Error& error,
     const auto [probe, is_new] = probe_failure_counts_.try_emplace(address);
     if (is_new) probes_.spawn(probe_shard(disk, address));
     if (is_target_at_fault && probe->second == 0 && !contains_disk(entry.current, disk)) {
-      exclusion_ends_[address] = get_now() + kExclusionPeriod;
+      exclude_shard(address);
     }
   }
+}
+
+/// The period is the time for which the shard has failed, so that a short partition, which can
+/// exclude every target, does not delay the moves for long.
+void ReachabilityMonitor::exclude_shard(const std::string& address) {
+  const TimePoint now = get_now();
+  Exclusion& exclusion = exclusions_.try_emplace(address, now, now).first->second;
+  if (now > exclusion.end_time + kMaximumExclusionPeriod) exclusion.first_failure_time = now;
+  exclusion.end_time = now + std::clamp<Duration>(now - exclusion.first_failure_time,
+                                                  kMinimumExclusionPeriod, kMaximumExclusionPeriod);
 }
 
 bool ReachabilityMonitor::admit_move(ExtentId extent, MoveKind kind) {
@@ -95,8 +107,8 @@ std::vector<DiskId> ReachabilityMonitor::list_unreachable_disks() const {
   for (const auto& [address, failure_count] : probe_failure_counts_) {
     if (failure_count >= kProbeFailureLimit) addresses.insert(address);
   }
-  for (const auto& [address, end_time] : exclusion_ends_) {
-    if (get_now() < end_time) addresses.insert(address);
+  for (const auto& [address, exclusion] : exclusions_) {
+    if (get_now() < exclusion.end_time) addresses.insert(address);
   }
   std::vector<DiskId> disks;
   if (addresses.empty()) return disks;

@@ -24,13 +24,20 @@ class ReachabilityMonitor {
   std::vector<DiskId> list_unreachable_disks() const;
 
  private:
+  struct Exclusion {
+    /// The start of the first of the consecutive exclusions.
+    TimePoint first_failure_time;
+    TimePoint end_time;
+  };
+
+  void exclude_shard(const std::string& address);
   Task<void> probe_shard(DiskId disk, std::string address);
 
   ControllerState& controller_;
   /// By address: the consecutive failures of the probes in progress.
   std::map<std::string, uint32_t> probe_failure_counts_;
-  /// By address: until when a shard that answers probes, but cannot reach its sources, is avoided.
-  std::map<std::string, TimePoint> exclusion_ends_;
+  /// By address: the shards that answer probes, but could not reach their sources.
+  std::map<std::string, Exclusion> exclusions_;
   /// When a move last failed while the disk, one of its sources, did not work.
   std::map<DiskId, TimePoint> source_failure_times_;
   TimePoint rack_exclusion_end_;
