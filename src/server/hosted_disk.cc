@@ -91,22 +91,32 @@ bool HostedDisk::expedite_verification(ExtentId extent) {
 }
 
 void HostedDisk::record_failed_write(Replica& replica, Generation generation,
-                                     Version version) const {
-  if (generation == Generation::none || !store->has_incomplete_write(replica.extent, version))
+                                     const Block& block) const {
+  if (generation == Generation::none ||
+      !store->has_incomplete_write(replica.extent, block.version, block.index)) {
     return;
-  Version& highest_version = replica.failed_write_versions[generation];
-  highest_version = std::max(highest_version, version);
+  }
+  Version& highest_version = replica.failed_write_versions[{block.index, generation}];
+  highest_version = std::max(highest_version, block.version);
 }
 
-Result<void> HostedDisk::check_failed_writes(Replica& replica, Generation generation) const {
-  std::map<Generation, Version>& versions = replica.failed_write_versions;
-  std::erase_if(versions, [&](const auto& element) {
-    return !store->has_incomplete_write(replica.extent, element.second);
-  });
-  if (versions.empty() || versions.begin()->first >= generation) return {};
-  return make_error(ErrorCode::timeout,
-                    "{} can still commit the failed write of version={} to extent={}", id,
-                    versions.begin()->second, replica.extent);
+Result<void> HostedDisk::check_failed_writes(Replica& replica, Generation generation,
+                                             uint32_t first_index, uint32_t block_count) const {
+  auto& versions = replica.failed_write_versions;
+  const auto end = versions.lower_bound({first_index + block_count, Generation::none});
+  for (auto write = versions.lower_bound({first_index, Generation::none}); write != end;) {
+    const auto [index, write_generation] = write->first;
+    if (write_generation >= generation) {
+      ++write;
+    } else if (store->has_incomplete_write(replica.extent, write->second, index)) {
+      return make_error(ErrorCode::timeout,
+                        "{} can still commit the failed write of version={} to extent={}", id,
+                        write->second, replica.extent);
+    } else {
+      write = versions.erase(write);
+    }
+  }
+  return {};
 }
 
 void HostedDisk::mark_verified(Replica& replica) {

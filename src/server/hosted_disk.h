@@ -87,8 +87,8 @@ struct Replica {
   KeyLocks settling_locks;
   /// Oldest first.
   IntrusiveList<AdmittedWrite> admitted_writes;
-  /// By generation, the highest version of the failed writes that can still take effect.
-  std::map<Generation, Version> failed_write_versions;
+  /// By block index and generation, the highest version of failed writes that can still commit.
+  std::map<std::pair<uint32_t, Generation>, Version> failed_write_versions;
   Signal write_completed;
   std::shared_ptr<SynchronizationJob> job;
 };
@@ -121,9 +121,10 @@ struct HostedDisk {
   /// If the extent awaits its verification, makes that precede the others and returns true.
   bool expedite_verification(ExtentId extent);
   /// Call it after a write has failed. If its commit has, its journal record stays queued.
-  void record_failed_write(Replica& replica, Generation generation, Version version) const;
-  /// Fails like a stalled disk while a failed write below `generation` can still take effect.
-  Result<void> check_failed_writes(Replica& replica, Generation generation) const;
+  void record_failed_write(Replica& replica, Generation generation, const Block& block) const;
+  /// Fails like a stalled disk while a failed write below `generation` can still change the range.
+  Result<void> check_failed_writes(Replica& replica, Generation generation, uint32_t first_index,
+                                   uint32_t block_count) const;
   void mark_verified(Replica& replica);
   void mark_unverified(Replica& replica);
   /// Verifies `replica` and returns true if it is one of `continuous_extents`.

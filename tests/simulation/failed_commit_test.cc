@@ -1,5 +1,7 @@
 // The journal records of a failed commit stay queued, and take effect later.
 
+#include "map/ballot.h"
+#include "protocol/range_messages.h"
 #include "protocol/settling_messages.h"
 #include "simulation/scripted_extent.h"
 
@@ -34,6 +36,32 @@ TEST_F(FailedCommitTest, QueuedTrimIsNotHiddenFromALaterWriter) {
       cluster.inject_faults(get_slot(disk), {.heal = true});
       co_await sleep_for(kStartTime);
     }
+    co_return {};
+  });
+}
+
+TEST_F(FailedCommitTest, QueuedTrimDoesNotAffectOtherBlocks) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await create_extent(client));
+    EVAC_CO_TRY(co_await write_replicas(client, entry.current, kFormerWriter, 1));
+    for (Machine& controller : cluster.get_controllers()) controller.stop_process(StopKind::kill);
+    const DiskId disk = entry.current[0];
+    cluster.inject_faults(get_slot(disk), {.write_error_rate = 1});
+    const WriteBlockRequest trim{.block = {1, {std::to_underlying(kFormerWriter), 2}}};
+    EXPECT_FALSE(co_await call_replica(client, disk, kFormerWriter, trim));
+    const auto unconditional =
+        EVAC_CO_TRY(co_await call_replica(client, disk, kLaterWriter, PrepareBlockRequest{}));
+    const Version ballot = EVAC_CO_TRY(make_next_ballot(unconditional.promise));
+    for (const uint32_t index : {0, 1, 2}) {
+      const auto read =
+          co_await call_replica(client, disk, kLaterWriter, ReadBlockRequest{.index = index});
+      const auto promise =
+          co_await call_replica(client, disk, kLaterWriter, PrepareBlockRequest{{}, index, ballot});
+      EXPECT_EQ(read.has_value(), index != trim.block.index);
+      EXPECT_EQ(promise.has_value(), index != trim.block.index);
+    }
+    const ReadRangeRequest range{.range = BlockRange::cover_blocks(2)};
+    EXPECT_FALSE(co_await call_replica(client, disk, kLaterWriter, range));
     co_return {};
   });
 }

@@ -122,9 +122,10 @@ class DiskStore final : public BlockStore {
     const JournalPosition position = EVAC_CO_TRY(metadata_.raise_floor(extent, floor));
     co_return co_await journal.commit(position);
   }
-  bool has_incomplete_write(ExtentId extent, Version highest_version) const override {
-    return writer_.has_request(extent, highest_version) ||
-           metadata_.has_pending_put(extent, highest_version);
+  bool has_incomplete_write(ExtentId extent, Version highest_version,
+                            std::optional<uint32_t> index) const override {
+    return writer_.has_request(extent, highest_version, index) ||
+           metadata_.has_pending_put(extent, highest_version, index);
   }
   std::vector<TrimmedExtent> list_trimmed_extents() const override {
     return get_index().list_trimmed_extents();

@@ -115,8 +115,9 @@ class BlockStore {
   /// reads as zeros at `floor`. Data blocks keep their versions. Never lowers the floor.
   virtual Task<Result<void>> raise_floor(ExtentId extent, Version floor) = 0;
   /// True if a write of a version up to `highest_version` can still take effect, even if it has
-  /// failed or was cancelled.
-  virtual bool has_incomplete_write(ExtentId extent, Version highest_version) const = 0;
+  /// failed or was cancelled. `index` restricts it to one block.
+  virtual bool has_incomplete_write(ExtentId extent, Version highest_version,
+                                    std::optional<uint32_t> index) const = 0;
   virtual std::vector<TrimmedExtent> list_trimmed_extents() const = 0;
   virtual TrimPressure get_trim_pressure() const = 0;
 

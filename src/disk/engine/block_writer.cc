@@ -90,10 +90,11 @@ Task<Result<void>> BlockWriter::submit_request(std::shared_ptr<Request> request,
   co_return *request->result;
 }
 
-bool BlockWriter::has_request(ExtentId extent, Version highest_version) const {
+bool BlockWriter::has_request(ExtentId extent, Version highest_version,
+                              std::optional<uint32_t> index) const {
   return std::ranges::any_of(requests_, [&](const Request& request) {
     return request.extent == extent && std::ranges::any_of(request.blocks, [&](const Block& block) {
-             return block.version <= highest_version;
+             return (!index || block.index == index) && block.version <= highest_version;
            });
   });
 }

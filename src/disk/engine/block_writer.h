@@ -23,7 +23,8 @@ class BlockWriter {
   Task<Result<void>> write_lost_block(BlockKey key, Version version, SpaceClass space_class);
   Task<Result<void>> revert_block(ExtentId extent, Block block, Version corrupt_version);
   /// True if a block of `extent` with a version up to `highest_version` is still being written.
-  bool has_request(ExtentId extent, Version highest_version) const;
+  /// `index` restricts it to one block.
+  bool has_request(ExtentId extent, Version highest_version, std::optional<uint32_t> index) const;
   /// Fails the incomplete requests of `extent`.
   void fail_requests(ExtentId extent);
 

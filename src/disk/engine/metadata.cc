@@ -133,9 +133,11 @@ Result<JournalPosition> Metadata::raise_floor(ExtentId extent, Version floor) {
   return position;
 }
 
-bool Metadata::has_pending_put(ExtentId extent, Version highest_version) const {
+bool Metadata::has_pending_put(ExtentId extent, Version highest_version,
+                               std::optional<uint32_t> index) const {
   return std::ranges::any_of(pending_puts_, [&](const PendingPut& put) {
-    return put.claim.key.extent == extent && put.claim.entry.version <= highest_version;
+    return put.claim.key.extent == extent && (!index || put.claim.key.index == index) &&
+           put.claim.entry.version <= highest_version;
   });
 }
 

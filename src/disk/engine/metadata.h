@@ -63,7 +63,9 @@ class Metadata final : private JournalWriter::Source {
   /// Returns the position at which the floor of `extent` is at least `floor`.
   Result<JournalPosition> raise_floor(ExtentId extent, Version floor);
   /// True if a record of `extent` with a version up to `highest_version` is not durable yet.
-  bool has_pending_put(ExtentId extent, Version highest_version) const;
+  /// `index` restricts it to one block.
+  bool has_pending_put(ExtentId extent, Version highest_version,
+                       std::optional<uint32_t> index) const;
   TrimPressure get_trim_pressure() const;
 
   void drop_extent(ExtentId extent);

@@ -129,7 +129,7 @@ Task<Result<void>> revert_disproved_blocks(ShardState& shard, HostedDisk& disk, 
 Task<Result<void>> complete_reversion(ShardState& shard, const HostedDisk& disk, Replica& replica) {
   if (!replica.reverted_version) co_return {};
   // The write of a cancelled synchronization continues.
-  if (disk.store->has_incomplete_write(replica.extent, *replica.reverted_version) ||
+  if (disk.store->has_incomplete_write(replica.extent, *replica.reverted_version, std::nullopt) ||
       !co_await wait_for_next_revision(shard.view)) {
     co_return make_error(ErrorCode::retry, "a reversion in extent={} has not ended",
                          replica.extent);

@@ -35,14 +35,14 @@ Task<Result<Version>> promise_ballot(const ShardView& view, HostedDisk& disk, Re
   if (ballot > previous) replica.promises[index] = ballot;
   const TimePoint deadline = get_now() + kWriteWaitTimeout;
   while (replica.has_fenced_write(generation) ||
-         (ballot > previous && disk.store->has_incomplete_write(replica.extent, ballot))) {
+         (ballot > previous && disk.store->has_incomplete_write(replica.extent, ballot, index))) {
     EVAC_CO_TRY(disk.monitor.check_admission());
     if (get_now() >= deadline) {
       co_return make_error(ErrorCode::timeout, "extent={} has incomplete writes", replica.extent);
     }
     co_await replica.write_completed.wait_for(kWriteCheckInterval);
   }
-  EVAC_CO_TRY(disk.check_failed_writes(replica, generation));
+  EVAC_CO_TRY(disk.check_failed_writes(replica, generation, index, 1));
   // The caller must learn of a higher generation or ballot that has arrived meanwhile.
   const Version latest = get_block_promise(view, disk, replica, index);
   co_return latest > ballot ? latest : previous;

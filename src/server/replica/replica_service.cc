@@ -187,7 +187,8 @@ Task<Result<ReadRangeRequest::Response>> ReplicaService::read_range(const ReadRa
   EVAC_CO_TRY(check_volume_name(shard_.view, request.header));
   ReadRangeRequest::Response response{make_status(target)};
   if (target.is_stale()) co_return response;
-  EVAC_CO_TRY(target.disk->check_failed_writes(*target.replica, request.header.generation));
+  EVAC_CO_TRY(target.disk->check_failed_writes(*target.replica, request.header.generation,
+                                               request.index, block_count));
 
   BlockStore& store = *target.disk->store;
   const ExtentId extent = request.header.extent;
@@ -391,7 +392,7 @@ Task<Result<WriteBlockRequest::Response>> ReplicaService::store_blocks(
       request.header.extent, std::move(blocks), IoPriority::client, space_class);
   if (!result) {
     for (const WriteBlockRequest& write : writes)
-      target.disk->record_failed_write(replica, admitted.generation, write.block.version);
+      target.disk->record_failed_write(replica, admitted.generation, write.block);
   }
 
   // A write that completes after a later fence counts, because tables wait for it.
@@ -492,15 +493,17 @@ Task<Result<GetTableRequest::Response>> ReplicaService::get_table(const GetTable
   EVAC_CO_TRY(check_volume_name(shard_.view, request.header));
   GetTableRequest::Response response{make_status(target)};
   if (target.is_stale()) co_return response;
-  EVAC_CO_TRY(target.disk->check_failed_writes(*target.replica, request.header.generation));
+  EVAC_CO_TRY(target.disk->check_failed_writes(*target.replica, request.header.generation, 0,
+                                               shard_.view.get_cluster().extent_blocks));
   const BlockStore& store = *target.disk->store;
   response.summary = store.get_summary(request.header.extent);
   response.is_salvaged = !target.replica->is_verified && store.is_salvaged();
   response.is_relocated = !target.replica->is_verified && store.is_relocated();
   response.has_all_versions = target.replica->synchronized_epoch == target.epoch;
   const Version fence = target.replica->entry.fence.version;
-  response.has_write_below_fence = fence > response.summary.version_floor &&
-                                   store.has_incomplete_write(request.header.extent, fence);
+  response.has_write_below_fence =
+      fence > response.summary.version_floor &&
+      store.has_incomplete_write(request.header.extent, fence, std::nullopt);
   response.is_index_filling = store.get_trim_pressure() == TrimPressure::index_space;
   response.is_fenced = request.header.generation < shard_.view.get_generation(target.extent.volume);
   if (request.block_count > 0) {

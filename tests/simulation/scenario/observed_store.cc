@@ -124,8 +124,9 @@ class ObservedStore final : public BlockStore {
     observer_.observe_floor(extent, floor);
     return observe_request(extent, inner_->raise_floor(extent, floor));
   }
-  bool has_incomplete_write(ExtentId extent, Version highest_version) const override {
-    return inner_->has_incomplete_write(extent, highest_version);
+  bool has_incomplete_write(ExtentId extent, Version highest_version,
+                            std::optional<uint32_t> index) const override {
+    return inner_->has_incomplete_write(extent, highest_version, index);
   }
   std::vector<TrimmedExtent> list_trimmed_extents() const override {
     return inner_->list_trimmed_extents();
