@@ -24,3 +24,10 @@ The tests of those areas caught 17. The other seven, all in ballots, were not tr
 | The proposal is compared with the answers to the promises | `BallotRaceTest` |
 | A ballot is no copy of a lower version, for a read and for an agreement | `BallotRaceTest`, `QuorumTest` |
 | The proposal includes a version that two of `next` hold | `QuorumTest` |
+
+## The complete run on 5d611c8
+
+The script reported all 103 as caught, but one catch was a read's timeout at 0.3 s: none of 1,000 seeds showed a wrong answer for
+`former_writer_not_fenced`, which seed 10 had shown on 024b7cb. Clients now look for a fence before they send a write, which
+probably hides the replica's check. Two cases of `ReplicaRulesTest` fail with that bug, and the list now names one. The random
+simulation has not regained this coverage.
