@@ -25,6 +25,7 @@
 **A write before `DISC` that arrives after the read.** The gateway receives the same bytes whether the client sent the write and `DISC` before the read,
 and TCP retransmitted them, or after it; [fencing-6](fencing-6-write-before-disconnect.md) has the proof. The write must be dropped in the first history
 and take effect in the second. It takes effect, because dropping would lose data. `RetransmittedWriteBeforeDisconnectChangesNoLaterRead` is expected to fail.
+It needs no fault: on loopback, a tester saw it in 271 of 918 tries with a write of 1 MiB, and in none of 1,695 with up to 64 KiB.
 
 **A write that has failed at `io_timeout`.** Its disks can hold it in their queues while they serve reads but complete no write. To keep the old
 contents, two of them would have to record durably that the write is void; to return the new ones, they would have to complete it. So only refusing the

@@ -12,4 +12,5 @@
 - **Cost.** A tagged field and a method of format 3, and up to two more commits for each run of qemu or attachment. The refusal does not know whether a block
   has changed. It needs a former writer that ended uncleanly, and a reconnection before the host's first write, such as two restarts of its gateway around a restart of qemu. A former writer of the same gateway
   process is exempt. The false refusal is an expected failure of `FormerWriterOfTheSameGatewayRefusesNoReconnection`.
-- **Limits.** A first open without controllers adds no record, a volume keeps eight, and provisional reads are not covered.
+- **Limits.** A volume keeps eight records, and provisional reads are not covered. See also [connectors-2](connectors-2-equal-limits-share-record.md)
+  and [connectors-7](connectors-7-open-without-controllers-adds-no-record.md).

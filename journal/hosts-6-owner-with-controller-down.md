@@ -17,7 +17,14 @@ address would be one owner.
 
 **Cost.** A tagged field in the record of a volume whose owner has several names. CPU not measured.
 
-**Limits.** A host behind address translation, or one that reaches a controller over loopback, has no prediction for that route.
-It is not recognized if no controller that answers it now has answered it at one of its claims
-(`FenceCoversATranslatedAddressThatNoClaimHasShown` is expected to fail). A host whose untranslated route has
-the address of a fenced host is refused while that route's controller is down.
+## Translated and loopback routes
+
+**Found by** reading this fix. Such a route has no prediction, so a fenced host wrote through a controller that had answered none of its claims.
+
+**Fix.** While a controller has not answered, the aliases include the source addresses of all routes. Equal sets identify a fenced owner,
+unless one controller has seen the two under different names.
+
+**Test.** `FenceCoversATranslatedAddressThatNoClaimHasShown` and `FenceCoversALoopbackRouteThatNoClaimHasShown`. Not run on real processes.
+
+**Cost.** A tagged map field. Another host with the fenced one's certificate and source addresses is refused until a controller answers that
+has seen both. So is a host whose untranslated route has the address of a fenced host, while that route's controller is down.

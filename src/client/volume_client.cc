@@ -1,6 +1,7 @@
 #include "client/volume_client.h"
 
 #include "client/volume_handle.h"
+#include "map/host_caches.h"
 #include "map/volume_reference.h"
 #include "net/tls/certificate_registry.h"
 
@@ -265,6 +266,8 @@ Task<Result<std::shared_ptr<Volume>>> VolumeClient::open_volume(std::string name
   // The session is the same with and without a UUID and a generation limit.
   const std::optional<Uuid> expected_uuid = std::exchange(options.volume_uuid, {});
   const Generation generation_limit = std::exchange(options.generation_limit, Generation::none);
+  HostCacheId cache_id = std::exchange(options.cache_id, HostCacheId::none);
+  if (cache_id == HostCacheId::none) cache_id = HostCacheId{std::to_underlying(generation_limit)};
   const Uuid open_id = generation_limit != Generation::none ? get_random().draw_uuid() : Uuid();
   const auto request_volume = [&]() -> Task<Result<OpenVolumeRequest::Response>> {
     // A connection that saw the former owner would have to be opened again.
@@ -277,7 +280,7 @@ Task<Result<std::shared_ptr<Volume>>> VolumeClient::open_volume(std::string name
     co_return co_await get_controllers().call(
         OpenVolumeRequest{name, options.is_read_only, options.client, true,
                           state_->get_revocation_digest(),
-                          state_->find_held_generation(name, options), generation_limit, open_id},
+                          state_->find_held_generation(name, options), cache_id, open_id},
         is_known ? kReopenTimeout : kOpenTimeout);
   };
   auto response = co_await request_volume();
@@ -323,7 +326,12 @@ Task<Result<std::shared_ptr<Volume>>> VolumeClient::open_volume(std::string name
       response ? std::make_shared<VolumeHandle>(session, response->volume, response->generation,
                                                 revision)
                : std::make_shared<VolumeHandle>(session, volume.record, Generation::none, revision);
-  handle->set_generation_limit(generation_limit, open_id);
+  handle->set_generation_limit(generation_limit, cache_id, open_id);
+  if (!response && cache_id != HostCacheId::none) {
+    session->start_host_cache_addition(
+        make_host_cache(volume.record, cache_id, open_id,
+                        session->get_held_generation() == volume.record.generation));
+  }
   if (response) {
     // Entries that fail to load here are looked up by the requests that need them.
     std::ignore = co_await blocks->preload_map(handle->get_size(), response->revision);

@@ -30,6 +30,8 @@ struct OpenOptions {
   std::optional<Uuid> volume_uuid;
   /// See compute_generation_limit.
   Generation generation_limit = Generation::none;
+  /// Needs a limit. Without it, the opens with one limit count as those of one host.
+  HostCacheId cache_id = HostCacheId::none;
 };
 
 /// One thread's connection to a cluster. It must outlive its volumes and their requests.

@@ -44,7 +44,8 @@ Task<void> VolumeHandle::close() {
   if (!was_releasing) co_await session_->wait_for_release();
 }
 
-void VolumeHandle::set_generation_limit(Generation limit, Uuid open_id) {
+void VolumeHandle::set_generation_limit(Generation limit, HostCacheId cache_id, Uuid open_id) {
+  connection_->claim.cache_id = cache_id;
   connection_->claim.open_id = open_id;
   connection_->claim.generation_limit = limit;
   apply_generation_limit(connection_->claim, record_);

@@ -23,7 +23,7 @@ class VolumeHandle final : public Volume {
   void raise_size(uint64_t size_bytes) { record_.size_bytes = size_bytes; }
 
   /// Precondition: the handle has neither written nor been closed.
-  void set_generation_limit(Generation limit, Uuid open_id);
+  void set_generation_limit(Generation limit, HostCacheId cache_id, Uuid open_id);
 
   /// Refuses an invalid write as a whole, before a caller divides it.
   Result<void> validate_write(uint64_t offset, uint64_t length) const;

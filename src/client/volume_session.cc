@@ -173,7 +173,7 @@ Task<Result<void>> VolumeSession::acquire_writer(Connection& connection, const W
   EVAC_CO_TRY(check_connection(connection));
   writing_connections_[connection.number] = {writer->get_generation(), &gate};
   connection.writer = std::move(writer);
-  if (confirmed_limits_.insert(connection.claim.generation_limit).second) {
+  if (confirmed_cache_ids_.insert(connection.claim.cache_id).second) {
     start_host_cache_update(connection, false);
   }
   co_return {};
@@ -182,18 +182,27 @@ Task<Result<void>> VolumeSession::acquire_writer(Connection& connection, const W
 Task<void> VolumeSession::check_former_reads(Connection& connection) {
   const OwnershipClaim& claim = connection.claim;
   if (claim.uncompared_generation == Generation::none ||
-      confirmed_limits_.contains(claim.generation_limit)) {
+      confirmed_cache_ids_.contains(claim.cache_id)) {
     co_return;
   }
   connection.has_uncompared_reads =
       !co_await wait_for_completed_writers(claim.uncompared_generation);
 }
 
+void VolumeSession::start_host_cache_addition(const HostCache& cache) {
+  if (!has_read_log()) return;
+  host_cache_updates_.spawn(deliver_request(
+      UpdateHostCacheRequest{.volume = blocks_->get_volume(),
+                             .cache_id = cache.id,
+                             .open_id = cache.open_id,
+                             .uncompared_generation = cache.uncompared_generation}));
+}
+
 void VolumeSession::start_host_cache_update(const Connection& connection, bool is_closed) {
   const OwnershipClaim& claim = connection.claim;
-  if (claim.generation_limit == Generation::none || !has_read_log()) return;
+  if (claim.cache_id == HostCacheId::none || !has_read_log()) return;
   host_cache_updates_.spawn(deliver_request(UpdateHostCacheRequest{
-      blocks_->get_volume(), claim.generation_limit, claim.open_id,
+      blocks_->get_volume(), claim.cache_id, claim.open_id,
       connection.writer ? connection.writer->get_generation() : Generation::none, is_closed}));
 }
 
@@ -250,7 +259,7 @@ Task<Result<std::shared_ptr<VolumeWriter>>> VolumeSession::find_or_start_writer(
                 claim.observed_owner, options_.client,
                 held ? held->get_generation() : Generation::none, claim.was_fenced, context_.hosts,
                 gate.probe_peer ? std::optional(connection.confirmed_generation) : std::nullopt,
-                claim.generation_limit},
+                claim.cache_id},
             // Its error, which names the cause, then precedes that of the deadline.
             held ? context_.io_timeout : deadline - get_now() - 1ms));
     if (grant || !is_transient(grant.error().code)) unanswered_claims_.erase(claim.generation);
@@ -294,6 +303,8 @@ void VolumeSession::adopt_unanswered_claim(OwnershipClaim& claim) {
 
 Task<Result<void>> VolumeSession::allocate_generation(Connection& connection) {
   OwnershipClaim& claim = connection.claim;
+  // The claim would otherwise add the host's record, as that of a host without reads.
+  co_await host_cache_updates_.join();
   const auto response = EVAC_CO_TRY(co_await context_.controllers.call(
       OpenVolumeRequest{name_, false, options_.client, true}, context_.io_timeout));
   const VolumeRecord& record = response.volume;
@@ -350,7 +361,7 @@ Task<Result<void>> VolumeSession::start_writer(const OwnershipClaim& claim,
   }
   unfinished_generation_ = grant.unfinished_generation;
   earlier_unfinished_generation_ = grant.earlier_unfinished_generation;
-  confirmed_limits_.clear();
+  confirmed_cache_ids_.clear();
   replace_settler(claim.generation, Role::owner, grant.is_settled);
   const std::shared_ptr<VolumeSettler> settler = settler_;
   // The ballots of the sweep would replace the logged versions.

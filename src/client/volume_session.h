@@ -45,6 +45,8 @@ class VolumeSession {
   /// `generation` is the one that opening the volume allocated, and the map had reached
   /// `revision` by then.
   Connection add_connection(const VolumeRecord& record, Generation generation, Revision revision);
+  /// Starts to deliver the record of an open without controllers.
+  void start_host_cache_addition(const HostCache& cache);
   /// The last connection starts to release the volume, unless one was not closed cleanly since the
   /// latest write.
   void remove_connection(const Connection& connection, bool is_clean);
@@ -170,8 +172,8 @@ class VolumeSession {
   /// Those of the volume record at the start of the latest writer.
   Generation unfinished_generation_ = Generation::none;
   Generation earlier_unfinished_generation_ = Generation::none;
-  /// The generation limits of the connections that have used that writer.
-  std::set<Generation> confirmed_limits_;
+  /// Those of the connections that have used that writer.
+  std::set<HostCacheId> confirmed_cache_ids_;
   /// By connection number.
   std::map<uint64_t, WritingConnection> writing_connections_;
   /// A connection has ended without a clean close, and none has written since.

@@ -12,8 +12,8 @@ namespace evac {
 inline constexpr size_t kMaximumAliasCount = 16;
 
 /// True if the client that has `aliases` is `owner`, which is the owner or the former owner of
-/// `volume`, or is fenced from it. A prediction alone identifies only a fenced owner, because a
-/// private address can belong to several hosts.
+/// `volume`, or is fenced from it. A prediction or equal source addresses identify only a fenced
+/// owner, because a private address can belong to several hosts.
 bool is_alias_of(const VolumeRecord& volume, const std::string& owner,
                  std::span<const ClientAlias> aliases);
 

@@ -50,7 +50,7 @@ Generation compute_generation_limit(const VolumeRecord& volume) {
 
 void apply_generation_limit(OwnershipClaim& claim, const VolumeRecord& volume) {
   const Generation limit = claim.generation_limit;
-  claim.uncompared_generation = find_uncompared_generation(volume, limit, claim.open_id);
+  claim.uncompared_generation = find_uncompared_generation(volume, claim.cache_id, claim.open_id);
   if (limit == Generation::none || volume.generation < limit) return;
   claim.observed_owner = volume.has_owner() ? volume.owner : volume.former_owner;
   claim.was_fenced |= claim.observed_owner.empty() || volume.preceding_generation >= limit;

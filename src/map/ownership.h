@@ -21,7 +21,8 @@ struct OwnershipClaim {
   bool was_fenced = false;
   /// Set if the connection continues an earlier one; see compute_generation_limit.
   Generation generation_limit = Generation::none;
-  /// Identifies the open, if it has a limit.
+  /// Identify the host's cache and the open, if it has a limit.
+  HostCacheId cache_id = HostCacheId::none;
   Uuid open_id;
   /// See find_uncompared_generation.
   Generation uncompared_generation = Generation::none;

@@ -151,6 +151,8 @@ struct VolumeOrigin {
 
 /// The name under which one controller sees a client.
 struct ClientAlias {
+  static constexpr size_t kPositionalFieldCount = 2;
+
   auto operator<=>(const ClientAlias&) const = default;
 
   /// The client has derived `name` from its route to a controller that has not answered it.
@@ -158,6 +160,9 @@ struct ClientAlias {
 
   std::string controller;
   std::string name;
+  /// `name` has the source address of one of the client's routes, which can be translated. A client
+  /// has such aliases for all its routes, but only while a controller has not answered it.
+  bool is_source = false;
 };
 
 struct OwnerAliases {
@@ -165,12 +170,14 @@ struct OwnerAliases {
   std::vector<ClientAlias> aliases;
 };
 
-/// What a host caches across the connections that have one generation limit; see
-/// map/host_caches.h.
+/// Random for each attached device, and for each export name that is printed with a limit.
+enum class HostCacheId : uint64_t { none = 0 };
+
+/// What a host caches across the connections that have one id; see map/host_caches.h.
 struct HostCache {
   static constexpr size_t kPositionalFieldCount = 3;
 
-  Generation limit = Generation::none;
+  HostCacheId id = HostCacheId::none;
   /// An unfinished writer from this generation on can have changed a block that the host has read.
   Generation uncompared_generation = Generation::none;
   /// Identifies the first of those connections.
@@ -231,10 +238,6 @@ struct VolumeRecord {
   /// Servers that lag can still acknowledge the writes of a superseded or evicted writer. No other
   /// writer starts until a controller has ruled that out.
   bool has_unconfirmed_fence = false;
-  /// A hash of the host and the location of the latest writer's process, or 0 if it has none.
-  uint64_t writer_location = 0;
-  /// The generation that has fenced a writer whose process had ended. It has no writer itself.
-  Generation vacant_generation = Generation::none;
   std::vector<HostCache> host_caches;
   /// The latest generations that were released before they were granted. A delayed request for one
   /// is refused.

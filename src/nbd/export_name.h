@@ -3,11 +3,11 @@
 #include <optional>
 #include <string>
 
-#include "base/ids.h"
+#include "map/records.h"
 
 namespace evac::nbd {
 
-/// Has the form `NAME[@UUID[.LIMIT]][:read-only]`.
+/// Has the form `NAME[@UUID[.LIMIT[.CACHE]]][:read-only]`.
 struct ExportName {
   std::string volume_name;
   /// With it, a client that reconnects reaches the same volume or none; see compute_volume_uuid.
@@ -15,6 +15,8 @@ struct ExportName {
   bool is_read_only = false;
   /// See compute_generation_limit. Needs `volume_uuid`.
   Generation generation_limit = Generation::none;
+  /// Needs `generation_limit`.
+  HostCacheId cache_id = HostCacheId::none;
 };
 
 std::optional<Uuid> parse_uuid(std::string_view text);

@@ -156,7 +156,8 @@ OpenOptions Negotiation::get_open_options(std::string host) const {
   return {{identity_ ? identity_->name : "", std::move(host)},
           name.is_read_only || is_read_only(identity_),
           name.volume_uuid,
-          name.generation_limit};
+          name.generation_limit,
+          name.cache_id};
 }
 
 Task<Result<void>> Negotiation::serve_plaintext_option(std::string_view data) {

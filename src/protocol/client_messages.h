@@ -53,7 +53,7 @@ struct OpenVolumeRequest {
   /// The generation with which the sender writes for other connections of `client`.
   Generation held_generation = Generation::none;
   /// See OwnershipClaim.
-  Generation generation_limit = Generation::none;
+  HostCacheId cache_id = HostCacheId::none;
   Uuid open_id;
 };
 

@@ -66,21 +66,24 @@ struct AttachVolumeRequest {
   /// Present if `client` can have closed the connection without the sender's knowledge. A writer
   /// that has existed since the open is then superseded only if it has at most this generation.
   std::optional<Generation> confirmed_generation;
-  Generation generation_limit = Generation::none;
+  HostCacheId cache_id = HostCacheId::none;
 };
 
-/// A connection with `limit` has got a writer or has closed cleanly; see map/host_caches.h.
+/// A connection with `cache_id` was opened without controllers, has got a writer or has closed
+/// cleanly; see map/host_caches.h.
 struct UpdateHostCacheRequest {
   static constexpr Method kMethod = Method::update_host_cache;
   static constexpr size_t kPositionalFieldCount = 5;
   using Response = EmptyResponse;
 
   VolumeId volume = VolumeId::none;
-  Generation limit = Generation::none;
+  HostCacheId cache_id = HostCacheId::none;
   Uuid open_id;
   /// None if the connection has not written.
   Generation writer_generation = Generation::none;
   bool is_closed = false;
+  /// Set only for an open; see HostCache.
+  Generation uncompared_generation = Generation::none;
 };
 
 /// The sender's last writable connection of `client` has closed cleanly. Ends the writer of

@@ -37,3 +37,9 @@ def test_no_thread_of_a_gateway_serves_a_new_cluster(start_cluster):
     cluster.connect("second", gateway=1).shutdown()
     with pytest.raises(nbd.Error):
         cluster.connect("second")
+
+
+def test_each_export_name_for_qemu_is_unique(module_cluster):
+    module_cluster.create_volume("unique", "1MiB")
+    command = ("volume", "uri", "unique", "--program", "qemu")
+    assert module_cluster.run(*command).stdout != module_cluster.run(*command).stdout

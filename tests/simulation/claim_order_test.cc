@@ -50,11 +50,11 @@ TEST_F(ClaimOrderTest, OpenWithoutControllersSupersedesNoLaterConnection) {
   });
 }
 
-TEST_F(ClaimOrderTest, ConnectionThatSharesAWriterWithoutControllersFencesEarlierOnes) {
+TEST_F(ClaimOrderTest, ConnectionThatSharesAWriterFencesEarlierOnesOfOtherGateways) {
   run_gateways([&](VolumeClient& gateway, VolumeClient& other) -> Task<Result<void>> {
     EVAC_CO_TRY(co_await write_and_interrupt(gateway));
     const Connection earlier = co_await connect(other, "a");
-    const Connection later = co_await connect_without_controllers(gateway);
+    const Connection later = co_await connect(gateway, "a");
     EVAC_CO_TRY(co_await later->write(0, make_block(2)));
     const std::string refusal = co_await get_refusal(earlier);
     EXPECT_KNOWN_FAILURE(EXPECT_NE(refusal, ""));

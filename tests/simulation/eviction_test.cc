@@ -2,7 +2,6 @@
 
 #include "protocol/trash_messages.h"
 #include "simulation/scripted_gateways.h"
-#include "support/expected_failure.h"
 
 namespace evac::simulation {
 namespace {
@@ -158,12 +157,33 @@ TEST_F(HostAddressTest, OwnerWithTranslatedAddressesIsRecognizedWhileAController
 
 TEST_F(HostAddressTest, FenceCoversATranslatedAddressThatNoClaimHasShown) {
   run_gateways([&](VolumeClient& client, VolumeClient&) -> Task<Result<void>> {
-    const Host host{"first", "second", "private", "private"};
-    EVAC_CO_TRY(co_await write_from_host(host, {0}));
-    co_await fence_volume(client);
-    const Result<void> result = co_await write_from_host(host, {1});
-    EXPECT_KNOWN_FAILURE(EXPECT_FALSE(result));
+    for (const Host& host : {Host{"first", "second", "private", "private"},
+                             Host{"a", "b", "a", "private"}, Host{"c", "d", "c", "c"}}) {
+      EVAC_CO_TRY(co_await write_from_host(host, {0}));
+      co_await fence_volume(client);
+      co_await expect_refusal(host, {1}, host.first + " is fenced");
+    }
     co_return {};
+  });
+}
+
+TEST_F(HostAddressTest, FenceCoversALoopbackRouteThatNoClaimHasShown) {
+  run_gateways([&](VolumeClient& client, VolumeClient&) -> Task<Result<void>> {
+    const Host host{"127.0.0.1", "public", "127.0.0.1", "private"};
+    EVAC_CO_TRY(co_await write_from_host(host, {1}));
+    co_await fence_volume(client);
+    co_await expect_refusal(host, {0}, "public is fenced");
+    co_return {};
+  });
+}
+
+TEST_F(HostAddressTest, ControllerThatHasSeenBothHostsDistinguishesEqualSourceAddresses) {
+  run_gateways([&](VolumeClient& client, VolumeClient&) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await write_from_host({"a", "a", "private", "private"}, {0}));
+    co_await fence_volume(client);
+    const Host successor{"b", "b", "private", "private"};
+    EVAC_CO_TRY(co_await write_from_host(successor, {0}));
+    co_return co_await write_from_host(successor, {1});
   });
 }
 

@@ -27,8 +27,10 @@ class GatewayRestartTest : public ScriptedGatewaysTest {
     connection = co_await connect_with_limit(*gateway, limit);
   }
 
-  static Task<Connection> connect_with_limit(VolumeClient& gateway, Generation limit) {
-    const OpenOptions options{.client = {.host = "a"}, .generation_limit = limit};
+  static Task<Connection> connect_with_limit(VolumeClient& gateway, Generation limit,
+                                             uint64_t cache_id = 0) {
+    const OpenOptions options{
+        .client = {.host = "a"}, .generation_limit = limit, .cache_id = HostCacheId{cache_id}};
     co_return (co_await gateway.open_volume("volume", options)).value();
   }
 
@@ -53,6 +55,49 @@ TEST_F(GatewayRestartTest, ReconnectionIsRefusedIfItsFormerReadsCanHaveChanged) 
     }
     host = co_await connect_with_limit(*gateway, compute_generation_limit(get_record()));
     co_return co_await host->write(0, make_block(3));
+  });
+}
+
+TEST_F(GatewayRestartTest, ReconnectionIsRefusedAfterAFirstOpenWithoutControllers) {
+  run_gateways([&](VolumeClient& other, VolumeClient&) -> Task<Result<void>> {
+    for (const bool reaches_controller : {true, false}) {
+      Connection failing = co_await connect(other, "a");
+      EVAC_CO_TRY(co_await failing->write(0, make_block(1)));
+      const Generation limit = compute_generation_limit(get_record());
+      Gateway gateway = start_gateway();
+      co_await connect(*gateway, "a", true);
+      stop_controllers();
+      Connection host = co_await connect_with_limit(*gateway, limit);
+      EXPECT_EQ(co_await read_block(host), 1);
+      EVAC_CO_TRY(co_await failing->write(0, make_block(2)));
+      failing.reset();
+      start_controllers();
+      if (reaches_controller) co_await sleep_for(2 * kStartTime);
+      co_await restart_and_reconnect(gateway, host, limit);
+      const std::string refusal = co_await get_refusal(host);
+      if (reaches_controller) {
+        EXPECT_THAT(refusal, HasSubstr("before it reconnected"));
+      } else {
+        EXPECT_KNOWN_FAILURE(EXPECT_NE(refusal, ""));
+      }
+    }
+    co_return {};
+  });
+}
+
+TEST_F(GatewayRestartTest, HostsWithEqualLimitsHaveTheirOwnRecords) {
+  run_gateways([&](VolumeClient& other, VolumeClient&) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await (co_await connect(other, "a"))->write(0, make_block(1)));
+    const Generation limit = compute_generation_limit(get_record());
+    Connection failing = co_await connect_with_limit(other, limit, 1);
+    Gateway gateway = start_gateway();
+    EXPECT_EQ(co_await read_block(co_await connect_with_limit(*gateway, limit, 2)), 1);
+    EVAC_CO_TRY(co_await failing->write(0, make_block(2)));
+    failing.reset();
+    gateway = start_gateway();
+    EXPECT_THAT(co_await get_refusal(co_await connect_with_limit(*gateway, limit, 2)),
+                HasSubstr("before it reconnected"));
+    co_return co_await (co_await connect_with_limit(*gateway, limit, 3))->write(0, make_block(3));
   });
 }
 

@@ -146,9 +146,9 @@ void OwnershipService::record_open(VolumeRecord& volume, const OpenVolumeRequest
       volume.owner != sessions_.resolve_owner_name(volume, peer, request.client, {})) {
     return;
   }
-  if (request.generation_limit == Generation::none) return;
-  add_host_cache(volume, request.generation_limit, request.open_id,
-                 request.held_generation == volume.generation);
+  if (request.cache_id == HostCacheId::none) return;
+  add_host_cache(volume, make_host_cache(volume, request.cache_id, request.open_id,
+                                         request.held_generation == volume.generation));
 }
 
 Task<Result<AttachVolumeRequest::Response>> OwnershipService::attach_volume(
@@ -189,8 +189,8 @@ Task<Result<AttachVolumeRequest::Response>> OwnershipService::attach_volume(
       return {};
     }
     record_owner_aliases(volume, sessions_.list_aliases(*peer, request.client, request.hosts));
-    if (state.uses_format_3() && request.generation_limit != Generation::none) {
-      advance_host_cache(volume, request.generation_limit);
+    if (state.uses_format_3() && request.cache_id != HostCacheId::none) {
+      advance_host_cache(volume, request.cache_id);
     }
     if (!previous.has_owner() && previous.former_owner != client) {
       transaction.changes.push_back(encode_event(
@@ -319,11 +319,15 @@ Task<Result<EmptyResponse>> OwnershipService::update_host_cache(
   EVAC_CO_TRY(co_await update_volume(
       controller_.cache, request.volume, [&](VolumeRecord& volume, Transaction&) -> Result<void> {
         EVAC_TRY(check_volume_access(peer->identity, volume.name));
+        if (!controller_.get_map().uses_format_3()) return {};
         if (request.is_closed) {
-          remove_host_cache(volume, request.limit,
+          remove_host_cache(volume, request.cache_id,
                             has_written ? std::nullopt : std::optional(request.open_id));
-        } else if (controller_.get_map().uses_format_3()) {
-          confirm_host_cache(volume, request.limit,
+        } else if (request.uncompared_generation != Generation::none) {
+          add_host_cache(volume,
+                         {request.cache_id, request.uncompared_generation, request.open_id});
+        } else {
+          confirm_host_cache(volume, request.cache_id,
                              std::min(request.writer_generation, volume.generation));
         }
         return {};

@@ -52,9 +52,10 @@ std::vector<ClientAlias> SessionTable::list_aliases(const RpcPeer& peer,
                                                     const ClientIdentity& client,
                                                     const SenderHosts& hosts) const {
   std::vector<ClientAlias> aliases;
-  const auto add_alias = [&](const std::string& controller, const std::string& host) {
+  const auto add_alias = [&](const std::string& controller, const std::string& host,
+                             bool is_source = false) {
     if (host.empty() || std::max(controller.size(), host.size()) > kMaximumHostLength) return;
-    ClientAlias alias{controller, format_client_name(peer, host, client)};
+    ClientAlias alias{controller, format_client_name(peer, host, client), is_source};
     if (std::ranges::count(aliases, alias) == 0) aliases.push_back(std::move(alias));
   };
   add_alias(controller_name_, resolve_sender_host(peer));
@@ -70,6 +71,9 @@ std::vector<ClientAlias> SessionTable::list_aliases(const RpcPeer& peer,
                std::ranges::none_of(senders, is_translated)) {
       add_alias("", sender.source_host);
     }
+  }
+  if (std::ranges::any_of(senders, &std::string::empty, &SenderHost::controller)) {
+    for (const SenderHost& sender : senders) add_alias("", sender.source_host, true);
   }
   return aliases;
 }

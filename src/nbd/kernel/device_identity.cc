@@ -5,6 +5,7 @@
 #include "map/ownership.h"
 #include "map/volume_reference.h"
 #include "nbd/export_name.h"
+#include "runtime/runtime.h"
 
 namespace evac::nbd {
 
@@ -25,7 +26,8 @@ DeviceIdentity make_device_identity(const ClusterRecord& cluster, const VolumeRe
   DeviceIdentity identity{volume.name, volume.creation_id};
   if (cluster.uses_format_3()) {
     identity.binding = {cluster.id, compute_volume_uuid(cluster.id, volume),
-                        compute_generation_limit(volume)};
+                        compute_generation_limit(volume),
+                        HostCacheId{get_random().draw_uuid().low}};
   }
   return identity;
 }
@@ -38,8 +40,8 @@ std::string format_backend(const DeviceIdentity& identity) {
   std::string backend =
       fmt::format("{}{}", make_backend_prefix(identity.volume_name), identity.creation_id);
   if (const auto& binding = identity.binding) {
-    backend += fmt::format(" {} {} {}", binding->cluster_id, binding->volume_uuid,
-                           binding->generation_limit);
+    backend += fmt::format(" {} {} {} {}", binding->cluster_id, binding->volume_uuid,
+                           binding->generation_limit, std::to_underlying(binding->cache_id));
   }
   return backend;
 }
@@ -57,8 +59,9 @@ Result<DeviceIdentity> parse_backend(const std::string& backend) {
   identity.creation_id = read_uuid();
   const Uuid cluster_id = read_uuid();
   const Uuid volume_uuid = read_uuid();
-  if (uint64_t limit = 0; fields >> limit) {
-    identity.binding = {cluster_id, volume_uuid, Generation{limit}};
+  uint64_t cache_id = 0;
+  if (uint64_t limit = 0; fields >> limit >> cache_id) {
+    identity.binding = {cluster_id, volume_uuid, Generation{limit}, HostCacheId{cache_id}};
   }
   if (format_backend(identity) == backend) return identity;
   return make_error(ErrorCode::invalid_argument, "device backend='{}' has an unknown format",

@@ -12,6 +12,7 @@ struct DeviceIdentity {
     Uuid cluster_id;
     Uuid volume_uuid;
     Generation generation_limit = Generation::none;
+    HostCacheId cache_id = HostCacheId::none;
   };
 
   bool matches_volume(const ClusterRecord& cluster, const VolumeRecord& volume) const;

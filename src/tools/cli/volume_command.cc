@@ -101,6 +101,7 @@ Result<void> print_volume_uri(Invocation& invocation, ClusterSession& session,
       export_name.volume_uuid = compute_volume_uuid(listing->cluster.id, volume);
       if (is_reconnecting && !options.is_read_only) {
         export_name.generation_limit = compute_generation_limit(volume);
+        export_name.cache_id = HostCacheId{get_random().draw_uuid().low};
       }
     }
   } else if (is_reconnecting) {

@@ -8,7 +8,8 @@ namespace evac::nbd {
 namespace {
 
 TEST(DeviceIdentityTest, BackendKeepsTheLimitOfTheFirstOpen) {
-  const DeviceIdentity identity{"scans", {1, 2}, {{{3, 4}, {5, 6}, Generation{7}}}};
+  const DeviceIdentity identity{"scans", {1, 2}, {{{3, 4}, {5, 6}, Generation{7}, HostCacheId{9}}}};
+  EXPECT_EQ(parse_backend(format_backend(identity))->binding->cache_id, HostCacheId{9});
   const VolumeRecord volume{.generation = Generation{50}};
   EXPECT_EQ(parse_backend(format_backend(identity))->get_generation_limit(volume), Generation{7});
   EXPECT_FALSE(parse_backend(format_backend(identity) + " 8"));
@@ -28,7 +29,9 @@ TEST(ExportNameTest, MalformedGenerationLimitSelectsNoVolume) {
   const ExportName name = parse_export_name(prefix + ".17");
   EXPECT_EQ(name.volume_name, "a.1");
   EXPECT_EQ(name.generation_limit, Generation{17});
-  for (const char* suffix : {".", ".0", ".17x", ".-1", ".99999999999999999999"}) {
+  EXPECT_EQ(parse_export_name(prefix + ".17.5").cache_id, HostCacheId{5});
+  for (const char* suffix :
+       {".17.", ".17.0", ".0.5", ".17.5.5", ".", ".0", ".17x", ".-1", ".99999999999999999999"}) {
     EXPECT_EQ(parse_export_name(prefix + suffix).volume_name, prefix + suffix);
   }
 }
