@@ -38,10 +38,10 @@ AttemptLimiter::Permit AttemptLimiter::Share::grant_permit(size_t block_count) {
 }
 
 Task<AttemptLimiter::Permit> AttemptLimiter::Share::acquire_permit(size_t block_count,
-                                                                   TimePoint operation_start) {
-  if (requests_.empty() && can_grant(block_count)) co_return grant_permit(block_count);
+                                                                   uint64_t sequence_number) {
+  if (!must_wait(block_count)) co_return grant_permit(block_count);
   Request request{block_count};
-  const auto position = requests_.emplace(operation_start, &request);
+  const auto position = requests_.emplace(sequence_number, &request);
   if (!is_linked()) limiter_.waiting_shares_.push_back(*this);
   const ScopeExit cancel([&] {
     if (request.block_count == 0) return;

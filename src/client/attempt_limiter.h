@@ -35,8 +35,12 @@ class AttemptLimiter {
     explicit Share(AttemptLimiter& limiter) : limiter_(limiter) {}
     Share(const Share&) = delete;
 
-    /// Serves the oldest operation first, so that a retry does not wait for a backlog once more.
-    Task<Permit> acquire_permit(size_t block_count, TimePoint operation_start);
+    /// Serves the lowest `sequence_number` first, so that a retry does not wait for a backlog
+    /// again.
+    Task<Permit> acquire_permit(size_t block_count, uint64_t sequence_number);
+    bool must_wait(size_t block_count) const {
+      return has_waiting_attempts() || !can_grant(block_count);
+    }
     bool has_waiting_attempts() const { return !requests_.empty(); }
     /// Call it for a successful attempt, before its permit is released.
     void record_latency(size_t block_count, Duration latency) {
@@ -57,7 +61,7 @@ class AttemptLimiter {
 
     AttemptLimiter& limiter_;
     size_t used_count_ = 0;
-    std::multimap<TimePoint, Request*> requests_;
+    std::multimap<uint64_t, Request*> requests_;
   };
 
   explicit AttemptLimiter(PeerMonitor& peers) : peers_(peers) {}

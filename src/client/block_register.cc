@@ -55,12 +55,13 @@ Task<Result<Version>> attempt_version_query(ReplicaRound& round, uint32_t index,
 }  // namespace
 
 BlockOperation BlockRegister::start_operation(uint64_t block_number, Generation generation,
-                                              bool is_write) const {
+                                              bool is_write) {
   const BlockLocation location = layout_.locate_block(block_number);
   return {.extent = {volume_, location.extent_index},
           .index = location.block_index,
           .generation = generation,
           .is_write = is_write,
+          .sequence_number = allocate_sequence_number(),
           .update_time = get_now()};
 }
 
@@ -247,11 +248,13 @@ Task<Result<HoleMap>> BlockRegister::find_holes(ExtentRange range, Generation ge
 
 Task<Result<void>> BlockRegister::write(uint64_t first_block_number, uint32_t block_count,
                                         Version version, Buffer data, Generation generation,
+                                        uint64_t sequence_number,
                                         std::optional<Version>* sent_version,
                                         bool* has_unanswered_request) {
   const bool is_shared = Generation{version.major} != generation;
   BlockOperation operation =
       start_operation(first_block_number, is_shared ? Generation::none : generation, true);
+  operation.sequence_number = sequence_number;
   if (!data.empty()) operation.weight = block_count;
   WriteRangeRequest request{.shared_generation =
                                 is_shared ? std::optional(generation) : std::nullopt};

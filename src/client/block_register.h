@@ -30,6 +30,7 @@ class BlockRegister {
   Task<Result<void>> preload_map(uint64_t size_bytes, Revision revision);
   VolumeId get_volume() const { return volume_; }
   Duration get_io_timeout() const { return context_.io_timeout; }
+  uint64_t allocate_sequence_number() { return ++last_sequence_number_; }
   WallTime estimate_cluster_time() const { return context_.clock.estimate_time(); }
   const VolumeLayout& get_layout() const { return layout_; }
   /// Returns the number of the block that is `offset` blocks from the start of `range`.
@@ -77,8 +78,9 @@ class BlockRegister {
   /// `version` is of `generation`. After a failure, any of the blocks can have `version`.
   /// It is then stored in an empty `sent_version`, unless every replica has refused it.
   /// `has_unanswered_request` is set if a replica can still receive or execute a failed attempt.
+  /// `sequence_number` is its position in the queue for permits.
   Task<Result<void>> write(uint64_t first_block_number, uint32_t block_count, Version version,
-                           Buffer data, Generation generation,
+                           Buffer data, Generation generation, uint64_t sequence_number,
                            std::optional<Version>* sent_version = nullptr,
                            bool* has_unanswered_request = nullptr);
   Task<Result<HoleMap>> find_holes(ExtentRange range, Generation generation);
@@ -88,7 +90,7 @@ class BlockRegister {
   }
 
  private:
-  BlockOperation start_operation(uint64_t block_number, Generation generation, bool is_write) const;
+  BlockOperation start_operation(uint64_t block_number, Generation generation, bool is_write);
   Task<Result<std::vector<Block>>> read_separately(uint64_t first_block_number,
                                                    Generation generation, BlockRange range);
   /// Reads a block that a ReadAttempt could not write back.
@@ -107,6 +109,7 @@ class BlockRegister {
   ExtentCache cache_;
   OperationRetrier retrier_;
   ReadAhead read_ahead_;
+  uint64_t last_sequence_number_ = 0;
 };
 
 }  // namespace evac

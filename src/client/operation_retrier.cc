@@ -97,6 +97,41 @@ void BlockOperation::update_elapsed() {
   elapsed += std::min(now - std::exchange(update_time, now), kMaximumChargePerAttempt);
 }
 
+Duration OperationRetrier::get_remaining_time(const BlockOperation& operation) const {
+  return context_.io_timeout - (operation.elapsed - operation.timeout_start);
+}
+
+bool OperationRetrier::has_timed_out(const BlockOperation& operation) const {
+  return get_remaining_time(operation) < Duration::zero();
+}
+
+Error OperationRetrier::make_timeout_error(const BlockOperation& operation,
+                                           const Error& cause) const {
+  const bool is_io_error = cause.code == ErrorCode::no_space || cause.code == ErrorCode::corrupt;
+  return {is_io_error ? ErrorCode::io_error : ErrorCode::timeout,
+          fmt::format("{} of block={} failed for io_timeout={:.3g}s: {}",
+                      operation.is_write ? "write" : "read",
+                      layout_.get_block_number({operation.extent.index, operation.index}),
+                      to_seconds(context_.io_timeout), cause.message)};
+}
+
+Result<void> OperationRetrier::record_permit_wait(BlockOperation& operation,
+                                                  const AttemptQueue& queue) const {
+  const TimePoint wait_start = operation.update_time;
+  const Duration previous_elapsed = operation.elapsed;
+  operation.update_elapsed();
+  // The wait is no evidence against a replica.
+  operation.blocking_start += operation.elapsed - previous_elapsed;
+  if (queue.success_time > wait_start &&
+      queue.success_sequence_number < operation.sequence_number) {
+    operation.timeout_start =
+        std::max(previous_elapsed, operation.elapsed - (get_now() - queue.success_time));
+  }
+  if (!has_timed_out(operation)) return {};
+  return std::unexpected(
+      make_timeout_error(operation, {ErrorCode::timeout, "the client's queue has not advanced"}));
+}
+
 OperationRetrier::FailedRound OperationRetrier::summarize_round(const ReplicaRound& round) {
   FailedRound failed{.redirect = round.get_redirect()};
   for (const ReplicaRound::Failure& failure : round.get_failures()) {
@@ -114,7 +149,7 @@ Task<Result<void>> OperationRetrier::load_entry(BlockOperation& operation) {
   while (!cache_.find_entry(operation.extent.index)) {
     const Result<void> lookup = co_await cache_.refresh_entry(operation.extent.index);
     operation.update_elapsed();
-    if (!lookup && (is_final(lookup.error().code) || operation.elapsed > context_.io_timeout)) {
+    if (!lookup && (is_final(lookup.error().code) || has_timed_out(operation))) {
       co_return lookup;
     }
   }
@@ -168,13 +203,8 @@ Task<Result<void>> OperationRetrier::recover(BlockOperation& operation,
                                                             observed, skipped_disk));
   }
   if (!lookup) error.message += "; " + lookup.error().message;
-  if (operation.elapsed > context_.io_timeout) {
-    const bool is_io_error = error.code == ErrorCode::no_space || error.code == ErrorCode::corrupt;
-    co_return make_error(is_io_error ? ErrorCode::io_error : ErrorCode::timeout,
-                         "{} of block={} failed for io_timeout={:.3g}s: {}",
-                         operation.is_write ? "write" : "read",
-                         layout_.get_block_number({extent_index, operation.index}),
-                         to_seconds(context_.io_timeout), error.message);
+  if (has_timed_out(operation)) {
+    co_return std::unexpected(make_timeout_error(operation, error));
   }
   if (has_newer_entry()) co_return {};
 
@@ -206,7 +236,7 @@ Task<Result<void>> OperationRetrier::recover(BlockOperation& operation,
     operation.probe = gate_.start_probe(key);
     if (!operation.probe) {
       co_await gate_.wait_for_probe(key, std::min(std::max(kProbeWaitTimeout, operation.elapsed),
-                                                  context_.io_timeout - operation.elapsed));
+                                                  get_remaining_time(operation)));
       co_return {};
     }
   }
@@ -223,7 +253,7 @@ Task<void> OperationRetrier::supervise_read(BlockOperation& operation, const Rep
   for (const Duration attempt_start = operation.elapsed;;
        co_await sleep_for(ReadAttempt::kSupervisionInterval)) {
     operation.update_elapsed();
-    if (operation.elapsed > context_.io_timeout) co_return;
+    if (has_timed_out(operation)) co_return;
     const Duration attempt_time = operation.elapsed - attempt_start;
     if (attempt_time < BlockOperation::kFirstReadTimeout) continue;
     // Disks and links still serve abandoned requests, so a new attempt would queue behind them. It
@@ -308,7 +338,7 @@ Task<Result<void>> OperationRetrier::wait_for_write_set(BlockOperation& operatio
     if (!is_overdue && !operation.blocking_failure) continue;
     operation.update_elapsed();
     ExtentCache::Entry latest = cache_.find_entry(operation.extent.index);
-    if (latest->entry.epoch > entry.epoch || operation.elapsed > context_.io_timeout) break;
+    if (latest->entry.epoch > entry.epoch || has_timed_out(operation)) break;
     if (!is_overdue) continue;
     check_time = get_now() + kPingInterval;
     const DiskId disk = std::ranges::max(write_set, {}, [&](DiskId member) {

@@ -24,8 +24,12 @@ struct BlockOperation {
   uint32_t weight = 1;
   Generation generation = Generation::none;
   bool is_write = false;
+  /// Orders the operations that wait for a permit.
+  uint64_t sequence_number = 0;
   TimePoint update_time;
   Duration elapsed{};
+  /// Value of `elapsed` from which the I/O timeout counts.
+  Duration timeout_start{};
   Backoff backoff{kFirstRetryDelay};
   /// For one attempt. It doubles whenever it expires, so that slow replicas complete an attempt.
   Duration read_timeout = kFirstReadTimeout;
@@ -57,7 +61,7 @@ class OperationRetrier {
   void set_name_lost(bool is_lost) { is_name_lost_ = is_lost; }
 
   bool has_waiting_attempts(bool is_write) const {
-    return (is_write ? write_attempts_ : read_attempts_).has_waiting_attempts();
+    return (is_write ? write_queue_ : read_queue_).attempts.has_waiting_attempts();
   }
 
   /// `attempt(round)` must not suspend after its last use of the round, whose callbacks refer to
@@ -86,6 +90,21 @@ class OperationRetrier {
     DiskList lagging_disks;
   };
 
+  struct AttemptQueue {
+    explicit AttemptQueue(AttemptLimiter& limiter) : attempts(limiter) {}
+
+    AttemptLimiter::Share attempts;
+    /// Of the latest operation that has succeeded.
+    TimePoint success_time = TimePoint::min();
+    uint64_t success_sequence_number = 0;
+  };
+
+  Duration get_remaining_time(const BlockOperation& operation) const;
+  bool has_timed_out(const BlockOperation& operation) const;
+  Error make_timeout_error(const BlockOperation& operation, const Error& cause) const;
+  /// Restarts the timeout if an earlier operation has succeeded during the wait for a permit. Fails
+  /// if it has expired, because an attempt that is abandoned at once would only load the disks.
+  Result<void> record_permit_wait(BlockOperation& operation, const AttemptQueue& queue) const;
   static FailedRound summarize_round(const ReplicaRound& round);
   /// Waits until the cache has an entry of the extent. An error ends the operation.
   Task<Result<void>> load_entry(BlockOperation& operation);
@@ -102,8 +121,8 @@ class OperationRetrier {
   ClientContext& context_;
   ExtentCache& cache_;
   VolumeLayout layout_;
-  AttemptLimiter::Share read_attempts_{context_.read_attempts};
-  AttemptLimiter::Share write_attempts_{context_.write_attempts};
+  AttemptQueue read_queue_{context_.read_attempts};
+  AttemptQueue write_queue_{context_.write_attempts};
   RetryGate gate_;
   std::optional<ObservedName> volume_name_;
   bool is_name_lost_ = false;
@@ -116,21 +135,21 @@ Task<Result<T>> OperationRetrier::retry_attempts(BlockOperation& operation, Atte
       co_return std::unexpected(make_lost_name_error(volume_name_->name));
     }
     if (!cache_.find_entry(operation.extent.index)) EVAC_CO_TRY(co_await load_entry(operation));
-    AttemptLimiter::Share& attempts = operation.is_write ? write_attempts_ : read_attempts_;
+    AttemptQueue& queue = operation.is_write ? write_queue_ : read_queue_;
     operation.update_elapsed();
-    const Duration previous_elapsed = operation.elapsed;
-    AttemptLimiter::Permit permit = co_await attempts.acquire_permit(
-        operation.weight, operation.update_time - operation.elapsed);
-    // The wait for the permit is no evidence against a replica.
-    operation.update_elapsed();
-    operation.blocking_start += operation.elapsed - previous_elapsed;
+    const bool must_wait = queue.attempts.must_wait(operation.weight);
+    AttemptLimiter::Permit permit =
+        co_await queue.attempts.acquire_permit(operation.weight, operation.sequence_number);
+    if (must_wait) EVAC_CO_TRY(record_permit_wait(operation, queue));
     const ExtentCache::Entry observed = cache_.find_entry(operation.extent.index);
     std::optional<ReplicaRound> round(std::in_place, context_.directory, operation.extent,
                                       *observed, operation.generation, volume_name_);
     const TimePoint start_time = operation.update_time;
     Result<T> result = co_await attempt(*round);
     if (result) {
-      attempts.record_latency(operation.weight, get_now() - start_time);
+      queue.success_time = get_now();
+      queue.success_sequence_number = operation.sequence_number;
+      queue.attempts.record_latency(operation.weight, queue.success_time - start_time);
       co_return result;
     }
     FailedRound failed = summarize_round(*round);

@@ -11,17 +11,24 @@ constexpr int kMaximumIntervalsPerCheck = 5;
 
 }  // namespace
 
-void RequestDeadlines::add_request(Request& request) {
-  request.restart_timeout();
-  requests_.push_back(request);
-  if (expiry_.is_empty()) expiry_.spawn(expire_requests());
+void RequestDeadlines::Request::restart_timeout() {
+  if (deadlines_ == nullptr) return;
+  timer_ = {get_now()};
+  latest_part_number_ = ++deadlines_->part_count_;
 }
 
-void RequestDeadlines::remove_request(Request& request) {
-  if (const auto next = std::next(requests_.iterator_to(request)); next != requests_.end()) {
-    next->progress_time_ = std::max(next->progress_time_, request.progress_time_);
-  }
-  request.unlink();
+void RequestDeadlines::Request::record_queue_progress() {
+  if (deadlines_ == nullptr) return;
+  QueueProgress& progress = deadlines_->progress_;
+  progress = {std::min(progress.first_part_number, first_part_number_), get_now()};
+}
+
+void RequestDeadlines::add_request(Request& request) {
+  request.deadlines_ = this;
+  request.restart_timeout();
+  request.first_part_number_ = request.latest_part_number_;
+  requests_.push_back(request);
+  if (expiry_.is_empty()) expiry_.spawn(expire_requests());
 }
 
 Task<void> RequestDeadlines::expire_requests() {
@@ -30,11 +37,13 @@ Task<void> RequestDeadlines::expire_requests() {
   while (!requests_.empty()) {
     co_await sleep_for(interval);
     const TimePoint previous_time = std::exchange(check_time, get_now());
-    TimePoint progress_time = TimePoint::min();
+    const QueueProgress progress = std::exchange(progress_, {});
     for (Request& request : requests_) {
       Request::Timer& timer = request.timer_;
-      progress_time = std::max(progress_time, request.progress_time_);
-      if (progress_time > timer.start_time) timer = {progress_time};
+      if (request.latest_part_number_ >= progress.first_part_number &&
+          progress.latest_time > timer.start_time) {
+        timer = {progress.latest_time};
+      }
       const Duration step = check_time - std::max(previous_time, timer.start_time);
       timer.pause += std::max(step - kMaximumIntervalsPerCheck * interval, Duration(0));
       if (check_time - timer.start_time - timer.pause >= *io_timeout_ + interval) {

@@ -11,10 +11,10 @@ class RequestDeadlines {
   class Request : public ListHook {
    public:
     /// Restarts the timeout, because a part of the request starts that had to wait for another.
-    void restart_timeout() { timer_ = {get_now()}; }
-    /// The same, also for all later requests, because a part has succeeded while attempts wait for
-    /// a permit.
-    void record_queue_progress() { progress_time_ = get_now(); }
+    void restart_timeout();
+    /// The same, also for all requests with a part that has started after this request, because a
+    /// part has succeeded while attempts wait for a permit.
+    void record_queue_progress();
 
    private:
     friend RequestDeadlines;
@@ -24,8 +24,12 @@ class RequestDeadlines {
       Duration pause{};
     };
 
+    /// Null if the request has no deadline.
+    RequestDeadlines* deadlines_ = nullptr;
     Timer timer_;
-    TimePoint progress_time_ = TimePoint::min();
+    /// The values of `part_count_` at the start of the first and of the latest part.
+    uint64_t first_part_number_ = 0;
+    uint64_t latest_part_number_ = 0;
     Signal ended_;
   };
 
@@ -41,6 +45,12 @@ class RequestDeadlines {
   }
 
  private:
+  struct QueueProgress {
+    /// The lowest among the requests that have made progress.
+    uint64_t first_part_number = std::numeric_limits<uint64_t>::max();
+    TimePoint latest_time;
+  };
+
   template <typename T>
   Task<Result<T>> run_until_deadline(Request& request, Task<Result<T>> task) {
     std::optional<Result<T>> result;
@@ -49,7 +59,7 @@ class RequestDeadlines {
       request.ended_.notify_all();
     };
     add_request(request);
-    const ScopeExit remove([&] { remove_request(request); });
+    const ScopeExit remove([&] { request.unlink(); });
     TaskScope scope;
     scope.spawn(run_task());
     co_await request.ended_.wait();
@@ -60,12 +70,13 @@ class RequestDeadlines {
   }
 
   void add_request(Request& request);
-  void remove_request(Request& request);
   Task<void> expire_requests();
 
   std::optional<Duration> io_timeout_;
-  /// Oldest first.
   IntrusiveList<Request> requests_;
+  uint64_t part_count_ = 0;
+  /// Since the last check of the deadlines.
+  QueueProgress progress_;
   TaskScope expiry_;
 };
 

@@ -179,8 +179,9 @@ Task<Result<Block>> VolumeSettler::rewrite_block(uint64_t block_number) {
     EVAC_CO_TRY(check_unchanged(block_number, block));
     provisional_reads_.blocks[block_number] = {hash_contents(block)};
     const Result<void> result = co_await run_with_timeout(
-        kRewriteTimeout, blocks_->write(block_number, 1, {std::to_underlying(generation_), 0},
-                                        block.data, generation_));
+        kRewriteTimeout,
+        blocks_->write(block_number, 1, {std::to_underlying(generation_), 0}, block.data,
+                       generation_, blocks_->allocate_sequence_number()));
     ++rewrite_count_;
     if (!result && result.error().code != ErrorCode::fenced) co_return block;
     if (!result) role_ = Role::reader;

@@ -157,8 +157,9 @@ Task<Result<void>> VolumeWriter::write_shared_blocks(uint64_t block_number, Patc
   if (gate) co_await gate();
   EVAC_CO_TRY(status_);
   std::optional<Version> sent_version;
-  const Result<void> result = co_await blocks_.write(block_number, patch.count_blocks(), version,
-                                                     patch.data, generation_, &sent_version);
+  const Result<void> result =
+      co_await blocks_.write(block_number, patch.count_blocks(), version, patch.data, generation_,
+                             blocks_.allocate_sequence_number(), &sent_version);
   if (is_refusal(result)) {
     co_return co_await resolve_refusal(result.error(), block_number, patch.count_blocks(),
                                        sent_version);
@@ -231,9 +232,15 @@ Task<Result<void>> VolumeWriter::wait_for_batch(Batch& batch, TimePoint start_ti
                        to_seconds(timeout));
 }
 
+std::shared_ptr<VolumeWriter::Batch> VolumeWriter::create_batch() {
+  auto batch = std::make_shared<Batch>();
+  batch->sequence_number = blocks_.allocate_sequence_number();
+  return batch;
+}
+
 std::shared_ptr<VolumeWriter::Batch> VolumeWriter::join_batch(uint64_t block_number, Patch patch) {
   const auto [queue, is_idle] = queues_.try_emplace(block_number);
-  if (!queue->second) queue->second = std::make_shared<Batch>();
+  if (!queue->second) queue->second = create_batch();
   const std::shared_ptr<Batch>& batch = queue->second;
   if (covers_block(patch)) batch->patches.clear();
   batch->patches.push_back(std::move(patch));
@@ -248,7 +255,7 @@ std::shared_ptr<VolumeWriter::Batch> VolumeWriter::start_run(uint64_t first_bloc
   if (std::ranges::any_of(block_numbers, [&](uint64_t number) { return queues_.contains(number); }))
     return nullptr;
   for (const uint64_t block_number : block_numbers) queues_.try_emplace(block_number);
-  auto batch = std::make_shared<Batch>();
+  auto batch = create_batch();
   batch->patches.push_back(patch);
   block_tasks_.spawn(run_batch(first_block_number, batch));
   return batch;
@@ -292,7 +299,7 @@ Task<Result<void>> VolumeWriter::save_batch(uint64_t block_number, const Batch& 
   for (size_t attempt = 0; attempt < kMaximumVersionAttempts; ++attempt) {
     version = {std::to_underlying(generation_), ++write_count_};
     result = co_await blocks_.write(block_number, block_count, version, data, generation_,
-                                    &sent_version, &has_unanswered_request);
+                                    batch.sequence_number, &sent_version, &has_unanswered_request);
     if (result || result.error().code != ErrorCode::conflict) break;
     // A writer that was restored from a snapshot reuses a version, and has an outdated base.
     Result<Buffer> merged = co_await merge_patches(block_number, batch);

@@ -51,6 +51,8 @@ class VolumeWriter {
   /// Patches that are saved under one version.
   struct Batch {
     boost::container::small_vector<Patch, 1> patches;
+    /// Allocated with the first patch, so that the batch gets its permit before later requests.
+    uint64_t sequence_number = 0;
     std::optional<Result<void>> result;
     /// The block's previous batch has timed out, so the time in the queue counts toward the I/O
     /// timeout.
@@ -88,6 +90,7 @@ class VolumeWriter {
   /// false if it never takes effect. Fails if neither is certain.
   Task<Result<bool>> is_overtaken_write_saved(uint64_t block_number, Version version);
   Task<Result<void>> queue_patch(uint64_t block_number, Patch patch, const WriteGate& gate);
+  std::shared_ptr<Batch> create_batch();
   /// Adds `patch` to the batch that the block saves next, and returns that.
   std::shared_ptr<Batch> join_batch(uint64_t block_number, Patch patch);
   /// Saves a run as one batch. Returns null unless all of its blocks are idle.

@@ -1,5 +1,6 @@
 // A request of the library has one deadline.
 
+#include "client/attempt_limiter.h"
 #include "simulation/scripted_gateways.h"
 
 namespace evac::simulation {
@@ -10,14 +11,16 @@ class RequestDeadlineTest : public ScriptedGatewaysTest {
   static constexpr Duration kIoTimeout = 400ms;
   static constexpr uint64_t kBlockCount = 512;
   static constexpr uint64_t kVolumeSize = kBlockCount * kBlockSize;
+  /// A write of the whole volume takes 1.5 s.
+  static constexpr double kSlowBandwidth = 64 * kMiB;
 
   void run_library(const std::function<Task<Result<void>>(Connection)>& script) {
     run_client([&](VolumeClient& gateway) -> Task<Result<void>> {
       extent = {EVAC_CO_TRY(co_await create_volume(gateway, "volume", kVolumeSize)).id, 0};
       co_await sleep_for(kStartTime);
       VolumeClient library(*client_network, {.controllers = cluster.get_controller_addresses(),
-                                             .io_timeout = kIoTimeout,
-                                             .has_request_deadlines = true});
+                                             .io_timeout = io_timeout,
+                                             .has_request_deadlines = has_request_deadlines});
       co_return co_await script(co_await connect(library, "a"));
     });
   }
@@ -26,6 +29,15 @@ class RequestDeadlineTest : public ScriptedGatewaysTest {
     EVAC_CO_TRY(co_await volume->read(offset, length));
     co_return {};
   }
+
+  static Task<Result<void>> write_each_block(Connection volume) {
+    co_return co_await run_concurrently(kBlockCount, kBlockCount, [&](size_t index) {
+      return volume->write(index * kBlockSize, make_block(2));
+    });
+  }
+
+  Duration io_timeout = kIoTimeout;
+  bool has_request_deadlines = true;
 };
 
 TEST_F(RequestDeadlineTest, EveryRequestEndsAtItsDeadlineInAPartition) {
@@ -72,6 +84,85 @@ TEST_F(RequestDeadlineTest, QueuesAndLargeRequestsThatAdvanceDoNotTimeOut) {
     fabric.limit_bandwidth("client", kReplicaCount * 64 * kMiB);
     EVAC_CO_TRY(co_await volume->write(0, data));
     expect_longer_than_timeout();
+    EVAC_CO_TRY(co_await write_each_block(volume));
+    expect_longer_than_timeout();
+    co_return {};
+  });
+}
+
+TEST_F(RequestDeadlineTest, SecondWriteToABlockDoesNotTimeOutBehindLaterWrites) {
+  run_library([&](Connection volume) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await volume->write(0, make_block(1)));
+    fabric.limit_bandwidth("client", kSlowBandwidth);
+    co_return co_await run_concurrently(2, 2, [&](size_t index) -> Task<Result<void>> {
+      if (index == 0) co_return co_await volume->write(0, make_block(1));
+      co_await sleep_for(1ms);
+      co_return co_await write_each_block(volume);
+    });
+  });
+}
+
+TEST_F(RequestDeadlineTest, LaterPartsOfALargeRequestDoNotTimeOutBehindLaterRequests) {
+  run_library([&](Connection volume) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await write_each_block(volume));
+    fabric.limit_bandwidth("client", 128 * kMiB);
+    co_return co_await run_concurrently(8, 8,
+                                        [&](size_t) { return read_bytes(volume, 0, kVolumeSize); });
+  });
+}
+
+TEST_F(RequestDeadlineTest, FullQueueStopsTimingOutAfterAnOutage) {
+  io_timeout = 1s;
+  run_library([&](Connection volume) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await volume->write(0, make_block(1)));
+    fabric.limit_bandwidth("client", kSlowBandwidth);
+    std::map<bool, size_t> result_counts;
+    const auto repeat_write = [&](uint64_t offset) -> Task<void> {
+      const Buffer block = make_block(2);
+      while (true) ++result_counts[(co_await volume->write(offset, block)).has_value()];
+    };
+    TaskScope writers;
+    for (uint64_t offset = 0; offset < kVolumeSize; offset += kBlockSize) {
+      writers.spawn(repeat_write(offset));
+    }
+    for (const Duration outage_duration : {700ms, 1700ms}) {
+      for (Machine& server : cluster.get_servers()) server.pause_process();
+      co_await sleep_for(outage_duration);
+      for (Machine& server : cluster.get_servers()) server.resume_process();
+      co_await sleep_for(2 * io_timeout);
+      result_counts.clear();
+      co_await sleep_for(2 * io_timeout);
+      EXPECT_EQ(result_counts[false], 0);
+      EXPECT_GE(result_counts[true], kBlockCount);
+    }
+    co_return {};
+  });
+}
+
+TEST_F(RequestDeadlineTest, QueueWithoutRequestDeadlinesTimesOutOnlyOnceItStopsAdvancing) {
+  has_request_deadlines = false;
+  run_library([&](Connection volume) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await volume->write(0, make_block(1)));
+    fabric.limit_bandwidth("client", kSlowBandwidth);
+    const TimePoint outage_time = get_now() + 2 * kIoTimeout;
+    const auto start_outage = [&]() -> Task<void> {
+      co_await sleep_for(outage_time - get_now());
+      for (Machine& server : cluster.get_servers()) server.pause_process();
+    };
+    TaskScope outage;
+    outage.spawn(start_outage());
+    std::vector<int64_t> failure_times_ms;
+    EVAC_CO_TRY(co_await run_concurrently(
+        kBlockCount, kBlockCount, [&](size_t index) -> Task<Result<void>> {
+          if (!co_await volume->write(index * kBlockSize, make_block(2))) {
+            failure_times_ms.push_back((get_now() - outage_time) / 1ms);
+          }
+          co_return {};
+        }));
+    EXPECT_GT(failure_times_ms.size(), 2 * AttemptLimiter::kBaseLimit);
+    // The writes in flight have started up to 120 ms before the outage.
+    EXPECT_THAT(failure_times_ms,
+                testing::Each(testing::AllOf(testing::Ge(280), testing::Le(445))));
     co_return {};
   });
 }

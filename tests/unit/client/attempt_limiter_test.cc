@@ -23,7 +23,7 @@ class AttemptLimiterTest : public testing::Test {
 
   Task<void> acquire_permit(size_t volume_index, size_t block_count) {
     AttemptLimiter::Permit permit =
-        co_await shares_[volume_index].acquire_permit(block_count, get_now());
+        co_await shares_[volume_index].acquire_permit(block_count, /*sequence_number=*/0);
     permits_.push_back(std::move(permit));
     granted_volumes_.push_back(volume_index);
   }
