@@ -1,30 +1,54 @@
 // The status of a controller that is cut off from healthy storage servers.
 
 #include "simulation/scripted_extent.h"
+#include "support/expected_failure.h"
 
 namespace evac::simulation {
 namespace {
 
-using IsolatedStatusTest = ScriptedExtentTest;
-
-TEST_F(IsolatedStatusTest, IsolatedLeaderReportsNoMissingCopies) {
-  run_client([&](VolumeClient& client) -> Task<Result<void>> {
-    EVAC_CO_TRY(co_await create_extent(client));
+class IsolatedStatusTest : public ScriptedExtentTest {
+ protected:
+  /// Returns the lowest `min_copies` that the present leader reports within `duration`.
+  Task<uint32_t> sample_min_copies(VolumeClient& client, Duration duration) {
     const std::string leader = map.get_leader()->name;
     RpcClient& connection = client.get_connections().get_client(*std::ranges::find_if(
         cluster.get_controller_addresses(),
         [&](const std::string& address) { return address.starts_with(leader); }));
-    for (const Machine& server : cluster.get_servers())
-      fabric.block_link(server.get_host(), leader);
-    for (const TimePoint end = get_now() + kStartTime; get_now() < end;) {
+    uint32_t min_copies = kReplicaCount;
+    for (const TimePoint end = get_now() + duration; get_now() < end;) {
       const auto status = co_await connection.call(GetStatusRequest{});
-      if (status && status->min_copies < kMajority) {
-        co_return make_error(ErrorCode::corrupt, "min_copies={}", status->min_copies);
-      }
+      if (status) min_copies = std::min(min_copies, status->min_copies);
       co_await sleep_for(10ms);
     }
+    co_return min_copies;
+  }
+};
+
+TEST_F(IsolatedStatusTest, IsolatedLeaderReportsNoMissingCopies) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await create_extent(client));
+    for (const Machine& server : cluster.get_servers())
+      fabric.block_link(server.get_host(), map.get_leader()->name);
+    EXPECT_GE(co_await sample_min_copies(client, kStartTime), kMajority);
     EXPECT_EQ(EVAC_CO_TRY(co_await client.get_controllers().call(GetStatusRequest{})).min_copies,
               3);
+    co_return {};
+  });
+}
+
+TEST_F(IsolatedStatusTest, LeaderWithPacketLossReportsNoMissingCopies) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await create_volume(client, "volume", 32 * kExtentSize));
+    co_await sleep_for(kStartTime);
+    uint32_t min_copies = kReplicaCount;
+    for (int trial = 0; trial < 100 && min_copies >= kMajority; ++trial) {
+      const std::string leader = map.get_leader()->name;
+      fabric.set_loss_rate(leader, 0.15);
+      min_copies = co_await sample_min_copies(client, 5s);
+      fabric.set_loss_rate(leader, 0);
+      co_await sleep_for(kStartTime);
+    }
+    EXPECT_KNOWN_FAILURE(EXPECT_GE(min_copies, kMajority));
     co_return {};
   });
 }
