@@ -19,7 +19,7 @@ which three servers, or one rack, stay away.
 
 **Test.** `HalfOfTheServersConfirmNoMapEvenAfterItRecordsTheOthersAsOffline`, and
 `test_outdated_servers_on_a_rolled_back_map_serve_no_overwritten_data` with three outdated servers of six. Both failed without the fix.
-With four of seven, the latter is expected to fail. `NeverMixesTwoVolumesThatARollbackGaveOneId` now marks the absent disks as failed in its set-up.
+With four of seven, the latter is expected to fail. `NeverMixesTwoVolumesThatARollbackGaveOneId` now marks the absent disks as failed in its set-up with six servers.
 
 **Cost.** A tagged field in the disk's record. If all controllers restart and half of the servers stay down, no volume opens until
 another server starts or the others' disks are marked as failed.

@@ -63,3 +63,22 @@ A second independent reviewer (a model) read the 27 changed or deleted lines of 
 | role_methods.py | Two more methods | No role gained a former method. |
 | test_diverged_maps.py, `MemoryVolume` | A shared set-up, and a settable result | The same steps and defaults |
 | `CopyPriorityTest`, `SuccessiveRecoveryTest`, `ExtentEvidenceTest` | The restorations above | Stricter |
+
+## From 024b7cb to b86761d
+
+A third independent reviewer (a model) read the changed or deleted lines of the remaining files of `tests/`, `harness/` and `spec/`, and the set-up that 129ae12,
+33a23cb and 382363a added. It did not rerun the deleted scripts of fixed bugs.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `NeverMixesTwoVolumesThatARollbackGaveOneId` | Marks the absent disks as failed (382363a) | **Weaker, and restored.** Half of the servers need that step, but the returning disks were no longer merely offline. A case with seven servers omits it. |
+| `OpenFencesNoWriterOfARunningProcess` | Deleted with the fence at an open (e82b489) | **Weaker, and restored** as `OwnersOpenThroughAnotherGatewayFencesNoWriter`. Its successor has only one gateway. |
+| `assert_three_copies` | Checks the status that was `ok` instead of a second one (33a23cb) | **Weaker, and partly restored.** The second sample was wrong, because controllers lag behind each other. Without it, a lasting relapse passed, so `status` must now show three copies after `fsck` too. A brief relapse goes unnoticed. |
+| `FormerWriterOfTheSameGatewayRefusesNoReconnection`, `FirstWriteSettlesNoEarlierReadWhileAMemberIsDown` | One check each is an expected failure (e82b489) | Weaker. They had passed only with an option that no program set, and both bugs are known issues. |
+| `WriteThatALaggingReplicaStoresIsDiscardedBeforeItIsRefused` | Delays two members until the query for a fence has timed out | As strict. It still requires that the replica stores the write, and it fails if the writer refuses without a settlement. |
+| `ReplicasThatLagBehindTheFenceDoNotConfirmARefusal` | Pauses the controllers instead of stopping them | As strict. It fails if the writer ignores the settlement's generation, which was its bug. |
+| `FenceNamesServersThatCanStillAcknowledgeAWrite` | Expects an error while one server stores the fence (382363a) | As strict. The controller returns that error only if the list of servers is empty, which was the former check. |
+| `DiskFailsIfTheMapHasAnotherVolumeWithItsId` | Marks the absent disks as failed (129ae12) | As strict. It checks the other three disks. |
+| test_diverged_maps.py, `MissedHistoryOfFormat2IsNotFreed`, test_read_stability.py, test_disk_faults.py | Expected failures were removed or narrowed, and checks added | Stricter |
+| check_planted_bugs.py | 1,000 seeds instead of 20,000, and a timeout at 0.3 s is no catch | Stricter. The bugs that now name a directed test are no longer required of the random seeds. |
+| `ContinuityTest`, `BadSectorTest`, `FlaggedTargetTest`, the Spin macros | Shared set-up | No assertion changed. |

@@ -40,6 +40,7 @@ def assert_three_copies(cluster: LocalCluster) -> None:
     """Waits for health=ok, at which point fsck must find three intact copies of every block."""
     # Another request could reach a controller whose heartbeats are older.
     assert_intact_copies(cluster, cluster.wait_until_healthy())
+    wait_until(lambda: cluster.get_status()["min_copies"] == 3, "min_copies=3 after fsck")
 
 
 def assert_intact_copies(cluster: LocalCluster, status: dict | None = None) -> None:

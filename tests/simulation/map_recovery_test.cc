@@ -229,29 +229,45 @@ TEST_F(MapRecoveryTest, KeepsOwnersAndFences) {
   });
 }
 
-/// Three servers miss the end of one history, and alone serve the start of another.
-TEST_F(MapRecoveryTest, NeverMixesTwoVolumesThatARollbackGaveOneId) {
+/// All servers but three miss the end of one history, and alone serve the start of another. The
+/// parameter is the count of servers.
+class ReusedVolumeIdTest : public MapRecoveryTest, public testing::WithParamInterface<size_t> {
+ protected:
+  ReusedVolumeIdTest()
+      : MapRecoveryTest({.server_count = GetParam(),
+                         .rack_count = GetParam(),
+                         .maximum_disk_latency = 5ms,
+                         .extent_blocks = kExtentBlocks}) {}
+};
+
+INSTANTIATE_TEST_SUITE_P(, ReusedVolumeIdTest, testing::Values(6, 7));
+
+TEST_P(ReusedVolumeIdTest, NeverMixesTwoVolumesThatARollbackGaveOneId) {
   run_operator([&]() -> Task<Result<void>> {
-    std::deque<Machine>& servers = cluster.get_servers();
-    for (size_t index = 0; index < 3; ++index) servers[index].stop_process(StopKind::kill);
+    std::vector<Machine*> outdated_servers = list_other_servers({});
+    outdated_servers.resize(GetParam() - kReplicaCount);
+    // A majority confirms a map that records it as online, so no disk has to be marked as failed.
+    const bool is_majority = outdated_servers.size() > kReplicaCount;
+    MapDatabase::Image image = database.save_image();
+    for (Machine* server : outdated_servers) server->stop_process(StopKind::kill);
     co_await sleep_for(kStartTime);
-    const MapDatabase::Image image = database.save_image();
+    if (!is_majority) image = database.save_image();
     EVAC_CO_TRY(co_await create_filled_volume("scans", 1, 1));
-    stop_machines(servers);
+    stop_running_servers();
     replace_map(image);
     co_await sleep_for(kStartTime);
-    for (size_t index = 0; index < 6; ++index) servers[index % 3].start_process();
-    EVAC_CO_TRY(
-        co_await change_disks(DiskAction::mark_failed, {&servers[3], &servers[4], &servers[5]}));
+    for (Machine* server : outdated_servers) server->start_process();
+    const std::vector<Machine*> current_servers = list_other_servers(outdated_servers);
+    if (!is_majority) EVAC_CO_TRY(co_await change_disks(DiskAction::mark_failed, current_servers));
     EVAC_CO_TRY(co_await create_filled_volume("reports", 2, 1));
-    for (size_t index = 3; index < 6; ++index) servers[index].start_process();
+    for (Machine* server : current_servers) server->start_process();
     co_await sleep_for(kStartTime);
     const auto refusal = co_await call_controller(ReconcileMapRequest{});
     EXPECT_THAT(refusal ? "" : refusal.error().message, HasSubstr("same id"));
 
-    for (size_t index = 0; index < 3; ++index) servers[index].stop_process(StopKind::kill);
+    for (Machine* server : outdated_servers) server->stop_process(StopKind::kill);
     EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{true}));
-    for (size_t index = 0; index < 3; ++index) servers[index].start_process();
+    for (Machine* server : outdated_servers) server->start_process();
     const ReplicaSet disks = load_map().find_entry({VolumeId{1}, 0})->current;
     EVAC_CO_TRY(co_await call_controller(
         ChangeDisksRequest{DiskAction::drain, {disks.begin(), disks.end()}}));

@@ -177,6 +177,25 @@ TEST_F(OwnershipTest, FencedOwnerWritesOnlyAfterUnfenceAndReconnection) {
   });
 }
 
+TEST_F(OwnershipTest, OwnersOpenThroughAnotherGatewayFencesNoWriter) {
+  run_gateways([&](VolumeClient& gateway, VolumeClient&) -> Task<Result<void>> {
+    Connection host = co_await connect(gateway, "a");
+    EVAC_CO_TRY(co_await host->write(0, make_block(1)));
+    const Generation generation = get_record().generation;
+    // The writer has a connection during the first open, and none during the second.
+    for (int open_count = 0; open_count < 2; ++open_count) {
+      VolumeClient other(*client_network, {.controllers = cluster.get_controller_addresses()});
+      co_await (co_await connect(other, "a"))->close();
+      host.reset();
+      co_await sleep_for(kReportLifetime);
+    }
+    host = co_await connect(gateway, "a");
+    co_await sleep_for(100ms);
+    EXPECT_EQ(get_record().generation, generation);
+    co_return {};
+  });
+}
+
 TEST_F(OwnershipTest, FenceNamesServersThatCanStillAcknowledgeAWrite) {
   run_gateways([&](VolumeClient& gateway, VolumeClient&) -> Task<Result<void>> {
     const Connection owner = co_await connect(gateway, "a");
