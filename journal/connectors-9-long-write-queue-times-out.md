@@ -25,7 +25,7 @@ failed again for as long as the load lasted.
 
 **Limits.**
 
-- An outage shorter than `io_timeout` can still fail a part of such a queue, presumably because the disks first serve the abandoned attempts: about 240 of
-  1,000 writes after that pause of 1.5 s, and none from 5 s later.
+- An outage shorter than `io_timeout` can still fail a part of such a queue, presumably because the disks first serve the abandoned attempts: 236 and 26 of
+  1,000 writes in two runs with that pause of 1.5 s, and none from 5 s later.
 - The writes of a request that has timed out restart no deadline of a later library request. They normally expire with their request.
 - [journal-7](journal-7-write-timeout-in-burst.md) has another cause. Seed 552 shows it without any wait for a permit, and seed 313 with and without this change.
