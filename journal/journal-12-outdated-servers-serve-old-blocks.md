@@ -8,9 +8,7 @@ restored, and only the three start. A read returns the overwritten block.
 **Cause.** [Three servers confirm a map](recovery-13-rolled-back-records-win.md), and none of them has seen a later change.
 
 **Fix.** Three or more servers confirm a map only if they outnumber the silent ones. In a cluster of 600 servers, the wrong answer then
-needs 301 outdated ones instead of three. Servers that went offline while the map was confirmed do not count, so a cluster that has
-lost half of its servers one after another still starts. The leader marks the disks that go offline before the confirmation, so that they
-still count after another restart.
+needs 301 outdated ones instead of three. An [exemption for offline servers](lineage-3-image-of-a-stopped-cluster.md) was undone.
 
 **Open.** If the outdated servers are the majority, every running process has the state of a start at the time of the image, with a
 minority of the servers down. No rule can tell the two apart, and the cluster must return by itself from the second. Allowing at most two
@@ -21,5 +19,5 @@ which three servers, or one rack, stay away.
 `test_outdated_servers_on_a_rolled_back_map_serve_no_overwritten_data` with three outdated servers of six. Both failed without the fix.
 With four of seven, the latter is expected to fail. `NeverMixesTwoVolumesThatARollbackGaveOneId` now marks the absent disks as failed in its set-up with six servers.
 
-**Cost.** A tagged field in the disk's record. If all controllers restart and half of the servers stay down, no volume opens until
+**Cost.** If all controllers restart and half of the servers stay down, no volume opens until
 another server starts or the others' disks are marked as failed.

@@ -134,8 +134,6 @@ struct DiskRecord {
   Duration absence_balance{};
   /// The disk's id in another history of the map. This map has given it to another disk.
   DiskId former_id = DiskId::none;
-  /// Of an offline disk: the servers have not confirmed the map since it became offline.
-  bool is_absence_unconfirmed = false;
   UnknownFields unknown_fields;
 };
 

@@ -43,11 +43,18 @@ void merge_missed_change(VolumeRecord& volume, const VolumeRecord& copy, Revisio
   origin.revision = revision;
   if (copy.reserved_bytes > 0 && volume.reserved_bytes == 0)
     volume.reserved_bytes = volume.size_bytes;
+  const bool has_later_generation =
+      Revision{std::to_underlying(volume.generation)} > origin.revision_base;
+  if (!has_later_generation) {
+    volume.owner = copy.owner;
+    volume.former_owner = copy.former_owner;
+    volume.preceding_generation = std::max(volume.preceding_generation, copy.preceding_generation);
+    volume.owner_aliases = copy.owner_aliases;
+  }
   if (!has_other_access(volume, origin, copy)) return;
   const bool is_unchanged = compute_access_digest(volume) == origin.access_digest;
   // A fence that was lifted and repeated leaves the same digest, but a higher generation.
-  if (is_unchanged && Revision{std::to_underlying(volume.generation)} <= origin.revision_base)
-    volume.fenced_owners.clear();
+  if (is_unchanged && !has_later_generation) volume.fenced_owners.clear();
   const bool has_later_name = is_unchanged || copy.name_revision > volume.name_revision;
   if (volume.name_revision < origin.revision_base && (has_later_name || copy.holds_name())) {
     if (has_later_name) volume.name = copy.name;

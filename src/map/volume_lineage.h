@@ -13,7 +13,7 @@ uint32_t compute_access_digest(const VolumeRecord& volume);
 bool has_missed_change(const VolumeRecord& volume, const VolumeRecord& copy, Revision revision);
 
 /// Applies the missed change of `copy` to `volume`. A rename, deletion or restore since the rebuild
-/// stays. After a writer or a fence since the rebuild, it keeps all fences.
+/// stays. After a writer or a fence since the rebuild, it keeps the owner and all fences.
 void merge_missed_change(VolumeRecord& volume, const VolumeRecord& copy, Revision revision);
 
 }  // namespace evac

@@ -90,17 +90,17 @@ TEST_F(RollbackTest, HalfOfTheServersConfirmNoMapEvenAfterItRecordsTheOthersAsOf
   });
 }
 
-TEST_F(RollbackTest, ConfirmationAwaitsNoServerThatAConfirmedMapRecordsAsOffline) {
+TEST_F(RollbackTest, HalfOfTheServersConfirmNoMapThatRecordsAllAsOffline) {
   run_operator([&]() -> Task<Result<void>> {
     const VolumeId id = EVAC_CO_TRY(co_await create_filled_volume("scans", 1, 1)).id;
-    std::vector<Machine*> servers = list_members({id, 0});
-    servers.push_back(list_other_servers(servers)[0]);
+    const std::vector<Machine*> members = list_members({id, 0});
     stop_running_servers();
-    replace_map(database.save_image());
     co_await sleep_for(1min);
-    co_await start_servers(servers);
-    servers.back()->stop_process(StopKind::kill);
+    EXPECT_FALSE(load_map().get_disks().begin()->second.is_online());
     replace_map(database.save_image());
+    co_await start_servers(members);
+    EXPECT_FALSE(co_await count_values("scans", 1));
+    EVAC_CO_TRY(co_await change_disks(DiskAction::mark_failed, {list_other_servers(members)[0]}));
     co_return co_await expect_value("scans", 1, 1);
   });
 }

@@ -58,8 +58,7 @@ class DiskSupervisor {
         update_slowness(disk, record);
       }
       if (state.uses_format_3()) record.absence_balance = disk.history.get_absence_balance();
-      if (controller_.cache.is_confirmed()) record.is_absence_unconfirmed = false;
-      if (events_.empty() && record.is_absence_unconfirmed == disk.record.is_absence_unconfirmed &&
+      if (events_.empty() &&
           abs(record.absence_balance - disk.record.absence_balance) < balance_step)
         continue;
       add_guarded_change(transaction, state, encode_record(make_disk_key(record.id), record));
@@ -90,7 +89,6 @@ class DiskSupervisor {
       add_event("failed", record, "its server reports the device as dead");
     } else if (record.is_online() && fleet_.is_warmed_up() && silence >= timeout) {
       record.presence = DiskPresence::offline;
-      record.is_absence_unconfirmed = controller_.get_map().is_upgraded();
       add_event("offline", record, fmt::format("server={} sends no heartbeat", record.server));
     } else if (!record.is_online() && fleet_.is_responsive(disk)) {
       record.presence = DiskPresence::online;

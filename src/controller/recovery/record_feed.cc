@@ -12,7 +12,6 @@ DiskCopy make_disk_copy(const MapState& state, DiskRecord record) {
   record.shard_instance = {};
   if (!record.is_lost()) record.presence = DiskPresence::online;
   record.is_slow = false;
-  record.is_absence_unconfirmed = false;
   record.health = {.acknowledgement = record.health.acknowledgement};
   const bool is_empty = !record.is_unreconciled && (record.is_flagged() || record.is_lost()) &&
                         state.get_disk_extents(record.id).empty();

@@ -241,15 +241,14 @@ void RecoveryMonitor::record_confirmation(const HeartbeatRequest& request) {
 /// ones can have acknowledged writes since.
 bool RecoveryMonitor::has_enough_confirming_servers() const {
   std::set<std::string_view> silent_servers;
-  // The silent servers that were not known to be offline while the map was confirmed.
-  std::set<std::string_view> awaited_servers;
   for (const auto& [id, disk] : cache_.get_state().get_disks()) {
-    if (disk.is_lost() || confirming_servers_.contains(disk.server)) continue;
+    // The operator has rebuilt the map without an unreconciled disk.
+    if (disk.is_lost() || disk.is_unreconciled || confirming_servers_.contains(disk.server))
+      continue;
     silent_servers.insert(disk.server);
-    if (disk.is_online() || disk.is_absence_unconfirmed) awaited_servers.insert(disk.server);
   }
   const size_t confirming_count = confirming_servers_.size();
-  return confirming_count >= kReplicaCount ? confirming_count > awaited_servers.size()
+  return confirming_count >= kReplicaCount ? confirming_count > silent_servers.size()
                                            : confirming_count >= silent_servers.size();
 }
 

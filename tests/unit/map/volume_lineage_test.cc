@@ -35,6 +35,21 @@ TEST(VolumeLineageTest, MissedRestoreDoesNotUndoALaterDeletion) {
   EXPECT_EQ(volume.state, VolumeState::trashed);
 }
 
+TEST(VolumeLineageTest, MissedOwnerIsTakenUnlessTheVolumeHasHadALaterWriter) {
+  for (const std::string missed_owner : {"", "missed"}) {
+    for (const bool has_later_writer : {false, true}) {
+      VolumeRecord volume = make_rebuilt_volume(VolumeState::ready);
+      VolumeRecord copy = volume;
+      copy.owner = missed_owner;
+      volume.owner = "rebuilt";
+      volume.generation =
+          Generation{std::to_underlying(kRevisionBase) + (has_later_writer ? 1 : 0)};
+      merge_missed_change(volume, copy, kMissedRevision);
+      EXPECT_EQ(volume.owner, has_later_writer ? "rebuilt" : missed_owner);
+    }
+  }
+}
+
 TEST(VolumeLineageTest, MissedRenameIsMergedWithALaterFence) {
   VolumeRecord volume = make_rebuilt_volume(VolumeState::ready);
   volume.fenced_owners = {"host"};

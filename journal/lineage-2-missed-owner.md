@@ -1,0 +1,15 @@
+# A completion discarded a missed change of owner
+
+**Found by** an independent tester (a model) of map recovery.
+
+**Symptom.** A volume passed from host A to host B, and the map was rebuilt with `--allow-incomplete` from an outdated disk. After the
+other disks had returned and `map reconcile` had run again, B got `EPERM`, and A could write.
+
+**Cause.** `merge_missed_change` took only the name, the trash state and the fences from the later record.
+
+**Fix.** It also takes the owner, unless the volume's generation has risen since the rebuild. A host that has written since then keeps
+the volume, because the missed owner's cache is outdated. A second rebuild raises the generation too, so its owner stays as well.
+
+**Test.** `MissedOwnerIsTakenUnlessTheVolumeHasHadALaterWriter` fails without the fix.
+
+**Cost.** No format changes.
