@@ -99,7 +99,7 @@ void VolumeSession::remove_connection(const Connection& connection, bool is_clea
   }
   request.generation = generation;
   request.has_failed_write = has_failed_write;
-  for (const auto& claim : unanswered_claims_) request.unanswered_claims.push_back(claim.first);
+  request.unanswered_claims.assign(unanswered_claims_.begin(), unanswered_claims_.end());
   unanswered_claims_.clear();
   owner_recording_.cancel_all();
   ++release_count_;
@@ -238,7 +238,6 @@ Task<Result<std::shared_ptr<VolumeWriter>>> VolumeSession::find_or_start_writer(
       EVAC_CO_TRY(co_await run_with_timeout(deadline - get_now(), allocate_generation(connection)));
       continue;
     }
-    if (!held) adopt_unanswered_claim(claim);
     if (claim.generation <= spent_claim_) co_return std::unexpected(make_superseded_error());
 
     if (gate) co_await gate();
@@ -248,7 +247,7 @@ Task<Result<std::shared_ptr<VolumeWriter>>> VolumeSession::find_or_start_writer(
       if (unanswered_claims_.size() == kMaximumUnansweredClaimCount) {
         unanswered_claims_.erase(unanswered_claims_.begin());
       }
-      unanswered_claims_.emplace(claim.generation, claim.observed_generation);
+      unanswered_claims_.insert(claim.generation);
     }
     // The owner may have written through another gateway since `held` was started.
     const auto grant = co_await run_with_timeout(
@@ -290,15 +289,6 @@ Task<Result<std::shared_ptr<VolumeWriter>>> VolumeSession::find_or_start_writer(
                            grant.error().message);
     }
   }
-}
-
-void VolumeSession::adopt_unanswered_claim(OwnershipClaim& claim) {
-  if (unanswered_claims_.empty() || claim.generation <= spent_claim_) return;
-  const auto [generation, observed_generation] = *unanswered_claims_.rbegin();
-  if (generation <= claim.generation || observed_generation > claim.observed_generation) return;
-  claim.generation = generation;
-  // The response to a repeated claim does not show that it has superseded another writer.
-  concurrent_connection_number_ = latest_connection_number_;
 }
 
 Task<Result<void>> VolumeSession::allocate_generation(Connection& connection) {
@@ -351,11 +341,6 @@ Task<Result<void>> VolumeSession::start_writer(const OwnershipClaim& claim,
   writer_observed_generation_ = follows_own_release(claim.observed_generation)
                                     ? released_generation_
                                     : claim.observed_generation;
-  for (const auto& [generation, observed_generation] : std::views::reverse(unanswered_claims_)) {
-    // Such a generation has had no writer.
-    if (generation == writer_observed_generation_)
-      writer_observed_generation_ = observed_generation;
-  }
   if (settler_->get_generation() > claim.generation) {
     co_return std::unexpected(make_superseded_error());
   }

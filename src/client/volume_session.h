@@ -121,9 +121,6 @@ class VolumeSession {
                                                                    TimePoint deadline);
   /// Fails if `connection` is abandoned, or can have read a block that has changed since.
   Result<void> check_connection(const Connection& connection) const;
-  /// Gives `claim` the generation of a later sibling's unanswered claim, which can have superseded
-  /// it.
-  void adopt_unanswered_claim(OwnershipClaim& claim);
   Task<Result<void>> allocate_generation(Connection& connection);
   Task<Result<void>> start_writer(const OwnershipClaim& claim,
                                   const AttachVolumeRequest::Response& grant);
@@ -185,8 +182,8 @@ class VolumeSession {
   Generation spent_claim_ = Generation::none;
   /// The highest generation at which the map may record this session as the owner.
   Generation requested_generation_ = Generation::none;
-  /// See ReleaseVolumeRequest::unanswered_claims. The values are their observed generations.
-  std::map<Generation, Generation> unanswered_claims_;
+  /// See ReleaseVolumeRequest::unanswered_claims.
+  std::set<Generation> unanswered_claims_;
   /// The generation of the latest writer that was released after a failed write.
   Generation released_generation_ = Generation::none;
 

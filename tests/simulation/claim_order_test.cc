@@ -104,12 +104,27 @@ TEST_F(ClaimOrderTest, CancelledClaimFencesNoSibling) {
       for (Connection& connection : connections) connection = co_await connect(gateway, "a");
       co_await cancel_granted_claim(co_await connect(gateway, "a"));
       if (has_reconnected) connections.front() = co_await connect(gateway, "a");
-      for (const Connection& connection : connections) {
-        EVAC_CO_TRY(co_await connection->write(0, make_block(1)));
-      }
+      std::string refusals;
+      for (const Connection& connection : connections) refusals += co_await get_refusal(connection);
+      EXPECT_KNOWN_FAILURE(EXPECT_EQ(refusals, ""));
       for (const Connection& connection : connections) co_await connection->close();
     }
     co_return {};
+  });
+}
+
+TEST_F(ClaimOrderTest, CancelledClaimLetsNoSiblingSupersedeALaterConnection) {
+  run_gateways([&](VolumeClient& gateway, VolumeClient& other) -> Task<Result<void>> {
+    const Connection earlier = co_await connect(gateway, "a");
+    const Connection later = co_await connect(other, "a");
+    const Connection cancelled = co_await connect(gateway, "a");
+    stop_controllers();
+    EXPECT_FALSE(co_await run_with_timeout(1s, cancelled->write(0, make_block(1))));
+    start_controllers();
+    co_await sleep_for(2 * kStartTime);
+    EVAC_CO_TRY(co_await later->write(0, make_block(2)));
+    EXPECT_THAT(co_await get_refusal(earlier), HasSubstr("another writer"));
+    co_return co_await later->write(0, make_block(3));
   });
 }
 
