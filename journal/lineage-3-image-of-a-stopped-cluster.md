@@ -12,5 +12,6 @@ Counting only the confirming servers that the map records as online was rejected
 an image from the middle of a shutdown would still let a few servers confirm it.
 
 **Test.** `HalfOfTheServersConfirmNoMapThatRecordsAllAsOffline` fails without the fix. It replaces the test of the exemption.
+The set-up `repeat_growth` now lets the servers confirm the map before it edits the missed disks' records.
 
 **Cost.** A cluster that has lost half of its servers one after another needs `evac disk fail` before a restarted controller opens volumes.
