@@ -195,6 +195,8 @@ struct VolumeClient::State {
     if (status.fenced_owners) volume.record.fenced_owners = *status.fenced_owners;
     volume.record.preceding_generation =
         std::max(volume.record.preceding_generation, status.preceding_generation);
+    volume.record.unfinished_generation =
+        std::max(volume.record.unfinished_generation, status.unfinished_generation);
     if (std::exchange(volume.record.size_bytes, status.size_bytes) != status.size_bytes) {
       volume.blocks->get_cache().require_revision(response.revision);
     }

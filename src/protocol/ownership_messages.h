@@ -159,6 +159,7 @@ struct SessionStatus {
   Generation completed_generation = Generation::none;
   /// Absent if the controller is of an earlier release.
   std::optional<std::vector<std::string>> fenced_owners;
+  Generation unfinished_generation = Generation::none;
 };
 
 inline constexpr Duration kSessionReportInterval = 2s;

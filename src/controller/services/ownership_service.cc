@@ -373,7 +373,8 @@ Task<Result<ReportSessionsRequest::Response>> OwnershipService::report_sessions(
             ? SessionStatus{false, volume->generation, volume->settled_generation, volume->owner,
                             volume->name, volume->size_bytes, volume->former_owner,
                             volume->preceding_generation,
-                            sessions_.get_completed_generation(volume->id), volume->fenced_owners}
+                            sessions_.get_completed_generation(volume->id), volume->fenced_owners,
+                            volume->unfinished_generation}
             : SessionStatus{.is_deleted = true});
   }
   co_return response;
