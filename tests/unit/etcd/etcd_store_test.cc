@@ -68,17 +68,20 @@ class ThreadedEtcdStoreTest : public EtcdStoreTest {
 
 TEST_F(ThreadedEtcdStoreTest, CommitsOnlyIfAllConditionsHold) {
   const std::string key("binary\0\xff", 8);
-  const Result<Revision> created = commit({{{key, Revision::none}}, {{key, ""}}});
+  // Without "guard", a hedged duplicate of the creation could succeed after the deletion.
+  const Result<Revision> created =
+      commit({{{key, Revision::none}, {"guard", Revision::none}}, {{key, ""}, {"guard", ""}}});
   ASSERT_TRUE(created) << created.error().message;
   EXPECT_EQ(commit({{{key, Revision::none}}, {{key, "x"}}}).error().code, ErrorCode::conflict);
   EXPECT_EQ(commit({{{key, *created}, {"absent", *created}}, {{key, "x"}}}).error().code,
             ErrorCode::conflict);
-  EXPECT_THAT(load_values(), testing::ElementsAre(testing::Pair(key, "")));
+  EXPECT_THAT(load_values(),
+              testing::ElementsAre(testing::Pair(key, ""), testing::Pair("guard", "")));
   const Result<Revision> deleted = commit({{{key, *created}}, {{key, std::nullopt}}});
   ASSERT_TRUE(deleted);
   EXPECT_GT(*deleted, *created);
   EXPECT_EQ(loop.run(store->get_revision()).value(), *deleted);
-  EXPECT_TRUE(load_values().empty());
+  EXPECT_THAT(load_values(), testing::ElementsAre(testing::Pair("guard", "")));
   EXPECT_EQ(commit({{}, {{"twice", "1"}, {"twice", "2"}}}).error().code,
             ErrorCode::invalid_argument);
 }
