@@ -12,5 +12,5 @@ overruled such an id.
 
 **Test.** `DivergedRollbackTest.PurgeOfAnotherVolumeWithTheSameIdFreesNoData`, which failed without the fix.
 
-**Cost.** A rebuild revives a purged volume if one disk missed the purge, a later purge has used the same key, and both other members of
+**Cost.** A rebuild [returns a purged volume to the trash](lineage-1-purged-volume-is-served.md) if one disk missed the purge, a later purge has used the same key, and both other members of
 one of that disk's extents are absent. The operator must purge it again.

@@ -181,6 +181,24 @@ TEST_F(LateDiskTest, PurgedVolumeStaysPurgedAfterALaterPurgeWithTheSameKey) {
   });
 }
 
+TEST_F(LateDiskTest, VolumeWhosePurgeIsAmbiguousStaysInTheTrash) {
+  run_operator([&]() -> Task<Result<void>> {
+    const VolumeId id = EVAC_CO_TRY(co_await create_filled_volume("scans", 1, 1)).id;
+    co_await sleep_for(2s);
+    const std::vector<Machine*> members = list_members({id, 0});
+    members[0]->stop_process(StopKind::kill);
+    EVAC_CO_TRY(co_await purge_volume(id));
+    EVAC_CO_TRY(co_await commit_change(encode_record(kVolumeCounterKey, VolumeId{256})));
+    const VolumeId later_id = EVAC_CO_TRY(co_await create_filled_volume("reports", 2, 1)).id;
+    EVAC_CO_TRY(co_await purge_volume(later_id));
+    EVAC_CO_TRY(co_await rebuild_from(list_other_servers({members[1], members[2]})));
+    const VolumeRecord volume = load_map().get_volumes().at(id);
+    EXPECT_EQ(volume.state, VolumeState::trashed);
+    EXPECT_GT(volume.trash_time_left, std::chrono::years(99));
+    co_return {};
+  });
+}
+
 TEST_F(LateDiskTest, CompletionDoesNotReviveAVolumeThatIsPurgedMeanwhile) {
   run_operator([&]() -> Task<Result<void>> {
     const VolumeId id = EVAC_CO_TRY(co_await create_filled_volume("scans", 1, 1)).id;

@@ -34,6 +34,16 @@ Epoch find_first_unwritten_epoch(const VolumeEvidence& found, Revision recorded_
   return Epoch{is_unwritten ? base : UINT64_MAX};
 }
 
+/// Only the operator knows whether such a volume was purged.
+constexpr Duration kAmbiguousPurgeRetention = std::chrono::days(36500);
+
+/// With a single id, the creation id in the key of `id` tells which volume was purged.
+bool has_several_purged_ids(const MapEvidence& evidence, VolumeId id) {
+  const PurgeRecord record =
+      PurgeRecord::parse_value(&evidence.common_records.at(make_purge_key(id)).value);
+  return record.purged_ids.front().first != record.purged_ids.back().last;
+}
+
 }  // namespace
 
 bool Planner::merge_missed_changes(VolumeRecord& volume, const VolumeEvidence& found) {
@@ -97,9 +107,19 @@ std::optional<VolumeRecord> Planner::resolve_volume(VolumeId id, const VolumeEvi
   const bool is_intact = found.record && intact_extent_count == count_extents(volume);
   // A purge that no member has acted on may be from a rolled-back map. Disks keep its record, so
   // it must not apply to a volume that has changed since.
-  const bool is_purged = found.record && find_purge(volume) > found.latest_copy.revision &&
-                         !is_intact && !may_have_reused_id(volume, found);
+  const bool has_later_purge =
+      found.record && find_purge(volume) > found.latest_copy.revision && !is_intact;
+  const bool is_purged = has_later_purge && !may_have_reused_id(volume, found);
   if (is_purged || volume.state == VolumeState::deleting) return std::nullopt;
+  if (has_later_purge && has_several_purged_ids(evidence_, volume.id)) {
+    volume.state = VolumeState::trashed;
+    volume.trash_time_left = kAmbiguousPurgeRetention;
+    volume.owner.clear();
+    notes_.push_back(fmt::format(
+        "volume '{}' is now in the trash, because a volume with id={} was purged; restore it only "
+        "if that was another volume",
+        volume.name, volume.id));
+  }
   if (volume.state == VolumeState::creating) {
     if (!is_intact && count_data_extents(found) == 0) return std::nullopt;
     volume.state = VolumeState::ready;
