@@ -12,4 +12,7 @@ the volume, because the missed owner's cache is outdated. A second rebuild raise
 
 **Test.** `MissedOwnerIsTakenUnlessTheVolumeHasHadALaterWriter` fails without the fix.
 
+**Regression.** An independent tester (a model) of this fix showed that a missed rename then fenced the missed owner of the new name.
+Only the stored owner is now evicted; `RenameKeepsTheMissedOwnerOfTheNewName` fails without that.
+
 **Cost.** No format changes.

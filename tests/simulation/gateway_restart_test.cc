@@ -88,7 +88,7 @@ TEST_F(GatewayRestartTest, ReconnectionIsRefusedAfterAFirstOpenWithoutController
 TEST_F(GatewayRestartTest, WriterBeforeAnOpenWithoutControllersRefusesNoReconnection) {
   run_gateways([&](VolumeClient& first, VolumeClient& second) -> Task<Result<void>> {
     Gateway gateway = start_gateway();
-    const Connection reader = co_await connect(*gateway, "a", true);
+    Connection reader = co_await connect(*gateway, "a", true);
     EVAC_CO_TRY(co_await (co_await connect(first, "a"))->write(0, make_block(1)));
     const Connection successor = co_await connect(second, "a");
     EVAC_CO_TRY(co_await successor->write(0, make_block(2)));
@@ -99,6 +99,7 @@ TEST_F(GatewayRestartTest, WriterBeforeAnOpenWithoutControllersRefusesNoReconnec
     Connection host = co_await connect_with_limit(*gateway, limit);
     start_controllers();
     co_await sleep_for(2 * kStartTime);
+    reader.reset();
     co_await restart_and_reconnect(gateway, host, limit);
     co_return co_await host->write(0, make_block(3));
   });

@@ -107,6 +107,21 @@ TEST_F(MissedNameTest, RenameEvictsTheOwnerOfTheFormerName) {
   });
 }
 
+TEST_F(MissedNameTest, RenameKeepsTheMissedOwnerOfTheNewName) {
+  run_operator([&]() -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await create_volume_and_stop_members());
+    EVAC_CO_TRY(co_await commit_rename(volume_id_, "archive"));
+    VolumeRecord volume = *load_map().find_volume(volume_id_);
+    volume.owner = "host";
+    EVAC_CO_TRY(co_await commit_change(encode_record(make_volume_key(volume_id_), volume)));
+    EVAC_CO_TRY(co_await rebuild_from(members_));
+    EVAC_CO_TRY(co_await complete_map());
+    EXPECT_EQ(load_map().find_volume(volume_id_)->name, "archive");
+    EXPECT_EQ(load_map().find_volume(volume_id_)->owner, "host");
+    co_return {};
+  });
+}
+
 TEST_F(MissedNameTest, RenameThatTwoRebuildsHaveMissedIsTakenIn) {
   run_operator([&]() -> Task<Result<void>> {
     EVAC_CO_TRY(co_await create_volume_and_stop_members());

@@ -123,9 +123,9 @@ class CompletionPlanner {
     }
     VolumeRecord volume = stored;
     if (accepted_volumes_.contains(stored.id)) volume.is_layout_unknown = false;
-    // The owner's connections were authorized for the former name.
+    // The stored owner's connections were authorized for the former name.
     if (planner_.merge_missed_changes(volume, found) &&
-        (!volume.has_owner() || volume.name != stored.name)) {
+        (!volume.has_owner() || (volume.name != stored.name && volume.owner == stored.owner))) {
       evict_owner(volume, state_.get_revision());
     }
     if (found.record) volume.size_bytes = std::max(volume.size_bytes, found.record->size_bytes);
