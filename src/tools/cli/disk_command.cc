@@ -298,9 +298,9 @@ void register_disk_commands(Command root) {
                    [](Invocation& invocation, ClusterSession& session, const DiskOptions& values) {
                      return remove_disks(invocation, session, values.ids);
                    });
-  add_list_command("fail", "Confirm that offline disks are powered off or destroyed",
-                   "evac disk fail disk-1",
-                   make_change_function(DiskAction::mark_failed, "Marked as failed"));
+  add_list_command(
+      "fail", "Confirm that offline disks are powered off or destroyed, or give up stalled ones",
+      "evac disk fail disk-1", make_change_function(DiskAction::mark_failed, "Marked as failed"));
   add_list_command("accept-salvage", "Serve salvaged blocks that no other copy can confirm",
                    "evac disk accept-salvage disk-1", accept_salvage);
   add_list_command("accept-loss", "Give up the unreadable last copies that block a drain or repair",

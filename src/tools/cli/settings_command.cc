@@ -54,8 +54,7 @@ void register_settings_commands(Command root) {
                    "Limit of client p99 during planned moves, as a multiple of p99 without them"},
                   request->latency_ratio, parse_latency_ratio)
       .add_option({"--grace-period", "DURATION",
-                   "Time for which a disk may be offline before its extents are copied elsewhere, "
-                   "and for which a drain retries an unreadable last copy"},
+                   "Time for which a disk may be offline before its extents are copied elsewhere"},
                   request->grace_period, parse_duration)
       .add_option({"--scrub-period", "DURATION", "Time in which the scrubber reads every block"},
                   request->scrub_period, parse_duration)
