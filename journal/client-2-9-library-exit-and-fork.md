@@ -1,4 +1,4 @@
-# With TLS, the library crashed its process at exit and deadlocked a forked child
+# With TLS, the library crashed its process at exit and deadlocked a forked child (client-2, client-9)
 
 - **Found by** an independent tester (a model) of the client library.
 - **Symptom.** A program with a volume in a static object aborted at exit, and its submitted writes were not made. A

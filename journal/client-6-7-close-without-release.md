@@ -1,4 +1,4 @@
-# A clean close did not release the volume
+# A clean close did not release the volume (client-6, client-7)
 
 **Found by** an independent tester (a model) of the library.
 

@@ -1,4 +1,4 @@
-# A library request had no overall deadline
+# A library request had no overall deadline (client-13)
 
 - **Found by** an independent tester (a model) of the library.
 - **Symptom.** Under partitions, a request took 6 s with an `io_timeout` of 0.4 s.

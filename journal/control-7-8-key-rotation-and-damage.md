@@ -1,4 +1,4 @@
-# `key rotate` succeeded without rotating, and damage to a key's description went unnoticed
+# `key rotate` succeeded without rotating, and damage to a key's description went unnoticed (control-7, control-8)
 
 - **Found by** an independent tester (a model) of the control plane.
 - **Symptom.** Through a controller that had missed a rotation, the command printed the previous key as current. One

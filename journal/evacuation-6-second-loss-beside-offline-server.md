@@ -1,4 +1,4 @@
-# An extent with one offline and one failed disk is not repaired
+# An extent with one offline and one failed disk is not repaired (evacuation-6, operator-8)
 
 **Found by** independent testers (models) of drains and of the operator's tools.
 

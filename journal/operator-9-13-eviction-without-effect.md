@@ -1,4 +1,4 @@
-# `fence`, `delete` and `rename` succeeded while the writer continued
+# `fence`, `delete` and `rename` succeeded while the writer continued (operator-9, operator-13)
 
 **Found by** an independent tester (a model) of the operator's tools.
 

@@ -11,5 +11,5 @@ lost cluster lowers the format to 2, and the rebuild takes the format from the d
 
 **Test.** tests/integration/test_map_loss_in_upgrade.py, which fails without the fix.
 
-**Cost and limits.** A rebuilt map still has at least format 2, which refuses programs of 0.1. Keeping format 1 was
+**Cost and limits.** A rebuilt map still has at least format 2, which refuses programs of 0.1 (recovery-16, open). Keeping format 1 was
 rejected on paper: it stores no origins, unconfirmed extents or interim ids, on which the disks rely before they free data.

@@ -1,4 +1,4 @@
-# etcd's launchers trusted an old `force-start`, and could not tell clusters apart
+# etcd's launchers trusted an old `force-start`, and could not tell clusters apart (recovery-7, recovery-8, recovery-20)
 
 - **Found by** an independent tester (a model) of backup, restore and upgrade.
 - **Symptom.** An unused `force-start` file started a member with an old disk in a later incident. After one start

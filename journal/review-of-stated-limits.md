@@ -1,7 +1,8 @@
 # Review of the limits that release 0.2 stated
 
 A model listed 101 limits (L) and 19 contradictions (C) in the documents of release 0.2. An independent reviewer (a model) compared
-them with the documents of 0.3, and with the code where two documents disagreed. Only L67 was run.
+them with the documents of 0.3, and with the code where two documents disagreed. Only L67 was run. A second model repeated the comparison on
+commit 5dd44c1, and ran the runbook's commands on a local cluster; the last table has what had changed.
 
 | Verdict | Items |
 |---|---|
@@ -19,3 +20,12 @@ them with the documents of 0.3, and with the code where two documents disagreed.
 | The document was corrected from the code | C1 `min_copies`; C2 lost blocks in `health`; C3 too few servers; C4 full cluster; C18 paths |
 | The general statement now names the exception | C6 racks; C7 two offline copies; C9 losses of a recovery; C10 etcd members; C11 TLS; C12 I/O path; C15 release; C16 p99 in a drain |
 | The product was corrected | C17 [package removal](package-removal-leaves-attachments.md) |
+
+| Item | On commit 5dd44c1 |
+|---|---|
+| L9 | The help of `--grace-period` still described it, and was corrected. |
+| L66 | Ended for the volume commands, but [not for the disk commands](lineage-4-rebuild-discards-drain.md). |
+| L68 | [Ended](limits-2-rebuild-undoes-confirmed-change.md) for a plain rebuild. After `--allow-incomplete`, names, owners, fences and data can still be old. |
+| L85, L54, L79, L83 | Unchanged; see [journal-10](journal-10-identity-by-name-and-address.md). |
+| L101 | Each figure now names its release or commit. |
+| C7 | The wait beside one offline and one failed replica was missing from the limits, and was added. |

@@ -1,4 +1,4 @@
-# The outage of a source excluded a healthy target for 60 s
+# The outage of a source excluded a healthy target for 60 s (journal-4)
 
 **Found by** the cluster simulation, in seed 4319 of release 0.2.
 
