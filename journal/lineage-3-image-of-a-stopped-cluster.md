@@ -7,7 +7,7 @@ overwritten blocks.
 
 **Cause.** The majority omitted the servers that a confirmed map records as offline, and that image records all of them so.
 
-**Fix.** Every server with a working disk counts, unless the operator has rebuilt the map without it.
+**Fix.** Every server with a working disk counts, with [two exceptions](final-2-3-servers-that-a-confirmation-awaits.md).
 Counting only the confirming servers that the map records as online was rejected:
 an image from the middle of a shutdown would still let a few servers confirm it.
 

@@ -43,15 +43,21 @@ Task<void> ensure_cluster(MapCache& cache, const ControllerOptions& options) {
   }
 }
 
+/// What a Controller passes to its successor in the same process.
+struct StartParameters {
+  Revision revision_base = Revision::none;
+  bool has_observed_rebuild = false;
+};
+
 class Controller {
  public:
   Controller(Network& network, MapStore& store, const ControllerOptions& options,
-             const ConnectionThreadOptions* thread_options, Revision revision_base,
+             const ConnectionThreadOptions* thread_options, StartParameters start,
              std::shared_ptr<AuditQueues> audit_queues)
       : options_(options),
         network_(network),
         thread_options_(thread_options),
-        state_(network, store, revision_base,
+        state_(network, store, start.revision_base, start.has_observed_rebuild,
                thread_options != nullptr ? create_threaded_shard_caller(network)
                                          : create_shard_caller(network)),
         registration_service_(state_, *server_),
@@ -79,8 +85,8 @@ class Controller {
     server_.reset();
   }
 
-  /// Returns the revision base with which the controller has to start again.
-  Task<Result<Revision>> run() {
+  /// Returns when the controller has to start again.
+  Task<Result<StartParameters>> run() {
     server_->set_authorizer([this](const RpcPeer& peer, uint16_t method) -> Result<void> {
       EVAC_TRY(check_controller_access(peer, method, options_.certificate_name));
       EVAC_TRY(revocation_service_.check_operator(peer, method));
@@ -92,7 +98,8 @@ class Controller {
     tasks.spawn(state_.recovery.run());
     tasks.spawn(ownership_service_.count_serving_time());
     tasks.spawn(run_election());
-    co_return co_await state_.cache.run();
+    const Revision revision_base = EVAC_CO_TRY(co_await state_.cache.run());
+    co_return StartParameters{revision_base, state_.cache.has_observed_rebuild()};
   }
 
  private:
@@ -145,10 +152,9 @@ class Controller {
 Task<Error> run_controller(Network& network, MapStore& store, ControllerOptions options,
                            const ConnectionThreadOptions* threads) {
   const auto audit_queues = std::make_shared<AuditQueues>();
-  for (Result<Revision> revision_base = Revision::none;;) {
-    revision_base =
-        co_await Controller(network, store, options, threads, *revision_base, audit_queues).run();
-    if (!revision_base) co_return revision_base.error();
+  for (Result<StartParameters> start;;) {
+    start = co_await Controller(network, store, options, threads, *start, audit_queues).run();
+    if (!start) co_return start.error();
   }
 }
 

@@ -15,12 +15,13 @@ namespace evac {
 /// The components that the services of one controller share. Each owns its state.
 struct ControllerState {
   ControllerState(Network& network, MapStore& store, Revision revision_base,
-                  std::unique_ptr<ShardCaller> caller)
+                  bool has_observed_rebuild, std::unique_ptr<ShardCaller> caller)
       : connections(network),
         cache(store, revision_base),
         fleet(cache),
         committer(cache),
-        replicas(cache, fleet, std::move(caller)) {}
+        replicas(cache, fleet, std::move(caller)),
+        recovery(cache, has_observed_rebuild) {}
 
   /// Valid until the caller suspends.
   const MapState& get_map() const { return cache.get_state(); }
@@ -43,7 +44,7 @@ struct ControllerState {
   Fleet fleet;
   EntryCommitter committer;
   ReplicaCaller replicas;
-  RecoveryMonitor recovery{cache};
+  RecoveryMonitor recovery;
   LatencyMonitor latency;
 };
 

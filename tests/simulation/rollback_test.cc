@@ -105,6 +105,53 @@ TEST_F(RollbackTest, HalfOfTheServersConfirmNoMapThatRecordsAllAsOffline) {
   });
 }
 
+TEST_F(RollbackTest, HalfOfTheServersConfirmNoImageOfAMapThatWasRebuiltWithoutTheOthers) {
+  run_operator([&]() -> Task<Result<void>> {
+    const VolumeId id = EVAC_CO_TRY(co_await create_filled_volume("scans", 1, 1)).id;
+    const std::vector<Machine*> members = list_members({id, 0});
+    EVAC_CO_TRY(co_await rebuild_from(members));
+    EVAC_CO_TRY(co_await expect_value("scans", 1, 1));
+    replace_map(database.save_image());
+    EXPECT_FALSE(co_await count_values("scans", 1));
+    EVAC_CO_TRY(co_await expect_check("map_unconfirmed"));
+    co_await start_servers({list_other_servers(members)[0]});
+    EXPECT_EQ(co_await has_check("map_unconfirmed"), false);
+    co_return co_await expect_value("scans", 1, 1);
+  });
+}
+
+TEST_F(RollbackTest, DrainedServersAreNotAwaitedIfAllOthersConfirm) {
+  run_operator([&]() -> Task<Result<void>> {
+    const VolumeId id = EVAC_CO_TRY(co_await create_filled_volume("scans", 1, 1)).id;
+    const std::vector<Machine*> members = list_members({id, 0});
+    const std::vector<Machine*> drained_servers = list_other_servers(members);
+    EVAC_CO_TRY(co_await change_disks(DiskAction::drain, drained_servers));
+    stop_running_servers();
+    replace_map(database.save_image());
+    co_await start_servers({members[0], members[1], drained_servers[0]});
+    EXPECT_FALSE(co_await count_values("scans", 1));
+
+    stop_running_servers();
+    replace_map(database.save_image());
+    co_await start_servers(members);
+    co_return co_await expect_value("scans", 1, 1);
+  });
+}
+
+TEST_F(RollbackTest, ServersThatOnlyAnUnconfirmedMapHasDrainedAreAwaited) {
+  run_operator([&]() -> Task<Result<void>> {
+    const VolumeId id = EVAC_CO_TRY(co_await create_filled_volume("scans", 1, 1)).id;
+    const std::vector<Machine*> members = list_members({id, 0});
+    stop_running_servers();
+    replace_map(database.save_image());
+    co_await start_servers(members);
+    EVAC_CO_TRY(co_await change_disks(DiskAction::drain, list_other_servers(members)));
+    replace_map(database.save_image());
+    EXPECT_FALSE(co_await count_values("scans", 1));
+    co_return co_await expect_check("map_unconfirmed");
+  });
+}
+
 /// "scans" holds 2 in the true history, and 3 in that of a rolled-back map.
 class DivergedRollbackTest : public MapRecoveryTest {
  protected:

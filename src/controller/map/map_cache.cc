@@ -154,6 +154,8 @@ void MapCache::apply_change(MapState& state, const KeyValue& change, Revision re
         make_error(result.error().code, "map key '{}': {}", change.key, result.error().message);
   } else if (state.get_cluster() && state.get_cluster()->revision_base != revision_base_) {
     outcome_ = state.get_cluster()->revision_base;
+    // A snapshot is loaded into another MapState, and can be from a restored image of etcd.
+    has_observed_rebuild_ = &state == &state_;
   } else if (shows_divergence(state, change)) {
     outcome_ = revision_base_;
   }

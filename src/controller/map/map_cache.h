@@ -22,6 +22,8 @@ class MapCache {
   /// Loads and follows the map. Fails if the map is unreadable. After a rollback or a
   /// reconciliation, returns the revision base with which the controller has to start again.
   Task<Result<Revision>> run();
+  /// True if `run` has ended because its watch delivered the last commit of a rebuild.
+  bool has_observed_rebuild() const { return has_observed_rebuild_; }
   /// `listener` is called after each change of the state.
   void add_listener(Listener listener) { listeners_.push_back(std::move(listener)); }
   /// `listener` receives every update of `get_view()`, for the views of other threads.
@@ -92,6 +94,7 @@ class MapCache {
   Uuid timeline_;
   std::string rollback_cause_;
   bool is_confirmed_ = true;
+  bool has_observed_rebuild_ = false;
   /// The result of `run`. The state is not published once it is set.
   std::optional<Result<Revision>> outcome_;
   Signal ended_;

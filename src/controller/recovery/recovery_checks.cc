@@ -73,8 +73,9 @@ Result<void> check_no_missed_growth(const MapState& state, const VolumeRecord& v
                     volume.name, format_disk_ids(ids));
 }
 
-void add_recovery_checks(const MapState& state, const RecoveryMonitor::Census& census,
+void add_recovery_checks(const MapState& state, const RecoveryMonitor& monitor,
                          std::vector<HealthCheck>& checks) {
+  const RecoveryMonitor::Census& census = monitor.get_census();
   constexpr const char* kRecoveryAction =
       "Start every storage server, then run `evac map reconcile`.";
   const std::string foreign_disks = fmt::format(
@@ -93,6 +94,13 @@ void add_recovery_checks(const MapState& state, const RecoveryMonitor::Census& c
   } else if (census.foreign_disk_count > 0) {
     checks.push_back({"map_foreign_disks", CheckSeverity::info, foreign_disks,
                       "Return them to their cluster; the storage servers log their paths."});
+  }
+  if (monitor.is_confirmation_blocked()) {
+    checks.push_back({"map_unconfirmed", CheckSeverity::critical,
+                      "The controller opens and changes no volume, because too few storage servers "
+                      "have confirmed since its start that the map is not rolled back",
+                      "Start the stopped storage servers. If their disks are destroyed, run `evac "
+                      "disk fail`."});
   }
   if (const auto volumes = list_incomplete_volumes(state); !volumes.empty()) {
     checks.push_back(

@@ -18,7 +18,7 @@ std::optional<std::string> describe_unreconciled_disks(const MapState& state);
 Result<void> check_no_missed_growth(const MapState& state, const VolumeRecord& volume);
 
 /// Adds the health checks that compare the map with the disks. Their codes start with "map_".
-void add_recovery_checks(const MapState& state, const RecoveryMonitor::Census& census,
+void add_recovery_checks(const MapState& state, const RecoveryMonitor& monitor,
                          std::vector<HealthCheck>& checks);
 
 /// Returns the number of entries without a volume, which an interrupted reconciliation leaves.

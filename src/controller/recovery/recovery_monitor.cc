@@ -20,7 +20,8 @@ bool is_in_history(const MapState& state, HistoryPosition position, Revision rev
 
 }  // namespace
 
-RecoveryMonitor::RecoveryMonitor(MapCache& cache) : cache_(cache) {
+RecoveryMonitor::RecoveryMonitor(MapCache& cache, bool has_observed_rebuild)
+    : cache_(cache), has_observed_rebuild_(has_observed_rebuild) {
   cache.set_confirmed(false);
   // Disk ids are consecutive, unless the state mixes two histories.
   cache.add_listener([&cache](const MapState::Changes& changes) {
@@ -240,16 +241,28 @@ void RecoveryMonitor::record_confirmation(const HeartbeatRequest& request) {
 /// The confirming servers can have been stopped since the time of etcd's image, and three silent
 /// ones can have acknowledged writes since.
 bool RecoveryMonitor::has_enough_confirming_servers() const {
+  const MapState& state = cache_.get_state();
   std::set<std::string_view> silent_servers;
-  for (const auto& [id, disk] : cache_.get_state().get_disks()) {
-    // The operator has rebuilt the map without an unreconciled disk.
-    if (disk.is_lost() || disk.is_unreconciled || confirming_servers_.contains(disk.server))
-      continue;
+  bool are_silent_servers_drained = true;
+  for (const auto& [id, disk] : state.get_disks()) {
+    if (disk.is_lost() || confirming_servers_.contains(disk.server)) continue;
+    // The operator has just rebuilt the map without the disk. In an image of etcd, the flag does
+    // not show that the disk has stayed absent.
+    if (disk.is_unreconciled && has_observed_rebuild_) continue;
     silent_servers.insert(disk.server);
+    are_silent_servers_drained &=
+        disk.is_drain_recorded && !disk.is_unreconciled && state.get_disk_extents(id).empty();
   }
   const size_t confirming_count = confirming_servers_.size();
-  return confirming_count >= kReplicaCount ? confirming_count > silent_servers.size()
-                                           : confirming_count >= silent_servers.size();
+  if (confirming_count < kReplicaCount) return confirming_count >= silent_servers.size();
+  // An extent reaches a drained server only from a member, which then has a later position.
+  return confirming_count > silent_servers.size() || are_silent_servers_drained;
+}
+
+bool RecoveryMonitor::is_confirmation_blocked() const {
+  return !cache_.is_confirmed() && !has_enough_confirming_servers() &&
+         std::ranges::count(std::views::values(cache_.get_state().get_disks()),
+                            DiskPresence::offline, &DiskRecord::presence) > 0;
 }
 
 void RecoveryMonitor::record_heartbeat(const HeartbeatRequest& request) {

@@ -31,7 +31,8 @@ class RecoveryMonitor {
     bool is_map_foreign = false;
   };
 
-  explicit RecoveryMonitor(MapCache& cache);
+  /// `has_observed_rebuild` is the result of MapCache::has_observed_rebuild for the previous cache.
+  RecoveryMonitor(MapCache& cache, bool has_observed_rebuild);
 
   /// Keeps the census current.
   Task<void> run();
@@ -50,6 +51,8 @@ class RecoveryMonitor {
   /// Returns a retry hint until the running shards have confirmed the map's history. They would
   /// otherwise serve a client that has opened a volume by its name in a rolled-back map.
   Result<void> check_confirmed() const { return cache_.check_confirmed(); }
+  /// True if too few servers have confirmed the map, and it records disks as offline.
+  bool is_confirmation_blocked() const;
 
   const Census& get_census() const { return census_; }
   /// Includes paths without a readable disk, whose `uuid` is zero.
@@ -76,6 +79,7 @@ class RecoveryMonitor {
   bool has_enough_confirming_servers() const;
 
   MapCache& cache_;
+  bool has_observed_rebuild_;
   /// By server and path.
   std::map<std::pair<std::string, std::string>, WaitingDisk> waiting_disks_;
   TimePoint arrival_time_;

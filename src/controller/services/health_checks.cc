@@ -192,7 +192,7 @@ Checks run_health_checks(const ControllerState& controller, const ClusterStatus&
   check_former_holders(controller, checks);
   check_format(controller.get_map(), checks);
   check_encryption(controller.get_map(), checks);
-  add_recovery_checks(controller.get_map(), controller.recovery.get_census(), checks);
+  add_recovery_checks(controller.get_map(), controller.recovery, checks);
   check_maintenance(controller.get_map(), checks);
   check_telemetry(controller.fleet, checks);
   check_stalled_clients(controller, checks);
