@@ -89,7 +89,9 @@ def test_dead_processes_are_named_until_they_return_or_are_forgotten(start_clust
     cluster.run("process", "forget", "gateway-1", expected_status=1)
 
     cluster.start_all()
-    assert cluster.get_status()["checks"] == []
+    # One of the three servers can still be in the delay between two connection attempts.
+    assert get_checks(cluster).keys() <= {"controller_unreached"}
+    wait_until(lambda: not get_checks(cluster), "a status without checks", timeout=5)
 
 
 def test_status_explains_an_outage_of_etcd_or_of_all_controllers(start_cluster):
