@@ -11,5 +11,6 @@
 | `test_machine_without_working_disks_still_counts` | Its fleet was used before the last controller had loaded the map. | The fixture waits for all three. |
 | `test_dead_processes_are_named_until_they_return_or_are_forgotten` | A bug of the product: a server's first report told a returned controller that it was down, so `status` showed `controller_down` for another second. | A report lists its receiver as reachable, and is repeated at once if another controller returned meanwhile. `ProcessReporterTest` shows it. |
 | `test_block_without_an_intact_copy_fails_reads_and_fsck_until_rewritten` | `assert_three_copies` waited for `health=ok` and then asked a random controller again. Each controller gets its own heartbeats, every 200 ms, so one can lag behind another: `min_copies` fell from 3 in 2 of 24 sampled repairs. | It checks the status that was `ok`, followed by the same `fsck`. The test also waits until `status` reports the damage. |
-| `CommitsOnlyIfAllConditionsHold` | Once under TSan, etcd had one revision more than the test had committed. By reading, a hedged duplicate of the key's creation arrived after its deletion; that was not reproduced. | The creation also adds a key that stays. No transaction of the product is known to lack such a condition, but they were not all checked. |
+| `CommitsOnlyIfAllConditionsHold` | Once under TSan, etcd had one revision more than the test had committed. By reading, a hedged duplicate of the key's creation arrived after its deletion; that was not reproduced. | A bug of the store, which now [excludes that duplicate](etcd-1-duplicate-creation.md). |
+| `test_dead_processes_are_named_until_they_return_or_are_forgotten`, again | `cluster up` returns once most servers reach a restarted controller. The third can still await its next attempt, so `status` rightly showed the `info` check `controller_unreached`, in 1 of 12 runs. | Only that check may be present at first, and it must end. |
 | Guests with Linux 6.12 | One panicked during its boot with `Oops: int3`, before any program of the project ran. The probable cause is qemu's parallel emulation of two CPUs while the kernel patches its code. | One thread emulates both CPUs of those guests. The panic was too rare to verify that. |

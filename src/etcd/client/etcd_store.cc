@@ -13,6 +13,7 @@ using RequestKind = EtcdClient::RequestKind;
 /// Each commit stores its random id under one of this many keys, so that a duplicate whose
 /// conditions fail can tell that the original was applied.
 constexpr uint64_t kCommitSlotCount = 1024;
+constexpr int kMaximumSlotCollisions = 8;
 constexpr size_t kPageKeyCount = 2048;
 constexpr size_t kScanConcurrency = 12;
 constexpr size_t kKeysPerRound = 128;
@@ -35,16 +36,39 @@ std::string format_put(std::string_view encoded_key, std::string_view value) {
                      encode_base64(value));
 }
 
-std::string format_transaction(const Transaction& transaction, std::string_view commit_id) {
+/// True if the conditions of `transaction` hold again once the keys that it creates are deleted.
+bool is_creation(const Transaction& transaction) {
+  bool has_new_key = false;
+  for (const auto& [key, revision] : transaction.conditions) {
+    if (std::ranges::count(transaction.changes, key, &KeyValue::key) == 0) continue;
+    if (revision != Revision::none) return false;
+    has_new_key = true;
+  }
+  return has_new_key;
+}
+
+struct CommitMarker {
+  std::string id;
+  /// If set, the commit requires that its slot is unchanged since this revision, which excludes
+  /// duplicates. etcd cannot compare the value of a slot that does not exist.
+  std::optional<Revision> slot_revision_limit;
+};
+
+std::string format_transaction(const Transaction& transaction, const CommitMarker& marker) {
   std::vector<std::string> conditions;
-  conditions.reserve(transaction.conditions.size());
+  conditions.reserve(transaction.conditions.size() + 1);
   for (const auto& [key, revision] : transaction.conditions) {
     conditions.push_back(fmt::format(R"({{"key":"{}","target":"MOD","mod_revision":"{}"}})",
                                      encode_map_key(key), revision));
   }
   const std::string slot_key =
       encode_base64(fmt::format("evac/commits/{}", get_random().draw_below(kCommitSlotCount)));
-  std::vector<std::string> changes = {format_put(slot_key, commit_id)};
+  if (marker.slot_revision_limit) {
+    conditions.push_back(
+        fmt::format(R"({{"key":"{}","target":"MOD","result":"LESS","mod_revision":"{}"}})",
+                    slot_key, std::to_underlying(*marker.slot_revision_limit) + 1));
+  }
+  std::vector<std::string> changes = {format_put(slot_key, marker.id)};
   for (const auto& [key, value] : transaction.changes) {
     changes.push_back(
         value ? format_put(encode_map_key(key), *value)
@@ -59,12 +83,16 @@ Revision get_header_revision(const Json& response) {
   return Revision{get_integer(get_field(response, "header"), "revision")};
 }
 
-/// Returns the revision at which this or an earlier attempt applied the transaction.
-Result<Revision> get_commit_revision(const Json& response, std::string_view commit_id) {
+/// Returns the revision at which this or an earlier attempt applied the transaction, or nothing if
+/// another commit has written the slot after `marker.slot_revision_limit`.
+Result<std::optional<Revision>> get_commit_revision(const Json& response,
+                                                    const CommitMarker& marker) {
   if (get_flag(response, "succeeded")) return get_header_revision(response);
   for (const Json& operation : get_array(response, "responses")) {
     for (const Json& slot : get_array(get_field(operation, "response_range"), "kvs")) {
-      if (get_bytes(slot, "value") == commit_id) return Revision{get_integer(slot, "mod_revision")};
+      const Revision revision{get_integer(slot, "mod_revision")};
+      if (get_bytes(slot, "value") == marker.id) return revision;
+      if (marker.slot_revision_limit && revision > *marker.slot_revision_limit) return std::nullopt;
     }
   }
   return make_error(ErrorCode::conflict, "a condition of the transaction failed at revision={}",
@@ -123,11 +151,18 @@ class EtcdStore final : public MapStore {
       : client_(network, std::move(addresses)) {}
 
   Task<Result<Revision>> commit(Transaction transaction) override {
-    const std::string commit_id = fmt::format("{}", get_random().draw_uuid());
-    const Json response = EVAC_CO_TRY(co_await client_.call(
-        RequestKind::commit, {"/v3/kv/txn", format_transaction(transaction, commit_id)}));
-    observe_revision(get_header_revision(response));
-    co_return get_commit_revision(response, commit_id);
+    CommitMarker marker{fmt::format("{}", get_random().draw_uuid())};
+    for (int collision_count = 0; collision_count < kMaximumSlotCollisions; ++collision_count) {
+      if (is_creation(transaction)) marker.slot_revision_limit = known_revision_;
+      const Json response = EVAC_CO_TRY(co_await client_.call(
+          RequestKind::commit, {"/v3/kv/txn", format_transaction(transaction, marker)}));
+      observe_revision(get_header_revision(response));
+      const std::optional<Revision> revision = EVAC_CO_TRY(get_commit_revision(response, marker));
+      if (revision) co_return *revision;
+    }
+    co_return make_error(ErrorCode::retry,
+                         "concurrent commits took the transaction's slot {} times",
+                         kMaximumSlotCollisions);
   }
 
   Task<Result<Revision>> get_revision() override {

@@ -34,6 +34,35 @@ struct WatchedMap {
   TaskScope scope;
 };
 
+/// Forwards requests to one member, and keeps the last transaction.
+struct RecordingProxy {
+  RecordingProxy(Network& network, std::string member_address)
+      : member(network, std::move(member_address)), listener(network.listen(address).value()) {
+    scope.spawn(forward_requests());
+  }
+
+  Task<void> forward_requests() {
+    while (true) scope.spawn(forward_connection(co_await listener->accept()));
+  }
+
+  Task<void> forward_connection(std::unique_ptr<Stream> stream) {
+    while (true) {
+      HttpRequestReader reader;
+      if (!co_await reader.receive_all(*stream)) co_return;
+      const HttpRequest request{reader.get_message().target(), reader.get_message().body()};
+      if (request.target == "/v3/kv/txn") last_transaction = request;
+      const Result<HttpResponse> response = co_await member.fetch(request);
+      if (!response || !co_await send_http_response(*stream, *response)) co_return;
+    }
+  }
+
+  std::string address = find_free_address();
+  HttpClient member;
+  std::unique_ptr<Listener> listener;
+  HttpRequest last_transaction;
+  TaskScope scope;
+};
+
 class EtcdStoreTest : public EtcdClusterTest {
  protected:
   void SetUp() override { start_cluster(); }
@@ -68,22 +97,44 @@ class ThreadedEtcdStoreTest : public EtcdStoreTest {
 
 TEST_F(ThreadedEtcdStoreTest, CommitsOnlyIfAllConditionsHold) {
   const std::string key("binary\0\xff", 8);
-  // Without "guard", a hedged duplicate of the creation could succeed after the deletion.
-  const Result<Revision> created =
-      commit({{{key, Revision::none}, {"guard", Revision::none}}, {{key, ""}, {"guard", ""}}});
+  const Result<Revision> created = commit({{{key, Revision::none}}, {{key, ""}}});
   ASSERT_TRUE(created) << created.error().message;
   EXPECT_EQ(commit({{{key, Revision::none}}, {{key, "x"}}}).error().code, ErrorCode::conflict);
   EXPECT_EQ(commit({{{key, *created}, {"absent", *created}}, {{key, "x"}}}).error().code,
             ErrorCode::conflict);
-  EXPECT_THAT(load_values(),
-              testing::ElementsAre(testing::Pair(key, ""), testing::Pair("guard", "")));
+  EXPECT_THAT(load_values(), testing::ElementsAre(testing::Pair(key, "")));
   const Result<Revision> deleted = commit({{{key, *created}}, {{key, std::nullopt}}});
   ASSERT_TRUE(deleted);
   EXPECT_GT(*deleted, *created);
   EXPECT_EQ(loop.run(store->get_revision()).value(), *deleted);
-  EXPECT_THAT(load_values(), testing::ElementsAre(testing::Pair("guard", "")));
+  EXPECT_TRUE(load_values().empty());
   EXPECT_EQ(commit({{}, {{"twice", "1"}, {"twice", "2"}}}).error().code,
             ErrorCode::invalid_argument);
+}
+
+TEST_F(EtcdStoreTest, DuplicateOfACreationDoesNotRestoreTheDeletedKey) {
+  RecordingProxy proxy(tcp, common_options.members[0].client_address);
+  const std::unique_ptr<MapStore> proxied_store = create_etcd_store(tcp, {proxy.address});
+  const Revision parent_revision = commit({{{"parent", Revision::none}}, {{"parent", ""}}}).value();
+  const Result<Revision> created = loop.run(proxied_store->commit(
+      {{{"parent", parent_revision}, {"key", Revision::none}}, {{"key", ""}}}));
+  ASSERT_TRUE(created) << created.error().message;
+  ASSERT_TRUE(commit({{{"key", *created}}, {{"key", std::nullopt}}}));
+  wait_until([&] { return call_member(1, proxy.last_transaction).has_value(); });
+  EXPECT_FALSE(load_values().contains("key"));
+}
+
+TEST_F(EtcdStoreTest, CreationSucceedsIfOtherClientsHaveWrittenEveryCommitSlot) {
+  for (int first_slot = 0; first_slot < 1024; first_slot += 128) {
+    std::vector<std::string> puts(128);
+    for (int slot = first_slot; std::string & put : puts) {
+      put = fmt::format(R"({{"request_put":{{"key":"{}"}}}})",
+                        encode_base64(fmt::format("evac/commits/{}", slot++)));
+    }
+    const std::string body = fmt::format(R"({{"success":[{}]}})", fmt::join(puts, ","));
+    wait_until([&] { return call_member(0, {"/v3/kv/txn", body}).has_value(); });
+  }
+  EXPECT_TRUE(commit({{{"key", Revision::none}}, {{"key", ""}}}));
 }
 
 TEST_F(ThreadedEtcdStoreTest, SnapshotVisitsEveryKeyOnce) {
