@@ -16,6 +16,11 @@ struct StoreUsage {
     if (space_class != SpaceClass::lost_copy) return limit_bytes[std::to_underlying(space_class)];
     return limit_bytes[std::to_underlying(SpaceClass::repair)] + held_bytes;
   }
+  /// Returns by how much the holds of reserved volumes overcommit the disk.
+  uint64_t get_overcommitted_bytes() const {
+    if (held_bytes == 0) return 0;
+    return get_committed_bytes() - std::min(get_committed_bytes(), get_limit(SpaceClass::repair));
+  }
 
   /// Size of the device.
   uint64_t capacity_bytes = 0;

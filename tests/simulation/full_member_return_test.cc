@@ -115,5 +115,122 @@ TEST_F(FullMemberReturnTest, OverwritesReturnToAnEvictedMemberThatIsDraining) {
   });
 }
 
+/// `full_disk` cannot store the blocks that it has missed, and `substitute` has been evicted
+/// because the volume "filler" leaves no room for the extent.
+class EvictedSubstituteTest : public FullMemberReturnTest {
+ protected:
+  static constexpr uint32_t kStoredBlockCount = 64;
+  static constexpr uint32_t kWrittenBlockCount = 640;
+  static constexpr uint32_t kFillerBlockCount = 320;
+
+  struct Volumes {
+    std::shared_ptr<Volume> tested;
+    std::shared_ptr<Volume> filler;
+  };
+
+  Task<Result<Volumes>> create_blocked_extent(VolumeClient& client) {
+    const auto volume = EVAC_CO_TRY(co_await create_tested_volume(client));
+    EVAC_CO_TRY(co_await create_extent_without(client, "archive", substitute));
+    EVAC_CO_TRY(co_await create_extent_without(client, "filler", full_disk));
+    const auto archive = EVAC_CO_TRY(co_await client.open_volume("archive"));
+    const auto filler = EVAC_CO_TRY(co_await client.open_volume("filler"));
+    EVAC_CO_TRY(co_await write_blocks(*archive, kFittingBlockCount - kStoredBlockCount, 1));
+    EVAC_CO_TRY(co_await write_blocks(*filler, kFillerBlockCount, 1));
+    EVAC_CO_TRY(co_await write_blocks(*volume, kStoredBlockCount, 1));
+    get_server(full_disk).stop_process(StopKind::kill);
+    for (uint64_t index = kStoredBlockCount; index < kWrittenBlockCount; ++index) {
+      EVAC_CO_TRY(co_await volume->write(index * kBlockSize, make_block(2)));
+    }
+    get_server(full_disk).start_process();
+    co_await sleep_for(kStartTime);
+    EXPECT_EQ(map.find_entry(extent)->evicted, std::vector{substitute});
+    co_return Volumes{volume, filler};
+  }
+
+  Task<Result<void>> check_move_to_substitute(VolumeClient& client) {
+    co_await sleep_for(3 * kStartTime);
+    EXPECT_FALSE(map.find_entry(extent)->is_moving());
+    EXPECT_TRUE(contains_disk(map.find_entry(extent)->current, substitute));
+    EXPECT_EQ(EVAC_CO_TRY(co_await read_value(client, 0)), 1);
+    EXPECT_EQ(EVAC_CO_TRY(co_await read_value(client, kWrittenBlockCount - 1)), 2);
+    co_return {};
+  }
+};
+
+TEST_F(EvictedSubstituteTest, TakesTheExtentOnceItHasRoom) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    const Volumes volumes = EVAC_CO_TRY(co_await create_blocked_extent(client));
+    EVAC_CO_TRY(co_await volumes.filler->write_zeroes(0, uint64_t{kFillerBlockCount} * kBlockSize));
+    co_return co_await check_move_to_substitute(client);
+  });
+}
+
+TEST_F(EvictedSubstituteTest, TakesTheExtentOnceThatHasShrunk) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    const Volumes volumes = EVAC_CO_TRY(co_await create_blocked_extent(client));
+    // The other 128 missed blocks still exceed the repair reserve of `full_disk`.
+    constexpr uint64_t kTrimmedBlockCount = 448;
+    EVAC_CO_TRY(co_await volumes.tested->write_zeroes(uint64_t{kStoredBlockCount} * kBlockSize,
+                                                      kTrimmedBlockCount * kBlockSize));
+    co_return co_await check_move_to_substitute(client);
+  });
+}
+
+TEST_F(EvictedSubstituteTest, IsRetriedOnlyAtIntervalsWhileItFailsWrites) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    const Volumes volumes = EVAC_CO_TRY(co_await create_blocked_extent(client));
+    EVAC_CO_TRY(co_await volumes.filler->write_zeroes(0, uint64_t{kFillerBlockCount} * kBlockSize));
+    cluster.inject_faults(get_slot(substitute), {.write_error_rate = 1});
+    const auto get_epoch = [&] { return std::to_underlying(map.find_entry(extent)->epoch); };
+    const uint64_t first_epoch = get_epoch();
+    // The write errors would otherwise flag the disk, which ends the retries.
+    const auto repeat_undrain = [&]() -> Task<void> {
+      for (;; co_await sleep_for(500ms)) {
+        EXPECT_TRUE(co_await client.get_controllers().call(
+            ChangeDisksRequest{DiskAction::undrain, {substitute}}));
+      }
+    };
+    TaskScope tasks;
+    tasks.spawn(repeat_undrain());
+    co_await sleep_for(30s);
+    // Each retry commits one transition to `substitute` and one back.
+    EXPECT_GE(get_epoch() - first_epoch, 4);
+    EXPECT_LE(get_epoch() - first_epoch, 6);
+    cluster.inject_faults(get_slot(substitute), {.heal = true});
+    co_return co_await check_move_to_substitute(client);
+  });
+}
+
+TEST_F(EvictedSubstituteTest, BlockedExtentCountsAsShortfallOfItsFullMember) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    const Volumes volumes = EVAC_CO_TRY(co_await create_blocked_extent(client));
+    const BlockedWork& blocked = map.get_leader()->blocked;
+    EXPECT_GE(blocked.byte_count, uint64_t{kWrittenBlockCount} * kBlockSize);
+    for (const RackShortfall& shortfall : blocked.rack_shortfalls) {
+      EXPECT_EQ(shortfall.rack, map.find_disk(full_disk)->rack);
+    }
+    co_return {};
+  });
+}
+
+TEST_F(EvictedSubstituteTest, MissedBlocksAreReadableWhileAnotherMemberIsDown) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    const Volumes volumes = EVAC_CO_TRY(co_await create_blocked_extent(client));
+    Machine& server = get_server(entry.current[entry.current[0] == full_disk ? 1 : 0]);
+    const auto read_all_blocks = [&] {
+      return run_with_timeout(kStartTime,
+                              volumes.tested->read(0, uint64_t{kWrittenBlockCount} * kBlockSize));
+    };
+    server.stop_process(StopKind::kill);
+    const bool is_readable_in_outage = (co_await read_all_blocks()).has_value();
+    EXPECT_KNOWN_FAILURE(EXPECT_TRUE(is_readable_in_outage));
+    server.start_process();
+    co_await sleep_for(kStartTime);
+    EVAC_CO_TRY(co_await read_all_blocks());
+    EXPECT_EQ(EVAC_CO_TRY(co_await read_value(client, kWrittenBlockCount - 1)), 2);
+    co_return {};
+  });
+}
+
 }  // namespace
 }  // namespace evac::simulation

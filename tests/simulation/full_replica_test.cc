@@ -1,6 +1,7 @@
 // Writes that full replicas have refused must not block reads, verification or repair.
 
 #include "simulation/scripted_extent.h"
+#include "support/expected_failure.h"
 #include "tools/fsck/cluster_check.h"
 
 namespace evac::simulation {
@@ -119,6 +120,25 @@ TEST_F(FullReplicaTest, CheckCompletesARefusedWriteThatAMajorityHolds) {
         EVAC_CO_TRY(co_await check_cluster(client.get_controllers(), client.get_connections()));
     EXPECT_EQ(report.blocks_completed, 1);
     EXPECT_EQ(report.min_copies, kReplicaCount);
+    co_return {};
+  });
+}
+
+TEST_F(FullReplicaTest, CheckPassesAfterRefusedWritesThatExceedTheReserve) {
+  cluster.get_slots()[1].image->size_bytes = 128 * kMiB;
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    const std::shared_ptr<Volume> volume = EVAC_CO_TRY(co_await fill_disks(client));
+    for (uint64_t index = 0; index < kRefusedBlockCount; ++index) {
+      EXPECT_FALSE(
+          co_await volume->write((kFittingBlockCount + index) * kBlockSize, make_block(2)));
+    }
+    const auto run_check = [&] {
+      return check_cluster(client.get_controllers(), client.get_connections());
+    };
+    const std::vector<std::string> errors = EVAC_CO_TRY(co_await run_check()).errors;
+    EXPECT_KNOWN_FAILURE(EXPECT_TRUE(errors.empty()));
+    EVAC_CO_TRY(co_await volume->write_zeroes(0, uint64_t{kRefusedBlockCount} * kBlockSize));
+    EXPECT_TRUE(EVAC_CO_TRY(co_await run_check()).errors.empty());
     co_return {};
   });
 }

@@ -14,6 +14,8 @@ constexpr uint64_t kMaximumInterruptions = 3;
 /// A slow source that takes this many times as long as another is not worth sharing the load.
 constexpr int kSlowSourceFactor = 3;
 
+bool keeps_reserve(MoveKind kind) { return is_planned(kind) || kind == MoveKind::early_repair; }
+
 /// Returns the least busy healthy member, or else the least busy of the fastest readable ones.
 /// `present_source` has the copy already, and wins a tie.
 DiskId select_source(const Fleet& fleet, ExtentId extent, const ExtentEntry& entry, Urgency urgency,
@@ -70,6 +72,30 @@ Task<Result<void>> ExtentMove::observe_extent() {
   co_return {};
 }
 
+Task<Result<void>> ExtentMove::find_recovered_disks() {
+  if (EVAC_CO_TRY(controller_.observe_entry(extent_)).entry.evicted.empty()) co_return {};
+  size_bytes_.reset();
+  EVAC_CO_TRY(co_await observe_extent());
+  const Fleet& fleet = controller_.fleet;
+  for (const DiskId id : observed_.entry.evicted) {
+    if (!fleet.is_writable(fleet.get_disk(id)) || fleet.get_disk(id).record.is_flagged()) continue;
+    uint64_t missing_bytes = *size_bytes_;
+    if (observed_.entry.has_member(id)) {
+      const auto table = co_await controller_.replicas.call_replica(
+          id, extent_, observed_, GetTableRequest{.is_estimate = true});
+      if (!table) continue;
+      missing_bytes -=
+          std::min(missing_bytes, uint64_t{table->summary.data_block_count} * kBlockSize);
+    }
+    if (has_free_space(
+            fleet, id, missing_bytes,
+            keeps_reserve(urgency_.kind) ? SpaceClass::planned_move : SpaceClass::repair)) {
+      recovered_disks_.insert(id);
+    }
+  }
+  co_return {};
+}
+
 Task<Result<void>> ExtentMove::plan() {
   EVAC_CO_TRY(co_await observe_extent());
   // A member that fell silent during the wait gets its grace period, not a complete copy.
@@ -95,9 +121,8 @@ Task<Result<void>> ExtentMove::plan_replacement(DiskId source, DiskId target) {
   co_return {};
 }
 
-ReplicaSet ExtentMove::choose_disks(DiskId excluded_disk) const {
+ReplicaSet ExtentMove::choose_disks(const ExtentEntry& entry, DiskId excluded_disk) const {
   const Placement placement(controller_.fleet, controller_.get_map());
-  const ExtentEntry& entry = observed_.entry;
   const auto improve_set = [&](Constraint goal) {
     return placement.improve_write_set(entry, goal, *size_bytes_, excluded_disk);
   };
@@ -146,11 +171,19 @@ Result<void> ExtentMove::choose_target(DiskId excluded_disk) {
   copies_.clear();
   const Fleet& fleet = controller_.fleet;
   const ExtentEntry& entry = observed_.entry;
-  const ReplicaSet target = choose_disks(excluded_disk);
-  const bool is_complete = std::ranges::all_of(target, [&](DiskId disk) {
-    return disk != excluded_disk && fleet.is_available(fleet.get_disk(disk));
-  });
-  if (!is_complete || (!entry.is_moving() && target == entry.current)) {
+  const auto is_complete = [&](const ReplicaSet& disks) {
+    return std::ranges::all_of(disks, [&](DiskId disk) {
+      return disk != excluded_disk && fleet.is_available(fleet.get_disk(disk));
+    });
+  };
+  ReplicaSet target = choose_disks(entry, excluded_disk);
+  if (!is_complete(target) && !recovered_disks_.empty()) {
+    ExtentEntry with_recovered_disks = entry;
+    std::erase_if(with_recovered_disks.evicted,
+                  [&](DiskId disk) { return recovered_disks_.contains(disk); });
+    target = choose_disks(with_recovered_disks, excluded_disk);
+  }
+  if (!is_complete(target) || (!entry.is_moving() && target == entry.current)) {
     return make_error(ErrorCode::no_space, "{}",
                       is_planned(urgency_.kind)
                           ? "no unflagged disk on another server and rack has room below its limit"
@@ -207,6 +240,7 @@ Task<Result<void>> ExtentMove::execute() {
       co_return std::unexpected(failure->error);
     }
     evicted_disk = failure->disk;
+    recovered_disks_.erase(evicted_disk);
     has_failed_member_ |=
         code == ErrorCode::io_error && contains_disk(observed_.entry.current, evicted_disk);
     if (const Result<void> chosen = choose_target(evicted_disk); !chosen) {
@@ -279,7 +313,7 @@ Task<std::optional<ExtentMove::Failure>> ExtentMove::synchronize_members() {
 
 Task<Result<void>> ExtentMove::synchronize_member(DiskId disk) {
   SynchronizeRequest request{.priority = urgency_.priority};
-  request.keeps_reserve = is_planned(urgency_.kind) || urgency_.kind == MoveKind::early_repair;
+  request.keeps_reserve = keeps_reserve(urgency_.kind);
   if (request.priority == IoPriority::critical && !controller_.get_map().is_upgraded()) {
     request.priority = IoPriority::repair;
   }

@@ -19,6 +19,9 @@ class ExtentMove {
       : controller_(controller), extent_(extent), urgency_(urgency), size_bytes_(size_bytes) {}
   ExtentMove(const ExtentMove&) = delete;
 
+  /// Finds the evicted disks that are unflagged and have room for the blocks that they lack. If no
+  /// other target exists, the move then tries each of them once. Call it before `plan`.
+  Task<Result<void>> find_recovered_disks();
   /// Chooses the new write set and reserves space on it. ErrorCode::no_space if the extent is
   /// blocked for lack of a target.
   Task<Result<void>> plan();
@@ -41,7 +44,7 @@ class ExtentMove {
   };
 
   Task<Result<void>> observe_extent();
-  ReplicaSet choose_disks(DiskId excluded_disk) const;
+  ReplicaSet choose_disks(const ExtentEntry& entry, DiskId excluded_disk) const;
   Result<void> choose_target(DiskId excluded_disk);
   void reserve_disks();
   Task<std::optional<Failure>> synchronize_members();
@@ -56,6 +59,8 @@ class ExtentMove {
   std::optional<uint64_t> size_bytes_;
   ObservedEntry observed_;
   std::optional<ReplicaSet> target_;
+  /// The result of `find_recovered_disks`, without the disks that have failed since.
+  std::set<DiskId> recovered_disks_;
   /// A member of `current` cannot store its blocks, so the move replaces it whatever its kind.
   bool has_failed_member_ = false;
   bool is_copying_ = false;

@@ -27,6 +27,8 @@ constexpr Duration kRetryDelayPerDeferral = 200us;
 constexpr uint32_t kBlockingFailureCount = 8;
 /// A blocked extent is usually blocked again, so its size is queried only in every this many tries.
 constexpr uint32_t kSizeQueryPeriod = 8;
+/// Bounds the transitions of an extent whose evicted disks look usable but fail again.
+constexpr Duration kEvictionRetryInterval = 10s;
 
 }  // namespace
 
@@ -278,7 +280,16 @@ void MoveScheduler::start_move(ExtentId extent, Urgency urgency) {
 }
 
 Task<void> MoveScheduler::run_move(ExtentId extent, RunningMove& running) {
-  Result<void> result = co_await running.move.plan();
+  TimePoint eviction_retry_time = get_now() + kEvictionRetryInterval;
+  Result<void> result;
+  if (const auto deferral = deferrals_.find(extent); deferral != deferrals_.end()) {
+    if (get_now() < deferral->second.eviction_retry_time) {
+      eviction_retry_time = deferral->second.eviction_retry_time;
+    } else {
+      result = co_await running.move.find_recovered_disks();
+    }
+  }
+  if (result) result = co_await running.move.plan();
   running.is_planning = false;
   --planning_counts_[running.move.get_urgency().rank];
   progressed_.notify_all();
@@ -291,6 +302,7 @@ Task<void> MoveScheduler::run_move(ExtentId extent, RunningMove& running) {
     deferrals_.erase(extent);
   } else {
     defer_extent(extent, running.move, result.error());
+    deferrals_.at(extent).eviction_retry_time = eviction_retry_time;
   }
   ended_moves_.push_back(extent);
   progressed_.notify_all();
@@ -329,7 +341,10 @@ void MoveScheduler::summarize_moves(LeaderRecord& record) const {
     const ExtentEntry* entry = controller_.get_map().find_entry(extent);
     if (!deferral.lacks_space() || entry == nullptr) continue;
     for (const DiskId disk : entry->current) {
-      if (needs_attention(fleet.get_disk(disk)) || contains_disk(entry->evicted, disk)) {
+      const bool has_missed_writes =
+          deferral.kind == MoveKind::completion && entry->count_copy_sets_without(disk) > 0;
+      if (needs_attention(fleet.get_disk(disk)) || contains_disk(entry->evicted, disk) ||
+          has_missed_writes) {
         shortfall.add_copy(disk, deferral.size_bytes.value_or(0));
       }
     }

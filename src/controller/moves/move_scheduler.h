@@ -39,6 +39,8 @@ class MoveScheduler {
 
     MoveKind kind = MoveKind::repair;
     TimePoint retry_time;
+    /// The first move from this time on can return to an evicted disk.
+    TimePoint eviction_retry_time;
     uint32_t failure_count = 0;
     uint32_t size_reuse_count = 0;
     std::optional<uint64_t> size_bytes;

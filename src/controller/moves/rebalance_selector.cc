@@ -104,6 +104,7 @@ std::vector<RebalanceSelector::Level> RebalanceSelector::list_uneven_levels() {
   for (const FleetDisk& disk : fleet_.get_disks()) {
     if (is_healthy(disk.record.id)) {
       levels.emplace_back(get_fill_level(fleet_, disk.record.id), disk.record.id);
+      is_leveling_ |= disk.report.usage.get_overcommitted_bytes() > 0;
     } else {
       is_disk_absent |= !disk.record.is_lost() && !disk.record.is_flagged();
     }

@@ -153,14 +153,10 @@ void check_reservations(const Fleet& fleet, Checks& checks) {
   size_t disk_count = 0;
   uint64_t missing_bytes = 0;
   for (const FleetDisk& disk : fleet.get_disks()) {
-    const StoreUsage& usage = disk.report.usage;
-    const uint64_t limit_bytes = usage.get_limit(SpaceClass::repair);
-    if (usage.held_bytes == 0 || disk.record.is_lost() ||
-        usage.get_committed_bytes() <= limit_bytes) {
-      continue;
-    }
+    const uint64_t overcommitted_bytes = disk.report.usage.get_overcommitted_bytes();
+    if (overcommitted_bytes == 0 || disk.record.is_lost()) continue;
     ++disk_count;
-    missing_bytes += usage.get_committed_bytes() - limit_bytes;
+    missing_bytes += overcommitted_bytes;
   }
   if (disk_count == 0) return;
   checks.push_back({"reservation_at_risk", CheckSeverity::critical,

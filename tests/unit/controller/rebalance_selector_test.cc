@@ -25,6 +25,22 @@ TEST_F(RebalanceSelectorTest, StartsAtWideGapAndStopsAtNarrowGap) {
   EXPECT_TRUE(selector.select_moves().empty());
 }
 
+TEST_F(RebalanceSelectorTest, StartsAtNarrowGapIfDiskCannotHoldItsReservations) {
+  add_disks(4);
+  add_extents(make_set(1, 2, 3), 80);
+  StoreUsage& usage = fleet.get_disk(DiskId{1}).report.usage;
+  const uint64_t limit_bytes = usage.get_limit(SpaceClass::repair);
+  set_used_bytes(4, limit_bytes - 15 * kMiB);
+  const auto set_committed_bytes = [&](uint64_t byte_count) {
+    usage.held_bytes = byte_count - usage.used_bytes;
+    fleet.get_ledger().record_report(DiskId{1}, byte_count);
+  };
+  set_committed_bytes(limit_bytes);
+  EXPECT_TRUE(selector.select_moves().empty());
+  set_committed_bytes(limit_bytes + kMiB);
+  EXPECT_FALSE(selector.select_moves().empty());
+}
+
 TEST_F(RebalanceSelectorTest, NewLeaderContinuesToNarrowGap) {
   add_disks(4);
   add_extents(make_set(1, 2, 3), 21);
