@@ -19,9 +19,16 @@ cd "$(dirname "$0")"
 
 core_count=$(nproc)
 
+# The programs whose tests run with each preset.
+declare -A test_targets=(
+  [release]="evac test_programs" [asan]="evac test_programs" [tsan]="evac unit_tests simulate"
+)
+
 # Arguments: preset, build directory, options of ctest.
 run_ctest() {
-  ./build.sh "$1" evac test_programs
+  local targets
+  read -ra targets <<<"${test_targets[$1]}"
+  ./build.sh "$1" "${targets[@]}"
   ctest --test-dir "$2" --parallel "$core_count" --output-on-failure --no-tests=error \
     --timeout 900 "${@:3}"
 }
@@ -38,7 +45,9 @@ run_pytest() {
     parent_directory=/dev/shm
   fi
   directory=$(mktemp --directory --tmpdir="$parent_directory" evac-tests-XXXX)
-  /usr/bin/python3 -m pytest --numprocesses "$worker_count" --durations 10 --basetemp "$directory" "$@"
+  # loadgroup assigns the tests one by one, so no worker ends with a batch of long ones.
+  /usr/bin/python3 -m pytest --numprocesses "$worker_count" --dist loadgroup --durations 10 \
+    --basetemp "$directory" "$@"
   rm -rf "$directory"
 }
 
@@ -91,7 +100,7 @@ tools/install_packages.sh tools/packages.txt tools/packages-test.txt
 
 # The part of each step that runs in the background.
 declare -A preparations=(
-  [asan]="./build.sh asan evac test_programs" [tsan]="./build.sh tsan evac test_programs"
+  [asan]="./build.sh asan ${test_targets[asan]}" [tsan]="./build.sh tsan ${test_targets[tsan]}"
   [fuzz]="./build.sh fuzz fuzz_targets" [tidy]="tools/lint.sh tidy"
 )
 declare -A preparation_pids=()
