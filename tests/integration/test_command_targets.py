@@ -22,6 +22,15 @@ def test_disk_is_not_added_at_the_address_of_another_server(module_cluster, tmp_
     assert not (tmp_path / "disk").exists()
 
 
+def test_statistics_without_etcd_show_volumes_but_claim_no_absence(start_cluster):
+    cluster = start_cluster(servers=3, racks=3, gateways=1)
+    cluster.create_volume("scans", "1MiB")
+    cluster.connect("scans").pwrite(b"scan", 0)
+    cluster.kill_processes("etcd-0", "etcd-1", "etcd-2")
+    assert [row["name"] for row in cluster.run_json("volume", "stats")] == ["scans"]
+    assert "etcd" in cluster.run("volume", "stats", "other", expected_status=1).stderr
+
+
 def test_lost_map_refuses_settings_and_statistics(start_cluster):
     cluster = start_cluster(servers=3, racks=3, gateways=1)
     cluster.create_volume("scans", "1MiB")

@@ -8,17 +8,24 @@ namespace {
 /// A pushed score must change by this much to reverse a decision, so that noise does not.
 constexpr double kSignificantChange = 0.099;
 
+bool is_external_risk_overruled(const DiskRecord& record) {
+  return record.external_risk >= kFlagRisk && record.acknowledged_external_risk >= kFlagRisk;
+}
+
 }  // namespace
 
 RiskAssessment assess_disk(const DiskRecord& record, const RiskContext& context) {
   RiskAssessment assessment = assess_risk(record.health, context);
   if (!record.external_risk) return assessment;
   const double risk = *record.external_risk;
+  const bool is_overruled = is_external_risk_overruled(record);
+  const std::string effect =
+      is_overruled ? "overruled by `undrain`" : fmt::format("drains at {:.2f}", kFlagRisk);
   assessment.reasons.insert(
       risk > assessment.risk ? assessment.reasons.begin() : assessment.reasons.end(),
-      fmt::format("external score {:.2f} (drains at {:.2f})", risk, kFlagRisk));
+      fmt::format("external score {:.2f} ({})", risk, effect));
   assessment.risk = std::max(assessment.risk, risk);
-  assessment.is_flagged |= risk >= kFlagRisk && record.acknowledged_external_risk < kFlagRisk;
+  assessment.is_flagged |= risk >= kFlagRisk && !is_overruled;
   return assessment;
 }
 
@@ -42,8 +49,9 @@ bool cancel_drain(DiskRecord& record) {
 }
 
 bool is_telemetry_overruled(const DiskRecord& record) {
-  return !record.is_flagged() && record.health.acknowledgement &&
-         assess_risk(record.health, {}).risk >= kFlagRisk;
+  if (record.is_flagged()) return false;
+  return is_external_risk_overruled(record) ||
+         (record.health.acknowledgement && assess_risk(record.health, {}).risk >= kFlagRisk);
 }
 
 void set_firmware(DiskRecord& record, const std::string& firmware) {

@@ -14,7 +14,7 @@ bool set_external_risk(DiskRecord& record, std::optional<double> risk);
 /// Returns the disk to service, and withdraws its incident. Returns true if it was flagged.
 bool cancel_drain(DiskRecord& record);
 
-/// True if the disk's own telemetry would flag it, but for an `undrain`.
+/// True if the disk's telemetry or its pushed score would flag it, but for an `undrain`.
 bool is_telemetry_overruled(const DiskRecord& record);
 
 void set_firmware(DiskRecord& record, const std::string& firmware);

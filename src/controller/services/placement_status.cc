@@ -107,7 +107,7 @@ void check_disks(const Fleet& fleet, const MapState& state, Checks& checks) {
   if (!overruled.empty()) {
     checks.push_back(
         {"risk_overruled", CheckSeverity::info,
-         "`undrain` keeps disks in service whose telemetry predicts a failure: " + overruled,
+         "`undrain` keeps disks in service whose risk score predicts a failure: " + overruled,
          "Read the reasons in `evac disk show`, and drain the disks if they are valid."});
   }
   std::set<std::string> addresses;

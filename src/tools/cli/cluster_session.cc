@@ -58,11 +58,8 @@ std::string describe_stopped_processes(const std::filesystem::path& cluster_path
 /// A map that was lost or rolled back lacks disks that exist.
 std::unexpected<Error> explain_missing_disk(ClusterSession& session, DiskId id, bool is_map_empty) {
   if (is_map_empty) return make_error(ErrorCode::retry, "cannot find {}: {}", id, kEmptyMapMessage);
-  const ClusterStatus status =
-      session.call_controller(GetStatusRequest{}).value_or(ClusterStatus());
-  for (const HealthCheck& check : status.checks) {
-    if (check.code != "map_lost" && check.code != "map_recovering") continue;
-    return make_error(ErrorCode::retry, "cannot find {}: {}. {}", id, check.message, check.action);
+  if (const std::optional<std::string> loss = session.describe_map_loss()) {
+    return make_error(ErrorCode::retry, "cannot find {}: {}", id, *loss);
   }
   return make_error(ErrorCode::not_found, "{} does not exist or was removed; see `evac disk list`",
                     id);
@@ -82,6 +79,15 @@ ClusterSession::ClusterSession(ClientConfig config)
 }
 
 void ClusterSession::wait_for(Duration duration) { loop_.run(sleep_as_task(duration)); }
+
+std::optional<std::string> ClusterSession::describe_map_loss() {
+  const ClusterStatus status = call_controller(GetStatusRequest{}).value_or(ClusterStatus());
+  for (const HealthCheck& check : status.checks) {
+    if (check.code != "map_lost" && check.code != "map_recovering") continue;
+    return fmt::format("{}. {}", check.message, check.action);
+  }
+  return std::nullopt;
+}
 
 Result<std::vector<DiskSummary>> ClusterSession::list_disks() {
   return EVAC_TRY(call_controller(ListDisksRequest{})).disks;

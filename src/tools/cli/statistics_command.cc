@@ -14,8 +14,9 @@ void append_requests(const RequestStatistics& requests, TableRow& row) {
 
 Result<void> show_statistics(Invocation& invocation, ClusterSession& session,
                              const std::optional<std::string>& name) {
-  // Unlike the statistics, which monitoring needs in any state, this fails while the map is lost.
-  EVAC_TRY(session.call_controller(ListVolumesRequest{}));
+  if (const std::optional<std::string> loss = session.describe_map_loss()) {
+    return make_error(ErrorCode::retry, "{}", *loss);
+  }
   Json document = Json::array();
   std::vector<TableRow> rows = {{"NAME", "SIZE", "USED", "RESERVED", "READS/S", "READ", "READ P99",
                                  "WRITES/S", "WRITTEN", "WRITE P99", "FAILED", "STALLED"}};
@@ -31,6 +32,8 @@ Result<void> show_statistics(Invocation& invocation, ClusterSession& session,
     row.push_back(fmt::to_string(volume.reads.failure_count + volume.writes.failure_count));
     row.push_back(fmt::to_string(volume.stalled_count));
   }
+  // The statistics can be from an unconfirmed map, which proves no absence. This then fails.
+  if (document.empty()) EVAC_TRY(session.call_controller(ListVolumesRequest{}));
   if (name && document.empty()) {
     return make_error(ErrorCode::not_found, "volume '{}' does not exist", *name);
   }

@@ -12,6 +12,16 @@ bool is_flagged_after(double acknowledged, std::initializer_list<double> scores)
   return assess_disk(record, {}).is_flagged;
 }
 
+TEST(DiskRiskTest, OverruledExternalScoreNamesTheUndrain) {
+  DiskRecord record{.external_risk = 1, .acknowledged_external_risk = 1};
+  set_external_risk(record, 0.95);
+  EXPECT_EQ(assess_disk(record, {}).reasons.at(0), "external score 0.95 (overruled by `undrain`)");
+  EXPECT_TRUE(is_telemetry_overruled(record));
+  set_external_risk(record, 0.2);
+  EXPECT_EQ(assess_disk(record, {}).reasons.at(0), "external score 0.20 (drains at 0.50)");
+  EXPECT_FALSE(is_telemetry_overruled(record));
+}
+
 TEST(DiskRiskTest, OnlySignificantlyWorseScoreOverridesUndrain) {
   EXPECT_FALSE(is_flagged_after(0.7, {0.7, 0.701, 0.75, 0.79}));
   EXPECT_TRUE(is_flagged_after(0.7, {0.75, 0.8}));
