@@ -2,9 +2,14 @@
 
 - **Found by** an independent tester (a model) of the clients and connectors.
 - **Symptom.** That of [closes-4](closes-4-reconnect-forgets-changed-read.md), if the gateway had no controller at qemu's first open.
-- **Cause.** Only the controller's open added the record, and a reconnection without one counts as a first open.
-- **Fix.** The gateway delivers the record once a controller answers, and before the connection's claim.
-- **Test.** `GatewayRestartTest.ReconnectionIsRefusedAfterAFirstOpenWithoutControllers`.
-- **Cost.** A tagged wire field, and one commit for such an open.
-- **Still open.** The record is lost if the gateway ends before it reaches a controller; that case of the test is expected to fail. Refusing the
-  open would stop virtual machines from reconnecting in a controller outage, because a cached record cannot show that an open is the first.
+- **Cause.** Only the controller's open added the record, and a reconnection without one counts as a first open. An open under etcd's `NOSPACE` had the same gap.
+- **First fix, incomplete.** The gateway delivered the record once a controller answered. It was lost if the gateway ended first. That delivery remains
+  for a name that is used again after a clean close, while the gateway's cached record still lists it.
+- **Fix.** A writable open with a generation limit that no controller has committed is refused, unless the gateway's cached volume record shows that the map counts it
+  as a reconnection, or that it can never write. Responses to session reports carry the records, so a running qemu still reconnects without controllers
+  to every gateway that knows the volume. For that, hosts other than the owner get a record too.
+- **Rejected.** A pending record in the gateway's state directory would not follow an address that moves to another machine. Accepting the open and delaying
+  its reads has the same cost as the refusal, without a message.
+- **Tests.** `GatewayRestartTest.OnlyTheFirstWritableOpenOfARunNeedsAController` and `ReconnectionIsRefusedAfterAFirstOpenWithoutControllers`.
+- **Cost.** Two tagged fields in those responses. qemu cannot start with a writable export while its gateway has no controller for 10 s; printing its options already needed
+  one. Under `NOSPACE`, qemu and a new attachment start only read-only; their writes got `ENOSPC` before.

@@ -32,6 +32,16 @@ struct OpenedVolume {
   std::map<OpenOptions, std::shared_ptr<VolumeSession>> sessions;
 };
 
+/// True if a later open with `cache_id` could count as its host's first one, and then write.
+bool needs_host_cache_record(const VolumeRecord& volume, Generation generation_limit,
+                             HostCacheId cache_id, Uuid open_id) {
+  if (volume.is_shared || cache_id == HostCacheId::none) return false;
+  OwnershipClaim claim{
+      .generation_limit = generation_limit, .cache_id = cache_id, .open_id = open_id};
+  apply_generation_limit(claim, volume);
+  return !claim.was_fenced && claim.uncompared_generation == Generation::none;
+}
+
 }  // namespace
 
 struct VolumeClient::State {
@@ -197,6 +207,8 @@ struct VolumeClient::State {
         std::max(volume.record.preceding_generation, status.preceding_generation);
     volume.record.unfinished_generation =
         std::max(volume.record.unfinished_generation, status.unfinished_generation);
+    volume.record.host_caches = status.host_caches;
+    volume.record.host_cache_history = status.host_cache_history;
     if (std::exchange(volume.record.size_bytes, status.size_bytes) != status.size_bytes) {
       volume.blocks->get_cache().require_revision(response.revision);
     }
@@ -264,13 +276,18 @@ RpcClientPool& VolumeClient::get_connections() { return state_->context.connecti
 
 Task<Result<std::shared_ptr<Volume>>> VolumeClient::open_volume(std::string name,
                                                                 OpenOptions options) {
-  const bool is_known = is_volume_known(name);
   // The session is the same with and without a UUID and a generation limit.
   const std::optional<Uuid> expected_uuid = std::exchange(options.volume_uuid, {});
   const Generation generation_limit = std::exchange(options.generation_limit, Generation::none);
   HostCacheId cache_id = std::exchange(options.cache_id, HostCacheId::none);
   if (cache_id == HostCacheId::none) cache_id = HostCacheId{std::to_underlying(generation_limit)};
   const Uuid open_id = generation_limit != Generation::none ? get_random().draw_uuid() : Uuid();
+  const auto needs_commit = [&] {
+    return state_->context.uses_format_3 && !options.is_read_only &&
+           needs_host_cache_record(state_->volumes.at(state_->volume_keys.at(name)).record,
+                                   generation_limit, cache_id, open_id);
+  };
+  const Duration timeout = is_volume_known(name) && !needs_commit() ? kReopenTimeout : kOpenTimeout;
   const auto request_volume = [&]() -> Task<Result<OpenVolumeRequest::Response>> {
     // A connection that saw the former owner would have to be opened again.
     if (is_volume_known(name)) {
@@ -283,9 +300,11 @@ Task<Result<std::shared_ptr<Volume>>> VolumeClient::open_volume(std::string name
         OpenVolumeRequest{name, options.is_read_only, options.client, true,
                           state_->get_revocation_digest(),
                           state_->find_held_generation(name, options), cache_id, open_id},
-        is_known ? kReopenTimeout : kOpenTimeout);
+        timeout);
   };
   auto response = co_await request_volume();
+  const std::optional<Error> commit_error =
+      response ? std::nullopt : std::optional(response.error());
   if (!response && response.error().code == ErrorCode::no_space) {
     // A full etcd allocates no generation. Reads need none, and the first write asks again.
     response = co_await get_controllers().call(
@@ -318,6 +337,12 @@ Task<Result<std::shared_ptr<Volume>>> VolumeClient::open_volume(std::string name
                          "the name '{}' now belongs to another volume: uuid={} instead of {}", name,
                          uuid, *expected_uuid);
   }
+  if (commit_error && needs_commit()) {
+    co_return make_error(ErrorCode::unavailable,
+                         "a controller must record the first writable open of volume '{}' by a "
+                         "run of qemu or an attachment: {}",
+                         name, commit_error->message);
+  }
   const std::shared_ptr<BlockRegister> blocks = volume.blocks;
   std::shared_ptr<VolumeSession>& session = volume.sessions[options];
   if (!session) {
@@ -330,6 +355,7 @@ Task<Result<std::shared_ptr<Volume>>> VolumeClient::open_volume(std::string name
                : std::make_shared<VolumeHandle>(session, volume.record, Generation::none, revision);
   handle->set_generation_limit(generation_limit, cache_id, open_id);
   if (!response && cache_id != HostCacheId::none) {
+    // A clean close can have erased the record since the latest report.
     session->start_host_cache_addition(
         make_host_cache(volume.record, cache_id, open_id,
                         session->get_held_generation() == volume.record.generation));

@@ -1,17 +1,38 @@
 #include "map/host_caches.h"
 
+#include "runtime/runtime.h"
+
 namespace evac {
 namespace {
 
-/// A host that ends without a clean close leaves its record, so the oldest one is replaced.
+/// A host that ends without a clean close leaves its record, so the oldest one is displaced.
 constexpr size_t kMaximumHostCacheCount = 8;
+constexpr int kRandomIdBitCount = 32;
+
+/// Returns the record that stands in for a missing one of `id`, if that can have been displaced. It
+/// counts every open as a reconnection, and every writer as uncompared.
+std::optional<HostCache> make_substitute_cache(const VolumeRecord& volume, HostCacheId id) {
+  const uint64_t earlier_count = std::to_underlying(id) >> kRandomIdBitCount;
+  if (id == HostCacheId::none || earlier_count >= volume.host_cache_history.displacement_bound) {
+    return std::nullopt;
+  }
+  return HostCache{id, Generation{1}};
+}
 
 HostCache& find_or_add_cache(VolumeRecord& volume, const HostCache& new_cache) {
   std::vector<HostCache>& caches = volume.host_caches;
   const auto found = std::ranges::find(caches, new_cache.id, &HostCache::id);
   if (found != caches.end()) return *found;
-  if (caches.size() >= kMaximumHostCacheCount) caches.erase(caches.begin());
-  return caches.emplace_back(new_cache);
+  const HostCache cache = make_substitute_cache(volume, new_cache.id).value_or(new_cache);
+  HostCacheHistory& history = volume.host_cache_history;
+  if (caches.size() >= kMaximumHostCacheCount) {
+    const auto next = caches.erase(caches.begin() + (caches[0].id == history.writer_id ? 1 : 0));
+    history.displacement_bound =
+        std::max(history.displacement_bound,
+                 history.added_count - static_cast<uint32_t>(caches.end() - next));
+  }
+  ++history.added_count;
+  return caches.emplace_back(cache);
 }
 
 Generation get_successor(Generation generation) {
@@ -19,6 +40,12 @@ Generation get_successor(Generation generation) {
 }
 
 }  // namespace
+
+HostCacheId make_host_cache_id(const VolumeRecord& volume) {
+  const auto random_bits = static_cast<uint32_t>(get_random().draw_uuid().low);
+  return HostCacheId{(uint64_t{volume.host_cache_history.added_count} << kRandomIdBitCount) |
+                     std::max(random_bits, 1U)};
+}
 
 HostCache make_host_cache(const VolumeRecord& volume, HostCacheId id, Uuid open_id,
                           bool is_writer_shared) {
@@ -32,13 +59,16 @@ void add_host_cache(VolumeRecord& volume, const HostCache& cache) {
 
 Generation find_uncompared_generation(const VolumeRecord& volume, HostCacheId id, Uuid open_id) {
   const auto cache = std::ranges::find(volume.host_caches, id, &HostCache::id);
-  if (cache == volume.host_caches.end() || cache->open_id == open_id) return Generation::none;
-  return cache->uncompared_generation;
+  if (cache == volume.host_caches.end()) {
+    return make_substitute_cache(volume, id).value_or(HostCache()).uncompared_generation;
+  }
+  return cache->open_id == open_id ? Generation::none : cache->uncompared_generation;
 }
 
 void confirm_host_cache(VolumeRecord& volume, HostCacheId id, Generation generation) {
   Generation& uncompared = find_or_add_cache(volume, {id}).uncompared_generation;
   uncompared = std::max(uncompared, get_successor(generation));
+  if (generation == volume.generation) volume.host_cache_history.writer_id = id;
 }
 
 void advance_host_cache(VolumeRecord& volume, HostCacheId id) {

@@ -6,6 +6,10 @@
 /// connection is lost; see "Reconnections" in docs/takeover.md.
 namespace evac {
 
+/// Returns a new id. Its lower half is random, and its upper half is the number of records that
+/// `volume` has had, whose displacement does not concern it.
+HostCacheId make_host_cache_id(const VolumeRecord& volume);
+
 /// Returns the record of the first open with `id`, which has seen `volume`. `is_writer_shared`
 /// means that the opener's reads are ordered after the writes of the present writer.
 HostCache make_host_cache(const VolumeRecord& volume, HostCacheId id, Uuid open_id,
@@ -15,7 +19,7 @@ HostCache make_host_cache(const VolumeRecord& volume, HostCacheId id, Uuid open_
 void add_host_cache(VolumeRecord& volume, const HostCache& cache);
 
 /// Returns the lowest generation whose unfinished writer can have changed a block that an open
-/// before `open_id` has read with `id`, or none if there was no such open.
+/// before `open_id` has read with `id`, or none if no such open has ever been recorded.
 Generation find_uncompared_generation(const VolumeRecord& volume, HostCacheId id, Uuid open_id);
 
 /// Records that no writer up to `generation` has changed a read with `id` unnoticed. That of

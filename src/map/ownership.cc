@@ -51,6 +51,10 @@ Generation compute_generation_limit(const VolumeRecord& volume) {
 void apply_generation_limit(OwnershipClaim& claim, const VolumeRecord& volume) {
   const Generation limit = claim.generation_limit;
   claim.uncompared_generation = find_uncompared_generation(volume, claim.cache_id, claim.open_id);
+  if (claim.uncompared_generation != Generation::none) {
+    // The host's reads have fenced the writers below its limit.
+    claim.uncompared_generation = std::max(claim.uncompared_generation, limit);
+  }
   if (limit == Generation::none || volume.generation < limit) return;
   claim.observed_owner = volume.has_owner() ? volume.owner : volume.former_owner;
   claim.was_fenced |= claim.observed_owner.empty() || volume.preceding_generation >= limit;

@@ -168,7 +168,8 @@ struct OwnerAliases {
   std::vector<ClientAlias> aliases;
 };
 
-/// Random for each attached device, and for each export name that is printed with a limit.
+/// Unique for each attached device, and for each export name that is printed with a limit; see
+/// make_host_cache_id.
 enum class HostCacheId : uint64_t { none = 0 };
 
 /// What a host caches across the connections that have one id; see map/host_caches.h.
@@ -178,8 +179,20 @@ struct HostCache {
   HostCacheId id = HostCacheId::none;
   /// An unfinished writer from this generation on can have changed a block that the host has read.
   Generation uncompared_generation = Generation::none;
-  /// Identifies the first of those connections.
+  /// Identifies the first of those connections, if that is known.
   Uuid open_id;
+};
+
+/// Shows which ids can have lost their HostCache to a later one.
+struct HostCacheHistory {
+  static constexpr size_t kPositionalFieldCount = 3;
+
+  /// How many records the volume has ever had.
+  uint32_t added_count = 0;
+  /// Every displaced record is among the first `displacement_bound` of them.
+  uint32_t displacement_bound = 0;
+  /// That of the latest writer, whose record is not displaced.
+  HostCacheId writer_id = HostCacheId::none;
 };
 
 struct VolumeRecord {
@@ -242,6 +255,7 @@ struct VolumeRecord {
   std::vector<Generation> withdrawn_claims;
   /// The origins of the consecutive rebuilds with missing disks that precede `origin`.
   std::vector<VolumeOrigin> earlier_origins;
+  HostCacheHistory host_cache_history;
   UnknownFields unknown_fields;
 };
 

@@ -160,6 +160,8 @@ struct SessionStatus {
   /// Absent if the controller is of an earlier release.
   std::optional<std::vector<std::string>> fenced_owners;
   Generation unfinished_generation = Generation::none;
+  std::vector<HostCache> host_caches;
+  HostCacheHistory host_cache_history;
 };
 
 inline constexpr Duration kSessionReportInterval = 2s;

@@ -361,6 +361,8 @@ TEST_F(GatewayChangeTest, FenceWaitsForAWriterThatNoReportHasListed) {
 TEST_F(GatewayChangeTest, CachedRecordLetsTheOnlyWriterReconnect) {
   run_gateways([&](VolumeClient& gateway, VolumeClient&) -> Task<Result<void>> {
     const Generation limit = compute_generation_limit(get_record());
+    EVAC_CO_TRY(co_await gateway.open_volume("volume",
+                                             {.client = {.host = "a"}, .generation_limit = limit}));
     const Connection owner = co_await connect(gateway, "a");
     EVAC_CO_TRY(co_await owner->write(0, make_block(1)));
     co_await owner->close();

@@ -1,5 +1,6 @@
 // An owner that reconnects to a gateway whose process has been replaced.
 
+#include "map/host_caches.h"
 #include "map/ownership.h"
 #include "simulation/scripted_gateways.h"
 #include "support/expected_failure.h"
@@ -34,6 +35,33 @@ class GatewayRestartTest : public ScriptedGatewaysTest {
     co_return (co_await gateway.open_volume("volume", options)).value();
   }
 
+  /// Returns what `evac volume uri` prints for a new run of qemu.
+  OpenOptions make_run_options(std::string host = "a") const {
+    return {.client = {.host = std::move(host)},
+            .generation_limit = compute_generation_limit(get_record()),
+            .cache_id = make_host_cache_id(get_record())};
+  }
+
+  /// Makes eight runs of qemu end without a clean close.
+  Task<Result<void>> displace_records(VolumeClient& gateway) {
+    for (int run_index = 0; run_index < 8; ++run_index) {
+      EVAC_CO_TRY(co_await gateway.open_volume("volume", make_run_options()));
+    }
+    co_return {};
+  }
+
+  /// Stops the controllers while only the cached record of `gateway` lists the cache of `limit`.
+  Task<void> stop_controllers_after_close(VolumeClient& gateway, Generation limit) {
+    const Gateway other = start_gateway();
+    const Connection former = co_await connect_with_limit(*other, limit);
+    co_await connect(gateway, "a", true);
+    co_await sleep_for(100ms);
+    co_await former->close();
+    co_await sleep_for(100ms);
+    EXPECT_THAT(get_record().host_caches, testing::IsEmpty());
+    stop_controllers();
+  }
+
   static Task<void> write_value(Volume& volume, uint8_t value) {
     std::ignore = co_await volume.write(0, make_block(value));
   }
@@ -58,29 +86,87 @@ TEST_F(GatewayRestartTest, ReconnectionIsRefusedIfItsFormerReadsCanHaveChanged) 
   });
 }
 
+TEST_F(GatewayRestartTest, ReconnectionIsRefusedAfterItsRecordWasDisplaced) {
+  run_gateways([&](VolumeClient& other, VolumeClient&) -> Task<Result<void>> {
+    Connection failing = co_await connect(other, "a");
+    EVAC_CO_TRY(co_await failing->write(0, make_block(1)));
+    const OpenOptions options = make_run_options();
+    Gateway gateway = start_gateway();
+    EXPECT_EQ(co_await read_block((co_await gateway->open_volume("volume", options)).value()), 1);
+    EVAC_CO_TRY(co_await failing->write(0, make_block(2)));
+    failing.reset();
+    for (int restart_count = 0; restart_count < 2; ++restart_count) {
+      EVAC_CO_TRY(co_await displace_records(other));
+      gateway = start_gateway();
+      const Connection host = EVAC_CO_TRY(co_await gateway->open_volume("volume", options));
+      // The claim then adds the record again.
+      EVAC_CO_TRY(co_await displace_records(other));
+      EXPECT_THAT(co_await get_refusal(host), HasSubstr("before it reconnected"));
+      const Connection next = EVAC_CO_TRY(co_await gateway->open_volume("volume", options));
+      EXPECT_THAT(co_await get_refusal(next), HasSubstr("before it reconnected"));
+    }
+    const Connection fresh = EVAC_CO_TRY(co_await other.open_volume("volume", make_run_options()));
+    co_return co_await fresh->write(0, make_block(3));
+  });
+}
+
+TEST_F(GatewayRestartTest, DisplacementsRefuseNoHostThatIsTheOnlyWriter) {
+  run_gateways([&](VolumeClient& first, VolumeClient& second) -> Task<Result<void>> {
+    co_await sleep_for(kStartTime);
+    EVAC_CO_TRY(co_await (co_await connect(first, "a"))->write(0, make_block(1)));
+    const Connection successor = co_await connect(second, "a");
+    EVAC_CO_TRY(co_await successor->write(0, make_block(2)));
+    co_await successor->close();
+    const OpenOptions options = make_run_options();
+    EVAC_CO_TRY(co_await first.open_volume("volume", options));
+    for (int restart_count = 0; restart_count < 3; ++restart_count) {
+      EVAC_CO_TRY(co_await displace_records(second));
+      const Gateway gateway = start_gateway();
+      const Connection host = EVAC_CO_TRY(co_await gateway->open_volume("volume", options));
+      EVAC_CO_TRY(co_await host->write(0, make_block(3)));
+      co_await sleep_for(100ms);
+    }
+    co_return {};
+  });
+}
+
+TEST_F(GatewayRestartTest, OnlyTheFirstWritableOpenOfARunNeedsAController) {
+  run_gateways([&](VolumeClient& gateway, VolumeClient& other) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await (co_await connect(gateway, "a"))->write(0, make_block(1)));
+    const std::array started_runs = {make_run_options("a"), make_run_options("b")};
+    for (const OpenOptions& options : started_runs) {
+      EVAC_CO_TRY(co_await other.open_volume("volume", options));
+    }
+    co_await sleep_for(kReportLifetime);
+    OpenOptions new_run = make_run_options();
+    stop_controllers();
+    const auto first = co_await other.open_volume("volume", new_run);
+    EXPECT_THAT(first ? "" : first.error().message, HasSubstr("first writable open"));
+    new_run.is_read_only = true;
+    EVAC_CO_TRY(co_await other.open_volume("volume", new_run));
+    for (const OpenOptions& options : started_runs) {
+      EVAC_CO_TRY(co_await other.open_volume("volume", options));
+      EVAC_CO_TRY(co_await gateway.open_volume("volume", options));
+    }
+    co_return {};
+  });
+}
+
 TEST_F(GatewayRestartTest, ReconnectionIsRefusedAfterAFirstOpenWithoutControllers) {
   run_gateways([&](VolumeClient& other, VolumeClient&) -> Task<Result<void>> {
-    for (const bool reaches_controller : {true, false}) {
-      Connection failing = co_await connect(other, "a");
-      EVAC_CO_TRY(co_await failing->write(0, make_block(1)));
-      const Generation limit = compute_generation_limit(get_record());
-      Gateway gateway = start_gateway();
-      co_await connect(*gateway, "a", true);
-      stop_controllers();
-      Connection host = co_await connect_with_limit(*gateway, limit);
-      EXPECT_EQ(co_await read_block(host), 1);
-      EVAC_CO_TRY(co_await failing->write(0, make_block(2)));
-      failing.reset();
-      start_controllers();
-      if (reaches_controller) co_await sleep_for(2 * kStartTime);
-      co_await restart_and_reconnect(gateway, host, limit);
-      const std::string refusal = co_await get_refusal(host);
-      if (reaches_controller) {
-        EXPECT_THAT(refusal, HasSubstr("before it reconnected"));
-      } else {
-        EXPECT_KNOWN_FAILURE(EXPECT_NE(refusal, ""));
-      }
-    }
+    Connection failing = co_await connect(other, "a");
+    EVAC_CO_TRY(co_await failing->write(0, make_block(1)));
+    const Generation limit = compute_generation_limit(get_record());
+    Gateway gateway = start_gateway();
+    co_await stop_controllers_after_close(*gateway, limit);
+    Connection host = co_await connect_with_limit(*gateway, limit);
+    EXPECT_EQ(co_await read_block(host), 1);
+    EVAC_CO_TRY(co_await failing->write(0, make_block(2)));
+    failing.reset();
+    start_controllers();
+    co_await sleep_for(2 * kStartTime);
+    co_await restart_and_reconnect(gateway, host, limit);
+    EXPECT_THAT(co_await get_refusal(host), HasSubstr("before it reconnected"));
     co_return {};
   });
 }
@@ -95,7 +181,7 @@ TEST_F(GatewayRestartTest, WriterBeforeAnOpenWithoutControllersRefusesNoReconnec
     co_await successor->close();
     co_await sleep_for(2 * kReportLifetime);
     const Generation limit = compute_generation_limit(get_record());
-    stop_controllers();
+    co_await stop_controllers_after_close(*gateway, limit);
     Connection host = co_await connect_with_limit(*gateway, limit);
     start_controllers();
     co_await sleep_for(2 * kStartTime);

@@ -124,7 +124,10 @@ Task<Result<OpenVolumeRequest::Response>> OwnershipService::open_volume(
         if (!needs_generation(volume)) return {};
         transaction.changes.push_back(encode_record(kSequenceKey, get_random().draw_uuid()));
         const std::string previous_encoding = encode_value(volume);
-        if (state.uses_format_3()) record_open(volume, request, *peer);
+        if (state.uses_format_3() && request.cache_id != HostCacheId::none) {
+          add_host_cache(volume, make_host_cache(volume, request.cache_id, request.open_id,
+                                                 request.held_generation == volume.generation));
+        }
         if (encode_value(volume) != previous_encoding)
           add_volume_change(transaction, state, volume);
         return {};
@@ -138,17 +141,6 @@ Task<Result<OpenVolumeRequest::Response>> OwnershipService::open_volume(
       state.get_revision(),
       is_reader,
       sessions_.resolve_owner_name(volume, *peer, request.client, {})};
-}
-
-void OwnershipService::record_open(VolumeRecord& volume, const OpenVolumeRequest& request,
-                                   const RpcPeer& peer) const {
-  if (volume.has_owner() &&
-      volume.owner != sessions_.resolve_owner_name(volume, peer, request.client, {})) {
-    return;
-  }
-  if (request.cache_id == HostCacheId::none) return;
-  add_host_cache(volume, make_host_cache(volume, request.cache_id, request.open_id,
-                                         request.held_generation == volume.generation));
 }
 
 Task<Result<AttachVolumeRequest::Response>> OwnershipService::attach_volume(
@@ -374,7 +366,8 @@ Task<Result<ReportSessionsRequest::Response>> OwnershipService::report_sessions(
                             volume->name, volume->size_bytes, volume->former_owner,
                             volume->preceding_generation,
                             sessions_.get_completed_generation(volume->id), volume->fenced_owners,
-                            volume->unfinished_generation}
+                            volume->unfinished_generation, volume->host_caches,
+                            volume->host_cache_history}
             : SessionStatus{.is_deleted = true});
   }
   co_return response;

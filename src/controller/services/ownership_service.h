@@ -36,10 +36,6 @@ class OwnershipService {
   /// No writer below `generation` can get an acknowledgement any more.
   Task<void> record_confirmed_fence(VolumeId id, Generation generation);
 
-  /// Records the host's cache in `volume` for a writable open.
-  void record_open(VolumeRecord& volume, const OpenVolumeRequest& request,
-                   const RpcPeer& peer) const;
-
   /// The reports that deferred a release can be outdated. Completes the release if they are
   /// withdrawn or expire within their lifetime, unless one of the connections is interrupted.
   Task<void> recheck_release(VolumeRecord pending, ReleaseVolumeRequest request,

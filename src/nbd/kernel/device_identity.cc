@@ -2,10 +2,10 @@
 
 #include <sstream>
 
+#include "map/host_caches.h"
 #include "map/ownership.h"
 #include "map/volume_reference.h"
 #include "nbd/export_name.h"
-#include "runtime/runtime.h"
 
 namespace evac::nbd {
 
@@ -26,8 +26,7 @@ DeviceIdentity make_device_identity(const ClusterRecord& cluster, const VolumeRe
   DeviceIdentity identity{volume.name, volume.creation_id};
   if (cluster.uses_format_3()) {
     identity.binding = {cluster.id, compute_volume_uuid(cluster.id, volume),
-                        compute_generation_limit(volume),
-                        HostCacheId{get_random().draw_uuid().low}};
+                        compute_generation_limit(volume), make_host_cache_id(volume)};
   }
   return identity;
 }

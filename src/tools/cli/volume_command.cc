@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include "map/host_caches.h"
 #include "map/ownership.h"
 #include "map/volume_layout.h"
 #include "nbd/export_name.h"
@@ -101,7 +102,7 @@ Result<void> print_volume_uri(Invocation& invocation, ClusterSession& session,
       export_name.volume_uuid = compute_volume_uuid(listing->cluster.id, volume);
       if (is_reconnecting && !options.is_read_only) {
         export_name.generation_limit = compute_generation_limit(volume);
-        export_name.cache_id = HostCacheId{get_random().draw_uuid().low};
+        export_name.cache_id = make_host_cache_id(volume);
       }
     }
   } else if (is_reconnecting) {
