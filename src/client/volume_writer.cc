@@ -224,12 +224,19 @@ Task<Result<void>> VolumeWriter::queue_patch(uint64_t block_number, Patch patch,
 
 Task<Result<void>> VolumeWriter::wait_for_batch(Batch& batch, TimePoint start_time) const {
   const Duration timeout = blocks_.get_io_timeout();
-  if (!batch.result && !batch.follows_timeout) co_await batch.completed.wait();
-  if (!batch.result) co_await batch.completed.wait_until(start_time + timeout);
-  if (batch.result) co_return *batch.result;
-  co_return make_error(ErrorCode::timeout,
-                       "write failed for io_timeout={:.3g}s, like the previous write to its block",
-                       to_seconds(timeout));
+  while (!batch.result) {
+    if (!batches_after_timeout_.contains(batch.sequence_number)) {
+      co_await batch.completed.wait();
+    } else if (get_now() < start_time + timeout) {
+      co_await batch.completed.wait_until(start_time + timeout);
+    } else {
+      co_return make_error(
+          ErrorCode::timeout,
+          "write failed for io_timeout={:.3g}s, like the previous write to its block",
+          to_seconds(timeout));
+    }
+  }
+  co_return *batch.result;
 }
 
 std::shared_ptr<VolumeWriter::Batch> VolumeWriter::create_batch() {
@@ -268,6 +275,9 @@ Task<void> VolumeWriter::run_batch(uint64_t first_block_number, std::shared_ptr<
   if (status_) result = co_await save_batch(first_block_number, *batch);
   batch->patches.clear();
   if (!result && result.error().code == ErrorCode::fenced) status_ = result;
+  auto& numbers = batches_after_timeout_;
+  numbers.erase(batch->sequence_number);
+  if (result) numbers.erase(numbers.upper_bound(batch->sequence_number), numbers.end());
   batch->result = std::move(result);
   batch->completed.notify_all();
   for (uint64_t block_number = first_block_number; block_number < end_block_number;
@@ -278,8 +288,10 @@ Task<void> VolumeWriter::run_batch(uint64_t first_block_number, std::shared_ptr<
       if (--entry->second.batch_count == 0 || !next) earlier_writes_.erase(entry);
     }
     if (next) {
-      next->follows_timeout = !*batch->result && batch->result->error().code == ErrorCode::timeout;
-      if (next->follows_timeout) next->completed.notify_all();
+      if (!*batch->result && batch->result->error().code == ErrorCode::timeout) {
+        numbers.insert(next->sequence_number);
+        next->completed.notify_all();
+      }
       block_tasks_.spawn(run_batch(block_number, nullptr));
     } else {
       queues_.erase(block_number);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <set>
 
 #include "client/volume.h"
 #include "client/volume_settler.h"
@@ -54,10 +55,7 @@ class VolumeWriter {
     /// Allocated with the first patch, so that the batch gets its permit before later requests.
     uint64_t sequence_number = 0;
     std::optional<Result<void>> result;
-    /// The block's previous batch has timed out, so the time in the queue counts toward the I/O
-    /// timeout.
-    bool follows_timeout = false;
-    /// Also notified when `follows_timeout` is set.
+    /// Also notified when the batch enters `batches_after_timeout_`.
     Signal completed;
   };
 
@@ -135,6 +133,9 @@ class VolumeWriter {
   /// The blocks with a write in progress, each with the batch that follows it, if any.
   boost::unordered_flat_map<uint64_t, std::shared_ptr<Batch>> queues_;
   Signal queues_emptied_;
+  /// The sequence numbers of the batches whose time in the queue counts toward the I/O timeout:
+  /// their block's previous batch has timed out, and no earlier batch has succeeded since.
+  std::set<uint64_t> batches_after_timeout_;
   /// By block number.
   std::map<uint64_t, EarlierWrites> earlier_writes_;
   /// The results of the latest acknowledged partial writes, oldest first, which spare the next one

@@ -139,6 +139,30 @@ TEST_F(RequestDeadlineTest, FullQueueStopsTimingOutAfterAnOutage) {
   });
 }
 
+TEST_F(RequestDeadlineTest, WritesThatFollowTimeoutsOfTheirBlocksWaitWhileTheQueueAdvances) {
+  io_timeout = 1s;
+  run_library([&](Connection volume) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await volume->write(0, make_block(1)));
+    fabric.limit_bandwidth("client", kSlowBandwidth);
+    const auto write_during_outage = [&]() -> Task<void> {
+      for (Machine& server : cluster.get_servers()) server.pause_process();
+      std::ignore = co_await run_concurrently(
+          kBlockCount, kBlockCount, [&](size_t index) -> Task<Result<void>> {
+            EXPECT_FALSE(co_await volume->write(index * kBlockSize, make_block(1)));
+            co_return {};
+          });
+      for (Machine& server : cluster.get_servers()) server.resume_process();
+    };
+    TaskScope outage;
+    outage.spawn(write_during_outage());
+    co_await sleep_for(io_timeout - 10ms);
+    const TimePoint start_time = get_now();
+    EVAC_CO_TRY(co_await write_each_block(volume));
+    EXPECT_GT(get_now() - start_time, io_timeout * 11 / 10);
+    co_return {};
+  });
+}
+
 TEST_F(RequestDeadlineTest, QueueWithoutRequestDeadlinesTimesOutOnlyOnceItStopsAdvancing) {
   has_request_deadlines = false;
   run_library([&](Connection volume) -> Task<Result<void>> {
