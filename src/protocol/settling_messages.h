@@ -11,7 +11,8 @@ enum class SettlingGoal : uint8_t {
   visible = 0,
   /// In addition, no write of a fenced generation can replace the result.
   decided = 1,
-  /// In addition, an unfinished write of the present generation is completed.
+  /// In addition, an unfinished write of the present generation is completed. If the members
+  /// lack the space for that, the result is neither final nor visible.
   complete = 2,
   /// The settling replica holds the result, as its synchronization requires.
   local = 3,

@@ -261,6 +261,27 @@ TEST_F(FullReplicaTest, ReadsSpreadNoRefusedWriteIntoReserve) {
   });
 }
 
+TEST_F(FullReplicaTest, OwnersOtherConnectionReadsRefusedBlocksWithoutDelay) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    const auto writer = EVAC_CO_TRY(co_await create_refused_writes(client));
+    VolumeClient other_client(*client_network, {.controllers = cluster.get_controller_addresses()});
+    const auto volume = EVAC_CO_TRY(co_await other_client.open_volume("volume"));
+    const auto read_values = [&]() -> Task<Result<std::vector<std::byte>>> {
+      std::vector<std::byte> values;
+      for (uint64_t index = 0; index < kRefusedBlockCount; ++index) {
+        const auto data = EVAC_CO_TRY(co_await run_with_timeout(
+            1s, volume->read((kFittingBlockCount + index) * kBlockSize, kBlockSize)));
+        values.push_back(data[0].get_span().back());
+      }
+      co_return values;
+    };
+    const std::vector<std::byte> values = EVAC_CO_TRY(co_await read_values());
+    EVAC_CO_TRY(co_await volume->write(0, make_block(3)));
+    EXPECT_EQ(EVAC_CO_TRY(co_await read_values()), values);
+    co_return {};
+  });
+}
+
 TEST_F(FullReplicaTest, RepairsFailedDiskBesideFullMember) {
   run_client([&](VolumeClient& client) -> Task<Result<void>> {
     const auto writer = EVAC_CO_TRY(co_await create_refused_writes(client));

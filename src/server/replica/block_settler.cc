@@ -42,8 +42,13 @@ class SettlingAttempt {
           goal_ == SettlingGoal::complete
               ? quorum_->has_all_answers() && block.version >= quorum_->get_highest_version()
               : is_fenced(block.version) && is_decided(block.version);
-      EVAC_CO_TRY(co_await store_block({{}, block, quorum_->is_agreed(block.version)}));
-      co_return Settlement{{}, block, block.version, is_final, generation_};
+      const Result<void> stored =
+          co_await store_block({{}, block, quorum_->is_agreed(block.version)});
+      if (!stored &&
+          (goal_ != SettlingGoal::complete || stored.error().code != ErrorCode::no_space)) {
+        co_return std::unexpected(stored.error());
+      }
+      co_return Settlement{{}, block, block.version, is_final && stored.has_value(), generation_};
     }
 
     const Version ballot = EVAC_CO_TRY(make_next_ballot(
