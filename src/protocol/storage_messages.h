@@ -111,6 +111,8 @@ struct RepairBlockRequest {
   uint32_t index = 0;
   Version version;
   DiskId source = DiskId::none;
+  /// No read depends on this write, so it gets only the space of a client.
+  bool is_optional = false;
 };
 
 /// Passes the entry of `header` to a replica whose shard hears from no controller. ErrorCode::retry

@@ -282,6 +282,26 @@ TEST_F(FullReplicaTest, OwnersOtherConnectionReadsRefusedBlocksWithoutDelay) {
   });
 }
 
+TEST_F(FullReplicaTest, RaisingTheFloorSpreadsNoRefusedWriteIntoReserve) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    // The share of an extent from which its trim records are reclaimed.
+    constexpr uint32_t kTrimmedBlockCount = kBlockCount / 16;
+    constexpr uint64_t kTrimmedBytes = uint64_t{kTrimmedBlockCount} * kBlockSize;
+    const auto volume = EVAC_CO_TRY(
+        co_await create_refused_writes(client, kTrimmedBlockCount + kRefusedBlockCount));
+    EVAC_CO_TRY(co_await volume->write_zeroes(0, kTrimmedBytes));
+    co_await sleep_for(30s);
+    EVAC_CO_TRY(co_await expect_verified_within_limit(client));
+
+    EVAC_CO_TRY(co_await volume->write_zeroes(kTrimmedBytes, kTrimmedBytes));
+    co_await sleep_for(30s);
+    for (const DiskId disk : entry.current) {
+      EXPECT_GT(EVAC_CO_TRY(co_await fetch_summary(client, disk)).summary.version_floor, Version{});
+    }
+    co_return {};
+  });
+}
+
 TEST_F(FullReplicaTest, RepairsFailedDiskBesideFullMember) {
   run_client([&](VolumeClient& client) -> Task<Result<void>> {
     const auto writer = EVAC_CO_TRY(co_await create_refused_writes(client));

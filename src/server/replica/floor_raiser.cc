@@ -108,7 +108,8 @@ class FloorRaiser {
   }
 
   /// Spreads an abandoned write, as a read of it would. That of a fenced writer is left to the
-  /// volume's owner, because it may have been refused.
+  /// volume's owner, because it may have been refused. Only a filling index justifies the use of
+  /// the repair reserve.
   Task<void> complete_write(uint32_t index) {
     const Quorum quorum = tables_.get_quorum(observed_.entry, index);
     const Version version = quorum.get_highest_version();
@@ -118,7 +119,10 @@ class FloorRaiser {
       return quorum.find_answer(disk)->version == version;
     };
     const RepairBlockRequest request{
-        .index = index, .version = version, .source = *std::ranges::find_if(members, has_version)};
+        .index = index,
+        .version = version,
+        .source = *std::ranges::find_if(members, has_version),
+        .is_optional = disk_.store->get_trim_pressure() != TrimPressure::index_space};
     ReplicaRound round(shard_.directory, extent_, observed_);
     for (const DiskId disk : members) {
       if (!has_version(disk)) round.send(disk, request, [](const auto&) {});

@@ -323,7 +323,8 @@ Task<Result<RepairBlockRequest::Response>> ReplicaService::repair_block(
   if (shard_.view.get_cluster().uses_format_3()) {
     EVAC_CO_TRY(WriteRules{shard_, *target.disk, *target.replica, write}.check_write_back());
   }
-  co_return co_await store_blocks(target, {&write, 1}, SpaceClass::repair);
+  co_return co_await store_blocks(target, {&write, 1},
+                                  request.is_optional ? SpaceClass::client : SpaceClass::repair);
 }
 
 Task<Result<SettleBlockRequest::Response>> ReplicaService::settle_block(
