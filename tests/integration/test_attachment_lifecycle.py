@@ -66,6 +66,15 @@ def test_shared_volume_is_attached_only_read_only(host):
     guest.run("evac volume attach common --read-only")
 
 
+def test_read_only_device_attached_without_stdin_keeps_its_lock_and_mode(host):
+    _, guest = host
+    guest.run("evac volume detach scans && evac volume attach scans --read-only <&-")
+    pid = guest.run(f"sed -n 's/PPid://p' /proc/{get_serving_pid(guest, 'scans')}/status")
+    assert "scans.lock" in guest.run(f"ls -l /proc/{int(pid)}/fd")
+    assert "already attached read-only" in guest.run("evac volume attach scans", expected_status=1)
+    assert guest.run("blockdev --getro $(evac volume attach scans --restart)") == "1"
+
+
 def test_device_is_bound_to_one_volume(host, start_cluster):
     cluster, guest = host
     other_cluster = start_cluster(**CLUSTER_OPTIONS)

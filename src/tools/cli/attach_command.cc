@@ -174,6 +174,12 @@ Result<void> check_existing_device(const AttachOptions& options,
                                    const OpenVolumeRequest::Response& lookup) {
   if (const std::optional<uint32_t> index = nbd::find_attached_device(options.name)) {
     EVAC_TRY(nbd::check_device_volume(nbd::read_device_backend(*index), lookup));
+    if (!options.is_read_only && !options.is_restart && nbd::is_device_read_only(*index)) {
+      return make_error(ErrorCode::conflict,
+                        "volume '{}' is already attached read-only as {}; detach it, or add "
+                        "--read-only",
+                        options.name, nbd::make_device_path(*index));
+    }
   }
   return check_device_mode(options);
 }
