@@ -56,16 +56,15 @@ class Cluster:
     def get_status(self) -> JsonObject:
         return dict(self.run_json("status"))
 
+    def find_healthy_status(self) -> JsonObject | None:
+        """Returns the status if it has health=ok and no active move; tolerates a map outage."""
+        result = self.run("status", "--json", expected_status=None)
+        status = json.loads(result.stdout) if result.returncode == 0 else {}
+        is_healthy = (status.get("health"), status.get("moves_active")) == ("ok", 0)
+        return status if is_healthy else None
+
     def wait_until_healthy(self, timeout: float = DEFAULT_TIMEOUT) -> JsonObject:
-        """Returns the first status with health=ok and no active move; tolerates a map outage."""
-
-        def find_healthy_status() -> JsonObject | None:
-            result = self.run("status", "--json", expected_status=None)
-            status = json.loads(result.stdout) if result.returncode == 0 else {}
-            is_healthy = (status.get("health"), status.get("moves_active")) == ("ok", 0)
-            return status if is_healthy else None
-
-        return wait_until(find_healthy_status, "health=ok and moves_active=0", timeout)
+        return wait_until(self.find_healthy_status, "health=ok and moves_active=0", timeout)
 
     def list_disks(self) -> list[JsonObject]:
         return list(self.run_json("disk", "list"))

@@ -3,7 +3,6 @@ directory for each machine. The test takes the part of systemd."""
 
 import contextlib
 import shutil
-import socket
 import subprocess
 import tomllib
 from collections.abc import Iterator
@@ -14,7 +13,7 @@ from harness.local_cluster import SANITIZER_REPORT, LocalCluster
 from harness.polling import wait_until
 from harness.port_ranges import claim_port_range
 from harness.programs import run_evac
-from rpc_connection import split_address
+from rpc_connection import is_listening
 
 MACHINE_ROLES = {
     "server-1": "storage etcd controller",
@@ -41,12 +40,6 @@ def create_blank_file(path: Path, size: int = 64 * MIB) -> Path:
     with path.open("wb") as file:
         file.truncate(size)
     return path
-
-
-def is_listening(address: str) -> bool:
-    with contextlib.suppress(OSError), socket.create_connection(split_address(address)):
-        return True
-    return False
 
 
 class InstalledFleet(LocalCluster):

@@ -1,5 +1,6 @@
 """A minimal client of the RPC wire format, for requests that `evac` never sends."""
 
+import contextlib
 import socket
 import ssl
 import struct
@@ -65,6 +66,12 @@ def create_tls_context(authority_directory: Path, identity: Path | None) -> ssl.
 def split_address(address: str) -> tuple[str, int]:
     host, port = address.rsplit(":", 1)
     return host, int(port)
+
+
+def is_listening(address: str) -> bool:
+    with contextlib.suppress(OSError), socket.create_connection(split_address(address)):
+        return True
+    return False
 
 
 class RpcConnection:

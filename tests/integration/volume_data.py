@@ -1,11 +1,15 @@
 """Transfer and comparison of volume contents, and consistency checks of an idle cluster."""
 
 import os
+import tempfile
+import tomllib
+from pathlib import Path
 from typing import Any
 
-from harness.cluster import BLOCK_SIZE, MIB
+from harness.cluster import BLOCK_SIZE, MIB, Cluster
 from harness.local_cluster import LocalCluster
 from harness.polling import wait_until
+from rpc_connection import is_listening
 
 
 def write_contents(handle: Any, contents: bytes) -> None:
@@ -36,11 +40,36 @@ def assert_contents(handle: Any, expected: bytes | bytearray, offset: int = 0) -
     assert not differing_offsets, f"unexpected contents at offsets={differing_offsets[:20]}"
 
 
+def pin_running_controllers(cluster: LocalCluster, directory: Path) -> list[Cluster]:
+    """Returns one client for each running controller, with its configuration in `directory`."""
+    source = cluster.path / "client.toml" if cluster.path.is_dir() else cluster.path
+    config = tomllib.loads(source.read_text())
+    clients = []
+    for address in filter(is_listening, config["controllers"]):
+        text = f'controllers = ["{address}"]\n'
+        if "certificates" in config:
+            text += f'certificates = "{source.parent / config["certificates"]}"\n'
+        path = directory / f"{address}.toml"
+        path.write_text(text)
+        clients.append(Cluster(path, cluster.binary))
+    return clients
+
+
 def assert_three_copies(cluster: LocalCluster) -> None:
-    """Waits for health=ok, at which point fsck must find three intact copies of every block."""
-    # Another request could reach a controller whose heartbeats are older.
-    assert_intact_copies(cluster, cluster.wait_until_healthy())
-    wait_until(lambda: cluster.get_status()["min_copies"] == 3, "min_copies=3 after fsck")
+    """Waits for health=ok, at which point fsck must find three intact copies of every block.
+
+    Each controller receives its own heartbeats, so one can report `ok` before another. The second
+    status therefore comes from the controller that has reported `ok` first.
+    """
+    with tempfile.TemporaryDirectory() as directory:
+        clients = pin_running_controllers(cluster, Path(directory))
+        first_client = wait_until(
+            lambda: next(filter(Cluster.find_healthy_status, clients), None), "health=ok"
+        )
+        assert_intact_copies(cluster, first_client.get_status())
+        for client in clients:
+            wait_until(lambda: client.get_status()["min_copies"] == 3,
+                       f"min_copies=3 after fsck, with {client.path.name}")
 
 
 def assert_intact_copies(cluster: LocalCluster, status: dict | None = None) -> None:
