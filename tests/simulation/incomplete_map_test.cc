@@ -123,8 +123,6 @@ class IncompleteMapTest : public MapRecoveryTest {
 
   /// The controller accepts the growth only if the map does not list `holders` as missed.
   Task<Result<void>> repeat_growth(std::vector<Machine*> holders) {
-    // The other servers confirm the map only while it does.
-    co_await sleep_for(kStartTime);
     EVAC_CO_TRY(co_await set_unreconciled(holders, false));
     EVAC_CO_TRY(co_await call_controller(GrowVolumeRequest{volume_id_, 2 * kExtentSize}));
     co_return co_await set_unreconciled(holders, true);

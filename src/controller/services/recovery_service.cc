@@ -351,6 +351,10 @@ Task<Result<ReconcileMapRequest::Response>> RecoveryService::reconcile_map(
   if (std::ranges::any_of(controller_.fleet.get_disks(), is_starting)) {
     co_return make_error(ErrorCode::retry, "waiting for the disks to register");
   }
+  // The running servers confirm the map within kHeartbeatTimeout. No volume opens before that.
+  if (!controller_.recovery.is_confirmation_blocked()) {
+    EVAC_CO_TRY(controller_.recovery.check_confirmed());
+  }
   EVAC_CO_TRY(co_await complete_map(request.accepted_volumes));
   for (const VolumeId id : request.accepted_volumes) {
     EVAC_CO_TRY(co_await confirm_stored_losses(controller_, id));
