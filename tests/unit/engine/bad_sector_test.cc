@@ -2,7 +2,9 @@
 
 #include <numeric>
 
+#include "disk/engine/journal_page.h"
 #include "disk/engine/slot.h"
+#include "support/expected_failure.h"
 #include "support/store_fixture.h"
 
 namespace evac {
@@ -101,6 +103,20 @@ TEST_P(BadSectorTest, IsReadAtMostTwiceByAStartWhereverItLiesInTheMetadata) {
     EXPECT_LE(count_failed_reads(), 2) << "page_index=" << page_index;
     ASSERT_EQ(store->get_summary(extent_).data_block_count, kBlockCount);
   }
+}
+
+TEST_P(BadSectorTest, DelaysASalvageByLessThanAMinute) {
+  const store::Layout layout(store->get_superblock());
+  store.reset();
+  // Neither copy of the journal's third page is intact.
+  faults = {.bad_page_indices = {store::get_copy_offset(layout, {0}, 2, 0) / kPageSize},
+            .bad_sector_delay = kDelay};
+  disk->corrupt_byte(store::get_copy_offset(layout, {0}, 2, 1));
+  ASSERT_TRUE(reopen());
+  ASSERT_TRUE(store->is_salvaged());
+  EXPECT_EQ(store->get_summary(extent_).data_block_count, kBlockCount);
+  EXPECT_LE(count_failed_reads(), 10);
+  EXPECT_KNOWN_FAILURE(EXPECT_LT(get_now() - start_time_, 60s));
 }
 
 INSTANTIATE_TEST_SUITE_P(Models, BadSectorTest,
