@@ -24,3 +24,4 @@ then promise nothing, so no ballot has a majority. Stopping its server and `evac
 | Promise with the queued version | It counts as agreed with one durable copy |
 | Withdraw the queued record | A device write that reports an error can have stored it |
 | Fail a disk whose commits keep failing | Its readable blocks can be last copies |
+| Report the queued version as a lower limit for the ballot's contents, but not as a copy | A new kind of answer in the ballot rules and the Spin model, and it helps only if the third member has that write |

@@ -82,3 +82,12 @@ A third independent reviewer (a model) read the changed or deleted lines of the 
 | test_diverged_maps.py, `MissedHistoryOfFormat2IsNotFreed`, test_read_stability.py, test_disk_faults.py | Expected failures were removed or narrowed, and checks added | Stricter |
 | check_planted_bugs.py | 1,000 seeds instead of 20,000, and a timeout at 0.3 s is no catch | Stricter. The bugs that now name a directed test are no longer required of the random seeds. |
 | `ContinuityTest`, `BadSectorTest`, `FlaggedTargetTest`, the Spin macros | Shared set-up | No assertion changed. |
+
+## Restored after b86761d
+
+By a developer (a model) of drains.
+
+| Check | Now |
+|---|---|
+| `assert_three_copies` | A second status must show three copies again, without a retry. It comes from the controller that reported `ok`, since another can be a heartbeat behind. Every running controller must reach three copies after `fsck`; one sufficed before. |
+| `repeat_growth` | No sleep. It had hidden [a bug](reconcile-returns-before-confirmation.md). |
