@@ -31,6 +31,18 @@ def test_statistics_without_etcd_show_volumes_but_claim_no_absence(start_cluster
     assert "etcd" in cluster.run("volume", "stats", "other", expected_status=1).stderr
 
 
+def test_cluster_up_with_a_lost_map_leaves_the_cluster_reconcilable(start_cluster):
+    cluster = start_cluster(servers=3, racks=3, gateways=1)
+    cluster.create_volume("scans", "1MiB")
+    cluster.connect("scans").pwrite(b"scan", 0)
+    replace_map(cluster)
+    cluster.run("cluster", "down")
+    assert "map reconcile" in cluster.run("cluster", "up", expected_status=1).stderr
+    cluster.run("map", "reconcile")
+    cluster.run("cluster", "up")
+    assert cluster.connect("scans").pread(4, 0) == b"scan"
+
+
 def test_lost_map_refuses_settings_and_statistics(start_cluster):
     cluster = start_cluster(servers=3, racks=3, gateways=1)
     cluster.create_volume("scans", "1MiB")

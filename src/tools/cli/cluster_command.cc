@@ -98,7 +98,8 @@ Result<ClientConfig> prepare_start(const ClusterLayout& layout,
   return load_client_config(layout.get_directory());
 }
 
-/// Returns the number of started processes. After a failure none of them is left running.
+/// Returns the number of started processes. After a failure none of them is left running, unless
+/// `map reconcile` needs them.
 Result<size_t> start_stopped_processes(const ClusterLayout& layout, bool is_new) {
   std::vector<LocalProcess> stopped;
   std::ranges::copy_if(layout.get_processes(), std::back_inserter(stopped),
@@ -108,7 +109,9 @@ Result<size_t> start_stopped_processes(const ClusterLayout& layout, bool is_new)
   if (status) status = wait_until_serving(session, layout);
   if (status && is_new) status = check_new_disks(session, layout);
   if (status) return stopped.size();
-  EVAC_TRY(kill_processes(stopped));
+  if (status.error().code != ErrorCode::conflict || !session.describe_map_loss()) {
+    EVAC_TRY(kill_processes(stopped));
+  }
   return std::unexpected(status.error());
 }
 

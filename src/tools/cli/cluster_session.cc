@@ -80,8 +80,9 @@ ClusterSession::ClusterSession(ClientConfig config)
 
 void ClusterSession::wait_for(Duration duration) { loop_.run(sleep_as_task(duration)); }
 
-std::optional<std::string> ClusterSession::describe_map_loss() {
-  const ClusterStatus status = call_controller(GetStatusRequest{}).value_or(ClusterStatus());
+std::optional<std::string> ClusterSession::describe_map_loss(Duration timeout) {
+  const ClusterStatus status =
+      call_controller(GetStatusRequest{}, timeout).value_or(ClusterStatus());
   for (const HealthCheck& check : status.checks) {
     if (check.code != "map_lost" && check.code != "map_recovering") continue;
     return fmt::format("{}. {}", check.message, check.action);

@@ -35,7 +35,7 @@ class ClusterSession {
   /// Keeps the connections serviced while it waits.
   void wait_for(Duration duration);
   /// Returns the cause and the remedy if the status reports a lost or rolled back map.
-  std::optional<std::string> describe_map_loss();
+  std::optional<std::string> describe_map_loss(Duration timeout = 10s);
   Result<std::vector<DiskSummary>> list_disks();
   /// Returns the named disks in the given order, without repetitions.
   Result<std::vector<DiskSummary>> find_disks(const std::vector<std::string>& ids,

@@ -279,6 +279,10 @@ class ClusterChecker {
       response = co_await connection.call(request);
     }
     if (!response) {
+      // The disk can have been removed since the check listed it.
+      const auto listing = EVAC_CO_TRY(co_await controllers_.call(ListDisksRequest{}));
+      const auto has_id = [&](const DiskSummary& listed) { return listed.record.id == disk.id; };
+      if (std::ranges::none_of(listing.disks, has_id)) co_return {};
       add_error(fmt::format("the metadata of {} cannot be checked or repaired: {}", disk.id,
                             response.error().message));
     } else if (response->damaged_page_count > 0) {

@@ -76,11 +76,8 @@ Result<void> probe_shard(ClusterSession& session, const std::string& address) {
 
 /// Fails if the cluster cannot serve until an operator has reconciled its map.
 Result<void> check_map(ClusterSession& session) {
-  const Result<ClusterStatus> status = session.call_controller(GetStatusRequest{}, kRequestTimeout);
-  for (const HealthCheck& check : status ? status->checks : std::vector<HealthCheck>()) {
-    if (check.code != "map_recovering" && check.code != "map_lost") continue;
-    return make_error(ErrorCode::conflict, "{}. {}", check.message, check.action);
-  }
+  const std::optional<std::string> loss = session.describe_map_loss(kRequestTimeout);
+  if (loss) return make_error(ErrorCode::conflict, "{}", *loss);
   return {};
 }
 
