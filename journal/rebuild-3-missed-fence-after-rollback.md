@@ -14,4 +14,6 @@ alone would let a copy of the rolled-back map pass for a missed change.
 Without the fix, it fails.
 
 **Cost and limits.** A missed change is still dropped if the rolled-back map has rewritten the volume's record
-at a higher revision.
+at a higher revision, which only a [majority of outdated servers](journal-12-outdated-servers-serve-old-blocks.md) permits.
+`MissedFenceIsMergedAfterARolledBackMapHasRewrittenTheRecord` is expected to fail. No fix was tried: a copy has no timeline, so it
+cannot be told from an outdated one whose fence was lifted.

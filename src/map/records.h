@@ -71,6 +71,8 @@ struct Settings {
   Duration grace_period = 10min;
   /// Time in which the scrubber reads every block once.
   Duration scrub_period = 14 * 24h;
+  /// The command revision of each positional field; see map/command_lineage.h.
+  std::array<Revision, kPositionalFieldCount> command_revisions{};
   UnknownFields unknown_fields;
 };
 
@@ -134,6 +136,10 @@ struct DiskRecord {
   Duration absence_balance{};
   /// The disk's id in another history of the map. This map has given it to another disk.
   DiskId former_id = DiskId::none;
+  /// The command revisions of the latest drain, undrain or removal, and of `external_risk`; see
+  /// map/command_lineage.h.
+  Revision drain_revision = Revision::none;
+  Revision score_revision = Revision::none;
   UnknownFields unknown_fields;
 };
 
@@ -256,6 +262,8 @@ struct VolumeRecord {
   /// The origins of the consecutive rebuilds with missing disks that precede `origin`.
   std::vector<VolumeOrigin> earlier_origins;
   HostCacheHistory host_cache_history;
+  /// The value of `generation` before the consecutive rebuilds that have raised it last.
+  Generation generation_before_rebuilds = Generation::none;
   UnknownFields unknown_fields;
 };
 

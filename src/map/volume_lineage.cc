@@ -23,7 +23,20 @@ bool has_other_access(const VolumeRecord& volume, const VolumeOrigin& origin,
          compute_access_digest(copy) != compute_access_digest(volume);
 }
 
+bool has_later_owner(const VolumeRecord& volume, const VolumeRecord& copy) {
+  const Generation generation = get_owner_generation(copy);
+  if (generation != get_owner_generation(volume)) return generation > get_owner_generation(volume);
+  // A rebuilt copy can have missed the release of its owner, which keeps the generation.
+  return generation == copy.generation || !copy.has_owner();
+}
+
 }  // namespace
+
+Generation get_owner_generation(const VolumeRecord& volume) {
+  return Revision{std::to_underlying(volume.generation)} == volume.origin.revision_base
+             ? volume.generation_before_rebuilds
+             : volume.generation;
+}
 
 uint32_t compute_access_digest(const VolumeRecord& volume) {
   Encoder encoder;
@@ -43,9 +56,8 @@ void merge_missed_change(VolumeRecord& volume, const VolumeRecord& copy, Revisio
   origin.revision = revision;
   if (copy.reserved_bytes > 0 && volume.reserved_bytes == 0)
     volume.reserved_bytes = volume.size_bytes;
-  const bool has_later_generation =
-      Revision{std::to_underlying(volume.generation)} > origin.revision_base;
-  if (!has_later_generation) {
+  if (has_later_owner(volume, copy)) {
+    volume.generation_before_rebuilds = get_owner_generation(copy);
     volume.owner = copy.owner;
     volume.former_owner = copy.former_owner;
     volume.preceding_generation = std::max(volume.preceding_generation, copy.preceding_generation);
@@ -54,6 +66,8 @@ void merge_missed_change(VolumeRecord& volume, const VolumeRecord& copy, Revisio
   if (!has_other_access(volume, origin, copy)) return;
   const bool is_unchanged = compute_access_digest(volume) == origin.access_digest;
   // A fence that was lifted and repeated leaves the same digest, but a higher generation.
+  const bool has_later_generation =
+      Revision{std::to_underlying(volume.generation)} > origin.revision_base;
   if (is_unchanged && !has_later_generation) volume.fenced_owners.clear();
   const bool has_later_name = is_unchanged || copy.name_revision > volume.name_revision;
   if (volume.name_revision < origin.revision_base && (has_later_name || copy.holds_name())) {

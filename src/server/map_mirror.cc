@@ -1,6 +1,7 @@
 #include "server/map_mirror.h"
 
 #include "base/log.h"
+#include "map/command_lineage.h"
 #include "map/map_keys.h"
 #include "map/quorum.h"
 #include "map/volume_lineage.h"
@@ -125,7 +126,7 @@ std::vector<ExtentId> MapMirror::apply_update(const HeartbeatRequest::Response& 
   }
   if (update.is_snapshot && is_enabled_) {
     for (const auto& [key, value] : list_records(store_, make_copy_key(kRevocationPrefix))) {
-      missed_revocations_.insert(key.substr(kCopyPrefix.size()));
+      missed_keys_.insert(key.substr(kCopyPrefix.size()));
     }
   }
   std::vector<ExtentId> lost_extents;
@@ -207,11 +208,15 @@ void MapMirror::apply_records(const RecordUpdate& update) {
   const bool is_regrouped = std::exchange(grouping_, grouping) != grouping;
   for (const RecordCopy& copy : update.records) {
     if (!is_needed(copy.key)) continue;
-    missed_revocations_.erase(copy.key);
+    missed_keys_.erase(copy.key);
     const std::string key = make_copy_key(copy.key);
     const std::optional<StoredCopy> stored = find_record<StoredCopy>(store_, key);
     if (stored && stored->value == copy.value) continue;
     if (stored && copy.key.starts_with(kVolumePrefix) && keeps_volume_copy(copy)) continue;
+    if (stored && has_missed_commands(copy, stored->value)) {
+      missed_keys_.insert(copy.key);
+      continue;
+    }
     put_record(key, encode_value(StoredCopy{copy.revision, copy.value}));
     is_commit_urgent_ |= stored || !copy.key.starts_with(kVolumePrefix);
   }
@@ -220,7 +225,10 @@ void MapMirror::apply_records(const RecordUpdate& update) {
   for (const auto& [key, value] : list_records(store_, kCopyPrefix)) {
     if (!is_needed(key.substr(kCopyPrefix.size()))) unneeded_keys.push_back(key);
   }
-  for (const std::string& key : unneeded_keys) store_.get_records().erase_record(key);
+  for (const std::string& key : unneeded_keys) {
+    store_.get_records().erase_record(key);
+    missed_keys_.erase(key.substr(kCopyPrefix.size()));
+  }
 }
 
 bool MapMirror::has_seen_format_3() const {
@@ -346,7 +354,7 @@ Task<Result<void>> MapMirror::commit_entries() {
 
 void MapMirror::extend_heartbeat(HeartbeatRequest& request) {
   HistoryReport& report = request.history;
-  report.missed_record_count += missed_volumes_.size() + missed_revocations_.size();
+  report.missed_record_count += missed_volumes_.size() + missed_keys_.size();
   if (is_enabled_ && !is_complete_ && !store_.has_failed()) {
     ++report.undescribed_disk_count;
     request.needs_snapshot |= get_now() >= next_snapshot_time_ &&

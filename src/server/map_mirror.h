@@ -73,8 +73,9 @@ class MapMirror {
   std::set<ExtentId> unassigned_extents_;
   /// The volumes whose stored record has a change that the map's rebuild has missed.
   std::set<VolumeId> missed_volumes_;
-  /// The map keys of the stored revocations that the map lacks.
-  std::set<std::string> missed_revocations_;
+  /// The map keys of the stored revocations that the map lacks, and of the stored settings and disk
+  /// records with a command that it lacks.
+  std::set<std::string> missed_keys_;
   /// The next update erases their records, so that data is never durable without its volume's.
   std::vector<VolumeId> emptied_volumes_;
   /// Where the next heartbeat continues in `unassigned_extents_`.

@@ -31,6 +31,14 @@ class MissedNameTest : public MapRecoveryTest {
     co_return {};
   }
 
+  Task<Result<Revision>> commit_takeover() {
+    VolumeRecord volume = *load_map().find_volume(volume_id_);
+    volume.owner = "old-host";
+    evict_owner(volume, database.get_revision());
+    volume.owner = "new-host";
+    return commit_change(encode_record(make_volume_key(volume_id_), volume));
+  }
+
   Task<Result<void>> complete_map() {
     co_await start_servers(list_other_servers(members_));
     EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{true}));
@@ -129,6 +137,33 @@ TEST_F(MissedNameTest, RenameThatTwoRebuildsHaveMissedIsTakenIn) {
     for (int count = 0; count < 2; ++count) EVAC_CO_TRY(co_await rebuild_from(members_));
     EVAC_CO_TRY(co_await complete_map());
     EXPECT_EQ(load_map().find_volume(volume_id_)->name, "archive");
+    co_return {};
+  });
+}
+
+TEST_F(MissedNameTest, OwnerAndFenceThatTwoRebuildsHaveMissedAreMerged) {
+  run_operator([&]() -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await create_volume_and_stop_members());
+    EVAC_CO_TRY(co_await commit_takeover());
+    for (int count = 0; count < 2; ++count) EVAC_CO_TRY(co_await rebuild_from(members_));
+    EVAC_CO_TRY(co_await complete_map());
+    const VolumeRecord volume = *load_map().find_volume(volume_id_);
+    EXPECT_EQ(volume.owner, "new-host");
+    EXPECT_EQ(volume.fenced_owners, std::vector<std::string>{"old-host"});
+    co_return {};
+  });
+}
+
+TEST_F(MissedNameTest, WriterBetweenTwoRebuildsSupersedesTheMissedOwner) {
+  run_operator([&]() -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await create_volume_and_stop_members());
+    EVAC_CO_TRY(co_await commit_takeover());
+    EVAC_CO_TRY(co_await rebuild_from(members_));
+    EVAC_CO_TRY(co_await fill_volume("scans", 1, 1));
+    EVAC_CO_TRY(co_await rebuild_from(members_));
+    const std::string expected_owner = load_map().find_volume(volume_id_)->owner;
+    EVAC_CO_TRY(co_await complete_map());
+    EXPECT_EQ(load_map().find_volume(volume_id_)->owner, expected_owner);
     co_return {};
   });
 }

@@ -2,6 +2,7 @@
 
 #include "protocol/loss_messages.h"
 #include "simulation/map_recovery_fixture.h"
+#include "support/expected_failure.h"
 
 namespace evac::simulation {
 namespace {
@@ -403,6 +404,33 @@ TEST_F(RollbackTest, CopyThatPrecedesAllMemberChangesIsNoRollback) {
     EXPECT_FALSE(load_map().get_cluster()->is_recovering);
     EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{}));
     co_return co_await expect_value("scans", 2, 1);
+  });
+}
+
+TEST_F(RollbackTest, MissedFenceIsMergedAfterARolledBackMapHasRewrittenTheRecord) {
+  run_operator([&]() -> Task<Result<void>> {
+    const VolumeId id = EVAC_CO_TRY(co_await create_filled_volume("scans", 1, 1)).id;
+    std::vector<Machine*> absent_servers = list_members({id, 0});
+    absent_servers.pop_back();
+    const std::vector<Machine*> outdated_servers = list_other_servers(absent_servers);
+    for (Machine* server : outdated_servers) server->stop_process(StopKind::kill);
+    MapDatabase::Image image = database.save_image();
+    VolumeRecord volume = *load_map().find_volume(id);
+    volume.fenced_owners = {"other-host"};
+    EVAC_CO_TRY(co_await commit_change(encode_record(make_volume_key(id), volume)));
+    co_await sleep_for(2s);
+    stop_running_servers();
+    replace_map(std::move(image));
+    co_await start_servers(outdated_servers);
+    volume.fenced_owners.clear();
+    volume.owner = "third-host";
+    EVAC_CO_TRY(co_await commit_change(encode_record(make_volume_key(id), volume)));
+    EVAC_CO_TRY(co_await rebuild_from(outdated_servers));
+    co_await start_servers(absent_servers);
+    EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{}));
+    const std::vector<std::string> fenced_owners = load_map().find_volume(id)->fenced_owners;
+    EXPECT_KNOWN_FAILURE(EXPECT_THAT(fenced_owners, testing::ElementsAre("other-host")));
+    co_return {};
   });
 }
 

@@ -4,6 +4,7 @@
 #include "controller/recovery/loss_event.h"
 #include "controller/recovery/planner.h"
 #include "controller/recovery/unassigned_extents.h"
+#include "map/command_lineage.h"
 #include "map/entry_lineage.h"
 #include "map/ownership.h"
 #include "map/purge_record.h"
@@ -54,15 +55,36 @@ class CompletionPlanner {
         plan_.records.push_back({key, copy.value});
       }
     }
-    for (const DiskRecord& source : evidence_.sources) {
-      DiskRecord record = *state_.find_disk(source.id);
-      if (plan_.needs_repetition || !std::exchange(record.is_unreconciled, false)) continue;
-      plan_.reconciled_disks.push_back(encode_record(make_disk_key(record.id), record));
+    Settings settings = state_.get_settings();
+    if (merge_missed_commands(
+            settings, evidence_.find_common_record<Settings>(kSettingsKey).value_or(settings))) {
+      plan_.records.push_back(encode_record(kSettingsKey, settings));
     }
+    if (!plan_.needs_repetition) reconcile_disks();
     return std::move(plan_);
   }
 
  private:
+  void reconcile_disks() {
+    for (DiskRecord record : std::views::values(state_.get_disks())) {
+      const DiskRecord* copy = evidence_.disks.find_record(record.uuid);
+      bool has_changed = copy != nullptr && merge_missed_commands(record, *copy);
+      if (has_changed && copy->presence == DiskPresence::removed &&
+          record.presence != DiskPresence::removed) {
+        plan_.records.push_back(encode_event(
+            kRecoveryNoteKind, record.id,
+            fmt::format("{} drains, because a disk records its removal; repeat `evac disk remove`",
+                        record.id)));
+      }
+      if (plan_.table.get_disk(record.id).is_present) {
+        has_changed |= std::exchange(record.is_unreconciled, false);
+      }
+      if (has_changed) {
+        plan_.reconciled_disks.push_back(encode_record(make_disk_key(record.id), record));
+      }
+    }
+  }
+
   ExtentPage& get_page(ExtentId extent) {
     const auto [page, is_new] = pages_.try_emplace(get_page_start(extent));
     if (is_new && state_.find_page(extent) != nullptr) page->second = *state_.find_page(extent);

@@ -1,5 +1,7 @@
 #include "controller/recovery/disk_table.h"
 
+#include "map/command_lineage.h"
+
 namespace evac {
 namespace {
 
@@ -81,9 +83,16 @@ void DiskEvidence::add_copy(DiskCopy copy, Revision revision) {
   // A removal is final, even if a rolled-back map has a higher revision.
   if (known.copy_count++ == 0 || std::pair(is_removed(copy.record), revision) >
                                      std::pair(is_removed(known.copy.record), known.revision)) {
-    known.copy = std::move(copy);
+    std::swap(known.copy, copy);
     known.revision = revision;
   }
+  merge_missed_commands(known.copy.record, copy.record);
+}
+
+const DiskRecord* DiskEvidence::find_record(Uuid disk) const {
+  const auto known = disks_.find(disk);
+  return known != disks_.end() && known->second.copy_count > 0 ? &known->second.copy.record
+                                                               : nullptr;
 }
 
 void DiskEvidence::add_present_disk(const DiskRecord& registration, DiskId recorded_id) {

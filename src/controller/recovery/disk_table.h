@@ -56,6 +56,8 @@ class DiskTable {
 class DiskEvidence {
  public:
   void add_copy(DiskCopy copy, Revision revision);
+  /// Returns the merged copies of the disk's record, or nullptr if there is none.
+  const DiskRecord* find_record(Uuid disk) const;
   /// `registration` describes a disk whose inventory was read, and which had `recorded_id`.
   void add_present_disk(const DiskRecord& registration, DiskId recorded_id);
   /// True if the disk is recorded as removed, or as failed and empty.

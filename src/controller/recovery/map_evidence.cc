@@ -1,5 +1,7 @@
 #include "controller/recovery/map_evidence.h"
 
+#include "map/command_lineage.h"
+
 namespace evac {
 namespace {
 
@@ -66,7 +68,13 @@ Result<void> add_copy(MapEvidence& evidence, RecordCopy copy) {
       revision = std::max(revision, copy.revision);
     }
     RecordCopy& latest = evidence.common_records[copy.key];
-    if (copy.revision >= latest.revision) latest = std::move(copy);
+    if (copy.revision >= latest.revision) std::swap(latest, copy);
+    if (copy.key == kSettingsKey) {
+      Settings settings = EVAC_TRY(decode_record<Settings>(latest.value));
+      if (merge_missed_commands(settings, EVAC_TRY(decode_record<Settings>(copy.value)))) {
+        latest.value = *encode_record(kSettingsKey, settings).value;
+      }
+    }
   }
   return {};
 }

@@ -17,7 +17,7 @@ struct MapPlan {
   std::vector<KeyValue> loss_events;
   /// Committed after `pages`, so that a volume has all its entries.
   std::vector<KeyValue> volumes;
-  /// Of a completion: the disks whose copies the plan takes in, which are committed last.
+  /// Of a completion: the disks whose copies or commands the plan takes in; committed last.
   std::vector<KeyValue> reconciled_disks;
   /// Of a completion: another one can confirm the extents of a volume that has regained its layout,
   /// or assign a name that this one releases.

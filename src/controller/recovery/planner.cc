@@ -129,6 +129,7 @@ std::optional<VolumeRecord> Planner::resolve_volume(VolumeId id, const VolumeEvi
     volume.is_layout_unknown = found.has_described_holder;
   }
   merge_missed_changes(volume, found);
+  volume.generation_before_rebuilds = get_owner_generation(volume);
   if (!context_.has_missing_disk) {
     volume.origin = {};
     volume.earlier_origins.clear();

@@ -124,12 +124,12 @@ void add_recovery_checks(const MapState& state, const RecoveryMonitor& monitor,
                       "destroyed, run `evac disk fail` and `evac disk remove`."});
   }
   if (census.unknown_extent_count > 0) {
-    checks.push_back(
-        {"map_unknown_extents", CheckSeverity::degraded,
-         fmt::format("Disks keep at least {} copies of extents, volume records or revocations that "
-                     "the map does not know",
-                     census.unknown_extent_count),
-         "Run `evac map reconcile`, which adds them to the map."});
+    checks.push_back({"map_unknown_extents", CheckSeverity::degraded,
+                      fmt::format("Disks keep at least {} copies of extents, volume records, disk "
+                                  "commands, settings or revocations that "
+                                  "the map does not know",
+                                  census.unknown_extent_count),
+                      "Run `evac map reconcile`, which adds them to the map."});
   }
   if (census.undescribed_disk_count > 0 || !state.is_upgraded()) {
     checks.push_back(

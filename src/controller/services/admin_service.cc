@@ -21,9 +21,24 @@ Result<DiskRecord> find_disk(const MapState& state, DiskId id) {
   return make_error(ErrorCode::not_found, "unknown disk id '{}'; see `evac disk list`", id);
 }
 
+/// See map/command_lineage.h. A controller of format 2 would change a value without its revision.
+Revision make_command_revision(const MapState& state) {
+  return state.uses_format_3() ? Revision{std::to_underlying(state.get_revision()) + 1}
+                               : Revision::none;
+}
+
+/// Even a command that changes no value supersedes one that a rebuild has missed.
+void update_command_revision(const MapState& state, bool changes_value,
+                             Revision& command_revision) {
+  if (changes_value || command_revision < state.get_cluster()->revision_base) {
+    command_revision = make_command_revision(state);
+  }
+}
+
 /// Changes `record`, and returns the kind of the resulting event; empty if nothing changed.
 Result<std::string> apply_action(const Fleet& fleet, const MapState& state, DiskAction action,
                                  DiskRecord& record) {
+  if (action != DiskAction::mark_failed) record.drain_revision = make_command_revision(state);
   switch (action) {
     case DiskAction::drain:
       return std::exchange(record.drain_cause, DrainCause::operator_order) == DrainCause::none
@@ -100,6 +115,7 @@ Result<void> validate_scores(const MapState& state, const SetDiskRiskRequest& re
 void add_score_change(const MapState& state, const ExternalRisk& score, Transaction& transaction) {
   Result<DiskRecord> record = find_disk(state, score.disk);
   if (!record) return;
+  update_command_revision(state, record->external_risk != score.risk, record->score_revision);
   if (set_external_risk(*record, score.risk)) {
     transaction.changes.push_back(
         encode_event("undrained", score.disk, "the external score no longer calls for a drain"));
@@ -239,13 +255,17 @@ Task<Result<Settings>> AdminService::update_settings(const UpdateSettingsRequest
       peer, [&](const MapState& state, Transaction& transaction) -> Result<void> {
         EVAC_TRY(controller_.check_reconciled());
         const Settings& stored = state.get_settings();
-        const Settings settings{
-            request.is_evacuation_paused.value_or(stored.is_evacuation_paused),
-            request.is_rebalancing_enabled.value_or(stored.is_rebalancing_enabled),
-            request.latency_ratio.value_or(stored.latency_ratio),
-            request.grace_period.value_or(stored.grace_period),
-            request.scrub_period.value_or(stored.scrub_period),
-            stored.unknown_fields};
+        Settings settings = stored;
+        const auto assign_field = [&](size_t field_index, auto& field, const auto& value) {
+          if (!value) return;
+          update_command_revision(state, std::exchange(field, *value) != *value,
+                                  settings.command_revisions[field_index]);
+        };
+        assign_field(0, settings.is_evacuation_paused, request.is_evacuation_paused);
+        assign_field(1, settings.is_rebalancing_enabled, request.is_rebalancing_enabled);
+        assign_field(2, settings.latency_ratio, request.latency_ratio);
+        assign_field(3, settings.grace_period, request.grace_period);
+        assign_field(4, settings.scrub_period, request.scrub_period);
         EVAC_TRY(validate_settings(settings));
         if (encode_value(settings) != encode_value(stored)) {
           add_guarded_change(transaction, state, encode_record(kSettingsKey, settings));
