@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "protocol/heartbeat_timing.h"
+#include "protocol/trash_messages.h"
 #include "simulation/map_recovery_fixture.h"
 
 namespace evac::simulation {
@@ -195,6 +196,49 @@ TEST_F(LateDiskTest, VolumeWhosePurgeIsAmbiguousStaysInTheTrash) {
     const VolumeRecord volume = load_map().get_volumes().at(id);
     EXPECT_EQ(volume.state, VolumeState::trashed);
     EXPECT_GT(volume.trash_time_left, std::chrono::years(99));
+    co_return {};
+  });
+}
+
+/// All three disks of a volume are replaced, and miss its overwrite and its purge.
+class OutdatedHolderTest : public MapRecoveryTest {
+ protected:
+  Task<Result<void>> purge_after_replacements() {
+    volume_id_ = EVAC_CO_TRY(co_await create_filled_volume("scans", 1, 1)).id;
+    co_await sleep_for(2s);
+    holders_ = list_members({volume_id_, 0});
+    EVAC_CO_TRY(co_await call_controller(UpdateSettingsRequest{.grace_period = 1s}));
+    for (Machine* server : holders_) {
+      server->stop_process(StopKind::kill);
+      co_await sleep_for(2 * kStartTime);
+    }
+    EVAC_CO_TRY(co_await fill_volume("scans", 2, 1));
+    EVAC_CO_TRY(co_await purge_volume(volume_id_));
+    co_await sleep_for(kStartTime);
+    co_return {};
+  }
+
+  VolumeId volume_id_ = VolumeId::none;
+  std::vector<Machine*> holders_;
+};
+
+TEST_F(OutdatedHolderTest, PurgedVolumeIsNotServedFromThreeOutdatedCopies) {
+  run_operator([&]() -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await purge_after_replacements());
+    EVAC_CO_TRY(co_await rebuild_from(list_other_servers({})));
+    EXPECT_EQ(load_map().get_volumes().at(volume_id_).state, VolumeState::trashed);
+    EVAC_CO_TRY(co_await call_controller(PurgeVolumeRequest{volume_id_}));
+    co_return co_await wait_until_healthy();
+  });
+}
+
+TEST_F(OutdatedHolderTest, CopiesOnRemovedDisksDoNotOverruleAPurge) {
+  run_operator([&]() -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await purge_after_replacements());
+    EVAC_CO_TRY(co_await change_disks(DiskAction::mark_failed, holders_));
+    EVAC_CO_TRY(co_await change_disks(DiskAction::remove, holders_));
+    EVAC_CO_TRY(co_await rebuild_from(list_other_servers({})));
+    EXPECT_TRUE(load_map().get_volumes().empty());
     co_return {};
   });
 }

@@ -2,6 +2,7 @@
 
 #include "protocol/client_messages.h"
 #include "protocol/ownership_messages.h"
+#include "protocol/trash_messages.h"
 #include "simulation/map_recovery_fixture.h"
 
 namespace evac::simulation {
@@ -159,6 +160,8 @@ TEST_F(MapRecoveryTest, PurgeThatOneRebuildHasOverruledFreesNothingInTheNext) {
     for (Machine* server : servers) server->start_process();
     co_await sleep_for(kStartTime);
     EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{}));
+    EXPECT_EQ(load_map().get_volumes().at(id).state, VolumeState::trashed);
+    EVAC_CO_TRY(co_await call_controller(RestoreVolumeRequest{id, "scans"}));
     EVAC_CO_TRY(co_await expect_value("scans", 1, 1));
     EVAC_CO_TRY(co_await wait_until_healthy());
 

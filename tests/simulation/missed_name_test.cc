@@ -45,6 +45,29 @@ class MissedNameTest : public MapRecoveryTest {
     co_return {};
   }
 
+  /// The client's host owns the volume as "archive", and opens it as "scans" on the rebuilt map.
+  Task<Result<void>> check_connection_to_former_name(bool has_second_rebuild) {
+    const VolumeId other_id = EVAC_CO_TRY(co_await create_filled_volume("other", 1, 1)).id;
+    const std::string host = load_map().find_volume(other_id)->owner;
+    EVAC_CO_TRY(co_await create_volume_and_stop_members());
+    EVAC_CO_TRY(co_await commit_rename(volume_id_, "archive"));
+    VolumeRecord record = *load_map().find_volume(volume_id_);
+    record.owner = host;
+    EVAC_CO_TRY(co_await commit_change(encode_record(make_volume_key(volume_id_), record)));
+    EVAC_CO_TRY(co_await rebuild_from(members_));
+    const auto client = create_client();
+    const auto volume = EVAC_CO_TRY(co_await client->open_volume("scans"));
+    if (has_second_rebuild) {
+      EVAC_CO_TRY(co_await rebuild_from(list_other_servers({})));
+    } else {
+      EVAC_CO_TRY(co_await complete_map());
+    }
+    EXPECT_EQ(load_map().find_volume(volume_id_)->owner, host);
+    const Result<void> result = co_await volume->write(0, make_block(3));
+    EXPECT_TRUE(!result && result.error().code == ErrorCode::fenced);
+    co_return co_await fill_volume("archive", 4, 1);
+  }
+
   /// Creates a volume on the running servers, and names it "scans".
   Task<Result<VolumeId>> create_successor() {
     const VolumeId id = EVAC_CO_TRY(co_await create_filled_volume("successor", 2, 1)).id;
@@ -128,6 +151,14 @@ TEST_F(MissedNameTest, RenameKeepsTheMissedOwnerOfTheNewName) {
     EXPECT_EQ(load_map().find_volume(volume_id_)->owner, "host");
     co_return {};
   });
+}
+
+TEST_F(MissedNameTest, CompletionFencesTheMissedOwnersConnectionToTheFormerName) {
+  run_operator([&] { return check_connection_to_former_name(false); });
+}
+
+TEST_F(MissedNameTest, SecondRebuildFencesTheMissedOwnersConnectionToTheFormerName) {
+  run_operator([&] { return check_connection_to_former_name(true); });
 }
 
 TEST_F(MissedNameTest, RenameThatTwoRebuildsHaveMissedIsTakenIn) {

@@ -71,7 +71,12 @@ void ExtentEvidence::add_holding(uint32_t source_index, ExtentHolding holding) {
 
 bool ExtentEvidence::has_data() const { return std::ranges::any_of(claims_, &Claim::has_data); }
 
-bool ExtentEvidence::is_intact() const { return claims_.size() >= kReplicaCount; }
+bool ExtentEvidence::is_intact(const Context& context) const {
+  const auto is_present = [&](const Claim& claim) {
+    return context.table.get_disk(context.source_ids[claim.source_index]).is_present;
+  };
+  return std::cmp_greater_equal(std::ranges::count_if(claims_, is_present), kReplicaCount);
+}
 
 const ExtentEntry* ExtentEvidence::find_entry(const Claim& claim) const {
   return claim.entry_index != kNoEntry ? &entries_[claim.entry_index] : nullptr;

@@ -13,8 +13,6 @@ class ExtentEvidence {
   /// `source_index` numbers the inventories.
   void add_holding(uint32_t source_index, ExtentHolding holding);
   bool has_data() const;
-  /// True if three disks record the extent, which a purge would have made them erase.
-  bool is_intact() const;
 
   struct Context {
     DiskTable& table;
@@ -48,6 +46,8 @@ class ExtentEvidence {
 
   /// True if a member of the latest entry is known to have erased its record of the extent.
   bool was_freed_by_member(const Context& context) const;
+  /// True if three disks that are not removed record the extent, which a purge makes them erase.
+  bool is_intact(const Context& context) const;
 
   /// Calls `visitor(source_index, entry)` for each disk with data. `entry` can be null.
   void visit_data_holders(auto visitor) const {

@@ -37,10 +37,11 @@ Epoch find_first_unwritten_epoch(const VolumeEvidence& found, Revision recorded_
 /// Only the operator knows whether such a volume was purged.
 constexpr Duration kAmbiguousPurgeRetention = std::chrono::days(36500);
 
-/// With a single id, the creation id in the key of `id` tells which volume was purged.
-bool has_several_purged_ids(const MapEvidence& evidence, VolumeId id) {
+/// False if the purge key of `volume` has a single id, with the creation id of another volume.
+bool may_be_purged(const MapEvidence& evidence, const VolumeRecord& volume) {
+  if (volume.creation_id == Uuid() || evidence.purges.contains(volume.creation_id)) return true;
   const PurgeRecord record =
-      PurgeRecord::parse_value(&evidence.common_records.at(make_purge_key(id)).value);
+      PurgeRecord::parse_value(&evidence.common_records.at(make_purge_key(volume.id)).value);
   return record.purged_ids.front().first != record.purged_ids.back().last;
 }
 
@@ -102,22 +103,21 @@ std::optional<VolumeRecord> Planner::resolve_volume(VolumeId id, const VolumeEvi
   VolumeRecord volume = found.record.value_or(VolumeRecord{.id = id, .is_shared = true});
   uint32_t intact_extent_count = 0;
   for (const auto& [index, extent] : found.extents) {
-    if (index < count_extents(volume) && extent->is_intact()) ++intact_extent_count;
+    if (index < count_extents(volume) && extent->is_intact(context_)) ++intact_extent_count;
   }
   const bool is_intact = found.record && intact_extent_count == count_extents(volume);
-  // A purge that no member has acted on may be from a rolled-back map. Disks keep its record, so
-  // it must not apply to a volume that has changed since.
-  const bool has_later_purge =
-      found.record && find_purge(volume) > found.latest_copy.revision && !is_intact;
-  const bool is_purged = has_later_purge && !may_have_reused_id(volume, found);
+  // A purge that no member has acted on may be from a rolled-back map, or the holders may be
+  // outdated. Disks keep its record, so it must not apply to a volume that has changed since.
+  const bool has_later_purge = found.record && find_purge(volume) > found.latest_copy.revision;
+  const bool is_purged = has_later_purge && !is_intact && !may_have_reused_id(volume, found);
   if (is_purged || volume.state == VolumeState::deleting) return std::nullopt;
-  if (has_later_purge && has_several_purged_ids(evidence_, volume.id)) {
+  if (has_later_purge && may_be_purged(evidence_, volume)) {
     volume.state = VolumeState::trashed;
     volume.trash_time_left = kAmbiguousPurgeRetention;
     volume.owner.clear();
     notes_.push_back(fmt::format(
         "volume '{}' is now in the trash, because a volume with id={} was purged; restore it only "
-        "if that was another volume",
+        "if that was another volume, or the purge was in a rolled-back map",
         volume.name, volume.id));
   }
   if (volume.state == VolumeState::creating) {
