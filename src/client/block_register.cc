@@ -32,9 +32,9 @@ Task<Result<bool>> attempt_fence_query(ReplicaRound& round, Generation generatio
   co_return is_fenced;
 }
 
-Task<Result<Version>> attempt_version_query(ReplicaRound& round, uint32_t index,
-                                            uint32_t block_count) {
-  Quorum quorum(round.get_entry());
+/// Records the highest version of each member in `quorum`, which must outlive the round's
+/// responses.
+void request_versions(ReplicaRound& round, uint32_t index, uint32_t block_count, Quorum& quorum) {
   for (const DiskId disk : round.get_entry().get_active_members()) {
     send_range_read(round, disk, {{}, index, true, BlockRange::cover_blocks(block_count)},
                     [&quorum, disk](const ReadRangeRequest::Response& response) {
@@ -44,12 +44,6 @@ Task<Result<Version>> attempt_version_query(ReplicaRound& round, uint32_t index,
                       quorum.record_answer(make_answer(disk, response.status, highest));
                     });
   }
-  while (!round.get_pending_disks().empty() && !round.get_redirect()) {
-    co_await round.wait_for_progress();
-    if (quorum.has_read_quorum())
-      co_return std::max(quorum.get_highest_version(), round.get_entry().fence.version);
-  }
-  co_return std::unexpected(round.describe_failure());
 }
 
 }  // namespace
@@ -197,10 +191,23 @@ Task<Result<ObservedSize>> BlockRegister::query_volume_size(uint64_t known_size_
 
 Task<Result<Version>> BlockRegister::query_version(uint64_t first_block_number,
                                                    uint32_t block_count) {
-  BlockOperation operation = start_operation(first_block_number, Generation::none, false);
-  co_return co_await retrier_.retry_attempts<Version>(operation, [&](ReplicaRound& round) {
-    return attempt_version_query(round, operation.index, block_count);
-  });
+  BlockOperation operation = start_operation(first_block_number, Generation::none, true);
+  const auto attempt_query = [&](ReplicaRound& round) -> Task<Result<Version>> {
+    Quorum quorum(round.get_entry());
+    request_versions(round, operation.index, block_count, quorum);
+    // One member of the write set can hold a failed write of a client whose clock is ahead. It
+    // would acknowledge a lower version without storing it.
+    EVAC_CO_TRY(co_await retrier_.wait_for_write_set(operation, round, quorum, Version{}));
+    operation.blocking_failure.reset();
+    while (!quorum.has_read_quorum()) {
+      if (round.get_pending_disks().empty() || round.get_redirect()) {
+        co_return std::unexpected(round.describe_failure());
+      }
+      co_await round.wait_for_progress();
+    }
+    co_return std::max(quorum.get_highest_version(), round.get_entry().fence.version);
+  };
+  co_return co_await retrier_.retry_attempts<Version>(operation, attempt_query);
 }
 
 Task<bool> BlockRegister::detect_fence(uint64_t block_number, Generation generation) {

@@ -59,7 +59,8 @@ class BlockRegister {
   /// Returns the largest of `known_size_bytes` and the sizes that a read quorum of the first extent
   /// knows.
   Task<Result<ObservedSize>> query_volume_size(uint64_t known_size_bytes);
-  /// Returns a version that is at least that of every completed operation on a run's blocks.
+  /// Returns a version that is at least that of every completed operation on a run's blocks, and
+  /// of every write that the write set holds. Like a write, it has absent members replaced.
   Task<Result<Version>> query_version(uint64_t first_block_number, uint32_t block_count = 1);
   /// Returns the block's version if no write below `generation` can replace it any more.
   Task<Result<Finality>> query_finality(uint64_t block_number, Generation generation);

@@ -40,6 +40,18 @@ bool awaits_repair(const HoleMap& holes) {
   return unsettled_count > kMaximumRangeBlocks;
 }
 
+/// Only a higher version supersedes an unacknowledged write to a shared volume, which a silent
+/// member can hold, or which can still be in flight. A trim therefore skips only the unwritten
+/// blocks of all members, and only if their records could fill an index.
+void restrict_shared_holes(HoleMap& holes) {
+  const bool can_skip =
+      holes.has_all_answers && (holes.is_index_filling ||
+                                std::ranges::count(holes.is_unwritten, true) > kMaximumRangeBlocks);
+  for (size_t index = 0; index < holes.is_hole.size(); ++index) {
+    holes.is_hole[index] = can_skip && holes.is_hole[index] && holes.is_unwritten[index];
+  }
+}
+
 Error make_fence_error(VolumeId volume) {
   return {
       ErrorCode::fenced,
@@ -87,19 +99,22 @@ Task<Result<std::vector<bool>>> VolumeWriter::find_zeroed_blocks(ExtentRange ran
     return failed_blocks_.contains(block_number) || queues_.contains(block_number);
   };
   for (uint32_t index = 0; index < count; ++index) is_zeroed[index] = !has_open_write(index);
-  HoleMap holes = EVAC_CO_TRY(co_await settler_->find_holes(range));
+  const auto find_skippable_holes = [&]() -> Task<Result<HoleMap>> {
+    HoleMap found = EVAC_CO_TRY(co_await settler_->find_holes(range));
+    if (is_shared_) restrict_shared_holes(found);
+    co_return found;
+  };
+  HoleMap holes = EVAC_CO_TRY(co_await find_skippable_holes());
   const TimePoint deadline = get_now() + std::min(blocks_.get_io_timeout(), kRepairTimeout);
   while (awaits_repair(holes) && status_ && get_now() < deadline) {
     co_await blocks_.evict_unreachable_member(range.extent_index);
     co_await sleep_for(kRepairPollInterval);
-    holes = EVAC_CO_TRY(co_await settler_->find_holes(range));
+    holes = EVAC_CO_TRY(co_await find_skippable_holes());
   }
   // The holes can hide an unacknowledged write of a later writer.
   if (holes.is_fenced || !status_) co_return std::vector<bool>(count);
   for (uint32_t index = 0; index < count; ++index) {
-    const bool is_saved = !is_shared_ || holes.has_all_answers || holes.is_unwritten[index];
-    is_zeroed[index] =
-        is_zeroed[index] && holes.is_hole[index] && is_saved && !has_open_write(index);
+    is_zeroed[index] = is_zeroed[index] && holes.is_hole[index] && !has_open_write(index);
   }
   // A fence needs only one member of the write set, which a write reaches and a read quorum can
   // miss.
@@ -169,7 +184,8 @@ Task<Result<void>> VolumeWriter::write_shared_blocks(uint64_t block_number, Patc
   const Result<void> repetition = co_await run_concurrently(
       block_count, block_count, [&](size_t position) -> Task<Result<void>> {
         const uint64_t number = block_number + position;
-        if (EVAC_CO_TRY(co_await is_overtaken_write_saved(number, version))) co_return {};
+        if (EVAC_CO_TRY(co_await is_overtaken_write_saved(number, version, patch.data.empty())))
+          co_return {};
         if (attempt == kMaximumVersionAttempts) co_return result;
         co_return co_await write_shared_blocks(
             number, {0, kBlockSize, get_block_data(patch.data, position)}, gate, attempt + 1);
@@ -178,7 +194,8 @@ Task<Result<void>> VolumeWriter::write_shared_blocks(uint64_t block_number, Patc
   co_return {};
 }
 
-Task<Result<bool>> VolumeWriter::is_overtaken_write_saved(uint64_t block_number, Version version) {
+Task<Result<bool>> VolumeWriter::is_overtaken_write_saved(uint64_t block_number, Version version,
+                                                          bool is_zeroing) {
   const TimePoint deadline = get_now() + kCompletionTimeout;
   for (; get_now() < deadline; co_await sleep_for(kCompletionPollInterval)) {
     const HoleMap table = EVAC_CO_TRY(
@@ -191,6 +208,7 @@ Task<Result<bool>> VolumeWriter::is_overtaken_write_saved(uint64_t block_number,
     if (!table.has_all_answers || table.write_fence < version) continue;
     if (table.highest_versions[0] < version) co_return false;
     if (table.saved_versions[0]) co_return true;
+    if (is_zeroing && table.is_unwritten[0]) co_return true;
     // The floor can have replaced a trim that followed the write and its reads.
     if (table.is_unwritten[0]) break;
   }

@@ -86,7 +86,8 @@ class VolumeWriter {
                                          size_t attempt = 1);
   /// Returns whether a shared write of `version`, which a write fence has overtaken, is saved, or
   /// false if it never takes effect. Fails if neither is certain.
-  Task<Result<bool>> is_overtaken_write_saved(uint64_t block_number, Version version);
+  Task<Result<bool>> is_overtaken_write_saved(uint64_t block_number, Version version,
+                                              bool is_zeroing);
   Task<Result<void>> queue_patch(uint64_t block_number, Patch patch, const WriteGate& gate);
   std::shared_ptr<Batch> create_batch();
   /// Adds `patch` to the batch that the block saves next, and returns that.
