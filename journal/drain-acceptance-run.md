@@ -28,3 +28,14 @@ Two such sources refused the copy with `request_count=1025, above the limit of 1
 
 **Result with those fixes** (measured on 32 cores with a load average of 100 to 200): seed 2 passed every check in 1,420 s with only
 those of storm-1, and seeds 3, 4 and 5 in 1,098, 1,572 and 1,277 s with both. All four runs preceded the last fix of storm-1, that of the size query.
+
+**Result at 5dd44c1** (measured on 32 cores with a load average of 35 to 210): all three runs passed every check.
+
+| Seed | Seconds | Verified requests | Extents without a readable source, all reported as blocked |
+|---|---|---|---|
+| 1 | 1,366 | 856,022 | 1 |
+| 6 | 908 | 534,474 | 1 |
+| 7 | 1,678 | 1,050,685 | 2 |
+
+No request failed, but some waited long. In seed 6, eight extents with a readable source had a request of 51 to 699 s, counted from its scheduled time. The other 27 stayed below 2.4 s.
+In seed 1, the blocked extent moved off a healthy disk after its repair, probably because of its [backlog of requests](tenants-5-deep-queue-starves-requests.md).
