@@ -29,6 +29,8 @@ struct ShardState {
   ShardView view;
   CopySource copy_source;
   CopyTarget copy_target;
+  /// After a failed relay, the tables of extents that are not moving are not relayed until then.
+  TimePoint relay_retry_time;
   DiskSet disks;
 };
 

@@ -40,6 +40,16 @@ class DyingDiskTest : public ScriptedExtentTest {
                                     [&](DiskId disk) { return !entry.has_member(disk); });
   }
 
+  /// Partitions the server of `disk` from the other storage servers only.
+  void block_peer_links(DiskId disk) {
+    const std::string host = get_server(disk).get_host();
+    for (const Machine& server : cluster.get_servers()) {
+      if (server.get_host() == host) continue;
+      fabric.block_link(host, server.get_host());
+      fabric.block_link(server.get_host(), host);
+    }
+  }
+
   bool is_member(DiskId disk) const { return map.find_entry(extent)->has_member(disk); }
 };
 
@@ -140,17 +150,43 @@ TEST_F(DyingDiskTest, CopyThatItsDiskCannotRewriteIsRepairedDuringAPause) {
 TEST_F(DyingDiskTest, RepairEndsBesideMemberThatItsPeersCannotReach) {
   run_client([&](VolumeClient& client) -> Task<Result<void>> {
     EVAC_CO_TRY(co_await create_filled_extent(client));
-    const std::string host = get_server(entry.current[0]).get_host();
-    for (const Machine& server : cluster.get_servers()) {
-      if (server.get_host() == host) continue;
-      fabric.block_link(host, server.get_host());
-      fabric.block_link(server.get_host(), host);
-    }
+    block_peer_links(entry.current[0]);
     cluster.inject_faults(get_slot(entry.current[1]), {.fail = true});
     co_await sleep_for(20s);
     EXPECT_FALSE(is_member(entry.current[1]));
     EXPECT_TRUE(map.get_leader()->blocked.unreachable_disks.empty());
     EXPECT_EQ(EVAC_CO_TRY(co_await read_value(client)), 1);
+    co_return {};
+  });
+}
+
+TEST_F(DyingDiskTest, CompleteMemberThatRestartsWithoutPeerLinksIsVerifiedWithoutMove) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await create_filled_extent(client));
+    const Epoch epoch = map.find_entry(extent)->epoch;
+    get_server(entry.current[0]).stop_process(StopKind::kill);
+    block_peer_links(entry.current[0]);
+    get_server(entry.current[0]).start_process();
+    co_await sleep_for(40s);
+    EXPECT_EQ(EVAC_CO_TRY(co_await client.get_controllers().call(GetStatusRequest{})).min_copies,
+              3);
+    EXPECT_EQ(map.find_entry(extent)->epoch, epoch);
+    co_return {};
+  });
+}
+
+TEST_F(DyingDiskTest, OutdatedMemberThatRestartsWithoutPeerLinksIsReplaced) {
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await create_substitute(client));
+    block_peer_links(entry.current[0]);
+    get_server(entry.current[0]).start_process();
+    co_await sleep_for(9s);
+    EXPECT_TRUE(map.find_entry(extent)->evicted.empty());
+    co_await sleep_for(30s);
+    EXPECT_FALSE(is_member(entry.current[0]));
+    EXPECT_EQ(EVAC_CO_TRY(co_await client.get_controllers().call(GetStatusRequest{})).min_copies,
+              3);
+    EXPECT_EQ(EVAC_CO_TRY(co_await read_value(client)), 9);
     co_return {};
   });
 }

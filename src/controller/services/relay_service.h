@@ -5,7 +5,7 @@
 
 namespace evac {
 
-/// Forwards the table requests of a move between storage shards that cannot reach each other.
+/// Forwards table requests between storage shards that cannot reach each other.
 class RelayService {
  public:
   RelayService(ControllerState& controller, RpcServer& server);
