@@ -32,14 +32,14 @@ struct OpenedVolume {
   std::map<OpenOptions, std::shared_ptr<VolumeSession>> sessions;
 };
 
-/// True if a later open with `cache_id` could count as its host's first one, and then write.
+/// True if a later open with `cache_id` could write without regard to the reads of this one.
 bool needs_host_cache_record(const VolumeRecord& volume, Generation generation_limit,
-                             HostCacheId cache_id, Uuid open_id) {
+                             HostCacheId cache_id, Generation held_generation) {
   if (volume.is_shared || cache_id == HostCacheId::none) return false;
-  OwnershipClaim claim{
-      .generation_limit = generation_limit, .cache_id = cache_id, .open_id = open_id};
+  OwnershipClaim claim{.generation_limit = generation_limit};
   apply_generation_limit(claim, volume);
-  return !claim.was_fenced && claim.uncompared_generation == Generation::none;
+  return !claim.was_fenced &&
+         must_record_host_open(volume, cache_id, held_generation == volume.generation);
 }
 
 }  // namespace
@@ -285,7 +285,8 @@ Task<Result<std::shared_ptr<Volume>>> VolumeClient::open_volume(std::string name
   const auto needs_commit = [&] {
     return state_->context.uses_format_3 && !options.is_read_only &&
            needs_host_cache_record(state_->volumes.at(state_->volume_keys.at(name)).record,
-                                   generation_limit, cache_id, open_id);
+                                   generation_limit, cache_id,
+                                   state_->find_held_generation(name, options));
   };
   const Duration timeout = is_volume_known(name) && !needs_commit() ? kReopenTimeout : kOpenTimeout;
   const auto request_volume = [&]() -> Task<Result<OpenVolumeRequest::Response>> {
@@ -338,10 +339,11 @@ Task<Result<std::shared_ptr<Volume>>> VolumeClient::open_volume(std::string name
                          uuid, *expected_uuid);
   }
   if (commit_error && needs_commit()) {
-    co_return make_error(ErrorCode::unavailable,
-                         "a controller must record the first writable open of volume '{}' by a "
-                         "run of qemu or an attachment: {}",
-                         name, commit_error->message);
+    co_return make_error(
+        ErrorCode::unavailable,
+        "a controller must record the first writable open of volume '{}' by a "
+        "run of qemu or an attachment, and a later one until a takeover is settled: {}",
+        name, commit_error->message);
   }
   const std::shared_ptr<BlockRegister> blocks = volume.blocks;
   std::shared_ptr<VolumeSession>& session = volume.sessions[options];
@@ -355,9 +357,10 @@ Task<Result<std::shared_ptr<Volume>>> VolumeClient::open_volume(std::string name
                : std::make_shared<VolumeHandle>(session, volume.record, Generation::none, revision);
   handle->set_generation_limit(generation_limit, cache_id, open_id);
   if (!response && cache_id != HostCacheId::none) {
-    // A clean close can have erased the record since the latest report.
+    // A clean close can have erased the record since the latest report. Without an open id, every
+    // open counts as a reconnection, whichever of their records arrives first.
     session->start_host_cache_addition(
-        make_host_cache(volume.record, cache_id, open_id,
+        make_host_cache(volume.record, cache_id, Uuid(),
                         session->get_held_generation() == volume.record.generation));
   }
   if (response) {

@@ -138,7 +138,10 @@ Task<void> VolumeSession::wait_for_release() {
 }
 
 Task<Result<void>> VolumeSession::complete_release(TimePoint deadline) {
-  if (co_await released_.wait_until(deadline, [&] { return !is_releasing(); })) co_return {};
+  const auto is_complete = [&] {
+    return !is_releasing() && !(is_reporting_close_ && is_own_host_owner_);
+  };
+  if (co_await released_.wait_until(deadline, is_complete)) co_return {};
   co_return make_error(ErrorCode::timeout,
                        "no controller has confirmed the release of volume '{}', so this host can "
                        "still be its owner",
@@ -186,6 +189,7 @@ Task<void> VolumeSession::check_former_reads(Connection& connection) {
     co_return;
   }
   connection.has_uncompared_reads =
+      claim.has_lost_provisional_reads ||
       !co_await wait_for_completed_writers(claim.uncompared_generation);
 }
 
@@ -297,6 +301,10 @@ Task<Result<void>> VolumeSession::allocate_generation(Connection& connection) {
   co_await host_cache_updates_.join();
   const auto response = EVAC_CO_TRY(co_await context_.controllers.call(
       OpenVolumeRequest{name_, false, options_.client, true}, context_.io_timeout));
+  if (response.is_read_only) {
+    co_return make_error(ErrorCode::permission_denied,
+                         "write refused: this certificate can only read volume '{}'", name_);
+  }
   const VolumeRecord& record = response.volume;
   // The generation is later than the open, so the map cannot detect an owner in between.
   const bool is_own_generation =
@@ -452,10 +460,9 @@ void VolumeSession::observe_owner(const std::string& owner) {
   const auto is_own_host = [&](const SenderHost& sender) {
     return sender.host == std::string_view(owner).substr(owner.rfind('@') + 1);
   };
-  if (!owner.empty() && (owner == client_name_ || client_name_.empty() ||
-                         std::ranges::any_of(context_.hosts, is_own_host))) {
-    settler_->observe_other_writer();
-  }
+  is_own_host_owner_ = !owner.empty() && (owner == client_name_ || client_name_.empty() ||
+                                          std::ranges::any_of(context_.hosts, is_own_host));
+  if (is_own_host_owner_) settler_->observe_other_writer();
 }
 
 void VolumeSession::observe_upgrade() {

@@ -197,6 +197,8 @@ class VolumeSession {
   Semaphore attachment_{1};
   size_t release_count_ = 0;
   bool is_reporting_close_ = false;
+  /// As the map has last shown it. A pending release can then depend on the report of the close.
+  bool is_own_host_owner_ = false;
   TimePoint close_report_deadline_{};
   Signal released_;
   TaskScope completion_checks_;

@@ -50,6 +50,8 @@ Generation compute_generation_limit(const VolumeRecord& volume) {
 
 void apply_generation_limit(OwnershipClaim& claim, const VolumeRecord& volume) {
   const Generation limit = claim.generation_limit;
+  claim.has_lost_provisional_reads =
+      has_lost_provisional_reads(volume, claim.cache_id, claim.open_id);
   claim.uncompared_generation = find_uncompared_generation(volume, claim.cache_id, claim.open_id);
   if (claim.uncompared_generation != Generation::none) {
     // The host's reads have fenced the writers below its limit.

@@ -26,6 +26,7 @@ struct OwnershipClaim {
   Uuid open_id;
   /// See find_uncompared_generation.
   Generation uncompared_generation = Generation::none;
+  bool has_lost_provisional_reads = false;
   /// An open without controllers can lack the name of its client, and so `was_fenced`.
   std::vector<std::string> observed_fenced_owners;
 };
@@ -35,7 +36,7 @@ struct OwnershipClaim {
 Generation compute_generation_limit(const VolumeRecord& volume);
 
 /// Makes `claim` permit writes only to a client that had every generation from its limit onwards.
-/// Also sets its `uncompared_generation`.
+/// Also sets its `uncompared_generation` and `has_lost_provisional_reads`.
 void apply_generation_limit(OwnershipClaim& claim, const VolumeRecord& volume);
 
 /// Makes `client` the owner at `claim.generation`. Repeating it changes nothing. A refusal is

@@ -187,6 +187,13 @@ struct HostCache {
   Generation uncompared_generation = Generation::none;
   /// Identifies the first of those connections, if that is known.
   Uuid open_id;
+  /// Set if the first open saw an unsettled volume. Reads can be provisional until this generation
+  /// is settled.
+  Generation unsettled_generation = Generation::none;
+  /// The connection that can have made such reads, until its first write has confirmed them.
+  std::optional<Uuid> provisional_open_id;
+  /// Another connection has followed that one, so the host can never write.
+  bool has_lost_provisional_reads = false;
 };
 
 /// Shows which ids can have lost their HostCache to a later one.
@@ -199,6 +206,8 @@ struct HostCacheHistory {
   uint32_t displacement_bound = 0;
   /// That of the latest writer, whose record is not displaced.
   HostCacheId writer_id = HostCacheId::none;
+  /// Like `displacement_bound`, for the records with an `unsettled_generation`.
+  uint32_t unsettled_displacement_bound = 0;
 };
 
 struct VolumeRecord {

@@ -2,6 +2,7 @@
 
 #include "protocol/trash_messages.h"
 #include "simulation/scripted_gateways.h"
+#include "support/expected_failure.h"
 
 namespace evac::simulation {
 namespace {
@@ -184,6 +185,20 @@ TEST_F(HostAddressTest, ControllerThatHasSeenBothHostsDistinguishesEqualSourceAd
     const Host successor{"b", "b", "private", "private"};
     EVAC_CO_TRY(co_await write_from_host(successor, {0}));
     co_return co_await write_from_host(successor, {1});
+  });
+}
+
+TEST_F(HostAddressTest, ControllerThatWasDownDistinguishesHostsWithTranslatedAddresses) {
+  run_gateways([&](VolumeClient& client, VolumeClient&) -> Task<Result<void>> {
+    const Host owner{"first", "second", "private", "private"};
+    EVAC_CO_TRY(co_await write_from_host(owner, {0}));
+    const Result<void> owner_result = co_await write_from_host(owner, {1});
+    EXPECT_KNOWN_FAILURE(EXPECT_TRUE(owner_result));
+    co_await fence_volume(client);
+    const Host successor{"b", "b", "private", "private"};
+    const Result<void> successor_result = co_await write_from_host(successor, {1});
+    EXPECT_KNOWN_FAILURE(EXPECT_TRUE(successor_result));
+    co_return {};
   });
 }
 

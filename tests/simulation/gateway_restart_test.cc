@@ -50,16 +50,24 @@ class GatewayRestartTest : public ScriptedGatewaysTest {
     co_return {};
   }
 
-  /// Stops the controllers while only the cached record of `gateway` lists the cache of `limit`.
-  Task<void> stop_controllers_after_close(VolumeClient& gateway, Generation limit) {
+  /// Stops the controllers while only the cached records of `gateways` list the cache of `limit`.
+  Task<void> stop_controllers_after_close(std::vector<VolumeClient*> gateways, Generation limit) {
     const Gateway other = start_gateway();
     const Connection former = co_await connect_with_limit(*other, limit);
-    co_await connect(gateway, "a", true);
+    for (VolumeClient* gateway : gateways) co_await connect(*gateway, "a", true);
     co_await sleep_for(100ms);
     co_await former->close();
     co_await sleep_for(100ms);
     EXPECT_THAT(get_record().host_caches, testing::IsEmpty());
     stop_controllers();
+  }
+
+  /// Leaves the volume unsettled, and stops a member so that reads are provisional.
+  Task<Result<void>> evict_writer_and_stop_member(VolumeClient& gateway) {
+    EVAC_CO_TRY(co_await (co_await connect(gateway, "b"))->write(0, make_block(1)));
+    co_await fence_volume(gateway);
+    get_server(entry.current[0]).stop_process(StopKind::kill);
+    co_return {};
   }
 
   static Task<void> write_value(Volume& volume, uint8_t value) {
@@ -107,6 +115,57 @@ TEST_F(GatewayRestartTest, ReconnectionIsRefusedAfterItsRecordWasDisplaced) {
     }
     const Connection fresh = EVAC_CO_TRY(co_await other.open_volume("volume", make_run_options()));
     co_return co_await fresh->write(0, make_block(3));
+  });
+}
+
+TEST_F(GatewayRestartTest, ReconnectionIsRefusedAfterProvisionalReads) {
+  run_gateways([&](VolumeClient& other, VolumeClient&) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await evict_writer_and_stop_member(other));
+    const OpenOptions options = make_run_options();
+    Gateway gateway = start_gateway();
+    EXPECT_EQ(co_await read_block((co_await gateway->open_volume("volume", options)).value()), 1);
+    get_server(entry.current[0]).start_process();
+    for (const bool is_displaced : {false, false, true}) {
+      if (is_displaced) EVAC_CO_TRY(co_await displace_records(other));
+      const Connection host = EVAC_CO_TRY(co_await gateway->open_volume("volume", options));
+      EXPECT_THAT(co_await get_refusal(host), HasSubstr("before it reconnected"));
+      co_await sleep_for(kStartTime);
+    }
+    const Connection fresh = EVAC_CO_TRY(co_await other.open_volume("volume", make_run_options()));
+    co_return co_await fresh->write(0, make_block(2));
+  });
+}
+
+TEST_F(GatewayRestartTest, WriteConfirmsOnlyTheProvisionalReadsBeforeIt) {
+  run_gateways([&](VolumeClient& other, VolumeClient&) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await evict_writer_and_stop_member(other));
+    const Generation limit = compute_generation_limit(get_record());
+    Gateway gateway;
+    Connection host;
+    for (uint8_t value = 1; value < 4; ++value) {
+      co_await restart_and_reconnect(gateway, host, limit);
+      EXPECT_EQ(co_await read_block(host), value);
+      EVAC_CO_TRY(co_await host->write(0, make_block(value + 1)));
+      // This connection reads through the writer, which settles each block.
+      host = co_await connect_with_limit(*gateway, limit);
+    }
+    co_await restart_and_reconnect(gateway, host, limit);
+    EXPECT_LT(get_record().settled_generation, limit);
+    EVAC_CO_TRY(co_await host->read(kBlockSize, 1));
+    co_await restart_and_reconnect(gateway, host, limit);
+    EXPECT_THAT(co_await get_refusal(host), HasSubstr("before it reconnected"));
+    co_return {};
+  });
+}
+
+TEST_F(GatewayRestartTest, UnsettledVolumeRefusesNoReconnectionWithoutReads) {
+  run_gateways([&](VolumeClient& gateway, VolumeClient&) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await evict_writer_and_stop_member(gateway));
+    const Generation limit = compute_generation_limit(get_record());
+    co_await connect_with_limit(gateway, limit);
+    const std::string refusal = co_await get_refusal(co_await connect_with_limit(gateway, limit));
+    EXPECT_KNOWN_FAILURE(EXPECT_EQ(refusal, ""));
+    co_return {};
   });
 }
 
@@ -158,7 +217,7 @@ TEST_F(GatewayRestartTest, ReconnectionIsRefusedAfterAFirstOpenWithoutController
     EVAC_CO_TRY(co_await failing->write(0, make_block(1)));
     const Generation limit = compute_generation_limit(get_record());
     Gateway gateway = start_gateway();
-    co_await stop_controllers_after_close(*gateway, limit);
+    co_await stop_controllers_after_close(std::vector(1, gateway.get()), limit);
     Connection host = co_await connect_with_limit(*gateway, limit);
     EXPECT_EQ(co_await read_block(host), 1);
     EVAC_CO_TRY(co_await failing->write(0, make_block(2)));
@@ -166,6 +225,26 @@ TEST_F(GatewayRestartTest, ReconnectionIsRefusedAfterAFirstOpenWithoutController
     start_controllers();
     co_await sleep_for(2 * kStartTime);
     co_await restart_and_reconnect(gateway, host, limit);
+    EXPECT_THAT(co_await get_refusal(host), HasSubstr("before it reconnected"));
+    co_return {};
+  });
+}
+
+TEST_F(GatewayRestartTest, OpenWithoutControllersNeverCountsAsTheFirstOne) {
+  run_gateways([&](VolumeClient& other, VolumeClient& second) -> Task<Result<void>> {
+    Connection failing = co_await connect(other, "a");
+    EVAC_CO_TRY(co_await failing->write(0, make_block(1)));
+    const Generation limit = compute_generation_limit(get_record());
+    Gateway first = start_gateway();
+    const std::vector gateways = {first.get(), &second};
+    co_await stop_controllers_after_close(gateways, limit);
+    EXPECT_EQ(co_await read_block(co_await connect_with_limit(*first, limit)), 1);
+    EVAC_CO_TRY(co_await failing->write(0, make_block(2)));
+    failing.reset();
+    // Only the record of the reconnection arrives.
+    first.reset();
+    const Connection host = co_await connect_with_limit(second, limit);
+    start_controllers();
     EXPECT_THAT(co_await get_refusal(host), HasSubstr("before it reconnected"));
     co_return {};
   });
@@ -181,7 +260,7 @@ TEST_F(GatewayRestartTest, WriterBeforeAnOpenWithoutControllersRefusesNoReconnec
     co_await successor->close();
     co_await sleep_for(2 * kReportLifetime);
     const Generation limit = compute_generation_limit(get_record());
-    co_await stop_controllers_after_close(*gateway, limit);
+    co_await stop_controllers_after_close(std::vector(1, gateway.get()), limit);
     Connection host = co_await connect_with_limit(*gateway, limit);
     start_controllers();
     co_await sleep_for(2 * kStartTime);

@@ -112,6 +112,26 @@ TEST_F(OwnershipRetentionTest, ReleaseOutlastsAControllerOutageOrIsReported) {
   });
 }
 
+TEST_F(OwnershipRetentionTest, CloseWithoutAWriteIsAwaitedOnlyOnTheOwnersHost) {
+  run_gateways([&](VolumeClient& gateway, VolumeClient& other) -> Task<Result<void>> {
+    const Connection viewer = co_await connect(gateway, "a");
+    const Connection writer = co_await connect(other, "a");
+    const Connection foreign = co_await connect(other, "b");
+    EVAC_CO_TRY(co_await writer->write(0, make_block(1)));
+    co_await writer->close();
+    co_await sleep_for(3 * kReportLifetime);
+    stop_controllers();
+    co_await foreign->close();
+    EVAC_CO_TRY(co_await other.complete_releases());
+    co_await viewer->close();
+    EXPECT_FALSE(co_await gateway.complete_releases());
+    start_controllers();
+    EVAC_CO_TRY(co_await gateway.complete_releases());
+    EXPECT_FALSE(get_record().has_owner());
+    co_return {};
+  });
+}
+
 TEST_F(OwnershipRetentionTest, OwnReleaseAfterAFailedWriteFencesNoNewConnection) {
   run_gateways([&](VolumeClient& gateway, VolumeClient&) -> Task<Result<void>> {
     const Connection closed = co_await connect(gateway, "a");

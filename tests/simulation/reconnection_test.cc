@@ -1,6 +1,7 @@
 // A host that reconnects with its cache writes only if nobody else can have written meanwhile.
 
 #include "map/ownership.h"
+#include "protocol/access.h"
 #include "simulation/scripted_gateways.h"
 
 namespace evac::simulation {
@@ -76,6 +77,22 @@ TEST_F(ReconnectionTest, LimitHoldsForOpenWithoutControllers) {
     start_controllers();
     co_await sleep_for(kStartTime);
     EXPECT_THAT(co_await get_refusal(stale), HasSubstr("refused"));
+    co_return {};
+  });
+}
+
+TEST_F(ReconnectionTest, WriteOfAReaderIsDeniedAfterAnOpenWithoutControllers) {
+  run_gateways([&](VolumeClient&, VolumeClient&) -> Task<Result<void>> {
+    fabric.set_identity("backup", {kReaderRole, "backup", {"volume"}});
+    const std::unique_ptr<Network> network = fabric.create_network("backup");
+    VolumeClient library(*network, {cluster.get_controller_addresses(), 1s});
+    EVAC_CO_TRY(co_await library.open_volume("volume"));
+    stop_controllers();
+    const Connection reopened = EVAC_CO_TRY(co_await library.open_volume("volume"));
+    start_controllers();
+    co_await sleep_for(2 * kStartTime);
+    const Result<void> result = co_await reopened->write(0, make_block(1));
+    EXPECT_TRUE(!result && result.error().code == ErrorCode::permission_denied);
     co_return {};
   });
 }

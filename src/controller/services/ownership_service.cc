@@ -125,8 +125,8 @@ Task<Result<OpenVolumeRequest::Response>> OwnershipService::open_volume(
         transaction.changes.push_back(encode_record(kSequenceKey, get_random().draw_uuid()));
         const std::string previous_encoding = encode_value(volume);
         if (state.uses_format_3() && request.cache_id != HostCacheId::none) {
-          add_host_cache(volume, make_host_cache(volume, request.cache_id, request.open_id,
-                                                 request.held_generation == volume.generation));
+          record_host_open(volume, request.cache_id, request.open_id,
+                           request.held_generation == volume.generation);
         }
         if (encode_value(volume) != previous_encoding)
           add_volume_change(transaction, state, volume);
@@ -321,6 +321,7 @@ Task<Result<EmptyResponse>> OwnershipService::update_host_cache(
         } else {
           confirm_host_cache(volume, request.cache_id,
                              std::min(request.writer_generation, volume.generation));
+          clear_provisional_open(volume, request.open_id);
         }
         return {};
       }));
