@@ -3,11 +3,26 @@
 #include "map/map_keys.h"
 
 namespace evac {
+namespace {
+
+void set_drain_cause(DiskRecord& record, DrainCause cause) {
+  record.drain_cause = cause;
+  if (!record.is_flagged()) record.is_drain_recorded = record.is_refilled = false;
+}
+
+/// True if the lower score of `copy` has cancelled the drain that the score of `record` causes.
+bool is_drain_withdrawn(const DiskRecord& record, const DiskRecord& copy) {
+  return record.drain_cause == DrainCause::risk_score && !record.health.is_flagged &&
+         !record.is_lost() && !copy.is_flagged() && copy.external_risk < record.external_risk;
+}
+
+}  // namespace
 
 bool merge_missed_commands(DiskRecord& record, const DiskRecord& copy) {
   if (record.uuid == Uuid() || copy.uuid != record.uuid) return false;
   const bool has_later_score = copy.score_revision > record.score_revision;
   if (has_later_score) {
+    if (is_drain_withdrawn(record, copy)) set_drain_cause(record, DrainCause::none);
     record.score_revision = copy.score_revision;
     record.external_risk = copy.external_risk;
     record.acknowledged_external_risk = copy.acknowledged_external_risk;
@@ -16,12 +31,11 @@ bool merge_missed_commands(DiskRecord& record, const DiskRecord& copy) {
   record.drain_revision = copy.drain_revision;
   if (record.presence == DiskPresence::removed) return true;
   record.health.acknowledgement = copy.health.acknowledgement;
-  if (copy.external_risk == record.external_risk) {
+  if (record.score_revision == copy.score_revision) {
     record.acknowledged_external_risk = copy.acknowledged_external_risk;
   }
-  record.drain_cause =
-      copy.presence == DiskPresence::removed ? DrainCause::operator_order : copy.drain_cause;
-  if (!record.is_flagged()) record.is_drain_recorded = record.is_refilled = false;
+  set_drain_cause(record, copy.presence == DiskPresence::removed ? DrainCause::operator_order
+                                                                 : copy.drain_cause);
   return true;
 }
 

@@ -108,6 +108,35 @@ TEST_F(MissedCommandTest, CommandsSinceTheRebuildWinEvenIfTheyChangedNoValue) {
   });
 }
 
+TEST_F(MissedCommandTest, UndrainDoesNotOverruleALaterScore) {
+  run_operator([&]() -> Task<Result<void>> {
+    co_await stop_outdated_servers();
+    EVAC_CO_TRY(co_await push_score(0.9));
+    EVAC_CO_TRY(co_await change_disk(DiskAction::undrain));
+    EVAC_CO_TRY(co_await rebuild_from(outdated_servers_));
+    for (const double risk : {0.1, 0.9}) EVAC_CO_TRY(co_await push_score(risk));
+    EVAC_CO_TRY(co_await complete_map());
+    co_await sleep_for(kStartTime);
+    EXPECT_EQ(load_disk().drain_cause, DrainCause::risk_score);
+    co_return {};
+  });
+}
+
+TEST_F(MissedCommandTest, WithdrawnScoreCancelsItsDrain) {
+  run_operator([&]() -> Task<Result<void>> {
+    disk_id_ = load_map().list_server_disks(cluster.get_servers().back().get_host()).back()->id;
+    EVAC_CO_TRY(co_await push_score(0.9));
+    co_await sleep_for(kStartTime);
+    co_await stop_outdated_servers();
+    EVAC_CO_TRY(co_await push_score(0.1));
+    EVAC_CO_TRY(co_await rebuild_from(outdated_servers_));
+    EXPECT_TRUE(load_disk().is_flagged());
+    EVAC_CO_TRY(co_await complete_map());
+    EXPECT_FALSE(load_disk().is_flagged());
+    co_return {};
+  });
+}
+
 TEST_F(MissedCommandTest, RemovalBecomesADrainAndANote) {
   run_operator([&]() -> Task<Result<void>> {
     co_await stop_outdated_servers();
