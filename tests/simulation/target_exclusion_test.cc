@@ -94,5 +94,46 @@ TEST_F(StoragePartitionTest, ExclusionsGrowToAMinuteInALongPartition) {
   });
 }
 
+/// The parameter is true if the leaving disk fails, and false if it is drained.
+class FirewalledTargetsTest : public ScriptedExtentTest, public testing::WithParamInterface<bool> {
+ protected:
+  FirewalledTargetsTest() : ScriptedExtentTest({.server_count = 10, .rack_count = 10}) {}
+};
+
+TEST_P(FirewalledTargetsTest, MoveLeavesItsThirdFailedTarget) {
+  script_timeout = 10min;
+  run_client([&](VolumeClient& client) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await create_extent(client));
+    const auto volume = EVAC_CO_TRY(co_await client.open_volume("volume"));
+    EVAC_CO_TRY(co_await volume->write(0, make_block(1)));
+    std::set<std::string> hosts;
+    for (const Machine& server : cluster.get_servers()) hosts.insert(server.get_host());
+    for (const DiskId source : entry.current) hosts.erase(get_server(source).get_host());
+    for (const DiskId source : entry.current) {
+      for (const std::string& host : hosts) fabric.block_link(host, get_server(source).get_host());
+    }
+    const DiskId leaving_disk = entry.current[0];
+    if (GetParam()) {
+      cluster.inject_faults(get_slot(leaving_disk), {.fail = true});
+    } else {
+      EVAC_CO_TRY(co_await client.get_controllers().call(
+          ChangeDisksRequest{DiskAction::drain, {leaving_disk}}));
+    }
+    while (map.find_entry(extent)->retained.size() < 2) co_await sleep_for(100ms);
+
+    for (const DiskId disk : map.find_entry(extent)->get_members()) {
+      hosts.erase(get_server(disk).get_host());
+    }
+    for (const DiskId source : entry.current) {
+      fabric.unblock_link(*hosts.begin(), get_server(source).get_host());
+    }
+    co_await sleep_for(2min);
+    EXPECT_FALSE(map.find_entry(extent)->has_member(leaving_disk));
+    co_return {};
+  });
+}
+
+INSTANTIATE_TEST_SUITE_P(Moves, FirewalledTargetsTest, testing::Bool());
+
 }  // namespace
 }  // namespace evac::simulation

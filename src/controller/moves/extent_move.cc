@@ -1,5 +1,6 @@
 #include "controller/moves/extent_move.h"
 
+#include <bit>
 #include <ranges>
 
 #include "controller/moves/reachability_monitor.h"
@@ -13,6 +14,10 @@ constexpr uint64_t kMaximumInterruptions = 3;
 
 /// A slow source that takes this many times as long as another is not worth sharing the load.
 constexpr int kSlowSourceFactor = 3;
+
+/// Each replaced target stays in the entry until the cutover, so the failures that a replacement
+/// needs double with every this many of them.
+constexpr size_t kTargetsPerBackoffStep = 3;
 
 bool keeps_reserve(MoveKind kind) { return is_planned(kind) || kind == MoveKind::early_repair; }
 
@@ -104,7 +109,11 @@ Task<Result<void>> ExtentMove::plan() {
           urgency_) {
     co_return make_error(ErrorCode::conflict, "the condition of extent={} has changed", extent_);
   }
-  co_return choose_target(DiskId::none);
+  target_ = replace_failing_target();
+  if (!target_) co_return choose_target(DiskId::none);
+  target_failure_count_ = 0;
+  reserve_disks();
+  co_return {};
 }
 
 Task<Result<void>> ExtentMove::plan_replacement(DiskId source, DiskId target) {
@@ -165,6 +174,39 @@ ReplicaSet ExtentMove::choose_disks(const ExtentEntry& entry, DiskId excluded_di
       return placement.separate_batches(entry, *size_bytes_, excluded_disk);
   }
   return entry.current;
+}
+
+/// Returns a write set whose one new member is on another server than the failing target, and if
+/// possible than all former targets. Returns nothing before the failure limit, or without such a
+/// disk.
+std::optional<ReplicaSet> ExtentMove::replace_failing_target() const {
+  const Fleet& fleet = controller_.fleet;
+  const ExtentEntry& entry = observed_.entry;
+  const DiskList active_members = entry.get_active_members();
+  const size_t backoff_exponent = entry.retained.size() / kTargetsPerBackoffStep;
+  if (active_members.size() != kReplicaCount + 1 ||
+      std::cmp_less_equal(std::bit_width(target_failure_count_), backoff_exponent)) {
+    return std::nullopt;
+  }
+  const DiskId failing_target = active_members.back();
+  for (const DiskList& members : {entry.get_members(), active_members}) {
+    ExtentEntry restricted = entry;
+    for (const DiskId target : members | std::views::drop(kReplicaCount)) {
+      const std::string& server = fleet.get_disk(target).record.server;
+      for (const DiskRecord* disk : controller_.get_map().list_server_disks(server)) {
+        if (!contains_disk(entry.current, disk->id)) restricted.evicted.push_back(disk->id);
+      }
+    }
+    const ReplicaSet disks = choose_disks(restricted, failing_target);
+    for (const DiskId disk : disks) {
+      if (!contains_disk(active_members, disk) && !contains_disk(restricted.evicted, disk) &&
+          !fleet.get_disk(disk).record.is_flagged() &&
+          disks == replace_disk(*entry.next, failing_target, disk)) {
+        return disks;
+      }
+    }
+  }
+  return std::nullopt;
 }
 
 Result<void> ExtentMove::choose_target(DiskId excluded_disk) {

@@ -30,6 +30,10 @@ class ExtentMove {
   /// Precondition: `plan` or `plan_replacement` has succeeded.
   Task<Result<void>> execute();
 
+  /// The earlier failures of the transition's target. If they are too many, `plan` replaces that
+  /// target and resets the count.
+  void set_target_failure_count(uint32_t count) { target_failure_count_ = count; }
+  uint32_t get_target_failure_count() const { return target_failure_count_; }
   Urgency get_urgency() const { return urgency_; }
   std::optional<uint64_t> get_size() const { return size_bytes_; }
   /// True once an unfinished synchronization has copied a block.
@@ -45,6 +49,7 @@ class ExtentMove {
 
   Task<Result<void>> observe_extent();
   ReplicaSet choose_disks(const ExtentEntry& entry, DiskId excluded_disk) const;
+  std::optional<ReplicaSet> replace_failing_target() const;
   Result<void> choose_target(DiskId excluded_disk);
   void reserve_disks();
   Task<std::optional<Failure>> synchronize_members();
@@ -64,6 +69,7 @@ class ExtentMove {
   /// A member of `current` cannot store its blocks, so the move replaces it whatever its kind.
   bool has_failed_member_ = false;
   bool is_copying_ = false;
+  uint32_t target_failure_count_ = 0;
   /// One for each new member.
   std::list<MoveLedger::Reservation> copies_;
   uint64_t copied_block_count_ = 0;

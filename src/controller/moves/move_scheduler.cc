@@ -283,6 +283,7 @@ Task<void> MoveScheduler::run_move(ExtentId extent, RunningMove& running) {
   TimePoint eviction_retry_time = get_now() + kEvictionRetryInterval;
   Result<void> result;
   if (const auto deferral = deferrals_.find(extent); deferral != deferrals_.end()) {
+    running.move.set_target_failure_count(deferral->second.target_failure_count);
     if (get_now() < deferral->second.eviction_retry_time) {
       eviction_retry_time = deferral->second.eviction_retry_time;
     } else {
@@ -325,7 +326,9 @@ void MoveScheduler::defer_extent(ExtentId extent, const ExtentMove& move, const 
   deferral.blocking_error = is_blocked ? std::optional(error) : std::nullopt;
   log_message(deferral.failure_count == kBlockingFailureCount ? LogLevel::warning : LogLevel::debug,
               "move failed: extent={} cause={}", extent, error.message);
-  reachability_.report_failure(extent, error, deferral.failure_count);
+  const bool is_target_suspect =
+      reachability_.report_failure(extent, error, deferral.failure_count);
+  deferral.target_failure_count = is_target_suspect ? move.get_target_failure_count() + 1 : 0;
 }
 
 void MoveScheduler::summarize_moves(LeaderRecord& record) const {

@@ -42,6 +42,8 @@ class MoveScheduler {
     /// The first move from this time on can return to an evicted disk.
     TimePoint eviction_retry_time;
     uint32_t failure_count = 0;
+    /// The consecutive failures that the present target can have caused without being excluded.
+    uint32_t target_failure_count = 0;
     uint32_t size_reuse_count = 0;
     std::optional<uint64_t> size_bytes;
     /// Set if waiting alone will not help.

@@ -10,6 +10,9 @@ constexpr Duration kProbeInterval = 500ms;
 constexpr uint32_t kProbeFailureLimit = 2;
 /// By this many failures of a move, which take 3 s or more, a failed source has been detected.
 constexpr uint32_t kCopyFailureLimit = 7;
+/// After this many failed targets of one extent, the cause can be the extent, so further ones are
+/// replaced without being excluded for other extents.
+constexpr size_t kMaximumExcludedTargets = 2;
 /// The next two attempts after a source's outage can still fail on its former connections.
 constexpr Duration kSourceRecoveryTime = 5s;
 /// Only a copy shows that an excluded shard works again, so one is tried after a period in this
@@ -35,12 +38,12 @@ bool is_leaving_unreachable_rack(const ControllerState& controller, const Extent
          fleet.get_domains().get_expected_rack_count() == kReplicaCount;
 }
 
-void ReachabilityMonitor::report_failure(ExtentId extent, const Error& error,
+bool ReachabilityMonitor::report_failure(ExtentId extent, const Error& error,
                                          uint32_t failure_count) {
   const ExtentEntry* stored = controller_.get_map().find_entry(extent);
   if (stored == nullptr ||
       (error.code != ErrorCode::unavailable && error.code != ErrorCode::timeout))
-    return;
+    return false;
   const ExtentEntry& entry = *stored;
   const Fleet& fleet = controller_.fleet;
   for (const DiskId id : entry.current) {
@@ -56,18 +59,19 @@ void ReachabilityMonitor::report_failure(ExtentId extent, const Error& error,
     return !contains_disk(entry.get_write_set(), id) || failure == source_failure_times_.end() ||
            get_now() >= failure->second + kSourceRecoveryTime;
   });
-  // If several targets have failed in turn, the cause is the extent.
   const bool is_target_at_fault = failure_count >= kCopyFailureLimit && has_working_sources &&
-                                  entry.get_active_members().size() == kReplicaCount + 1 &&
-                                  entry.retained.size() < 2;
+                                  entry.get_active_members().size() == kReplicaCount + 1;
+  const bool can_exclude = entry.retained.size() < kMaximumExcludedTargets;
   for (const DiskId disk : entry.get_write_set()) {
     const std::string& address = fleet.get_disk(disk).record.address;
     const auto [probe, is_new] = probe_failure_counts_.try_emplace(address);
     if (is_new) probes_.spawn(probe_shard(disk, address));
-    if (is_target_at_fault && probe->second == 0 && !contains_disk(entry.current, disk)) {
+    if (is_target_at_fault && can_exclude && probe->second == 0 &&
+        !contains_disk(entry.current, disk)) {
       exclude_shard(address);
     }
   }
+  return is_target_at_fault && !can_exclude;
 }
 
 /// The period is the time for which the shard has failed, so that a short partition, which can

@@ -16,7 +16,8 @@ class ReachabilityMonitor {
   explicit ReachabilityMonitor(ControllerState& controller) : controller_(controller) {}
 
   /// Examines the write set of `extent`, whose move has failed `failure_count` times in a row.
-  void report_failure(ExtentId extent, const Error& error, uint32_t failure_count);
+  /// Returns true if its target can be at fault, but is not excluded for that.
+  bool report_failure(ExtentId extent, const Error& error, uint32_t failure_count);
   /// Returns false for a move that would return `extent` to a rack that clients have just had to
   /// leave. Call it before the start of every move, whose entry can show such an eviction.
   bool admit_move(ExtentId extent, MoveKind kind);
