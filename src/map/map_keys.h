@@ -39,6 +39,9 @@ inline constexpr std::string_view kPurgePrefix = "purges/";
 inline constexpr uint32_t kPurgeKeyCount = 256;
 /// Each key ends with the serial number of a revoked certificate, and holds its description.
 inline constexpr std::string_view kRevocationPrefix = "revocations/";
+/// Each key ends with a revoked serial number that a controller has found missing from
+/// kRevocationPrefix, as in a lost or restored map. Only the launchers of etcd enforce them.
+inline constexpr std::string_view kRevokedSerialPrefix = "revoked_serials/";
 /// The audit log and the list of gateways. No decision depends on them.
 inline constexpr std::string_view kMonitoringPrefix = "monitoring/";
 /// The parts of a backup, from `evac map restore` until `evac map reconcile`.

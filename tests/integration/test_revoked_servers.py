@@ -12,7 +12,10 @@ import pytest
 
 from harness.polling import wait_until
 from harness.process_table import list_process_tree
+from data_directories import empty_data_directory, restore_snapshot, save_snapshot
 from rpc_connection import SOCKET_TIMEOUT, split_address
+from test_map_recovery import start_processes
+from test_revocation_after_map_loss import RevokedCertificateAccepted
 
 
 @pytest.fixture
@@ -96,6 +99,48 @@ def test_etcd_refuses_revoked_controller(cluster):
     cluster.start_process("etcd-0")
     wait_until(lambda: can_read_map(cluster, "etcd-0", "controller-1"), "the emptied member")
     assert not can_read_map(cluster, "etcd-0", "controller-0")
+
+
+def lose_revocation_in_etcd(cluster, replace_data):
+    """Revokes controller-0, and returns the stopped etcd members, whose data lacks that."""
+    members = cluster.list_process_names("etcd")
+    cluster.create_volume("scans", "1MiB")
+    for member in members:
+        save_snapshot(cluster, member)
+    cluster.kill_processes("controller-0")
+    cluster.run("certificates", "revoke", "controller-0", "--force")
+    cluster.kill_processes(*members)
+    for member in members:
+        replace_data(cluster, member)
+    return members
+
+
+def wait_for_refusal(cluster, member):
+    wait_until(lambda: can_read_map(cluster, member, "controller-1"), "the member's start")
+    connection = connect_to_etcd(cluster, member, "controller-0")
+    wait_until(lambda: not is_served(connection), "the refusal of the revoked certificate")
+    wait_until(lambda: can_read_map(cluster, member, "controller-1"), "a valid certificate")
+    assert not can_read_map(cluster, member, "controller-0")
+
+
+@pytest.mark.parametrize("replace_data", [restore_snapshot, empty_data_directory])
+def test_etcd_refuses_revoked_controller_before_the_map_is_rebuilt(cluster, replace_data):
+    members = lose_revocation_in_etcd(cluster, replace_data)
+    start_processes(cluster, members)
+    for member in members:
+        wait_for_refusal(cluster, member)
+    cluster.run("map", "reconcile")
+    assert [volume["name"] for volume in cluster.run_json("volume", "list")] == ["scans"]
+
+
+@pytest.mark.xfail(raises=RevokedCertificateAccepted, reason="only controllers can write to etcd")
+def test_restored_etcd_refuses_revoked_controller_without_controllers(cluster):
+    members = lose_revocation_in_etcd(cluster, restore_snapshot)
+    cluster.kill_processes("controller-1", "controller-2")
+    start_processes(cluster, members)
+    wait_until(lambda: can_read_map(cluster, "etcd-0", "controller-1"), "the member's start")
+    if is_served(connect_to_etcd(cluster, "etcd-0", "controller-0")):
+        raise RevokedCertificateAccepted("etcd-0 accepts the certificate of controller-0")
 
 
 def test_etcd_neither_outlives_its_revocation_process_nor_lacks_its_list(cluster):

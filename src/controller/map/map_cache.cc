@@ -177,15 +177,14 @@ Task<Result<void>> MapCache::catch_up() {
   co_return co_await (revision >= known ? wait_for_revision(revision) : catch_up_by_commit());
 }
 
-Task<Result<void>> MapCache::catch_up_by_commit() {
-  const Revision revision = EVAC_CO_TRY(co_await commit_probe());
+Task<Result<void>> MapCache::catch_up_by_commit(Transaction transaction) {
+  const Revision revision = EVAC_CO_TRY(co_await commit_probe(std::move(transaction)));
   co_return co_await wait_for_revision(revision);
 }
 
-Task<Result<Revision>> MapCache::commit_probe() {
+Task<Result<Revision>> MapCache::commit_probe(Transaction probe) {
   const Revision known = state_.get_revision();
   // In a rolled-back map, any other commit would continue the timeline that was cut off.
-  Transaction probe;
   add_guarded_change(probe, state_, encode_timeline(get_random().draw_uuid()));
   const Result<Revision> result = co_await store_.commit(std::move(probe));
   if (!result) co_return make_error(ErrorCode::retry, "{}", result.error().message);

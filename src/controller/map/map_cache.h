@@ -49,8 +49,9 @@ class MapCache {
   /// Waits until the state includes every commit completed before the call.
   Task<Result<void>> catch_up();
   /// Like `catch_up`, for the evidence of a rollback. A deposed etcd leader can answer a
-  /// linearizable read with an old revision, but cannot commit.
-  Task<Result<void>> catch_up_by_commit();
+  /// linearizable read with an old revision, but cannot commit. The commit includes
+  /// `transaction` and starts a timeline, so it is safe in a lost or rolled-back map.
+  Task<Result<void>> catch_up_by_commit(Transaction transaction = {});
   /// Refuses all further commits, records the rollback in the map, and ends `run`. Returns a retry
   /// hint for the request that brought `evidence`.
   Error report_rollback(std::string_view evidence);
@@ -77,8 +78,8 @@ class MapCache {
 
  private:
   Task<void> follow_store();
-  /// Starts a timeline, and returns its revision. Reports a rollback unless that is new.
-  Task<Result<Revision>> commit_probe();
+  /// Starts a timeline in `probe`, and returns its revision. Reports a rollback unless that is new.
+  Task<Result<Revision>> commit_probe(Transaction probe = {});
   Task<Result<void>> record_rollback();
   void publish_revision(Revision revision);
   void apply_change(MapState& state, const KeyValue& change, Revision revision);

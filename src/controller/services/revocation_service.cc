@@ -29,6 +29,19 @@ std::string make_revocation_key(std::string_view serial) {
   return fmt::format("{}{}", kRevocationPrefix, serial);
 }
 
+/// Returns the keys for as many of the `serials` that `state` lacks as fit beside a timeline.
+Transaction encode_missing_serials(const MapState& state, const std::vector<std::string>& serials) {
+  Transaction transaction;
+  for (const std::string& serial : serials) {
+    if (state.find_stored_value(make_revocation_key(serial)) != nullptr) continue;
+    const std::string key = fmt::format("{}{}", kRevokedSerialPrefix, serial);
+    if (state.make_condition(key).revision != Revision::none) continue;
+    add_guarded_change(transaction, state, encode_record(key, CertificateSummary{serial}));
+    if (transaction.changes.size() + 1 == Transaction::kMaximumSize) break;
+  }
+  return transaction;
+}
+
 bool is_valid_serial(const std::string& serial) {
   return !serial.empty() && serial.size() <= kMaximumSerialLength &&
          serial.find_first_not_of("0123456789ABCDEF") == std::string::npos;
@@ -103,6 +116,7 @@ RevocationService::RevocationService(ControllerState& controller, RpcServer& ser
   server.add_method(*this, &RevocationService::list_certificates);
   if (!options.certificates) return;
   controller.cache.add_listener([this](const auto& changes) { apply_changes(changes); });
+  tasks_.spawn(publish_missing_serials());
 }
 
 void RevocationService::apply_changes(const MapState::Changes& changes) {
@@ -126,6 +140,17 @@ Task<void> RevocationService::store_revocations(std::vector<std::string> serials
   if (stored) co_return;
   log_message(LogLevel::error, "cannot store the revoked serials: cause={}",
               stored.error().message);
+}
+
+Task<void> RevocationService::publish_missing_serials() {
+  for (;; co_await sleep_for(kRevocationPollInterval)) {
+    if (!controller_.get_map().get_cluster()) continue;
+    Transaction transaction = encode_missing_serials(controller_.get_map(),
+                                                     options_.certificates->list_revoked_serials());
+    if (transaction.changes.empty()) continue;
+    // The next iteration retries a failure.
+    std::ignore = co_await controller_.cache.catch_up_by_commit(std::move(transaction));
+  }
 }
 
 Result<void> RevocationService::check_tls() const {

@@ -44,6 +44,8 @@ class RevocationService {
   Result<void> check_lockout(const RevokeCertificatesRequest& request, const RpcPeer& peer) const;
   void apply_changes(const MapState::Changes& changes);
   Task<void> store_revocations(std::vector<std::string> serials = {});
+  /// Writes the revoked serials that the map lacks to etcd, whose members can have lost them too.
+  Task<void> publish_missing_serials();
   /// False if etcd does not confirm the map, or if it may have replaced a lost one.
   Task<bool> is_map_authoritative();
   std::vector<std::string> list_unconfirmed_names(const RevokeCertificatesRequest& request) const;

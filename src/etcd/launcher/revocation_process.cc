@@ -55,7 +55,8 @@ Result<Serials> load_list(const EtcdMemberOptions& options) {
 /// The read is serializable, so that a member without a quorum answers too.
 Task<Result<Serials>> fetch_controller_serials(HttpClient& member) {
   const std::string start = fmt::format("{}{}", kMapKeyPrefix, kRevocationPrefix);
-  std::string end = start;
+  static_assert(kRevocationPrefix < kRevokedSerialPrefix);
+  std::string end = fmt::format("{}{}", kMapKeyPrefix, kRevokedSerialPrefix);
   ++end.back();
   const HttpRequest request{"/v3/kv/range",
                             fmt::format(R"({{"key":"{}","range_end":"{}","serializable":true}})",
@@ -66,7 +67,10 @@ Task<Result<Serials>> fetch_controller_serials(HttpClient& member) {
   for (const Json& message : get_array(response, "kvs")) {
     const auto certificate =
         decode_record<CertificateSummary>(EVAC_CO_TRY(get_bytes(message, "value")));
-    if (certificate && certificate->role == kControllerRole) serials.insert(certificate->serial);
+    // A record of kRevokedSerialPrefix has no role, so it can be a controller's.
+    if (certificate && (certificate->role == kControllerRole || certificate->role.empty())) {
+      serials.insert(certificate->serial);
+    }
   }
   co_return serials;
 }
