@@ -12,6 +12,8 @@ import pytest
 from harness.polling import wait_until
 from harness.process_table import list_process_tree
 from harness.programs import run_program
+from data_directories import empty_data_directory
+from test_revoked_servers import can_read_map
 
 
 @pytest.fixture
@@ -43,6 +45,13 @@ def fail_listener(pid, port):
     with socket.create_connection(("127.0.0.1", port)):
         time.sleep(1)
     resource.prlimit(pid, resource.RLIMIT_NOFILE, limits)
+
+
+def restart_ended_member(cluster):
+    wait_until(lambda: cluster.get_process("etcd-0")["pid"] is None, "the end of the member",
+               timeout=60)
+    cluster.start_process("etcd-0")
+    cluster.wait_until_healthy()
 
 
 def test_member_rejoins_after_the_listener_of_a_peer_has_failed(cluster):
@@ -80,10 +89,7 @@ def test_monitor_keeps_its_connection_while_a_peer_is_paused(cluster):
         cluster.stopped_names.add("etcd-0")
     finally:
         os.kill(peer_pid, signal.SIGCONT)
-    wait_until(lambda: cluster.get_process("etcd-0")["pid"] is None, "the end of the member",
-               timeout=60)
-    cluster.start_process("etcd-0")
-    cluster.wait_until_healthy()
+    restart_ended_member(cluster)
 
 
 def test_failed_listener_is_detected_after_the_monitor_has_lost_its_connection(cluster):
@@ -97,7 +103,21 @@ def test_failed_listener_is_detected_after_the_monitor_has_lost_its_connection(c
         cluster.stopped_names.add("etcd-0")
     finally:
         os.kill(monitor_pid, signal.SIGCONT)
-    wait_until(lambda: cluster.get_process("etcd-0")["pid"] is None, "the end of the member",
-               timeout=60)
-    cluster.start_process("etcd-0")
-    cluster.wait_until_healthy()
+    restart_ended_member(cluster)
+
+
+def test_failed_listener_is_restarted_after_a_peer_has_moved(cluster):
+    moved_port = int(cluster.get_process("etcd-2")["address"].rsplit(":", 1)[1]) + 1
+    cluster.kill_processes("etcd-2")
+    empty_data_directory(cluster, "etcd-2")
+    for name in cluster.list_process_names("etcd"):
+        path = cluster.directory / name / "config.toml"
+        path.write_text(path.read_text().replace(f":{moved_port}", f":{moved_port + 1}"))
+    cluster.start_process("etcd-2")
+    wait_until(lambda: can_read_map(cluster, "etcd-2", "controller-0"), "the moved member")
+
+    member = cluster.get_process("etcd-0")
+    _, peer_port = wait_for_monitor(member)
+    cluster.stopped_names.add("etcd-0")
+    fail_listener(member["pid"], peer_port)
+    restart_ended_member(cluster)

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
@@ -29,6 +30,8 @@ struct EtcdMemberOptions {
   std::string listen_peer_address;
   /// All three members. Every member must have the same list.
   std::vector<EtcdMemberAddresses> members;
+  /// Returns the `members` of the next start, which differ after a member's replacement. Optional.
+  std::function<Result<std::vector<EtcdMemberAddresses>>()> reload_members;
   /// A path, or a name to look up in PATH.
   std::string etcd_binary = "etcd";
   /// Enables mutual TLS on both ports. The certificate needs kEtcdRole and the advertised hosts.

@@ -57,7 +57,10 @@ Task<bool> has_listener_failed(Network& network, const PortPoller& port, const P
 
 /// Without one of them, a restarted member would wait, and the cluster would lose its quorum.
 Task<bool> are_peers_responsive(Network& network, const EtcdMemberOptions& options) {
-  for (const EtcdMemberAddresses& member : std::span(options.members).subspan(1)) {
+  const std::vector<EtcdMemberAddresses> members =
+      options.reload_members ? options.reload_members().value_or(options.members) : options.members;
+  for (const EtcdMemberAddresses& member : members) {
+    if (member.name == options.name) continue;
     HttpClient peer(network, member.peer_address);
     if (!co_await run_with_timeout(kPeerTimeout, request_version(peer))) co_return false;
   }

@@ -178,14 +178,24 @@ Result<void> check_config(const Invocation& invocation, const RoleConfig& config
   return {};
 }
 
+Result<std::vector<EtcdMemberAddresses>> load_etcd_members(const std::string& path) {
+  const RoleConfig config = EVAC_TRY(load_role_config(path));
+  if (const auto* member = std::get_if<EtcdMemberOptions>(&config.role)) return member->members;
+  return make_error(ErrorCode::invalid_argument, "path={} does not have the role etcd", path);
+}
+
 /// Every role is crash-only, so SIGTERM and SIGINT keep their default action.
 Result<void> run_process(Invocation& invocation, const RunOptions& options) {
-  const RoleConfig config = EVAC_TRY(load_role_config(options.path));
+  RoleConfig config = EVAC_TRY(load_role_config(options.path));
   if (options.is_check_only) return check_config(invocation, config);
   TransportSecurity security{EVAC_TRY(load_role_credentials(config))};
   configure_log(config.name, config.log_level, config.log_format);
+  auto* etcd_member = std::get_if<EtcdMemberOptions>(&config.role);
+  if (etcd_member != nullptr) {
+    etcd_member->reload_members = std::bind_front(load_etcd_members, options.path);
+  }
   // etcd replaces the program of its launcher.
-  if (!std::holds_alternative<EtcdMemberOptions>(config.role)) start_log_thread();
+  if (etcd_member == nullptr) start_log_thread();
   ::umask(S_IRWXG | S_IRWXO);
   if (!security.tls && !config.is_network_trusted) security.admission = Admission::same_user;
   EVAC_TRY(create_private_directory(config.data_directory));
