@@ -37,5 +37,7 @@ those of storm-1, and seeds 3, 4 and 5 in 1,098, 1,572 and 1,277 s with both. Al
 | 6 | 908 | 534,474 | 1 |
 | 7 | 1,678 | 1,050,685 | 2 |
 
+Seed 3 passed at 431ff54, in 1,026 s with 614,374 requests.
+
 No request failed, but some waited long. In seed 6, eight extents with a readable source had a request of 51 to 699 s, counted from its scheduled time. The other 27 stayed below 2.4 s.
 In seed 1, the blocked extent moved off a healthy disk after its repair, probably because of its [backlog of requests](tenants-5-deep-queue-starves-requests.md).

@@ -41,12 +41,11 @@ bool awaits_repair(const HoleMap& holes) {
 }
 
 /// Only a higher version supersedes an unacknowledged write to a shared volume, which a silent
-/// member can hold, or which can still be in flight. A trim therefore skips only the unwritten
-/// blocks of all members, and only if their records could fill an index.
+/// member can hold, or which can still be in flight. A trim therefore skips only unwritten blocks,
+/// and only if their records could fill an index.
 void restrict_shared_holes(HoleMap& holes) {
   const bool can_skip =
-      holes.has_all_answers && (holes.is_index_filling ||
-                                std::ranges::count(holes.is_unwritten, true) > kMaximumRangeBlocks);
+      holes.is_index_filling || std::ranges::count(holes.is_unwritten, true) > kMaximumRangeBlocks;
   for (size_t index = 0; index < holes.is_hole.size(); ++index) {
     holes.is_hole[index] = can_skip && holes.is_hole[index] && holes.is_unwritten[index];
   }
@@ -99,20 +98,16 @@ Task<Result<std::vector<bool>>> VolumeWriter::find_zeroed_blocks(ExtentRange ran
     return failed_blocks_.contains(block_number) || queues_.contains(block_number);
   };
   for (uint32_t index = 0; index < count; ++index) is_zeroed[index] = !has_open_write(index);
-  const auto find_skippable_holes = [&]() -> Task<Result<HoleMap>> {
-    HoleMap found = EVAC_CO_TRY(co_await settler_->find_holes(range));
-    if (is_shared_) restrict_shared_holes(found);
-    co_return found;
-  };
-  HoleMap holes = EVAC_CO_TRY(co_await find_skippable_holes());
+  HoleMap holes = EVAC_CO_TRY(co_await settler_->find_holes(range));
   const TimePoint deadline = get_now() + std::min(blocks_.get_io_timeout(), kRepairTimeout);
   while (awaits_repair(holes) && status_ && get_now() < deadline) {
     co_await blocks_.evict_unreachable_member(range.extent_index);
     co_await sleep_for(kRepairPollInterval);
-    holes = EVAC_CO_TRY(co_await find_skippable_holes());
+    holes = EVAC_CO_TRY(co_await settler_->find_holes(range));
   }
   // The holes can hide an unacknowledged write of a later writer.
   if (holes.is_fenced || !status_) co_return std::vector<bool>(count);
+  if (is_shared_) restrict_shared_holes(holes);
   for (uint32_t index = 0; index < count; ++index) {
     is_zeroed[index] = is_zeroed[index] && holes.is_hole[index] && !has_open_write(index);
   }

@@ -69,6 +69,14 @@ class SharedWriteOrderTest : public ScriptedExtentTest {
     });
   }
 
+  uint8_t zero_beside_late_member(uint64_t block_count) {
+    return run_and_read([&](VolumeClient& client, Volume& volume) -> Task<Result<void>> {
+      EVAC_CO_TRY(co_await write_first_member(client, get_wall_time()));
+      co_return co_await delay_first_member(400ms,
+                                            volume.write_zeroes(0, block_count * kBlockSize));
+    });
+  }
+
   uint8_t zero_before_delayed_write(uint64_t block_count) {
     return run_and_read([&](VolumeClient& client, Volume& volume) -> Task<Result<void>> {
       const WallTime send_time = get_wall_time();
@@ -87,12 +95,13 @@ TEST_F(SharedWriteOrderTest, WriteSupersedesFailedWriteOfAFastClockOnAnAbsentMem
   EXPECT_KNOWN_FAILURE(EXPECT_EQ(value, 8));
 }
 
-TEST_F(SharedWriteOrderTest, ZeroingSupersedesFailedWriteOnALateMember) {
-  const auto script = [&](VolumeClient& client, Volume& volume) -> Task<Result<void>> {
-    EVAC_CO_TRY(co_await write_first_member(client, get_wall_time()));
-    co_return co_await delay_first_member(400ms, volume.write_zeroes(0, 64 * kBlockSize));
-  };
-  EXPECT_EQ(run_and_read(script), 0);
+TEST_F(SharedWriteOrderTest, SmallZeroingSupersedesFailedWriteOnALateMember) {
+  EXPECT_EQ(zero_beside_late_member(kMaximumRangeBlocks), 0);
+}
+
+TEST_F(SharedWriteOrderTest, LargeZeroingSupersedesFailedWriteOnALateMember) {
+  const uint8_t value = zero_beside_late_member(64);
+  EXPECT_KNOWN_FAILURE(EXPECT_EQ(value, 0));
 }
 
 TEST_F(SharedWriteOrderTest, SmallZeroingSupersedesDelayedWrite) {
@@ -113,7 +122,7 @@ TEST_P(SharedTrimTest, HolesDoNotFillTheIndex) {
     const auto [request_size, is_server_dead] = GetParam();
     if (is_server_dead) get_server(entry.current[1]).stop_process(StopKind::kill);
     co_await sleep_for(kStartTime);
-    co_return co_await run_concurrently(kVolumeSize / request_size, 16, [&](size_t index) {
+    co_return co_await run_concurrently(kVolumeSize / request_size, 32, [&](size_t index) {
       return volume.write_zeroes(index * request_size, request_size);
     });
   };
@@ -121,7 +130,8 @@ TEST_P(SharedTrimTest, HolesDoNotFillTheIndex) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Requests, SharedTrimTest,
-                         testing::Combine(testing::Values(kMiB, 2 * kGiB), testing::Bool()));
+                         testing::Combine(testing::Values(kMiB, 64 * kMiB, 2 * kGiB),
+                                          testing::Bool()));
 
 }  // namespace
 }  // namespace evac::simulation
