@@ -11,4 +11,6 @@
 - **Tests.** `GatewayRestartTest.ReconnectionIsRefusedAfterProvisionalReads` and `WriteConfirmsOnlyTheProvisionalReadsBeforeIt`.
 - **Cost.** Four tagged fields. The refusal does not know whether a read was provisional. It hits a host that starts on an unsettled volume and reconnects before its first write,
   or reconnects twice without a write while the volume stays unsettled. Such a reconnection also needs a controller.
+- **Both false refusals** were shown by a tester (a model) of this fix. The first is [narrowed](caches-2-reconnection-after-failover-is-refused.md). The second (caches-1)
+  stays, because reads beside a dead server are provisional.
 - **Limit, by reading.** The owner's provisional read of a hole, on disks without index space, is not recorded.

@@ -216,7 +216,7 @@ struct VolumeClient::State {
       session->observe_generation(status.generation);
       session->observe_owner(status.owner);
       session->observe_completed_writer(status.completed_generation);
-      session->get_settler()->observe_settled(status.settled_generation);
+      session->observe_settled(status.settled_generation);
       session->get_settler()->observe_size(status.size_bytes);
       if (response.is_upgraded) session->observe_upgrade();
     }
@@ -356,6 +356,10 @@ Task<Result<std::shared_ptr<Volume>>> VolumeClient::open_volume(std::string name
                                                 revision)
                : std::make_shared<VolumeHandle>(session, volume.record, Generation::none, revision);
   handle->set_generation_limit(generation_limit, cache_id, open_id);
+  if (response && std::ranges::count(response->volume.host_caches, std::optional(open_id),
+                                     &HostCache::provisional_open_id) > 0) {
+    session->add_provisional_open(cache_id, open_id);
+  }
   if (!response && cache_id != HostCacheId::none) {
     // A clean close can have erased the record since the latest report. Without an open id, every
     // open counts as a reconnection, whichever of their records arrives first.

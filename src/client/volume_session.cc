@@ -71,6 +71,7 @@ void VolumeSession::remove_connection(const Connection& connection, bool is_clea
   if (writing && (!is_clean || writing.mapped().has_unanswered_write())) {
     connection.writer->record_unanswered_write();
   }
+  provisional_opens_.erase(connection.number);
   if (is_clean) start_host_cache_update(connection, true);
   if (--connection_count_ > 0 || (is_interrupted_ && writer_ && !is_shared_)) return;
   // The rewrite of a provisional read is a failed write.
@@ -355,6 +356,8 @@ Task<Result<void>> VolumeSession::start_writer(const OwnershipClaim& claim,
   unfinished_generation_ = grant.unfinished_generation;
   earlier_unfinished_generation_ = grant.earlier_unfinished_generation;
   confirmed_cache_ids_.clear();
+  // The new settler can forget their reads.
+  provisional_opens_.clear();
   replace_settler(claim.generation, Role::owner, grant.is_settled);
   const std::shared_ptr<VolumeSettler> settler = settler_;
   // The ballots of the sweep would replace the logged versions.
@@ -463,6 +466,14 @@ void VolumeSession::observe_owner(const std::string& owner) {
   is_own_host_owner_ = !owner.empty() && (owner == client_name_ || client_name_.empty() ||
                                           std::ranges::any_of(context_.hosts, is_own_host));
   if (is_own_host_owner_) settler_->observe_other_writer();
+}
+
+void VolumeSession::observe_settled(Generation generation) {
+  settler_->observe_settled(generation);
+  if (!settler_->has_only_final_reads()) return;
+  for (const auto& [number, request] : std::exchange(provisional_opens_, {})) {
+    host_cache_updates_.spawn(deliver_request(request));
+  }
 }
 
 void VolumeSession::observe_upgrade() {

@@ -47,6 +47,10 @@ class VolumeSession {
   Connection add_connection(const VolumeRecord& record, Generation generation, Revision revision);
   /// Starts to deliver the record of an open without controllers.
   void start_host_cache_addition(const HostCache& cache);
+  /// Takes note that the map records the latest connection as HostCache::provisional_open_id.
+  void add_provisional_open(HostCacheId cache_id, Uuid open_id) {
+    provisional_opens_[latest_connection_number_] = {blocks_->get_volume(), cache_id, open_id};
+  }
   /// The last connection starts to release the volume, unless one was not closed cleanly since the
   /// latest write.
   void remove_connection(const Connection& connection, bool is_clean);
@@ -95,6 +99,8 @@ class VolumeSession {
   /// Fences the writer if the map has a higher generation.
   void observe_generation(Generation generation);
   void observe_owner(const std::string& owner);
+  /// Starts to clear the provisional opens if `generation` makes all their reads final.
+  void observe_settled(Generation generation);
   /// See SessionReport::completed_generation.
   void observe_completed_writer(Generation generation) {
     completed_generation_ = std::max(completed_generation_, generation);
@@ -173,6 +179,8 @@ class VolumeSession {
   std::set<HostCacheId> confirmed_cache_ids_;
   /// By connection number.
   std::map<uint64_t, WritingConnection> writing_connections_;
+  /// By connection number, the requests that clear HostCache::provisional_open_id.
+  std::map<uint64_t, UpdateHostCacheRequest> provisional_opens_;
   /// A connection has ended without a clean close, and none has written since.
   bool is_interrupted_ = false;
   /// Until when reports say that the last connection ended without a clean close.

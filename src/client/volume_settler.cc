@@ -144,6 +144,8 @@ void VolumeSettler::record_change(const ProvisionalRead& read) {
 }
 
 Task<Result<Block>> VolumeSettler::read_as_candidate(uint64_t block_number, bool has_all_answers) {
+  ++candidate_read_count_;
+  const ScopeExit end_read([&] { --candidate_read_count_; });
   // While a member is silent, settling would rewrite every block that is merely read.
   if (has_all_answers && blocks_->can_settle()) {
     const auto settlement = co_await run_with_timeout(

@@ -77,6 +77,11 @@ class VolumeSettler {
   bool is_settled(uint64_t block_number) const;
   bool is_provisional(uint64_t block_number) const;
   bool has_provisional_reads() const { return !provisional_reads_.blocks.empty(); }
+  /// True if no fenced write has changed a read, or can change a past or later one.
+  bool has_only_final_reads() const {
+    return is_volume_settled_ && candidate_read_count_ == 0 && !has_provisional_reads() &&
+           get_outdated_connection_number() == 0;
+  }
   /// Compares the blocks of the provisional reads; see get_outdated_connection_number. After a
   /// failure, the reads are forgotten.
   Task<Result<void>> confirm_provisional_reads();
@@ -125,6 +130,8 @@ class VolumeSettler {
   /// Covers the extents of the sweep.
   std::vector<bool> settled_extents_;
   ProvisionalReads provisional_reads_;
+  /// The calls of read_as_candidate that are in progress.
+  size_t candidate_read_count_ = 0;
   KeyLocks block_locks_;
   /// The rewrites that have ended.
   uint64_t rewrite_count_ = 0;

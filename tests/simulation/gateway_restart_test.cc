@@ -169,6 +169,31 @@ TEST_F(GatewayRestartTest, UnsettledVolumeRefusesNoReconnectionWithoutReads) {
   });
 }
 
+TEST_F(GatewayRestartTest, SettledVolumePermitsAReconnectionOnlyAfterFinalReads) {
+  run_gateways([&](VolumeClient& first, VolumeClient& second) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await evict_writer_and_stop_member(first));
+    const OpenOptions provisional_run = make_run_options();
+    const OpenOptions final_run = make_run_options();
+    Connection provisional_host =
+        EVAC_CO_TRY(co_await first.open_volume("volume", provisional_run));
+    Connection final_host = EVAC_CO_TRY(co_await second.open_volume("volume", final_run));
+    co_await sleep_for(kReportLifetime);
+    EXPECT_EQ(co_await read_block(provisional_host), 1);
+    get_server(entry.current[0]).start_process();
+    while (!get_record().is_settled()) co_await sleep_for(100ms);
+    co_await sleep_for(kReportLifetime);
+    EXPECT_EQ(co_await read_block(final_host), 1);
+    const Gateway gateway = start_gateway();
+    provisional_host.reset();
+    final_host.reset();
+    const Connection refused =
+        EVAC_CO_TRY(co_await gateway->open_volume("volume", provisional_run));
+    EXPECT_THAT(co_await get_refusal(refused), HasSubstr("before it reconnected"));
+    const Connection permitted = EVAC_CO_TRY(co_await gateway->open_volume("volume", final_run));
+    co_return co_await permitted->write(0, make_block(2));
+  });
+}
+
 TEST_F(GatewayRestartTest, DisplacementsRefuseNoHostThatIsTheOnlyWriter) {
   run_gateways([&](VolumeClient& first, VolumeClient& second) -> Task<Result<void>> {
     co_await sleep_for(kStartTime);
