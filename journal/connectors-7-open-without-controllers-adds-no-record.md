@@ -12,4 +12,5 @@
   its reads has the same cost as the refusal, without a message.
 - **Tests.** `GatewayRestartTest.OnlyTheFirstWritableOpenOfARunNeedsAController` and `ReconnectionIsRefusedAfterAFirstOpenWithoutControllers`.
 - **Cost.** Two tagged fields in those responses. qemu cannot start with a writable export while its gateway has no controller for 10 s; printing its options already needed
-  one. Under `NOSPACE`, qemu and a new attachment start only read-only; their writes got `ENOSPC` before.
+  one. Under `NOSPACE`, qemu and a new attachment start only read-only; a tester of this fix showed that the owner's restarted qemu could write
+  before, by sharing its gateway's writer (caches-3). The refusal is an expected failure of the first test.

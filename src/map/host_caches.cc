@@ -14,7 +14,10 @@ constexpr int kRandomIdBitCount = 32;
 std::optional<HostCache> make_substitute_cache(const VolumeRecord& volume, HostCacheId id) {
   const uint64_t earlier_count = std::to_underlying(id) >> kRandomIdBitCount;
   const HostCacheHistory& history = volume.host_cache_history;
-  if (id == HostCacheId::none || earlier_count >= history.displacement_bound) return std::nullopt;
+  if (id == HostCacheId::none || id == history.writer_id ||
+      earlier_count >= history.displacement_bound) {
+    return std::nullopt;
+  }
   return HostCache{
       .id = id,
       .uncompared_generation = Generation{1},

@@ -214,6 +214,22 @@ TEST_F(GatewayRestartTest, DisplacementsRefuseNoHostThatIsTheOnlyWriter) {
   });
 }
 
+TEST_F(GatewayRestartTest, DisplacementsRefuseNoWriterThatReusesItsOptionsAfterAClose) {
+  run_gateways([&](VolumeClient& first, VolumeClient& second) -> Task<Result<void>> {
+    co_await sleep_for(kStartTime);
+    const OpenOptions options = make_run_options();
+    Connection host = EVAC_CO_TRY(co_await first.open_volume("volume", options));
+    EVAC_CO_TRY(co_await host->write(0, make_block(1)));
+    host = EVAC_CO_TRY(co_await second.open_volume("volume", options));
+    EVAC_CO_TRY(co_await host->write(0, make_block(2)));
+    co_await sleep_for(100ms);
+    co_await host->close();
+    for (int count = 0; count < 2; ++count) EVAC_CO_TRY(co_await displace_records(second));
+    host = EVAC_CO_TRY(co_await second.open_volume("volume", options));
+    co_return co_await host->write(0, make_block(3));
+  });
+}
+
 TEST_F(GatewayRestartTest, OnlyTheFirstWritableOpenOfARunNeedsAController) {
   run_gateways([&](VolumeClient& gateway, VolumeClient& other) -> Task<Result<void>> {
     EVAC_CO_TRY(co_await (co_await connect(gateway, "a"))->write(0, make_block(1)));
@@ -226,6 +242,7 @@ TEST_F(GatewayRestartTest, OnlyTheFirstWritableOpenOfARunNeedsAController) {
     stop_controllers();
     const auto first = co_await other.open_volume("volume", new_run);
     EXPECT_THAT(first ? "" : first.error().message, HasSubstr("first writable open"));
+    EXPECT_KNOWN_FAILURE(EXPECT_TRUE(first));
     new_run.is_read_only = true;
     EVAC_CO_TRY(co_await other.open_volume("volume", new_run));
     for (const OpenOptions& options : started_runs) {
