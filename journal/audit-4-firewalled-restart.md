@@ -14,16 +14,18 @@ member of `current` that could not fetch its missing blocks.
 - Tables are relayed outside a move too, once the connection has been down for 10 s. A complete replica is then verified without
   a move. A failed relay suspends these relays of the shard for 10 s, which bounds the requests of a cold start and the waits
   during an outage of the controllers.
-- A member of `current` asks for its replacement if its synchronizations have failed for 10 s while both other members answered
-  only through a controller. It uses the existing request of a replica that cannot store its blocks.
 
 A controller-side timeout for unverified replicas was rejected without a trial: it would also move the extents of a large server
 that verifies slowly. A relayed table is evidence of a partition, and a plain restart produces none.
 
-**Tests.** `DyingDiskTest.CompleteMemberThatRestartsWithoutPeerLinksIsVerifiedWithoutMove` and
-`DyingDiskTest.OutdatedMemberThatRestartsWithoutPeerLinksIsReplaced` fail without the fix. On real processes, both variants of the
-tester's script passed 2 of 2 runs, in 21 to 25 s including the cluster's start.
+**Test.** `DyingDiskTest.CompleteMemberThatRestartsWithoutPeerLinksIsVerifiedWithoutMove` fails without the fix. No format or quorum rule changes.
 
-**Cost.** No format or quorum rule changes. A partition of more than 10 s copies the whole of each extent in which the server has
-missed a write. A replica does not ask for its replacement while the transition has another evicted disk, because it could
-alternate for ever with a full substitute. That extent waits for the partition's end, as before.
+## Open: a member that has missed writes
+
+Its extents report two copies until the partition ends. The member still holds the older blocks, and a substitute the newer ones.
+`OutdatedMemberThatRestartsWithoutPeerLinksIsReplaced` is expected to fail.
+
+**A fix was undone.** The member asked for its replacement after 10 s with only relayed tables, and the script passed. An independent tester
+(a model) of that fix showed that, on disks 70% full, the copies of whole extents took reserved space and the repair reserve within the
+grace period, so a reserved volume got `ENOSPC` (blocks-2). It also missed an MTU mismatch, which lets tables pass but no blocks (blocks-3).
+A fix needs a planned move that the leader starts after the grace period.

@@ -67,9 +67,6 @@ struct Replica {
   Epoch synchronized_epoch = Epoch::none;
   /// The latest synchronization has failed because the disk did not store a block.
   bool has_write_error = false;
-  /// Set while the replica is **isolated**: its synchronizations fail, and the other members of
-  /// `current` answer only through a controller.
-  std::optional<TimePoint> isolation_start_time;
   Revision peer_start_revision = Revision::none;
   /// By index, the blocks to read back before a cutover. Empty until a transition synchronizes.
   std::vector<bool> unread_blocks;
@@ -155,8 +152,6 @@ struct HostedDisk {
   /// Those that a client has asked for, and whether their verification has started.
   std::map<ExtentId, bool> expedited_extents;
   Signal expedited;
-  /// The extents whose replicas have exceeded the isolation timeout, until the next eviction pass.
-  std::set<ExtentId> isolated_extents;
   /// The entries with which the latest extents left this disk, oldest first. They redirect stale
   /// clients without a controller.
   boost::unordered_flat_map<ExtentId, ObservedEntry> redirects;

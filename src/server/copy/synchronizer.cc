@@ -18,8 +18,6 @@ constexpr Duration kRelayTimeout = 3s;
 /// has failed meanwhile. A cold start would otherwise overload the controllers, and their outage
 /// would delay the verification of other extents.
 constexpr Duration kRelayDelay = 10s;
-/// A replica that has been isolated for this long asks for its replacement.
-constexpr Duration kIsolationTimeout = 10s;
 /// Up to this extent size, a table costs no more than the round trip that a digest could save.
 constexpr uint32_t kSmallExtentBlocks = 64;
 /// The tables of a smaller extent are together no larger than one block.
@@ -76,13 +74,6 @@ class Synchronization {
 
   /// True if the run has not waited for the table of some member.
   bool has_skipped_member() const { return has_skipped_member_; }
-  /// True if this replica is in `current`, and the tables of both other members were relayed.
-  bool is_isolated() const {
-    return contains_disk(observed_.entry.current, disk_.id) &&
-           std::ranges::all_of(observed_.entry.current, [&](DiskId disk) {
-             return disk == disk_.id || contains_disk(relayed_disks_, disk);
-           });
-  }
 
  private:
   Task<Result<void>> record_verification() {
@@ -338,7 +329,6 @@ class Synchronization {
       auto table = co_await shard_.controllers.call(RelayTableRequest{request}, kRelayTimeout);
       if (table) {
         tables_.add_table(disk, *std::move(table));
-        relayed_disks_.push_back(disk);
       } else {
         shard_.relay_retry_time = get_now() + kRelayDelay;
       }
@@ -348,7 +338,6 @@ class Synchronization {
   Task<Result<void>> collect_tables(uint32_t block_count) {
     const ExtentEntry& entry = observed_.entry;
     tables_ = {};
-    relayed_disks_.clear();
     ReplicaRound round(shard_.directory, replica_.extent, observed_);
     const Revision start_revision = replica_.is_verified ? Revision::none : disk_.start_revision;
     const GetTableRequest request{
@@ -470,7 +459,6 @@ class Synchronization {
   bool has_skipped_member_ = false;
   ObservedEntry observed_;
   TableSet tables_;
-  DiskList relayed_disks_;
   DisputedBlocks disputes_{shard_, disk_, replica_, tables_};
   BlockCopier copier_;
   std::vector<MissingBlock> missing_;
@@ -478,16 +466,6 @@ class Synchronization {
   std::set<uint32_t> unverified_blocks_;
   Result<void> space_status_;
 };
-
-void record_isolation(HostedDisk& disk, Replica& replica, bool is_isolated) {
-  if (!is_isolated) {
-    replica.isolation_start_time.reset();
-  } else if (!replica.isolation_start_time) {
-    replica.isolation_start_time = get_now();
-  } else if (get_now() >= *replica.isolation_start_time + kIsolationTimeout) {
-    disk.isolated_extents.insert(replica.extent);
-  }
-}
 
 Task<void> run_job(ShardState& shard, HostedDisk& disk, Replica& replica, SynchronizationJob& job) {
   for (bool waits_for_stragglers = false; !job.result;) {
@@ -502,9 +480,6 @@ Task<void> run_job(ShardState& shard, HostedDisk& disk, Replica& replica, Synchr
       waits_for_stragglers = true;
       continue;
     }
-    record_isolation(
-        disk, replica,
-        !result && result.error().code == ErrorCode::unavailable && synchronization.is_isolated());
     // A run that ends with an unreadable block has tried every source.
     const bool has_untried_source = !result && result.error().code != ErrorCode::corrupt &&
                                     job.source_change_count != change_count;
