@@ -1,4 +1,4 @@
-# A failed write with a fast clock replaced a later write to a shared volume (open beside an absent member)
+# A failed write with a fast clock replaced a later write to a shared volume (partly open)
 
 **Found by** an independent tester (a model) who checked clients' requests against the promises.
 
@@ -9,7 +9,11 @@ acknowledged, but reads returned the failed write.
 
 **Fix.** The query also waits for the whole write set, and has absent members replaced as a write does.
 
-**Still open** if the member that holds the failed write is absent, leaves the write set and returns. Nobody else knows that version. A writer would have to
+That does not help if the holder is absent, leaves the write set and returns. A client therefore also limits its wall time to that of the fastest
+controller (`ClusterClockTest`). On real processes with a paused holder, the write was lost in 2 of 2 runs without that limit, and in 0 of 3 with it.
+Its cost, by reading: after a suspension that stops a host's monotonic clock, its versions lag until a controller answers.
+
+**Still open** beside an absent holder, if the fast clock is a controller's that only the first writer follows, or if no controller has answered yet. A writer would have to
 store each version on a majority before it sends the data, which is a further durable round for every write and a new record on the disks. That was not tried.
 
 **Tests.** `SharedWriteOrderTest.WriteSupersedesFailedWriteOfAFastClock` fails without the fix, and `…OnAnAbsentMember` is expected to fail. The tester's script

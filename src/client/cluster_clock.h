@@ -16,22 +16,32 @@ class ClusterClock {
     const WallTime lowest_origin = time - get_now().time_since_epoch();
     const WallTime highest_origin = time - send_time.time_since_epoch();
     // A delayed response must not give a later write a lower version than an abandoned one has.
-    WallTime& origin = origins_.try_emplace(controller_index, lowest_origin).first->second;
-    origin = std::clamp(origin, lowest_origin, highest_origin);
+    Origin& origin =
+        origins_.try_emplace(controller_index, lowest_origin, highest_origin).first->second;
+    origin.lowest = std::clamp(origin.lowest, lowest_origin, highest_origin);
+    origin.highest = std::clamp(origin.highest, lowest_origin, highest_origin);
   }
 
-  /// Returns the highest wall time of this host and of the controllers.
+  /// Returns the wall time of this host, limited to the range that the fastest controller's clock
+  /// can show. A failed write of a host with a fast clock would otherwise outrank later writes.
   WallTime estimate_time() const {
-    WallTime time = get_wall_time();
+    if (origins_.empty()) return get_wall_time();
+    Origin latest = origins_.begin()->second;
     for (const auto& [index, origin] : origins_) {
-      time = std::max(time, origin + get_now().time_since_epoch());
+      latest = {std::max(latest.lowest, origin.lowest), std::max(latest.highest, origin.highest)};
     }
-    return time;
+    const Duration elapsed = get_now().time_since_epoch();
+    return std::clamp(get_wall_time(), latest.lowest + elapsed, latest.highest + elapsed);
   }
 
  private:
-  /// By controller, its wall time at the zero of this host's monotonic clock.
-  std::map<size_t, WallTime> origins_;
+  /// The bounds of a controller's wall time at the zero of this host's monotonic clock.
+  struct Origin {
+    WallTime lowest;
+    WallTime highest;
+  };
+
+  std::map<size_t, Origin> origins_;
 };
 
 }  // namespace evac

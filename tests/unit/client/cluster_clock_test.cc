@@ -21,7 +21,22 @@ TEST(ClusterClockTest, FollowsACorrectedClockButNoDelayedResponse) {
   EXPECT_EQ(get_offset_seconds(), 60);
 
   clock.record_time(0, get_wall_time() - 60s, get_now());
-  EXPECT_EQ(get_offset_seconds(), 0);
+  EXPECT_EQ(get_offset_seconds(), -60);
+}
+
+TEST(ClusterClockTest, UsesTheOwnClockOnlyWithinTheUncertaintyOfTheResponses) {
+  VirtualRuntime runtime;
+  ClusterClock clock;
+  const auto record_delayed_time = [&](Duration offset, Duration delay) {
+    const TimePoint send_time = get_now();
+    const WallTime controller_time = get_wall_time() + offset;
+    runtime.run_for(delay);
+    clock.record_time(0, controller_time, send_time);
+    return (clock.estimate_time() - get_wall_time()) / 1s;
+  };
+  EXPECT_EQ(record_delayed_time(0s, 3s), 0);
+  EXPECT_EQ(record_delayed_time(-30s, 1s), -30);
+  EXPECT_EQ(record_delayed_time(-30s, 9s), -30);
 }
 
 }  // namespace
