@@ -18,7 +18,6 @@ add_executable(simulation_test EXCLUDE_FROM_ALL ${test_sources})
 target_link_libraries(simulation_test evac_scenario GTest::gmock GTest::gtest_main)
 
 add_sharded_test(simulation_harness simulation_test 32)
-# Seed 313 shows the open bug journal/journal-7-write-timeout-in-burst.md.
-add_test(NAME simulation_seeds COMMAND simulate --count 1000 --expect-timeout 313)
+add_test(NAME simulation_seeds COMMAND simulate --count 1000)
 add_test(NAME simulation_seeds_long_outages COMMAND simulate --seed 1000000000 --count 100)
 add_test(NAME simulation_determinism COMMAND simulate --count 10 --check-determinism)

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "simulation/map_recovery_fixture.h"
+#include "support/expected_failure.h"
 
 namespace evac::simulation {
 namespace {
@@ -118,6 +119,21 @@ TEST_F(MissedCommandTest, UndrainDoesNotOverruleALaterScore) {
     EVAC_CO_TRY(co_await complete_map());
     co_await sleep_for(kStartTime);
     EXPECT_EQ(load_disk().drain_cause, DrainCause::risk_score);
+    co_return {};
+  });
+}
+
+TEST_F(MissedCommandTest, UndrainOverrulesARepeatedScore) {
+  run_operator([&]() -> Task<Result<void>> {
+    co_await stop_outdated_servers();
+    EVAC_CO_TRY(co_await push_score(0.9));
+    EVAC_CO_TRY(co_await change_disk(DiskAction::undrain));
+    EVAC_CO_TRY(co_await rebuild_from(outdated_servers_));
+    EVAC_CO_TRY(co_await push_score(0.9));
+    EVAC_CO_TRY(co_await complete_map());
+    co_await sleep_for(kStartTime);
+    const bool is_flagged = load_disk().is_flagged();
+    EXPECT_KNOWN_FAILURE(EXPECT_FALSE(is_flagged));
     co_return {};
   });
 }
