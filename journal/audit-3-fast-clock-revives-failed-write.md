@@ -13,7 +13,7 @@ That does not help if the holder is absent, leaves the write set and returns. A 
 controller (`ClusterClockTest`). On real processes with a paused holder, the write was lost in 2 of 2 runs without that limit, and in 0 of 3 with it.
 Its cost, by reading: after a suspension that stops a host's monotonic clock, its versions lag until a controller answers.
 
-**Still open** beside an absent holder, if the fast clock is a controller's that only the first writer follows, or if no controller has answered yet. A writer would have to
+**Still open** beside an absent holder, if the fast clock is a controller's that only the first writer follows, if such a clock is set back, or if fewer than two controllers have answered. A writer would have to
 store each version on a majority before it sends the data, which is a further durable round for every write and a new record on the disks. That was not tried.
 
 **Tests.** `SharedWriteOrderTest.WriteSupersedesFailedWriteOfAFastClock` fails without the fix, and `…OnAnAbsentMember` is expected to fail. The tester's script

@@ -31,7 +31,9 @@ class ClusterClock {
       latest = {std::max(latest.lowest, origin.lowest), std::max(latest.highest, origin.highest)};
     }
     const Duration elapsed = get_now().time_since_epoch();
-    return std::clamp(get_wall_time(), latest.lowest + elapsed, latest.highest + elapsed);
+    const WallTime time = std::max(get_wall_time(), latest.lowest + elapsed);
+    // One controller alone can have a slow clock.
+    return origins_.size() > 1 ? std::min(time, latest.highest + elapsed) : time;
   }
 
  private:

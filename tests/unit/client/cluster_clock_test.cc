@@ -21,7 +21,7 @@ TEST(ClusterClockTest, FollowsACorrectedClockButNoDelayedResponse) {
   EXPECT_EQ(get_offset_seconds(), 60);
 
   clock.record_time(0, get_wall_time() - 60s, get_now());
-  EXPECT_EQ(get_offset_seconds(), -60);
+  EXPECT_EQ(get_offset_seconds(), 0);
 }
 
 TEST(ClusterClockTest, UsesTheOwnClockOnlyWithinTheUncertaintyOfTheResponses) {
@@ -31,7 +31,7 @@ TEST(ClusterClockTest, UsesTheOwnClockOnlyWithinTheUncertaintyOfTheResponses) {
     const TimePoint send_time = get_now();
     const WallTime controller_time = get_wall_time() + offset;
     runtime.run_for(delay);
-    clock.record_time(0, controller_time, send_time);
+    for (const size_t index : {0, 1}) clock.record_time(index, controller_time, send_time);
     return (clock.estimate_time() - get_wall_time()) / 1s;
   };
   EXPECT_EQ(record_delayed_time(0s, 3s), 0);
