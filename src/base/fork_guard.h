@@ -3,7 +3,9 @@
 namespace evac {
 
 /// Marks a scope that can hold a process-wide lock, such as one of OpenSSL's, which a forked child
-/// would inherit locked. Scopes may nest, and must neither suspend nor allocate a Buffer.
+/// would inherit locked. Starting a thread needs one too: glibc frees the thread-local storage of a
+/// reused stack, and the child would free it again. Scopes may nest, and must neither suspend nor
+/// allocate a Buffer.
 class ForkGuard {
  public:
   ForkGuard();

@@ -9,6 +9,7 @@
 #include <span>
 #include <thread>
 
+#include "base/fork_guard.h"
 #include "base/signal_blocker.h"
 
 namespace evac {
@@ -84,6 +85,7 @@ Task<void> EventLoop::run_on_new_thread(std::move_only_function<void()> function
   call->function = std::move(function);
   const auto start_thread = [&] {
     const SignalBlocker blocker;
+    const ForkGuard guard;
     try {
       std::thread([call] {
         // Whatever the function holds, such as a file's lock, is released before the caller

@@ -9,6 +9,7 @@
 #include <condition_variable>
 #include <list>
 
+#include "base/fork_guard.h"
 #include "base/memory_pool.h"
 #include "base/signal_blocker.h"
 #include "runtime/event_loop_thread.h"
@@ -85,6 +86,7 @@ class WorkerJob::Pool {
  private:
   void start_thread() {
     const SignalBlocker blocker;
+    const ForkGuard guard;
     try {
       std::thread([this] { run_jobs(); }).detach();
     } catch (const std::system_error&) {
