@@ -11,7 +11,7 @@ acknowledged, but reads returned the failed write.
 
 That does not help if the holder is absent, leaves the write set and returns. A client therefore also limits its wall time to that of the fastest
 controller (`ClusterClockTest`). On real processes with a paused holder, the write was lost in 2 of 2 runs without that limit, and in 0 of 3 with it.
-Its cost, by reading: after a suspension that stops a host's monotonic clock, its versions lag until a controller answers.
+Its first versions caused two losses, [blocks-5](blocks-5-slow-controller-lowers-versions.md) and [closing-1](closing-1-suspended-writer.md).
 
 **Still open** beside an absent holder, if the fast clock is a controller's that only the first writer follows, if such a clock is set back, or if fewer than two controllers have answered. A writer would have to
 store each version on a majority before it sends the data, which is a further durable round for every write and a new record on the disks. That was not tried.

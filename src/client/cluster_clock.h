@@ -11,39 +11,46 @@ namespace evac {
 /// version of a shared write.
 class ClusterClock {
  public:
-  /// Records `time`, which a controller has just returned for a request of `send_time`.
-  void record_time(size_t controller_index, WallTime time, TimePoint send_time) {
+  /// Records `time`, which a controller has just returned for a request of `send_time`, at which
+  /// this host's wall clock showed `send_wall_time`.
+  void record_time(size_t controller_index, WallTime time, TimePoint send_time,
+                   WallTime send_wall_time) {
     const WallTime lowest_origin = time - get_now().time_since_epoch();
     const WallTime highest_origin = time - send_time.time_since_epoch();
+    const Duration lowest_lead = time - get_wall_time();
+    const Duration highest_lead = time - send_wall_time;
     // A delayed response must not give a later write a lower version than an abandoned one has.
-    Origin& origin =
-        origins_.try_emplace(controller_index, lowest_origin, highest_origin).first->second;
-    origin.lowest = std::clamp(origin.lowest, lowest_origin, highest_origin);
-    origin.highest = std::clamp(origin.highest, lowest_origin, highest_origin);
+    Bounds& bounds =
+        bounds_.try_emplace(controller_index, lowest_origin, highest_lead).first->second;
+    bounds.origin = std::clamp(bounds.origin, lowest_origin, highest_origin);
+    // A step of this host's wall clock can reverse the two leads.
+    bounds.lead = std::max(std::min(bounds.lead, highest_lead), lowest_lead);
   }
 
-  /// Returns the wall time of this host, limited to the range that the fastest controller's clock
-  /// can show. A failed write of a host with a fast clock would otherwise outrank later writes.
+  /// Returns the highest wall time of this host and of the controllers. The host's is first reduced
+  /// by what it is known to be ahead of them all, or its failed write would outrank later writes.
   WallTime estimate_time() const {
-    if (origins_.empty()) return get_wall_time();
-    Origin latest = origins_.begin()->second;
-    for (const auto& [index, origin] : origins_) {
-      latest = {std::max(latest.lowest, origin.lowest), std::max(latest.highest, origin.highest)};
+    WallTime time = WallTime::min();
+    Duration lead = Duration::min();
+    for (const auto& [index, bounds] : bounds_) {
+      time = std::max(time, bounds.origin + get_now().time_since_epoch());
+      lead = std::max(lead, bounds.lead);
     }
-    const Duration elapsed = get_now().time_since_epoch();
-    const WallTime time = std::max(get_wall_time(), latest.lowest + elapsed);
     // One controller alone can have a slow clock.
-    return origins_.size() > 1 ? std::min(time, latest.highest + elapsed) : time;
+    const bool is_host_ahead = bounds_.size() > 1 && lead < 0s;
+    return std::max(time, get_wall_time() + (is_host_ahead ? lead : Duration()));
   }
 
  private:
-  /// The bounds of a controller's wall time at the zero of this host's monotonic clock.
-  struct Origin {
-    WallTime lowest;
-    WallTime highest;
+  struct Bounds {
+    /// The lowest wall time that the controller can have had at the zero of the monotonic clock.
+    WallTime origin;
+    /// The most by which its wall clock can be ahead of this host's, which also counts suspensions.
+    Duration lead;
   };
 
-  std::map<size_t, Origin> origins_;
+  /// By controller.
+  std::map<size_t, Bounds> bounds_;
 };
 
 }  // namespace evac
