@@ -6,6 +6,7 @@
 #include "client/write_outcome.h"
 #include "config/client_config.h"
 #include "library/executor.h"
+#include "library/process_hooks.h"
 #include "protocol/admin_messages.h"
 #include "protocol/client_messages.h"
 #include "protocol/trash_messages.h"
@@ -280,6 +281,10 @@ Result<Client> Client::open(const std::string& cluster_path, const ClientOptions
     return std::unexpected(
         Error{EVAC_INVALID_ARGUMENT, fmt::format("io_timeout={}ms is not between 1 ms and one year",
                                                  options.io_timeout.count())});
+  }
+  if (is_openssl_stopped()) {
+    return std::unexpected(
+        Error{EVAC_UNAVAILABLE, "cannot open the client: the process is exiting"});
   }
   const auto config = EVAC_TRY(to_public_result(evac::load_client_config(cluster_path)));
   const evac::VolumeClientOptions client_options{.controllers = config.controllers,

@@ -31,6 +31,9 @@ assert library.evac_read(volume, ctypes.c_uint64(0), data, ctypes.c_size_t(512))
 assert b"exiting" in library.evac_get_error_message()
 library.evac_close_volume(volume)
 library.evac_close_client(client)
+signal.alarm(60)
+assert open_client() != 0
+assert b"cannot open the client: the process is exiting" in library.evac_get_error_message()
 """)
 
 

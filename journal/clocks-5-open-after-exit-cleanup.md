@@ -1,0 +1,7 @@
+# A client that was opened after OpenSSL's cleanup hung (clocks-5)
+
+- **Found by** an independent tester (a model) of the library.
+- **Symptom.** An exit handler joined a thread that opened a client, and the process never ended.
+- **Cause.** Only requests checked for the cleanup, after which every `ForkGuard` scope blocks.
+- **Fix.** The open fails with `EVAC_UNAVAILABLE`. A call that is in progress during the cleanup can still block.
+- **Test.** `test_requests_fail_after_the_cleanup_of_openssl`.
