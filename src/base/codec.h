@@ -22,7 +22,10 @@
 /// An aggregate is encoded as its fields in declaration order. To extend one, declare
 /// `static constexpr size_t kPositionalFieldCount` as its present number of fields, and append the
 /// new ones. Those are tagged with their index, follow the whole value, and are omitted while they
-/// have their default value. They are never removed or reordered, and contain no Buffer.
+/// have their default value. They contain no Buffer.
+///
+/// A field of a stored record is never removed or reordered, because that changes the tags of the
+/// later ones. Replace it with a Reserved or a ReservedTag.
 namespace evac {
 
 static_assert(std::endian::native == std::endian::little);
@@ -42,6 +45,21 @@ struct UnknownFields {
 
   /// The index and the encoding of each field.
   std::vector<std::pair<uint64_t, std::string>> fields;
+};
+
+/// Replaces a positional or tagged field of type `T` that is no longer written. It is encoded as
+/// `T{}`, so a rewrite discards the stored value.
+template <typename T>
+struct Reserved {
+  bool operator==(const Reserved&) const { return true; }
+
+  /// The decoded value. Only migrations read it.
+  T stored_value{};
+};
+
+/// Replaces a tagged field, of any type, that is no longer written or read.
+struct ReservedTag {
+  bool operator==(const ReservedTag&) const = default;
 };
 
 template <typename T>
@@ -94,6 +112,8 @@ struct Encoder {
     } else if constexpr (internal::kIsInstance<T, std::vector> || internal::FixedArray<T>) {
       if constexpr (!internal::FixedArray<T>) encode(value.size());
       for (const auto& element : value) encode(element);
+    } else if constexpr (internal::kIsInstance<T, Reserved>) {
+      encode(T{}.stored_value);
     } else {
       encode_aggregate(value);
     }
@@ -105,10 +125,11 @@ struct Encoder {
     boost::pfr::for_each_field(value, [&]<typename Field>(const Field& field, auto position) {
       constexpr size_t kIndex = decltype(position)::value;
       if constexpr (kIndex < internal::kPositionalFieldCount<T>) {
+        static_assert(!std::is_same_v<Field, ReservedTag>, "a positional field needs Reserved<T>");
         this->encode(field);
       } else if constexpr (std::is_same_v<Field, UnknownFields>) {
         for (const auto& [index, bytes] : field.fields) add_tagged_field(number, index, bytes);
-      } else {
+      } else if constexpr (!std::is_same_v<Field, ReservedTag>) {
         const std::string& default_bytes = get_immortal(
             [] { return encode_value(boost::pfr::get<decltype(position)::value>(T{})); });
         const std::string bytes = encode_value(field);
@@ -174,6 +195,8 @@ class Decoder {
       while (is_valid_ && value.size() < count) value.push_back(read<typename T::value_type>());
     } else if constexpr (internal::FixedArray<T>) {
       for (auto& element : value) decode(element);
+    } else if constexpr (internal::kIsInstance<T, Reserved>) {
+      decode(value.stored_value);
     } else {
       boost::pfr::for_each_field(value, [&](auto& field, auto position) {
         if constexpr (decltype(position)::value < internal::kPositionalFieldCount<T>) {
@@ -193,6 +216,8 @@ class Decoder {
       if constexpr (std::is_class_v<typename T::value_type>) {
         for (auto& element : value) decode_tagged_fields(element);
       }
+    } else if constexpr (internal::kIsInstance<T, Reserved>) {
+      decode_tagged_fields(value.stored_value);
     } else if constexpr (std::is_aggregate_v<T>) {
       const uint64_t number = aggregate_count_++;
       boost::pfr::for_each_field(value, [&](auto& field, auto position) {
@@ -223,7 +248,8 @@ class Decoder {
       boost::pfr::for_each_field(value, [&]<typename Field>(Field& field, auto position) {
         if constexpr (std::is_same_v<Field, UnknownFields>) {
           if (index >= position) field.fields.emplace_back(index, bytes);
-        } else if constexpr (decltype(position)::value >= internal::kPositionalFieldCount<T>) {
+        } else if constexpr (decltype(position)::value >= internal::kPositionalFieldCount<T> &&
+                             !std::is_same_v<Field, ReservedTag>) {
           if (index != position) return;
           Result<Field> decoded = decode_value<Field>(bytes);
           is_valid_ &= decoded.has_value();

@@ -58,6 +58,37 @@ TEST(CodecTest, UnknownFieldsStayWithTheirAggregateThroughARewrite) {
   EXPECT_EQ(decode_value<std::vector<SecondVersion>>(encode_value(rewritten)).value(), records);
 }
 
+struct CompleteRecord {
+  static constexpr size_t kPositionalFieldCount = 2;
+
+  std::vector<SecondVersion> first;
+  SecondVersion second;
+  std::string third;
+  uint32_t fourth = 0;
+  uint32_t fifth = 0;
+};
+
+struct ReducedRecord {
+  static constexpr size_t kPositionalFieldCount = 2;
+
+  Reserved<std::vector<SecondVersion>> first;
+  SecondVersion second;
+  ReservedTag third;
+  Reserved<uint32_t> fourth;
+  uint32_t fifth = 0;
+};
+
+TEST(CodecTest, ReservedFieldsKeepLaterTagsAndAreDiscardedByARewrite) {
+  const CompleteRecord stored{{{{}, 7}, {{}, 8}}, {{}, 9}, "text", 4, 5};
+  const auto reduced = decode_value<ReducedRecord>(encode_value(stored)).value();
+  EXPECT_EQ(reduced.first.stored_value, stored.first);
+  EXPECT_EQ(reduced.second, stored.second);
+  EXPECT_EQ(reduced.fourth.stored_value, 4);
+  EXPECT_EQ(reduced.fifth, 5);
+  EXPECT_EQ(encode_value(reduced),
+            encode_value(CompleteRecord{.second = stored.second, .fifth = 5}));
+}
+
 TEST(CodecTest, RejectsMalformedTaggedFields) {
   // An absent aggregate, a positional index, a truncated field and a malformed value.
   for (const std::string& tagged :
