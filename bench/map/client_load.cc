@@ -99,8 +99,7 @@ Task<void> time_lookup(Client& client, ExtentId extent, TimePoint start_time,
 /// Sends what VolumeClient::open_volume and a first write send, with the same timeouts.
 Task<Result<void>> start_client(Client& client, const Options& options, size_t index) {
   const auto opened = EVAC_CO_TRY(co_await client.controllers.call(
-      OpenVolumeRequest{.name = make_volume_name(get_random().draw_below(options.volume_count)),
-                        .supports_stripes = true}));
+      OpenVolumeRequest{.name = make_volume_name(get_random().draw_below(options.volume_count))}));
   const uint32_t count = std::min(options.extents_per_volume, LookupExtentsRequest::kMaximumCount);
   for (const TimePoint deadline = get_now() + kTimeout;;) {
     const auto response =

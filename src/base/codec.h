@@ -146,7 +146,7 @@ struct Encoder {
     body.swap(tagged_fields);
   }
 
-  /// The positional fields, which alone are the encoding of format 1.
+  /// The positional fields.
   std::string body;
   std::string tagged_fields;
   uint64_t aggregate_count = 0;

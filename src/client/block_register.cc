@@ -46,6 +46,13 @@ void request_versions(ReplicaRound& round, uint32_t index, uint32_t block_count,
   }
 }
 
+/// Returns how many replicas have refused a write without storing it.
+size_t count_refusals(const ReplicaRound& round) {
+  return std::ranges::count_if(round.get_failures(), [](const ReplicaRound::Failure& failure) {
+    return is_refusal(failure.error.code);
+  });
+}
+
 }  // namespace
 
 BlockOperation BlockRegister::start_operation(uint64_t block_number, Generation generation,
@@ -71,11 +78,10 @@ Epoch BlockRegister::get_epoch(uint64_t block_number) const {
 
 ByteRange BlockRegister::find_run(ByteRange bytes) const {
   const uint64_t first_block_number = bytes.offset / kBlockSize;
-  const uint32_t maximum_count = context_.is_cluster_upgraded ? kMaximumRangeBlocks : 1;
   // Runs end at the multiples of their maximum size, as the chunks of ReadAhead do.
-  const ExtentRange run = layout_.find_run(first_block_number, maximum_count);
+  const ExtentRange run = layout_.find_run(first_block_number, kMaximumRangeBlocks);
   const uint32_t block_count =
-      std::min(run.block_count, maximum_count - run.first_index % maximum_count);
+      std::min(run.block_count, kMaximumRangeBlocks - run.first_index % kMaximumRangeBlocks);
   return {bytes.offset,
           std::min(bytes.length, (first_block_number + block_count) * kBlockSize - bytes.offset)};
 }
@@ -121,14 +127,6 @@ Task<Result<std::vector<Block>>> BlockRegister::read(uint64_t first_block_number
 }
 
 Task<Result<Block>> BlockRegister::repair_block(BlockOperation& operation) {
-  if (!can_settle()) {
-    Result<Block> block =
-        co_await retrier_.retry_attempts<Block>(operation, [&](ReplicaRound& round) {
-          return attempt_repairing_read(round, context_.directory, operation.index);
-        });
-    // Only a replica of format 3 refuses this.
-    if (block || block.error().code != ErrorCode::fenced) co_return block;
-  }
   co_return EVAC_CO_TRY(co_await retry_settling(operation, SettlingGoal::visible)).block;
 }
 
@@ -211,7 +209,7 @@ Task<Result<Version>> BlockRegister::query_version(uint64_t first_block_number,
 }
 
 Task<bool> BlockRegister::detect_fence(uint64_t block_number, Generation generation) {
-  if (!context_.uses_format_3 || context_.reports.are_reports_current()) co_return false;
+  if (context_.reports.are_reports_current()) co_return false;
   BlockOperation operation = start_operation(block_number, Generation::none, false);
   const Result<bool> is_fenced = co_await run_with_timeout(
       kFenceQueryTimeout, retrier_.retry_attempts<bool>(operation, [&](ReplicaRound& round) {
@@ -281,16 +279,6 @@ Task<Result<void>> BlockRegister::write(uint64_t first_block_number, uint32_t bl
   if (is_unanswered && has_unanswered_request != nullptr) *has_unanswered_request = true;
   if (can_be_stored && sent_version != nullptr && !*sent_version) *sent_version = version;
   co_return result;
-}
-
-size_t BlockRegister::count_refusals(const ReplicaRound& round) const {
-  return std::ranges::count_if(round.get_failures(), [&](const ReplicaRound::Failure& failure) {
-    // Before wire format 3, a replica also refuses a write that it has stored.
-    const RpcClient* connection = context_.directory.find_connection(failure.disk);
-    return failure.error.code == ErrorCode::fenced
-               ? connection != nullptr && connection->get_version() >= 3
-               : is_refusal(failure.error.code);
-  });
 }
 
 Task<Result<void>> BlockRegister::attempt_write(BlockOperation& operation, ReplicaRound& round,

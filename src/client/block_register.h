@@ -67,8 +67,6 @@ class BlockRegister {
   /// Returns true if a member of the block's extent knows a generation above `generation`. It asks
   /// only if a fence can have completed without this client's knowledge, and waits only briefly.
   Task<bool> detect_fence(uint64_t block_number, Generation generation);
-  bool can_settle() const { return context_.uses_format_3; }
-  /// Precondition: `can_settle()`.
   Task<Result<SettleBlockRequest::Response>> settle_block(uint64_t block_number,
                                                           Generation generation, SettlingGoal goal);
   /// Returns the blocks of an extent on whose version below `generation` its replicas disagree.
@@ -98,8 +96,6 @@ class BlockRegister {
   Task<Result<Block>> repair_block(BlockOperation& operation);
   Task<Result<SettleBlockRequest::Response>> retry_settling(BlockOperation& operation,
                                                             SettlingGoal goal);
-  /// Returns how many replicas have refused a write without storing it.
-  size_t count_refusals(const ReplicaRound& round) const;
   Task<Result<void>> attempt_write(BlockOperation& operation, ReplicaRound& round,
                                    const WriteRangeRequest& request, bool& can_be_stored,
                                    bool& is_unanswered);

@@ -27,9 +27,6 @@ struct ClientContext {
   Duration io_timeout;
   bool is_polled;
   bool has_request_deadlines;
-  /// Every server knows the requests of protocol/range_messages.h.
-  bool is_cluster_upgraded = false;
-  bool uses_format_3 = false;
   RpcClientPool connections;
   ControllerClient controllers;
   ReportProgress reports{controllers};

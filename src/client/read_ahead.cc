@@ -73,7 +73,7 @@ ReadAhead::Stream& ReadAhead::select_stream(ByteRange request) {
 }
 
 void ReadAhead::record_request(ByteRange request, uint64_t volume_size) {
-  if (!context_.is_cluster_upgraded || request.length == 0) return;
+  if (request.length == 0) return;
   Stream& stream = select_stream(request);
   const uint64_t end_offset = request.offset + request.length;
   if (end_offset <= stream.end_offset) return;

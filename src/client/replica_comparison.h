@@ -24,9 +24,4 @@ Task<Result<std::optional<std::vector<uint32_t>>>> attempt_table_comparison(Repl
                                                                             uint32_t extent_blocks,
                                                                             Generation generation);
 
-/// Reads the lowest version of a block that a read may return. Instead of writing it back, asks the
-/// replicas to fetch it from their peer. From format 3 on, SettleBlockRequest replaces it.
-Task<Result<Block>> attempt_repairing_read(ReplicaRound& round, const DiskDirectory& directory,
-                                           uint32_t index);
-
 }  // namespace evac

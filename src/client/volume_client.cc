@@ -79,8 +79,6 @@ struct VolumeClient::State {
   }
 
   void update_volume(const OpenVolumeRequest::Response& response) {
-    context.is_cluster_upgraded |= response.cluster.is_upgraded();
-    context.uses_format_3 |= response.cluster.uses_format_3();
     const VolumeRecord& record = response.volume;
     const VolumeKey key{record.id, record.creation_id, record.name};
     OpenedVolume& volume = volumes[key];
@@ -182,8 +180,6 @@ struct VolumeClient::State {
   void apply_status(std::map<VolumeKey, OpenedVolume>::iterator found, const SessionStatus& status,
                     const ReportSessionsRequest::Response& response) {
     if (response.revision < found->second.revision) return;
-    context.is_cluster_upgraded |= response.is_upgraded;
-    context.uses_format_3 |= response.uses_format_3;
     OpenedVolume& volume = found->second;
     volume.revision = response.revision;
     const bool is_name_lost = status.is_deleted || status.name != volume.record.name;
@@ -204,7 +200,7 @@ struct VolumeClient::State {
     volume.record.settled_generation = status.settled_generation;
     volume.record.owner = status.owner;
     volume.record.former_owner = status.former_owner;
-    if (status.fenced_owners) volume.record.fenced_owners = *status.fenced_owners;
+    volume.record.fenced_owners = status.fenced_owners;
     volume.record.preceding_generation =
         std::max(volume.record.preceding_generation, status.preceding_generation);
     volume.record.unfinished_generation =
@@ -220,7 +216,6 @@ struct VolumeClient::State {
       session->observe_completed_writer(status.completed_generation);
       session->observe_settled(status.settled_generation);
       session->get_settler()->observe_size(status.size_bytes);
-      if (response.is_upgraded) session->observe_upgrade();
     }
   }
 
@@ -285,7 +280,7 @@ Task<Result<std::shared_ptr<Volume>>> VolumeClient::open_volume(std::string name
   if (cache_id == HostCacheId::none) cache_id = HostCacheId{std::to_underlying(generation_limit)};
   const Uuid open_id = generation_limit != Generation::none ? get_random().draw_uuid() : Uuid();
   const auto needs_commit = [&] {
-    return state_->context.uses_format_3 && !options.is_read_only &&
+    return !options.is_read_only &&
            needs_host_cache_record(state_->volumes.at(state_->volume_keys.at(name)).record,
                                    generation_limit, cache_id,
                                    state_->find_held_generation(name, options));
@@ -300,7 +295,7 @@ Task<Result<std::shared_ptr<Volume>>> VolumeClient::open_volume(std::string name
       }
     }
     co_return co_await get_controllers().call(
-        OpenVolumeRequest{name, options.is_read_only, options.client, true,
+        OpenVolumeRequest{name, options.is_read_only, options.client,
                           state_->get_revocation_digest(),
                           state_->find_held_generation(name, options), cache_id, open_id},
         timeout);
@@ -311,7 +306,7 @@ Task<Result<std::shared_ptr<Volume>>> VolumeClient::open_volume(std::string name
   if (!response && response.error().code == ErrorCode::no_space) {
     // A full etcd allocates no generation. Reads need none, and the first write asks again.
     response = co_await get_controllers().call(
-        OpenVolumeRequest{name, true, options.client, true, state_->get_revocation_digest()},
+        OpenVolumeRequest{name, true, options.client, state_->get_revocation_digest()},
         kOpenTimeout);
     if (response) response->is_read_only = false;
   }

@@ -102,7 +102,6 @@ void VolumeSession::remove_connection(const Connection& connection, bool is_clea
   request.has_failed_write = has_failed_write;
   request.unanswered_claims.assign(unanswered_claims_.begin(), unanswered_claims_.end());
   unanswered_claims_.clear();
-  owner_recording_.cancel_all();
   ++release_count_;
   releases_.spawn(release_volume(std::move(request), std::move(writer)));
 }
@@ -301,7 +300,7 @@ Task<Result<void>> VolumeSession::allocate_generation(Connection& connection) {
   // The claim would otherwise add the host's record, as that of a host without reads.
   co_await host_cache_updates_.join();
   const auto response = EVAC_CO_TRY(co_await context_.controllers.call(
-      OpenVolumeRequest{name_, false, options_.client, true}, context_.io_timeout));
+      OpenVolumeRequest{name_, false, options_.client}, context_.io_timeout));
   if (response.is_read_only) {
     co_return make_error(ErrorCode::permission_denied,
                          "write refused: this certificate can only read volume '{}'", name_);
@@ -325,7 +324,7 @@ Task<Result<void>> VolumeSession::allocate_generation(Connection& connection) {
   if (record.generation != claim.observed_generation && !is_own_generation) {
     // If one client has had every generation since, the claim counts as an open under that owner.
     const std::string& latest_owner = record.has_owner() ? record.owner : record.former_owner;
-    if (!blocks_->can_settle() || latest_owner.empty() || !claim.permits_writes(latest_owner) ||
+    if (latest_owner.empty() || !claim.permits_writes(latest_owner) ||
         record.preceding_generation > claim.observed_generation) {
       co_return std::unexpected(make_superseded_error());
     }
@@ -474,18 +473,6 @@ void VolumeSession::observe_settled(Generation generation) {
   for (const auto& [number, request] : std::exchange(provisional_opens_, {})) {
     host_cache_updates_.spawn(deliver_request(request));
   }
-}
-
-void VolumeSession::observe_upgrade() {
-  if (writer_ && !is_shared_ && owner_name_.empty() && owner_recording_.is_empty()) {
-    owner_recording_.spawn(record_owner(writer_->get_generation()));
-  }
-}
-
-Task<void> VolumeSession::record_owner(Generation generation) {
-  const auto grant = co_await context_.controllers.call(
-      AttachVolumeRequest{blocks_->get_volume(), generation, generation, {}, options_.client});
-  if (grant) owner_name_ = grant->owner;
 }
 
 Error VolumeSession::make_superseded_error() const {

@@ -105,8 +105,6 @@ class VolumeSession {
   void observe_completed_writer(Generation generation) {
     completed_generation_ = std::max(completed_generation_, generation);
   }
-  /// Records the owner of a generation that was attached before the map could store owners.
-  void observe_upgrade();
 
  private:
   struct WritingConnection {
@@ -118,7 +116,7 @@ class VolumeSession {
     const WriteGate* gate = nullptr;
   };
 
-  bool has_read_log() const { return !is_read_only() && !is_shared_ && blocks_->can_settle(); }
+  bool has_read_log() const { return !is_read_only() && !is_shared_; }
   void replace_settler(Generation generation, VolumeSettler::Role role, bool is_settled);
   /// Returns whether a connection with `claim` may use `writer_`.
   bool can_share_writer(const OwnershipClaim& claim) const;
@@ -142,7 +140,6 @@ class VolumeSession {
   Task<void> check_completion(std::shared_ptr<VolumeWriter> writer);
   /// True if the generation is the one to which the release after a failed write has raised it.
   bool follows_own_release(Generation generation) const;
-  Task<void> record_owner(Generation generation);
   Task<void> release_volume(ReleaseVolumeRequest request, std::shared_ptr<VolumeWriter> writer);
   /// Completes a release that only this session's connections have deferred.
   Task<void> report_close(ReleaseVolumeRequest request);
@@ -157,7 +154,7 @@ class VolumeSession {
   OpenOptions options_;
   Uuid instance_;
   RequestDeadlines deadlines_;
-  /// Empty until a controller of format 3 has answered an open.
+  /// Empty until a controller has answered an open.
   std::string client_name_;
   std::string name_;
   uint64_t size_bytes_ = 0;
@@ -211,7 +208,6 @@ class VolumeSession {
   Signal released_;
   TaskScope completion_checks_;
   TaskScope host_cache_updates_;
-  TaskScope owner_recording_;
   TaskScope releases_;
   TaskScope close_report_;
 };

@@ -73,12 +73,10 @@ Task<Result<HoleMap>> VolumeSettler::find_holes(ExtentRange range) {
     was_settled[index] =
         role_ == Role::reader || is_settled(blocks_->get_block_number(range, index));
   }
-  const uint64_t rewrite_count = rewrite_count_;
   HoleMap holes = EVAC_CO_TRY(co_await blocks_->find_holes(range, generation_));
   for (uint32_t index = 0; index < range.block_count; ++index) {
     // A rewrite, also one that has failed, can fill the hole after the query.
-    const bool can_be_rewritten = is_settling(blocks_->get_block_number(range, index)) ||
-                                  (!was_settled[index] && rewrite_count_ != rewrite_count);
+    const bool can_be_rewritten = is_settling(blocks_->get_block_number(range, index));
     if (can_be_rewritten || (!was_settled[index] && !holes.has_all_answers)) {
       holes.is_hole[index] = false;
     }
@@ -147,7 +145,7 @@ Task<Result<Block>> VolumeSettler::read_as_candidate(uint64_t block_number, bool
   ++candidate_read_count_;
   const ScopeExit end_read([&] { --candidate_read_count_; });
   // While a member is silent, settling would rewrite every block that is merely read.
-  if (has_all_answers && blocks_->can_settle()) {
+  if (has_all_answers) {
     const auto settlement = co_await run_with_timeout(
         kRewriteTimeout, blocks_->settle_block(block_number, generation_, SettlingGoal::complete));
     if (settlement && settlement->is_final) {
@@ -161,7 +159,6 @@ Task<Result<Block>> VolumeSettler::read_as_candidate(uint64_t block_number, bool
 }
 
 Task<Result<Block>> VolumeSettler::settle_as_owner(uint64_t block_number) {
-  if (!blocks_->can_settle()) co_return co_await rewrite_block(block_number);
   const auto settlement =
       EVAC_CO_TRY(co_await blocks_->settle_block(block_number, generation_, SettlingGoal::decided));
   const Block& block = settlement.block;
@@ -171,24 +168,6 @@ Task<Result<Block>> VolumeSettler::settle_as_owner(uint64_t block_number) {
   } else if (role_ == Role::owner) {
     provisional_reads_.blocks[block_number] = {hash_contents(block)};
   }
-  co_return block;
-}
-
-Task<Result<Block>> VolumeSettler::rewrite_block(uint64_t block_number) {
-  const Block block = EVAC_CO_TRY(co_await blocks_->read(block_number, generation_))[0];
-  if (role_ == Role::owner && Generation{block.version.major} < generation_) {
-    // Every attempt has the same version, which precedes all writes, so it needs the same contents.
-    EVAC_CO_TRY(check_unchanged(block_number, block));
-    provisional_reads_.blocks[block_number] = {hash_contents(block)};
-    const Result<void> result = co_await run_with_timeout(
-        kRewriteTimeout,
-        blocks_->write(block_number, 1, {std::to_underlying(generation_), 0}, block.data,
-                       generation_, blocks_->allocate_sequence_number()));
-    ++rewrite_count_;
-    if (!result && result.error().code != ErrorCode::fenced) co_return block;
-    if (!result) role_ = Role::reader;
-  }
-  provisional_reads_.blocks.erase(block_number);
   co_return block;
 }
 

@@ -56,9 +56,7 @@ class VolumeSettler {
   void observe_settled(Generation generation) { is_volume_settled_ |= generation == generation_; }
   /// Takes note that a candidate's client owns the volume through another writer, which can have
   /// left unfinished writes of the present generation.
-  void observe_other_writer() {
-    has_other_writer_ |= role_ == Role::candidate && blocks_->can_settle();
-  }
+  void observe_other_writer() { has_other_writer_ |= role_ == Role::candidate; }
   /// The numbers of a session's connections ascend from 1.
   void observe_connection(uint64_t connection_number) { connection_number_ = connection_number; }
   /// Connections up to this number must not write, because a block has changed since it was read.
@@ -105,8 +103,6 @@ class VolumeSettler {
   // These return the whole block, which must be locked.
   Task<Result<Block>> read_as_candidate(uint64_t block_number, bool has_all_answers);
   Task<Result<Block>> settle_as_owner(uint64_t block_number);
-  /// Until the cluster has format 3, the owner stores the contents under its generation.
-  Task<Result<Block>> rewrite_block(uint64_t block_number);
 
   /// Has an effect only for a candidate. `block` is whole.
   void record_read(uint64_t block_number, const Block& block);
@@ -133,8 +129,6 @@ class VolumeSettler {
   /// The calls of read_as_candidate that are in progress.
   size_t candidate_read_count_ = 0;
   KeyLocks block_locks_;
-  /// The rewrites that have ended.
-  uint64_t rewrite_count_ = 0;
   TaskScope sweep_;
 };
 

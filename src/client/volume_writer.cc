@@ -380,7 +380,7 @@ Task<Result<void>> VolumeWriter::resolve_refusal(Error refusal, uint64_t block_n
                                                  std::optional<Version> sent_version) {
   if (refusal.code == ErrorCode::fenced) fence(refusal);
   if (!sent_version) co_return std::unexpected(refusal);
-  if (is_shared_ || refusal.code != ErrorCode::fenced || !blocks_.can_settle()) {
+  if (is_shared_ || refusal.code != ErrorCode::fenced) {
     co_return make_unknown_outcome(refusal);
   }
   EVAC_CO_TRY(co_await run_concurrently(
@@ -428,7 +428,7 @@ Task<Result<Buffer>> VolumeWriter::read_base(uint64_t block_number) {
                          "(generation={} is below {}); reconnect to write",
                          block_number, blocks_.get_volume(), generation_, block.version.major);
   }
-  if (blocks_.can_settle() && settler_->is_provisional(block_number)) {
+  if (settler_->is_provisional(block_number)) {
     co_return make_error(ErrorCode::no_space,
                          "no index space to settle block={} of volume={} for a partial write",
                          block_number, blocks_.get_volume());

@@ -209,7 +209,6 @@ ResultTask<void> raise_volume_size(Executor& executor, std::string name, uint64_
 ResultTask<void> move_to_trash(Executor& executor, std::string name) {
   const VolumeListing listing = EVAC_CO_TRY(co_await fetch_volumes(executor));
   const evac::VolumeRecord volume = EVAC_CO_TRY(find_volume(listing, name));
-  EVAC_CO_TRY(evac::check_trash_support(listing.cluster));
   co_return co_await change_volume(
       executor,
       evac::DeleteVolumeRequest{.volume = volume.id, .reference = make_reference(volume)});

@@ -79,14 +79,6 @@ Result<std::string_view> parse_record(std::string_view value) {
                     kTaggedMapFormatVersion);
 }
 
-void remove_tagged_fields(std::string& value) {
-  if (!value.starts_with(kTaggedMapFormatVersion) || value.size() < kTaggedHeaderSize) return;
-  uint32_t positional_size = 0;
-  std::memcpy(&positional_size, &value[1], sizeof positional_size);
-  value =
-      static_cast<char>(kFirstMapFormatVersion) + value.substr(kTaggedHeaderSize, positional_size);
-}
-
 KeyValue encode_event(std::string kind, DiskId disk, std::string message) {
   const WallTime time = get_wall_time();
   return encode_record(fmt::format("{}{:016x}{:016x}", kEventPrefix,

@@ -71,10 +71,7 @@ Result<DiskId> parse_disk_key(std::string_view key);
 std::string format_record(const Encoder& record);
 /// Returns the encoding of the record in a stored `value`.
 Result<std::string_view> parse_record(std::string_view value);
-/// Converts a stored `value` to format 1.
-void remove_tagged_fields(std::string& value);
 
-/// Tagged fields are committed only if MapState::is_upgraded.
 template <typename Record>
 KeyValue encode_record(std::string_view key, const Record& record) {
   Encoder encoder;

@@ -66,9 +66,6 @@ class MapState {
   Uuid find_timeline(Revision revision) const;
 
   const std::optional<ClusterRecord>& get_cluster() const { return cluster_; }
-  /// False while a process of format 1 may be running, and tagged fields are thus not stored.
-  bool is_upgraded() const { return cluster_ && cluster_->is_upgraded(); }
-  bool uses_format_3() const { return cluster_ && cluster_->uses_format_3(); }
   const Settings& get_settings() const { return settings_; }
   const MaintenanceRecord& get_maintenance() const { return maintenance_; }
   const std::optional<LeaderRecord>& get_leader() const { return leader_; }

@@ -23,14 +23,6 @@ struct ClusterRecord {
   static constexpr size_t kPositionalFieldCount = 4;
 
   uint64_t get_extent_size() const { return uint64_t{extent_blocks} * kBlockSize; }
-  /// True if the features of format 2 may be used.
-  bool is_upgraded() const { return format_version > kFirstMapFormatVersion; }
-  /// True if every process knows format 3, and older wire formats are refused.
-  bool uses_format_3() const { return format_version > kTaggedMapFormatVersion; }
-  void set_format_version(uint8_t version) {
-    format_version = version;
-    required_features = uses_format_3() ? kFormat3Feature : 0;
-  }
   /// Returns `id`, followed by `interim_ids`.
   std::vector<Uuid> list_ids() const {
     std::vector<Uuid> ids = interim_ids;

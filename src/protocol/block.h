@@ -19,7 +19,7 @@ struct Block {
   uint32_t checksum = 0;
   /// kBlockSize bytes, or empty if the block reads as zeros (never written, trimmed or zeroed).
   Buffer data;
-  /// compute_hash of `data`. It is 0 if a process before wire format 3 has sent the block.
+  /// compute_hash of `data`. It is 0 in a block that was written before format 3.
   uint64_t hash = 0;
 };
 
@@ -106,7 +106,7 @@ enum class IoPriority : uint8_t {
   rebalance = 4,
   scrub = 5,
   /// Repair of an extent that has one copy, or no safe copy, left. It precedes every other copy and
-  /// may preempt clients. Wire format 1 does not have it.
+  /// may preempt clients.
   critical = 6,
 };
 

@@ -46,8 +46,6 @@ struct OpenVolumeRequest {
   std::string name;
   bool is_read_only = false;
   ClientIdentity client;
-  /// A sender without VolumeLayout would address the wrong blocks of a striped volume.
-  bool supports_stripes = false;
   /// See CertificateRegistry::get_revocation_digest. Absent if the sender needs no serials.
   std::optional<uint64_t> revocation_digest;
   /// The generation with which the sender writes for other connections of `client`.

@@ -88,8 +88,6 @@ struct ListKeysRequest {
     Uuid current_key_id;
     KeyFileReport controller_file;
     std::vector<KeyFileReport> server_files;
-    /// False while a process may be too old to report its file.
-    bool uses_format_3 = false;
   };
 };
 

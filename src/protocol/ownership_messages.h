@@ -39,7 +39,7 @@ struct AttachVolumeRequest {
   struct Response {
     static constexpr size_t kPositionalFieldCount = 0;
 
-    /// The name of the client. Empty until the cluster is upgraded, because no owner is stored.
+    /// The name of the client.
     std::string owner;
     /// `held_generation` is still that of the volume.
     bool is_held = false;
@@ -157,8 +157,7 @@ struct SessionStatus {
   Generation preceding_generation = Generation::none;
   /// The highest one that the owner's sessions have reported.
   Generation completed_generation = Generation::none;
-  /// Absent if the controller is of an earlier release.
-  std::optional<std::vector<std::string>> fenced_owners;
+  std::vector<std::string> fenced_owners;
   Generation unfinished_generation = Generation::none;
   std::vector<HostCache> host_caches;
   HostCacheHistory host_cache_history;
@@ -177,8 +176,6 @@ struct ReportSessionsRequest {
     /// One element for each of `sessions`.
     std::vector<SessionStatus> statuses;
     Revision revision = Revision::none;
-    bool is_upgraded = false;
-    bool uses_format_3 = false;
     /// The address under which this controller sees the sender.
     std::string sender_host;
     /// All revoked serial numbers, unless they have `revocation_digest`.

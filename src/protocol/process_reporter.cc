@@ -35,7 +35,7 @@ Task<void> ProcessReporter::send_reports(Network& network, size_t controller_ind
     report.controllers[controller_index].outage_duration = {};
     const uint64_t other_return_count = return_count_;
     const auto identity = co_await run_with_timeout(kResponseTimeout, controller.call(report));
-    // A controller of version 0.1 refuses the method.
+    // A refusal also proves the contact.
     if (identity || (!is_transient(identity.error().code) && !controller.is_down())) {
       if (identity) contact.identity = *identity;
       contact.outage_duration = {};

@@ -2,7 +2,7 @@
 
 #include "protocol/storage_messages.h"
 
-/// Requests for consecutive blocks of one extent, which servers of wire format 1 do not know. See
+/// Requests for consecutive blocks of one extent. See
 /// "Ranges" in docs/protocol.md.
 namespace evac {
 

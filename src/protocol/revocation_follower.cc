@@ -61,10 +61,7 @@ Task<void> RevocationFollower::Poller::poll_controller(ControllerDigest& latest)
       }
       registry.revoke_serials(response->serials);
     }
-    // A controller of version 0.1 refuses the method, and its cluster has no revocations.
-    if (response || (!is_transient(response.error().code) && !controller.is_down())) {
-      registry.set_awaiting_revocations(false);
-    }
+    if (response) registry.set_awaiting_revocations(false);
     // The next request confirms a change.
     if (stored_digest != request.digest) continue;
     co_await digest_changed.wait_for(registry.is_awaiting_revocations() ? kFirstAnswerRetryDelay

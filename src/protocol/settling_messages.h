@@ -2,7 +2,7 @@
 
 #include "protocol/storage_messages.h"
 
-/// The requests of format 3 with which replicas decide a block; see docs/takeover.md.
+/// The requests with which replicas decide a block; see docs/takeover.md.
 namespace evac {
 
 /// The numeric values are part of the wire format.

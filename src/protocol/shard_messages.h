@@ -80,7 +80,7 @@ struct RegisterDisksRequest {
   Uuid shard_instance;
   Uuid cluster_id;
   std::vector<DiskRegistration> disks;
-  /// The revision of the shard's view when it first sent the request. Absent before release 0.3.
+  /// The revision of the shard's view when it first sent the request.
   std::optional<Revision> view_revision;
 };
 
@@ -121,8 +121,6 @@ struct DiskReport {
   std::optional<WallTime> last_scrub_time;
   /// The disk has salvaged blocks that no peer has confirmed yet.
   bool is_salvaged = false;
-  /// The cluster uses an older format than all controllers and all peers of this server know.
-  bool is_ready_for_upgrade = false;
   /// The latest ones, which the map may have missed.
   std::vector<FaultInterval> fault_intervals;
   /// Lost blocks that the disk stores as a former holder, but cannot restore.
@@ -200,7 +198,7 @@ struct RecordUpdate {
   uint32_t disk_group_count = 1;
   /// The changed records, and those of the volumes of the update's extents.
   std::vector<RecordCopy> records;
-  /// Set in format 3; see DiskGrouping.
+  /// See DiskGrouping.
   bool has_shuffled_groups = false;
 };
 
@@ -223,14 +221,10 @@ struct HeartbeatRequest {
     std::vector<VolumeGeneration> generations;
     std::vector<DiskInstruction> disks;
     Settings settings;
-    /// Only shards of version 0.1 read this: the rate of planned moves to each disk. They keep the
-    /// last rate that they received, which can be 0, so every answer carries a moderate one.
-    std::optional<double> copy_bytes_per_second = 4e6;
     /// The volumes of `extents`, for authorization.
     std::vector<VolumeName> volume_names;
-    /// Absent until the cluster is upgraded.
+    /// Absent until the map has a timeline.
     std::optional<RecordUpdate> copies;
-    /// Absent in format 1.
     std::optional<ClusterRecord> cluster;
     /// The timeline of `revision`, if `copies` is absent.
     Uuid timeline;

@@ -10,13 +10,6 @@
 /// The requests about the space that volumes use and reserve; see docs/volumes.md.
 namespace evac {
 
-/// Refuses a `feature` that processes of map format 1 would ignore.
-inline Result<void> check_upgraded(const ClusterRecord& cluster, std::string_view feature) {
-  if (cluster.is_upgraded()) return {};
-  return make_error(ErrorCode::invalid_argument,
-                    "{} needs every process to be upgraded; finish the upgrade first", feature);
-}
-
 struct VolumeTally {
   static constexpr size_t kPositionalFieldCount = 3;
 

@@ -45,12 +45,4 @@ struct RenameVolumeRequest {
   std::optional<VolumeReference> reference;
 };
 
-/// Senders check this too, because a controller of format 1 purges every volume that it deletes.
-inline Result<void> check_trash_support(const ClusterRecord& cluster) {
-  if (cluster.is_upgraded()) return {};
-  return make_error(ErrorCode::invalid_argument,
-                    "the trash and renaming start once every process is upgraded; finish the "
-                    "upgrade, or use `evac volume delete --purge`");
-}
-
 }  // namespace evac

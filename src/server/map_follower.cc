@@ -44,13 +44,6 @@ DiskReport make_disk_report(HostedDisk& disk, bool includes_health) {
   return report;
 }
 
-bool is_ready_for_upgrade(const ShardState& shard) {
-  return !shard.view.get_cluster().uses_format_3() && !RpcServer::has_old_peers() &&
-         std::ranges::all_of(shard.controllers.get_connections(), [](const RpcClient* controller) {
-           return controller->get_version() == kWireFormatVersion && !controller->is_down();
-         });
-}
-
 HeartbeatRequest make_heartbeat(const ShardState& shard, bool includes_health) {
   HeartbeatRequest request{.cluster_id = shard.view.get_cluster().id,
                            .shard_instance = shard.instance,
@@ -63,7 +56,6 @@ HeartbeatRequest make_heartbeat(const ShardState& shard, bool includes_health) {
   for (const auto& disk : shard.disks.get_hosted_disks()) {
     disk->mirror.extend_heartbeat(request);
     request.disks.push_back(make_disk_report(*disk, includes_health));
-    request.disks.back().is_ready_for_upgrade = is_ready_for_upgrade(shard);
     request.disks.back().uncommitted_revision = disk->mirror.get_uncommitted_revision();
     if (disk->is_loaded) continue;
     request.needs_snapshot = true;

@@ -234,7 +234,7 @@ void MapMirror::apply_records(const RecordUpdate& update) {
 bool MapMirror::has_seen_format_3() const {
   const auto copy = find_record<StoredCopy>(store_, make_copy_key(kClusterKey));
   return copy &&
-         decode_record<ClusterRecord>(copy->value).value_or(ClusterRecord()).uses_format_3();
+         decode_record<ClusterRecord>(copy->value).value_or(ClusterRecord()).format_version >= 3;
 }
 
 Revision MapMirror::get_offer_revision() const {

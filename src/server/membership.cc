@@ -89,7 +89,7 @@ void prepare_entry_change(HostedDisk& disk, const ClusterRecord& cluster,
     return;
   if (entry && has_former_membership(disk, extent, *entry)) {
     drop_former_membership(disk, extent, *entry, revision);
-  } else if (entry && !disk.is_loaded && cluster.uses_format_3() && entry->has_member(disk.id)) {
+  } else if (entry && !disk.is_loaded && entry->has_member(disk.id)) {
     compare_stored_entry(disk, cluster, extent, *entry, revision);
   }
 }

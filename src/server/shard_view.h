@@ -26,7 +26,7 @@ class ShardView {
   TimePoint get_advance_time() const { return advance_time_; }
   /// Covers the volumes of all replicas, except those of offered entries; otherwise null.
   const std::string* find_volume_name(VolumeId volume) const;
-  /// Like `find_volume_name`, but always null at format 1.
+  /// Covers the same volumes as `find_volume_name`.
   const VolumeOwnership* find_ownership(VolumeId volume) const;
   Generation get_generation(VolumeId volume) const;
   /// 0 if `find_ownership` returns null.

@@ -7,7 +7,6 @@
 #include "server/disks/disk_registrar.h"
 #include "server/inventory_service.h"
 #include "server/map_follower.h"
-#include "server/position_file.h"
 #include "server/replica/metadata_service.h"
 #include "server/replica/replica_service.h"
 #include "server/volume_space.h"
@@ -24,7 +23,6 @@ class ShardInstance {
                 std::set<std::string>& added_paths)
       : network_(network),
         options_(options),
-        state_directory_(context.state_directory),
         shard_(network, options.controllers, context.process_id),
         service_(shard_, server_),
         metadata_service_(shard_, server_),
@@ -54,9 +52,6 @@ class ShardInstance {
     };
     TaskScope followers;
     followers.spawn(register_until_refused());
-    if (options_.shard_index == 0) {
-      followers.spawn(maintain_position_file(state_directory_, shard_.view));
-    }
     for (RpcClient* controller : shard_.controllers.get_connections()) {
       followers.spawn(follow_until_revoked(controller));
     }
@@ -67,7 +62,6 @@ class ShardInstance {
  private:
   Network& network_;
   const ShardOptions& options_;
-  StateDirectory& state_directory_;
   ShardState shard_;
   RpcServer server_;
   ReplicaService service_;

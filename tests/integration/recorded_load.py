@@ -59,13 +59,9 @@ class RecordedVolume:
     """A volume that only recorders access."""
 
     def __init__(self, cluster: LocalCluster, name: str, size: int, shared: bool) -> None:
-        # Extents of 1 MiB are not striped by default. A cluster of format 1 has no stripes.
+        # Extents of 1 MiB are not striped by default.
         flags = ["--stripe-width=3", "--stripe-unit=64KiB", *(["--shared"] if shared else [])]
-        result = cluster.run("volume", "create", name, "--size", size, *flags, expected_status=None)
-        if "finish the upgrade first" in result.stderr:
-            cluster.create_volume(name, size, shared)
-        else:
-            assert result.returncode == 0, result.stderr
+        cluster.run("volume", "create", name, "--size", size, *flags)
         self.name = name
         self.recordings: list[Recording] = []
         self._block_count = size // BLOCK_SIZE

@@ -11,7 +11,7 @@ import pytest
 from guest import boot_guest
 from harness import programs
 from harness.polling import wait_until
-from upgrade_steps import PREVIOUS_BINARY, finish_upgrade, restart_process
+from upgrade_steps import finish_upgrade, restart_process
 
 # Above the 30 s after which the block layer times a request out.
 OUTAGE_SECONDS = float(os.environ.get("EVAC_OUTAGE_SECONDS", "40"))
@@ -25,11 +25,8 @@ done
 
 
 @pytest.fixture
-def attached_host(start_cluster, tmp_path, monkeypatch):
-    with monkeypatch.context() as patch:
-        if PREVIOUS_BINARY.exists():
-            patch.setattr(programs, "EVAC_BINARY", PREVIOUS_BINARY)
-        cluster = start_cluster(tls=True, disk_size="256MiB", servers=4, racks=4, gateways=1)
+def attached_host(start_cluster, tmp_path):
+    cluster = start_cluster(tls=True, disk_size="256MiB", servers=4, racks=4, gateways=1)
     with boot_guest(tmp_path / "guest") as guest:
         guest.run(f"export EVAC_CLUSTER={cluster.directory}")
         yield cluster, guest

@@ -136,7 +136,6 @@ def test_image_opens_with_its_data_and_stays_writable(start_cluster, tmp_path, n
         assert_contents(cluster.connect(volume, gateway=1), make_block("new"))
 
     if not name.startswith("format-3"):
-        assert read_disk_formats(cluster) == {2}
         finish_upgrade(cluster)
     wait_until(lambda: read_disk_formats(cluster) == {3}, "every disk has format 3")
     cluster.kill_processes(*cluster.list_process_names("storage"))

@@ -1,15 +1,10 @@
-"""Striped volumes: their layout in every command, in a recovered map and during an upgrade."""
+"""Striped volumes: their layout in every command and in a recovered map."""
 
 import os
 
-import nbd
-import pytest
-
 from data_directories import damage_stored_copy, find_stored_copies
-from harness import programs
 from harness.cluster import BLOCK_SIZE, KIB, MIB
 from test_map_recovery import replace_map, wait_for_check
-from upgrade_steps import PREVIOUS_BINARY, finish_upgrade, restart_process
 from volume_data import assert_contents, assert_three_copies, write_contents
 
 UNIT = 128 * KIB
@@ -117,34 +112,3 @@ def test_loss_lists_the_stripe_units_of_a_trashed_volume_whose_name_is_reused(cl
     for offset in offsets:
         contents[offset:offset + UNIT] = bytes(UNIT)
     assert_contents(cluster.connect("restored"), contents)
-
-
-@pytest.mark.skipif(not PREVIOUS_BINARY.exists(), reason="run tools/build_previous_release.sh")
-def test_previous_release_never_opens_a_striped_volume(start_cluster, monkeypatch):
-    with monkeypatch.context() as patch:
-        patch.setattr(programs, "EVAC_BINARY", PREVIOUS_BINARY)
-        cluster = start_cluster(servers=3, racks=3, extent_size="4MiB", gateways=1)
-    cluster.create_volume("early", 8 * MIB)
-    contents, old_handle = os.urandom(8 * MIB), cluster.connect("early")
-    write_contents(old_handle, contents)
-    for name in cluster.list_process_names("controller") + cluster.list_process_names("storage"):
-        restart_process(cluster, name)
-        assert_contents(old_handle, contents)
-    assert cluster.run_json("volume", "create", "mixed", size="8MiB")["stripe_width"] == 1
-    for option in ("--stripe-width=2", "--reserve"):
-        refusal = cluster.run("volume", "create", "bad", "--size=8MiB", option, expected_status=1)
-        assert "finish the upgrade" in refusal.stderr
-
-    restart_process(cluster, "gateway-0")
-    finish_upgrade(cluster)
-    assert_contents(cluster.connect("early"), contents)
-    assert cluster.run_json("volume", "create", "striped", size="8MiB")["stripe_width"] == 6
-    write_contents(cluster.connect("striped"), contents)
-    uri = cluster.get_uri("striped")
-    cluster.kill_processes("gateway-0")
-    monkeypatch.setattr(programs, "EVAC_BINARY", PREVIOUS_BINARY)
-    cluster.start_process("gateway-0")
-    with pytest.raises(nbd.Error):
-        nbd.NBD().connect_uri(uri)
-    refusal = cluster.run("volume", "locate", "striped", "--block=16", expected_status=1)
-    assert "upgrade this program" in refusal.stderr

@@ -1,6 +1,5 @@
 // The union rule changes no decision of a takeover, even after several faults.
 
-#include "protocol/upgrade_messages.h"
 #include "simulation/scripted_takeover.h"
 #include "support/journal_damage.h"
 
@@ -91,55 +90,6 @@ TEST_F(DiscardedWriteTest, RollbackWithoutStoredEntryBesideRestartRevivesNoWrite
     const Connection owner = EVAC_CO_TRY(co_await discard_write_and_rejoin(gateway));
     co_await restart_with_image(*image, StopKind::power_loss);
     co_await expect_reads(owner, kAcknowledgedValue);
-    co_return {};
-  });
-}
-
-/// The parameter tells whether the holder has a version floor above the acknowledged write.
-class RejoinBeforeUpgradeTest : public DiscardedWriteTest,
-                                public testing::WithParamInterface<bool> {
- protected:
-  RejoinBeforeUpgradeTest() {
-    script_timeout = 10min;
-    create_cluster_of_format_2();
-  }
-
-  Task<Result<void>> abandon_write_above_floor(VolumeClient& gateway) {
-    const Connection owner = co_await connect(gateway, "a");
-    EVAC_CO_TRY(co_await owner->write(0, make_block(kAcknowledgedValue)));
-    EVAC_CO_TRY(co_await owner->write(kBlockSize, make_block(2)));
-    EVAC_CO_TRY(co_await owner->write_zeroes(kBlockSize, kBlockSize));
-    while (map.find_entry(extent)->fence.version == Version{}) co_await sleep_for(1s);
-    co_await sleep_for(kStartTime);
-    EVAC_CO_TRY(co_await write_block(gateway, entry.current[0], get_record().generation,
-                                     kAbandonedValue, 1000));
-    co_return {};
-  }
-};
-
-INSTANTIATE_TEST_SUITE_P(, RejoinBeforeUpgradeTest, testing::Bool());
-
-TEST_P(RejoinBeforeUpgradeTest, RollbackWithoutStoredEntryBesideRestartRevivesNoWrite) {
-  run_gateways([&](VolumeClient& former_gateway, VolumeClient& gateway) -> Task<Result<void>> {
-    EVAC_CO_TRY(co_await (GetParam() ? abandon_write_above_floor(former_gateway)
-                                     : abandon_write(former_gateway)));
-    co_await fence_volume(gateway);
-    const auto image = std::make_shared<MemoryDisk>(get_image(entry.current[0]));
-    EVAC_CO_TRY(co_await erase_stored_entry(image));
-    // In format 2, a drain would copy the abandoned write, and the owner would then overwrite it.
-    EVAC_CO_TRY(co_await fail_disk(gateway, entry.current[0]));
-    co_await wait_until_replaced(entry.current[0]);
-    get_holder().start_process();
-    co_await sleep_for(kStartTime);
-    const Connection owner = EVAC_CO_TRY(co_await discard_write_and_rejoin(gateway));
-    EVAC_CO_TRY(co_await gateway.get_controllers().call(FinishUpgradeRequest{}));
-    co_await sleep_for(kStartTime);
-    co_await restart_with_image(*image, StopKind::power_loss);
-    co_await expect_reads(owner, kAcknowledgedValue);
-    for (const DiskId disk : entry.current) {
-      const Block block = EVAC_CO_TRY(co_await read_replica(gateway, disk)).block;
-      EXPECT_THAT(block.data.get_span(), testing::Contains(std::byte{kAcknowledgedValue}));
-    }
     co_return {};
   });
 }

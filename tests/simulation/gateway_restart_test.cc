@@ -446,8 +446,8 @@ TEST_F(GatewayRestartTest, EarlierClaimOfAPausedGatewayNeedsAProbeAfterTheRestar
     co_await (co_await connect(*gateway, "a"))->close();
     co_await sleep_for(kStartTime);
     Connection host = co_await connect(*gateway, "a");
-    const auto open = EVAC_CO_TRY(co_await paused.get_controllers().call(
-        OpenVolumeRequest{"volume", false, {.host = "a"}, true}));
+    const auto open = EVAC_CO_TRY(
+        co_await paused.get_controllers().call(OpenVolumeRequest{"volume", false, {.host = "a"}}));
     EVAC_CO_TRY(co_await host->write(0, make_block(1)));
     EXPECT_EQ(std::to_underlying(open.generation), std::to_underlying(get_record().generation) + 1);
     co_await restart_and_reconnect(gateway, host);

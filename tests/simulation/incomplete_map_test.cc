@@ -341,18 +341,7 @@ TEST_F(IncompleteMapTest, FormerMemberIsNotMergedWhileBothOthersAreMissing) {
   });
 }
 
-/// The parameter is the cluster's format. Only format 3 proves that a copy is outdated.
-class OutdatedCopyTest : public IncompleteMapTest, public testing::WithParamInterface<uint8_t> {
- protected:
-  OutdatedCopyTest() { use_format(GetParam()); }
-
-  static bool has_proof() { return GetParam() == kMapFormatVersion; }
-};
-
-INSTANTIATE_TEST_SUITE_P(, OutdatedCopyTest,
-                         testing::Values(kTaggedMapFormatVersion, kMapFormatVersion));
-
-TEST_P(OutdatedCopyTest, WithoutProofLeavesAMovedExtentUnconfirmedUntilAnotherMemberReturns) {
+TEST_F(IncompleteMapTest, OutdatedCopyLeavesAMovedExtentConfirmed) {
   run_operator([&]() -> Task<Result<void>> {
     EVAC_CO_TRY(co_await call_controller(UpdateSettingsRequest{.is_rebalancing_enabled = false}));
     EVAC_CO_TRY(co_await replace_member_with_abandoned_write());
@@ -360,14 +349,14 @@ TEST_P(OutdatedCopyTest, WithoutProofLeavesAMovedExtentUnconfirmedUntilAnotherMe
     EVAC_CO_TRY(co_await change_disks(DiskAction::drain, absent));
     EVAC_CO_TRY(co_await change_disks(DiskAction::undrain, absent));
     EVAC_CO_TRY(co_await rebuild_from(list_other_servers(absent)));
-    EVAC_CO_TRY(co_await expect_value("scans", has_proof() ? 1 : -1, 1));
+    EVAC_CO_TRY(co_await expect_value("scans", 1, 1));
     co_await start_servers(absent);
     EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{}));
     co_return co_await expect_no_abandoned_write();
   });
 }
 
-TEST_P(OutdatedCopyTest, WithoutProofTwoLeaveAnExtentUnconfirmedUntilTheyAreStopped) {
+TEST_F(IncompleteMapTest, TwoOutdatedCopiesAreNoSecondHistory) {
   run_operator([&]() -> Task<Result<void>> {
     EVAC_CO_TRY(co_await create_volume(1));
     const std::vector<Machine*> failed = {members_[0], members_[1]};
@@ -377,9 +366,8 @@ TEST_P(OutdatedCopyTest, WithoutProofTwoLeaveAnExtentUnconfirmedUntilTheyAreStop
     EVAC_CO_TRY(co_await change_disks(DiskAction::mark_failed, failed));
     EVAC_CO_TRY(co_await change_disks(DiskAction::drain, {members_[2]}));
     const auto report = EVAC_CO_TRY(co_await rebuild_from(list_other_servers({})));
-    EXPECT_THAT(report.notes,
-                testing::Contains(testing::HasSubstr("two histories")).Times(has_proof() ? 0 : 1));
-    EVAC_CO_TRY(co_await expect_value("scans", has_proof() ? 1 : -1, 1));
+    EXPECT_THAT(report.notes, testing::Contains(testing::HasSubstr("two histories")).Times(0));
+    EVAC_CO_TRY(co_await expect_value("scans", 1, 1));
     for (Machine* server : failed) server->stop_process(StopKind::kill);
     co_await sleep_for(kStartTime);
     EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{}));

@@ -291,29 +291,6 @@ TEST_F(LateDiskTest, FenceAndRestoreThatOnlyAbsentDisksRecordAreTakenIn) {
   });
 }
 
-TEST_F(LateDiskTest, RemovedDiskWithoutRecordsTakesNoPartInARebuild) {
-  use_format_1();
-  run_script([&](Network& network) -> Task<Result<void>> {
-    client_network = &network;
-    while (load_map().get_disks().size() < cluster.get_slots().size()) co_await sleep_for(10ms);
-    const VolumeId id = EVAC_CO_TRY(co_await create_filled_volume("scans", 1, 1)).id;
-    const std::vector<Machine*> retired = {list_members({id, 0})[0]};
-    retired[0]->stop_process(StopKind::kill);
-    EXPECT_FALSE(load_map().is_upgraded());
-    co_await sleep_for(kStartTime);
-    EVAC_CO_TRY(co_await change_disks(DiskAction::mark_failed, retired));
-    EVAC_CO_TRY(co_await change_disks(DiskAction::remove, retired));
-    ClusterRecord record = *load_map().get_cluster();
-    record.set_format_version(kMapFormatVersion);
-    EVAC_CO_TRY(co_await commit_change(encode_record(kClusterKey, record)));
-    co_await sleep_for(kStartTime);
-    replace_map();
-    co_await start_servers(retired);
-    EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{}));
-    co_return co_await expect_value("scans", 1, 1);
-  });
-}
-
 class UnevenServerTest : public MapRecoveryTest {
  protected:
   UnevenServerTest() : MapRecoveryTest({.disks_per_server = 2, .extent_blocks = kExtentBlocks}) {}

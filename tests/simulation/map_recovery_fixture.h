@@ -72,17 +72,6 @@ class MapRecoveryTest : public RecoveryFixture {
     return servers;
   }
 
-  void use_format_1() { use_format(kFirstMapFormatVersion); }
-
-  /// Precondition: no controller has run yet.
-  void use_format(uint8_t version) {
-    ClusterRecord record{.id = {1, 1}, .extent_blocks = kExtentBlocks};
-    record.set_format_version(version);
-    database.restore_image(
-        {Revision{2},
-         {{std::string(kClusterKey), {*encode_record("", record).value, Revision{2}}}}});
-  }
-
   void stop_running_servers() {
     for (Machine& server : cluster.get_servers()) {
       if (server.is_running()) server.stop_process(StopKind::kill);

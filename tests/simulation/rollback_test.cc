@@ -324,22 +324,9 @@ TEST_F(MovedAfterRollbackTest, LossThatWasAcceptedBeforeBothHistoriesFreesNeithe
   });
 }
 
-TEST_F(MovedAfterRollbackTest, MissedHistoryOfFormat2IsNotFreed) {
-  use_format(kTaggedMapFormatVersion);
-  run_operator([&]() -> Task<Result<void>> {
-    EVAC_CO_TRY(co_await write_both_histories());
-    EVAC_CO_TRY(co_await move_extent_again());
-    EVAC_CO_TRY(co_await rebuild_from(outdated_servers_));
-    co_return co_await select_true_history();
-  });
-}
-
-/// Both histories add disks to a cluster of three servers, and give them the same ids. The
-/// parameter is the cluster's format.
-class ReusedDiskIdTest : public DivergedRollbackTest, public testing::WithParamInterface<uint8_t> {
+/// Both histories add disks to a cluster of three servers, and give them the same ids.
+class ReusedDiskIdTest : public DivergedRollbackTest {
  protected:
-  ReusedDiskIdTest() { use_format(GetParam()); }
-
   /// Leaves only `outdated_servers_` running.
   Task<Result<void>> write_with_new_disks(Network& network) {
     client_network = &network;
@@ -363,17 +350,14 @@ class ReusedDiskIdTest : public DivergedRollbackTest, public testing::WithParamI
   }
 };
 
-INSTANTIATE_TEST_SUITE_P(, ReusedDiskIdTest,
-                         testing::Values(kTaggedMapFormatVersion, kMapFormatVersion));
-
-TEST_P(ReusedDiskIdTest, RebuildKeepsBothHistories) {
+TEST_F(ReusedDiskIdTest, RebuildKeepsBothHistories) {
   run_script([&](Network& network) -> Task<Result<void>> {
     EVAC_CO_TRY(co_await write_with_new_disks(network));
     co_return co_await select_true_history();
   });
 }
 
-TEST_P(ReusedDiskIdTest, HistoryThatARebuildHasMissedIsNotFreed) {
+TEST_F(ReusedDiskIdTest, HistoryThatARebuildHasMissedIsNotFreed) {
   run_script([&](Network& network) -> Task<Result<void>> {
     EVAC_CO_TRY(co_await write_with_new_disks(network));
     EVAC_CO_TRY(co_await rebuild_from(outdated_servers_));
@@ -487,21 +471,6 @@ TEST_F(RollbackTest, OneBlankDiskBesideOneOldDiskDoesNotHideALostMap) {
     cluster.replace_disk(cluster.get_slots()[0]);
     co_await start_servers({&cluster.get_servers().front(), &cluster.get_servers().back()});
     co_return co_await expect_check("map_lost");
-  });
-}
-
-TEST_F(RollbackTest, IsRecognizedInFormat1AfterTheRevisionsHaveCaughtUp) {
-  use_format_1();
-  run_script([&](Network& network) -> Task<Result<void>> {
-    client_network = &network;
-    while (load_map().get_disks().size() < cluster.get_slots().size()) co_await sleep_for(10ms);
-    cluster.get_servers()[0].stop_process(StopKind::kill);
-    co_await sleep_for(kStartTime);
-    const MapDatabase::Image image = database.save_image();
-    EVAC_CO_TRY(co_await create_filled_volume("scans", 1, 1));
-    EVAC_CO_TRY(co_await roll_back(image, *list_members({VolumeId{1}, 0})[0]));
-    EXPECT_FALSE(load_map().is_upgraded());
-    co_return co_await expect_check("map_recovering");
   });
 }
 

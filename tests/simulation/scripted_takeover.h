@@ -14,20 +14,6 @@ class ScriptedTakeoverTest : public ScriptedGatewaysTest {
   static constexpr int kAcknowledgedValue = 1;
   static constexpr int kAbandonedValue = 7;
 
-  /// Call it before any script runs.
-  void create_cluster_of_format_2() {
-    stop_controllers();
-    run_script([&](Network&) -> Task<Result<void>> {
-      const ClusterRecord record{.id = get_random().draw_uuid(),
-                                 .extent_blocks = kExtentBlocks,
-                                 .format_version = kTaggedMapFormatVersion};
-      const std::unique_ptr<MapStore> store = database.create_store("client");
-      EVAC_CO_TRY(co_await store->commit({.changes = {encode_record(kClusterKey, record)}}));
-      co_return {};
-    });
-    start_controllers();
-  }
-
   Task<Result<void>> abandon_write(VolumeClient& gateway) {
     const Connection owner = co_await connect(gateway, "a");
     EVAC_CO_TRY(co_await owner->write(0, make_block(kAcknowledgedValue)));

@@ -1,4 +1,4 @@
-// How an owner settles blocks before and after the switch to format 3; see docs/takeover.md.
+// How an owner settles blocks; see docs/takeover.md.
 
 #include "map/ballot.h"
 #include "simulation/scripted_takeover.h"
@@ -6,18 +6,9 @@
 namespace evac::simulation {
 namespace {
 
-/// The parameter tells whether the cluster has format 3.
-class SettlingTest : public ScriptedTakeoverTest, public testing::WithParamInterface<bool> {
- protected:
-  SettlingTest() {
-    if (!GetParam()) create_cluster_of_format_2();
-  }
-};
+using SettlingTest = ScriptedTakeoverTest;
 
-INSTANTIATE_TEST_SUITE_P(, SettlingTest, testing::Bool(),
-                         [](const auto& test) { return test.param ? "Format3" : "Format2"; });
-
-TEST_P(SettlingTest, NoReadSpreadsAWriteThatOnlyOneReplicaHolds) {
+TEST_F(SettlingTest, NoReadSpreadsAWriteThatOnlyOneReplicaHolds) {
   run_after_eviction([&](VolumeClient& gateway) -> Task<Result<void>> {
     const Connection reader = co_await connect(gateway, "b", true);
     for (int count = 0; count < 100; ++count) {
@@ -27,7 +18,7 @@ TEST_P(SettlingTest, NoReadSpreadsAWriteThatOnlyOneReplicaHolds) {
   });
 }
 
-TEST_P(SettlingTest, OwnerRewritesDivergentBlocksWithoutReadingThem) {
+TEST_F(SettlingTest, OwnerRewritesDivergentBlocksWithoutReadingThem) {
   run_after_eviction([&](VolumeClient& gateway) -> Task<Result<void>> {
     const Connection owner = co_await connect(gateway, "b");
     co_await sleep_for(kStartTime);
@@ -37,7 +28,7 @@ TEST_P(SettlingTest, OwnerRewritesDivergentBlocksWithoutReadingThem) {
   });
 }
 
-TEST_P(SettlingTest, OwnerRewritesTheDivergentBlockOfAStripedVolume) {
+TEST_F(SettlingTest, OwnerRewritesTheDivergentBlockOfAStripedVolume) {
   run_client([&](VolumeClient& gateway) -> Task<Result<void>> {
     const CreateVolumeRequest request{
         .name = "volume", .size_bytes = 4 * kBlockSize, .stripe_width = 2, .stripe_unit_blocks = 1};
@@ -64,7 +55,7 @@ TEST_P(SettlingTest, OwnerRewritesTheDivergentBlockOfAStripedVolume) {
           co_await call_replica(gateway, disk, Generation::none, ReadBlockRequest{.index = 1}));
       const Version rewrite_version{std::to_underlying(get_record().generation), 0};
       const Version first_ballot = make_first_ballot(get_record().generation, Revision::none);
-      EXPECT_GE(read.block.version, GetParam() ? first_ballot : rewrite_version);
+      EXPECT_GE(read.block.version, first_ballot);
       EXPECT_LE(read.block.version, rewrite_version);
       EXPECT_EQ(read.block.data.get_span().back(), std::byte{kAcknowledgedValue});
     }
@@ -72,7 +63,7 @@ TEST_P(SettlingTest, OwnerRewritesTheDivergentBlockOfAStripedVolume) {
   });
 }
 
-TEST_P(SettlingTest, BlockThatOwnerReadBesideUnreachableReplicaStaysUnchanged) {
+TEST_F(SettlingTest, BlockThatOwnerReadBesideUnreachableReplicaStaysUnchanged) {
   run_after_eviction([&](VolumeClient& gateway) -> Task<Result<void>> {
     get_holder().pause_process();
     const Connection owner = co_await connect(gateway, "b");
@@ -87,7 +78,7 @@ TEST_P(SettlingTest, BlockThatOwnerReadBesideUnreachableReplicaStaysUnchanged) {
   });
 }
 
-TEST_P(SettlingTest, LateWriteBackIsNotAcknowledgedAfterTheOwnerHasWrittenTheBlock) {
+TEST_F(SettlingTest, LateWriteBackIsNotAcknowledgedAfterTheOwnerHasWrittenTheBlock) {
   run_after_eviction([&](VolumeClient& gateway) -> Task<Result<void>> {
     const auto abandoned = EVAC_CO_TRY(
         co_await call_replica(gateway, entry.current[0], Generation::none, ReadBlockRequest{}));
@@ -102,17 +93,15 @@ TEST_P(SettlingTest, LateWriteBackIsNotAcknowledgedAfterTheOwnerHasWrittenTheBlo
   });
 }
 
-TEST_P(SettlingTest, FirstWriteIsRefusedIfABlockHasChangedSinceItWasRead) {
+TEST_F(SettlingTest, FirstWriteIsRefusedIfABlockHasChangedSinceItWasRead) {
   run_after_eviction([&](VolumeClient& gateway) -> Task<Result<void>> {
     const Connection candidate = co_await connect(gateway, "b");
     const Connection sibling = co_await connect(gateway, "b");
-    // At format 3, a read that all members answer decides the block.
-    if (GetParam()) get_holder().pause_process();
+    // A read that all members answer decides the block.
+    get_holder().pause_process();
     EXPECT_EQ(co_await read_block(candidate), kAcknowledgedValue);
-    if (GetParam()) {
-      get_holder().resume_process();
-      get_server(entry.current[2]).stop_process(StopKind::kill);
-    }
+    get_holder().resume_process();
+    get_server(entry.current[2]).stop_process(StopKind::kill);
     co_await spread_abandoned_write();
     EXPECT_THAT(co_await get_refusal(candidate), testing::HasSubstr("since it was read"));
     EXPECT_THAT(co_await get_refusal(sibling), testing::HasSubstr("reconnect"));
@@ -123,7 +112,7 @@ TEST_P(SettlingTest, FirstWriteIsRefusedIfABlockHasChangedSinceItWasRead) {
   });
 }
 
-TEST_P(SettlingTest, PartialWriteReplacesAWriteThatOnlyOneReplicaHolds) {
+TEST_F(SettlingTest, PartialWriteReplacesAWriteThatOnlyOneReplicaHolds) {
   run_after_eviction([&](VolumeClient& gateway) -> Task<Result<void>> {
     const Connection owner = co_await connect(gateway, "b");
     EVAC_CO_TRY(co_await owner->write(0, make_block(9).slice(0, 512)));
@@ -133,7 +122,7 @@ TEST_P(SettlingTest, PartialWriteReplacesAWriteThatOnlyOneReplicaHolds) {
   });
 }
 
-TEST_P(SettlingTest, ReportsNoHoleThatAnUnreachableReplicaCanFill) {
+TEST_F(SettlingTest, ReportsNoHoleThatAnUnreachableReplicaCanFill) {
   run_after_eviction([&](VolumeClient& gateway) -> Task<Result<void>> {
     const Connection candidate = co_await connect(gateway, "b");
     EXPECT_TRUE(EVAC_CO_TRY(co_await candidate->get_allocation(kBlockSize, 1)).at(0).is_hole);
@@ -143,7 +132,7 @@ TEST_P(SettlingTest, ReportsNoHoleThatAnUnreachableReplicaCanFill) {
   });
 }
 
-TEST_P(SettlingTest, DiscardStoresNothingForHolesBesideUnreachableReplica) {
+TEST_F(SettlingTest, DiscardStoresNothingForHolesBesideUnreachableReplica) {
   run_gateways([&](VolumeClient& gateway, VolumeClient&) -> Task<Result<void>> {
     const Connection owner = co_await connect(gateway, "a");
     for (Machine& server : cluster.get_servers()) server.stop_process(StopKind::kill);

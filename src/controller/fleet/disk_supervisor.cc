@@ -57,7 +57,7 @@ class DiskSupervisor {
       if (record.is_online() && fleet_.is_responsive(disk)) {
         update_slowness(disk, record);
       }
-      if (state.uses_format_3()) record.absence_balance = disk.history.get_absence_balance();
+      record.absence_balance = disk.history.get_absence_balance();
       if (events_.empty() &&
           abs(record.absence_balance - disk.record.absence_balance) < balance_step)
         continue;

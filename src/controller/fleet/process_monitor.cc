@@ -78,7 +78,6 @@ Task<void> ProcessMonitor::register_gateways() {
 
 Result<void> ProcessMonitor::add_new_gateways(const MapState& state,
                                               Transaction& transaction) const {
-  if (!state.is_upgraded()) return {};
   for (const auto& [name, gateway] : gateways_) {
     // A gateway that is not silent cannot be forgotten, so this undoes no operator's command.
     if (get_gateway_silence(name) < 2 * kProcessReportInterval &&

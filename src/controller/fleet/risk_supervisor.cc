@@ -50,7 +50,7 @@ class RiskSupervisor {
     for (size_t count = std::min(disk_count, kDisksPerTick); count > 0 && !is_full(transaction);
          --count) {
       const FleetDisk& disk = fleet_.get_disks()[next_index_++ % disk_count];
-      if (disk.record.is_lost() && (disk.record.incident_time || !state_.is_upgraded())) continue;
+      if (disk.record.is_lost() && disk.record.incident_time) continue;
       const size_t first_event = events_.size();
       DiskRecord record = disk.record;
       bool has_changed = update_risk(disk, record);
@@ -123,7 +123,7 @@ class RiskSupervisor {
     if (!record.is_flagged() && !record.is_lost()) {
       return std::exchange(record.incident_time, std::nullopt).has_value();
     }
-    if (record.incident_time || !state_.is_upgraded()) return false;
+    if (record.incident_time) return false;
     // A map of format 1 has no time for its removed disks, which may have left years ago.
     const bool is_recent =
         record.presence != DiskPresence::removed ||

@@ -114,11 +114,10 @@ Task<void> AuditLog::commit_records() {
       continue;
     }
     std::vector<KeyValue> changes;
-    is_failing_ = !cache_.get_state().is_upgraded() ||
-                  !co_await cache_.update([&](const MapState& state, Transaction& transaction) {
-                    changes = transaction.changes = list_changes(*audit_class, state);
-                    return Result<void>();
-                  });
+    is_failing_ = !co_await cache_.update([&](const MapState& state, Transaction& transaction) {
+      changes = transaction.changes = list_changes(*audit_class, state);
+      return Result<void>();
+    });
     commit_ended_.notify_all();
     if (is_failing_) {
       co_await sleep_for(kRetryDelay);

@@ -21,13 +21,10 @@ EntryCommitter::EntryCommitter(MapCache& cache) : cache_(cache) {
 }
 
 Task<Result<void>> EntryCommitter::commit(Change change, bool is_urgent) {
-  if (!cache_.get_state().is_upgraded()) change.entry.joins.clear();
   for (MemberJoin& join : change.entry.joins) {
-    if (join.epoch == change.entry.epoch && cache_.get_state().uses_format_3())
-      join.revision = cache_.get_state().get_revision();
+    if (join.epoch == change.entry.epoch) join.revision = cache_.get_state().get_revision();
   }
-  if (const ExtentEntry* previous = cache_.get_state().find_entry(change.extent);
-      previous != nullptr && cache_.get_state().uses_format_3()) {
+  if (const ExtentEntry* previous = cache_.get_state().find_entry(change.extent)) {
     record_member_change(change.entry, *previous, cache_.get_timeline());
   }
   const auto request = std::make_shared<Request>(std::move(change));

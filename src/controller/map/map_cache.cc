@@ -20,12 +20,6 @@ struct LeaderPosition {
   Revision cluster_revision = Revision::none;
 };
 
-bool is_upgrade(const KeyValue& change) {
-  if (change.key != kClusterKey) return false;
-  const Result<ClusterRecord> cluster = decode_record<ClusterRecord>(*change.value);
-  return cluster && cluster->is_upgraded();
-}
-
 bool is_volume_change(const KeyValue& change) { return change.key.starts_with(kVolumePrefix); }
 
 /// True if the watch has continued across a rollback, at a revision of another history.
@@ -83,7 +77,6 @@ Task<Result<void>> MapCache::record_rollback() {
   cluster.recovery_cause = rollback_cause_;
   Transaction transaction;
   add_guarded_change(transaction, state_, encode_record(kClusterKey, cluster));
-  if (!cluster.is_upgraded()) remove_tagged_fields(*transaction.changes[0].value);
   // Another map can have its cluster record at the same revision, but not the same timeline.
   if (const Uuid timeline = state_.find_timeline(state_.get_revision()); timeline != Uuid()) {
     Transaction guarded = transaction;
@@ -220,11 +213,6 @@ Task<Result<Revision>> MapCache::commit(Transaction transaction) {
 
 Task<Result<Revision>> MapCache::commit_unchecked(Transaction transaction) {
   if (is_rolled_back()) co_return make_error(ErrorCode::retry, "{}", rollback_cause_);
-  if (state_.get_cluster() && !state_.is_upgraded()) {
-    for (KeyValue& change : transaction.changes) {
-      if (change.value && !is_upgrade(change)) remove_tagged_fields(*change.value);
-    }
-  }
   const std::vector<Transaction::Condition> conditions = transaction.conditions;
   const auto is_conflict_visible = [&] {
     return std::ranges::any_of(conditions, [&](const Transaction::Condition& condition) {

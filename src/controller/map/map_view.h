@@ -29,11 +29,6 @@ class MapView {
   Revision get_revision() const { return revision_; }
   /// The zero Uuid until the view is of an existing cluster.
   Uuid get_cluster_id() const { return cluster_ ? cluster_->id : Uuid{}; }
-  /// The format that peers must have. A map without disks can be the replacement of a lost one,
-  /// whose servers can be older.
-  uint8_t get_format_version() const {
-    return cluster_ && !disks_.empty() ? cluster_->format_version : kFirstMapFormatVersion;
-  }
   /// True if the view is of an existing cluster and includes `revision`.
   bool has_reached(Revision revision) const { return revision_ >= revision && cluster_; }
   /// Waits briefly until `has_reached(revision)`; otherwise ErrorCode::retry.

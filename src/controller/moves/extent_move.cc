@@ -297,7 +297,7 @@ Task<Result<void>> ExtentMove::execute() {
 
 ExtentEntry ExtentMove::make_cutover_entry() const {
   ExtentEntry entry = observed_.entry.cut_over();
-  if (!possible_holders_ || !controller_.get_map().uses_format_3()) {
+  if (!possible_holders_) {
     entry.former_holders.clear();
     return entry;
   }
@@ -312,7 +312,6 @@ ExtentEntry ExtentMove::make_cutover_entry() const {
 /// The sources can fail while the move waits for an unreadable block. The map then proves that the
 /// new members have all other blocks.
 Task<Result<void>> ExtentMove::record_synchronized_members() {
-  if (!controller_.get_map().uses_format_3()) co_return {};
   const ExtentEntry& entry = observed_.entry;
   DiskList disks;
   for (const DiskId disk : *target_) {
@@ -356,9 +355,6 @@ Task<std::optional<ExtentMove::Failure>> ExtentMove::synchronize_members() {
 Task<Result<void>> ExtentMove::synchronize_member(DiskId disk) {
   SynchronizeRequest request{.priority = urgency_.priority};
   request.keeps_reserve = keeps_reserve(urgency_.kind);
-  if (request.priority == IoPriority::critical && !controller_.get_map().is_upgraded()) {
-    request.priority = IoPriority::repair;
-  }
   const auto copy = std::ranges::find(copies_, disk, &MoveLedger::Reservation::get_target);
   while (true) {
     // The last copies of a drain would otherwise share a few sources while the others are idle.

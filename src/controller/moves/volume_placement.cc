@@ -16,9 +16,7 @@ constexpr uint32_t kPlanRetriesPerGroup = 4;
 
 uint32_t choose_default_width(const MapState& state, const VolumeRecord& volume) {
   // Units of a whole extent are the unstriped layout.
-  if (!state.is_upgraded() || volume.stripe_unit_blocks == state.get_cluster()->extent_blocks) {
-    return 1;
-  }
+  if (volume.stripe_unit_blocks == state.get_cluster()->extent_blocks) return 1;
   const uint64_t unit_count =
       divide_rounding_up(volume.size_bytes, volume.stripe_unit_blocks * kBlockSize);
   // More extents than disks would add only seeks.
@@ -44,7 +42,7 @@ Result<void> choose_stripes(const MapState& state, std::optional<uint32_t> width
   volume.stripe_unit_blocks =
       unit_blocks.value_or(std::min(kDefaultStripeUnitBlocks, cluster.extent_blocks));
   volume.stripe_width = width.value_or(choose_default_width(state, volume));
-  if (volume.stripe_width > 1) return check_upgraded(cluster, "striping");
+  if (volume.stripe_width > 1) return {};
   volume.stripe_width = 0;
   volume.stripe_unit_blocks = 0;
   return {};

@@ -21,7 +21,8 @@ ClusterRecord resolve_cluster(const MapEvidence& evidence, const ClusterRecord& 
   cluster.interim_ids = recovering.interim_ids;
   cluster.is_recovering = false;
   cluster.recovery_cause.clear();
-  cluster.set_format_version(std::max(cluster.format_version, kTaggedMapFormatVersion));
+  cluster.format_version = recovering.format_version;
+  cluster.required_features = recovering.required_features;
   // No map takes a million commits a second, so the time in microseconds also exceeds the
   // revisions that only missing disks have seen.
   const auto microseconds = static_cast<uint64_t>(get_wall_time().time_since_epoch() / 1us);

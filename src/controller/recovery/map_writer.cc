@@ -62,8 +62,7 @@ Result<void> reserve_name_and_id(const MapState& state, Transaction& transaction
 Task<Result<void>> commit_rebuild(MapCache& cache, MapPlan plan, Revision cluster_revision) {
   // Rewriting the cluster record excludes the remaining transactions of any earlier attempt.
   Transaction::Condition lock{std::string(kClusterKey), cluster_revision};
-  ClusterRecord recovering = *cache.get_state().get_cluster();
-  recovering.format_version = plan.cluster.format_version;
+  const ClusterRecord recovering = *cache.get_state().get_cluster();
   const auto make_transaction = [&](std::span<const KeyValue> changes) {
     Transaction transaction{{lock}, {changes.begin(), changes.end()}};
     transaction.changes.push_back(encode_record(kSequenceKey, get_random().draw_uuid()));

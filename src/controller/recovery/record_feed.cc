@@ -20,10 +20,10 @@ DiskCopy make_disk_copy(const MapState& state, DiskRecord record) {
 
 }  // namespace
 
-DiskGrouping compute_disk_grouping(const MapState& state, size_t live_disk_count) {
+DiskGrouping compute_disk_grouping(size_t live_disk_count) {
   const auto group_count = static_cast<uint32_t>(
       std::bit_floor(std::max<size_t>(live_disk_count / kMinimumGroupSize, 1)));
-  return {group_count, group_count > 1 && state.uses_format_3()};
+  return {group_count, group_count > 1};
 }
 
 RecordFeed::RecordFeed(MapCache& cache) : cache_(cache) {
@@ -49,7 +49,7 @@ void RecordFeed::apply_changes(const MapState::Changes& changes) {
     const DiskRecord* record = state.find_disk(id);
     if (record != nullptr && (record->is_flagged() || record->is_lost())) update_disk(id);
   }
-  const DiskGrouping grouping = compute_disk_grouping(state, live_disks_.size());
+  const DiskGrouping grouping = compute_disk_grouping(live_disks_.size());
   if (std::exchange(grouping_, grouping) != grouping) {
     regrouping_revision_ = state.get_revision();
   }
@@ -106,7 +106,7 @@ std::optional<RecordUpdate> RecordFeed::make_update(
   RecordUpdate update{.timeline = state.find_timeline(state.get_revision()),
                       .disk_group_count = grouping_.group_count,
                       .has_shuffled_groups = grouping_.is_shuffled};
-  if (!state.is_upgraded() || update.timeline == Uuid()) return std::nullopt;
+  if (update.timeline == Uuid()) return std::nullopt;
   std::set<uint32_t> groups;
   for (const DiskReport& report : request.disks) {
     groups.insert(grouping_.get_group(report.disk));

@@ -7,7 +7,7 @@
 namespace evac {
 
 /// `live_disk_count` is the number of disks in `state` that are not lost.
-DiskGrouping compute_disk_grouping(const MapState& state, size_t live_disk_count);
+DiskGrouping compute_disk_grouping(size_t live_disk_count);
 
 /// Indexes the records that disks store copies of by the revision of their last change.
 class RecordFeed {

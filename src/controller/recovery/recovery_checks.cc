@@ -131,13 +131,13 @@ void add_recovery_checks(const MapState& state, const RecoveryMonitor& monitor,
                                   census.unknown_extent_count),
                       "Run `evac map reconcile`, which adds them to the map."});
   }
-  if (census.undescribed_disk_count > 0 || !state.is_upgraded()) {
+  if (census.undescribed_disk_count > 0) {
     checks.push_back(
         {"map_not_on_disks", CheckSeverity::info,
          fmt::format("{} disks do not store all their records of the map, so it cannot be rebuilt "
                      "from the disks alone",
-                     state.is_upgraded() ? std::to_string(census.undescribed_disk_count) : "The"),
-         "Keep a current `evac map backup`. Finish the upgrade; if the check remains, add disks, "
+                     census.undescribed_disk_count),
+         "Keep a current `evac map backup`. If the check remains, add disks, "
          "because the present ones have too many extents for their size."});
   }
 }

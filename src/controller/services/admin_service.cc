@@ -21,10 +21,9 @@ Result<DiskRecord> find_disk(const MapState& state, DiskId id) {
   return make_error(ErrorCode::not_found, "unknown disk id '{}'; see `evac disk list`", id);
 }
 
-/// See map/command_lineage.h. A controller of format 2 would change a value without its revision.
+/// See map/command_lineage.h.
 Revision make_command_revision(const MapState& state) {
-  return state.uses_format_3() ? Revision{std::to_underlying(state.get_revision()) + 1}
-                               : Revision::none;
+  return Revision{std::to_underlying(state.get_revision()) + 1};
 }
 
 /// Even a command that changes no value supersedes one that a rebuild has missed.

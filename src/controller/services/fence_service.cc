@@ -66,10 +66,6 @@ Task<Result<FenceVolumeRequest::Response>> FenceService::fence_volume(
       [&](VolumeRecord& volume, Transaction& transaction) -> Result<void> {
         EVAC_TRY(check_connected(*peer));
         EVAC_TRY(check_reference(volume, request.reference));
-        if (!controller_.get_map().is_upgraded()) {
-          return make_error(ErrorCode::conflict,
-                            "volumes have no owners until every process has been upgraded");
-        }
         const bool has_same_writer =
             std::to_underlying(volume.generation) <= std::to_underlying(request.revision);
         // An owner that has released the volume since could take it again.

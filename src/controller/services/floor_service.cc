@@ -32,9 +32,6 @@ Task<Result<RaiseFenceRequest::Response>> FloorService::raise_fence(
     const RaiseFenceRequest& request) {
   EVAC_CO_TRY(co_await controller_.cache.wait_for_revision(request.map_revision));
   const ObservedEntry observed = EVAC_CO_TRY(controller_.observe_entry(request.extent));
-  if (!controller_.get_map().is_upgraded()) {
-    co_return make_error(ErrorCode::conflict, "a cluster of format 1 has no write fences");
-  }
   // A new epoch would restart the copy of a moving extent.
   if (observed.entry.epoch != request.epoch || observed.entry.is_moving()) {
     co_return make_error(ErrorCode::conflict, "extent={} has changed", request.extent);

@@ -116,7 +116,7 @@ void check_former_holders(const ControllerState& controller, Checks& checks) {
 }
 
 void check_format(const MapState& map, Checks& checks) {
-  if (map.uses_format_3()) return;
+  if (map.get_cluster()->format_version == kMapFormatVersion) return;
   checks.push_back(
       {"mixed_versions", CheckSeverity::info,
        fmt::format("The cluster uses format {}, which lacks the safeguards of format {}",

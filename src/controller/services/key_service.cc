@@ -55,8 +55,7 @@ Task<Result<ListKeysRequest::Response>> KeyService::list_keys(const ListKeysRequ
   EVAC_CO_TRY(co_await controller_.prepare_read());
   co_await keys_.merge_keys({});
   const ClusterRecord& cluster = *controller_.get_map().get_cluster();
-  ListKeysRequest::Response response{.controller_file = keys_.describe_file(),
-                                     .uses_format_3 = cluster.uses_format_3()};
+  ListKeysRequest::Response response{.controller_file = keys_.describe_file()};
   for (const auto& [server, file] : server_files_) response.server_files.push_back(file);
   for (const ClusterKey& key : keys_.list_keys(cluster.list_ids()))
     response.keys.push_back(key.description);

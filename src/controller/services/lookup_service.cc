@@ -14,8 +14,7 @@ constexpr size_t kSmallLookupSize = 16;
 }  // namespace
 
 LookupService::LookupService(MapView& view, RpcServer& server) : view_(view) {
-  server.set_cluster_source(
-      [this] { return ServedCluster{view_.get_cluster_id(), view_.get_format_version()}; });
+  server.set_cluster_source([this] { return view_.get_cluster_id(); });
   server.set_body_limit(get_maximum_body_size);
   server.add_method(*this, &LookupService::lookup_extents);
   server.add_method(*this, &LookupService::lookup_disks);

@@ -61,9 +61,7 @@ Result<ExtentEntry> replace_lost_members(const Fleet& fleet, const MapState& sta
     copy_set = {disk, lost_disks[0], lost_disks[1]};
     std::ranges::sort(copy_set);
   }
-  entry = entry.start_transition(*disks);
-  if (!state.is_upgraded()) entry.joins.clear();
-  return entry;
+  return entry.start_transition(*disks);
 }
 
 }  // namespace
@@ -107,11 +105,9 @@ Task<Result<EmptyResponse>> LossService::accept_loss(const AcceptLossRequest& re
           ExtentPage page = *state.find_page(extent);
           page[index % kEntriesPerPage] =
               EVAC_TRY(replace_lost_members(controller_.fleet, state, *entry));
-          if (state.is_upgraded()) record_accepted_loss(page[index % kEntriesPerPage]);
-          if (state.uses_format_3()) {
-            record_member_change(page[index % kEntriesPerPage], *entry,
-                                 controller_.cache.get_timeline());
-          }
+          record_accepted_loss(page[index % kEntriesPerPage]);
+          record_member_change(page[index % kEntriesPerPage], *entry,
+                               controller_.cache.get_timeline());
           add_guarded_change(transaction, state, encode_record(make_page_key(extent), page));
           // A member that returns meanwhile cancels the loss, and a target must not be removed.
           for (const ExtentEntry& value : {*entry, page[index % kEntriesPerPage]}) {

@@ -73,11 +73,6 @@ Task<Result<StartMaintenanceRequest::Response>> MaintenanceService::start_mainte
   const std::string operator_name = peer->identity ? peer->identity->name : "";
   EVAC_CO_TRY(co_await controller_.update_map(
       peer, [&](const MapState& state, Transaction& transaction) -> Result<void> {
-        if (!state.is_upgraded()) {
-          return make_error(ErrorCode::conflict,
-                            "controllers of version 0.1 ignore maintenance; finish the upgrade, or "
-                            "use `evac maintenance check` and raise the grace period");
-        }
         if (state.make_condition(kMaintenanceKey).revision != assessed_revision) {
           return make_error(ErrorCode::retry, "another maintenance window has just changed");
         }

@@ -20,18 +20,6 @@ constexpr Duration kGenerationPropagationTimeout = 2 * kRevisionDeliveryTimeout;
 /// The time in which a controller that hears from an owner withdraws a challenge.
 constexpr Duration kChallengeTimeout = 1s;
 
-/// The rule of map format 1, which stores no owner: the latest open wins.
-Result<void> raise_generation(VolumeRecord& volume, Generation generation) {
-  if (generation < volume.generation) {
-    return make_error(ErrorCode::fenced,
-                      "write refused: a later connection has attached to volume '{}' "
-                      "(generation={} is below {}); reconnect to write",
-                      volume.name, generation, volume.generation);
-  }
-  volume.generation = generation;
-  return {};
-}
-
 /// Returns whether `request` supersedes an unconfirmed writer that can have written since the open.
 bool needs_confirmation(const AttachVolumeRequest& request, const VolumeRecord& volume) {
   return request.confirmed_generation && *request.confirmed_generation < volume.generation &&
@@ -108,10 +96,6 @@ Task<Result<OpenVolumeRequest::Response>> OwnershipService::open_volume(
                         "run `evac map reconcile`",
                         request.name);
     }
-    if (volume->stripe_width > 1 && !request.supports_stripes) {
-      return make_error(ErrorCode::permission_denied,
-                        "volume '{}' is striped; upgrade this program", request.name);
-    }
     return *volume;
   };
   const bool is_reader = request.is_read_only || is_read_only(peer->identity);
@@ -124,7 +108,7 @@ Task<Result<OpenVolumeRequest::Response>> OwnershipService::open_volume(
         if (!needs_generation(volume)) return {};
         transaction.changes.push_back(encode_record(kSequenceKey, get_random().draw_uuid()));
         const std::string previous_encoding = encode_value(volume);
-        if (state.uses_format_3() && request.cache_id != HostCacheId::none) {
+        if (request.cache_id != HostCacheId::none) {
           record_host_open(volume, request.cache_id, request.open_id,
                            request.held_generation == volume.generation);
         }
@@ -170,10 +154,6 @@ Task<Result<AttachVolumeRequest::Response>> OwnershipService::attach_volume(
       return make_error(ErrorCode::fenced, "generation={} is below {}", request.held_generation,
                         volume.generation);
     }
-    if (!state.is_upgraded()) {
-      needs_fence = volume.generation != Generation::none;
-      return raise_generation(volume, claim.generation);
-    }
     EVAC_TRY(take_ownership(volume, client, claim));
     if (needs_confirmation(request, previous)) {
       volume = previous;
@@ -181,7 +161,7 @@ Task<Result<AttachVolumeRequest::Response>> OwnershipService::attach_volume(
       return {};
     }
     record_owner_aliases(volume, sessions_.list_aliases(*peer, request.client, request.hosts));
-    if (state.uses_format_3() && request.cache_id != HostCacheId::none) {
+    if (request.cache_id != HostCacheId::none) {
       advance_host_cache(volume, request.cache_id);
     }
     if (!previous.has_owner() && previous.former_owner != client) {
@@ -258,7 +238,7 @@ Task<Result<EmptyResponse>> OwnershipService::release_volume(const ReleaseVolume
                               volume.owner == sessions_.resolve_owner_name(
                                                   volume, *peer, request.client, request.hosts);
         for (const Generation claim : request.unanswered_claims) {
-          if (controller_.get_map().is_upgraded()) withdraw_claim(volume, claim);
+          withdraw_claim(volume, claim);
         }
         if (is_owner && request.is_completed &&
             request.generation == volume.unfinished_generation) {
@@ -311,7 +291,6 @@ Task<Result<EmptyResponse>> OwnershipService::update_host_cache(
   EVAC_CO_TRY(co_await update_volume(
       controller_.cache, request.volume, [&](VolumeRecord& volume, Transaction&) -> Result<void> {
         EVAC_TRY(check_volume_access(peer->identity, volume.name));
-        if (!controller_.get_map().uses_format_3()) return {};
         if (request.is_closed) {
           remove_host_cache(volume, request.cache_id,
                             has_written ? std::nullopt : std::optional(request.open_id));
@@ -335,7 +314,7 @@ Task<Result<EmptyResponse>> OwnershipService::mark_settled(const MarkSettledRequ
       controller_.cache, request.volume, [&](VolumeRecord& volume, Transaction&) -> Result<void> {
         EVAC_TRY(check_volume_access(peer->identity, volume.name));
         const ClusterRecord& cluster = *controller_.get_map().get_cluster();
-        if (cluster.is_upgraded() && volume.generation == request.generation &&
+        if (volume.generation == request.generation &&
             VolumeLayout(cluster, volume).count_extents(volume.size_bytes) <=
                 request.extent_count) {
           volume.settled_generation = request.generation;
@@ -351,11 +330,8 @@ Task<Result<ReportSessionsRequest::Response>> OwnershipService::report_sessions(
   EVAC_CO_TRY(controller_.check_reconciled());
   const MapState& state = controller_.get_map();
   sessions_.record_report(state, peer, request);
-  ReportSessionsRequest::Response response{{},
-                                           state.get_revision(),
-                                           state.is_upgraded(),
-                                           state.uses_format_3(),
-                                           sessions_.resolve_sender_host(*peer)};
+  ReportSessionsRequest::Response response{
+      {}, state.get_revision(), sessions_.resolve_sender_host(*peer)};
   response.controller_name = sessions_.get_controller_name();
   response.wall_time = get_wall_time();
   for (const SessionReport& session : request.sessions) {

@@ -62,8 +62,6 @@ void update_progress(StorageProgress& progress, const Fleet& fleet,
 Task<Result<void>> wait_for_holders(const ControllerState& controller,
                                     std::set<std::vector<DiskId>> holder_sets,
                                     size_t required_server_count = 1) {
-  // The disks of format 1 store no records.
-  if (!controller.get_map().is_upgraded()) co_return {};
   const Revision revision = controller.get_map().get_revision();
   std::map<std::vector<DiskId>, StorageProgress> pending_sets;
   for (const std::vector<DiskId>& holders : holder_sets) {
@@ -120,7 +118,7 @@ Task<Result<void>> confirm_stored_change(const ControllerState& controller, Volu
 Task<Result<void>> confirm_stored_disks(const ControllerState& controller,
                                         const std::vector<DiskId>& disks) {
   const std::vector<DiskId> live_disks = list_record_holders(controller.get_map(), VolumeId::none);
-  const DiskGrouping grouping = compute_disk_grouping(controller.get_map(), live_disks.size());
+  const DiskGrouping grouping = compute_disk_grouping(live_disks.size());
   std::vector<std::vector<DiskId>> groups(grouping.group_count);
   for (const DiskId id : live_disks) groups[grouping.get_group(id)].push_back(id);
   std::set<std::vector<DiskId>> holder_sets;

@@ -66,8 +66,6 @@ std::optional<ClusterRecord> find_further_ids(const MapEvidence& evidence, Clust
   for (const Uuid id : recorded->interim_ids) {
     if (cluster.has_id(id)) continue;
     cluster.interim_ids.push_back(id);
-    // Format 1 would drop the field.
-    cluster.set_format_version(std::max(cluster.format_version, kTaggedMapFormatVersion));
     has_changed = true;
   }
   return has_changed ? std::optional(cluster) : std::nullopt;
@@ -138,8 +136,6 @@ Task<Result<void>> RecoveryService::adopt_cluster(ForeignDisk identity) {
   if (!cluster.is_recovering) cluster.interim_ids.push_back(cluster.id);
   cluster.id = identity.cluster_id;
   cluster.extent_blocks = identity.extent_blocks;
-  // The lost cluster can be in an upgrade. The rebuild takes its format from the disks.
-  cluster.set_format_version(std::min(cluster.format_version, kTaggedMapFormatVersion));
   cluster.is_recovering = true;
   cluster.recovery_cause = "the map was lost";
   return commit_cluster(std::move(cluster));

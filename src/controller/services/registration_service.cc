@@ -174,18 +174,7 @@ Task<Result<RegisterDisksRequest::Response>> RegistrationService::register_disks
           return make_error(ErrorCode::conflict, "the map no longer belongs to cluster={}",
                             request.cluster_id);
         }
-        // A map without disks accepts the connections of older servers, but not their disks.
-        if (peer->version < state.get_cluster()->format_version &&
-            std::ranges::any_of(
-                request.disks, [](const auto& disk) { return disk.uuid.has_value(); })) {
-          return make_error(
-              ErrorCode::permission_denied,
-              "the cluster uses format {0}; upgrade server={1} to evacstore 0.{0} or later",
-              state.get_cluster()->format_version, request.server);
-        }
-        // The shards of an older server cannot be told from those of another process.
-        if (peer->version > kFirstWireFormatVersion)
-          EVAC_TRY(check_identities(controller_, request));
+        EVAC_TRY(check_identities(controller_, request));
         response.disks = EVAC_TRY(add_registrations(request, state, transaction));
         add_missing_disks(request, response.disks, state, transaction);
         transaction.changes.push_back(encode_record(kSequenceKey, request.shard_instance));

@@ -71,7 +71,6 @@ Result<void> validate_request(const RevokeCertificatesRequest& request) {
   return {};
 }
 
-/// A server of an earlier release sends no digest.
 bool has_other_revocations(const ExchangeKeysRequest& request, const ControllerOptions& options) {
   return options.certificates && request.revocation_digest &&
          request.revocation_digest != options.certificates->get_revocation_digest();
@@ -280,10 +279,6 @@ Task<Result<RevokeCertificatesRequest::Response>> RevocationService::revoke_cert
   EVAC_CO_TRY(validate_request(request));
   EVAC_CO_TRY(co_await controller_.update_map(
       peer, [&](const MapState& state, Transaction& transaction) -> Result<void> {
-        if (!state.is_upgraded()) {
-          return make_error(ErrorCode::conflict,
-                            "servers of version 0.1 ignore revocations; finish the upgrade first");
-        }
         EVAC_TRY(check_lockout(request, *peer));
         std::set<std::string_view> serials;
         for (const CertificateSummary& certificate : request.certificates) {

@@ -106,25 +106,20 @@ TrashService::TrashService(ControllerState& controller, RpcServer& server)
 
 Task<Result<EmptyResponse>> TrashService::delete_volume(const DeleteVolumeRequest& request,
                                                         const RpcServer::Peer& peer) {
-  // Release 0.1 has neither a trash nor owners, so its deletion is a forced purge.
-  const bool is_first_release =
-      peer->version == kFirstWireFormatVersion && !controller_.get_map().is_upgraded();
-  const bool is_purge = request.is_purge || is_first_release;
   std::vector<SharedPage> pages;
   EVAC_CO_TRY(co_await controller_.update_map(
       peer, [&](const MapState& state, Transaction& transaction) -> Result<void> {
         EVAC_TRY(controller_.check_reconciled());
-        if (!is_purge) EVAC_TRY(check_trash_support(*state.get_cluster()));
         const VolumeRecord* stored = state.find_volume(request.volume);
         if (stored != nullptr) EVAC_TRY(check_creation(*stored, request.reference));
         if (stored == nullptr || stored->state == VolumeState::deleting) {
-          return is_purge ? Result<void>() : make_purged_error(request.volume);
+          return request.is_purge ? Result<void>() : make_purged_error(request.volume);
         }
         if (stored->state == VolumeState::trashed) {
           if (request.reference && request.reference->name != stored->name) {
             return check_reference(*stored, request.reference);
           }
-          if (!is_purge) return {};
+          if (!request.is_purge) return {};
           return make_error(ErrorCode::not_found,
                             "another command has moved volume '{}' to the trash; see `evac volume "
                             "purge`",
@@ -133,14 +128,13 @@ Task<Result<EmptyResponse>> TrashService::delete_volume(const DeleteVolumeReques
         VolumeRecord volume = *stored;
         EVAC_TRY(check_reference(volume, request.reference));
         volume.name_revision = state.get_revision();
-        if (!request.is_forced && !is_first_release)
-          EVAC_TRY(check_no_owner(volume, "add --force"));
+        if (!request.is_forced) EVAC_TRY(check_no_owner(volume, "add --force"));
         evict_owner(volume, state.get_revision());
         add_name_release(transaction, state, volume);
-        volume.state = is_purge ? VolumeState::deleting : VolumeState::trashed;
+        volume.state = request.is_purge ? VolumeState::deleting : VolumeState::trashed;
         volume.trash_time_left = kTrashRetention;
         pages = share_volume_pages(state, volume.id);
-        add_audited_change(transaction, state, volume, is_purge ? "purged" : "deleted",
+        add_audited_change(transaction, state, volume, request.is_purge ? "purged" : "deleted",
                            resolve_client_name(*peer));
         std::vector<Uuid> creations = state.get_deleted_creations();
         if (creations.size() == kMaximumDeletedCreations) creations.erase(creations.begin());
@@ -214,7 +208,6 @@ Task<Result<EmptyResponse>> TrashService::rename_volume(const RenameVolumeReques
                                                         const RpcServer::Peer& peer) {
   EVAC_CO_TRY(co_await controller_.update_map(
       peer, [&](const MapState& state, Transaction& transaction) -> Result<void> {
-        EVAC_TRY(check_trash_support(*state.get_cluster()));
         VolumeRecord volume = EVAC_TRY(find_ready_volume(state, request.volume));
         EVAC_TRY(check_creation(volume, request.reference));
         if (volume.name == request.new_name) return {};

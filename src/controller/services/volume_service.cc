@@ -118,7 +118,6 @@ Task<Result<VolumeRecord>> VolumeService::create_volume(const CreateVolumeReques
         EVAC_TRY(validate_size(state, volume, request.size_bytes));
         EVAC_TRY(Placement(controller_.fleet, state).place_new_extent());
         if (request.is_reserved) {
-          EVAC_TRY(check_upgraded(*state.get_cluster(), "a reservation"));
           EVAC_TRY(check_total_space(controller_.fleet, volume, request.size_bytes));
         }
         add_guarded_change(transaction, state, encode_record(kVolumeCounterKey, id));
@@ -192,7 +191,6 @@ Task<Result<VolumeRecord>> VolumeService::reserve_volume(const ReserveVolumeRequ
   const VolumeRecord volume = EVAC_CO_TRY(find_ready_volume(state, request.volume));
   EVAC_CO_TRY(check_reference(volume, request.reference));
   if (request.is_reserved) {
-    EVAC_CO_TRY(check_upgraded(*state.get_cluster(), "a reservation"));
     EVAC_CO_TRY(check_heartbeats(controller_.fleet));
     EVAC_CO_TRY(co_await raise_reservation(controller_, peer, volume.id, request.reference,
                                            volume.size_bytes));

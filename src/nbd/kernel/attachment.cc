@@ -152,7 +152,7 @@ std::optional<uint32_t> find_attached_device(const std::string& volume_name) {
 }
 
 OpenVolumeRequest make_lookup_request(const std::string& volume_name) {
-  return {.name = volume_name, .is_read_only = true, .supports_stripes = true};
+  return {.name = volume_name, .is_read_only = true};
 }
 
 Result<void> check_device_volume(const std::string& backend,

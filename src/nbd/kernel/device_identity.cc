@@ -24,10 +24,8 @@ Generation DeviceIdentity::get_generation_limit(const VolumeRecord& volume) cons
 
 DeviceIdentity make_device_identity(const ClusterRecord& cluster, const VolumeRecord& volume) {
   DeviceIdentity identity{volume.name, volume.creation_id};
-  if (cluster.uses_format_3()) {
-    identity.binding = {cluster.id, compute_volume_uuid(cluster.id, volume),
-                        compute_generation_limit(volume), make_host_cache_id(volume)};
-  }
+  identity.binding = {cluster.id, compute_volume_uuid(cluster.id, volume),
+                      compute_generation_limit(volume), make_host_cache_id(volume)};
   return identity;
 }
 

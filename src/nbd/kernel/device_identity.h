@@ -7,7 +7,7 @@ namespace evac::nbd {
 /// What a device was attached to. The kernel keeps it as the device's backend string, so it lasts
 /// exactly as long as the device and its cache.
 struct DeviceIdentity {
-  /// Absent below format 3, so that earlier releases can still resume the device.
+  /// Absent in a device that was attached before format 3.
   struct Binding {
     Uuid cluster_id;
     Uuid volume_uuid;

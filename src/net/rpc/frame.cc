@@ -38,10 +38,13 @@ Result<void> validate_header(const FrameHeader& header, size_t body_limit) {
     return make_error(ErrorCode::invalid_argument, "malformed frame: magic={:#x}, expected {:#x}",
                       header.magic, kMagic);
   }
-  if (header.version < kFirstWireFormatVersion || header.version > kWireFormatVersion) {
-    return make_error(ErrorCode::invalid_argument,
-                      "unsupported wire format: version={}, expected at most {}", header.version,
-                      kWireFormatVersion);
+  if (header.version != kWireFormatVersion) {
+    // Earlier releases send their first frame as version 1, so that names no release.
+    return make_error(
+        ErrorCode::invalid_argument,
+        "the peer runs {} release of evacstore: wire format version={}, expected {}; upgrade {}",
+        header.version < kWireFormatVersion ? "an earlier" : "a later", header.version,
+        kWireFormatVersion, header.version < kWireFormatVersion ? "the peer" : "this program");
   }
   if (header.header_checksum != compute_header_checksum(header)) {
     return make_error(ErrorCode::invalid_argument, "malformed frame: header checksum mismatch");
@@ -57,10 +60,7 @@ Task<Result<Frame>> read_frame(StreamReader& reader, PayloadAllocator allocate_p
   EVAC_CO_TRY(co_await reader.read_exact(std::as_writable_bytes(std::span(&header, 1))));
   EVAC_CO_TRY(
       validate_header(header, get_body_limit ? get_body_limit(header.method) : kMaximumBodySize));
-  Frame frame{.kind = header.kind,
-              .method = header.method,
-              .call_id = header.call_id,
-              .version = header.version};
+  Frame frame{.kind = header.kind, .method = header.method, .call_id = header.call_id};
   // The body grows as it arrives, so a header alone cannot commit the maximum size.
   while (frame.body.size() < header.body_size) {
     const size_t offset = frame.body.size();
@@ -92,10 +92,10 @@ Result<void> check_message_size(const Encoder& message) {
 }
 
 void write_frame(StreamWriter& writer, FrameKind kind, uint16_t method, uint64_t call_id,
-                 Encoder&& message, uint8_t version) {
-  if (version > kFirstWireFormatVersion) message.body += message.tagged_fields;
+                 Encoder&& message) {
+  message.body += message.tagged_fields;
   FrameHeader header{.magic = kMagic,
-                     .version = version,
+                     .version = kWireFormatVersion,
                      .kind = kind,
                      .method = method,
                      .call_id = call_id,

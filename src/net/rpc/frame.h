@@ -9,9 +9,7 @@
 
 namespace evac {
 
-inline constexpr uint8_t kWireFormatVersion = 3;
-/// The version without tagged fields.
-inline constexpr uint8_t kFirstWireFormatVersion = 1;
+inline constexpr uint8_t kWireFormatVersion = 4;
 inline constexpr size_t kFrameHeaderSize = 32;
 inline constexpr size_t kMaximumBodySize = 64 * kMiB;
 inline constexpr size_t kMaximumPayloadSize = 16 * kMiB;
@@ -45,17 +43,14 @@ struct Frame {
   std::string body;
   /// Block data, page-aligned by default. The blocks' own checksums cover it; the frame's does not.
   Buffer payload;
-  uint8_t version = kWireFormatVersion;
   /// Set once a request has been decoded; see get_request_volume.
   VolumeId volume = VolumeId::none;
 };
 
-/// The body of a server's first keepalive, which is empty if the server knows only format 1.
+/// The body of a server's first keepalive.
 struct Greeting {
-  static constexpr size_t kPositionalFieldCount = 2;
+  static constexpr size_t kPositionalFieldCount = 1;
 
-  /// The highest version that the server knows.
-  uint8_t version = kFirstWireFormatVersion;
   /// A client that does not know one of these bits must not use the server. None is defined.
   uint64_t required_features = 0;
   /// The server's position in its RpcServerGroup, and the size of that group.
@@ -77,9 +72,8 @@ size_t get_payload_size(const Encoder& message);
 /// Fails with ErrorCode::invalid_argument if the receiver would refuse `message` for its size.
 Result<void> check_message_size(const Encoder& message);
 
-/// Format 1 omits the tagged fields of `message`.
 void write_frame(StreamWriter& writer, FrameKind kind, uint16_t method, uint64_t call_id,
-                 Encoder&& message, uint8_t version = kWireFormatVersion);
+                 Encoder&& message);
 
 template <typename T>
 Encoder encode_message(const T& message) {

@@ -33,8 +33,7 @@ Task<void> FrameQueue::wait_until_at_most(size_t byte_count) {
 }
 
 void FrameQueue::pass_frame(OutgoingFrame&& frame) {
-  write_frame(writer_, frame.kind, frame.method, frame.call_id, std::move(frame.message),
-              frame.version);
+  write_frame(writer_, frame.kind, frame.method, frame.call_id, std::move(frame.message));
 }
 
 void FrameQueue::refill_writer() {

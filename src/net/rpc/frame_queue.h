@@ -12,7 +12,6 @@ struct OutgoingFrame {
   uint16_t method = 0;
   uint64_t call_id = 0;
   Encoder message;
-  uint8_t version = kWireFormatVersion;
   VolumeId volume = VolumeId::none;
 };
 

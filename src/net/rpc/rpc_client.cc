@@ -124,8 +124,8 @@ void RpcClient::update_idle_state() {
 }
 
 void RpcClient::send_request(PendingCall& call) {
-  writer_->add_frame({FrameKind::request, call.method, call.call_id, std::move(call.unsent_request),
-                      version_, call.volume});
+  writer_->add_frame(
+      {FrameKind::request, call.method, call.call_id, std::move(call.unsent_request), call.volume});
   is_answer_due_ = true;
   request_sent_.notify_all();
 }
@@ -136,8 +136,7 @@ void RpcClient::bind_cluster(Uuid cluster_id) {
 }
 
 void RpcClient::send_notification(uint16_t method, Encoder message) {
-  // An older server answers with an error, which matches no call.
-  writer_->add_frame({FrameKind::request, method, UINT64_MAX, std::move(message), version_});
+  writer_->add_frame({FrameKind::request, method, UINT64_MAX, std::move(message)});
 }
 
 Task<void> RpcClient::run_connection() {
@@ -182,14 +181,12 @@ Task<Error> RpcClient::exchange_until_failure(Stream& stream) {
 }
 
 Result<void> RpcClient::start_sending(const Frame& first_frame, FrameQueue& writer) {
-  Greeting greeting;
-  if (!first_frame.body.empty()) greeting = EVAC_TRY(decode_value<Greeting>(first_frame.body));
+  const Greeting greeting = EVAC_TRY(decode_value<Greeting>(first_frame.body));
   if (greeting.required_features != 0) {
     return make_error(ErrorCode::permission_denied,
                       "the server has unknown required_features={:#x}; upgrade this program",
                       greeting.required_features);
   }
-  version_ = std::min(greeting.version, kWireFormatVersion);
   writer_ = &writer;
   ping_age_.reset();
   delay_ = {};
@@ -217,7 +214,6 @@ Task<Error> RpcClient::receive_frames(StreamReader& reader, FrameQueue& writer) 
       frame = std::unexpected(error ? std::move(*error) : std::move(error).error());
       if (call_id == 0) co_return std::move(frame).error();
     }
-    // A server of format 1 answers a ping with an error.
     if (call_id == kPingCallId) delay_ = std::exchange(ping_age_, {}).value_or(delay_);
     down_since_.reset();
     is_answer_due_ = false;
@@ -273,7 +269,7 @@ Task<void> RpcClient::measure_delay() {
       delay_ = std::max(delay_, *ping_age_);
     } else if (is_active()) {
       ping_age_ = Duration(0);
-      writer_->add_frame({FrameKind::request, kPingMethod, kPingCallId, {}, version_});
+      writer_->add_frame({FrameKind::request, kPingMethod, kPingCallId, {}});
       request_sent_.notify_all();
     }
     peer_.record_delay(ping_age_.value_or(Duration(0)));

@@ -47,8 +47,6 @@ class RpcClient {
   void bind_cluster(Uuid cluster_id);
 
   const std::string& get_address() const { return address_; }
-  /// The wire format of the latest connection; 0 before the first one.
-  uint8_t get_version() const { return get_carrier().version_; }
   /// True from a failure of the connection until the server answers again.
   bool is_down() const { return get_carrier().down_since_.has_value(); }
   /// How many of its connections have failed.
@@ -136,7 +134,6 @@ class RpcClient {
   StreamReader* reader_ = nullptr;
   /// Set once the server has also sent its Greeting.
   FrameQueue* writer_ = nullptr;
-  uint8_t version_ = 0;
   /// The call into whose destination `reader_` is receiving, or 0.
   uint64_t receiving_call_id_ = 0;
   std::optional<TimePoint> down_since_;

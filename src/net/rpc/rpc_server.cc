@@ -12,8 +12,6 @@ constexpr size_t kMaximumBufferedBytes = 64 * kMiB;
 /// The low-priority requests that a connection may start after one turn.
 constexpr size_t kRequestsPerTurn = 16;
 
-std::atomic<size_t> old_peer_count = 0;
-
 }  // namespace
 
 struct RpcServer::Connection : RpcPeer {
@@ -28,15 +26,14 @@ struct RpcServer::Connection : RpcPeer {
   void send_frame(FrameKind kind, uint16_t method, uint64_t call_id, Encoder&& message,
                   VolumeId volume = VolumeId::none) {
     if (!is_connected) return;
-    writer.add_frame({kind, method, call_id, std::move(message), version, volume});
+    writer.add_frame({kind, method, call_id, std::move(message), volume});
     ++sent_frame_count;
   }
 
   Task<void> send_output() { co_await writer.run(); }
 
   Task<void> send_keepalives(Greeting greeting) {
-    // The greeting has its tagged fields in every format.
-    send_frame(FrameKind::keepalive, 0, 0, {.body = encode_value(greeting)});
+    send_frame(FrameKind::keepalive, 0, 0, encode_message(greeting));
     while (true) {
       const uint64_t received_bytes = reader.get_received_bytes();
       // An idle connection costs no timer.
@@ -133,8 +130,6 @@ void RpcServer::join_group(RpcServerGroup& group, size_t index) {
   group.set_server(index, this);
 }
 
-bool RpcServer::has_old_peers() { return old_peer_count > 0; }
-
 void RpcServer::start(std::unique_ptr<Listener> listener) {
   tasks_.spawn(accept_connections(std::move(listener)));
 }
@@ -148,17 +143,14 @@ Task<void> RpcServer::accept_connections(std::unique_ptr<Listener> listener) {
 Task<void> RpcServer::serve_connection(std::shared_ptr<Connection> connection) {
   static std::atomic<uint64_t> connection_count = 0;
   connection->connection_number = ++connection_count;
-  bool is_old_peer = false;
   const ScopeExit disconnect([&] {
-    if (is_old_peer) --old_peer_count;
     connection->is_connected = false;
     connection->stream.reset();
   });
   TaskScope senders;
   senders.spawn(connection->send_output());
   senders.spawn(connection->send_keepalives(
-      {.version = kWireFormatVersion,
-       .server_index = group_index_,
+      {.server_index = group_index_,
        .server_count = static_cast<uint16_t>(group_ != nullptr ? group_->get_server_count() : 0)}));
   const auto is_full = [&] {
     const size_t factor = get_limit_factor_() * connection->server_count;
@@ -180,10 +172,6 @@ Task<void> RpcServer::serve_connection(std::shared_ptr<Connection> connection) {
     }
     Result<Frame> frame = co_await read_frame(connection->reader, {}, begin_frame);
     connection->is_receiving_frame = false;
-    if (frame) connection->version.store(frame->version, std::memory_order_relaxed);
-    if (frame && frame->version < kWireFormatVersion && !std::exchange(is_old_peer, true)) {
-      ++old_peer_count;
-    }
     if (frame && frame->kind != FrameKind::request) {
       frame = make_error(ErrorCode::invalid_argument, "malformed frame: kind={} is not a request",
                          std::to_underlying(frame->kind));
@@ -258,14 +246,8 @@ Task<void> RpcServer::serve_forwarded_request(std::unique_ptr<ForwardedRequest> 
 
 Result<void> RpcServer::check_cluster(const AcceptedRequest& request) const {
   if (!get_cluster_) return {};
-  const auto [own_id, format_version] = get_cluster_();
-  if (request.cluster_id.value_or(own_id) == own_id) {
-    if (request.connection->version >= format_version) return {};
-    return make_error(ErrorCode::permission_denied,
-                      "the cluster uses wire format version={0}; upgrade this program to evacstore "
-                      "0.{0} or later",
-                      format_version);
-  }
+  const Uuid own_id = get_cluster_();
+  if (request.cluster_id.value_or(own_id) == own_id) return {};
   if (own_id == Uuid{}) {
     return make_error(ErrorCode::unavailable, "the server has not loaded the map; is etcd up?");
   }

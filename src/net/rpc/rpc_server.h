@@ -16,21 +16,12 @@ namespace evac {
 /// reference to it.
 struct RpcPeer {
   std::atomic<bool> is_connected = true;
-  /// The wire format of the peer's requests, in which it is answered.
-  std::atomic<uint8_t> version = kFirstWireFormatVersion;
   /// Absent on a connection without TLS.
   std::optional<PeerIdentity> identity;
   /// Higher for a connection that any server of this process accepted later.
   uint64_t connection_number = 0;
   /// See Stream::get_peer_host.
   std::string host;
-};
-
-struct ServedCluster {
-  /// Zero while it is unknown.
-  Uuid id;
-  /// Peers that know only earlier wire formats are refused.
-  uint8_t format_version = kFirstWireFormatVersion;
 };
 
 /// Dispatches requests to handlers, each in its own task. A handler runs to completion even if its
@@ -90,12 +81,8 @@ class RpcServer {
   void set_interceptor(Interceptor interceptor) { interceptor_ = std::move(interceptor); }
 
   /// Requests of a connection that is bound to another id than that of `source` fail with
-  /// ErrorCode::unavailable.
-  void set_cluster_source(std::function<ServedCluster()> source) {
-    get_cluster_ = std::move(source);
-  }
-  /// True while a peer of an earlier wire format is connected to any server of this process.
-  static bool has_old_peers();
+  /// ErrorCode::unavailable. The id is zero while it is unknown.
+  void set_cluster_source(std::function<Uuid()> source) { get_cluster_ = std::move(source); }
 
   /// Connections take turns to start requests of this type, a few in each scheduler round, and are
   /// not read while they wait. However many arrive, they hardly delay the other connections.
@@ -139,7 +126,7 @@ class RpcServer {
   Authorizer authorizer_;
   BodyLimit get_body_limit_ = [](const RpcPeer&, uint16_t) { return kMaximumBodySize; };
   Interceptor interceptor_;
-  std::function<ServedCluster()> get_cluster_;
+  std::function<Uuid()> get_cluster_;
   boost::unordered_flat_set<uint16_t> low_priority_methods_;
   std::optional<uint16_t> bulk_method_;
   Semaphore turns_{8};

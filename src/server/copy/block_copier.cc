@@ -15,8 +15,6 @@ constexpr Duration kPullTime = 2s;
 constexpr Duration kMaximumPullTime = 2 * kPullTime;
 /// A copy that yields a slow link to more urgent ones keeps a sixteenth of its share.
 constexpr Duration kMaximumYieldTime = 15 * kPullTime;
-/// A source of wire format 1 sends a batch whole, outside the window.
-constexpr size_t kUnstagedBatchBlocks = 16;
 /// The longest time for which a copy holds the buffers of one disk while it waits for the other.
 constexpr Duration kBufferHoldTimeout = 5s;
 
@@ -82,12 +80,10 @@ Task<Result<void>> BlockCopier::copy_batch(DiskId source, std::span<const uint32
     lease_expiry.spawn(expire_lease(lease));
   }
   EVAC_CO_TRY(check_continuation());
-  // The source has sent its table, so its location and its wire format are known.
+  // The source has sent its table, so its location is known.
   const RpcClient* route = shard_.directory.find_connection(source);
   EVAC_CHECK(route != nullptr);
-  const bool can_stage = route->get_version() > kFirstWireFormatVersion;
-  const std::span requested =
-      indices.first(std::min(indices.size(), can_stage ? batch_blocks_ : kUnstagedBatchBlocks));
+  const std::span requested = indices.first(std::min(indices.size(), batch_blocks_));
   RemoteBatch batch(shard_.copy_target.get_link(route->get_address(), shard_.view.get_cluster().id,
                                                 shard_.copy_source.get_probe_clock()));
   const Result<size_t> staged_count =

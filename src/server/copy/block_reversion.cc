@@ -45,8 +45,7 @@ Task<Result<bool>> revert_corrupt_blocks(ShardState& shard, HostedDisk& disk, Re
                                          const ObservedEntry& observed, const TableSet& tables) {
   const ExtentId extent = replica.extent;
   // A rollback can have restored a former membership whose entry the disk had no space to store.
-  const bool can_have_rejoined = shard.view.get_cluster().uses_format_3() &&
-                                 disk.unverified_extents.contains(extent) &&
+  const bool can_have_rejoined = disk.unverified_extents.contains(extent) &&
                                  observed.entry.get_join_epoch(disk.id) != Epoch::none;
   if (!can_have_rejoined && disk.store->get_summary(extent).corrupt_block_count == 0)
     co_return false;
@@ -61,8 +60,6 @@ Task<Result<bool>> revert_corrupt_blocks(ShardState& shard, HostedDisk& disk, Re
       continue;
     const auto floor = tables.get_quorum(observed.entry, local.index).get_read_floor();
     if (!floor || *floor >= local.version) continue;
-    // The journal of an older format has no record that erases a block.
-    if (*floor == Version{} && !shard.view.get_cluster().uses_format_3()) continue;
     std::optional<Block> block =
         co_await fetch_version(shard.directory, header, tables, local.index, *floor);
     if (!block) continue;
@@ -85,7 +82,6 @@ Task<Result<bool>> revert_corrupt_blocks(ShardState& shard, HostedDisk& disk, Re
 
 Task<Result<void>> revert_disproved_blocks(ShardState& shard, HostedDisk& disk, Replica& replica,
                                            const ObservedEntry& observed, TableSet& tables) {
-  if (!shard.view.get_cluster().uses_format_3()) co_return {};
   const ExtentId extent = replica.extent;
   const Generation generation = shard.view.get_generation(extent.volume);
   if (const DiskId salvaged = tables.find_ambiguous_member(observed.entry, generation);

@@ -20,8 +20,7 @@ size_t DisputedBlocks::count_current_answers() const {
 
 bool DisputedBlocks::admit_block(const Block& block) {
   const ShardView& view = shard_.view;
-  if (!view.get_cluster().uses_format_3() ||
-      !is_fenced_version(block.version, view.get_generation(replica_.extent.volume)) ||
+  if (!is_fenced_version(block.version, view.get_generation(replica_.extent.volume)) ||
       block.version <= get_local_block(block.index).version) {
     return true;
   }

@@ -260,8 +260,8 @@ class Synchronization {
   /// True if this replica stores the version of `block` without data although a source may still
   /// supply it. The copied blocks then outlive the sources.
   bool needs_lost_block(const MissingBlock& block, const BlockInfo& local) const {
-    return copier_.is_new_member() && shard_.view.get_cluster().uses_format_3() &&
-           local.version < block.floor && !disk_.store->has_slot(replica_.extent, block.index);
+    return copier_.is_new_member() && local.version < block.floor &&
+           !disk_.store->has_slot(replica_.extent, block.index);
   }
 
   Task<Result<void>> store_lost_block(const MissingBlock& block) {

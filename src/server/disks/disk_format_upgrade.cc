@@ -9,9 +9,8 @@ constexpr Duration kRetryInterval = 10s;
 
 }  // namespace
 
-Task<void> upgrade_disk_format(ShardView& view, BlockStore& store) {
+Task<void> upgrade_disk_format(BlockStore& store) {
   if (store.get_superblock().format_version == store::kFormatVersion) co_return;
-  while (!view.get_cluster().uses_format_3()) co_await view.get_advance_signal().wait();
   while (!store.has_failed()) {
     const Result<void> result = co_await store.upgrade_format();
     if (result) co_return;

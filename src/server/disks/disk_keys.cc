@@ -127,7 +127,7 @@ Task<Result<void>> DiskKeys::update_key_slots(HostedDisk& disk) {
   if (disk.store->get_superblock().key_slots.size() > 1) {
     EVAC_CO_TRY(co_await disk.store->write_key_slots({slot}));
   }
-  if (shard_.view.get_cluster().is_upgraded() && recorded_key_ids_[disk.id] != slot.key_id) {
+  if (recorded_key_ids_[disk.id] != slot.key_id) {
     EVAC_CO_TRY(co_await shard_.controllers.call(
         RecordDiskKeyRequest{disk.id, shard_.instance, slot.key_id}));
     recorded_key_ids_[disk.id] = slot.key_id;

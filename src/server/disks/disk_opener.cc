@@ -58,10 +58,8 @@ Task<Result<void>> DiskOpener::join_cluster() {
   shard_.view.join_cluster(records_.cluster);
   // The connections to the controllers stay unbound, since heartbeats carry the id themselves.
   shard_.connections.bind_new_clients(shard_.view.get_cluster().id);
-  if (shard_.view.get_cluster().is_upgraded()) {
-    EVAC_CO_TRY(
-        co_await call_until_answered(shard_.controllers, CheckIdentityRequest{get_identity()}));
-  }
+  EVAC_CO_TRY(
+      co_await call_until_answered(shard_.controllers, CheckIdentityRequest{get_identity()}));
   keys_.start(records_.disks);
   co_return {};
 }
@@ -176,7 +174,7 @@ Task<Result<bool>> DiskOpener::check_disk_identity(std::string path, store::Supe
   const DiskRecord* record = find_record(superblock.uuid);
   if (record != nullptr && record->path != path) co_await context_.survey.wait_for_all_paths();
   CheckIdentityRequest::Response identity;
-  if (record == nullptr && shard_.view.get_cluster().is_upgraded()) {
+  if (record == nullptr) {
     CheckIdentityRequest request{get_identity(), superblock.uuid};
     if (context_.inspector != nullptr)
       request.serial = (co_await context_.inspector->read_label(path)).serial;
@@ -238,9 +236,6 @@ Task<Result<void>> DiskOpener::format_device(DiskSpecification specification,
   store::Superblock& superblock = disk.superblock.emplace(
       store::make_superblock(shard_.view.get_cluster().id, shard_.view.get_cluster().extent_blocks,
                              properties.size_bytes));
-  if (!shard_.view.get_cluster().uses_format_3()) {
-    superblock.format_version = store::kSecondFormatVersion;
-  }
   if (cluster_key && !properties.is_compact) {
     if (locked_serial && may_hold_plaintext(records_, specification.path, *locked_serial)) {
       log_message(LogLevel::info, "erasing the plaintext of a former disk: path={} size_bytes={}",

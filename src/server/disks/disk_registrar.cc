@@ -241,7 +241,7 @@ Result<DiskId> DiskRegistrar::host_disk(PendingDisk& disk, DiskId id, Revision s
   hosted.on_close =
       std::bind_front(&DiskSurvey::record_closing, &context_.survey, disk.registration.path);
   hosted.maintenance.spawn(maintain_disk(shard_, hosted));
-  hosted.maintenance.spawn(upgrade_disk_format(shard_.view, *hosted.store));
+  hosted.maintenance.spawn(upgrade_disk_format(*hosted.store));
   return id;
 }
 

@@ -68,10 +68,8 @@ Task<void> synchronize_degraded_replicas(ShardState& shard, HostedDisk& disk) {
 
 Task<void> verify_expedited_replica(ShardState& shard, HostedDisk& disk, ExtentId extent) {
   if (disk.unverified_extents.contains(extent)) {
-    const IoPriority priority =
-        shard.view.get_cluster().is_upgraded() ? IoPriority::critical : IoPriority::repair;
-    if (!co_await synchronize_replica(shard, disk, disk.replicas.at(extent), priority, DiskId::none,
-                                      TimePoint::max())) {
+    if (!co_await synchronize_replica(shard, disk, disk.replicas.at(extent), IoPriority::critical,
+                                      DiskId::none, TimePoint::max())) {
       co_await sleep_for(kHeartbeatInterval);
     }
   }

@@ -52,9 +52,7 @@ Block slice_block(Block block, BlockRange range) {
 ReplicaService::ReplicaService(ShardState& shard, RpcServer& server)
     : shard_(shard), disk_requests_(shard, server) {
   server.set_authorizer(check_method_access);
-  server.set_cluster_source([this] {
-    return ServedCluster{shard_.view.get_cluster().id, shard_.view.get_cluster().format_version};
-  });
+  server.set_cluster_source([this] { return shard_.view.get_cluster().id; });
   disk_requests_.add_method(*this, &ReplicaService::read_block);
   disk_requests_.add_method(*this, &ReplicaService::write_block);
   disk_requests_.add_method(*this, &ReplicaService::read_range);
@@ -276,20 +274,16 @@ Task<Result<WriteBlockRequest::Response>> ReplicaService::write_blocks(
     const WriteRules rules{shard_, *target.disk, *target.replica, request};
     EVAC_CO_TRY(rules.check_admission());
     EVAC_CO_TRY(check_intact(request.block));
-    // A reader of wire format 1 knows no RepairBlockRequest.
-    if (request.is_write_back && peer.version > kFirstWireFormatVersion) {
-      EVAC_CO_TRY(rules.check_write_back());
-    }
+    if (request.is_write_back) EVAC_CO_TRY(rules.check_write_back());
   }
   // The members of `current` limit how much clients store. A new member must take whatever they
   // take, or a move would make overwrites fail.
   const bool is_write_back = writes[0].is_write_back;
-  const bool is_limited = contains_disk(target.replica->entry.current, target.disk->id) &&
-                          (!is_write_back || peer.version > kFirstWireFormatVersion);
+  const bool is_limited = contains_disk(target.replica->entry.current, target.disk->id);
   auto response =
       co_await store_blocks(target, writes, is_limited ? SpaceClass::client : SpaceClass::repair);
   // The blocks are stored, so this is no refusal. The writer's next attempt gets one.
-  if (!response && response.error().code == ErrorCode::fenced && peer.version >= 3) {
+  if (!response && response.error().code == ErrorCode::fenced) {
     response.error().code = ErrorCode::conflict;
   }
   if (response || response.error().code != ErrorCode::no_space) co_return response;
@@ -320,9 +314,7 @@ Task<Result<RepairBlockRequest::Response>> ReplicaService::repair_block(
                          request.version);
   }
   const WriteBlockRequest write{request.header, fetched.blocks[0], true};
-  if (shard_.view.get_cluster().uses_format_3()) {
-    EVAC_CO_TRY(WriteRules{shard_, *target.disk, *target.replica, write}.check_write_back());
-  }
+  EVAC_CO_TRY(WriteRules{shard_, *target.disk, *target.replica, write}.check_write_back());
   co_return co_await store_blocks(target, {&write, 1},
                                   request.is_optional ? SpaceClass::client : SpaceClass::repair);
 }
@@ -449,7 +441,7 @@ Result<OfferEntryRequest::Response> ReplicaService::accept_offer(const OfferEntr
                       header.extent);
   }
   // After a restart, the replica's blocks would otherwise seem to precede its membership.
-  if (shard_.view.get_cluster().is_upgraded() && !disk->replicas.contains(header.extent) &&
+  if (!disk->replicas.contains(header.extent) &&
       !disk->mirror.raise_offer_revision(header.map_revision)) {
     return make_error(ErrorCode::retry, "{} cannot record the offer of extent={}", disk->id,
                       header.extent);

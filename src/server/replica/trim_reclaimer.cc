@@ -32,8 +32,7 @@ class TrimReclaimer {
         for (auto& [extent, candidate] : candidates_) candidate.retry_time = {};
       }
       const bool is_urgent = pressure != TrimPressure::none;
-      if (!disk_.is_loaded || !shard_.view.get_cluster().is_upgraded() ||
-          (!is_urgent && get_now() < pass_time + kPassInterval)) {
+      if (!disk_.is_loaded || (!is_urgent && get_now() < pass_time + kPassInterval)) {
         continue;
       }
       const std::vector<Candidate*> selected = select_candidates(is_urgent);

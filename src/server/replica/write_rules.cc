@@ -31,13 +31,8 @@ Result<void> WriteRules::check_write_back() const {
   const Version version = request.block.version;
   const Generation generation = shard.view.get_generation(replica.extent.volume);
   if (version <= get_stored_version() || !is_fenced_version(version, generation)) return {};
-  const bool has_all_writes = replica.is_verified &&
-                              contains_disk(replica.entry.current, disk.id) &&
-                              contains_disk(replica.entry.get_write_set(), disk.id);
   const bool is_permitted =
-      shard.view.get_cluster().uses_format_3() || is_ballot(version)
-          ? is_ballot_promised(shard.view, disk, replica, request.block.index, version)
-          : !has_all_writes;
+      is_ballot_promised(shard.view, disk, replica, request.block.index, version);
   if (is_permitted || request.is_agreed) return {};
   return make_error(ErrorCode::fenced, "write-back refused: version={} is fenced", version);
 }
@@ -49,7 +44,7 @@ Version WriteRules::get_stored_version() const {
 Result<void> WriteRules::check_generation() const {
   const bool is_shared = request.shared_generation.has_value();
   const Generation generation = request.shared_generation.value_or(request.header.generation);
-  // In wire format 1, the writers of a shared volume have no generation.
+  // A write-back to a shared volume has no generation.
   if (!is_shared && generation == Generation::none) return {};
   // The stored version remembers a writer whose generation has not reached the shard's view.
   const Version stored = is_shared ? Version{} : get_stored_version();

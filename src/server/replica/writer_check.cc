@@ -10,7 +10,7 @@ bool may_write(const VolumeOwnership& volume, const RpcPeer& peer) {
   // The controllers can see the peer under another address.
   const std::string prefix = peer.identity->name + "@";
   const auto has_certificate = [&](const std::string& owner) { return owner.starts_with(prefix); };
-  // A writer that attached at format 1 is not recorded as the owner.
+  // A reader of a volume without an owner sends write-backs.
   if (volume.owner.empty()) return std::ranges::none_of(volume.fenced_owners, has_certificate);
   return has_certificate(volume.owner) &&
          std::ranges::count(volume.fenced_owners, prefix + peer.host) == 0;

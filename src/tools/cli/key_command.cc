@@ -45,10 +45,6 @@ Result<Uuid> create_current_key(ClusterSession& session) {
   for (const TimePoint deadline = get_now() + kReplicationTimeout; get_now() < deadline;
        session.wait_for(kPollInterval)) {
     const auto listing = EVAC_TRY(session.call_controller(ListKeysRequest{}));
-    if (!listing.uses_format_3) {
-      return make_error(ErrorCode::conflict,
-                        "older releases do not confirm a new key; run `evac upgrade finish` first");
-    }
     if (listing.current_key_id == created_id) return *created_id;
     if (listing.keys.empty() && request.generation == 0) {
       return make_error(ErrorCode::not_found,

@@ -31,10 +31,7 @@ Result<VolumeRecord> select_volume(ClusterSession& session,
                                    const ListVolumesRequest::Response& listing,
                                    const LossOptions& options) {
   Result<VolumeRecord> live = find_volume(listing, options.name);
-  if (!listing.cluster.is_upgraded() ||
-      (live && (!options.id || options.id == std::to_underlying(live->id)))) {
-    return live;
-  }
+  if (live && (!options.id || options.id == std::to_underlying(live->id))) return live;
   Result<VolumeRecord> trashed = fetch_trashed_volume(session, options.name, options.id);
   return !trashed && trashed.error().code == ErrorCode::not_found && !live ? live : trashed;
 }

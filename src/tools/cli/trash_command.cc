@@ -20,7 +20,6 @@ Result<void> delete_volume(Invocation& invocation, ClusterSession& session,
                            const TrashOptions& options) {
   const auto listing = EVAC_TRY(session.call_controller(ListVolumesRequest{}));
   const VolumeRecord volume = EVAC_TRY(find_volume(listing, options.name));
-  if (!options.is_purge) EVAC_TRY(check_trash_support(listing.cluster));
   EVAC_TRY(session.call_controller(
       DeleteVolumeRequest{volume.id, options.is_forced, options.is_purge, make_reference(volume)},
       kVolumeChangeTimeout));

@@ -40,10 +40,7 @@ Result<uint32_t> parse_stripe_unit(std::string_view text) {
 Result<void> create_volume(Invocation& invocation, ClusterSession& session,
                            const VolumeOptions& options) {
   // Reports an unreachable cluster after the short default timeout.
-  const ClusterRecord cluster = EVAC_TRY(session.call_controller(ListVolumesRequest{})).cluster;
-  // A controller of format 1 would not receive these options.
-  if (options.stripe_width > 1) EVAC_TRY(check_upgraded(cluster, "striping"));
-  if (options.is_reserved) EVAC_TRY(check_upgraded(cluster, "a reservation"));
+  EVAC_TRY(session.call_controller(ListVolumesRequest{}));
   const CreateVolumeRequest request{.name = options.name,
                                     .size_bytes = options.size_bytes,
                                     .is_shared = options.is_shared,
@@ -60,8 +57,7 @@ Result<void> create_volume(Invocation& invocation, ClusterSession& session,
 Result<void> list_volumes(Invocation& invocation, ClusterSession& session) {
   const auto listing = EVAC_TRY(session.call_controller(ListVolumesRequest{}));
   Json document = Json::array();
-  const VolumeUsageTable usage =
-      listing.cluster.is_upgraded() ? fetch_usage(session) : VolumeUsageTable();
+  const VolumeUsageTable usage = fetch_usage(session);
   std::vector<TableRow> rows = {{"NAME", "SIZE", "USED", "RESERVED", "SHARED"}};
   for (const VolumeRecord& volume : listing.volumes) {
     document.push_back(convert_to_json(volume, usage));
@@ -97,13 +93,10 @@ Result<void> print_volume_uri(Invocation& invocation, ClusterSession& session,
   const auto listing = session.call_controller(ListVolumesRequest{}, 3s);
   if (listing) {
     const VolumeRecord volume = EVAC_TRY(find_volume(*listing, options.name));
-    // Gateways below format 3 know only plain names.
-    if (listing->cluster.uses_format_3()) {
-      export_name.volume_uuid = compute_volume_uuid(listing->cluster.id, volume);
-      if (is_reconnecting && !options.is_read_only) {
-        export_name.generation_limit = compute_generation_limit(volume);
-        export_name.cache_id = make_host_cache_id(volume);
-      }
+    export_name.volume_uuid = compute_volume_uuid(listing->cluster.id, volume);
+    if (is_reconnecting && !options.is_read_only) {
+      export_name.generation_limit = compute_generation_limit(volume);
+      export_name.cache_id = make_host_cache_id(volume);
     }
   } else if (is_reconnecting) {
     // These forms reconnect, which is unsafe with a plain name.

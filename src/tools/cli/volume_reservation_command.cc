@@ -8,7 +8,6 @@ namespace {
 Result<void> set_reservation(Invocation& invocation, ClusterSession& session,
                              const std::string& name, bool is_reserved) {
   const auto listing = EVAC_TRY(session.call_controller(ListVolumesRequest{}));
-  EVAC_TRY(check_upgraded(listing.cluster, "a reservation"));
   const VolumeRecord listed = EVAC_TRY(find_volume(listing, name));
   const ReserveVolumeRequest request{listed.id, is_reserved, make_reference(listed)};
   const VolumeRecord volume = EVAC_TRY(session.call_controller(request, kVolumeChangeTimeout));

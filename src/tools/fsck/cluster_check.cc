@@ -37,10 +37,8 @@ class ClusterChecker {
     // A controller that has just started can have recognized a lost map only after its status.
     if (!response && !(co_await check_map_status()).value_or(true)) co_return report_;
     auto listing = EVAC_CO_TRY(std::move(response));
-    if (listing.cluster.is_upgraded()) {
-      const auto trash = EVAC_CO_TRY(co_await controllers_.call(ListTrashRequest{}));
-      listing.volumes.insert(listing.volumes.end(), trash.begin(), trash.end());
-    }
+    const auto trash = EVAC_CO_TRY(co_await controllers_.call(ListTrashRequest{}));
+    listing.volumes.insert(listing.volumes.end(), trash.begin(), trash.end());
     const auto disks = EVAC_CO_TRY(co_await controllers_.call(ListDisksRequest{})).disks;
     if (disks.empty()) {
       add_error(std::string(kEmptyMapMessage));
@@ -54,11 +52,9 @@ class ClusterChecker {
     EVAC_CO_TRY(co_await run_concurrently(disks.size(), concurrency_, [&](size_t index) {
       return find_leaked_extents(disks[index].record);
     }));
-    if (listing.cluster.is_upgraded()) {
-      EVAC_CO_TRY(co_await run_concurrently(disks.size(), concurrency_, [&](size_t index) {
-        return check_metadata(disks[index].record);
-      }));
-    }
+    EVAC_CO_TRY(co_await run_concurrently(disks.size(), concurrency_, [&](size_t index) {
+      return check_metadata(disks[index].record);
+    }));
     if (error_count_ > kMaximumErrors) {
       report_.errors.push_back(fmt::format("and {} more errors", error_count_ - kMaximumErrors));
     }

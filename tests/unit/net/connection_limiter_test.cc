@@ -87,7 +87,7 @@ class ConnectionLimiterTest : public testing::Test {
             co_await sleep_for(request.delay);
             co_return EchoRequest{std::to_string(index), request.data};
           });
-      server.rpc->set_cluster_source([index] { return ServedCluster{{0, index / kGroupSize}}; });
+      server.rpc->set_cluster_source([index] { return Uuid{0, index / kGroupSize}; });
       server.rpc->join_group(groups[index / kGroupSize], index % kGroupSize);
       server.rpc->start(TcpNetwork().listen(server.address).value());
     });

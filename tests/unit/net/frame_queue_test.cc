@@ -12,7 +12,7 @@ class FrameQueueTest : public testing::Test {
   void add_frames(uint64_t first_id, uint64_t count, uint32_t volume, size_t size) {
     for (uint64_t id = first_id; id < first_id + count; ++id) {
       queue.add_frame({FrameKind::request, 1, id, encode_message(Buffer::allocate_zeroed(size)),
-                       kWireFormatVersion, VolumeId{volume}});
+                       VolumeId{volume}});
     }
   }
 

@@ -162,10 +162,11 @@ TEST_F(RpcTest, ServerStopsReadingFromAClientThatDoesNotRead) {
 
 TEST_F(RpcTest, MalformedFrameClosesOnlyItsConnectionWithTheReason) {
   constexpr uint32_t kMagic = 0x43415645;
-  constexpr uint32_t kRequest = 0x0101;
+  constexpr uint32_t kRequest = 0x0104;
   EXPECT_THAT(send_header({1, kRequest}), HasSubstr("magic=0x1"));
-  EXPECT_THAT(send_header({kMagic, 0x0104}), HasSubstr("version=4"));
-  EXPECT_THAT(send_header({kMagic, 0x0201}), HasSubstr("kind=2"));
+  EXPECT_THAT(send_header({kMagic, 0x0103}), HasSubstr("version=3, expected 4; upgrade the peer"));
+  EXPECT_THAT(send_header({kMagic, 0x0105}), HasSubstr("upgrade this program"));
+  EXPECT_THAT(send_header({kMagic, 0x0204}), HasSubstr("kind=2"));
   EXPECT_THAT(send_header({kMagic, kRequest}, 1), HasSubstr("header checksum"));
   EXPECT_THAT(send_header({kMagic, kRequest, 1, 0, UINT32_MAX}), HasSubstr("too large"));
   EXPECT_THAT(send_header({kMagic, kRequest, 1, 0, 0, UINT32_MAX}), HasSubstr("too large"));
