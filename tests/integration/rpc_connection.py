@@ -44,7 +44,7 @@ def encode_fields(*fields: int | str | bytes) -> bytes:
 
 def encode_header(method: int, body_size: int, body_checksum: int, payload_size: int = 0) -> bytes:
     header = struct.pack(
-        HEADER_FORMAT, b"EVAC", 3, REQUEST_KIND, method, 1, body_size, payload_size, body_checksum
+        HEADER_FORMAT, b"EVAC", 4, REQUEST_KIND, method, 1, body_size, payload_size, body_checksum
     )
     return header + struct.pack("<I", compute_crc32c(header))
 

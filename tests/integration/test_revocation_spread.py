@@ -152,7 +152,7 @@ def serve_as_controller(address, credentials):
 
     def encode_frame(kind, method, call_id, body):
         header = struct.pack(
-            HEADER_FORMAT, b"EVAC", 3, kind, method, call_id, len(body), 0, compute_crc32c(body))
+            HEADER_FORMAT, b"EVAC", 4, kind, method, call_id, len(body), 0, compute_crc32c(body))
         return header + struct.pack("<I", compute_crc32c(header)) + body
 
     class Handler(socketserver.BaseRequestHandler):
