@@ -3,6 +3,7 @@ project(evacstore VERSION 0.4.0 LANGUAGES C CXX)
 
 include(cmake/compiler.cmake)
 include(cmake/dependencies.cmake)
+include(cmake/unity.cmake)
 include(cmake/components.cmake)
 
 # A component may include headers only from the components that it lists, directly or transitively.

@@ -9,6 +9,7 @@ function(evac_add_component name)
   target_include_directories(evac_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src
                              ${PROJECT_SOURCE_DIR}/include)
   target_link_libraries(evac_${name} PUBLIC ${component_LINKS})
+  evac_enable_unity_build(evac_${name})
 endfunction()
 
 # Runs the GoogleTest program `target` as `shard_count` tests, NAME_0 and up.

@@ -14,7 +14,7 @@ constexpr Duration kProbeWaitTimeout = 1s;
 /// A write asks this often whether the disk that it waits for is slow.
 constexpr Duration kSlownessQueryInterval = 250ms;
 /// A disk that the controllers find healthy is replaced once it has refused a write for this long.
-constexpr Duration kRefusalTimeout = kHeartbeatTimeout;
+constexpr Duration kRefusalRetryTimeout = kHeartbeatTimeout;
 /// A connection that is down gets this long to show that its server has returned.
 constexpr Duration kReconnectTime = 100ms;
 /// A pause of this process counts for at most this much of the I/O timeout.
@@ -400,7 +400,7 @@ Task<Result<void>> OperationRetrier::request_replacement(const BlockOperation& o
           : assess_reachability(context_, observed.entry, disk);
   const bool is_unreachable = reachability >= Reachability::unreachable;
   const bool is_refusing =
-      reachability == Reachability::reachable && failure_duration >= kRefusalTimeout;
+      reachability == Reachability::reachable && failure_duration >= kRefusalRetryTimeout;
   return cache_.replace_replica(
       {.extent = operation.extent,
        .epoch = observed.entry.epoch,

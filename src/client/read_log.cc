@@ -7,8 +7,8 @@ namespace {
 
 using DataVersion = ReadLog::DataVersion;
 
-constexpr size_t kExtentsInParallel = 8;
-constexpr size_t kBlocksInParallel = 16;
+constexpr size_t kComparedExtentsInParallel = 8;
+constexpr size_t kComparedBlocksInParallel = 16;
 /// Beyond it, the connections of the second period count as open during the first one.
 constexpr size_t kMaximumPeriodCount = 4;
 /// Settling more blocks takes longer than the replacement of a silent member, and fills indices.
@@ -108,7 +108,8 @@ Task<uint64_t> ReadLog::compare_reads(BlockRegister& blocks, Generation generati
   const auto keys = std::views::keys(periods_.front().extents);
   const std::vector<uint32_t> extent_indices(keys.begin(), keys.end());
   std::ignore = co_await run_concurrently(
-      extent_indices.size(), kExtentsInParallel, [&](size_t position) -> Task<Result<void>> {
+      extent_indices.size(), kComparedExtentsInParallel,
+      [&](size_t position) -> Task<Result<void>> {
         const uint32_t extent_index = extent_indices[position];
         const Result<void> result = co_await compare_extent(blocks, generation, extent_index);
         visit_unchanged_reads(extent_index, [&](const Period& period, const ExtentReads& reads) {
@@ -140,7 +141,7 @@ Task<Result<void>> ReadLog::compare_extent(BlockRegister& blocks, Generation gen
   if (!has_reads) co_return {};
   const HoleMap table = EVAC_CO_TRY(co_await fetch_table(blocks, generation, extent_index));
   co_return co_await run_concurrently(
-      table.is_hole.size(), kBlocksInParallel, [&](size_t index) -> Task<Result<void>> {
+      table.is_hole.size(), kComparedBlocksInParallel, [&](size_t index) -> Task<Result<void>> {
         bool was_hole = false;
         bool was_data = false;
         visit_unchanged_reads(extent_index, [&](const Period&, const ExtentReads& reads) {

@@ -4,7 +4,7 @@ namespace evac {
 namespace {
 
 /// Long enough that the ballots of two replicas seldom overtake each other.
-constexpr Duration kMinimumHedgeDelay = 250ms;
+constexpr Duration kMinimumBallotHedgeDelay = 250ms;
 
 }  // namespace
 
@@ -24,7 +24,7 @@ Task<Result<SettleBlockRequest::Response>> request_settling(ReplicaRound& round,
     const TimePoint deadline =
         disk == ranking.back()
             ? TimePoint::max()
-            : get_now() + std::max(kMinimumHedgeDelay, 8 * selector.get_hedge_delay());
+            : get_now() + std::max(kMinimumBallotHedgeDelay, 8 * selector.get_hedge_delay());
     while (!settlement && !round.get_pending_disks().empty() && !round.get_redirect() &&
            co_await round.wait_for_progress(deadline)) {
     }

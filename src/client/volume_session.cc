@@ -14,7 +14,7 @@ constexpr Duration kCloseTimeout = 2s;
 /// The same for a session that has not written, and so seldom releases anything.
 constexpr Duration kCloseReportTimeout = 500ms;
 constexpr size_t kMaximumUnansweredClaimCount = 16;
-constexpr Duration kCompletionPollInterval = 100ms;
+constexpr Duration kWriterPollInterval = 100ms;
 
 }  // namespace
 
@@ -424,7 +424,7 @@ Task<bool> VolumeSession::wait_for_completed_writers(Generation lowest_generatio
   while (completed_generation_ == Generation::none || completed_generation_ < generation) {
     if (get_now() >= deadline) co_return false;
     context_.reports.record_change();
-    co_await sleep_for(kCompletionPollInterval);
+    co_await sleep_for(kWriterPollInterval);
   }
   co_return true;
 }
@@ -451,7 +451,7 @@ Task<void> VolumeSession::check_completion(std::shared_ptr<VolumeWriter> writer)
            entry.second.has_unanswered_write();
   };
   while (std::ranges::any_of(writing_connections_, awaits_reply)) {
-    co_await sleep_for(kCompletionPollInterval);
+    co_await sleep_for(kWriterPollInterval);
   }
   if (writer->has_failed_write() || writer->has_unanswered_write()) co_return;
   observe_completed_writer(writer->get_generation());

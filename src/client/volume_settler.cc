@@ -7,7 +7,7 @@
 namespace evac {
 namespace {
 
-constexpr size_t kExtentsInParallel = 8;
+constexpr size_t kSweptExtentsInParallel = 8;
 constexpr size_t kBlocksInParallel = 16;
 /// After this time, as in a cluster that cannot take writes, a read stays provisional.
 constexpr Duration kRewriteTimeout = 2s;
@@ -202,7 +202,7 @@ Task<void> VolumeSettler::sweep_extents() {
   const auto extent_count = static_cast<uint32_t>(settled_extents_.size());
   for (Backoff backoff(kFirstSweepDelay);;) {
     std::ignore = co_await run_concurrently(
-        extent_count, kExtentsInParallel, [&](size_t index) -> Task<Result<void>> {
+        extent_count, kSweptExtentsInParallel, [&](size_t index) -> Task<Result<void>> {
           if (settled_extents_[index] || role_ == Role::reader) co_return {};
           const Result<void> result = co_await settle_extent(index);
           settled_extents_[index] = result && role_ != Role::reader;

@@ -10,7 +10,7 @@
 namespace evac {
 namespace {
 
-constexpr size_t kMaximumFileSize = 16 * kMiB;
+constexpr size_t kMaximumStateFileSize = 16 * kMiB;
 
 Result<std::string> update_locked_file(const std::filesystem::path& path,
                                        const StateDirectory::Update& update) {
@@ -19,7 +19,7 @@ Result<std::string> update_locked_file(const std::filesystem::path& path,
     return make_system_error(ErrorCode::io_error, "cannot lock the directory of " + path.string(),
                              errno);
   }
-  const Result<std::string> stored = read_text_file(path, kMaximumFileSize);
+  const Result<std::string> stored = read_text_file(path, kMaximumStateFileSize);
   if (!stored && stored.error().code != ErrorCode::not_found)
     return std::unexpected(stored.error());
   Result<std::string> content = update(stored.value_or(""));

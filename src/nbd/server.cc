@@ -1,7 +1,7 @@
 #include "nbd/server.h"
 
+#include <linux/tcp.h>
 #include <netinet/in.h>
-#include <netinet/tcp.h>
 
 #include "base/log.h"
 #include "nbd/idle_peer_check.h"

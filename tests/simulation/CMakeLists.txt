@@ -17,6 +17,10 @@ file(GLOB test_sources CONFIGURE_DEPENDS *_test.cc)
 add_executable(simulation_test EXCLUDE_FROM_ALL ${test_sources})
 target_link_libraries(simulation_test evac_scenario GTest::gmock GTest::gtest_main)
 
+evac_enable_unity_build(evac_simulation)
+evac_enable_unity_build(evac_scenario)
+evac_enable_unity_build(simulation_test 8)
+
 add_sharded_test(simulation_harness simulation_test 32)
 add_test(NAME simulation_seeds COMMAND simulate --count 1000)
 add_test(NAME simulation_seeds_long_outages COMMAND simulate --seed 1000000000 --count 100)

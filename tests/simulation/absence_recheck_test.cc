@@ -1,6 +1,6 @@
 #include "simulation/scripted_cluster.h"
 
-namespace evac::simulation {
+namespace evac::simulation::absence_recheck_test {
 namespace {
 
 using AbsenceRecheckTest = ScriptedClusterTest;
@@ -33,4 +33,4 @@ TEST_F(AbsenceRecheckTest, ServesDisksAgainThatReadAsZerosWhenTheirServersStarte
 }
 
 }  // namespace
-}  // namespace evac::simulation
+}  // namespace evac::simulation::absence_recheck_test

@@ -4,7 +4,7 @@
 
 #include "simulation/scripted_cluster.h"
 
-namespace evac::simulation {
+namespace evac::simulation::audit_log_test {
 namespace {
 
 using testing::ElementsAre;
@@ -103,4 +103,4 @@ TEST_F(AuditLogTest, CommitsItsRecordsAfterAnOutageOfTheMap) {
 }
 
 }  // namespace
-}  // namespace evac::simulation
+}  // namespace evac::simulation::audit_log_test

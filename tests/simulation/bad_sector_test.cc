@@ -1,7 +1,7 @@
 #include "disk/engine/journal_page.h"
 #include "simulation/scripted_extent.h"
 
-namespace evac::simulation {
+namespace evac::simulation::bad_sector_test {
 namespace {
 
 constexpr Duration kDelay = BadSectors().delay;
@@ -142,4 +142,4 @@ TEST_F(OnlyTargetTest, DrainEndsAlthoughTheJournalReadBackStallsTheTarget) {
 }
 
 }  // namespace
-}  // namespace evac::simulation
+}  // namespace evac::simulation::bad_sector_test

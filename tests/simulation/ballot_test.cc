@@ -2,7 +2,7 @@
 
 #include "simulation/scripted_takeover.h"
 
-namespace evac::simulation {
+namespace evac::simulation::ballot_test {
 namespace {
 
 /// A controller replaces no disk for this latency.
@@ -136,4 +136,4 @@ TEST_F(BallotRaceTest, ReadCountsNoBallotAsACopyOfALowerOne) {
 }
 
 }  // namespace
-}  // namespace evac::simulation
+}  // namespace evac::simulation::ballot_test

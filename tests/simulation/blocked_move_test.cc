@@ -3,7 +3,7 @@
 #include "simulation/scripted_extent.h"
 #include "support/journal_damage.h"
 
-namespace evac::simulation {
+namespace evac::simulation::blocked_move_test {
 namespace {
 
 constexpr uint8_t kCorruptValue = 1;
@@ -268,4 +268,4 @@ TEST_F(BlockedMoveTest, FormerHolderRestoresBlocksThatWereDamagedWhileItKeptItsC
 }
 
 }  // namespace
-}  // namespace evac::simulation
+}  // namespace evac::simulation::blocked_move_test

@@ -2,7 +2,7 @@
 
 #include "simulation/scripted_cluster.h"
 
-namespace evac::simulation {
+namespace evac::simulation::cached_block_test {
 namespace {
 
 class CachedBlockTest : public ScriptedClusterTest {
@@ -89,4 +89,4 @@ TEST_F(CachedBlockTest, FencedWriterCannotRestoreItsOldBlock) {
 }
 
 }  // namespace
-}  // namespace evac::simulation
+}  // namespace evac::simulation::cached_block_test

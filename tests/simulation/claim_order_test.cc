@@ -4,7 +4,7 @@
 #include "simulation/scripted_gateways.h"
 #include "support/expected_failure.h"
 
-namespace evac::simulation {
+namespace evac::simulation::claim_order_test {
 namespace {
 
 using testing::HasSubstr;
@@ -168,4 +168,4 @@ TEST_F(ClaimOrderTest, GenerationOfAnotherHostCountsAsNoOwnRelease) {
 }
 
 }  // namespace
-}  // namespace evac::simulation
+}  // namespace evac::simulation::claim_order_test

@@ -5,7 +5,7 @@
 #include "protocol/range_messages.h"
 #include "simulation/scripted_extent.h"
 
-namespace evac::simulation {
+namespace evac::simulation::client_share_test {
 namespace {
 
 class ClientShareTest : public ScriptedExtentTest {
@@ -87,4 +87,4 @@ TEST_F(ClientShareTest, ClientWithFullQueueLeavesTheOtherHalfOfTheSlots) {
 }
 
 }  // namespace
-}  // namespace evac::simulation
+}  // namespace evac::simulation::client_share_test

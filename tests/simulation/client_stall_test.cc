@@ -6,7 +6,7 @@
 #include "simulation/client_stall_fixture.h"
 #include "support/expected_failure.h"
 
-namespace evac::simulation {
+namespace evac::simulation::client_stall_test {
 namespace {
 
 struct Overload {
@@ -245,4 +245,4 @@ TEST_F(ClientStallTest, ReplacesSlowDiskBeforeItsFirstWriteCompletes) {
 }
 
 }  // namespace
-}  // namespace evac::simulation
+}  // namespace evac::simulation::client_stall_test

@@ -2,7 +2,7 @@
 
 #include "simulation/scripted_extent.h"
 
-namespace evac::simulation {
+namespace evac::simulation::cluster_check_test {
 namespace {
 
 class ClusterCheckTest : public ScriptedExtentTest {
@@ -37,4 +37,4 @@ TEST_F(ClusterCheckTest, IgnoresADiskThatIsRemovedMeanwhile) {
 }
 
 }  // namespace
-}  // namespace evac::simulation
+}  // namespace evac::simulation::cluster_check_test

@@ -2,7 +2,7 @@
 
 #include "simulation/scripted_extent.h"
 
-namespace evac::simulation {
+namespace evac::simulation::continuity_test {
 namespace {
 
 constexpr Generation kWriter{5};
@@ -172,4 +172,4 @@ TEST(CommitPositionTest, IncludesNoPositionOfAnotherHistory) {
 }
 
 }  // namespace
-}  // namespace evac::simulation
+}  // namespace evac::simulation::continuity_test

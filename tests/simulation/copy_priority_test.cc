@@ -3,7 +3,7 @@
 #include "simulation/scripted_cluster.h"
 #include "support/expected_failure.h"
 
-namespace evac::simulation {
+namespace evac::simulation::copy_priority_test {
 namespace {
 
 class CopyPriorityTest : public ScriptedClusterTest {
@@ -166,4 +166,4 @@ TEST_F(CopyPriorityTest, RepairOnFullLinksStallsNoReadAndLosesNoHeartbeat) {
 }
 
 }  // namespace
-}  // namespace evac::simulation
+}  // namespace evac::simulation::copy_priority_test

@@ -1,6 +1,6 @@
 #include "simulation/scripted_extent.h"
 
-namespace evac::simulation {
+namespace evac::simulation::copy_source_test {
 namespace {
 
 class CopySourceTest : public ScriptedExtentTest {
@@ -75,4 +75,4 @@ TEST_F(HardDiskSourceTest, TwoTargetsShareTheReadsOfTheLastUsableCopy) {
 }
 
 }  // namespace
-}  // namespace evac::simulation
+}  // namespace evac::simulation::copy_source_test

@@ -1,6 +1,6 @@
 #include "simulation/scripted_extent.h"
 
-namespace evac::simulation {
+namespace evac::simulation::delayed_registration_test {
 namespace {
 
 using DelayedRegistrationTest = ScriptedExtentTest;
@@ -38,4 +38,4 @@ TEST_F(DelayedRegistrationTest, HedgedDuplicateDoesNotUndoTheFailureOfItsDisk) {
 }
 
 }  // namespace
-}  // namespace evac::simulation
+}  // namespace evac::simulation::delayed_registration_test

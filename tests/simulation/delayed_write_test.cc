@@ -4,7 +4,7 @@
 #include "simulation/scripted_gateways.h"
 #include "support/expected_failure.h"
 
-namespace evac::simulation {
+namespace evac::simulation::delayed_write_test {
 namespace {
 
 class DelayedWriteTest : public ScriptedGatewaysTest {
@@ -220,4 +220,4 @@ TEST_F(LargeReadLogTest, FirstWriteWaitsForASilentMemberInsteadOfSettlingEachHol
 }
 
 }  // namespace
-}  // namespace evac::simulation
+}  // namespace evac::simulation::delayed_write_test

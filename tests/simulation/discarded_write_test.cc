@@ -3,7 +3,7 @@
 #include "simulation/scripted_takeover.h"
 #include "support/journal_damage.h"
 
-namespace evac::simulation {
+namespace evac::simulation::discarded_write_test {
 namespace {
 
 class DiscardedWriteTest : public ScriptedTakeoverTest {
@@ -157,4 +157,4 @@ TEST_P(SoleSurvivorTest, ReadSurvivesTheReturnOfTwoFailedMembers) {
 }
 
 }  // namespace
-}  // namespace evac::simulation
+}  // namespace evac::simulation::discarded_write_test

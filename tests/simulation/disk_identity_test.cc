@@ -4,7 +4,7 @@
 #include "protocol/storage_messages.h"
 #include "simulation/scripted_cluster.h"
 
-namespace evac::simulation {
+namespace evac::simulation::disk_identity_test {
 namespace {
 
 using testing::HasSubstr;
@@ -241,4 +241,4 @@ TEST_P(DiskIdentityTest, AfterARotationOnlyTheNewKeyIsNeeded) {
 INSTANTIATE_TEST_SUITE_P(ShardCounts, DiskIdentityTest, testing::Values(1, 2));
 
 }  // namespace
-}  // namespace evac::simulation
+}  // namespace evac::simulation::disk_identity_test

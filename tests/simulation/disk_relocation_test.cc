@@ -5,7 +5,7 @@
 #include "protocol/disk_messages.h"
 #include "simulation/scripted_extent.h"
 
-namespace evac::simulation {
+namespace evac::simulation::disk_relocation_test {
 namespace {
 
 constexpr Generation kWriter{5};
@@ -152,4 +152,4 @@ TEST_F(LastCopyRelocationTest, RelocatedLastCopyIsServedOnlyOnceAccepted) {
 }
 
 }  // namespace
-}  // namespace evac::simulation
+}  // namespace evac::simulation::disk_relocation_test

@@ -1,6 +1,6 @@
 #include "simulation/scripted_cluster.h"
 
-namespace evac::simulation {
+namespace evac::simulation::dual_port_test {
 namespace {
 
 /// Each server has one blank drive at two paths, and opens them with its own random latencies.
@@ -40,4 +40,4 @@ TEST_F(DualPortTest, FormatsADriveWithTwoPathsOnce) {
 }
 
 }  // namespace
-}  // namespace evac::simulation
+}  // namespace evac::simulation::dual_port_test

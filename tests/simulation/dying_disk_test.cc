@@ -7,7 +7,7 @@
 #include "simulation/scripted_extent.h"
 #include "support/expected_failure.h"
 
-namespace evac::simulation {
+namespace evac::simulation::dying_disk_test {
 namespace {
 
 class DyingDiskTest : public ScriptedExtentTest {
@@ -442,4 +442,4 @@ TEST_F(HungTargetTest, ReleasesTheBuffersOfItsSourceAndContinuesLater) {
 }
 
 }  // namespace
-}  // namespace evac::simulation
+}  // namespace evac::simulation::dying_disk_test

@@ -6,7 +6,7 @@
 #include "controller/map/volume_entries.h"
 #include "simulation/scripted_cluster.h"
 
-namespace evac::simulation {
+namespace evac::simulation::entry_committer_test {
 namespace {
 
 constexpr VolumeId kVolume{1};
@@ -210,4 +210,4 @@ TEST_P(DiskRemovalRaceTest, EitherRemovesTheFlaggedDiskOrMakesItATarget) {
 INSTANTIATE_TEST_SUITE_P(Delays, DiskRemovalRaceTest, testing::Values(-1s, 0s, 1s));
 
 }  // namespace
-}  // namespace evac::simulation
+}  // namespace evac::simulation::entry_committer_test

@@ -3,7 +3,7 @@
 #include "simulation/environment/machine.h"
 #include "simulation/environment/map_database.h"
 
-namespace evac::simulation {
+namespace evac::simulation::environment_test {
 namespace {
 
 /// A sender that writes one byte every millisecond, and a receiver that counts them.
@@ -98,4 +98,4 @@ TEST_F(EnvironmentTest, ComparesRevisionsAndEndsWatchAfterCompaction) {
 }
 
 }  // namespace
-}  // namespace evac::simulation
+}  // namespace evac::simulation::environment_test

@@ -4,7 +4,7 @@
 #include "simulation/scripted_gateways.h"
 #include "support/expected_failure.h"
 
-namespace evac::simulation {
+namespace evac::simulation::eviction_test {
 namespace {
 
 using testing::HasSubstr;
@@ -298,4 +298,4 @@ TEST_F(EvictionTest, RenameFailsWhileServersCanAcknowledgeWrites) {
 }
 
 }  // namespace
-}  // namespace evac::simulation
+}  // namespace evac::simulation::eviction_test

@@ -5,7 +5,7 @@
 #include "protocol/settling_messages.h"
 #include "simulation/scripted_extent.h"
 
-namespace evac::simulation {
+namespace evac::simulation::failed_commit_test {
 namespace {
 
 using FailedCommitTest = ScriptedExtentTest;
@@ -81,4 +81,4 @@ TEST_F(FailedCommitTest, CommandFailsUntilADiskHasCommittedItsChange) {
 }
 
 }  // namespace
-}  // namespace evac::simulation
+}  // namespace evac::simulation::failed_commit_test

@@ -2,7 +2,7 @@
 #include "simulation/scripted_extent.h"
 #include "support/journal_damage.h"
 
-namespace evac::simulation {
+namespace evac::simulation::floor_test {
 namespace {
 
 /// Virtual time in which an idle disk raises a floor.
@@ -227,4 +227,4 @@ TEST_F(SalvageTest, LastCopyIsServedOnlyOnceOperatorAcceptsIt) {
 }
 
 }  // namespace
-}  // namespace evac::simulation
+}  // namespace evac::simulation::floor_test

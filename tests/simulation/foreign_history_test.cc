@@ -2,7 +2,7 @@
 
 #include "simulation/map_recovery_fixture.h"
 
-namespace evac::simulation {
+namespace evac::simulation::foreign_history_test {
 namespace {
 
 using ForeignHistoryTest = MapRecoveryTest;
@@ -50,4 +50,4 @@ TEST_F(ForeignHistoryTest, DiskFailsIfTheMapHasAnotherVolumeWithItsId) {
 }
 
 }  // namespace
-}  // namespace evac::simulation
+}  // namespace evac::simulation::foreign_history_test

@@ -1,6 +1,6 @@
 #include "simulation/scripted_extent.h"
 
-namespace evac::simulation {
+namespace evac::simulation::full_member_cutover_test {
 namespace {
 
 class FullMemberCutoverTest : public ScriptedExtentTest {
@@ -61,4 +61,4 @@ TEST_F(FullMemberCutoverTest, RestartedMemberOmitsNoWriteThatItsSubstituteHasSav
 }
 
 }  // namespace
-}  // namespace evac::simulation
+}  // namespace evac::simulation::full_member_cutover_test

@@ -3,7 +3,7 @@
 #include "simulation/scripted_extent.h"
 #include "support/expected_failure.h"
 
-namespace evac::simulation {
+namespace evac::simulation::full_member_return_test {
 namespace {
 
 /// Of the four disks, only `full_disk` and `substitute` are small enough to fill up.
@@ -233,4 +233,4 @@ TEST_F(EvictedSubstituteTest, MissedBlocksAreReadableWhileAnotherMemberIsDown) {
 }
 
 }  // namespace
-}  // namespace evac::simulation
+}  // namespace evac::simulation::full_member_return_test

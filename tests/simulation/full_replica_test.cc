@@ -4,7 +4,7 @@
 #include "support/expected_failure.h"
 #include "tools/fsck/cluster_check.h"
 
-namespace evac::simulation {
+namespace evac::simulation::full_replica_test {
 namespace {
 
 constexpr uint32_t kBlockCount = 2048;
@@ -387,4 +387,4 @@ TEST_F(FullReplicaTest, AppliesTrimsBeforeWritesAfterRollback) {
 }
 
 }  // namespace
-}  // namespace evac::simulation
+}  // namespace evac::simulation::full_replica_test

@@ -3,7 +3,7 @@
 #include "map/ownership.h"
 #include "simulation/scripted_takeover.h"
 
-namespace evac::simulation {
+namespace evac::simulation::gateway_change_test {
 namespace {
 
 using testing::HasSubstr;
@@ -386,4 +386,4 @@ TEST_F(GatewayChangeTest, CachedRecordShowsAnOwnerInBetween) {
 }
 
 }  // namespace
-}  // namespace evac::simulation
+}  // namespace evac::simulation::gateway_change_test

@@ -5,7 +5,7 @@
 #include "simulation/scripted_gateways.h"
 #include "support/expected_failure.h"
 
-namespace evac::simulation {
+namespace evac::simulation::gateway_restart_test {
 namespace {
 
 using testing::HasSubstr;
@@ -482,4 +482,4 @@ TEST_F(GatewayRestartTest, OpenThatAPausedControllerReadsLateFencesNoWriter) {
 }
 
 }  // namespace
-}  // namespace evac::simulation
+}  // namespace evac::simulation::gateway_restart_test

@@ -7,7 +7,7 @@
 #include "simulation/map_recovery_fixture.h"
 #include "support/journal_damage.h"
 
-namespace evac::simulation {
+namespace evac::simulation::incomplete_map_test {
 namespace {
 
 /// The map is rebuilt without disks that hold the first extent of the volume "scans".
@@ -505,4 +505,4 @@ TEST_P(AcceptedLossTest, ReturningDisksDoNotReplaceZeros) {
 INSTANTIATE_TEST_SUITE_P(MapLoss, AcceptedLossTest, testing::Bool());
 
 }  // namespace
-}  // namespace evac::simulation
+}  // namespace evac::simulation::incomplete_map_test

@@ -1,6 +1,6 @@
 #include "simulation/map_recovery_fixture.h"
 
-namespace evac::simulation {
+namespace evac::simulation::interim_disk_test {
 namespace {
 
 using InterimDiskTest = MapRecoveryTest;
@@ -31,4 +31,4 @@ TEST_F(InterimDiskTest, DisksFormattedWithoutAMapTakePartInTheNextRebuild) {
 }
 
 }  // namespace
-}  // namespace evac::simulation
+}  // namespace evac::simulation::interim_disk_test

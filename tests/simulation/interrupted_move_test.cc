@@ -2,7 +2,7 @@
 
 #include "simulation/scripted_extent.h"
 
-namespace evac::simulation {
+namespace evac::simulation::interrupted_move_test {
 namespace {
 
 class InterruptedMoveTest : public ScriptedExtentTest {
@@ -137,4 +137,4 @@ TEST_F(FillingClusterTest, NoOverwriteFailsWhileFullMembersAreReplaced) {
 }
 
 }  // namespace
-}  // namespace evac::simulation
+}  // namespace evac::simulation::interrupted_move_test

@@ -3,7 +3,7 @@
 #include "simulation/scripted_extent.h"
 #include "support/expected_failure.h"
 
-namespace evac::simulation {
+namespace evac::simulation::isolated_status_test {
 namespace {
 
 class IsolatedStatusTest : public ScriptedExtentTest {
@@ -54,4 +54,4 @@ TEST_F(IsolatedStatusTest, LeaderWithPacketLossReportsNoMissingCopies) {
 }
 
 }  // namespace
-}  // namespace evac::simulation
+}  // namespace evac::simulation::isolated_status_test

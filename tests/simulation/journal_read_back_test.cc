@@ -3,7 +3,7 @@
 #include "simulation/scripted_extent.h"
 #include "support/journal_damage.h"
 
-namespace evac::simulation {
+namespace evac::simulation::journal_read_back_test {
 namespace {
 
 using JournalReadBackTest = ScriptedExtentTest;
@@ -26,4 +26,4 @@ TEST_F(JournalReadBackTest, KeepsDrainingMembersWhileAllTargetsLoseTheirJournalW
 }
 
 }  // namespace
-}  // namespace evac::simulation
+}  // namespace evac::simulation::journal_read_back_test

@@ -2,7 +2,7 @@
 
 #include "simulation/scripted_cluster.h"
 
-namespace evac::simulation {
+namespace evac::simulation::lagging_controller_test {
 namespace {
 
 using LaggingControllerTest = ScriptedClusterTest;
@@ -48,4 +48,4 @@ TEST_F(LaggingControllerTest, DoesNotAddItsOwnMissingServerToThatOfTheLeader) {
 }
 
 }  // namespace
-}  // namespace evac::simulation
+}  // namespace evac::simulation::lagging_controller_test

@@ -4,7 +4,7 @@
 
 #include "simulation/scripted_extent.h"
 
-namespace evac::simulation {
+namespace evac::simulation::last_copy_test {
 namespace {
 
 constexpr Generation kWriter{5};
@@ -131,4 +131,4 @@ TEST_F(LastCopyTest, RepairsFromRestartedMembersAfterLossOfWholeWriteSet) {
 }
 
 }  // namespace
-}  // namespace evac::simulation
+}  // namespace evac::simulation::last_copy_test

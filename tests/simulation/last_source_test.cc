@@ -4,7 +4,7 @@
 #include "server/replica/disk_monitor.h"
 #include "simulation/scripted_extent.h"
 
-namespace evac::simulation {
+namespace evac::simulation::last_source_test {
 namespace {
 
 const FaultInjection kDeath{.fail = true};
@@ -232,4 +232,4 @@ TEST_F(LastSourceTest, BusyMemberOfADegradedExtentIsNotReplaced) {
 }
 
 }  // namespace
-}  // namespace evac::simulation
+}  // namespace evac::simulation::last_source_test

@@ -4,7 +4,7 @@
 #include "protocol/trash_messages.h"
 #include "simulation/map_recovery_fixture.h"
 
-namespace evac::simulation {
+namespace evac::simulation::late_disk_test {
 namespace {
 
 /// Disks return after the map has been rebuilt without them.
@@ -321,4 +321,4 @@ TEST_F(UnevenServerTest, RebuildProceedsWithoutTwoServersThatHoldHalfOfTheDisks)
 }
 
 }  // namespace
-}  // namespace evac::simulation
+}  // namespace evac::simulation::late_disk_test

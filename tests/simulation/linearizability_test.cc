@@ -6,7 +6,7 @@
 
 #include "base/random.h"
 
-namespace evac::simulation {
+namespace evac::simulation::linearizability_test {
 namespace {
 
 Operation make_write(WriteId id, int start, int end, SegmentRange range = {}) {
@@ -193,4 +193,4 @@ TEST(BlockContentTest, DetectsOneChangedByte) {
 }
 
 }  // namespace
-}  // namespace evac::simulation
+}  // namespace evac::simulation::linearizability_test

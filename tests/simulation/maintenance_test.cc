@@ -1,7 +1,7 @@
 #include "protocol/maintenance_messages.h"
 #include "simulation/scripted_cluster.h"
 
-namespace evac::simulation {
+namespace evac::simulation::maintenance_test {
 namespace {
 
 /// The parameter is a step of the controllers' wall clocks.
@@ -50,4 +50,4 @@ TEST_F(MaintenanceSpaceTest, RefusesOutageIfSubstitutesOfReservedExtentsDoNotFit
 }
 
 }  // namespace
-}  // namespace evac::simulation
+}  // namespace evac::simulation::maintenance_test

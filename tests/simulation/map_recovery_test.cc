@@ -5,7 +5,7 @@
 #include "protocol/trash_messages.h"
 #include "simulation/map_recovery_fixture.h"
 
-namespace evac::simulation {
+namespace evac::simulation::map_recovery_test {
 namespace {
 
 using testing::HasSubstr;
@@ -336,4 +336,4 @@ TEST_F(GroupedMapRecoveryTest, IncludesDisksThatOpenLongAfterTheOthersOfTheirSha
 }
 
 }  // namespace
-}  // namespace evac::simulation
+}  // namespace evac::simulation::map_recovery_test

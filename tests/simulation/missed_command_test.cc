@@ -5,7 +5,7 @@
 #include "simulation/map_recovery_fixture.h"
 #include "support/expected_failure.h"
 
-namespace evac::simulation {
+namespace evac::simulation::missed_command_test {
 namespace {
 
 class MissedCommandTest : public MapRecoveryTest {
@@ -167,4 +167,4 @@ TEST_F(MissedCommandTest, RemovalBecomesADrainAndANote) {
 }
 
 }  // namespace
-}  // namespace evac::simulation
+}  // namespace evac::simulation::missed_command_test

@@ -2,7 +2,7 @@
 #include "protocol/trash_messages.h"
 #include "simulation/map_recovery_fixture.h"
 
-namespace evac::simulation {
+namespace evac::simulation::missed_name_test {
 namespace {
 
 /// The disks of the volume "scans" miss a change of its name, and the map is rebuilt from them.
@@ -219,4 +219,4 @@ TEST_F(MissedNameTest, RebuildWaitsIfOneServerAloneHasTheRecordOfAVolume) {
 }
 
 }  // namespace
-}  // namespace evac::simulation
+}  // namespace evac::simulation::missed_name_test

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace evac::simulation {
+namespace evac::simulation::ownership_monitor_test {
 namespace {
 
 /// One connection of the host "owner", which has opened the volume but not yet written.
@@ -73,4 +73,4 @@ TEST_F(OwnershipMonitorTest, RejectsChangeSinceAReadBeforeTheFirstWrite) {
 }
 
 }  // namespace
-}  // namespace evac::simulation
+}  // namespace evac::simulation::ownership_monitor_test

@@ -2,7 +2,7 @@
 
 #include "simulation/scripted_gateways.h"
 
-namespace evac::simulation {
+namespace evac::simulation::ownership_retention_test {
 namespace {
 
 using testing::HasSubstr;
@@ -149,4 +149,4 @@ TEST_F(OwnershipRetentionTest, OwnReleaseAfterAFailedWriteFencesNoNewConnection)
 }
 
 }  // namespace
-}  // namespace evac::simulation
+}  // namespace evac::simulation::ownership_retention_test

@@ -2,7 +2,7 @@
 
 #include "simulation/scripted_gateways.h"
 
-namespace evac::simulation {
+namespace evac::simulation::ownership_test {
 namespace {
 
 using testing::ElementsAre;
@@ -293,4 +293,4 @@ TEST_F(OwnershipTest, RefusesWriterThatReusesItsVersions) {
 }
 
 }  // namespace
-}  // namespace evac::simulation
+}  // namespace evac::simulation::ownership_test

@@ -4,7 +4,7 @@
 
 #include "simulation/client_stall_fixture.h"
 
-namespace evac::simulation {
+namespace evac::simulation::partial_fault_test {
 namespace {
 
 constexpr FaultInjection kHang{.hang = Hang{}};
@@ -303,4 +303,4 @@ TEST_F(HardDiskFaultTest, ServesSoonAfterAStaggeredRestartOfAllServers) {
 }
 
 }  // namespace
-}  // namespace evac::simulation
+}  // namespace evac::simulation::partial_fault_test

@@ -3,7 +3,7 @@
 #include "protocol/loss_messages.h"
 #include "simulation/scripted_gateways.h"
 
-namespace evac::simulation {
+namespace evac::simulation::partial_write_test {
 namespace {
 
 class PartialWriteTest : public ScriptedExtentTest {
@@ -178,4 +178,4 @@ TEST_F(PartialWriteAfterLossTest, OmitsTheBaseOfAFailedWrite) {
 }
 
 }  // namespace
-}  // namespace evac::simulation
+}  // namespace evac::simulation::partial_write_test

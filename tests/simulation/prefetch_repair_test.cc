@@ -1,7 +1,7 @@
 #include "protocol/range_messages.h"
 #include "simulation/scripted_extent.h"
 
-namespace evac::simulation {
+namespace evac::simulation::prefetch_repair_test {
 namespace {
 
 class PrefetchRepairTest : public ScriptedExtentTest {
@@ -37,4 +37,4 @@ TEST_F(PrefetchRepairTest, RepairsCorruptBlockThatOnlyAPrefetchHasRead) {
 }
 
 }  // namespace
-}  // namespace evac::simulation
+}  // namespace evac::simulation::prefetch_repair_test

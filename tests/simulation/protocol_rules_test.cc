@@ -4,7 +4,7 @@
 #include "net/rpc/rpc_server.h"
 #include "simulation/scripted_extent.h"
 
-namespace evac::simulation {
+namespace evac::simulation::protocol_rules_test {
 namespace {
 
 constexpr Generation kFormerWriter{5};
@@ -186,4 +186,4 @@ TEST_F(VersionQueryTest, FindsWriteThatFollowsCutoverWhichFormerMembersMissed) {
 }
 
 }  // namespace
-}  // namespace evac::simulation
+}  // namespace evac::simulation::protocol_rules_test

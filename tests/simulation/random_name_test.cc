@@ -6,7 +6,7 @@
 #include "simulation/name_history.h"
 #include "simulation/scripted_cluster.h"
 
-namespace evac::simulation {
+namespace evac::simulation::random_name_test {
 namespace {
 
 constexpr std::array kNames = {"first", "second", "third"};
@@ -243,4 +243,4 @@ uint64_t get_seed_count() {
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomNameTest, testing::Range<uint64_t>(0, get_seed_count()));
 
 }  // namespace
-}  // namespace evac::simulation
+}  // namespace evac::simulation::random_name_test

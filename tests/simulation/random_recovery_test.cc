@@ -3,7 +3,7 @@
 #include "simulation/recovery_fixture.h"
 #include "tools/fsck/cluster_check.h"
 
-namespace evac::simulation {
+namespace evac::simulation::random_recovery_test {
 namespace {
 
 constexpr size_t kRoundCount = 3;
@@ -390,4 +390,4 @@ INSTANTIATE_TEST_SUITE_P(ExtendedSeeds, RandomRecoveryTest,
                          testing::Range(kFirstExtendedSeed, kFirstExtendedSeed + get_seed_count()));
 
 }  // namespace
-}  // namespace evac::simulation
+}  // namespace evac::simulation::random_recovery_test

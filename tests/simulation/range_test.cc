@@ -5,7 +5,7 @@
 #include "protocol/range_messages.h"
 #include "simulation/scripted_extent.h"
 
-namespace evac::simulation {
+namespace evac::simulation::range_test {
 namespace {
 
 using testing::ElementsAre;
@@ -251,4 +251,4 @@ TEST_F(ReadAheadTest, RandomReadsStartNone) {
 }
 
 }  // namespace
-}  // namespace evac::simulation
+}  // namespace evac::simulation::range_test

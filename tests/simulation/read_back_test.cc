@@ -2,7 +2,7 @@
 
 #include "simulation/scripted_extent.h"
 
-namespace evac::simulation {
+namespace evac::simulation::read_back_test {
 namespace {
 
 constexpr Generation kWriter{5};
@@ -125,4 +125,4 @@ TEST_F(CancelledMoveTest, FailedTargetRestoresTheLastCopyWhenItReturns) {
 }
 
 }  // namespace
-}  // namespace evac::simulation
+}  // namespace evac::simulation::read_back_test

@@ -4,7 +4,7 @@
 #include "protocol/access.h"
 #include "simulation/scripted_gateways.h"
 
-namespace evac::simulation {
+namespace evac::simulation::reconnection_test {
 namespace {
 
 using testing::HasSubstr;
@@ -98,4 +98,4 @@ TEST_F(ReconnectionTest, WriteOfAReaderIsDeniedAfterAnOpenWithoutControllers) {
 }
 
 }  // namespace
-}  // namespace evac::simulation
+}  // namespace evac::simulation::reconnection_test

@@ -2,7 +2,7 @@
 
 #include "simulation/scripted_takeover.h"
 
-namespace evac::simulation {
+namespace evac::simulation::refused_write_test {
 namespace {
 
 class RefusedWriteTest : public ScriptedTakeoverTest {
@@ -205,4 +205,4 @@ TEST_F(RefusedWriteTest, WriteToASharedVolumeAfterTheFenceIsNotSentToALaggingSer
 }
 
 }  // namespace
-}  // namespace evac::simulation
+}  // namespace evac::simulation::refused_write_test

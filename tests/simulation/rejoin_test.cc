@@ -2,7 +2,7 @@
 
 #include "simulation/scripted_extent.h"
 
-namespace evac::simulation {
+namespace evac::simulation::rejoin_test {
 namespace {
 
 constexpr Generation kWriter{5};
@@ -102,4 +102,4 @@ TEST_F(RejoinTest, KeepsBlocksOfPresentMembershipAcrossRestart) {
 }
 
 }  // namespace
-}  // namespace evac::simulation
+}  // namespace evac::simulation::rejoin_test

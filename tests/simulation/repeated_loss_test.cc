@@ -1,7 +1,7 @@
 #include "protocol/loss_messages.h"
 #include "simulation/map_recovery_fixture.h"
 
-namespace evac::simulation {
+namespace evac::simulation::repeated_loss_test {
 namespace {
 
 class RepeatedLossTest : public MapRecoveryTest {
@@ -29,4 +29,4 @@ TEST_F(RepeatedLossTest, AcceptanceDoesNotWaitForTheOfflineMembersOfAnEarlierLos
 }
 
 }  // namespace
-}  // namespace evac::simulation
+}  // namespace evac::simulation::repeated_loss_test

@@ -3,7 +3,7 @@
 #include "client/attempt_limiter.h"
 #include "simulation/scripted_gateways.h"
 
-namespace evac::simulation {
+namespace evac::simulation::request_deadline_test {
 namespace {
 
 class RequestDeadlineTest : public ScriptedGatewaysTest {
@@ -229,4 +229,4 @@ TEST_F(RequestDeadlineTest, FirstWriteThatTimesOutIsNotSentLater) {
 }
 
 }  // namespace
-}  // namespace evac::simulation
+}  // namespace evac::simulation::request_deadline_test

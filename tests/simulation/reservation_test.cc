@@ -1,7 +1,7 @@
 #include "protocol/space_messages.h"
 #include "simulation/scripted_cluster.h"
 
-namespace evac::simulation {
+namespace evac::simulation::reservation_test {
 namespace {
 
 /// Three disks, each with 56 MiB for clients.
@@ -87,4 +87,4 @@ TEST_P(ReservationTest, ConcurrentReservationsOfExistingVolumesPromiseFreeSpaceO
 INSTANTIATE_TEST_SUITE_P(Seeds, ReservationTest, testing::Range<uint64_t>(0, 30));
 
 }  // namespace
-}  // namespace evac::simulation
+}  // namespace evac::simulation::reservation_test

@@ -2,7 +2,7 @@
 
 #include "simulation/scripted_extent.h"
 
-namespace evac::simulation {
+namespace evac::simulation::returning_disk_test {
 namespace {
 
 class ReturningDiskTest : public ScriptedExtentTest {
@@ -88,4 +88,4 @@ TEST_F(TwoShardTest, ReopensADiskThatWasAddedAtThePathOfAnotherShard) {
 }
 
 }  // namespace
-}  // namespace evac::simulation
+}  // namespace evac::simulation::returning_disk_test

@@ -4,7 +4,7 @@
 #include "simulation/map_recovery_fixture.h"
 #include "support/expected_failure.h"
 
-namespace evac::simulation {
+namespace evac::simulation::rollback_test {
 namespace {
 
 class RollbackTest : public MapRecoveryTest {
@@ -475,4 +475,4 @@ TEST_F(RollbackTest, OneBlankDiskBesideOneOldDiskDoesNotHideALostMap) {
 }
 
 }  // namespace
-}  // namespace evac::simulation
+}  // namespace evac::simulation::rollback_test

@@ -2,7 +2,7 @@
 
 #include "simulation/scripted_extent.h"
 
-namespace evac::simulation {
+namespace evac::simulation::scrub_fault_test {
 namespace {
 
 constexpr Duration kScrubPeriod = 5s;
@@ -56,4 +56,4 @@ TEST_F(ScrubFaultTest, RecordsNoPassWhileAllReadsFail) {
 }
 
 }  // namespace
-}  // namespace evac::simulation
+}  // namespace evac::simulation::scrub_fault_test

@@ -1,6 +1,6 @@
 #include "simulation/scripted_cluster.h"
 
-namespace evac::simulation {
+namespace evac::simulation::scrubber_test {
 namespace {
 
 constexpr Duration kScrubPeriod = 60s;
@@ -57,4 +57,4 @@ TEST_F(ScrubberTest, KeepsPeriodAndPositionAcrossRestart) {
 }
 
 }  // namespace
-}  // namespace evac::simulation
+}  // namespace evac::simulation::scrubber_test

@@ -3,7 +3,7 @@
 #include "map/ballot.h"
 #include "simulation/scripted_takeover.h"
 
-namespace evac::simulation {
+namespace evac::simulation::settling_test {
 namespace {
 
 using SettlingTest = ScriptedTakeoverTest;
@@ -151,4 +151,4 @@ TEST_F(SettlingTest, DiscardStoresNothingForHolesBesideUnreachableReplica) {
 }
 
 }  // namespace
-}  // namespace evac::simulation
+}  // namespace evac::simulation::settling_test

@@ -5,7 +5,7 @@
 #include "simulation/scripted_extent.h"
 #include "support/expected_failure.h"
 
-namespace evac::simulation {
+namespace evac::simulation::shared_write_order_test {
 namespace {
 
 class SharedWriteOrderTest : public ScriptedExtentTest {
@@ -134,4 +134,4 @@ INSTANTIATE_TEST_SUITE_P(Requests, SharedTrimTest,
                                           testing::Bool()));
 
 }  // namespace
-}  // namespace evac::simulation
+}  // namespace evac::simulation::shared_write_order_test

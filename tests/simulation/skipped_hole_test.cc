@@ -4,7 +4,7 @@
 #include "protocol/loss_messages.h"
 #include "simulation/scripted_gateways.h"
 
-namespace evac::simulation {
+namespace evac::simulation::skipped_hole_test {
 namespace {
 
 using SkippedHoleTest = ScriptedGatewaysTest;
@@ -82,4 +82,4 @@ TEST_F(SkippedHoleTest, SurvivorOfAnAcceptedLossDoesNotUndoAcknowledgedZeros) {
 }
 
 }  // namespace
-}  // namespace evac::simulation
+}  // namespace evac::simulation::skipped_hole_test

@@ -1,7 +1,7 @@
 #include "protocol/range_messages.h"
 #include "simulation/scripted_extent.h"
 
-namespace evac::simulation {
+namespace evac::simulation::slow_request_test {
 namespace {
 
 class SlowRequestTest : public ScriptedExtentTest {
@@ -155,4 +155,4 @@ TEST_F(SlowRequestTest, FindsNewerEntryWithoutControllersAfterFormerMemberRestar
 }
 
 }  // namespace
-}  // namespace evac::simulation
+}  // namespace evac::simulation::slow_request_test

@@ -3,7 +3,7 @@
 #include "server/replica/disk_monitor.h"
 #include "simulation/scripted_extent.h"
 
-namespace evac::simulation {
+namespace evac::simulation::stalled_disk_test {
 namespace {
 
 class StalledDiskTest : public ScriptedExtentTest {
@@ -133,4 +133,4 @@ TEST_F(StalledDiskTest, PauseOfTheProcessMakesNoDiskSlow) {
 }
 
 }  // namespace
-}  // namespace evac::simulation
+}  // namespace evac::simulation::stalled_disk_test

@@ -1,6 +1,6 @@
 #include "simulation/map_recovery_fixture.h"
 
-namespace evac::simulation {
+namespace evac::simulation::successive_recovery_test {
 namespace {
 
 constexpr size_t kInitialExtentCount = 4;
@@ -168,4 +168,4 @@ constexpr uint64_t kSeedCount = 300;
 INSTANTIATE_TEST_SUITE_P(Seeds, SuccessiveRecoveryTest, testing::Range<uint64_t>(0, kSeedCount));
 
 }  // namespace
-}  // namespace evac::simulation
+}  // namespace evac::simulation::successive_recovery_test

@@ -2,7 +2,7 @@
 
 #include "simulation/scripted_extent.h"
 
-namespace evac::simulation {
+namespace evac::simulation::synchronization_test {
 namespace {
 
 constexpr Generation kWriter{5};
@@ -342,4 +342,4 @@ TEST_F(SynchronizationTest, WaitsForOfflineMemberWithLastIntactCopy) {
 }
 
 }  // namespace
-}  // namespace evac::simulation
+}  // namespace evac::simulation::synchronization_test

@@ -5,7 +5,7 @@
 #include "simulation/scripted_takeover.h"
 #include "support/journal_damage.h"
 
-namespace evac::simulation {
+namespace evac::simulation::takeover_test {
 namespace {
 
 using TakeoverTest = ScriptedTakeoverTest;
@@ -228,4 +228,4 @@ TEST_F(TakeoverTest, SweepLeavesTheDecidedContentsOnAllReplicas) {
 }
 
 }  // namespace
-}  // namespace evac::simulation
+}  // namespace evac::simulation::takeover_test

@@ -1,6 +1,6 @@
 #include "simulation/scripted_extent.h"
 
-namespace evac::simulation {
+namespace evac::simulation::target_exclusion_test {
 namespace {
 
 /// The parameter is the duration of the source's outage, in milliseconds.
@@ -136,4 +136,4 @@ TEST_P(FirewalledTargetsTest, MoveLeavesItsThirdFailedTarget) {
 INSTANTIATE_TEST_SUITE_P(Moves, FirewalledTargetsTest, testing::Bool());
 
 }  // namespace
-}  // namespace evac::simulation
+}  // namespace evac::simulation::target_exclusion_test

@@ -3,7 +3,7 @@
 #include "protocol/tie_messages.h"
 #include "simulation/scripted_extent.h"
 
-namespace evac::simulation {
+namespace evac::simulation::tied_read_test {
 namespace {
 
 class TiedReadTest : public ScriptedExtentTest {
@@ -97,4 +97,4 @@ TEST_F(TiedReadTest, CancelledReadReportsItsVersion) {
 }
 
 }  // namespace
-}  // namespace evac::simulation
+}  // namespace evac::simulation::tied_read_test

@@ -1,7 +1,7 @@
 #include "controller/services/trash_service.h"
 #include "simulation/scripted_cluster.h"
 
-namespace evac::simulation {
+namespace evac::simulation::trash_test {
 namespace {
 
 /// A store without a network, so that a virtual week takes few events.
@@ -60,4 +60,4 @@ TEST_F(TrashTest, PurgesOnlyAfterLeadersHaveCountedTheWholeRetention) {
 }
 
 }  // namespace
-}  // namespace evac::simulation
+}  // namespace evac::simulation::trash_test

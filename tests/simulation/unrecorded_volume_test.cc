@@ -2,7 +2,7 @@
 
 #include "simulation/map_recovery_fixture.h"
 
-namespace evac::simulation {
+namespace evac::simulation::unrecorded_volume_test {
 namespace {
 
 /// The disks have no space for the record of the striped volume `name`.
@@ -58,4 +58,4 @@ TEST_F(UnrecordedVolumeTest, TakesItsRecordFromABackup) {
 }
 
 }  // namespace
-}  // namespace evac::simulation
+}  // namespace evac::simulation::unrecorded_volume_test

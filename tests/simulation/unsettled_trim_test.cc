@@ -2,7 +2,7 @@
 
 #include "simulation/scripted_gateways.h"
 
-namespace evac::simulation {
+namespace evac::simulation::unsettled_trim_test {
 namespace {
 
 class UnsettledTrimTest : public ScriptedGatewaysTest {
@@ -66,4 +66,4 @@ TEST_F(UnsettledTrimTest, VolumeThatGrowsBeforeTheFirstWriteIsSettled) {
 }
 
 }  // namespace
-}  // namespace evac::simulation
+}  // namespace evac::simulation::unsettled_trim_test

@@ -6,7 +6,7 @@
 #include "protocol/ownership_messages.h"
 #include "simulation/map_recovery_fixture.h"
 
-namespace evac::simulation {
+namespace evac::simulation::unstored_change_test {
 namespace {
 
 class UnstoredChangeTest : public MapRecoveryTest {
@@ -131,4 +131,4 @@ TEST_F(GroupedUnstoredChangeTest, DrainSurvivesAMapLossIfOnlyAnotherGroupCommits
 }
 
 }  // namespace
-}  // namespace evac::simulation
+}  // namespace evac::simulation::unstored_change_test

@@ -3,7 +3,7 @@
 #include "protocol/ownership_messages.h"
 #include "simulation/scripted_extent.h"
 
-namespace evac::simulation {
+namespace evac::simulation::unwritable_member_test {
 namespace {
 
 class UnwritableMemberTest : public ScriptedExtentTest {};
@@ -47,4 +47,4 @@ TEST_F(UnwritableMemberTest, RepairFinishesAlthoughTheMemberCannotStoreItsBallot
 }
 
 }  // namespace
-}  // namespace evac::simulation
+}  // namespace evac::simulation::unwritable_member_test

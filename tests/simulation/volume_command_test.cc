@@ -7,7 +7,7 @@
 #include "protocol/trash_messages.h"
 #include "simulation/scripted_cluster.h"
 
-namespace evac::simulation {
+namespace evac::simulation::volume_command_test {
 namespace {
 
 class VolumeCommandTest : public ScriptedClusterTest {
@@ -133,4 +133,4 @@ TEST_F(VolumeCommandTest, ExtentIsLostOnceItsDisksAreListedAsFailed) {
 }
 
 }  // namespace
-}  // namespace evac::simulation
+}  // namespace evac::simulation::volume_command_test

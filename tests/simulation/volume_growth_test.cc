@@ -1,7 +1,7 @@
 #include "client/volume_handle.h"
 #include "simulation/scripted_gateways.h"
 
-namespace evac::simulation {
+namespace evac::simulation::volume_growth_test {
 namespace {
 
 using VolumeGrowthTest = ScriptedGatewaysTest;
@@ -43,4 +43,4 @@ TEST_F(VolumeGrowthTest, OpenWithoutControllersHasTheGrownSize) {
 }
 
 }  // namespace
-}  // namespace evac::simulation
+}  // namespace evac::simulation::volume_growth_test

@@ -4,7 +4,7 @@
 #include "protocol/trash_messages.h"
 #include "simulation/scripted_gateways.h"
 
-namespace evac::simulation {
+namespace evac::simulation::volume_name_test {
 namespace {
 
 class VolumeNameTest : public ScriptedGatewaysTest {
@@ -163,4 +163,4 @@ TEST_F(VolumeNameTest, DelayedCreationDoesNotTakeTheNameOfItsRenamedVolume) {
 }
 
 }  // namespace
-}  // namespace evac::simulation
+}  // namespace evac::simulation::volume_name_test

@@ -11,6 +11,7 @@ foreach(component IN LISTS components)
     target_compile_definitions(${component}_test PRIVATE
                                EVAC_TEST_DATA_DIRECTORY="${PROJECT_SOURCE_DIR}/tests/data")
     target_link_libraries(${component}_test evac_${component} GTest::gmock GTest::gtest_main)
+    evac_enable_unity_build(${component}_test)
     # The engine's tests take minutes under ThreadSanitizer.
     if(component STREQUAL "engine")
       add_sharded_test(unit_engine engine_test 8)

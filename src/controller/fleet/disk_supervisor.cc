@@ -7,7 +7,7 @@
 namespace evac {
 namespace {
 
-constexpr size_t kDisksPerRound = 1024;
+constexpr size_t kSupervisedDisksPerRound = 1024;
 
 constexpr size_t kMaximumEvents = 10000;
 /// The record of a disk and up to three events.
@@ -44,7 +44,7 @@ class DiskSupervisor {
     countdown_.add_changes(state, transaction);
     // A restart of the controllers extends a grace period by up to this much.
     const Duration balance_step = std::max<Duration>(state.get_settings().grace_period / 10, 5s);
-    LoopSlicer slicer(kDisksPerRound);
+    LoopSlicer slicer(kSupervisedDisksPerRound);
     for (size_t index = 0; index < fleet_.get_disks().size(); ++index) {
       if (slicer.add_steps(1)) co_await yield_round();
       const FleetDisk& disk = fleet_.get_disks()[index];

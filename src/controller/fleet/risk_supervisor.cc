@@ -12,7 +12,7 @@ namespace {
 /// Scoring a disk's telemetry copies its record, so a large fleet spreads that over several ticks.
 constexpr size_t kDisksPerTick = 1024;
 /// The record of a disk and up to three events.
-constexpr size_t kChangesPerDisk = 4;
+constexpr size_t kRiskChangesPerDisk = 4;
 
 class RiskSupervisor {
  public:
@@ -40,7 +40,7 @@ class RiskSupervisor {
 
  private:
   static bool is_full(const Transaction& transaction) {
-    return transaction.changes.size() + kChangesPerDisk > Transaction::kMaximumSize;
+    return transaction.changes.size() + kRiskChangesPerDisk > Transaction::kMaximumSize;
   }
 
   Transaction build_transaction() {

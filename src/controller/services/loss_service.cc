@@ -12,7 +12,7 @@
 namespace evac {
 namespace {
 
-constexpr size_t kExtentsPerRound = 4096;
+constexpr size_t kLossScanExtentsPerRound = 4096;
 
 /// Accepts a volume in the trash.
 Result<void> check_volume(const MapState& state, VolumeId id,
@@ -78,7 +78,7 @@ Task<Result<ListLostExtentsRequest::Response>> LossService::list_lost_extents(
   const MapState& state = controller_.get_map();
   EVAC_CO_TRY(check_volume(state, request.volume, std::nullopt));
   ListLostExtentsRequest::Response response;
-  LoopSlicer slicer(kExtentsPerRound);
+  LoopSlicer slicer(kLossScanExtentsPerRound);
   for (uint32_t index = 0; const ExtentEntry* entry = state.find_entry({request.volume, index});
        ++index) {
     if (is_lost(state, *entry)) response.extent_indices.push_back(index);

@@ -11,12 +11,12 @@ namespace {
 
 /// Rewritten by each reservation, so that two of them cannot count on the same free space.
 constexpr std::string_view kReservationFenceKey = "reservation_fence";
-constexpr size_t kExtentsPerRound = 8192;
+constexpr size_t kReservedExtentsPerRound = 8192;
 constexpr Duration kPropagationTimeout = 5s;
 
 Task<std::vector<DiskId>> list_volume_disks(const MapState& state, VolumeId id) {
   boost::unordered_flat_set<DiskId> disks;
-  LoopSlicer slicer(kExtentsPerRound);
+  LoopSlicer slicer(kReservedExtentsPerRound);
   for (uint32_t index = 0; const ExtentEntry* entry = state.find_entry({id, index}); ++index) {
     for (const DiskId disk : entry->get_members()) disks.insert(disk);
     if (slicer.add_steps(1)) co_await yield_round();

@@ -7,7 +7,7 @@ namespace evac::store {
 namespace {
 
 /// A durable write to a hard disk misses a revolution, which is under a tenth of this transfer.
-constexpr uint64_t kChunkSize = 16 * kMiB;
+constexpr uint64_t kErasureChunkSize = 16 * kMiB;
 constexpr uint64_t kCheckpointInterval = kGiB;
 
 Task<bool> write_with_retries(Device& device, uint64_t offset, Buffer zeros) {
@@ -35,12 +35,13 @@ Task<uint64_t> overwrite_range(Device& device, uint64_t offset, Buffer zeros) {
 
 Task<Result<void>> erase_device(Device& device, Superblock superblock,
                                 std::function<void(uint64_t erased_bytes)> report_progress) {
-  const Buffer zeros = Buffer::allocate_zeroed(kChunkSize);
+  const Buffer zeros = Buffer::allocate_zeroed(kErasureChunkSize);
   const uint64_t first_offset = std::max(superblock.erased_end, kSuperblockAreaSize);
   superblock.format_version = std::max(superblock.format_version, kSecondFormatVersion);
   superblock.required_features |= kErasureFeature;
   uint64_t remaining_bytes = 0;
-  for (uint64_t offset = first_offset; offset < superblock.get_data_end(); offset += kChunkSize) {
+  for (uint64_t offset = first_offset; offset < superblock.get_data_end();
+       offset += kErasureChunkSize) {
     report_progress(offset);
     if ((offset - first_offset) % kCheckpointInterval == 0 && remaining_bytes == 0) {
       superblock.erased_end = offset;
@@ -49,7 +50,7 @@ Task<Result<void>> erase_device(Device& device, Superblock superblock,
         co_return make_error(ErrorCode::io_error, "{}", result.error().message);
       }
     }
-    const size_t size = std::min(kChunkSize, superblock.get_data_end() - offset);
+    const size_t size = std::min(kErasureChunkSize, superblock.get_data_end() - offset);
     remaining_bytes += co_await overwrite_range(device, offset, zeros.slice(0, size));
   }
   for (const uint64_t offset : superblock.list_copy_offsets()) {
@@ -63,10 +64,10 @@ Task<Result<void>> erase_device(Device& device, Superblock superblock,
 }
 
 Task<Result<void>> erase_blank_device(Device& device) {
-  const Buffer zeros = Buffer::allocate_zeroed(kChunkSize);
+  const Buffer zeros = Buffer::allocate_zeroed(kErasureChunkSize);
   const uint64_t end = device.get_properties().size_bytes / kPageSize * kPageSize;
-  for (uint64_t offset = 0; offset < end; offset += kChunkSize) {
-    const size_t size = std::min(kChunkSize, end - offset);
+  for (uint64_t offset = 0; offset < end; offset += kErasureChunkSize) {
+    const size_t size = std::min(kErasureChunkSize, end - offset);
     if (co_await write_with_retries(device, offset, zeros.slice(0, size))) continue;
     co_return make_error(ErrorCode::io_error, "cannot erase the device at offset={} size={}",
                          offset, size);

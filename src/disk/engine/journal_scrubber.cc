@@ -7,9 +7,9 @@
 namespace evac::store {
 namespace {
 
-constexpr uint32_t kChunkPages = 64;
+constexpr uint32_t kScrubChunkPages = 64;
 /// A real disk takes seconds to report an unreadable sector, so retries are also bounded in time.
-constexpr Duration kRetryTimeout = 2s;
+constexpr Duration kScrubRetryTimeout = 2s;
 
 using Copies = std::vector<std::optional<StoredPage>>;
 
@@ -29,7 +29,7 @@ Task<Copies> read_copies(const Layout& layout, IoStream& stream, WrittenPages wr
       page = parse_journal_page(layout.uuid,
                                 chunk.slice(get_offset(position) - get_offset(0), kPageSize));
     }
-    const TimePoint deadline = get_now() + kRetryTimeout;
+    const TimePoint deadline = get_now() + kScrubRetryTimeout;
     for (uint32_t attempt = 0; !page && attempt < kMaximumAttempts && get_now() < deadline;
          ++attempt) {
       const Buffer bytes = Buffer::allocate(kPageSize);
@@ -56,7 +56,7 @@ Task<Result<void>> read_back_chunk(const Layout& layout, std::unique_ptr<IoStrea
                                    JournalWriter& journal, WrittenPages pages, uint64_t sequence,
                                    uint64_t& unread_sequence) {
   const auto first_index = static_cast<uint32_t>(sequence - pages.first_sequence);
-  const uint32_t page_count = std::min(kChunkPages, pages.page_count - first_index);
+  const uint32_t page_count = std::min(kScrubChunkPages, pages.page_count - first_index);
   const Copies first = co_await read_copies(layout, *stream, pages, 0, first_index, page_count);
   bool has_repair = false;
   for (uint32_t position = 0; position < page_count; ++position) {
@@ -92,8 +92,9 @@ Task<Result<uint32_t>> scrub_journal(const Layout& layout, IoScheduler& schedule
   const WrittenPages written = journal.get_written_pages();
   IoStream stream(scheduler, IoPriority::scrub);
   uint32_t damaged_count = 0;
-  for (uint32_t first_index = 0; first_index < written.page_count; first_index += kChunkPages) {
-    const uint32_t page_count = std::min(kChunkPages, written.page_count - first_index);
+  for (uint32_t first_index = 0; first_index < written.page_count;
+       first_index += kScrubChunkPages) {
+    const uint32_t page_count = std::min(kScrubChunkPages, written.page_count - first_index);
     std::array<Copies, kJournalCopyCount> copies;
     for (uint32_t copy = 0; copy < kJournalCopyCount; ++copy) {
       co_await stream.acquire();

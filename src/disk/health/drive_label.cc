@@ -23,7 +23,7 @@ std::string sanitize_label(std::string text) {
   return boost::trim_copy(text).substr(0, kMaximumLabelLength);
 }
 
-std::string read_attribute(const fs::path& path, size_t offset = 0) {
+std::string read_label_attribute(const fs::path& path, size_t offset = 0) {
   return sanitize_label(read_text_file(path, kMaximumAttributeSize).value_or("").erase(0, offset));
 }
 
@@ -41,15 +41,15 @@ std::string find_slot(const fs::path& device_directory, const fs::path& sysfs_ro
   for (const fs::path& link : list_directory(device_directory)) {
     const std::string name = link.filename();
     if (!name.starts_with(kEnclosureLinkPrefix)) continue;
-    const std::string enclosure = read_attribute(link / "../id");
+    const std::string enclosure = read_label_attribute(link / "../id");
     return sanitize_label(enclosure + (enclosure.empty() ? "" : "/") +
                           name.substr(kEnclosureLinkPrefix.size()));
   }
   // The address of a slot lacks the function number of the NVMe controller's address.
-  const std::string address = read_attribute(device_directory / "address");
+  const std::string address = read_label_attribute(device_directory / "address");
   if (address.empty()) return "";
   for (const fs::path& slot : list_directory(sysfs_root / "bus/pci/slots")) {
-    if (address.starts_with(read_attribute(slot / "address") + ".")) {
+    if (address.starts_with(read_label_attribute(slot / "address") + ".")) {
       return sanitize_label("pci/" + slot.filename().string());
     }
   }
@@ -61,9 +61,9 @@ std::string find_slot(const fs::path& device_directory, const fs::path& sysfs_ro
 DriveLabel read_drive_label(const std::string& device_name, const fs::path& sysfs_root) {
   const fs::path directory = sysfs_root / "block" / device_name;
   // SCSI and SATA, NVMe, and virtio.
-  std::string serial = read_attribute(directory / "device/vpd_pg80", kPageHeaderSize);
-  if (serial.empty()) serial = read_attribute(directory / "device/serial");
-  if (serial.empty()) serial = read_attribute(directory / "serial");
+  std::string serial = read_label_attribute(directory / "device/vpd_pg80", kPageHeaderSize);
+  if (serial.empty()) serial = read_label_attribute(directory / "device/serial");
+  if (serial.empty()) serial = read_label_attribute(directory / "serial");
   return {serial, find_slot(directory / "device", sysfs_root)};
 }
 
@@ -71,10 +71,11 @@ std::optional<std::string> find_drive_part(const std::string& device_name,
                                            const fs::path& sysfs_root) {
   const fs::path directory = sysfs_root / "class/block" / device_name;
   if (!list_directory(directory / "slaves").empty()) return std::nullopt;
-  const std::string partition = read_attribute(directory / "partition");
+  const std::string partition = read_label_attribute(directory / "partition");
   const fs::path drive = partition.empty() ? directory : directory / "..";
   // NVMe namespaces, and the logical units of a SCSI array, can share a serial number.
-  return read_attribute(drive / "nsid") + read_attribute(drive / "device/wwid") + "/" + partition;
+  return read_label_attribute(drive / "nsid") + read_label_attribute(drive / "device/wwid") + "/" +
+         partition;
 }
 
 DriveLabel find_drive_label(const fs::path& path) {

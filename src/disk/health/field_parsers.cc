@@ -24,7 +24,7 @@ constexpr std::array kDateFormats = {"%Y-%m-%d",  "%Y/%m/%d", "%Y.%m.%d", "%Y%m%
                                      "%d/%m/%Y",  "%m/%d/%y", "%d/%m/%y", "%m-%d-%Y", "%d-%m-%Y",
                                      "%d.%m.%Y",  "%d.%m.%y", "%d %b %Y", "%d-%b-%Y", "%d-%b-%y",
                                      "%b %d, %Y", "%b %d %Y", "%y/%m/%d", "%y.%m.%d"};
-constexpr int32_t kSecondsPerDay = 86400;
+constexpr int32_t kDayLengthSeconds = 86400;
 
 template <typename T>
 std::optional<T> convert_number(std::string_view text) {
@@ -88,9 +88,10 @@ std::optional<RecordTime> convert_date(const std::string& text, const char* form
   if (!date.ok() || fields.tm_year < 70 || fields.tm_year > 300) return std::nullopt;
   const std::optional<int32_t> time = *end == '\0' ? 0 : convert_time(end + 1);
   if (!time) return std::nullopt;
-  const int64_t seconds = std::chrono::sys_days(date).time_since_epoch().count() * kSecondsPerDay +
-                          get_second_of_day(fields) + *time;
-  return RecordTime{seconds / kSecondsPerDay, static_cast<int32_t>(seconds % kSecondsPerDay)};
+  const int64_t seconds =
+      std::chrono::sys_days(date).time_since_epoch().count() * kDayLengthSeconds +
+      get_second_of_day(fields) + *time;
+  return RecordTime{seconds / kDayLengthSeconds, static_cast<int32_t>(seconds % kDayLengthSeconds)};
 }
 
 }  // namespace

@@ -9,7 +9,7 @@ namespace evac {
 namespace {
 
 /// The caller's thread yields after it has visited this many keys.
-constexpr size_t kKeysPerRound = 512;
+constexpr size_t kVisitedKeysPerRound = 512;
 
 /// The changes of one revision, or one key of a snapshot.
 struct Batch {
@@ -90,7 +90,7 @@ class ThreadedMapStore final : public MapStore {
     for (size_t key_count = 0; !result || !queue->batches.empty();) {
       if (queue->batches.empty()) {
         co_await queue->changed.wait();
-      } else if (key_count >= kKeysPerRound) {
+      } else if (key_count >= kVisitedKeysPerRound) {
         key_count = 0;
         co_await yield_round();
       } else {

@@ -27,7 +27,7 @@ namespace {
 using Serials = std::set<std::string>;
 
 constexpr size_t kMaximumListSize = 16 * kMiB;
-constexpr Duration kRequestTimeout = 4s;
+constexpr Duration kRevocationRequestTimeout = 4s;
 
 Result<void> store_list(const EtcdMemberOptions& options, const Serials& serials) {
   return write_text_file(get_revocation_list_path(options),
@@ -61,8 +61,8 @@ Task<Result<Serials>> fetch_controller_serials(HttpClient& member) {
   const HttpRequest request{"/v3/kv/range",
                             fmt::format(R"({{"key":"{}","range_end":"{}","serializable":true}})",
                                         encode_base64(start), encode_base64(end))};
-  const Json response =
-      EVAC_CO_TRY(co_await run_with_timeout(kRequestTimeout, call_gateway(member, request)));
+  const Json response = EVAC_CO_TRY(
+      co_await run_with_timeout(kRevocationRequestTimeout, call_gateway(member, request)));
   Serials serials;
   for (const Json& message : get_array(response, "kvs")) {
     const auto certificate =

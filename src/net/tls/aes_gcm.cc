@@ -3,6 +3,9 @@
 // intel-ipsec-mb exists only for x86-64.
 #if __has_include(<intel-ipsec-mb.h>)
 
+// Its former macro names, such as SHA1, conflict with OpenSSL.
+#define NO_COMPAT_IMB_API_053
+
 #include <dlfcn.h>
 #include <intel-ipsec-mb.h>
 #include <openssl/evp.h>

@@ -5,7 +5,7 @@
 namespace evac {
 namespace {
 
-constexpr size_t kBlocksInParallel = 16;
+constexpr size_t kBallotsInParallel = 16;
 
 }  // namespace
 
@@ -45,7 +45,7 @@ Task<Result<void>> DisputedBlocks::settle_blocks(const std::vector<MissingBlock>
       blocks.push_back(&block);
     }
   }
-  co_return co_await run_concurrently(blocks.size(), kBlocksInParallel,
+  co_return co_await run_concurrently(blocks.size(), kBallotsInParallel,
                                       [&](size_t index) { return settle_block(*blocks[index]); });
 }
 
@@ -63,7 +63,7 @@ Task<Result<void>> DisputedBlocks::settle_survivor_copies() {
       if (settlement || settlement.error().code == ErrorCode::corrupt) co_return {};
       co_return std::unexpected(settlement.error());
     };
-    EVAC_CO_TRY(co_await run_concurrently(indices.size(), kBlocksInParallel, settle_copy));
+    EVAC_CO_TRY(co_await run_concurrently(indices.size(), kBallotsInParallel, settle_copy));
   }
   disk_.mirror.erase_survivor_mark(extent);
   co_return {};

@@ -4,7 +4,7 @@ namespace evac {
 namespace {
 
 /// The checksums of this many blocks take about 0.1 ms.
-constexpr size_t kBlocksPerRound = 16;
+constexpr size_t kBatchBlocksPerRound = 16;
 
 }  // namespace
 
@@ -54,7 +54,7 @@ Task<Result<std::vector<Block>>> RemoteBatch::pull_blocks(PullOptions options) {
     if (!is_intact(block)) {
       co_return make_error(ErrorCode::corrupt, "block_index={} arrived damaged", block.index);
     }
-    if (blocks.size() % kBlocksPerRound == 0) co_await yield_round();
+    if (blocks.size() % kBatchBlocksPerRound == 0) co_await yield_round();
   }
   co_return blocks;
 }

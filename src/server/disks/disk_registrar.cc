@@ -10,7 +10,7 @@
 namespace evac {
 namespace {
 
-constexpr Duration kRetryInterval = 1s;
+constexpr Duration kRegistrationRetryInterval = 1s;
 /// Disks that open within this time of each other share one map commit.
 constexpr Duration kBatchDelay = 200ms;
 constexpr Duration kLoadTimeout = 5s;
@@ -92,13 +92,13 @@ Task<void> DiskRegistrar::run_attachment(DiskSpecification specification) {
     if (const std::optional<ForeignDisk> foreign = opener_.find_foreign_disk(path)) {
       shard_.disks.add_foreign_disk(*foreign);
       while (!shard_.view.get_cluster().has_id(foreign->cluster_id))
-        co_await sleep_for(kRetryInterval);
+        co_await sleep_for(kRegistrationRetryInterval);
       shard_.disks.remove_foreign_disk(*foreign);
     } else if (is_disk_absent(id.error())) {
       if (!co_await recheck_absent_disk(context_, specification, opener_.get_records().disks))
         co_return;
     } else {
-      co_await sleep_for(kRetryInterval);
+      co_await sleep_for(kRegistrationRetryInterval);
     }
   }
 }
@@ -254,7 +254,7 @@ Task<Result<AddDiskRequest::Response>> DiskRegistrar::add_disk(const AddDiskRequ
   // An interrupted addition can have registered the path after this process listed its disks.
   EVAC_CO_TRY(co_await opener_.load_records());
   const auto detect_hang = [&]() -> Task<Result<DiskId>> {
-    while (!opener_.is_hung(request.path)) co_await sleep_for(kRetryInterval);
+    while (!opener_.is_hung(request.path)) co_await sleep_for(kRegistrationRetryInterval);
     co_return make_error(ErrorCode::timeout, "the device does not answer");
   };
   std::vector<Task<Result<DiskId>>> tasks;

@@ -11,9 +11,9 @@
 namespace evac {
 namespace {
 
-constexpr size_t kExtentsInParallel = 16;
-constexpr Duration kFirstRetryDelay = 20ms;
-constexpr Duration kMaximumRetryDelay = 500ms;
+constexpr size_t kMaintainedExtentsInParallel = 16;
+constexpr Duration kFirstMaintenanceRetryDelay = 20ms;
+constexpr Duration kMaximumMaintenanceRetryDelay = 500ms;
 /// A prefetch, or a read whose caller has gone, marks a block as corrupt without a notification.
 constexpr Duration kDamagePollInterval = 5s;
 
@@ -27,7 +27,7 @@ bool are_all_extents_verified(const HostedDisk& disk) {
 Task<void> clear_salvage_mark(HostedDisk& disk) {
   // The first entries can show that the disk was rolled back, which also sets the mark.
   while (!disk.store->has_failed()) {
-    co_await sleep_for(kMaximumRetryDelay);
+    co_await sleep_for(kMaximumMaintenanceRetryDelay);
     if (disk.store->has_unconfirmed_blocks() && are_all_extents_verified(disk)) {
       disk.store->confirm_blocks();
     }
@@ -35,19 +35,19 @@ Task<void> clear_salvage_mark(HostedDisk& disk) {
 }
 
 Task<void> synchronize_degraded_replicas(ShardState& shard, HostedDisk& disk) {
-  Backoff backoff(kFirstRetryDelay);
+  Backoff backoff(kFirstMaintenanceRetryDelay);
   // A failure can last until an operator acts, so its repetitions are not logged.
   std::map<ExtentId, std::string> logged_errors;
   while (!disk.store->has_failed()) {
     const std::vector<ExtentId> extents = disk.list_degraded_extents();
     if (extents.empty()) {
-      backoff = Backoff(kFirstRetryDelay);
+      backoff = Backoff(kFirstMaintenanceRetryDelay);
       logged_errors.clear();
       co_await disk.degraded.wait_for(kDamagePollInterval);
       continue;
     }
     std::ignore = co_await run_concurrently(
-        extents.size(), kExtentsInParallel, [&](size_t index) -> Task<Result<void>> {
+        extents.size(), kMaintainedExtentsInParallel, [&](size_t index) -> Task<Result<void>> {
           const auto found = disk.replicas.find(extents[index]);
           if (found == disk.replicas.end()) co_return {};
           const auto result = co_await synchronize_replica(
@@ -62,7 +62,7 @@ Task<void> synchronize_degraded_replicas(ShardState& shard, HostedDisk& disk) {
           co_return {};
         });
     if (disk.unverified_extents.empty()) shard.view.get_report_signal().notify_all();
-    co_await sleep_for(backoff.take_delay({kMaximumRetryDelay}));
+    co_await sleep_for(backoff.take_delay({kMaximumMaintenanceRetryDelay}));
   }
 }
 

@@ -6,7 +6,7 @@
 namespace evac {
 namespace {
 
-constexpr Duration kPassInterval = 2s;
+constexpr Duration kEvictionPassInterval = 2s;
 /// Bounds the requests of a disk while no other one has space.
 constexpr Duration kRefusalDelay = 100ms;
 
@@ -20,7 +20,7 @@ bool needs_eviction(DiskId disk, const Replica& replica) {
 
 Task<void> evict_full_replicas(ShardState& shard, HostedDisk& disk) {
   while (!disk.store->has_failed()) {
-    co_await sleep_for(kPassInterval);
+    co_await sleep_for(kEvictionPassInterval);
     for (const ExtentId extent : disk.list_degraded_extents()) {
       const auto found = disk.replicas.find(extent);
       if (found == disk.replicas.end() || !needs_eviction(disk.id, *found->second)) continue;

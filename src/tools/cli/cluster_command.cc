@@ -163,7 +163,7 @@ Json convert_to_json(const LocalProcess& process, std::optional<pid_t> pid) {
           {"log_path", process.get_log_path()}};
 }
 
-Result<void> list_processes(Invocation& invocation) {
+Result<void> list_local_processes(Invocation& invocation) {
   const ClusterLayout layout = EVAC_TRY(load_selected_cluster(invocation));
   Json document = Json::array();
   std::vector<TableRow> rows = {{"NAME", "ROLE", "PID", "ADDRESS", "DATA DIRECTORY"}};
@@ -219,7 +219,7 @@ void register_cluster_commands(Command root) {
   group.add_command("down", "Stop every process and keep the data",
                     {"evac cluster down --cluster demo"}, stop_cluster);
   group.add_command("ps", "List the processes", {"evac cluster ps --cluster demo --json"},
-                    list_processes);
+                    list_local_processes);
   const auto name = std::make_shared<std::string>();
   group
       .add_command(

@@ -7,7 +7,7 @@
 namespace evac {
 namespace {
 
-constexpr Duration kPollInterval = 100ms;
+constexpr Duration kRemovalPollInterval = 100ms;
 constexpr Duration kReportTimeout = 2s;
 constexpr Duration kProgressInterval = 5s;
 /// Allows for a restart of the server, and for a few bad sectors.
@@ -28,7 +28,7 @@ Task<Result<void>> erase_plaintext(ClusterSession& session, DiskSummary disk) {
   TimePoint next_print_time = get_now() + kProgressInterval;
   std::string stall_cause = "the disk does not answer";
   for (TimePoint deadline = get_now() + kStallTimeout; get_now() < deadline;
-       co_await sleep_for(kPollInterval)) {
+       co_await sleep_for(kRemovalPollInterval)) {
     const auto progress = co_await run_with_timeout(
         kStallTimeout, session.call_shard(record.address, EraseDiskRequest{record.id}));
     if (!progress) {
@@ -57,7 +57,8 @@ Result<std::vector<DiskSummary>> find_settled_disks(ClusterSession& session,
   const auto is_emptying = [](const DiskSummary& disk) {
     return disk.state == DiskState::draining && disk.extent_count == 0;
   };
-  for (const TimePoint deadline = get_now() + kReportTimeout;; session.wait_for(kPollInterval)) {
+  for (const TimePoint deadline = get_now() + kReportTimeout;;
+       session.wait_for(kRemovalPollInterval)) {
     auto disks = session.find_disks(ids, request);
     if (!disks || std::ranges::none_of(*disks, is_emptying) || get_now() >= deadline) return disks;
   }

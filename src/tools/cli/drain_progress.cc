@@ -11,7 +11,7 @@
 namespace evac {
 namespace {
 
-constexpr Duration kPollInterval = 100ms;
+constexpr Duration kDrainPollInterval = 100ms;
 constexpr Duration kMinimumPollInterval = 10ms;
 constexpr Duration kPlainLineInterval = 1s;
 constexpr Duration kRateWindow = 5s;
@@ -194,7 +194,8 @@ Result<void> wait_for_drain(ClusterSession& session, const std::vector<DiskSumma
     if (is_complete) return {};
     // Keeps a controller of a large fleet at most 10% busy with these requests, except near the
     // end.
-    const Duration interval = std::clamp<Duration>(9 * (get_now() - poll_time), kPollInterval, 1s);
+    const Duration interval =
+        std::clamp<Duration>(9 * (get_now() - poll_time), kDrainPollInterval, 1s);
     session.wait_for(tracker.limit_poll_interval(interval));
   }
 }

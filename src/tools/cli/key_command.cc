@@ -10,7 +10,7 @@
 namespace evac {
 namespace {
 
-constexpr Duration kPollInterval = 100ms;
+constexpr Duration kKeyPollInterval = 100ms;
 constexpr Duration kListingTimeout = 2s;
 constexpr Duration kReplicationTimeout = 30s;
 
@@ -43,7 +43,7 @@ Result<Uuid> create_current_key(ClusterSession& session) {
   RotateKeyRequest request;
   std::optional<Uuid> created_id;
   for (const TimePoint deadline = get_now() + kReplicationTimeout; get_now() < deadline;
-       session.wait_for(kPollInterval)) {
+       session.wait_for(kKeyPollInterval)) {
     const auto listing = EVAC_TRY(session.call_controller(ListKeysRequest{}));
     if (listing.current_key_id == created_id) return *created_id;
     if (listing.keys.empty() && request.generation == 0) {
@@ -106,7 +106,7 @@ Result<void> rotate_key(Invocation& invocation, ClusterSession& session) {
                         "process's log, and back up the key file of another machine",
                         key_id, fmt::join(outdated.running, ", "));
     }
-    session.wait_for(kPollInterval);
+    session.wait_for(kKeyPollInterval);
     outdated = EVAC_TRY(find_outdated_key_files(session, key_id));
   }
   std::string text = fmt::format("The current key is {}; back up the key file again", key_id);

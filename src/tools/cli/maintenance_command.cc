@@ -8,9 +8,9 @@
 namespace evac {
 namespace {
 
-constexpr Duration kProbeTimeout = 2s;
+constexpr Duration kMaintenanceProbeTimeout = 2s;
 constexpr Duration kAssessmentTimeout = 30s;
-constexpr Duration kPollInterval = 500ms;
+constexpr Duration kMaintenancePollInterval = 500ms;
 
 struct MaintenanceOptions {
   std::vector<std::string> servers;
@@ -44,7 +44,7 @@ Task<std::vector<std::string>> list_responsive_controllers(ClusterSession& sessi
   std::vector<Task<Result<MaintenanceRecord>>> probes;
   probes.reserve(connections.size());
   for (RpcClient* connection : connections) {
-    probes.push_back(run_with_timeout(kProbeTimeout, connection->call(request)));
+    probes.push_back(run_with_timeout(kMaintenanceProbeTimeout, connection->call(request)));
   }
   const auto answers = co_await wait_for_all(std::move(probes));
   std::vector<std::string> addresses;
@@ -57,7 +57,7 @@ Task<std::vector<std::string>> list_responsive_controllers(ClusterSession& sessi
 Result<StartMaintenanceRequest::Response> request_assessment(ClusterSession& session,
                                                              StartMaintenanceRequest request,
                                                              bool is_waiting) {
-  for (std::vector<std::string> printed_hazards;; session.wait_for(kPollInterval)) {
+  for (std::vector<std::string> printed_hazards;; session.wait_for(kMaintenancePollInterval)) {
     request.controllers = session.get_loop().run(list_responsive_controllers(session));
     auto response = EVAC_TRY(session.call_controller(request, kAssessmentTimeout));
     if (!is_waiting || response.hazards.empty() || response.end_time) return response;

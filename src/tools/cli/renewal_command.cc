@@ -16,7 +16,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr Duration kProbeTimeout = 5s;
+constexpr Duration kRenewalProbeTimeout = 5s;
 constexpr size_t kConcurrentProbes = 64;
 constexpr std::string_view kDistributionHint =
     "Install them (`evac fleet prepare`, then `evac setup`) and restart one machine at a time";
@@ -99,7 +99,7 @@ Result<std::set<std::string>> list_distrusting_servers(ClusterSession& session,
   const auto probe_server = [&](size_t index) -> Task<Result<void>> {
     RpcClient client(network, servers[index].second);
     const auto answer =
-        co_await run_with_timeout(kProbeTimeout, client.exchange_frames(kPingMethod, {}));
+        co_await run_with_timeout(kRenewalProbeTimeout, client.exchange_frames(kPingMethod, {}));
     if (!answer) names.insert(servers[index].first);
     co_return {};
   };
@@ -115,7 +115,7 @@ Result<std::set<std::string>> list_outdated_peers(ClusterSession& session,
   for (RpcClient* controller : session.get_controllers().get_connections()) {
     const ListCertificatesRequest request;
     const auto response =
-        session.get_loop().run(run_with_timeout(kProbeTimeout, controller->call(request)));
+        session.get_loop().run(run_with_timeout(kRenewalProbeTimeout, controller->call(request)));
     if (!response) names.insert("controller@" + controller->get_address());
     for (const CertificateSummary& certificate :
          response ? response->used : std::vector<CertificateSummary>()) {

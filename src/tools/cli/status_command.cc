@@ -8,7 +8,7 @@ namespace evac {
 namespace {
 
 constexpr Duration kProbeTimeout = 3s;
-constexpr Duration kPollInterval = 500ms;
+constexpr Duration kStatusPollInterval = 500ms;
 /// The controllers can still report the state from before a restart that has just begun.
 constexpr Duration kStabilityPeriod = 1s;
 
@@ -125,7 +125,7 @@ Result<void> check_readiness(ClusterSession& session) {
 Result<void> wait_until_ready(ClusterSession& session, Duration timeout) {
   const TimePoint start_time = get_now();
   TimePoint last_failure_time = start_time;
-  for (std::string shown_cause;; session.wait_for(kPollInterval)) {
+  for (std::string shown_cause;; session.wait_for(kStatusPollInterval)) {
     const Result<void> readiness = check_readiness(session);
     if (readiness) {
       if (get_now() - last_failure_time >= kStabilityPeriod) return {};

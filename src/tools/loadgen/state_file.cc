@@ -8,12 +8,12 @@
 namespace evac::bench {
 namespace {
 
-constexpr const char* kFormat = "evac-bench-state-1";
+constexpr const char* kStateFileFormat = "evac-bench-state-1";
 
 }  // namespace
 
 Result<SavedState> load_state(const std::filesystem::path& path) {
-  return read_json_file(path, kFormat, [](const Json& document) {
+  return read_json_file(path, kStateFileFormat, [](const Json& document) {
     SavedState state;
     for (const auto& [name, ranges] : document.at("volumes").items()) {
       SequenceFloors& floors = state[name];
@@ -34,7 +34,8 @@ Result<void> save_state(const std::filesystem::path& path, const SavedState& sta
       ranges.push_back({range.lower(), range.upper(), floor});
     }
   }
-  return write_text_file(path, Json{{"format", kFormat}, {"volumes", std::move(volumes)}}.dump());
+  return write_text_file(
+      path, Json{{"format", kStateFileFormat}, {"volumes", std::move(volumes)}}.dump());
 }
 
 }  // namespace evac::bench

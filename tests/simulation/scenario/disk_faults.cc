@@ -6,7 +6,7 @@
 namespace evac::simulation {
 namespace {
 
-constexpr Duration kPollInterval = 250ms;
+constexpr Duration kDiskPollInterval = 250ms;
 
 }  // namespace
 
@@ -170,7 +170,7 @@ Task<void> DiskFaults::wait_until_recorded(const Target& target, bool is_permane
     const bool is_registered_again =
         record.shard_instance != target.record.shard_instance && target.slot->device != nullptr;
     if (record.is_lost() || (!is_permanent && is_registered_again)) co_return;
-    co_await sleep_for(kPollInterval);
+    co_await sleep_for(kDiskPollInterval);
   }
 }
 
@@ -183,7 +183,7 @@ Task<void> DiskFaults::wait_until_healthy() {
     if (healthy_count > kToleratedCount) {
       simulator_.report_failure("health stays ok although an acknowledged write lacks a copy");
     }
-    co_await sleep_for(kPollInterval);
+    co_await sleep_for(kDiskPollInterval);
     const Revision revision = testbed_.database.get_revision();
     const Result<ClusterStatus> status = co_await controllers_.call(GetStatusRequest{});
     const bool is_healthy =

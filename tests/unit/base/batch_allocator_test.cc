@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-namespace evac {
+namespace evac::batch_allocator_test {
 namespace {
 
 constexpr size_t kHalfSlabSize = BatchAllocator::kSlabSize / 2;
@@ -32,4 +32,4 @@ TEST(BatchAllocatorTest, ReusesSlabOnlyAfterItsLastBuffer) {
 }
 
 }  // namespace
-}  // namespace evac
+}  // namespace evac::batch_allocator_test

@@ -5,7 +5,7 @@
 #include "base/ids.h"
 #include "base/time.h"
 
-namespace evac {
+namespace evac::codec_test {
 namespace {
 
 using namespace std::string_literals;
@@ -135,4 +135,4 @@ TEST(CodecTest, BuffersReferenceThePayloadAndMustConsumeIt) {
 }
 
 }  // namespace
-}  // namespace evac
+}  // namespace evac::codec_test

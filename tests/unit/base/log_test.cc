@@ -10,7 +10,7 @@
 #include "base/log_queue.h"
 #include "base/result.h"
 
-namespace evac {
+namespace evac::log_test {
 namespace {
 
 std::string capture_record(LogFormat format, std::string_view cause) {
@@ -88,4 +88,4 @@ TEST(LogTest, ArgumentCannotAddJsonField) {
 }
 
 }  // namespace
-}  // namespace evac
+}  // namespace evac::log_test

@@ -8,7 +8,7 @@
 #include "base/buffer.h"
 #include "base/ids.h"
 
-namespace evac {
+namespace evac::memory_pool_test {
 namespace {
 
 /// Allocates sizes around the limits of all classes, and fills each with its index.
@@ -51,4 +51,4 @@ TEST(MemoryPoolTest, ServesMoreThanItsArenaHolds) {
 }
 
 }  // namespace
-}  // namespace evac
+}  // namespace evac::memory_pool_test

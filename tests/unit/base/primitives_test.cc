@@ -5,7 +5,7 @@
 #include "base/histogram.h"
 #include "base/ids.h"
 
-namespace evac {
+namespace evac::primitives_test {
 namespace {
 
 TEST(HistogramTest, QuantileIsAnUpperBoundWithinTheStatedError) {
@@ -52,4 +52,4 @@ TEST(DiskIdTest, ParsesOnlyThePrintedForm) {
 }
 
 }  // namespace
-}  // namespace evac
+}  // namespace evac::primitives_test

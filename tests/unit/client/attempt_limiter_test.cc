@@ -6,7 +6,7 @@
 
 #include "support/virtual_runtime.h"
 
-namespace evac {
+namespace evac::attempt_limiter_test {
 namespace {
 
 class AttemptLimiterTest : public testing::Test {
@@ -73,4 +73,4 @@ TEST_F(AttemptLimiterTest, CancelledAttemptsTakeNoPermit) {
 }
 
 }  // namespace
-}  // namespace evac
+}  // namespace evac::attempt_limiter_test

@@ -4,7 +4,7 @@
 
 #include "support/virtual_runtime.h"
 
-namespace evac {
+namespace evac::cluster_clock_test {
 namespace {
 
 TEST(ClusterClockTest, FollowsACorrectedClockButNoDelayedResponse) {
@@ -50,4 +50,4 @@ TEST(ClusterClockTest, KeepsACorrectClockAfterASuspension) {
 }
 
 }  // namespace
-}  // namespace evac
+}  // namespace evac::cluster_clock_test

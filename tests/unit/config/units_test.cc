@@ -4,7 +4,7 @@
 
 #include "base/ids.h"
 
-namespace evac {
+namespace evac::units_test {
 namespace {
 
 using testing::HasSubstr;
@@ -70,4 +70,4 @@ TEST(UnitsTest, RoundsForDisplay) {
 }
 
 }  // namespace
-}  // namespace evac
+}  // namespace evac::units_test

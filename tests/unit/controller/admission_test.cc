@@ -4,7 +4,7 @@
 
 #include "runtime/event_loop.h"
 
-namespace evac {
+namespace evac::admission_test {
 namespace {
 
 TEST(AdmissionQueueTest, RefusesWhileFullAndAdmitsAfterRelease) {
@@ -31,4 +31,4 @@ TEST(RateLimiterTest, SpacesEventsAfterTheBurstAndReservesNothingPastTheDeadline
 }
 
 }  // namespace
-}  // namespace evac
+}  // namespace evac::admission_test

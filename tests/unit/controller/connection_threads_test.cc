@@ -6,7 +6,7 @@
 #include "net/rpc/rpc_client.h"
 #include "unit/net/test_support.h"
 
-namespace evac {
+namespace evac::connection_threads_test {
 namespace {
 
 constexpr VolumeId kVolume{1};
@@ -158,4 +158,4 @@ TEST_F(ConnectionThreadsTest, ThreadedShardCallerMatchesResponsesAndSurvivesCanc
 }
 
 }  // namespace
-}  // namespace evac
+}  // namespace evac::connection_threads_test

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace evac {
+namespace evac::disk_risk_test {
 namespace {
 
 /// True if the last of `scores`, pushed after `undrain` has overruled `acknowledged`, flags a disk.
@@ -49,4 +49,4 @@ TEST(DiskRiskTest, WithdrawalEndsOnlyTheDrainThatTheScoreAloneCallsFor) {
 }
 
 }  // namespace
-}  // namespace evac
+}  // namespace evac::disk_risk_test

@@ -2,7 +2,7 @@
 
 #include "controller/services/admin_service.h"
 
-namespace evac {
+namespace evac::disk_slots_test {
 namespace {
 
 DiskSummary make_disk(std::string server, std::string slot, DiskPresence presence) {
@@ -21,4 +21,4 @@ TEST(DiskSlotsTest, FailedDiskKeepsItsSlotUntilAnotherDiskOfItsServerHasIt) {
 }
 
 }  // namespace
-}  // namespace evac
+}  // namespace evac::disk_slots_test

@@ -2,7 +2,7 @@
 
 #include "support/fleet_fixture.h"
 
-namespace evac {
+namespace evac::evacuation_plan_test {
 namespace {
 
 using EvacuationPlanTest = FleetFixture;
@@ -46,4 +46,4 @@ TEST_F(EvacuationPlanTest, ExtrapolatesFromSampleOfLargeDrain) {
 }
 
 }  // namespace
-}  // namespace evac
+}  // namespace evac::evacuation_plan_test

@@ -6,7 +6,7 @@
 #include "map/entry_lineage.h"
 #include "support/expected_failure.h"
 
-namespace evac {
+namespace evac::extent_evidence_test {
 namespace {
 
 constexpr uint32_t kDiskCount = 7;
@@ -153,4 +153,4 @@ TEST(ExtentEvidenceTest, ConfirmsEntriesOfFormat2OnlyWithTheLatestSavedWrite) {
 }
 
 }  // namespace
-}  // namespace evac
+}  // namespace evac::extent_evidence_test

@@ -1,7 +1,7 @@
 #include "controller/services/placement_status.h"
 #include "support/fleet_fixture.h"
 
-namespace evac {
+namespace evac::failure_domains_test {
 namespace {
 
 class FailureDomainsTest : public FleetFixture {
@@ -92,4 +92,4 @@ TEST_F(FailureDomainsTest, ReportsTooLittleSpaceForADrainAndThenForWrites) {
 }
 
 }  // namespace
-}  // namespace evac
+}  // namespace evac::failure_domains_test

@@ -1,6 +1,6 @@
 #include "support/fleet_fixture.h"
 
-namespace evac {
+namespace evac::heartbeat_order_test {
 namespace {
 
 using HeartbeatOrderTest = FleetFixture;
@@ -25,4 +25,4 @@ TEST_F(HeartbeatOrderTest, DiskStaysAvailableWhenAbandonedConnectionDeliversHear
 }
 
 }  // namespace
-}  // namespace evac
+}  // namespace evac::heartbeat_order_test

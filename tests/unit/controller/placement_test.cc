@@ -3,7 +3,7 @@
 #include "controller/moves/extent_condition.h"
 #include "support/fleet_fixture.h"
 
-namespace evac {
+namespace evac::placement_test {
 namespace {
 
 constexpr PlacementRequest kRepair{kMiB, SpaceClass::repair};
@@ -224,4 +224,4 @@ TEST_F(PlacementTest, SuspectBatchRaisesUrgency) {
 }
 
 }  // namespace
-}  // namespace evac
+}  // namespace evac::placement_test

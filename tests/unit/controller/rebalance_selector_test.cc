@@ -2,7 +2,7 @@
 
 #include "support/fleet_fixture.h"
 
-namespace evac {
+namespace evac::rebalance_selector_test {
 namespace {
 
 class RebalanceSelectorTest : public FleetFixture {
@@ -118,4 +118,4 @@ TEST_F(RebalanceSelectorTest, RestoresCopyLimitSevenDaysAfterTheLastFirmwareChan
 }
 
 }  // namespace
-}  // namespace evac
+}  // namespace evac::rebalance_selector_test

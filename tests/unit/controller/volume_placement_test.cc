@@ -4,7 +4,7 @@
 
 #include "support/fleet_fixture.h"
 
-namespace evac {
+namespace evac::volume_placement_test {
 namespace {
 
 class VolumePlacementTest : public FleetFixture {
@@ -128,4 +128,4 @@ TEST_F(VolumePlacementTest, OnlyRepairOfLostCopyTakesHeldSpaceAndOnlyAsLastResor
 }
 
 }  // namespace
-}  // namespace evac
+}  // namespace evac::volume_placement_test

@@ -9,7 +9,7 @@
 #include "support/memory_device.h"
 #include "support/virtual_runtime.h"
 
-namespace evac {
+namespace evac::encrypted_device_test {
 namespace {
 
 uint64_t get_last_word(const Buffer& buffer) {
@@ -47,4 +47,4 @@ TEST(EncryptedDeviceTest, StoresAesXtsInItsRangeAndLeavesTheCallersBufferUnchang
 }
 
 }  // namespace
-}  // namespace evac
+}  // namespace evac::encrypted_device_test

@@ -4,7 +4,7 @@
 
 #include "support/virtual_runtime.h"
 
-namespace evac {
+namespace evac::flush_group_test {
 namespace {
 
 constexpr Duration kFlushTime = 10ms;
@@ -99,4 +99,4 @@ TEST_F(FlushGroupTest, CancelledWriteDoesNotCancelTheFlushOfOthers) {
 }
 
 }  // namespace
-}  // namespace evac
+}  // namespace evac::flush_group_test

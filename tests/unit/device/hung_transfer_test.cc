@@ -4,7 +4,7 @@
 
 #include "disk/device/io_ring.h"
 
-namespace evac {
+namespace evac::hung_transfer_test {
 namespace {
 
 TEST(HungTransferTest, ClosingTheRingDoesNotWaitAndKeepsTheFileOpen) {
@@ -34,4 +34,4 @@ TEST(HungTransferTest, ClosingTheRingDoesNotWaitAndKeepsTheFileOpen) {
 }
 
 }  // namespace
-}  // namespace evac
+}  // namespace evac::hung_transfer_test

@@ -23,7 +23,7 @@ extern "C" int io_uring_submit(io_uring* ring) {
   return status;
 }
 
-namespace evac {
+namespace evac::io_ring_test {
 namespace {
 
 TEST(IoRingTest, RepeatsARequestThatCompletesWithEagain) {
@@ -61,4 +61,4 @@ TEST(IoRingTest, UnsynchronizedThreadsReopenTheirRingsAlternately) {
 }
 
 }  // namespace
-}  // namespace evac
+}  // namespace evac::io_ring_test

@@ -6,7 +6,7 @@
 
 #include "runtime/event_loop.h"
 
-namespace evac {
+namespace evac::open_device_test {
 namespace {
 
 namespace fs = std::filesystem;
@@ -105,4 +105,4 @@ TEST_F(OpenDeviceTest, DeadDiskLosesContentsAndStaysDead) {
 }
 
 }  // namespace
-}  // namespace evac
+}  // namespace evac::open_device_test

@@ -7,7 +7,7 @@
 #include "runtime/event_loop.h"
 #include "support/temporary_directory.h"
 
-namespace evac {
+namespace evac::page_cache_test {
 namespace {
 
 class PageCacheTest : public TemporaryDirectoryTest {
@@ -65,4 +65,4 @@ TEST_F(PageCacheTest, BufferedReadComesFromTheDrive) {
 }
 
 }  // namespace
-}  // namespace evac
+}  // namespace evac::page_cache_test

@@ -7,7 +7,7 @@
 #include "support/memory_device.h"
 #include "support/virtual_runtime.h"
 
-namespace evac {
+namespace evac::simulated_device_test {
 namespace {
 
 constexpr size_t kRequestSize = 75 * kPageSize;
@@ -171,4 +171,4 @@ TEST_F(SimulatedDeviceTest, DegradeRaisesTelemetryLevelAndHealResetsIt) {
 }
 
 }  // namespace
-}  // namespace evac
+}  // namespace evac::simulated_device_test

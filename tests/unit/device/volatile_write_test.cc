@@ -7,7 +7,7 @@
 #include "disk/device/open_device.h"
 #include "runtime/event_loop.h"
 
-namespace evac {
+namespace evac::volatile_write_test {
 namespace {
 
 namespace fs = std::filesystem;
@@ -111,4 +111,4 @@ TEST_P(CompactFileTest, StoresRewrittenBenchmarkDataInLittleSpace) {
 INSTANTIATE_TEST_SUITE_P(Formats, CompactFileTest, testing::Values(true));
 
 }  // namespace
-}  // namespace evac
+}  // namespace evac::volatile_write_test

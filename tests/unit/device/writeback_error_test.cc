@@ -11,7 +11,7 @@
 #include "disk/device/file_device.h"
 #include "support/temporary_directory.h"
 
-namespace evac {
+namespace evac::writeback_error_test {
 namespace {
 
 constexpr size_t kWriteCount = 2;
@@ -79,19 +79,21 @@ TEST(OpeningFlushTest, HoldsNoOtherDescriptorOfTheProcess) {
 }
 
 }  // namespace
-}  // namespace evac
+}  // namespace evac::writeback_error_test
 
 // NOLINTBEGIN(readability-inconsistent-declaration-parameter-name): glibc uses reserved names.
 extern "C" ssize_t pwritev2(int descriptor, const iovec* vectors, int count, off_t offset,
                             int flags) {
   const ssize_t size = ::syscall(SYS_pwritev2, descriptor, vectors, count, offset, 0, flags);
-  if (auto* const fault = evac::find_fault(descriptor)) fault->cached_writes.arrive_and_wait();
-  return (flags & RWF_DSYNC) != 0 && evac::consume_error(descriptor) ? -1 : size;
+  if (auto* const fault = evac::writeback_error_test::find_fault(descriptor))
+    fault->cached_writes.arrive_and_wait();
+  return (flags & RWF_DSYNC) != 0 && evac::writeback_error_test::consume_error(descriptor) ? -1
+                                                                                           : size;
 }
 
 extern "C" int fdatasync(int descriptor) {
-  if (evac::flush_observer) evac::flush_observer();
-  if (evac::consume_error(descriptor)) return -1;
+  if (evac::writeback_error_test::flush_observer) evac::writeback_error_test::flush_observer();
+  if (evac::writeback_error_test::consume_error(descriptor)) return -1;
   return static_cast<int>(::syscall(SYS_fdatasync, descriptor));
 }
 // NOLINTEND(readability-inconsistent-declaration-parameter-name)

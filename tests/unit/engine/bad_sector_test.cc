@@ -7,7 +7,7 @@
 #include "support/expected_failure.h"
 #include "support/store_fixture.h"
 
-namespace evac {
+namespace evac::bad_sector_test {
 namespace {
 
 constexpr Duration kDelay = BadSectors().delay;
@@ -123,4 +123,4 @@ INSTANTIATE_TEST_SUITE_P(Models, BadSectorTest,
                          testing::Values(DiskModel::ssd, DiskModel::nearline));
 
 }  // namespace
-}  // namespace evac
+}  // namespace evac::bad_sector_test

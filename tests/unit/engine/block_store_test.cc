@@ -3,7 +3,7 @@
 #include "disk/engine/space_account.h"
 #include "support/store_fixture.h"
 
-namespace evac {
+namespace evac::block_store_test {
 namespace {
 
 constexpr uint32_t kExtentBlocks = 64;
@@ -207,4 +207,4 @@ TEST_F(BlockStoreTest, StoresMapRevisionWithDrop) {
 }
 
 }  // namespace
-}  // namespace evac
+}  // namespace evac::block_store_test

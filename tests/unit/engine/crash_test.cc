@@ -5,7 +5,7 @@
 
 #include "support/store_fixture.h"
 
-namespace evac {
+namespace evac::crash_test {
 namespace {
 
 #ifdef EVAC_SANITIZED
@@ -252,4 +252,4 @@ TEST(StoreCrashTest, MatchesReferenceModelAcrossPowerLosses) {
 }
 
 }  // namespace
-}  // namespace evac
+}  // namespace evac::crash_test

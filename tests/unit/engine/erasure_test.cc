@@ -5,7 +5,7 @@
 #include "disk/engine/page.h"
 #include "support/store_fixture.h"
 
-namespace evac {
+namespace evac::erasure_test {
 namespace {
 
 using testing::HasSubstr;
@@ -55,4 +55,4 @@ TEST_F(ErasureTest, KeepsTheSuperblockOfADiskWithAnUnwritablePage) {
 }
 
 }  // namespace
-}  // namespace evac
+}  // namespace evac::erasure_test

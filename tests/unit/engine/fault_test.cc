@@ -4,7 +4,7 @@
 #include "disk/engine/slot.h"
 #include "support/store_fixture.h"
 
-namespace evac {
+namespace evac::fault_test {
 namespace {
 
 using testing::HasSubstr;
@@ -274,4 +274,4 @@ TEST_F(StoreFaultTest, RefusesOtherClusterExtentSizeDeviceSizeAndFormat) {
 }
 
 }  // namespace
-}  // namespace evac
+}  // namespace evac::fault_test

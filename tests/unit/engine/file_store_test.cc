@@ -5,7 +5,7 @@
 #include "runtime/event_loop.h"
 #include "support/store_fixture.h"
 
-namespace evac {
+namespace evac::file_store_test {
 namespace {
 
 /// The parameter is the directory, which selects io_uring or the tmpfs path.
@@ -46,4 +46,4 @@ INSTANTIATE_TEST_SUITE_P(Directories, FileStoreTest,
                          testing::Values(testing::TempDir(), "/dev/shm"));
 
 }  // namespace
-}  // namespace evac
+}  // namespace evac::file_store_test

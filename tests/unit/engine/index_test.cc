@@ -3,7 +3,7 @@
 #include "disk/engine/block_index.h"
 #include "support/store_fixture.h"
 
-namespace evac {
+namespace evac::index_test {
 namespace {
 
 std::vector<Block> make_zero_blocks(uint32_t count, uint64_t counter) {
@@ -130,4 +130,4 @@ TEST_F(FloorTest, LeavesIndexSpaceForTrimAndRepairWhenClientsHaveFilledTheirs) {
 }
 
 }  // namespace
-}  // namespace evac
+}  // namespace evac::index_test

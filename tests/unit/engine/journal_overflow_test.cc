@@ -3,7 +3,7 @@
 #include "disk/engine/metadata.h"
 #include "support/store_fixture.h"
 
-namespace evac {
+namespace evac::journal_overflow_test {
 namespace {
 
 constexpr uint32_t kDropCount = 200'000;
@@ -86,4 +86,4 @@ TEST_F(JournalOverflowTest, RecoversJournalThatAnOlderReleaseHasOverflowed) {
 }
 
 }  // namespace
-}  // namespace evac
+}  // namespace evac::journal_overflow_test

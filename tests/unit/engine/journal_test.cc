@@ -6,7 +6,7 @@
 #include "support/journal_damage.h"
 #include "support/store_fixture.h"
 
-namespace evac {
+namespace evac::journal_test {
 namespace {
 
 class JournalTest : public testing::Test, protected StoreFixture {
@@ -344,4 +344,4 @@ TEST_F(JournalTest, SkipsOptionalRecordsAndFieldsAndRefusesUnknownRequiredRecord
 }
 
 }  // namespace
-}  // namespace evac
+}  // namespace evac::journal_test

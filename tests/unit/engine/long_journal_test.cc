@@ -4,7 +4,7 @@
 #include "runtime/event_loop.h"
 #include "support/store_fixture.h"
 
-namespace evac {
+namespace evac::long_journal_test {
 namespace {
 
 /// A journal of several read chunks, with a snapshot. An EventLoop replays it on worker threads.
@@ -78,4 +78,4 @@ TEST_F(LongJournalTest, OpensAfterCancelledOpenings) {
 }
 
 }  // namespace
-}  // namespace evac
+}  // namespace evac::long_journal_test

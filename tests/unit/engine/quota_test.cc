@@ -2,7 +2,7 @@
 
 #include "support/store_fixture.h"
 
-namespace evac {
+namespace evac::quota_test {
 namespace {
 
 constexpr uint32_t kExtentBlocks = 64;
@@ -84,4 +84,4 @@ TEST_F(QuotaTest, PlannedMoveOfUnwrittenReservedExtentNeedsRoom) {
 }
 
 }  // namespace
-}  // namespace evac
+}  // namespace evac::quota_test

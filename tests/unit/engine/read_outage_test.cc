@@ -6,7 +6,7 @@
 #include "support/journal_damage.h"
 #include "support/store_fixture.h"
 
-namespace evac {
+namespace evac::read_outage_test {
 namespace {
 
 enum class OutageKind : uint8_t { errors, zeros, garbage };
@@ -172,4 +172,4 @@ INSTANTIATE_TEST_SUITE_P(Kinds, ReadOutageTest,
                                          OutageKind::garbage));
 
 }  // namespace
-}  // namespace evac
+}  // namespace evac::read_outage_test

@@ -2,7 +2,7 @@
 
 #include "support/store_fixture.h"
 
-namespace evac {
+namespace evac::record_store_test {
 namespace {
 
 TEST(RecordStoreTest, RecoversPrefixOfChangesAcrossPowerLossesAndRotations) {
@@ -74,4 +74,4 @@ TEST(RecordStoreTest, CommitsWithinOneSecondWithoutRequest) {
 }
 
 }  // namespace
-}  // namespace evac
+}  // namespace evac::record_store_test

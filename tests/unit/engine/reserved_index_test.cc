@@ -2,7 +2,7 @@
 
 #include "support/store_fixture.h"
 
-namespace evac {
+namespace evac::reserved_index_test {
 namespace {
 
 TEST(ReservedIndexTest, TrimRecordsOfOtherExtentsDoNotBlockAnExtentWithAQuota) {
@@ -22,4 +22,4 @@ TEST(ReservedIndexTest, TrimRecordsOfOtherExtentsDoNotBlockAnExtentWithAQuota) {
 }
 
 }  // namespace
-}  // namespace evac
+}  // namespace evac::reserved_index_test

@@ -6,7 +6,7 @@
 #include "support/store_fixture.h"
 #include "support/storm_model.h"
 
-namespace evac {
+namespace evac::scheduling_test {
 namespace {
 
 constexpr uint32_t kExtentBlocks = 256;
@@ -257,4 +257,4 @@ TEST(SolidStateSchedulingTest, OnlyClientRequestsReduceBackgroundRequestSize) {
 }
 
 }  // namespace
-}  // namespace evac
+}  // namespace evac::scheduling_test

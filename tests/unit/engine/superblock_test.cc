@@ -2,7 +2,7 @@
 
 #include "support/store_fixture.h"
 
-namespace evac {
+namespace evac::superblock_test {
 namespace {
 
 using testing::HasSubstr;
@@ -126,4 +126,4 @@ TEST_F(SuperblockTest, PreservesUnknownFieldsAndRefusesUnknownFeatures) {
 }
 
 }  // namespace
-}  // namespace evac
+}  // namespace evac::superblock_test

@@ -2,7 +2,7 @@
 
 #include "support/store_fixture.h"
 
-namespace evac {
+namespace evac::volatile_copy_test {
 namespace {
 
 constexpr uint32_t kBatchBlocks = 256;
@@ -124,4 +124,4 @@ TEST_F(VolatileCopyTest, ClientWriteToCopiedExtentCostsOneCommitAndWaitsForNoFlu
 }
 
 }  // namespace
-}  // namespace evac
+}  // namespace evac::volatile_copy_test

@@ -4,7 +4,7 @@
 #include "support/journal_damage.h"
 #include "support/store_fixture.h"
 
-namespace evac {
+namespace evac::write_evidence_test {
 namespace {
 
 /// Each page ends with its own CRC32C, so all these blocks and their mixtures have one CRC32C.
@@ -124,4 +124,4 @@ TEST_F(WriteEvidenceTest, RepeatedWriteReplacesSlotWithUndetectedDamage) {
 }
 
 }  // namespace
-}  // namespace evac
+}  // namespace evac::write_evidence_test

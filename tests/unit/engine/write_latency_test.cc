@@ -2,7 +2,7 @@
 
 #include "support/store_fixture.h"
 
-namespace evac {
+namespace evac::write_latency_test {
 namespace {
 
 constexpr uint32_t kExtentBlocks = 256;
@@ -80,4 +80,4 @@ TEST_F(WriteLatencyTest, OverdueWritesDoNotDelayReadsOfQuietVolume) {
 }
 
 }  // namespace
-}  // namespace evac
+}  // namespace evac::write_latency_test

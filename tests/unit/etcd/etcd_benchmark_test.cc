@@ -4,7 +4,7 @@
 
 /// Prints the figures of docs/etcd.md. Disabled, because speed is not a test criterion; run it with
 /// `etcd_test --gtest_also_run_disabled_tests --gtest_filter='*Benchmark*'`.
-namespace evac {
+namespace evac::etcd_benchmark_test {
 namespace {
 
 class EtcdBenchmark : public EtcdClusterTest {
@@ -95,4 +95,4 @@ TEST_F(EtcdBenchmark, DISABLED_LargeMap) {
 }
 
 }  // namespace
-}  // namespace evac
+}  // namespace evac::etcd_benchmark_test

@@ -4,7 +4,7 @@
 
 #include "unit/net/test_support.h"
 
-namespace evac {
+namespace evac::etcd_client_test {
 namespace {
 
 /// A gateway that reports `term` at once and answers other requests after `delay`.
@@ -81,4 +81,4 @@ TEST_F(EtcdClientTest, RepeatsAnUnansweredRequestOnlyInANewTerm) {
 }
 
 }  // namespace
-}  // namespace evac
+}  // namespace evac::etcd_client_test

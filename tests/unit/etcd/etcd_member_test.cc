@@ -10,7 +10,7 @@
 #include "net/tls/certificates.h"
 #include "net/tls/tls.h"
 
-namespace evac {
+namespace evac::etcd_member_test {
 namespace {
 
 using testing::HasSubstr;
@@ -335,4 +335,4 @@ TEST_F(EtcdMemberTest, RefusesInvalidOptionsAndLockedDirectory) {
 }
 
 }  // namespace
-}  // namespace evac
+}  // namespace evac::etcd_member_test

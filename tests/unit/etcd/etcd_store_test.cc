@@ -5,7 +5,7 @@
 #include "etcd/client/threaded_map_store.h"
 #include "etcd_cluster.h"
 
-namespace evac {
+namespace evac::etcd_store_test {
 namespace {
 
 /// Applies a watch to a copy of the map and checks that its revisions are consecutive.
@@ -198,4 +198,4 @@ TEST_F(EtcdStoreTest, CompareAndSwapAndWatchContinueWhileEachMemberIsPausedOrKil
 }
 
 }  // namespace
-}  // namespace evac
+}  // namespace evac::etcd_store_test

@@ -2,7 +2,7 @@
 
 #include "etcd/client/watch_decoder.h"
 
-namespace evac {
+namespace evac::watch_history_test {
 namespace {
 
 /// `value` is in base64.
@@ -29,4 +29,4 @@ TEST(WatchHistoryTest, ResumesOnlyAfterTheRevisionThatWasDelivered) {
 }
 
 }  // namespace
-}  // namespace evac
+}  // namespace evac::watch_history_test

@@ -7,7 +7,7 @@
 #include "disk/health/drive_label.h"
 #include "support/temporary_directory.h"
 
-namespace evac {
+namespace evac::device_discovery_test {
 namespace {
 
 using namespace std::string_view_literals;
@@ -119,4 +119,4 @@ TEST_F(DriveLabelTest, TellsPathsOfOneDriveFromItsParts) {
 }
 
 }  // namespace
-}  // namespace evac
+}  // namespace evac::device_discovery_test

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace evac {
+namespace evac::field_parsers_test {
 namespace {
 
 TEST(FieldParsersTest, AcceptsSpellingsOfInteger) {
@@ -39,4 +39,4 @@ TEST(FieldParsersTest, AmbiguousDateNeedsFormat) {
 }
 
 }  // namespace
-}  // namespace evac
+}  // namespace evac::field_parsers_test

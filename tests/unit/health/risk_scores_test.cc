@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-namespace evac {
+namespace evac::risk_scores_test {
 namespace {
 
 TEST(RiskScoresTest, EverySpellingGivesTheSameScores) {
@@ -48,4 +48,4 @@ TEST(RiskScoresTest, ErrorNamesTheCause) {
 }
 
 }  // namespace
-}  // namespace evac
+}  // namespace evac::risk_scores_test

@@ -4,7 +4,7 @@
 
 #include "base/codec.h"
 
-namespace evac {
+namespace evac::risk_test {
 namespace {
 
 using testing::ElementsAre;
@@ -256,4 +256,4 @@ TEST_F(RiskTest, ExtremeCountersGiveValidRiskAndSmallHistory) {
 }
 
 }  // namespace
-}  // namespace evac
+}  // namespace evac::risk_test

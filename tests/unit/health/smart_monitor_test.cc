@@ -8,7 +8,7 @@
 #include "disk/health/command_runner.h"
 #include "support/temporary_directory.h"
 
-namespace evac {
+namespace evac::smart_monitor_test {
 namespace {
 
 namespace fs = std::filesystem;
@@ -99,4 +99,4 @@ TEST_F(BackingDeviceTest, FollowsLayersOnlyToSingleDisk) {
 }
 
 }  // namespace
-}  // namespace evac
+}  // namespace evac::smart_monitor_test

@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-namespace evac {
+namespace evac::smartctl_json_test {
 namespace {
 
 using testing::HasSubstr;
@@ -133,4 +133,4 @@ TEST(SmartctlJsonTest, RejectsMalformedDocuments) {
 }
 
 }  // namespace
-}  // namespace evac
+}  // namespace evac::smartctl_json_test

@@ -7,7 +7,7 @@
 
 #include "disk/health/risk.h"
 
-namespace evac {
+namespace evac::synthetic_telemetry_test {
 namespace {
 
 constexpr uint64_t kSeedCount = 2000;
@@ -122,4 +122,4 @@ TEST(DriveLifetimeTest, FailedDriveHasNoTelemetry) {
 }
 
 }  // namespace
-}  // namespace evac
+}  // namespace evac::synthetic_telemetry_test

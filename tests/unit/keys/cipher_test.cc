@@ -6,7 +6,7 @@
 #include "base/buffer.h"
 #include "base/random.h"
 
-namespace evac {
+namespace evac::cipher_test {
 namespace {
 
 /// Existing disks were encrypted by OpenSSL.
@@ -38,4 +38,4 @@ TEST(PageCipherTest, MatchesTheXtsOfOpenssl) {
 }
 
 }  // namespace
-}  // namespace evac
+}  // namespace evac::cipher_test

@@ -6,7 +6,7 @@
 #include "support/memory_state_directory.h"
 #include "support/virtual_runtime.h"
 
-namespace evac {
+namespace evac::key_ring_test {
 namespace {
 
 constexpr Uuid kClusterId{1, 2};
@@ -94,4 +94,4 @@ TEST_F(KeyRingTest, UnwrapsADiskKeyOnlyWithItsClusterKey) {
 }
 
 }  // namespace
-}  // namespace evac
+}  // namespace evac::key_ring_test

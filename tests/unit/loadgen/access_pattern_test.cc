@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <cmath>
 
-namespace evac::bench {
+namespace evac::bench::access_pattern_test {
 namespace {
 
 constexpr size_t kUnitCount = 60;
@@ -51,4 +51,4 @@ TEST(AccessPatternTest, HandlesVolumeOfOneUnit) {
 }
 
 }  // namespace
-}  // namespace evac::bench
+}  // namespace evac::bench::access_pattern_test

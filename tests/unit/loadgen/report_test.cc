@@ -4,7 +4,7 @@
 #include "runtime/signal.h"
 #include "tools/loadgen/report_format.h"
 
-namespace evac::bench {
+namespace evac::bench::report_test {
 namespace {
 
 constexpr WallTime kStartTime(1800000000s);
@@ -61,4 +61,4 @@ TEST(ReportTest, RefusesEmptyWindowAndDifferentIntervals) {
 }
 
 }  // namespace
-}  // namespace evac::bench
+}  // namespace evac::bench::report_test

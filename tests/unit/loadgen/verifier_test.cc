@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 #include <zlib.h>
 
-namespace evac::bench {
+namespace evac::bench::verifier_test {
 namespace {
 
 using testing::HasSubstr;
@@ -179,4 +179,4 @@ TEST(SectorFormatTest, IsIncompressible) {
 }
 
 }  // namespace
-}  // namespace evac::bench
+}  // namespace evac::bench::verifier_test

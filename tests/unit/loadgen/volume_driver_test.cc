@@ -5,7 +5,7 @@
 #include "support/memory_volume.h"
 #include "support/virtual_runtime.h"
 
-namespace evac::bench {
+namespace evac::bench::volume_driver_test {
 namespace {
 
 using testing::HasSubstr;
@@ -115,4 +115,4 @@ TEST_F(VolumeDriverTest, FailsOnlyFinitePassWhenStopped) {
 }
 
 }  // namespace
-}  // namespace evac::bench
+}  // namespace evac::bench::volume_driver_test

@@ -4,7 +4,7 @@
 
 #include "map/quorum.h"
 
-namespace evac {
+namespace evac::ballot_test {
 namespace {
 
 /// A recovery of the map raises its revision to the time in microseconds.
@@ -34,4 +34,4 @@ TEST(BallotTest, WriteOfALaterOwnerIsNoCopyOfAFencedVersionAfterARecovery) {
 }
 
 }  // namespace
-}  // namespace evac
+}  // namespace evac::ballot_test

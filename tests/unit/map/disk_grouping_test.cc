@@ -6,7 +6,7 @@
 #include "map/extent_entry.h"
 #include "map/record_copies.h"
 
-namespace evac {
+namespace evac::disk_grouping_test {
 namespace {
 
 TEST(DiskGroupingTest, EachGroupSpansThreeServersThatReceiveDisksInTurn) {
@@ -27,4 +27,4 @@ TEST(DiskGroupingTest, EachGroupSpansThreeServersThatReceiveDisksInTurn) {
 }
 
 }  // namespace
-}  // namespace evac
+}  // namespace evac::disk_grouping_test

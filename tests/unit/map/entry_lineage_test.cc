@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace evac {
+namespace evac::entry_lineage_test {
 namespace {
 
 constexpr Epoch kRebuiltEpoch{uint64_t{1} << 50U};
@@ -69,4 +69,4 @@ TEST(EntryLineageTest, MoveKeepsUnknownFields) {
 }
 
 }  // namespace
-}  // namespace evac
+}  // namespace evac::entry_lineage_test

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace evac {
+namespace evac::map_state_test {
 namespace {
 
 constexpr ExtentId kExtent{VolumeId{7}, 0};
@@ -71,4 +71,4 @@ TEST_F(MapStateTest, RefusesNewerFormatVersion) {
 }
 
 }  // namespace
-}  // namespace evac
+}  // namespace evac::map_state_test

@@ -4,7 +4,7 @@
 
 #include <map>
 
-namespace evac {
+namespace evac::quorum_test {
 namespace {
 
 constexpr DiskId kA{1};
@@ -196,4 +196,4 @@ TEST(QuorumTest, KeepsExhaustiveFloorAtVersionThatNextCanHaveSaved) {
 }
 
 }  // namespace
-}  // namespace evac
+}  // namespace evac::quorum_test

@@ -5,7 +5,7 @@
 #include <map>
 #include <ranges>
 
-namespace evac {
+namespace evac::volume_layout_test {
 namespace {
 
 constexpr uint32_t kExtentBlocks = 8;
@@ -100,4 +100,4 @@ TEST(VolumeLayoutTest, UnitMustDivideExtent) {
 }
 
 }  // namespace
-}  // namespace evac
+}  // namespace evac::volume_layout_test

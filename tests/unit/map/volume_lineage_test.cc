@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace evac {
+namespace evac::volume_lineage_test {
 namespace {
 
 constexpr Revision kMissedRevision{20};
@@ -77,4 +77,4 @@ TEST(VolumeLineageTest, MissedUnfenceLiftsAFenceOnlyIfItCannotHaveBeenRepeated) 
 }
 
 }  // namespace
-}  // namespace evac
+}  // namespace evac::volume_lineage_test

@@ -7,7 +7,7 @@
 #include "support/memory_volume.h"
 #include "support/scripted_stream.h"
 
-namespace evac::nbd {
+namespace evac::nbd::connection_order_test {
 namespace {
 
 struct TestConnection {
@@ -377,4 +377,4 @@ TEST(WriteOrderTest, ProbesBeforeAWriteToARangeThatASiblingHasRead) {
 }
 
 }  // namespace
-}  // namespace evac::nbd
+}  // namespace evac::nbd::connection_order_test

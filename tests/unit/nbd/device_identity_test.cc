@@ -4,7 +4,7 @@
 
 #include "nbd/export_name.h"
 
-namespace evac::nbd {
+namespace evac::nbd::device_identity_test {
 namespace {
 
 TEST(DeviceIdentityTest, BackendKeepsTheLimitOfTheFirstOpen) {
@@ -37,4 +37,4 @@ TEST(ExportNameTest, MalformedGenerationLimitSelectsNoVolume) {
 }
 
 }  // namespace
-}  // namespace evac::nbd
+}  // namespace evac::nbd::device_identity_test

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace evac::nbd {
+namespace evac::nbd::idle_peer_check_test {
 namespace {
 
 constexpr Duration kTimeLimit = 60s;
@@ -42,4 +42,4 @@ TEST(IdlePeerCheckTest, TimeWithoutSamplesDoesNotCount) {
 }
 
 }  // namespace
-}  // namespace evac::nbd
+}  // namespace evac::nbd::idle_peer_check_test

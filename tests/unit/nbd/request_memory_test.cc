@@ -5,7 +5,7 @@
 #include "runtime/event_loop.h"
 #include "runtime/task_scope.h"
 
-namespace evac::nbd {
+namespace evac::nbd::request_memory_test {
 namespace {
 
 TEST(RequestMemoryTest, StalledConnectionLeavesOthersTheirReservations) {
@@ -45,4 +45,4 @@ TEST(RequestMemoryTest, QueuesOfWaitingConnectionsLeaveRoomForTheLargestRequest)
 }
 
 }  // namespace
-}  // namespace evac::nbd
+}  // namespace evac::nbd::request_memory_test

@@ -7,7 +7,7 @@
 #include "net/tcp.h"
 #include "support/memory_catalog.h"
 
-namespace evac::nbd {
+namespace evac::nbd::server_test {
 namespace {
 
 struct Reply {
@@ -206,4 +206,4 @@ TEST(ThreadAssignmentTest, ForgetsOnlyTheUnusedNamesThatTheirThreadDoesNotKnow) 
 }
 
 }  // namespace
-}  // namespace evac::nbd
+}  // namespace evac::nbd::server_test

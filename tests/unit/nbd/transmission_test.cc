@@ -7,7 +7,7 @@
 #include "support/memory_volume.h"
 #include "support/scripted_stream.h"
 
-namespace evac::nbd {
+namespace evac::nbd::transmission_test {
 namespace {
 
 using testing::HasSubstr;
@@ -200,4 +200,4 @@ TEST_F(TransmissionTest, LimitsMemoryWhileClientDoesNotReceive) {
 }
 
 }  // namespace
-}  // namespace evac::nbd
+}  // namespace evac::nbd::transmission_test

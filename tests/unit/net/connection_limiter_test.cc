@@ -8,7 +8,7 @@
 #include "rpc_fixture.h"
 #include "runtime/event_loop_thread.h"
 
-namespace evac {
+namespace evac::connection_limiter_test {
 namespace {
 
 constexpr size_t kDescriptorLimit = 256;
@@ -195,4 +195,4 @@ TEST_F(ConnectionLimiterTest, ForwardedCallsAreCheckedForTheirCluster) {
 }
 
 }  // namespace
-}  // namespace evac
+}  // namespace evac::connection_limiter_test

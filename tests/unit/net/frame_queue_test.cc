@@ -4,7 +4,7 @@
 
 #include "unit/net/test_support.h"
 
-namespace evac {
+namespace evac::frame_queue_test {
 namespace {
 
 class FrameQueueTest : public testing::Test {
@@ -45,4 +45,4 @@ TEST_F(FrameQueueTest, VolumesShareTheBytesAndAFrameWithoutVolumeOvertakesNothin
 }
 
 }  // namespace
-}  // namespace evac
+}  // namespace evac::frame_queue_test

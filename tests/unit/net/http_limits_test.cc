@@ -8,7 +8,7 @@
 #include "net/http/http.h"
 #include "runtime/event_loop.h"
 
-namespace evac {
+namespace evac::http_limits_test {
 namespace {
 
 constexpr size_t kBodyLimit = 4 * kKiB;
@@ -91,4 +91,4 @@ TEST_F(HttpLimitsTest, BoundsBodyOfMutatedRequests) {
 }
 
 }  // namespace
-}  // namespace evac
+}  // namespace evac::http_limits_test

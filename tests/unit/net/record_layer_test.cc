@@ -14,7 +14,7 @@
 #include "support/temporary_directory.h"
 #include "support/tls_record.h"
 
-namespace evac {
+namespace evac::record_layer_test {
 namespace {
 
 using testing::HasSubstr;
@@ -260,4 +260,4 @@ TEST_F(RecordLayerTest, RefusesAuthenticRecordsThatViolateTheProtocol) {
 }
 
 }  // namespace
-}  // namespace evac
+}  // namespace evac::record_layer_test

@@ -27,7 +27,7 @@ extern "C" int getaddrinfo(const char* host, const char* port, const addrinfo* h
                                                                                      hints, list);
 }
 
-namespace evac {
+namespace evac::resolver_test {
 namespace {
 
 TEST(ResolverTest, KeepsTheLastResultWhileTheNameServiceHangsOrFails) {
@@ -42,4 +42,4 @@ TEST(ResolverTest, KeepsTheLastResultWhileTheNameServiceHangsOrFails) {
 }
 
 }  // namespace
-}  // namespace evac
+}  // namespace evac::resolver_test

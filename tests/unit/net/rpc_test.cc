@@ -1,7 +1,7 @@
 #include "base/checksum.h"
 #include "rpc_fixture.h"
 
-namespace evac {
+namespace evac::rpc_test {
 namespace {
 
 using testing::HasSubstr;
@@ -184,4 +184,4 @@ TEST(AddressTest, ParsesAndFormatsHostAndPort) {
 }
 
 }  // namespace
-}  // namespace evac
+}  // namespace evac::rpc_test

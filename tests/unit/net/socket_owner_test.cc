@@ -4,7 +4,7 @@
 #include <gtest/gtest.h>
 #include <unistd.h>
 
-namespace evac {
+namespace evac::socket_owner_test {
 namespace {
 
 class SocketOwnerTest : public testing::Test {
@@ -38,4 +38,4 @@ TEST_F(SocketOwnerTest, DoesNotReportRootForPeerThatClosedAfterSending) {
 }
 
 }  // namespace
-}  // namespace evac
+}  // namespace evac::socket_owner_test

@@ -6,7 +6,7 @@
 
 #include "test_support.h"
 
-namespace evac {
+namespace evac::tcp_test {
 namespace {
 
 TEST(TcpTest, AcceptedConnectionEndsAfterAnOutageOf60To75Seconds) {
@@ -31,4 +31,4 @@ TEST(TcpTest, AcceptedConnectionEndsAfterAnOutageOf60To75Seconds) {
 }
 
 }  // namespace
-}  // namespace evac
+}  // namespace evac::tcp_test

@@ -19,7 +19,7 @@ extern "C" time_t timegm(tm* time) noexcept {
   return reinterpret_cast<time_t (*)(tm*)>(::dlsym(RTLD_NEXT, "timegm"))(time);
 }
 
-namespace evac {
+namespace evac::tls_test {
 namespace {
 
 using testing::HasSubstr;
@@ -148,4 +148,4 @@ TEST_F(TlsTest, ErrorsNameTheInvalidParameter) {
 }
 
 }  // namespace
-}  // namespace evac
+}  // namespace evac::tls_test

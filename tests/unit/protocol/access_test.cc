@@ -5,7 +5,7 @@
 #include "protocol/method.h"
 #include "runtime/event_loop.h"
 
-namespace evac {
+namespace evac::access_test {
 namespace {
 
 TEST(CommitRateLimiterTest, LimitsEachClientSeparatelyAndOnlyForCommits) {
@@ -30,4 +30,4 @@ TEST(CommitRateLimiterTest, LimitsEachClientSeparatelyAndOnlyForCommits) {
 }
 
 }  // namespace
-}  // namespace evac
+}  // namespace evac::access_test

@@ -5,7 +5,7 @@
 #include "net/rpc/rpc_server.h"
 #include "unit/net/test_support.h"
 
-namespace evac {
+namespace evac::process_reporter_test {
 namespace {
 
 TEST(ProcessReporterTest, DoesNotTellAReturnedControllerThatItIsDown) {
@@ -32,4 +32,4 @@ TEST(ProcessReporterTest, DoesNotTellAReturnedControllerThatItIsDown) {
 }
 
 }  // namespace
-}  // namespace evac
+}  // namespace evac::process_reporter_test

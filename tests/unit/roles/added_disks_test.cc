@@ -2,7 +2,7 @@
 
 #include "support/temporary_directory.h"
 
-namespace evac {
+namespace evac::added_disks_test {
 namespace {
 
 using AddedDisksTest = TemporaryDirectoryTest;
@@ -24,4 +24,4 @@ TEST_F(AddedDisksTest, UnwritableDirectoryIsNoErrorOfTheDrive) {
 }
 
 }  // namespace
-}  // namespace evac
+}  // namespace evac::added_disks_test

@@ -7,7 +7,7 @@
 #include "config/text_file.h"
 #include "support/temporary_directory.h"
 
-namespace evac {
+namespace evac::role_config_test {
 namespace {
 
 using testing::ElementsAre;
@@ -185,4 +185,4 @@ TEST_F(ConfigTest, QuotedTextStaysText) {
 }
 
 }  // namespace
-}  // namespace evac
+}  // namespace evac::role_config_test

@@ -4,7 +4,7 @@
 
 #include "runtime/event_loop_thread.h"
 
-namespace evac {
+namespace evac::remote_runner_test {
 namespace {
 
 class RemoteRunnerTest : public testing::Test {
@@ -45,4 +45,4 @@ TEST_F(RemoteRunnerTest, CancellationDestroysTheTaskOnItsThread) {
 }
 
 }  // namespace
-}  // namespace evac
+}  // namespace evac::remote_runner_test

@@ -6,7 +6,7 @@
 #include "runtime/event_loop.h"
 #include "runtime/semaphore.h"
 
-namespace evac {
+namespace evac::task_test {
 namespace {
 
 using testing::ElementsAre;
@@ -182,4 +182,4 @@ TEST(EventLoopTest, RunsBlockingFunctionOnAnotherThreadAndPostedOneOnItsOwn) {
 }
 
 }  // namespace
-}  // namespace evac
+}  // namespace evac::task_test

@@ -7,7 +7,7 @@
 #include "base/fork_guard.h"
 #include "runtime/event_loop_thread.h"
 
-namespace evac {
+namespace evac::thread_start_test {
 namespace {
 
 bool is_blocked_by_fork(const std::function<void()>& function) {
@@ -30,4 +30,4 @@ TEST(ThreadStartTest, BlockingCallDoesNotStartDuringAFork) {
 }
 
 }  // namespace
-}  // namespace evac
+}  // namespace evac::thread_start_test

@@ -7,7 +7,7 @@
 
 #include "runtime/event_loop_thread.h"
 
-namespace evac {
+namespace evac::worker_pool_test {
 namespace {
 
 TEST(WorkerPoolTest, JobsOfOneLoopRunAtTheSameTime) {
@@ -43,4 +43,4 @@ TEST(WorkerPoolTest, NoFunctionRunsAfterItsJobWasDestroyedOrCompleted) {
 }
 
 }  // namespace
-}  // namespace evac
+}  // namespace evac::worker_pool_test

@@ -6,7 +6,7 @@
 
 #include "support/virtual_runtime.h"
 
-namespace evac {
+namespace evac::buffer_budget_test {
 namespace {
 
 constexpr size_t kBatchBlocks = BufferBudget::kBatchBlocks;
@@ -67,4 +67,4 @@ TEST_F(BufferBudgetTest, GivesReleasedBlocksToMostUrgentWaiter) {
 }
 
 }  // namespace
-}  // namespace evac
+}  // namespace evac::buffer_budget_test

@@ -6,7 +6,7 @@
 
 #include "support/store_fixture.h"
 
-namespace evac {
+namespace evac::copy_source_test {
 namespace {
 
 constexpr uint32_t kBatchBlocks = BufferBudget::kBatchBlocks;
@@ -132,4 +132,4 @@ TEST_F(SharedScanTest, TargetWithoutProgressDoesNotBlockTheOtherOne) {
 }
 
 }  // namespace
-}  // namespace evac
+}  // namespace evac::copy_source_test

@@ -7,7 +7,7 @@
 
 #include "support/virtual_runtime.h"
 
-namespace evac {
+namespace evac::copy_window_test {
 namespace {
 
 /// Connections that share one FIFO link, in virtual time.
@@ -123,4 +123,4 @@ TEST_F(CopyWindowTest, RecoversFromLongerRoute) {
 }
 
 }  // namespace
-}  // namespace evac
+}  // namespace evac::copy_window_test

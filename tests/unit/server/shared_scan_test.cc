@@ -6,7 +6,7 @@
 
 #include "support/store_fixture.h"
 
-namespace evac {
+namespace evac::shared_scan_test {
 namespace {
 
 constexpr uint32_t kBatchBlocks = BufferBudget::kBatchBlocks;
@@ -47,4 +47,4 @@ TEST_F(CompetingScanTest, ScansOfOneDiskDoNotDeadlockOnItsBuffers) {
 }
 
 }  // namespace
-}  // namespace evac
+}  // namespace evac::shared_scan_test

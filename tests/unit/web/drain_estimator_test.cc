@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace evac {
+namespace evac::drain_estimator_test {
 namespace {
 
 constexpr DiskId kFirst{1};
@@ -78,4 +78,4 @@ TEST_F(DrainEstimatorTest, SumOmitsTheRateOfCompletedDrains) {
 }
 
 }  // namespace
-}  // namespace evac
+}  // namespace evac::drain_estimator_test

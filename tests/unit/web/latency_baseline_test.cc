@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace evac {
+namespace evac::latency_baseline_test {
 namespace {
 
 TEST(LatencyBaselineTest, IgnoresOutliersIdlePeriodsAndSamplesThatOverlapMoves) {
@@ -31,4 +31,4 @@ TEST(LatencyBaselineTest, IgnoresOutliersIdlePeriodsAndSamplesThatOverlapMoves) 
 }
 
 }  // namespace
-}  // namespace evac
+}  // namespace evac::latency_baseline_test

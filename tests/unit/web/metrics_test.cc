@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-namespace evac {
+namespace evac::metrics_test {
 namespace {
 
 TEST(MetricsTest, EscapesLabelsAndReplacesInvalidUtf8) {
@@ -14,4 +14,4 @@ TEST(MetricsTest, EscapesLabelsAndReplacesInvalidUtf8) {
 }
 
 }  // namespace
-}  // namespace evac
+}  // namespace evac::metrics_test

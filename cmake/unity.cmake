@@ -1,0 +1,37 @@
+set(EVAC_SEPARATE_SOURCES "" CACHE STRING
+    "Regular expression for the source files that are compiled alone; `.` turns unity builds off")
+
+# Compiles the sources of `target` as one translation unit for each directory. An optional second
+# argument divides each directory into that many units, by a hash of the file name, so that a new
+# file changes only one unit.
+function(evac_enable_unity_build target)
+  set(unit_count 1)
+  if(ARGC GREATER 1)
+    set(unit_count ${ARGV1})
+  endif()
+  get_target_property(sources ${target} SOURCES)
+  foreach(source IN LISTS sources)
+    if(EVAC_SEPARATE_SOURCES AND source MATCHES "${EVAC_SEPARATE_SOURCES}")
+      list(APPEND compiled_sources ${source})
+      continue()
+    endif()
+    cmake_path(GET source FILENAME file_name)
+    cmake_path(GET source PARENT_PATH directory)
+    cmake_path(GET directory FILENAME directory_name)
+    string(MD5 hash ${file_name})
+    string(SUBSTRING ${hash} 0 6 hash)
+    math(EXPR unit_index "0x${hash} % ${unit_count}")
+    set(unit ${target}_${directory_name}_${unit_index})
+    list(APPEND units ${unit})
+    file(RELATIVE_PATH path ${PROJECT_SOURCE_DIR} ${source})
+    string(APPEND text_of_${unit} "#include \"${path}\"  // NOLINT(bugprone-suspicious-include)\n")
+  endforeach()
+  list(REMOVE_DUPLICATES units)
+  # CMake's own unity files contain absolute paths, so another checkout would miss the cache.
+  foreach(unit IN LISTS units)
+    file(CONFIGURE OUTPUT ${CMAKE_BINARY_DIR}/unity/${unit}.cc CONTENT "${text_of_${unit}}")
+    list(APPEND compiled_sources ${CMAKE_BINARY_DIR}/unity/${unit}.cc)
+  endforeach()
+  set_target_properties(${target} PROPERTIES SOURCES "${compiled_sources}")
+  target_include_directories(${target} PRIVATE ${PROJECT_SOURCE_DIR})
+endfunction()
