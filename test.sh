@@ -5,13 +5,14 @@
 #   unit         the C++ unit tests and the deterministic simulation
 #   spec         the Spin model of the protocol
 #   smoke        black-box tests of the main paths, with real processes
-#   integration  all black-box tests; PYTEST_ADDOPTS passes options to pytest
+#   integration  all black-box tests and known_bugs; PYTEST_ADDOPTS passes options to pytest
 #   known_bugs   a script for each open bug, which is expected to fail
 #   tidy         clang-tidy
+#   standalone   each source file compiles alone, without a warning
 #   asan, tsan   the C++ tests and a cluster test under ASan with UBSan, or under TSan
 #   fuzz         each libFuzzer target for FUZZ_SECONDS (default: 20)
 #   all          every test, as in CI
-# The default is lint, unit and smoke. clang-tidy and the sanitizers' builds start early, and use
+# The default is lint, unit and smoke. Spin, clang-tidy and the other builds start early, and use
 # the cores that other steps leave idle.
 # shellcheck disable=SC2317 # The steps are called by name.
 set -euo pipefail
@@ -35,9 +36,9 @@ run_ctest() {
 
 # Each worker runs a cluster of 14 processes.
 run_pytest() {
-  local worker_count=$((core_count / 4))
+  local worker_count=$((core_count * 3 / 4))
   ((worker_count >= 1)) || worker_count=1
-  ((worker_count <= 8)) || worker_count=8
+  ((worker_count <= 24)) || worker_count=24
   # A stall of the machine's drive, as during a build, would make the clusters' disks slow.
   local parent_directory=${TMPDIR:-/tmp} directory
   if (($(df --block-size=1G --output=avail /dev/shm | tail -1) >= 32)) &&
@@ -46,7 +47,7 @@ run_pytest() {
   fi
   directory=$(mktemp --directory --tmpdir="$parent_directory" evac-tests-XXXX)
   # loadgroup assigns the tests one by one, so no worker ends with a batch of long ones.
-  /usr/bin/python3 -m pytest --numprocesses "$worker_count" --dist loadgroup --durations 10 \
+  /usr/bin/python3 -m pytest --numprocesses "$worker_count" --dist loadgroup --durations 25 \
     --basetemp "$directory" "$@"
   rm -rf "$directory"
 }
@@ -58,21 +59,18 @@ run_sanitizer() {
   EVAC_BINARY=build-$1/bin/evac run_pytest tests/integration/test_cli_lifecycle.py
 }
 
-step_lint() { tools/lint.sh format includes python shell javascript; }
+step_lint() { tools/lint.sh format includes python shell javascript planted_bugs; }
 step_unit() { run_ctest release build; }
-step_spec() { spec/check.sh; }
 step_smoke() { run_pytest tests/integration/test_{cli_lifecycle,drain,nbd}.py; }
 step_integration() {
   ./build.sh release test_programs
-  # Without the git history, the tests that need the previous release are skipped.
-  [[ $(git rev-parse --is-shallow-repository) != false ]] || tools/build_previous_release.sh
-  run_pytest tests/integration tests/history
+  bench/fio/build.sh
+  run_pytest -rfEsxX tests/known_bugs tests/integration tests/history
 }
 step_known_bugs() {
   ./build.sh release evac_library
-  run_pytest -rsxX tests/known_bugs
+  run_pytest -rfEsxX tests/known_bugs
 }
-step_tidy() { echo "clang-tidy found nothing"; }
 step_asan() { UBSAN_OPTIONS=print_stacktrace=1 run_sanitizer asan simulation_seeds; }
 # The simulation has one thread.
 step_tsan() {
@@ -81,28 +79,37 @@ step_tsan() {
 }
 step_fuzz() { tools/fuzz.sh "${FUZZ_SECONDS:-20}"; }
 
+# The part of each step that runs in the background. Some steps have no other part.
+declare -A preparations=(
+  [asan]="./build.sh asan ${test_targets[asan]}"
+  [tsan]="./build.sh tsan ${test_targets[tsan]}"
+  [fuzz]="./build.sh fuzz fuzz_targets"
+  [spec]="spec/check.sh"
+  [tidy]="tools/lint.sh tidy"
+  [standalone]="tools/lint.sh standalone"
+)
+# Without the git history, the tests that need the previous release are skipped.
+if [[ $(git rev-parse --is-shallow-repository 2>/dev/null) == false ]]; then
+  preparations[integration]=tools/build_previous_release.sh
+fi
+
 steps=("$@")
 if [[ $* == all ]]; then
   # The clusters' timeouts need an idle machine, so their tests follow all background work.
-  steps=(lint unit spec asan tsan fuzz tidy integration known_bugs)
+  steps=(lint unit asan tsan fuzz spec tidy standalone integration)
 elif (($# == 0)); then
   steps=(lint unit smoke)
 fi
 for step in "${steps[@]}"; do
-  if ! declare -F "step_$step" >/dev/null; then
+  if [[ ! -v preparations[$step] && $(type -t "step_$step") != function ]]; then
     sed -n '/^# shellcheck/q; s/^# //p' test.sh >&2
     exit 2
   fi
 done
 
 tools/install_packages.sh tools/packages.txt tools/packages-test.txt
-./build.sh
+./build.sh release build.ninja
 
-# The part of each step that runs in the background.
-declare -A preparations=(
-  [asan]="./build.sh asan ${test_targets[asan]}" [tsan]="./build.sh tsan ${test_targets[tsan]}"
-  [fuzz]="./build.sh fuzz fuzz_targets" [tidy]="tools/lint.sh tidy"
-)
 declare -A preparation_pids=()
 stop_preparations() {
   for pid in "${preparation_pids[@]}"; do kill -- "-$pid"; done
@@ -112,10 +119,13 @@ trap stop_preparations EXIT
 set -m
 for step in "${steps[@]}"; do
   [[ -v preparations[$step] ]] || continue
-  chrt --idle 0 bash -c "${preparations[$step]}" </dev/null >"build/$step.log" 2>&1 &
+  # The variable limits the result of nproc, and so the memory that all steps need together.
+  OMP_NUM_THREADS=$(((core_count + 2) / 3)) \
+    chrt --idle 0 bash -c "${preparations[$step]}" </dev/null >"build/$step.log" 2>&1 &
   preparation_pids[$step]=$!
 done
 set +m
+./build.sh
 
 summary=()
 status=0
@@ -134,7 +144,7 @@ for step in "${steps[@]}"; do
   (
     set -e
     ((preparation_status == 0))
-    "step_$step"
+    [[ $(type -t "step_$step") != function ]] || "step_$step"
   )
   step_status=$?
   set -e
@@ -142,5 +152,5 @@ for step in "${steps[@]}"; do
   ((step_status == 0)) || outcome=FAILED status=1
   summary+=("$(printf '%-12s %s in %d s' "$step" "$outcome" $((SECONDS - start_seconds)))")
 done
-printf '%s\n' "==> summary" "${summary[@]}"
+printf '%s\n' "==> summary" "${summary[@]}" "total        $SECONDS s"
 exit "$status"

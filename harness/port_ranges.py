@@ -6,7 +6,7 @@ import socket
 from collections.abc import Iterator
 from pathlib import Path
 
-FIRST_PORT = 14000
+FIRST_PORT = 11000
 END_PORT = 32000
 RANGE_SIZE = 500
 # Independent of TMPDIR, because concurrent test runs must lock the same files.

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Usage: tools/lint.sh [format|includes|python|shell|javascript|tidy]...
+# Usage: tools/lint.sh [format|includes|python|shell|javascript|planted_bugs|tidy|standalone]...
 # Runs the named linters, or all of them. `tidy` needs build/compile_commands.json.
 # shellcheck disable=SC2317 # The linters are called by name.
 set -uo pipefail
@@ -35,19 +35,35 @@ lint_javascript() {
   find_sources -name '*.js' | NODE_PATH=/usr/share/nodejs xargs -0 eslint --format unix
 }
 
-lint_tidy() {
+# Checks the NUL-terminated paths of standard input. The arguments are options of clang-tidy.
+run_clang_tidy() {
   # The release build has no compile commands for the fuzz targets, so name their include paths.
-  find_sources -name '*.cc' |
-    xargs -0 -P "$(nproc)" -n 1 clang-tidy-19 -p build --quiet \
-      --extra-arg="-I$PWD/src" --extra-arg="-I$PWD/tests" 2>&1 |
+  xargs -0 -P "$(nproc)" -n 1 clang-tidy-19 --quiet \
+    --extra-arg="-I$PWD/src" --extra-arg="-I$PWD/tests" "$@" 2>&1 |
     sed '/^[0-9]* warnings\? generated\.$/d'
 }
 
-(($# > 0)) || set -- format includes python shell javascript tidy
+lint_tidy() {
+  {
+    sed -n 's/^ *"file": "\(.*\.cc\)",\?$/\1/p' build/compile_commands.json
+    ls tests/fuzz/*.cc
+  } | tr '\n' '\0' | run_clang_tidy -p build
+}
+
+# A unity build hides missing includes, unused constants and unused using-declarations.
+lint_standalone() {
+  cmake --preset release -B build-standalone -DEVAC_SEPARATE_SOURCES=. >/dev/null &&
+    find_sources -name '*.cc' |
+    run_clang_tidy -p build-standalone --checks='-*,clang-diagnostic-*,misc-unused-using-decls'
+}
+
+lint_planted_bugs() { tests/simulation/check_planted_bugs.py --patterns-only; }
+
+(($# > 0)) || set -- format includes python shell javascript planted_bugs tidy standalone
 status=0
 for linter in "$@"; do
   if ! declare -F "lint_$linter" >/dev/null; then
-    echo "unknown linter '$linter': expected format, includes, python, shell, javascript or tidy" >&2
+    echo "unknown linter '$linter'. $(sed -n '2s/^# //p' tools/lint.sh)" >&2
     exit 2
   fi
   if ! "lint_$linter"; then

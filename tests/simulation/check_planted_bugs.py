@@ -63,11 +63,16 @@ def check_property(program: Path, property_name: str) -> str:
     return f"caught by {failure[1]}" if failure else f"MISSED by property={property_name}"
 
 
+def find_outdated_bugs(bugs: dict[str, dict[str, str]]) -> list[str]:
+    """Returns the names of the bugs whose file does not contain their `old` text exactly once."""
+    return [name for name, bug in bugs.items()
+            if not (path := REPOSITORY / bug["file"]).exists()
+            or path.read_text().count(bug["old"]) != 1]
+
+
 def check_bug(directory: Path, bug: dict[str, str], seed_count: int, job_count: int) -> str:
     path = directory / bug["file"]
     source = path.read_text()
-    if source.count(bug["old"]) != 1:
-        return f"OUTDATED: {bug['file']} does not contain {bug['old']!r} exactly once"
     program = directory / "build/bin" / get_program(bug)
     unmodified_program = directory / "unmodified" / program.name
     path.write_text(source.replace(bug["old"], bug["new"]))
@@ -94,18 +99,25 @@ def main() -> int:
     parser.add_argument("names", nargs="*", help="bugs to check (default: all)")
     parser.add_argument("--count", type=int, default=1000, help="seeds to try for each bug")
     parser.add_argument("--jobs", type=int, default=os.cpu_count())
+    parser.add_argument("--patterns-only", action="store_true",
+                        help="only check that each bug applies to the source")
     arguments = parser.parse_args()
     if unknown_names := set(arguments.names) - set(bugs):
         parser.error(f"unknown bugs {sorted(unknown_names)}; expected some of {list(bugs)}")
 
     names = arguments.names or list(bugs)
+    if outdated_names := find_outdated_bugs({name: bugs[name] for name in names}):
+        sys.exit(f"the file of these bugs lacks a unique `old` text: {' '.join(outdated_names)}")
+    if arguments.patterns_only:
+        return 0
     programs = sorted({get_program(bugs[name]) for name in names})
     are_all_caught = True
     with tempfile.TemporaryDirectory() as scratch_directory:
         directory = Path(scratch_directory) / "source"
         shutil.copytree(REPOSITORY, directory, ignore=shutil.ignore_patterns(".git", "build*"))
-        subprocess.run(["cmake", "--preset", "release"], cwd=directory, check=True,
-                       stdout=subprocess.DEVNULL)
+        changed_files = "|".join(sorted({bugs[name]["file"] for name in names}))
+        subprocess.run(["cmake", "--preset", "release", f"-DEVAC_SEPARATE_SOURCES={changed_files}"],
+                       cwd=directory, check=True, stdout=subprocess.DEVNULL)
         if (build_error := build_programs(directory, programs, arguments.jobs)) is not None:
             sys.exit(f"the build failed:\n{build_error}")
         shutil.copytree(directory / "build/bin", directory / "unmodified")
