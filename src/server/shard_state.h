@@ -31,6 +31,8 @@ struct ShardState {
   CopyTarget copy_target;
   /// After a failed relay, the tables of extents that are not moving are not relayed until then.
   TimePoint relay_retry_time;
+  /// The number of the latest write that a replica has admitted.
+  uint64_t write_sequence = 0;
   DiskSet disks;
 };
 

@@ -1,0 +1,66 @@
+#include "server/replica/offer_service.h"
+
+#include "map/quorum.h"
+#include "protocol/access.h"
+#include "protocol/heartbeat_timing.h"
+#include "server/membership.h"
+#include "server/replica/offer_confirmation.h"
+#include "server/replica/request_target.h"
+
+namespace evac {
+
+void OfferService::add_methods(RpcServer& server) {
+  server.add_method(*this, &OfferService::offer_entry);
+}
+
+Task<Result<OfferEntryRequest::Response>> OfferService::offer_entry(
+    const OfferEntryRequest& request, const RpcServer::Peer& peer) {
+  if (!is_restricted(peer->identity)) co_return accept_offer(request);
+  const std::string* name = shard_.view.find_volume_name(request.header.extent.volume);
+  if (name == nullptr) {
+    co_return make_error(ErrorCode::retry, "the volume of extent={} has to come from the map",
+                         request.header.extent);
+  }
+  EVAC_CO_TRY(check_volume_access(peer->identity, *name));
+  const OfferEntryRequest confirmed = EVAC_CO_TRY(co_await confirm_offer(shard_, request));
+  co_return accept_offer(confirmed);
+}
+
+Result<OfferEntryRequest::Response> OfferService::accept_offer(const OfferEntryRequest& request) {
+  const ReplicaHeader& header = request.header;
+  const std::shared_ptr<HostedDisk> disk = EVAC_TRY(find_serving_disk(shard_, header.disk));
+  // An entry that is not newer than the view could create a replica again that the map has dropped.
+  if (get_now() < shard_.view.get_advance_time() + kMapOutageTimeout ||
+      header.map_revision <= shard_.view.get_revision()) {
+    return make_error(ErrorCode::retry, "the entry of extent={} has to come from the map",
+                      header.extent);
+  }
+  if (request.entry.epoch != header.epoch || !request.entry.has_member(disk->id)) {
+    return make_error(ErrorCode::invalid_argument, "the entry does not name {} at epoch={}",
+                      disk->id, header.epoch);
+  }
+  // An offer lacks the volume's generation, so a former writer must still need a member that the
+  // latest writer's reads have fenced.
+  if (const auto found = disk->replicas.find(header.extent);
+      found != disk->replicas.end() &&
+      !share_majority(request.entry.current, found->second->entry.current)) {
+    return make_error(ErrorCode::retry, "the cutover of extent={} has to come from the map",
+                      header.extent);
+  }
+  if (has_former_membership(*disk, header.extent, request.entry)) {
+    return make_error(ErrorCode::retry, "the rejoin of extent={} has to come from the map",
+                      header.extent);
+  }
+  // After a restart, the replica's blocks would otherwise seem to precede its membership.
+  if (!disk->replicas.contains(header.extent) &&
+      !disk->mirror.raise_offer_revision(header.map_revision)) {
+    return make_error(ErrorCode::retry, "{} cannot record the offer of extent={}", disk->id,
+                      header.extent);
+  }
+  disk->apply_entry(header.extent, request.entry, header.map_revision, true);
+  Replica& replica = *disk->replicas.at(header.extent);
+  replica.offer_revision = std::max(replica.offer_revision, header.map_revision);
+  return OfferEntryRequest::Response{};
+}
+
+}  // namespace evac
