@@ -94,6 +94,30 @@ TEST_F(DiscardedWriteTest, RollbackWithoutStoredEntryBesideRestartRevivesNoWrite
   });
 }
 
+TEST_F(DiscardedWriteTest, WriteOnlyOnASalvagedDiskIsDiscardedByABallot) {
+  run_after_eviction([&](VolumeClient& gateway) -> Task<Result<void>> {
+    const Generation generation = get_record().generation;
+    const Version abandoned =
+        EVAC_CO_TRY(co_await read_replica(gateway, entry.current[0])).block.version;
+    get_holder().stop_process(StopKind::kill);
+    erase_journal(get_image(entry.current[0]));
+    // The latency delays the erasure of the write by the disk's own synchronization.
+    cluster.inject_faults(get_slot(entry.current[0]), {.latency = kMinimumSlowServiceTime * 3 / 4});
+    get_holder().start_process();
+    Result<PrepareBlockRequest::Response> salvaged;
+    while (!(salvaged = co_await call_replica(gateway, entry.current[0], generation,
+                                              PrepareBlockRequest{}))) {
+      co_await sleep_for(1ms);
+    }
+    EXPECT_EQ(salvaged->version, abandoned);
+    const auto decision = EVAC_CO_TRY(co_await call_replica(
+        gateway, entry.current[0], generation, SettleBlockRequest{.goal = SettlingGoal::decided}));
+    EXPECT_GT(decision.block.version, abandoned);
+    EXPECT_EQ(decision.block.data.get_span().back(), std::byte{kAcknowledgedValue});
+    co_return {};
+  });
+}
+
 TEST_F(DiscardedWriteTest, UnionBallotTakesNoDisprovedVersion) {
   run_gateways([&](VolumeClient& gateway, VolumeClient& other) -> Task<Result<void>> {
     constexpr uint8_t kMirroredValue = 3;
