@@ -51,13 +51,69 @@ inline size_t hash_value(ExtentId extent) {
   return (static_cast<size_t>(extent.volume) << 32U) | extent.index;
 }
 
-/// Totally orders the writes of one block. Zero means that the block was never written.
-/// Ordinary volume: (attach generation, write counter). Shared volume: (hybrid clock, client id).
+enum class VersionKind : uint8_t {
+  /// The block was never written.
+  none,
+  /// (generation, counter): a write to an ordinary volume.
+  exclusive,
+  /// (generation, map revision, round): above all versions of earlier generations, and below the
+  /// writes of its own.
+  ballot,
+  /// (time in nanoseconds, client id): a write to a shared volume in formats 1 to 3.
+  timestamp,
+  /// (map revision, counter, issuer): a write to a shared volume. It exceeds every other kind.
+  reserved,
+};
+
+/// Totally orders the writes of one block. The kind is encoded in `major` and `minor`, which only
+/// code that stores or prints a version may access.
 struct Version {
+  static constexpr uint64_t kBallotRoundCount = uint64_t{1} << 11U;
+  static constexpr uint64_t kIssuerCount = 8;
+
+  static constexpr Version make_exclusive(Generation generation, uint64_t counter) {
+    return {std::to_underlying(generation), counter};
+  }
+  /// Preconditions: `generation` is not none, and `round` is below kBallotRoundCount.
+  static constexpr Version make_ballot(Generation generation, Revision revision, uint64_t round) {
+    return {std::to_underlying(generation) - 1,
+            kBallotBit | (std::to_underlying(revision) * kBallotRoundCount + round)};
+  }
+  /// Precondition: `issuer` is below kIssuerCount.
+  static constexpr Version make_reserved(Revision revision, uint64_t counter, uint64_t issuer = 0) {
+    return {kMinimumReservedMajor + std::to_underlying(revision), counter * kIssuerCount + issuer};
+  }
+
+  constexpr VersionKind get_kind() const {
+    if (major >= kMinimumReservedMajor) return VersionKind::reserved;
+    if (major >= kMinimumTimestampMajor) return VersionKind::timestamp;
+    if (minor >= kBallotBit) return VersionKind::ballot;
+    return major == 0 && minor == 0 ? VersionKind::none : VersionKind::exclusive;
+  }
+  constexpr bool is_shared() const { return get_kind() >= VersionKind::timestamp; }
+  /// Returns the generation of an exclusive version or a ballot, and otherwise Generation::none.
+  constexpr Generation get_generation() const {
+    if (is_shared()) return Generation::none;
+    return Generation{get_kind() == VersionKind::ballot ? major + 1 : major};
+  }
+  /// Returns the lowest version above this one.
+  constexpr Version get_successor() const { return {major, minor + 1}; }
+  /// Returns this reserved version with a counter that is higher by `step`, and with `issuer`.
+  constexpr Version advance_counter(uint64_t step, uint64_t issuer = 0) const {
+    return {major, (minor / kIssuerCount + step) * kIssuerCount + issuer};
+  }
+
+  auto operator<=>(const Version&) const = default;
+
   uint64_t major = 0;
   uint64_t minor = 0;
 
-  auto operator<=>(const Version&) const = default;
+ private:
+  static constexpr uint64_t kBallotBit = uint64_t{1} << 63U;
+  /// A generation is a map revision, which a recovery raises to the time in microseconds.
+  static constexpr uint64_t kMinimumTimestampMajor = uint64_t{1} << 56U;
+  /// A clock shows less than 2^63 ns, and each later write has added at most 4,096 to a timestamp.
+  static constexpr uint64_t kMinimumReservedMajor = uint64_t{3} << 62U;
 };
 
 /// The hybrid clock is a multiple of this many nanoseconds, whose low bits a disk need not store.
