@@ -6,7 +6,7 @@
 #include "base/codec.h"
 #include "base/ids.h"
 
-namespace evac {
+namespace evac::version_test {
 namespace {
 
 /// A map recovery raises the revision to the time in microseconds.
@@ -48,4 +48,4 @@ TEST(VersionTest, OrdersAllKinds) {
 }
 
 }  // namespace
-}  // namespace evac
+}  // namespace evac::version_test
