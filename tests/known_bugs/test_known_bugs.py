@@ -1,4 +1,4 @@
-"""Runs the script of each open bug, which is expected to fail. `--runxfail` lets it fail the test.
+"""Runs the scripts of open_bugs.txt, which must fail, and of fixed_bugs.txt, which must pass.
 
 A script starts its own cluster and prints one result line last. It exits with 0 if the product is
 right, 1 if the bug shows, and 2 if its set-up failed. With `--control` it omits the trigger.
@@ -19,8 +19,13 @@ DIRECTORY = Path(__file__).parent
 SCRIPT_TIMEOUT = 400
 # The namespace of process ids ends whatever a script leaves running.
 NAMESPACE_COMMAND = ["unshare", "--net", "--pid", "--fork", "--mount-proc"]
-BUGS = [line.split() for line in (DIRECTORY / "open_bugs.txt").read_text().splitlines()
-        if not line.startswith("#")]
+# These bugs need a race, so their scripts can also pass.
+INTERMITTENT_BUGS = {"blocks-4", "journal-5", "tenants-5"}
+
+
+def read_bugs(file_name):
+    lines = (DIRECTORY / file_name).read_text().splitlines()
+    return [line.split() for line in lines if not line.startswith("#")]
 
 
 class BugShown(Exception):
@@ -43,9 +48,16 @@ def run_script(command, output):
     return process.returncode
 
 
-# The mark is not strict, because many scripts need a race.
-@pytest.mark.xfail(raises=BugShown, reason="an open bug; see the known issues in README.md")
-@pytest.mark.parametrize("bug", BUGS, ids=" ".join)
+def expect_failure(bug):
+    return pytest.param(bug, marks=pytest.mark.xfail(
+        raises=BugShown, strict=bug[0] not in INTERMITTENT_BUGS, reason="a known issue"))
+
+
+OPEN_BUGS = read_bugs("open_bugs.txt")
+
+
+@pytest.mark.parametrize("bug", [*map(expect_failure, OPEN_BUGS), *read_bugs("fixed_bugs.txt")],
+                         ids=" ".join)
 def test_bug_is_fixed(bug, tmp_path):
     if subprocess.run([*NAMESPACE_COMMAND, "true"], capture_output=True).returncode != 0:
         pytest.skip("this user cannot create namespaces")
@@ -54,18 +66,14 @@ def test_bug_is_fixed(bug, tmp_path):
     with log_path.open("w") as output:
         status = run_script([sys.executable, DIRECTORY / "scripts" / script, *arguments], output)
     log = log_path.read_text(errors="replace")
-    if status not in (0, 1):
-        pytest.skip(f"the set-up failed with {status=}: {log[-300:]}")
+    assert status in (0, 1), f"the set-up failed or timed out with {status=}: {log[-2000:]}"
     result_lines = re.findall("^FAIL.*" if status else "^PASS.*", log, re.MULTILINE)
     assert result_lines, log
     if status:
         raise BugShown(result_lines[-1])
 
 
-def test_shared_overwrite_succeeds_after_outage(tmp_path):
-    test_bug_is_fixed(["history-6", "shared_write_fails_after_outage.py", "--overwrite"], tmp_path)
-
-
 def test_readme_links_the_script_of_each_open_bug():
     readme = (REPOSITORY_ROOT / "README.md").read_text()
-    assert set(re.findall(r"known_bugs/scripts/(\w+\.py)", readme)) == {bug[1] for bug in BUGS}
+    linked_scripts = set(re.findall(r"known_bugs/scripts/(\w+\.py)", readme))
+    assert linked_scripts == {bug[1] for bug in OPEN_BUGS}

@@ -156,6 +156,9 @@ TEST_F(ClientStallTest, BoundsStallsOfASilentServerAtRoundTripsOfUpTo80Milliseco
   });
   EXPECT_KNOWN_FAILURE(EXPECT_LT(reads.longest_latency / 1ms, 100));
   EXPECT_KNOWN_FAILURE(EXPECT_LT(writes.longest_latency / 1ms, 250));
+  // The stalls must not grow far beyond those of the known issue.
+  EXPECT_LT(reads.longest_latency / 1ms, 250);
+  EXPECT_LT(writes.longest_latency / 1ms, 600);
 }
 
 TEST_F(ClientStallTest, FormerPartitionsNeitherFailCallsNorMakeTheLinkSuspect) {

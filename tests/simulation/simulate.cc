@@ -37,6 +37,7 @@ struct Progress {
   std::atomic<uint64_t> started_count;
   std::atomic<uint64_t> passed_count;
   std::atomic<uint64_t> failed_count;
+  std::atomic<uint64_t> repeated_count;
   std::atomic<uint64_t> request_count;
   std::atomic<uint64_t> cutover_count;
   std::atomic<uint64_t> floor_count;
@@ -65,6 +66,7 @@ void run_seed(const Options& options, Progress& progress, uint64_t seed) {
   // The timeout is an expected failure, but the seed must then pass without its long requests.
   if (result.failure && is_short_write_timeout(*result.failure)) {
     fmt::print("XFAIL seed={} with long requests: {}\n", seed, *result.failure);
+    ++progress.repeated_count;
     result = run_scenario(seed, /*keeps_long_requests=*/false);
   }
   progress.request_count += result.request_count;
@@ -124,6 +126,12 @@ int run_seeds(const Options& options) {
     jobs[start_worker(options, progress, job)] = job;
   }
   print_summary(progress);
+  const uint64_t maximum_repeated_count = 3 + options.seed_count / 100;
+  if (progress.repeated_count > maximum_repeated_count) {
+    fmt::print("FAILED: {} seeds had the known write timeout, expected at most {}\n",
+               progress.repeated_count.load(), maximum_repeated_count);
+    return 1;
+  }
   return progress.failed_count == 0 ? 0 : 1;
 }
 
