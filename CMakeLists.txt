@@ -21,8 +21,8 @@ evac_add_component(health DIRECTORIES disk/health LINKS evac_config ZLIB::ZLIB $
                    PkgConfig::blkid)
 evac_add_component(device DIRECTORIES disk/device LINKS evac_health evac_keys PkgConfig::uring)
 evac_add_component(engine DIRECTORIES disk/engine LINKS evac_device)
-evac_add_component(server DIRECTORIES server server/copy server/disks server/replica
-                   LINKS evac_engine)
+evac_add_component(server DIRECTORIES server server/copy server/disks server/migration
+                   server/replica LINKS evac_engine)
 evac_add_component(client DIRECTORIES client LINKS evac_protocol)
 evac_add_component(nbd DIRECTORIES nbd nbd/kernel LINKS evac_client evac_config PkgConfig::netlink)
 evac_add_component(controller DIRECTORIES controller controller/fleet controller/map

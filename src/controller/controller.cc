@@ -37,7 +37,7 @@ Task<void> ensure_cluster(MapCache& cache, const ControllerOptions& options) {
         encode_record(kClusterKey, ClusterRecord{.id = get_random().draw_uuid(),
                                                  .extent_blocks = options.extent_blocks,
                                                  .format_version = kMapFormatVersion,
-                                                 .required_features = kFormat3Feature}));
+                                                 .required_features = kMapFeatures}));
     transaction.changes.push_back(encode_record(kSettingsKey, options.initial_settings));
     if (!co_await cache.commit(std::move(transaction))) co_await sleep_for(kRetryDelay);
   }
@@ -75,7 +75,7 @@ class Controller {
         maintenance_service_(state_, *server_),
         upgrade_service_(state_, *server_),
         volume_usage_service_(state_, *server_),
-        status_service_(state_, *server_, options, volume_usage_service_),
+        status_service_(state_, *server_, options, volume_usage_service_, upgrade_service_),
         revocation_service_(state_, *server_, options, status_service_.get_processes()),
         key_service_(state_, *server_, revocation_service_, options.state_directory, options.name),
         audit_service_(state_, *server_, std::move(audit_queues)) {}
@@ -89,6 +89,7 @@ class Controller {
   Task<Result<StartParameters>> run() {
     server_->set_authorizer([this](const RpcPeer& peer, uint16_t method) -> Result<void> {
       EVAC_TRY(check_controller_access(peer, method, options_.certificate_name));
+      EVAC_TRY(upgrade_service_.check_method(Method{method}));
       EVAC_TRY(revocation_service_.check_operator(peer, method));
       return rate_limiter_.admit_request(peer, method);
     });

@@ -62,7 +62,7 @@ Result<void> MapState::apply_record(const KeyValue& change) {
   }
   if (change.key == kClusterKey) {
     EVAC_TRY(assign_record<ClusterRecord>(change, cluster_));
-    if (!cluster_ || (cluster_->required_features & ~kFormat3Feature) == 0) return {};
+    if (!cluster_ || (cluster_->required_features & ~kMapFeatures) == 0) return {};
     return make_error(ErrorCode::corrupt, "unknown required_features={:#x}; upgrade this program",
                       cluster_->required_features);
   }

@@ -66,6 +66,7 @@ class MapState {
   Uuid find_timeline(Revision revision) const;
 
   const std::optional<ClusterRecord>& get_cluster() const { return cluster_; }
+  bool is_upgrade_pending() const { return cluster_ && cluster_->is_upgrade_pending(); }
   const Settings& get_settings() const { return settings_; }
   const MaintenanceRecord& get_maintenance() const { return maintenance_; }
   const std::optional<LeaderRecord>& get_leader() const { return leader_; }

@@ -11,18 +11,21 @@
 /// The records of the map other than extent entries; see docs/map-format.md.
 namespace evac {
 
-inline constexpr uint8_t kMapFormatVersion = 3;
+inline constexpr uint8_t kMapFormatVersion = 4;
 /// The first version with tagged fields. Later versions encode values in the same way.
 inline constexpr uint8_t kTaggedMapFormatVersion = 2;
 /// The version without tagged fields.
 inline constexpr uint8_t kFirstMapFormatVersion = 1;
-/// A bit of ClusterRecord::required_features, which stops the controllers of format 2.
-inline constexpr uint64_t kFormat3Feature = 1;
+/// The value of ClusterRecord::required_features. Bit 0 stops the controllers of format 2, and bit
+/// 1 those of format 3.
+inline constexpr uint64_t kMapFeatures = 0b11;
 
 struct ClusterRecord {
   static constexpr size_t kPositionalFieldCount = 4;
 
   uint64_t get_extent_size() const { return uint64_t{extent_blocks} * kBlockSize; }
+  /// While this is true, nothing writes to the map or the disks; see docs/upgrading.md.
+  bool is_upgrade_pending() const { return format_version < kMapFormatVersion; }
   /// Returns `id`, followed by `interim_ids`.
   std::vector<Uuid> list_ids() const {
     std::vector<Uuid> ids = interim_ids;
@@ -37,7 +40,7 @@ struct ClusterRecord {
   Revision revision_base = Revision::none;
   /// The map was lost or rolled back, so nothing is served or freed until it is reconciled.
   bool is_recovering = false;
-  /// Raised once every process knows the newer format.
+  /// Raised by `evac upgrade finish`.
   uint8_t format_version = kFirstMapFormatVersion;
   /// A controller that does not know one of these bits must not use the map.
   uint64_t required_features = 0;

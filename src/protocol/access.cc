@@ -57,6 +57,7 @@ bool is_permitted(std::string_view role, Method method) {
     case Method::raise_fence:
     case Method::relay_table:
     case Method::append_audit:
+    case Method::report_disk_checks:
       return is_storage;
     case Method::watch_revocations:
     case Method::report_process:

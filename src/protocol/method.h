@@ -51,6 +51,7 @@ enum class Method : uint16_t {
   watch_revocations = 160,
   report_process = 170,
   append_audit = 171,
+  report_disk_checks = 180,
 
   // Served by controllers, for clients.
   open_volume = 200,

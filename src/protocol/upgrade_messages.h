@@ -1,21 +1,52 @@
 #pragma once
 
-#include <cstddef>
+#include <string>
+#include <vector>
 
+#include "base/ids.h"
+#include "base/time.h"
 #include "protocol/method.h"
 
+/// Requests to controllers whose map has the format of an earlier release; see docs/upgrading.md.
 namespace evac {
 
-/// Switches the cluster to the controller's format, after which older programs are refused. It is a
-/// retry hint while a process is known to be older, or a disk's server does not run.
+inline constexpr Duration kDiskCheckReportInterval = 200ms;
+
+struct MapFormatResponse {
+  static constexpr size_t kPositionalFieldCount = 1;
+
+  uint8_t format_version = 0;
+};
+
+enum class DiskCheckState : uint8_t { running = 0, passed = 1, failed = 2 };
+
+/// Tells whether this release can read a disk. The check writes nothing.
+struct DiskCheck {
+  static constexpr size_t kPositionalFieldCount = 3;
+
+  DiskId disk = DiskId::none;
+  DiskCheckState state = DiskCheckState::running;
+  std::string failure_cause;
+};
+
+/// Each shard sends this to every controller until one responds with kMapFormatVersion.
+struct ReportDiskChecksRequest {
+  static constexpr Method kMethod = Method::report_disk_checks;
+  static constexpr size_t kPositionalFieldCount = 1;
+  using Response = MapFormatResponse;
+
+  std::vector<DiskCheck> checks;
+};
+
+/// Raises the map to kMapFormatVersion, after which the servers migrate their disks. Idempotent.
+/// ErrorCode::retry while a disk check runs, and ErrorCode::conflict if one has failed.
 struct FinishUpgradeRequest {
   static constexpr Method kMethod = Method::finish_upgrade;
   static constexpr size_t kPositionalFieldCount = 0;
-  struct Response {
-    static constexpr size_t kPositionalFieldCount = 1;
+  using Response = MapFormatResponse;
 
-    uint8_t format_version = 0;
-  };
+  /// Ignores the disk checks.
+  bool is_forced = false;
 };
 
 }  // namespace evac

@@ -159,7 +159,7 @@ def serve_as_controller(address, credentials):
         def handle(self):
             with contextlib.suppress(OSError, struct.error), \
                     context.wrap_socket(self.request, server_side=True) as connection:
-                connection.sendall(encode_frame(KEEPALIVE_KIND, 0, 0, encode_fields(3, 0)))
+                connection.sendall(encode_frame(KEEPALIVE_KIND, 0, 0, encode_fields(0)))
                 stream = connection.makefile("rb")
                 while True:
                     header = struct.unpack_from(HEADER_FORMAT, stream.read(HEADER_SIZE))

@@ -18,7 +18,8 @@ Task<void> follow_map(MapCache& cache) { std::ignore = co_await cache.run(); }
 
 Task<Result<void>> create_pages(MapCache& cache, MapStore& store, size_t page_count = kPageCount) {
   EVAC_CO_TRY(co_await store.commit(
-      {.changes = {encode_record(kClusterKey, ClusterRecord{.extent_blocks = 1})}}));
+      {.changes = {encode_record(
+           kClusterKey, ClusterRecord{.extent_blocks = 1, .format_version = kMapFormatVersion})}}));
   const ExtentPage page(kEntriesPerPage, {Epoch::first, kDisks});
   co_return co_await run_concurrently(page_count, 100, [&](size_t index) -> Task<Result<void>> {
     const ExtentId start{kVolume, static_cast<uint32_t>(index * kEntriesPerPage)};

@@ -17,7 +17,8 @@ class FleetFixture : public testing::Test {
   FleetFixture() {
     tasks_.spawn(internal::store_result(cache_.run(), cache_result_));
     runtime_.run_for(1ms);
-    store_.apply_change(encode_record(kClusterKey, ClusterRecord{.extent_blocks = 16}));
+    store_.apply_change(encode_record(
+        kClusterKey, ClusterRecord{.extent_blocks = 16, .format_version = kMapFormatVersion}));
     store_.apply_change(encode_record(make_volume_key(kVolume), VolumeRecord{kVolume, "volume"}));
   }
 

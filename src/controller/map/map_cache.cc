@@ -70,8 +70,35 @@ Result<void> MapCache::check_confirmed() const {
                     "stopped, or run `evac disk fail` for the disks of destroyed ones");
 }
 
+Result<void> MapCache::check_upgraded() const {
+  if (!state_.is_upgrade_pending()) return {};
+  return make_error(ErrorCode::retry,
+                    "the cluster has format {}, and serves nothing before `evac upgrade finish`",
+                    state_.get_cluster()->format_version);
+}
+
+Task<Result<void>> MapCache::commit_upgrade() {
+  EVAC_CHECK(state_.is_upgrade_pending());
+  ClusterRecord cluster = *state_.get_cluster();
+  const uint8_t former_version = std::exchange(cluster.format_version, kMapFormatVersion);
+  cluster.required_features = kMapFeatures;
+  Transaction transaction;
+  add_guarded_change(transaction, state_, encode_record(kClusterKey, cluster));
+  // The map can be a rolled-back one, whose timeline must not continue.
+  add_guarded_change(transaction, state_, encode_timeline(get_random().draw_uuid()));
+  transaction.changes.push_back(encode_event(
+      "upgraded", DiskId::none,
+      fmt::format("the cluster went from format {} to {}", former_version, kMapFormatVersion)));
+  const Result<Revision> revision = co_await store_.commit(std::move(transaction));
+  if (revision) co_return {};
+  co_return make_error(
+      revision.error().code == ErrorCode::conflict ? ErrorCode::retry : revision.error().code, "{}",
+      revision.error().message);
+}
+
 Task<Result<void>> MapCache::record_rollback() {
-  if (!state_.get_cluster()) co_return {};
+  // After the upgrade, the disks reveal a rollback that has lost anything.
+  if (!state_.get_cluster() || state_.is_upgrade_pending()) co_return {};
   ClusterRecord cluster = *state_.get_cluster();
   cluster.is_recovering = true;
   cluster.recovery_cause = rollback_cause_;
@@ -116,6 +143,12 @@ Task<void> MapCache::follow_store() {
     }
     if (outcome_) co_return;
     const Revision known = state_.get_revision();
+    if (state_.is_upgrade_pending() && *revision < known) {
+      // No probe can be committed, and nothing depends on the former state.
+      outcome_ = revision_base_;
+      ended_.notify_all();
+      co_return;
+    }
     if (state_.get_cluster() && *revision < known) {
       std::ignore = co_await commit_probe();
       if (is_rolled_back()) co_return;
@@ -149,7 +182,9 @@ void MapCache::apply_change(MapState& state, const KeyValue& change, Revision re
     outcome_ = state.get_cluster()->revision_base;
     // A snapshot is loaded into another MapState, and can be from a restored image of etcd.
     has_observed_rebuild_ = &state == &state_;
-  } else if (shows_divergence(state, change)) {
+  } else if (shows_divergence(state, change) ||
+             (state_.is_upgrade_pending() && state.get_cluster() && !state.is_upgrade_pending())) {
+    // The time for which an upgrade was pending must count towards no timeout.
     outcome_ = revision_base_;
   }
   if (outcome_) ended_.notify_all();
@@ -176,6 +211,7 @@ Task<Result<void>> MapCache::catch_up_by_commit(Transaction transaction) {
 }
 
 Task<Result<Revision>> MapCache::commit_probe(Transaction probe) {
+  EVAC_CO_TRY(check_upgraded());
   const Revision known = state_.get_revision();
   // In a rolled-back map, any other commit would continue the timeline that was cut off.
   add_guarded_change(probe, state_, encode_timeline(get_random().draw_uuid()));
@@ -212,6 +248,7 @@ Task<Result<Revision>> MapCache::commit(Transaction transaction) {
 }
 
 Task<Result<Revision>> MapCache::commit_unchecked(Transaction transaction) {
+  EVAC_CO_TRY(check_upgraded());
   if (is_rolled_back()) co_return make_error(ErrorCode::retry, "{}", rollback_cause_);
   const std::vector<Transaction::Condition> conditions = transaction.conditions;
   const auto is_conflict_visible = [&] {

@@ -123,8 +123,8 @@ class Describer {
                         fmt::join(request.accepted_volumes, ","))};
   }
   Description operator()(const RotateKeyRequest& /*request*/) const { return {"key rotate"}; }
-  Description operator()(const FinishUpgradeRequest& /*request*/) const {
-    return {"upgrade finish"};
+  Description operator()(const FinishUpgradeRequest& request) const {
+    return {.action = "upgrade finish", .details = request.is_forced ? "--force" : ""};
   }
   Description operator()(const ForgetProcessRequest& request) const {
     return {"process forget", "", request.name};

@@ -115,16 +115,6 @@ void check_former_holders(const ControllerState& controller, Checks& checks) {
                     "Return one to a server, or rewrite the blocks that `evac fsck` lists."});
 }
 
-void check_format(const MapState& map, Checks& checks) {
-  if (map.get_cluster()->format_version == kMapFormatVersion) return;
-  checks.push_back(
-      {"mixed_versions", CheckSeverity::info,
-       fmt::format("The cluster uses format {}, which lacks the safeguards of format {}",
-                   map.get_cluster()->format_version, kMapFormatVersion),
-       "Upgrade every controller, storage server, gateway and library client, and run `evac "
-       "upgrade finish`."});
-}
-
 void check_encryption(const MapState& map, Checks& checks) {
   const auto count = std::ranges::count_if(map.get_disks(), [](const auto& element) {
     return element.second.presence != DiskPresence::removed && !element.second.is_encrypted();
@@ -190,7 +180,6 @@ Checks run_health_checks(const ControllerState& controller, const ClusterStatus&
   check_salvaged_disks(controller, checks);
   check_former_copies(controller.fleet, checks);
   check_former_holders(controller, checks);
-  check_format(controller.get_map(), checks);
   check_encryption(controller.get_map(), checks);
   add_recovery_checks(controller.get_map(), controller.recovery, checks);
   check_maintenance(controller.get_map(), checks);

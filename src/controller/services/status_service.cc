@@ -8,10 +8,12 @@
 namespace evac {
 
 StatusService::StatusService(ControllerState& controller, RpcServer& server,
-                             const ControllerOptions& options, VolumeUsageService& usage)
+                             const ControllerOptions& options, VolumeUsageService& usage,
+                             const UpgradeService& upgrade)
     : controller_(controller),
       options_(options),
       usage_(usage),
+      upgrade_(upgrade),
       identity_{options.name},
       processes_(controller.cache) {
   server.add_method(*this, &StatusService::get_status);
@@ -42,6 +44,12 @@ Task<Result<ClusterStatus>> StatusService::get_status(const GetStatusRequest& re
   if (!peer->is_connected) co_return make_error(ErrorCode::unavailable, "the sender disconnected");
   ClusterStatus status = co_await compute_status(controller_);
   add_health_checks(status, run_process_checks(processes_));
+  if (controller_.get_map().is_upgrade_pending()) {
+    // The other checks would report the absence of a leader and of heartbeats as faults.
+    std::erase_if(status.checks,
+                  [](const HealthCheck& check) { return !check.code.ends_with("_down"); });
+    add_health_checks(status, upgrade_.list_health_checks());
+  }
   add_health_checks(status, run_certificate_checks(list_certificates()));
   co_return status;
 }

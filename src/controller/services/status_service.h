@@ -3,6 +3,7 @@
 #include "controller/controller.h"
 #include "controller/controller_state.h"
 #include "controller/fleet/process_monitor.h"
+#include "controller/services/upgrade_service.h"
 #include "controller/services/volume_usage_service.h"
 
 namespace evac {
@@ -11,7 +12,7 @@ namespace evac {
 class StatusService {
  public:
   StatusService(ControllerState& controller, RpcServer& server, const ControllerOptions& options,
-                VolumeUsageService& usage);
+                VolumeUsageService& usage, const UpgradeService& upgrade);
 
   const ProcessMonitor& get_processes() const { return processes_; }
 
@@ -30,6 +31,7 @@ class StatusService {
   ControllerState& controller_;
   const ControllerOptions& options_;
   VolumeUsageService& usage_;
+  const UpgradeService& upgrade_;
   ControllerIdentity identity_;
   ProcessMonitor processes_;
   Semaphore status_computation_{1};

@@ -4,6 +4,7 @@
 #include "keys/cipher.h"
 #include "server/disks/controller_call.h"
 #include "server/disks/device_inspector.h"
+#include "server/migration/disk_checker.h"
 
 namespace evac {
 namespace {
@@ -54,8 +55,12 @@ Task<Result<void>> DiskOpener::load_records() {
 }
 
 Task<Result<void>> DiskOpener::join_cluster() {
-  EVAC_CO_TRY(co_await load_records());
-  shard_.view.join_cluster(records_.cluster);
+  while (true) {
+    EVAC_CO_TRY(co_await load_records());
+    shard_.view.join_cluster(records_.cluster);
+    if (!records_.cluster.is_upgrade_pending()) break;
+    co_await check_disks_until_upgrade(shard_, context_, options_, records_.disks);
+  }
   // The connections to the controllers stay unbound, since heartbeats carry the id themselves.
   shard_.connections.bind_new_clients(shard_.view.get_cluster().id);
   EVAC_CO_TRY(

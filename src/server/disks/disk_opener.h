@@ -24,7 +24,8 @@ class DiskOpener {
   Task<Result<void>> load_records();
   const GetClusterRequest::Response& get_records() const { return records_; }
   const DiskRecord* find_record(Uuid uuid) const;
-  /// Waits for a controller, and fails if a running server has the same name.
+  /// Waits for a controller and for the end of an upgrade, and fails if a running server has the
+  /// same name.
   Task<Result<void>> join_cluster();
   /// Fails if the name belongs to a stopped server with another address and other disks. Until it
   /// has succeeded, open_disk only reads.

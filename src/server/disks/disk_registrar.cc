@@ -4,7 +4,7 @@
 #include "server/disks/controller_call.h"
 #include "server/disks/device_inspector.h"
 #include "server/disks/disk_format_upgrade.h"
-#include "server/position_file.h"
+#include "server/migration/position_file.h"
 #include "server/replica/disk_maintenance.h"
 
 namespace evac {

@@ -98,9 +98,13 @@ Result<ClientConfig> prepare_start(const ClusterLayout& layout,
   return load_client_config(layout.get_directory());
 }
 
-/// Returns the number of started processes. After a failure none of them is left running, unless
-/// `map reconcile` needs them.
-Result<size_t> start_stopped_processes(const ClusterLayout& layout, bool is_new) {
+struct StartOutcome {
+  size_t started_count = 0;
+  bool is_upgrade_pending = false;
+};
+
+/// After a failure, no started process is left running, unless `map reconcile` needs them.
+Result<StartOutcome> start_stopped_processes(const ClusterLayout& layout, bool is_new) {
   std::vector<LocalProcess> stopped;
   std::ranges::copy_if(layout.get_processes(), std::back_inserter(stopped),
                        [](const LocalProcess& process) { return !find_process_id(process); });
@@ -108,7 +112,7 @@ Result<size_t> start_stopped_processes(const ClusterLayout& layout, bool is_new)
   Result<void> status = start_processes(session, stopped);
   if (status) status = wait_until_serving(session, layout);
   if (status && is_new) status = check_new_disks(session, layout);
-  if (status) return stopped.size();
+  if (status) return StartOutcome{stopped.size(), is_upgrade_pending(session)};
   if (status.error().code != ErrorCode::conflict || !session.describe_map_loss()) {
     EVAC_TRY(kill_processes(stopped));
   }
@@ -127,13 +131,15 @@ Result<void> start_cluster(Invocation& invocation, UpOptions& given) {
   const ClusterLayout layout =
       EVAC_TRY(is_new ? new_layout : load_matching_cluster(invocation, given));
   if (is_new) EVAC_TRY(check_new_directory(layout));
-  const size_t started_count = EVAC_TRY(start_stopped_processes(layout, is_new));
+  const auto [started_count, is_pending] = EVAC_TRY(start_stopped_processes(layout, is_new));
   const std::string url = EVAC_TRY(layout.find_process("controller-0")).url;
   print_result(
       invocation,
       {{"directory", layout.get_directory()}, {"started_count", started_count}, {"url", url}},
-      fmt::format("The cluster in {} is serving; started {} of its {} processes\nWeb page: {}",
-                  directory.string(), started_count, layout.get_processes().size(), url));
+      fmt::format("The cluster in {} {}; started {} of its {} processes\nWeb page: {}",
+                  directory.string(),
+                  is_pending ? "serves nothing before `evac upgrade finish`" : "is serving",
+                  started_count, layout.get_processes().size(), url));
   return {};
 }
 

@@ -97,9 +97,11 @@ bool is_restart_unsafe(const HealthCheck& check) {
 Task<Result<void>> check_controller(RpcClient& controller) {
   const ClusterStatus status =
       EVAC_CO_TRY(co_await controller.call(GetStatusRequest{.allows_outdated_map = false}));
-  if (status.leader.empty()) co_return make_error(ErrorCode::retry, "it knows no leader");
   const auto check = std::ranges::find_if(status.checks, is_restart_unsafe);
-  if (check == status.checks.end()) co_return {};
+  if (check == status.checks.end()) {
+    if (status.leader.empty()) co_return make_error(ErrorCode::retry, "it knows no leader");
+    co_return {};
+  }
   co_return make_error(ErrorCode::retry, "health={} min_copies={} extents_blocked={} check={}",
                        get_health_name(status.health), status.min_copies, status.extents_blocked,
                        check->code);

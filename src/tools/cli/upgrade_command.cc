@@ -6,26 +6,41 @@
 namespace evac {
 namespace {
 
-Result<void> finish_upgrade(Invocation& invocation, ClusterSession& session) {
-  const auto response = session.call_controller(FinishUpgradeRequest{});
+struct UpgradeOptions {
+  bool is_forced = false;
+  Duration timeout = 2min;
+};
+
+Result<void> finish_upgrade(Invocation& invocation, ClusterSession& session,
+                            const UpgradeOptions& options) {
+  // Reports an unreachable cluster after the short default timeout.
+  EVAC_TRY(session.call_controller(GetStatusRequest{}));
+  const auto response =
+      session.call_controller(FinishUpgradeRequest{options.is_forced}, options.timeout);
   if (!response) {
-    const bool is_method_unknown = response.error().code == ErrorCode::invalid_argument;
-    return make_error(
-        response.error().code, "cannot finish the upgrade: {}",
-        is_method_unknown ? "a controller runs an older release" : response.error().message);
+    return make_error(response.error().code, "cannot finish the upgrade: {}",
+                      response.error().message);
   }
   print_result(invocation, {{"format_version", response->format_version}},
-               fmt::format("The cluster uses format {}", response->format_version));
+               fmt::format("The cluster uses format {}. Each disk serves once it is migrated; see "
+                           "`evac status --wait`",
+                           response->format_version));
   return {};
 }
 
 }  // namespace
 
 void register_upgrade_commands(Command root) {
-  root.add_group("upgrade", "Complete a rolling upgrade")
-      .add_command("finish",
-                   "Switch to this release's format, and refuse older programs from then on",
-                   {"evac upgrade finish"}, make_cluster_action(finish_upgrade));
+  const auto options = std::make_shared<UpgradeOptions>();
+  root.add_group("upgrade", "Complete an upgrade from an earlier format")
+      .add_command(
+          "finish",
+          "Migrate the data to this release's format and start to serve it; cannot be undone",
+          {"evac upgrade finish"}, make_cluster_action(finish_upgrade, options))
+      .add_flag("--force", "Continue although the check of a disk is running or has failed",
+                options->is_forced)
+      .add_option({"--timeout", "DURATION", "How long to wait for the disk checks (default: 2m)"},
+                  options->timeout, parse_positive_duration);
 }
 
 }  // namespace evac

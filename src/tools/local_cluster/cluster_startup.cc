@@ -140,16 +140,26 @@ Result<void> start_processes(ClusterSession& session, std::span<const LocalProce
   return {};
 }
 
+bool is_upgrade_pending(ClusterSession& session) {
+  const Result<ClusterStatus> status = session.call_controller(GetStatusRequest{}, kRequestTimeout);
+  return status && std::ranges::count(status->checks, "upgrade_pending", &HealthCheck::code) > 0;
+}
+
 Result<void> wait_until_serving(ClusterSession& session, const ClusterLayout& layout) {
+  bool is_pending = false;
   for (const LocalProcess& process : layout.get_processes()) {
     if (process.role != "storage") continue;
     for (const std::string& address : process.addresses) {
       EVAC_TRY(wait_for_process(process, layout.get_processes(), kRegistrationTimeout,
                                 [&]() -> Result<void> {
                                   Result<void> probe = probe_shard(session, address);
-                                  if (!probe) EVAC_TRY(check_map(session));
+                                  if (probe) return {};
+                                  is_pending = is_upgrade_pending(session);
+                                  if (is_pending) return {};
+                                  EVAC_TRY(check_map(session));
                                   return probe;
                                 }));
+      if (is_pending) return check_running(layout.get_processes());
     }
   }
   EVAC_TRY(wait_for_recovery(session));

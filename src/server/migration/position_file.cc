@@ -1,4 +1,4 @@
-#include "server/position_file.h"
+#include "server/migration/position_file.h"
 
 namespace evac {
 namespace {
