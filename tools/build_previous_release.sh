@@ -1,17 +1,19 @@
 #!/usr/bin/env bash
-# Builds the earlier releases from the git history, from which the upgrade tests start.
+# Builds release 0.3 from the git history as build-previous/evac, from which the upgrade tests start.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-build_release() {
-  local commit=$1 directory=$2
-  [[ ! -e $directory/$commit ]] || return 0
-  rm -rf "$directory"
-  mkdir "$directory"
-  git archive "$commit" | tar -x -C "$directory"
-  "$directory/build.sh"
-  touch "$directory/$commit"
-}
-
-build_release 896939c build-previous
-build_release 9d38269 build-previous-0.2
+commit=b08da44
+[[ ! -e build-previous/$commit ]] || exit 0
+rm -rf build-previous
+mkdir -p build-previous/source
+git archive "$commit" | tar -x -C build-previous/source
+cd build-previous/source
+# The tests need no speed, and relative paths let another checkout use the compiler cache.
+sed -i 's/-O2 -gline-tables-only/-O0/; s/-ffile-prefix-map=[^)]*//' cmake/compiler.cmake
+cmake --preset release --log-level=WARNING
+CCACHE_BASEDIR=$PWD cmake --build build --parallel "$(nproc)" --target evac
+cd ..
+mv source/build/bin/evac evac
+rm -rf source
+touch "$commit"

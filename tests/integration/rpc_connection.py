@@ -8,6 +8,7 @@ from pathlib import Path
 
 HEADER_FORMAT = "<4sBBHQIII"
 HEADER_SIZE = 32
+WIRE_FORMAT_VERSION = 4
 REQUEST_KIND, RESPONSE_KIND, ERROR_KIND, KEEPALIVE_KIND = 1, 2, 3, 4
 SOCKET_TIMEOUT = 30.0
 
@@ -44,7 +45,8 @@ def encode_fields(*fields: int | str | bytes) -> bytes:
 
 def encode_header(method: int, body_size: int, body_checksum: int, payload_size: int = 0) -> bytes:
     header = struct.pack(
-        HEADER_FORMAT, b"EVAC", 4, REQUEST_KIND, method, 1, body_size, payload_size, body_checksum
+        HEADER_FORMAT, b"EVAC", WIRE_FORMAT_VERSION, REQUEST_KIND, method, 1,
+        body_size, payload_size, body_checksum
     )
     return header + struct.pack("<I", compute_crc32c(header))
 

@@ -11,7 +11,7 @@ import pytest
 from guest import boot_guest
 from harness import programs
 from harness.polling import wait_until
-from upgrade_steps import finish_upgrade, restart_process
+from upgrade_steps import PREVIOUS_BINARY, finish_upgrade
 
 # Above the 30 s after which the block layer times a request out.
 OUTAGE_SECONDS = float(os.environ.get("EVAC_OUTAGE_SECONDS", "40"))
@@ -25,9 +25,16 @@ done
 
 
 @pytest.fixture
-def attached_host(start_cluster, tmp_path):
-    cluster = start_cluster(tls=True, disk_size="256MiB", servers=4, racks=4, gateways=1)
+def attached_host(start_cluster, tmp_path, monkeypatch):
+    with monkeypatch.context() as patch:
+        if PREVIOUS_BINARY.exists():
+            patch.setattr(programs, "EVAC_BINARY", PREVIOUS_BINARY)
+        cluster = start_cluster(tls=True, disk_size="256MiB", servers=4, racks=4, gateways=1)
+        for name in FILE_SYSTEMS:
+            cluster.create_volume(name, "320MiB")
+        first_binary = cluster.binary
     with boot_guest(tmp_path / "guest") as guest:
+        guest.run(f"cp {first_binary} /usr/bin/evac")
         guest.run(f"export EVAC_CLUSTER={cluster.directory}")
         yield cluster, guest
 
@@ -48,10 +55,9 @@ def get_serving_pid(guest, name):
 
 
 def upgrade_cluster_and_attachments(cluster, guest):
-    for role in ("controller", "storage", "gateway"):
-        for name in cluster.list_process_names(role):
-            restart_process(cluster, name)
-        wait_for_commits(guest)
+    cluster.stop_all()
+    cluster.start_all()
+    finish_upgrade(cluster)
     guest.run(f"cp {programs.EVAC_BINARY} /usr/bin/evac.new && mv /usr/bin/evac.new /usr/bin/evac")
     for name in FILE_SYSTEMS:
         program_command = f"readlink /proc/{get_serving_pid(guest, name)}/exe"
@@ -60,7 +66,6 @@ def upgrade_cluster_and_attachments(cluster, guest):
     wait_for_commits(guest)
     for name in FILE_SYSTEMS:
         assert guest.run(f"readlink /proc/{get_serving_pid(guest, name)}/exe") == "/usr/bin/evac"
-    finish_upgrade(cluster)
 
 
 def kill_during_request(guest, name):
@@ -77,7 +82,6 @@ def test_databases_survive_an_upgrade_a_storm_kills_and_an_outage(attached_host)
     cluster, guest = attached_host
     assert "does not exist" in guest.run("evac volume attach absent", expected_status=1)
     for name in FILE_SYSTEMS:
-        cluster.create_volume(name, "320MiB")
         device = guest.run(f"evac volume attach {name}")
         assert guest.run(f"evac volume attach {name}") == device
         guest.run(f"mkfs.{name} -q {device} && mkdir /run/{name} && "

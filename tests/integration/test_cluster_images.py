@@ -1,146 +1,187 @@
-"""Clusters written by released versions must keep opening.
+"""The data of every released format migrates whole."""
 
-An image holds the disk files and an etcd snapshot. To add one for a new format version, list it in
-IMAGES and run:
-
-    EVAC_NEW_IMAGE=NAME python3 -m pytest -k write_new_image
-"""
-
-import os
-import shutil
-import tarfile
-import tomllib
-from dataclasses import dataclass
-from pathlib import Path
+import hashlib
+import json
+import time
 
 import pytest
 
-from harness.cluster import BLOCK_SIZE, MIB
+from cluster_images import (
+    BACKUP_NAME, DIVERGENT_BLOCKS, IMAGE_OPTIONS, IMAGES, VOLUME_SIZE, compute_contents,
+    install_image, make_block,
+)
+from data_directories import empty_data_directory, get_data_directory
+from harness.cluster import BLOCK_SIZE
 from harness.polling import wait_until
-from harness.programs import REPOSITORY_ROOT, run_program
-from upgrade_steps import finish_upgrade
-from volume_data import assert_contents, assert_three_copies
+from upgrade_steps import (
+    finish_upgrade, get_health_checks, start_processes_except, wait_for_disk_checks,
+)
+from volume_data import assert_contents, assert_three_copies, write_contents
 
-IMAGE_OPTIONS = {"servers": 5, "disks_per_server": 1, "racks": 5, "extent_size": "1MiB"}
-VOLUME_SIZE = 4 * MIB
-SNAPSHOT_NAME = "map.snapshot"
-VOLUME_FLAGS = {
-    "ordinary": [],
-    "shared": ["--shared"],
-    "striped": ["--stripe-width=3", "--stripe-unit=128KiB"],
-}
+DISK_FORMAT_VERSION = 3
 
 
-@dataclass
-class Image:
-    volumes: tuple[str, ...]
-    block_count: int = 40
-    is_encrypted: bool = False
-
-
-IMAGES = {
-    "format-1": Image(("ordinary", "shared")),
-    "format-2": Image(("ordinary", "shared", "striped")),
-    # Encrypted blocks cannot be compressed, so this image has few.
-    "format-2-encrypted": Image(("striped",), block_count=1, is_encrypted=True),
-    "format-3": Image(("ordinary", "shared", "striped")),
-    "format-3-encrypted": Image(("striped",), block_count=1, is_encrypted=True),
-}
-
-
-def get_image_path(name):
-    return REPOSITORY_ROOT / f"tests/data/cluster-{name}.tar.xz"
-
-
-def make_block(label):
-    return label.encode().ljust(32, b".") * (BLOCK_SIZE // 32)
-
-
-def list_changes(volume, block_count):
-    """Returns (offset, data) pairs with a rewrite, a partial write and a zeroed block."""
-    indices = range(block_count)
-    changes = [(index * BLOCK_SIZE, make_block(f"{volume} {index}")) for index in indices]
-    changes += [(3 * BLOCK_SIZE, make_block("rewritten")), (5 * BLOCK_SIZE, bytes(BLOCK_SIZE))]
-    return changes + ([(BLOCK_SIZE + 4096, b"partial." * 512)] if volume == "ordinary" else [])
-
-
-def compute_contents(volume, block_count):
-    contents = bytearray(VOLUME_SIZE)
-    for offset, data in list_changes(volume, block_count):
-        contents[offset:offset + len(data)] = data
-    return bytes(contents)
+def list_disk_paths(cluster):
+    servers = cluster.list_process_names("storage")
+    return [get_data_directory(cluster, server) / "slot-0.img" for server in servers]
 
 
 def read_disk_formats(cluster):
     """The version is the first byte of the superblock's payload."""
     versions = set()
-    for process in cluster.list_processes("storage"):
-        with open(Path(process["data_directory"]) / "slot-0.img", "rb") as disk_file:
+    for path in list_disk_paths(cluster):
+        with path.open("rb") as disk_file:
             versions.add(disk_file.read(17)[16])
     return versions
 
 
-def restore_etcd_member(process, snapshot_path):
-    members = tomllib.loads(Path(process["config_path"]).read_text())["members"]
-    peer_urls = {member["name"]: f"https://{member['peer']}" for member in members}
-    shutil.rmtree(process["data_directory"])
-    run_program(
-        "etcdctl", "snapshot", "restore", snapshot_path,
-        f"--name={process['name']}",
-        f"--data-dir={process['data_directory']}",
-        f"--initial-advertise-peer-urls={peer_urls[process['name']]}",
-        "--initial-cluster=" + ",".join(f"{name}={url}" for name, url in peer_urls.items()),
-    )
+def hash_disks(cluster):
+    return [hashlib.sha256(path.read_bytes()).digest() for path in list_disk_paths(cluster)]
 
 
-@pytest.mark.skipif("EVAC_NEW_IMAGE" not in os.environ, reason="EVAC_NEW_IMAGE is not set")
-def test_write_new_image(start_cluster, tmp_path):
-    name = os.environ["EVAC_NEW_IMAGE"]
-    image = IMAGES[name]
-    cluster = start_cluster(**IMAGE_OPTIONS, plaintext_disks=not image.is_encrypted)
+def read_snapshot_revision(cluster, path):
+    address = cluster.get_process("etcd-0")["address"]
+    status = cluster.run_etcdctl(address, "snapshot", "status", path, "--write-out=json")
+    return json.loads(status.stdout)["revision"]
+
+
+def read_map_revision(cluster):
+    address = cluster.get_process("etcd-0")["address"]
+    response = cluster.run_etcdctl(address, "get", "absent", "--write-out=json")
+    return json.loads(response.stdout)["header"]["revision"]
+
+
+def verify_image_contents(cluster, image):
+    """Returns the contents of each volume. An unacknowledged write may have taken effect."""
+    volumes = {}
     for volume in image.volumes:
-        cluster.run("volume", "create", volume, "--size", VOLUME_SIZE, *VOLUME_FLAGS[volume])
+        expected = volumes[volume] = bytearray(compute_contents(volume, image.block_count))
         handle = cluster.connect(volume)
-        for offset, data in list_changes(volume, image.block_count):
-            handle.pwrite(data, offset) if any(data) else handle.zero(len(data), offset)
+        for block in DIVERGENT_BLOCKS if volume == "takeover" else ():
+            offset = block * BLOCK_SIZE
+            if handle.pread(BLOCK_SIZE, offset) == make_block("unacknowledged"):
+                expected[offset:offset + BLOCK_SIZE] = make_block("unacknowledged")
+        assert_contents(handle, expected)
+        expected[:BLOCK_SIZE] = make_block("new")
+        handle.pwrite(make_block("new"), 0)
+        assert_contents(handle, expected)
         handle.shutdown()
-    cluster.run("disk", "drain", cluster.locate_block(image.volumes[0], 0)["disks"][0], "--wait")
-    cluster.kill_processes(*cluster.list_process_names("storage"))
-    address = cluster.list_processes("etcd")[0]["address"]
-    saved = cluster.run_etcdctl(address, "snapshot", "save", tmp_path / SNAPSHOT_NAME)
-    assert saved.returncode == 0, saved.stderr
-    with tarfile.open(get_image_path(name), "w:xz") as archive:
-        archive.add(tmp_path / SNAPSHOT_NAME, SNAPSHOT_NAME)
-        for process in cluster.list_processes("storage"):
-            archive.add(process["data_directory"], process["name"])
+    return volumes
 
 
 @pytest.mark.parametrize("name", IMAGES)
-def test_image_opens_with_its_data_and_stays_writable(start_cluster, tmp_path, name):
+def test_image_is_unchanged_until_finish_and_then_serves_all_its_data(start_cluster, name):
+    image = IMAGES[name]
     cluster = start_cluster(**IMAGE_OPTIONS)
-    cluster.stop_all()
-    shutil.unpack_archive(get_image_path(name), tmp_path / "image")
-    for process in cluster.list_processes("etcd"):
-        restore_etcd_member(process, tmp_path / "image" / SNAPSHOT_NAME)
-    for process in cluster.list_processes("storage"):
-        shutil.rmtree(process["data_directory"])
-        shutil.move(tmp_path / "image" / process["name"], process["data_directory"])
-
+    image_directory = install_image(cluster, name)
+    disk_hashes = hash_disks(cluster)
     cluster.start_all()
-    assert_three_copies(cluster)
-    assert sorted(disk["state"] for disk in cluster.list_disks()) == ["active"] * 4 + ["drained"]
-    for volume in IMAGES[name].volumes:
-        handle = cluster.connect(volume)
-        assert_contents(handle, compute_contents(volume, IMAGES[name].block_count))
-        handle.pwrite(make_block("new"), 0)
-        assert_contents(cluster.connect(volume, gateway=1), make_block("new"))
+    wait_for_disk_checks(cluster, "5 passed")
+    assert f"has format {image.format_version}, so it serves no I/O" in cluster.run("status").stdout
+    assert (cluster.get_status()["moves_active"] > 0) == image.is_crashed
+    assert hash_disks(cluster) == disk_hashes
+    assert read_map_revision(cluster) == read_snapshot_revision(
+        cluster, image_directory / "map.snapshot")
 
-    if not name.startswith("format-3"):
-        finish_upgrade(cluster)
-    wait_until(lambda: read_disk_formats(cluster) == {3}, "every disk has format 3")
+    finish_upgrade(cluster)
+    assert_three_copies(cluster)
+    volumes = verify_image_contents(cluster, image)
+    wait_until(lambda: sorted(disk["state"] for disk in cluster.list_disks())
+               == ["active"] * 4 + ["drained"], "the end of the drain")
+    wait_until(lambda: read_disk_formats(cluster) == {DISK_FORMAT_VERSION}, "the new disk format")
+
     cluster.kill_processes(*cluster.list_process_names("storage"))
     cluster.start_all()
     assert_three_copies(cluster)
+    for volume, contents in volumes.items():
+        assert_contents(cluster.connect(volume, gateway=1), contents)
+
+
+@pytest.mark.parametrize("name", ["format-1-crashed", "format-3-crashed"])
+def test_migration_survives_repeated_kills(start_cluster, name):
+    cluster = start_cluster(**IMAGE_OPTIONS)
+    install_image(cluster, name)
+    cluster.start_all()
+    finish_upgrade(cluster)
+    cluster.stop_all()
+    servers = cluster.list_process_names("storage")
+    start_processes_except(cluster, *servers)
+    for lifetime in (0, 0.05, 0.2, 0.8):
+        for server in servers:
+            cluster.start_process(server)
+        time.sleep(lifetime)
+        cluster.kill_processes(*servers)
+    cluster.start_all()
+    finish_upgrade(cluster)
+    assert [event["kind"] for event in cluster.run_json("events")].count("upgraded") == 1
+    assert_three_copies(cluster)
+    verify_image_contents(cluster, IMAGES[name])
+
+
+@pytest.mark.parametrize("name", ["format-1", "format-3"])
+def test_disk_that_missed_the_upgrade_returns_without_its_outdated_data(start_cluster, name):
+    cluster = start_cluster(**IMAGE_OPTIONS)
+    install_image(cluster, name)
+    absent_server = max(cluster.list_process_names("storage"), key=lambda server: (
+        get_data_directory(cluster, server) / "slot-0.img").read_bytes().count(b"ordinary "))
+    start_processes_except(cluster, absent_server)
+    wait_for_disk_checks(cluster, "4 passed, 0 running, 0 failed, 1 absent")
+    assert absent_server in get_health_checks(cluster)["upgrade_disks_absent"]["message"]
+    finish_upgrade(cluster)
+    # An image is a cluster after a power loss, whose replicas wait for each offline disk.
+    [returned_id] = cluster.list_disk_ids(absent_server)
+    cluster.run("disk", "fail", returned_id)
+    verify_image_contents(cluster, IMAGES[name])
+    contents = make_block("later") * (VOLUME_SIZE // BLOCK_SIZE)
     for volume in IMAGES[name].volumes:
-        contents = compute_contents(volume, IMAGES[name].block_count)
-        assert_contents(cluster.connect(volume), make_block("new") + contents[BLOCK_SIZE:])
+        handle = cluster.connect(volume)
+        write_contents(handle, contents)
+        handle.shutdown()
+
+    cluster.start_process(absent_server)
+    cluster.wait_for_disk_state(returned_id, "active", "draining", "drained")
+    cluster.run("disk", "undrain", *cluster.list_disk_ids())
+    # The returned disk thus joins every extent.
+    other_ids = [disk_id for disk_id in cluster.list_disk_ids() if disk_id != returned_id]
+    cluster.run("disk", "drain", *other_ids[:2], "--wait")
+    assert_three_copies(cluster)
+    for volume in IMAGES[name].volumes:
+        assert_contents(cluster.connect(volume), contents)
+
+
+@pytest.mark.parametrize("name", ["format-2", "format-2-crashed", "format-3", "format-3-crashed"])
+def test_lost_map_is_rebuilt_from_old_disks_and_an_old_backup(start_cluster, name):
+    cluster = start_cluster(**IMAGE_OPTIONS)
+    image_directory = install_image(cluster, name)
+    for member in cluster.list_process_names("etcd"):
+        empty_data_directory(cluster, member)
+    disk_hashes = hash_disks(cluster)
+    start_processes_except(cluster)
+    wait_until(lambda: "map_lost" in get_health_checks(cluster), "the check map_lost")
+    assert hash_disks(cluster) == disk_hashes
+    if IMAGES[name].is_crashed:
+        cluster.run("map", "restore", image_directory / BACKUP_NAME)
+    cluster.run("map", "reconcile")
+    assert_three_copies(cluster)
+    verify_image_contents(cluster, IMAGES[name])
+
+
+def test_finish_refuses_unreadable_disks_unless_forced(start_cluster):
+    cluster = start_cluster(**IMAGE_OPTIONS)
+    install_image(cluster, "format-3-encrypted")
+    key_paths = [path.with_name("cluster-keys") for path in list_disk_paths(cluster)]
+    keys = key_paths[0].read_bytes()
+    for path in key_paths:
+        path.write_bytes(b"")
+    cluster.start_all()
+    refusal = cluster.run("upgrade", "finish", expected_status=1).stderr
+    assert "cannot read disk-" in refusal and "cluster-keys" in refusal
+    wait_for_disk_checks(cluster, "5 failed")
+    assert "upgrade_check_failed" in get_health_checks(cluster)
+
+    cluster.run("upgrade", "finish", "--force")
+    cluster.kill_processes("storage-0")
+    key_paths[0].write_bytes(keys)
+    cluster.start_process("storage-0")
+    assert_three_copies(cluster)
+    verify_image_contents(cluster, IMAGES["format-3-encrypted"])

@@ -10,7 +10,7 @@ from harness.cluster import BLOCK_SIZE, MIB
 from harness.polling import wait_until
 from harness.programs import REPOSITORY_ROOT
 from data_directories import empty_data_directory, restore_snapshot, save_snapshot
-from test_cluster_images import IMAGE_OPTIONS, IMAGES, compute_contents
+from cluster_images import IMAGE_OPTIONS, IMAGES, compute_contents
 
 
 def replace_map(cluster, replace_directory=empty_data_directory):

@@ -1,45 +1,55 @@
-"""The steps of the runbook's rolling upgrade.
+"""The steps of docs/upgrading.md.
 
-tools/build_previous_release.sh builds the earlier releases. EVAC_PREVIOUS_BINARY replaces 0.1.
+tools/build_previous_release.sh builds release 0.3. EVAC_PREVIOUS_BINARY replaces that program.
 """
 
 import contextlib
 import os
+from collections.abc import Iterator
 from pathlib import Path
 from unittest import mock
 
 import pytest
 
 from harness import programs
+from harness.cluster import Cluster, JsonObject
+from harness.local_cluster import LocalCluster
 from harness.polling import wait_until
 
 PREVIOUS_BINARY = Path(os.environ.get(
-    "EVAC_PREVIOUS_BINARY", programs.REPOSITORY_ROOT / "build-previous/build/bin/evac")).resolve()
-RELEASE_BINARIES = {
-    "0.1": PREVIOUS_BINARY,
-    "0.2": (programs.REPOSITORY_ROOT / "build-previous-0.2/build/bin/evac").resolve(),
-}
+    "EVAC_PREVIOUS_BINARY", programs.REPOSITORY_ROOT / "build-previous/evac")).resolve()
 
 
 @contextlib.contextmanager
-def use_release(release):
-    """Commands, and the processes that they start, run the program of `release`."""
-    if not RELEASE_BINARIES[release].exists():
+def use_previous_release() -> Iterator[None]:
+    """Commands, and the processes that they start, run PREVIOUS_BINARY."""
+    if not PREVIOUS_BINARY.exists():
         pytest.skip("run tools/build_previous_release.sh")
-    with mock.patch.object(programs, "EVAC_BINARY", RELEASE_BINARIES[release]):
+    with mock.patch.object(programs, "EVAC_BINARY", PREVIOUS_BINARY):
         yield
 
 
-def finish_upgrade(cluster):
-    assert cluster.run_json("upgrade", "finish") == {"format_version": 3}
-    assert not is_mixed(cluster)
+def get_health_checks(cluster: Cluster) -> dict[str, JsonObject]:
+    status = cluster.run_json("status", expected_status=None)
+    return {check["code"]: check for check in status["checks"]}
 
 
-def is_mixed(cluster):
-    return "mixed_versions" in [check["code"] for check in cluster.get_status()["checks"]]
+def wait_for_disk_checks(cluster: Cluster, expected_text: str) -> None:
+    wait_until(lambda: expected_text in str(get_health_checks(cluster).get("upgrade_pending")),
+               f"disk checks with '{expected_text}'")
 
 
-def restart_process(cluster, name):
+def start_processes_except(cluster: LocalCluster, *absent_names: str) -> None:
+    for name in cluster.list_process_names():
+        if name not in absent_names:
+            cluster.start_process(name)
+
+
+def finish_upgrade(cluster: Cluster) -> None:
+    assert cluster.run_json("upgrade", "finish") == {"format_version": 4}
+
+
+def restart_process(cluster: LocalCluster, name: str) -> None:
     cluster.kill_processes(name)
     cluster.start_process(name)
     process = cluster.get_process(name)
