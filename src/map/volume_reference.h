@@ -17,8 +17,7 @@ inline VolumeReference make_reference(const VolumeRecord& volume) {
   return {volume.name, volume.creation_id, volume.name_revision};
 }
 
-/// Returns ErrorCode::not_found if `volume` is another creation than that of `reference`. Senders
-/// below wire format 3 have no reference.
+/// Returns ErrorCode::not_found if `volume` is another creation than that of `reference`, if any.
 Result<void> check_creation(const VolumeRecord& volume,
                             const std::optional<VolumeReference>& reference);
 /// Like check_creation, and also refuses a volume that was renamed, deleted or restored since.

@@ -248,7 +248,7 @@ struct AddDiskRequest {
   std::string path;
   /// Size of the file to create if `path` does not exist.
   uint64_t size_bytes = 0;
-  /// Any other server refuses the request. Empty from earlier releases.
+  /// Unless it is empty, any other server refuses the request.
   std::string server;
 };
 

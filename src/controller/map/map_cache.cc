@@ -182,9 +182,7 @@ void MapCache::apply_change(MapState& state, const KeyValue& change, Revision re
     outcome_ = state.get_cluster()->revision_base;
     // A snapshot is loaded into another MapState, and can be from a restored image of etcd.
     has_observed_rebuild_ = &state == &state_;
-  } else if (shows_divergence(state, change) ||
-             (state_.is_upgrade_pending() && state.get_cluster() && !state.is_upgrade_pending())) {
-    // The time for which an upgrade was pending must count towards no timeout.
+  } else if (shows_divergence(state, change)) {
     outcome_ = revision_base_;
   }
   if (outcome_) ended_.notify_all();

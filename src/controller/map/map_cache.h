@@ -19,8 +19,8 @@ class MapCache {
   MapCache(MapStore& store, Revision revision_base)
       : store_(store, revision_base), revision_base_(revision_base) {}
 
-  /// Loads and follows the map. Fails if the map is unreadable. After a rollback, a reconciliation
-  /// or an upgrade, returns the revision base with which the controller has to start again.
+  /// Loads and follows the map. Fails if the map is unreadable. After a rollback or a
+  /// reconciliation, returns the revision base with which the controller has to start again.
   Task<Result<Revision>> run();
   /// True if `run` has ended because its watch delivered the last commit of a rebuild.
   bool has_observed_rebuild() const { return has_observed_rebuild_; }
@@ -78,7 +78,7 @@ class MapCache {
 
   /// Returns a retry hint while the map has an earlier format. Every commit then fails with it.
   Result<void> check_upgraded() const;
-  /// Raises such a map to kMapFormatVersion in one transaction, which also ends `run`.
+  /// Raises such a map to kMapFormatVersion in one transaction.
   Task<Result<void>> commit_upgrade();
 
  private:

@@ -1,0 +1,61 @@
+// A cluster whose map has an earlier format; see docs/upgrading.md.
+
+#include "protocol/upgrade_messages.h"
+#include "simulation/map_recovery_fixture.h"
+
+namespace evac::simulation::upgrade_test {
+namespace {
+
+class UpgradeTest : public MapRecoveryTest {
+ protected:
+  UpgradeTest() { script_timeout = 30min; }
+
+  /// Leaves the servers stopped.
+  Task<Result<void>> create_pending_upgrade() {
+    EVAC_CO_TRY(co_await call_controller(UpdateSettingsRequest{.is_rebalancing_enabled = false}));
+    EVAC_CO_TRY(co_await create_filled_volume("scans", 1));
+    co_await sleep_for(kStartTime);
+    stop_running_servers();
+    ClusterRecord record = *load_map().get_cluster();
+    record.format_version = 3;
+    EVAC_CO_TRY(co_await commit_change(encode_record(kClusterKey, record)));
+    replace_map(database.save_image());
+    co_await sleep_for(kStartTime);
+    co_return {};
+  }
+};
+
+TEST_F(UpgradeTest, NothingIsCommittedOrServedBeforeFinish) {
+  run_operator([&]() -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await create_pending_upgrade());
+    const Revision revision = database.get_revision();
+    co_await start_servers(list_other_servers({}));
+    EXPECT_FALSE(co_await count_values("scans"));
+    EVAC_CO_TRY(co_await expect_check("upgrade_pending"));
+    EXPECT_EQ(database.get_revision(), revision);
+    EVAC_CO_TRY(co_await call_controller(FinishUpgradeRequest{}));
+    co_await sleep_for(kStartTime);
+    co_return co_await expect_value("scans", 1);
+  });
+}
+
+TEST_F(UpgradeTest, GracePeriodOfAnAbsentServerStartsAtFinish) {
+  run_operator([&]() -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await create_pending_upgrade());
+    Machine* absent = &cluster.get_servers().front();
+    const DiskId disk = load_map().list_server_disks(absent->get_host()).front()->id;
+    const size_t extent_count = load_map().get_disk_extents(disk).size();
+    EXPECT_GT(extent_count, 0);
+    co_await start_servers(list_other_servers({absent}));
+    const Duration grace_period = load_map().get_settings().grace_period;
+    co_await sleep_for(grace_period + 1min);
+    EVAC_CO_TRY(co_await call_controller(FinishUpgradeRequest{}));
+    co_await sleep_for(grace_period / 2);
+    EXPECT_EQ(load_map().get_disk_extents(disk).size(), extent_count);
+    co_await start_servers({absent});
+    co_return co_await expect_value("scans", 1);
+  });
+}
+
+}  // namespace
+}  // namespace evac::simulation::upgrade_test
