@@ -50,12 +50,7 @@ lint_tidy() {
   } | tr '\n' '\0' | run_clang_tidy -p build
 }
 
-# A unity build hides missing includes, unused constants and unused using-declarations.
-lint_standalone() {
-  cmake --preset release -B build-standalone -DEVAC_SEPARATE_SOURCES=. >/dev/null &&
-    find_sources -name '*.cc' |
-    run_clang_tidy -p build-standalone --checks='-*,clang-diagnostic-*,misc-unused-using-decls'
-}
+lint_standalone() { tools/check_standalone.py; }
 
 lint_planted_bugs() { tests/simulation/check_planted_bugs.py --patterns-only; }
 

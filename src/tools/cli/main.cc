@@ -26,6 +26,7 @@ void reserve_standard_descriptors() {
 
 }  // namespace
 
+// NOLINTNEXTLINE(bugprone-exception-escape): only invalid option definitions throw.
 int main(int argument_count, char** arguments) {
   reserve_standard_descriptors();
   raise_descriptor_limit();
