@@ -18,7 +18,7 @@ from upgrade_steps import (
 )
 from volume_data import assert_contents, assert_three_copies, write_contents
 
-DISK_FORMAT_VERSION = 3
+DISK_FORMAT_VERSION = 4
 
 
 def list_disk_paths(cluster):

@@ -5,6 +5,9 @@
 
 namespace evac::store {
 
+/// The session id of the journal pages that a migration writes.
+inline constexpr uint64_t kMigrationSessionId = 0;
+
 /// The end of a journal's durable pages.
 struct CommitPosition {
   /// True if a journal that ends here has every page up to `earlier`.
