@@ -21,9 +21,10 @@ constexpr uint64_t divide_rounding_up(uint64_t dividend, uint64_t divisor) {
   return dividend / divisor + (dividend % divisor != 0 ? 1 : 0);
 }
 
-/// Disk and volume ids start at 1 and are never reused.
+/// Disk ids start at 1 and are never reused.
 enum class DiskId : uint32_t { none = 0 };
-enum class VolumeId : uint32_t { none = 0 };
+/// See map/volume_id.h.
+enum class VolumeId : uint64_t { none = 0 };
 /// Number of changes to one extent's map entry. A new entry has `Epoch::first`.
 enum class Epoch : uint64_t { none = 0, first = 1 };
 /// Position in the history of the whole map. Every commit has a higher revision than the last.

@@ -67,7 +67,7 @@ class Controller {
         client_service_(state_, *server_),
         ownership_service_(state_, *server_, options),
         fence_service_(state_, ownership_service_.get_sessions(), *server_),
-        volume_service_(state_, *server_),
+        volume_service_(state_, *server_, options.volume_id_source),
         trash_service_(state_, *server_),
         admin_service_(state_, *server_),
         loss_service_(state_, *server_),

@@ -4,6 +4,7 @@
 
 #include "map/map_store.h"
 #include "map/records.h"
+#include "map/volume_id.h"
 #include "net/network.h"
 
 namespace evac {
@@ -26,6 +27,7 @@ struct ControllerOptions {
   std::shared_ptr<CertificateRegistry> certificates;
   /// The serial number of the controller's certificate; empty without TLS.
   std::string certificate_serial;
+  VolumeIdSource volume_id_source = draw_volume_id;
 };
 
 /// Runs a controller. Listens at once and waits for the map store. Returns only on a fatal error.

@@ -2,6 +2,7 @@
 
 #include <charconv>
 
+#include "map/volume_id.h"
 #include "runtime/runtime.h"
 
 namespace evac {
@@ -10,13 +11,18 @@ namespace {
 /// The format version and the size of the positional fields.
 constexpr size_t kTaggedHeaderSize = 1 + sizeof(uint32_t);
 
-constexpr size_t kNumberDigits = 8;
+constexpr size_t kMinimumNumberDigits = 8;
 
-Result<uint32_t> parse_number(std::string_view key, size_t offset) {
-  const std::string_view digits = key.substr(std::min(offset, key.size()), kNumberDigits);
-  uint32_t number = 0;
+/// Parses the hexadecimal number from `offset` up to the next slash or the end of `key`.
+template <typename Number>
+Result<Number> parse_number(std::string_view key, size_t offset) {
+  std::string_view digits = key.substr(std::min(offset, key.size()));
+  digits = digits.substr(0, digits.find('/'));
+  Number number = 0;
   const auto [end, error] = std::from_chars(digits.begin(), digits.end(), number, 16);
-  if (error == std::errc() && end == digits.begin() + kNumberDigits) return number;
+  if (error == std::errc() && end == digits.end() && digits.size() >= kMinimumNumberDigits) {
+    return number;
+  }
   return make_error(ErrorCode::corrupt, "malformed map key '{}'", key);
 }
 
@@ -43,21 +49,22 @@ std::string make_page_key(ExtentId extent) {
 std::string make_totals_key(size_t lane) { return fmt::format("{}{}", kTotalsPrefix, lane); }
 
 std::string make_purge_key(VolumeId volume) {
-  return fmt::format("{}{:02x}", kPurgePrefix, std::to_underlying(volume) % kPurgeKeyCount);
+  return fmt::format("{}{:02x}", kPurgePrefix, get_creation_number(volume) % kPurgeKeyCount);
 }
 
 Result<ExtentId> parse_page_key(std::string_view key) {
-  const uint32_t volume = EVAC_TRY(parse_number(key, kPagePrefix.size()));
-  const uint32_t page = EVAC_TRY(parse_number(key, kPagePrefix.size() + kNumberDigits + 1));
+  const uint64_t volume = EVAC_TRY(parse_number<uint64_t>(key, kPagePrefix.size()));
+  const uint32_t page =
+      EVAC_TRY(parse_number<uint32_t>(key, key.find('/', kPagePrefix.size()) + 1));
   return ExtentId{VolumeId{volume}, page * kEntriesPerPage};
 }
 
 Result<VolumeId> parse_volume_key(std::string_view key) {
-  return VolumeId{EVAC_TRY(parse_number(key, kVolumePrefix.size()))};
+  return VolumeId{EVAC_TRY(parse_number<uint64_t>(key, kVolumePrefix.size()))};
 }
 
 Result<DiskId> parse_disk_key(std::string_view key) {
-  return DiskId{EVAC_TRY(parse_number(key, kDiskPrefix.size()))};
+  return DiskId{EVAC_TRY(parse_number<uint32_t>(key, kDiskPrefix.size()))};
 }
 
 std::string format_record(const Encoder& record) {

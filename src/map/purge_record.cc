@@ -2,30 +2,33 @@
 
 #include <boost/icl/interval_set.hpp>
 
+#include "map/volume_id.h"
+
 namespace evac {
 namespace {
 
-/// Holds volume ids divided by kPurgeKeyCount.
+/// Holds creation numbers divided by kPurgeKeyCount.
 using IndexSet = boost::icl::interval_set<uint32_t>;
 
-uint32_t get_index(VolumeId id) { return std::to_underlying(id) / kPurgeKeyCount; }
+uint32_t get_index(uint32_t number) { return number / kPurgeKeyCount; }
 
 void set_purged(PurgeRecord& record, VolumeId id, bool is_purged) {
+  const uint32_t number = get_creation_number(id);
   IndexSet indices;
-  for (const auto& [first, last] : std::exchange(record.purged_ids, {})) {
+  for (const auto& [first, last] : std::exchange(record.purged_numbers, {})) {
     indices.add(IndexSet::interval_type::closed(get_index(first), get_index(last)));
   }
   if (is_purged) {
-    indices.add(get_index(id));
+    indices.add(get_index(number));
   } else {
-    indices.subtract(get_index(id));
+    indices.subtract(get_index(number));
   }
-  const auto make_id = [id](uint32_t index) {
-    return VolumeId{index * kPurgeKeyCount + std::to_underlying(id) % kPurgeKeyCount};
+  const auto make_number = [number](uint32_t index) {
+    return index * kPurgeKeyCount + number % kPurgeKeyCount;
   };
   for (const auto& range : indices) {
-    record.purged_ids.push_back(
-        {make_id(boost::icl::first(range)), make_id(boost::icl::last(range))});
+    record.purged_numbers.push_back(
+        {make_number(boost::icl::first(range)), make_number(boost::icl::last(range))});
   }
 }
 
@@ -36,9 +39,11 @@ PurgeRecord PurgeRecord::parse_value(const std::string* value) {
                           : PurgeRecord();
 }
 
-bool PurgeRecord::has_id(VolumeId id) const {
-  return std::ranges::any_of(
-      purged_ids, [id](const IdRange& range) { return range.first <= id && id <= range.last; });
+bool PurgeRecord::has_creation_number(VolumeId id) const {
+  return std::ranges::any_of(purged_numbers,
+                             [number = get_creation_number(id)](const NumberRange& range) {
+                               return range.first <= number && number <= range.last;
+                             });
 }
 
 void PurgeRecord::add_volume(const VolumeRecord& volume) {
@@ -49,17 +54,19 @@ void PurgeRecord::add_volume(const VolumeRecord& volume) {
 
 void PurgeRecord::remove_volume(const VolumeRecord& volume) {
   if (get_creation_id() == volume.creation_id) creation_id_high = creation_id_low = 0;
-  if (has_id(volume.id)) set_purged(*this, volume.id, false);
+  if (has_creation_number(volume.id)) set_purged(*this, volume.id, false);
 }
 
 KeyValue encode_purge(const MapState& state, const VolumeRecord& volume) {
   const std::string key = make_purge_key(volume.id);
   PurgeRecord record = PurgeRecord::parse_value(state.find_stored_value(key));
-  // A reconciliation can have overruled an earlier purge.
-  for (const auto& [id, other] : state.get_volumes()) {
-    if (record.has_id(id) && make_purge_key(id) == key) record.remove_volume(other);
-  }
   record.add_volume(volume);
+  // A reconciliation can have overruled an earlier purge, or kept two volumes with one number.
+  for (const auto& [id, other] : state.get_volumes()) {
+    if (id != volume.id && record.has_creation_number(id) && make_purge_key(id) == key) {
+      record.remove_volume(other);
+    }
+  }
   return encode_record(key, record);
 }
 

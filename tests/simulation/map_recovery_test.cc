@@ -236,17 +236,15 @@ TEST_F(MapRecoveryTest, KeepsOwnersAndFences) {
 /// parameter is the count of servers.
 class ReusedVolumeIdTest : public MapRecoveryTest, public testing::WithParamInterface<size_t> {
  protected:
-  ReusedVolumeIdTest()
+  explicit ReusedVolumeIdTest(VolumeIdSource id_source = get_sequential_volume_id)
       : MapRecoveryTest({.server_count = GetParam(),
                          .rack_count = GetParam(),
                          .maximum_disk_latency = 5ms,
-                         .extent_blocks = kExtentBlocks}) {}
-};
+                         .extent_blocks = kExtentBlocks,
+                         .volume_id_source = id_source}) {}
 
-INSTANTIATE_TEST_SUITE_P(, ReusedVolumeIdTest, testing::Values(6, 7));
-
-TEST_P(ReusedVolumeIdTest, NeverMixesTwoVolumesThatARollbackGaveOneId) {
-  run_operator([&]() -> Task<Result<void>> {
+  /// Creates "scans" and "reports", starts all servers, and returns those of the second history.
+  Task<Result<std::vector<Machine*>>> create_in_both_histories() {
     std::vector<Machine*> outdated_servers = list_other_servers({});
     outdated_servers.resize(GetParam() - kReplicaCount);
     // A majority confirms a map that records it as online, so no disk has to be marked as failed.
@@ -265,6 +263,38 @@ TEST_P(ReusedVolumeIdTest, NeverMixesTwoVolumesThatARollbackGaveOneId) {
     EVAC_CO_TRY(co_await create_filled_volume("reports", 2, 1));
     for (Machine* server : current_servers) server->start_process();
     co_await sleep_for(kStartTime);
+    co_return outdated_servers;
+  }
+};
+
+class RandomVolumeIdTest : public ReusedVolumeIdTest {
+ protected:
+  RandomVolumeIdTest() : ReusedVolumeIdTest(draw_volume_id) {}
+};
+
+INSTANTIATE_TEST_SUITE_P(, ReusedVolumeIdTest, testing::Values(6, 7));
+INSTANTIATE_TEST_SUITE_P(, RandomVolumeIdTest, testing::Values(6, 7));
+
+TEST_P(RandomVolumeIdTest, RecoversTheVolumesOfBothHistoriesAndPurgesOnlyOne) {
+  run_operator([&]() -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await create_in_both_histories());
+    EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{}));
+    const VolumeId purged_id = load_map().find_volume("reports")->id;
+    EXPECT_EQ(get_creation_number(purged_id),
+              get_creation_number(load_map().find_volume("scans")->id));
+    EVAC_CO_TRY(co_await expect_value("scans", 1, 1));
+    EVAC_CO_TRY(co_await expect_value("reports", 2, 1));
+
+    EVAC_CO_TRY(co_await purge_volume(purged_id));
+    EVAC_CO_TRY(co_await rebuild_from(list_other_servers({})));
+    EXPECT_EQ(load_map().find_volume(purged_id), nullptr);
+    co_return co_await expect_value("scans", 1, 1);
+  });
+}
+
+TEST_P(ReusedVolumeIdTest, NeverMixesTwoMigratedVolumesThatARollbackGaveOneId) {
+  run_operator([&]() -> Task<Result<void>> {
+    const std::vector<Machine*> outdated_servers = EVAC_CO_TRY(co_await create_in_both_histories());
     const auto refusal = co_await call_controller(ReconcileMapRequest{});
     EXPECT_THAT(refusal ? "" : refusal.error().message, HasSubstr("same id"));
 

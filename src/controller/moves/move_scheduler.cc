@@ -102,12 +102,14 @@ Task<void> MoveScheduler::find_misplaced_extents() {
       continue;
     }
     std::vector<ExtentId> misplaced;
-    for (ExtentId extent{}; extent.volume <= state.get_last_volume_id();) {
+    for (ExtentId extent{};;) {
       if (const ExtentEntry* entry = state.find_entry(extent)) {
         if (find_misplacement(controller_.fleet, state, *entry)) misplaced.push_back(extent);
         ++extent.index;
       } else {
-        extent = {VolumeId{std::to_underlying(extent.volume) + 1}, 0};
+        const auto next_volume = state.get_volumes().upper_bound(extent.volume);
+        if (next_volume == state.get_volumes().end()) break;
+        extent = {next_volume->first, 0};
       }
       if (slicer.add_steps(1)) co_await yield_round();
     }

@@ -3,14 +3,13 @@
 #include "controller/admission.h"
 #include "controller/recovery/planner.h"
 #include "map/purge_record.h"
+#include "map/volume_id.h"
 
 namespace evac {
 namespace {
 
 /// Clients and missing disks may know volumes that no present disk does.
-constexpr uint32_t kSkippedVolumeIds = 65536;
-/// Two incomplete rebuilds from different disks must not issue the same ids.
-constexpr uint32_t kRandomVolumeIds = 1U << 22U;
+constexpr uint32_t kSkippedCreationNumbers = 65536;
 /// Exceeds the commits of any period in which no disk stored the map's revision.
 constexpr uint64_t kSkippedRevisions = uint64_t{1} << 32U;
 constexpr size_t kExtentsPerRound = 8192;
@@ -36,7 +35,8 @@ ClusterRecord resolve_cluster(const MapEvidence& evidence, const ClusterRecord& 
   VolumeId last_id =
       evidence.find_common_record<VolumeId>(kVolumeCounterKey).value_or(VolumeId::none);
   if (!evidence.volumes.empty()) last_id = std::max(last_id, evidence.volumes.rbegin()->first);
-  cluster.last_recovered_volume = VolumeId{std::to_underlying(last_id) + kSkippedVolumeIds};
+  cluster.last_recovered_volume =
+      make_volume_id(get_creation_number(last_id) + kSkippedCreationNumbers, UINT32_MAX);
   return cluster;
 }
 
@@ -83,9 +83,6 @@ Task<MapPlan> plan_rebuild(const MapEvidence& evidence, ClusterRecord cluster) {
       evidence.undescribed_disks.empty() && missing_server_count < kReplicaCount;
   if (!context.has_copy_of_every_write && missing_server_count > 0) {
     plan.table.mark_missing_disks();
-    VolumeId& last_id = plan.cluster.last_recovered_volume;
-    last_id = VolumeId{std::to_underlying(last_id) +
-                       static_cast<uint32_t>(get_random().draw_below(kRandomVolumeIds))};
   }
   std::map<std::string, std::string> common_records;
   for (const auto& [key, copy] : evidence.common_records) common_records[key] = copy.value;

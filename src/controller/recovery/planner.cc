@@ -37,12 +37,12 @@ Epoch find_first_unwritten_epoch(const VolumeEvidence& found, Revision recorded_
 /// Only the operator knows whether such a volume was purged.
 constexpr Duration kAmbiguousPurgeRetention = std::chrono::days(36500);
 
-/// False if the purge key of `volume` has a single id, with the creation id of another volume.
+/// False if the purge key of `volume` has one number, with the creation id of another volume.
 bool may_be_purged(const MapEvidence& evidence, const VolumeRecord& volume) {
   if (volume.creation_id == Uuid() || evidence.purges.contains(volume.creation_id)) return true;
   const PurgeRecord record =
       PurgeRecord::parse_value(&evidence.common_records.at(make_purge_key(volume.id)).value);
-  return record.purged_ids.front().first != record.purged_ids.back().last;
+  return record.purged_numbers.front().first != record.purged_numbers.back().last;
 }
 
 }  // namespace
@@ -109,16 +109,17 @@ std::optional<VolumeRecord> Planner::resolve_volume(VolumeId id, const VolumeEvi
   // A purge that no member has acted on may be from a rolled-back map, or the holders may be
   // outdated. Disks keep its record, so it must not apply to a volume that has changed since.
   const bool has_later_purge = found.record && find_purge(volume) > found.latest_copy.revision;
-  const bool is_purged = has_later_purge && !is_intact && !may_have_reused_id(volume, found);
+  const bool is_purged = has_later_purge && !is_intact && !may_have_reused_number(volume, found);
   if (is_purged || volume.state == VolumeState::deleting) return std::nullopt;
   if (has_later_purge && may_be_purged(evidence_, volume)) {
     volume.state = VolumeState::trashed;
     volume.trash_time_left = kAmbiguousPurgeRetention;
     volume.owner.clear();
-    notes_.push_back(fmt::format(
-        "volume '{}' is now in the trash, because a volume with id={} was purged; restore it only "
-        "if that was another volume, or the purge was in a rolled-back map",
-        volume.name, volume.id));
+    notes_.push_back(
+        fmt::format("volume '{}' is now in the trash, because a volume with the creation number of "
+                    "its id={} was purged; restore it only if that was another volume, or the "
+                    "purge was in a rolled-back map",
+                    volume.name, volume.id));
   }
   if (volume.state == VolumeState::creating) {
     if (!is_intact && count_data_extents(found) == 0) return std::nullopt;
@@ -218,7 +219,8 @@ void Planner::add_records(size_t first_index) {
   }
 }
 
-bool Planner::may_have_reused_id(const VolumeRecord& volume, const VolumeEvidence& found) const {
+bool Planner::may_have_reused_number(const VolumeRecord& volume,
+                                     const VolumeEvidence& found) const {
   if (volume.creation_id == Uuid() || evidence_.purges.contains(volume.creation_id)) return false;
   return std::ranges::any_of(std::views::values(found.extents), [&](const auto& extent) {
     return extent->has_data() && !extent->was_freed_by_member(context_);
@@ -230,7 +232,7 @@ Revision Planner::find_purge(const VolumeRecord& volume) const {
   if (volume.creation_id != Uuid() && purge != evidence_.purges.end()) return purge->second;
   const auto copy = evidence_.common_records.find(make_purge_key(volume.id));
   return copy != evidence_.common_records.end() &&
-                 PurgeRecord::parse_value(&copy->second.value).has_id(volume.id)
+                 PurgeRecord::parse_value(&copy->second.value).has_creation_number(volume.id)
              ? copy->second.revision
              : Revision::none;
 }

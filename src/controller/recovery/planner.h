@@ -35,7 +35,7 @@ class Planner {
   /// Returns the revision of a record of the volume's purge, or Revision::none.
   Revision find_purge(const VolumeRecord& volume) const;
   /// True if a purge of the id of `volume` can be that of another volume of a rolled-back map.
-  bool may_have_reused_id(const VolumeRecord& volume, const VolumeEvidence& found) const;
+  bool may_have_reused_number(const VolumeRecord& volume, const VolumeEvidence& found) const;
 
   const MapEvidence& evidence_;
   MapPlan& plan_;

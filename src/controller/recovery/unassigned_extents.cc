@@ -2,6 +2,7 @@
 
 #include "map/entry_lineage.h"
 #include "map/purge_record.h"
+#include "map/volume_id.h"
 
 namespace evac {
 namespace {
@@ -9,6 +10,13 @@ namespace {
 bool is_other_volume(const VolumeRecord& volume, const UnassignedExtent& extent) {
   return extent.creation_id != Uuid() && volume.creation_id != Uuid() &&
          extent.creation_id != volume.creation_id;
+}
+
+/// True if the map has given the creation number of the absent volume `id` to another one.
+bool is_number_in_use(const MapState& state, VolumeId id) {
+  const uint32_t number = get_creation_number(id);
+  const auto next = state.get_volumes().lower_bound(make_volume_id(number, 0));
+  return next != state.get_volumes().end() && get_creation_number(next->first) == number;
 }
 
 bool has_moved(const ExtentEntry& entry, const UnassignedExtent& extent,
@@ -27,6 +35,7 @@ bool has_moved(const ExtentEntry& entry, const UnassignedExtent& extent,
 bool was_purged_since_rebuild(const MapState& state, VolumeId id, Revision record_revision) {
   const ClusterRecord& cluster = *state.get_cluster();
   return id <= state.get_last_volume_id() && state.get_extent_count(id) == 0 &&
+         !is_number_in_use(state, id) &&
          (record_revision != Revision::none ? record_revision >= cluster.revision_base
                                             : id > cluster.last_recovered_volume);
 }

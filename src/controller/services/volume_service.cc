@@ -77,8 +77,9 @@ void add_abandonment(Transaction& transaction, const MapState& state, VolumeReco
 
 }  // namespace
 
-VolumeService::VolumeService(ControllerState& controller, RpcServer& server)
-    : controller_(controller) {
+VolumeService::VolumeService(ControllerState& controller, RpcServer& server,
+                             VolumeIdSource id_source)
+    : controller_(controller), id_source_(id_source) {
   server.add_method(*this, &VolumeService::create_volume);
   server.add_method(*this, &VolumeService::grow_volume);
   server.add_method(*this, &VolumeService::reserve_volume);
@@ -108,7 +109,7 @@ Task<Result<VolumeRecord>> VolumeService::create_volume(const CreateVolumeReques
           return {};
         }
         EVAC_TRY(check_name_released(controller_, request.name));
-        id = VolumeId{std::to_underlying(state.get_last_volume_id()) + 1};
+        id = id_source_(state.get_last_volume_id());
         VolumeRecord volume{.id = id,
                             .name = request.name,
                             .size_bytes = request.size_bytes,

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "controller/controller_state.h"
+#include "map/volume_id.h"
 #include "protocol/admin_messages.h"
 #include "protocol/space_messages.h"
 
@@ -10,7 +11,7 @@ namespace evac {
 /// the operation in progress, so any controller can complete it.
 class VolumeService {
  public:
-  VolumeService(ControllerState& controller, RpcServer& server);
+  VolumeService(ControllerState& controller, RpcServer& server, VolumeIdSource id_source);
 
   /// Abandons the creations that a controller left unfinished, and erases released names.
   Task<void> collect_garbage();
@@ -31,6 +32,7 @@ class VolumeService {
                                     const RpcServer::Peer& peer);
 
   ControllerState& controller_;
+  VolumeIdSource id_source_;
   /// Creations take ids from one counter, so all but one of the concurrent commits would conflict.
   Semaphore id_allocation_{1};
 };

@@ -76,7 +76,7 @@ void register_loss_command(Command volume_group) {
           {"evac volume accept-loss scans --dry-run", "evac volume accept-loss scans --json"},
           make_cluster_action(accept_loss, options))
       .add_option({"NAME", "", "Name of the volume", Presence::required}, options->name, parse_text)
-      .add_option(make_volume_id_option(), options->id, make_integer_parser(1, UINT32_MAX))
+      .add_option(make_volume_id_option(), options->id, make_integer_parser(1, UINT64_MAX))
       .add_flag("--dry-run", "Only list the ranges", options->is_dry_run);
 }
 

@@ -110,12 +110,12 @@ void register_trash_commands(Command volume_group) {
                            make_cluster_action(list_trash));
   add_command("restore", "Return a volume from the trash", "evac volume restore scans",
               restore_volume)
-      .add_option(id, options->id, make_integer_parser(1, UINT32_MAX))
+      .add_option(id, options->id, make_integer_parser(1, UINT64_MAX))
       .add_option({"--as", "NEW_NAME", "Restore it under another name"}, options->new_name,
                   parse_text);
   add_command("purge", "Destroy a volume in the trash, and free its space",
               "evac volume purge scans", purge_volume)
-      .add_option(id, options->id, make_integer_parser(1, UINT32_MAX));
+      .add_option(id, options->id, make_integer_parser(1, UINT64_MAX));
 }
 
 }  // namespace evac

@@ -62,7 +62,8 @@ Task<void> SimulatedCluster::run_controller_process(Network& network, size_t ind
                       .listen_address = controller_addresses_[index],
                       .extent_blocks = layout_.extent_blocks,
                       .initial_settings = layout_.settings,
-                      .state_directory = &get_state_directory(get_controller_host(index))}));
+                      .state_directory = &get_state_directory(get_controller_host(index)),
+                      .volume_id_source = layout_.volume_id_source}));
 }
 
 Task<void> SimulatedCluster::run_server_process(Network& network, size_t index) {

@@ -4,6 +4,7 @@
 
 #include "disk/device/simulated_device.h"
 #include "map/records.h"
+#include "map/volume_id.h"
 #include "server/storage_shard.h"
 #include "simulation/environment/machine.h"
 #include "simulation/environment/map_database.h"
@@ -11,6 +12,12 @@
 #include "support/memory_state_directory.h"
 
 namespace evac::simulation {
+
+/// Gives the ids of migrated volumes, 1 and up, until the map has been rebuilt.
+inline VolumeId get_sequential_volume_id(VolumeId last_id) {
+  return last_id < VolumeId{UINT32_MAX} ? VolumeId{std::to_underlying(last_id) + 1}
+                                        : draw_volume_id(last_id);
+}
 
 struct ClusterLayout {
   size_t server_count = 6;
@@ -27,6 +34,8 @@ struct ClusterLayout {
   bool encrypts_disks = false;
   /// Off by default, so that no server of a script can tell its restart from a rollback.
   bool keeps_runtime_files = false;
+  /// Sequential by default, so that a script knows the ids of its volumes.
+  VolumeIdSource volume_id_source = get_sequential_volume_id;
 };
 
 /// A disk path of a server, and the state of its disk that outlives processes.
