@@ -3,7 +3,6 @@
 #include "server/disks/absence_recheck.h"
 #include "server/disks/controller_call.h"
 #include "server/disks/device_inspector.h"
-#include "server/disks/disk_format_upgrade.h"
 #include "server/migration/position_file.h"
 #include "server/replica/disk_maintenance.h"
 
@@ -241,7 +240,6 @@ Result<DiskId> DiskRegistrar::host_disk(PendingDisk& disk, DiskId id, Revision s
   hosted.on_close =
       std::bind_front(&DiskSurvey::record_closing, &context_.survey, disk.registration.path);
   hosted.maintenance.spawn(maintain_disk(shard_, hosted));
-  hosted.maintenance.spawn(upgrade_disk_format(*hosted.store));
   return id;
 }
 

@@ -289,7 +289,7 @@ class CrashScenario {
         EXPECT_EQ(block->version, info.version);
         verify_contents(expected, *block);
       }
-      if (!expected.is_drop_durable) expected.drop_counter = 0;
+      if (!expected.is_drop_durable) expected.drop_counter = expected.join_counter;
       expected.is_drop_durable = true;
     }
     EXPECT_EQ(fixture_.store->get_usage().used_bytes, data_block_count * kBlockSize);

@@ -187,8 +187,7 @@ TEST_F(JournalTest, ConcurrentReadBacksShareTheirReadsAndRepairADamagedCopy) {
 TEST_F(JournalTest, ReadBackFindsADroppedCommitAtAnyPositionAndRewritesTheJournal) {
   // With this index, a checkpoint takes several commits, during which both halves are needed.
   std::vector<Block> blocks(64);
-  for (uint32_t index = 0; index < 64; ++index)
-    blocks[index] = {index, {UINT64_MAX, mix_bits(index + 1)}};
+  for (uint32_t index = 0; index < 64; ++index) blocks[index] = {index, {UINT64_MAX, index + 1}};
   for (uint32_t index = 1; index <= 60; ++index) {
     ASSERT_TRUE(write_batch(make_extent(index), blocks));
   }

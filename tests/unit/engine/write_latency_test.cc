@@ -59,10 +59,13 @@ TEST_F(WriteLatencyTest, WriteAndItsCommitPassThroughTheQueueOnce) {
 }
 
 TEST_F(WriteLatencyTest, BurstOfWritesPrecedesReadsOfBusyVolume) {
-  start_load(first_extent_, false, 4, 0s, read_latency_);
-  start_load(second_extent_, true, 24, 2s, write_latency_);
-  runtime.run_for(20s);
-  EXPECT_LE(write_latency_, 30);
+  // Reads yield for 24 service times, which a burst of 16 writes never takes.
+  for (int round = 0; round < 25; ++round) {
+    start_load(first_extent_, false, 4, 0s, read_latency_);
+    start_load(second_extent_, true, 16, 2s, write_latency_);
+    runtime.run_for(20s);
+  }
+  EXPECT_LE(write_latency_, 20);
 }
 
 TEST_F(WriteLatencyTest, OverdueWritesDelayReadsOfBusyVolumeForBoundedTime) {
