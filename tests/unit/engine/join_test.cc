@@ -3,7 +3,7 @@
 #include "support/journal_damage.h"
 #include "support/store_fixture.h"
 
-namespace evac {
+namespace evac::join_test {
 namespace {
 
 /// The extent has four blocks of version 9 under kFirstJoin.
@@ -115,4 +115,4 @@ TEST_F(JoinTest, WritesNothingForUnwrittenExtents) {
 }
 
 }  // namespace
-}  // namespace evac
+}  // namespace evac::join_test

@@ -5,7 +5,7 @@
 #include "support/journal_damage.h"
 #include "support/old_disk_builder.h"
 
-namespace evac {
+namespace evac::migration_test {
 namespace {
 
 enum class OldJournalState : uint8_t {
@@ -288,4 +288,4 @@ TEST_F(MigratedJoinTest, SalvageKeepsMigratedBlocksOnlyForTheirJoin) {
 }
 
 }  // namespace
-}  // namespace evac
+}  // namespace evac::migration_test

@@ -4,7 +4,7 @@
 #include "disk/engine/journal_state.h"
 #include "support/store_fixture.h"
 
-namespace evac {
+namespace evac::trim_range_test {
 namespace {
 
 class TrimRangeTest : public testing::Test, protected StoreFixture {
@@ -132,4 +132,4 @@ TEST(TrimRangeIndexTest, MatchesIndexOfSingleRecordsAlsoAfterACheckpoint) {
 }
 
 }  // namespace
-}  // namespace evac
+}  // namespace evac::trim_range_test

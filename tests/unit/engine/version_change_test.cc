@@ -3,7 +3,7 @@
 #include "support/journal_damage.h"
 #include "support/store_fixture.h"
 
-namespace evac {
+namespace evac::version_change_test {
 namespace {
 
 /// Block 0 has version 1.1, in slot 0.
@@ -94,4 +94,4 @@ TEST_F(VersionChangeTest, SalvageFindsTheContentsAtTheirWrittenVersion) {
 }
 
 }  // namespace
-}  // namespace evac
+}  // namespace evac::version_change_test

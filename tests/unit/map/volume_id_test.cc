@@ -5,7 +5,7 @@
 #include "map/purge_record.h"
 #include "support/virtual_runtime.h"
 
-namespace evac {
+namespace evac::volume_id_test {
 namespace {
 
 TEST(VolumeIdTest, IdsAscendAboveMigratedOnesAndDifferBetweenHistories) {
@@ -43,4 +43,4 @@ TEST(VolumeIdTest, PurgesOfConsecutiveCreationsShareOneRange) {
 }
 
 }  // namespace
-}  // namespace evac
+}  // namespace evac::volume_id_test
