@@ -119,7 +119,7 @@ using OvertakingTest = testing::TestWithParam<OvertakingCase>;
 
 TEST_P(OvertakingTest, RunningMoveOvertakesOthersWhenItsExtentIsAtRisk) {
   // A shift of 1 ms changes the figures of one run by tens of percent.
-  std::array<OvertakingFigures, 5> runs;
+  std::array<OvertakingFigures, 9> runs;
   for (Duration start_delay{}; OvertakingFigures & figures : runs) {
     figures = OvertakingRun().measure_overtaking(GetParam().link_bytes_per_second, start_delay);
     start_delay += 1ms;

@@ -76,7 +76,7 @@ class RangeTest : public ScriptedExtentTest {
     co_await sleep_for(1s);
     for (const DiskId disk : entry.current) corrupt_blocks(disk, kOldValue);
     size_t count = 0;
-    for (const DiskId disk : entry.current) {
+    const auto read_replica = [&](DiskId disk) -> Task<void> {
       for (uint32_t index = 0; index < kBlockCount; index += kMaximumRangeBlocks) {
         const ReadRangeRequest request{.index = index,
                                        .range = BlockRange::cover_blocks(kMaximumRangeBlocks)};
@@ -85,7 +85,10 @@ class RangeTest : public ScriptedExtentTest {
         count += std::ranges::count_if(
             response.answers, [](const BlockAnswer& answer) { return !answer.block.data.empty(); });
       }
-    }
+    };
+    TaskScope reads;
+    for (const DiskId disk : entry.current) reads.spawn(read_replica(disk));
+    co_await reads.join();
     co_return count;
   }
 };

@@ -386,7 +386,7 @@ bool BlockWriter::join_superseding_write(Request& request, uint32_t index, Versi
 }
 
 bool BlockWriter::skip_if_superseded(Request& request) const {
-  const Block& block = request.blocks[request.next_block];
+  const BlockInfo block = request.get_block_info(request.next_block);
   if (!join_superseding_write(request, block.index, block.version)) return false;
   ++request.next_block;
   return true;

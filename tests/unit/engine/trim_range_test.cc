@@ -44,6 +44,21 @@ TEST_F(TrimRangeTest, ReplacesOlderBlocksAndHolesButKeepsNewerBlocks) {
   EXPECT_EQ(store->get_table(extent_, 0, kExtentBlocks).size(), 3);
 }
 
+TEST_F(TrimRangeTest, SkipsExactlyTheNewerBlocksAtAnyPositions) {
+  constexpr uint32_t kBlockCount = 6;
+  for (uint32_t newer_bits = 0; newer_bits < 1U << kBlockCount; ++newer_bits) {
+    const ExtentId extent = make_extent(newer_bits);
+    const auto is_newer = [&](uint32_t index) { return (newer_bits >> index & 1U) != 0; };
+    for (uint32_t index = 0; index < kBlockCount; ++index) {
+      if (is_newer(index)) ASSERT_TRUE(write(extent, make_zero_block(index, 9)));
+    }
+    ASSERT_TRUE(trim_range(extent, 0, kBlockCount, 5));
+    for (uint32_t index = 0; index < kBlockCount; ++index) {
+      ASSERT_EQ(store->get_block_info(extent, index).version.minor, is_newer(index) ? 9 : 5);
+    }
+  }
+}
+
 TEST_F(TrimRangeTest, FreesSlots) {
   for (uint64_t counter = 1; counter < 8; counter += 2) {
     ASSERT_TRUE(write_batch(extent_, make_data_blocks(0, 64, counter)));
