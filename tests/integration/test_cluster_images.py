@@ -2,6 +2,7 @@
 
 import hashlib
 import json
+import re
 import time
 
 import pytest
@@ -79,6 +80,8 @@ def test_image_is_unchanged_until_finish_and_then_serves_all_its_data(start_clus
     wait_for_disk_checks(cluster, "5 passed")
     assert f"has format {image.format_version}, so it serves no I/O" in cluster.run("status").stdout
     assert (cluster.get_status()["moves_active"] > 0) == image.is_crashed
+    logs = "".join(cluster.read_logs().values())
+    assert sum(map(int, re.findall(r"checked disk.* data_block_count=(\d+)", logs))) >= 3
     assert hash_disks(cluster) == disk_hashes
     assert read_map_revision(cluster) == read_snapshot_revision(
         cluster, image_directory / "map.snapshot")

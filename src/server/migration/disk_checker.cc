@@ -1,6 +1,7 @@
 #include "server/migration/disk_checker.h"
 
 #include "base/log.h"
+#include "disk/engine/migration/disk_migration.h"
 #include "protocol/upgrade_messages.h"
 #include "server/disks/disk_keys.h"
 
@@ -86,8 +87,20 @@ class DiskChecker {
     co_return result;
   }
 
-  Task<Result<void>> check_disk(Device& /*device*/, store::Superblock superblock) {
-    if (superblock.is_encrypted()) EVAC_CO_TRY(co_await keys_.unlock_disk(superblock));
+  Task<Result<void>> check_disk(Device& device, store::Superblock superblock) {
+    // The map can have been restored from before the upgrade.
+    if (superblock.format_version == store::kFormatVersion) co_return {};
+    StoreOptions options{superblock.cluster_id, shard_.view.get_cluster().extent_blocks};
+    if (superblock.is_encrypted()) {
+      options.disk_key = EVAC_CO_TRY(co_await keys_.unlock_disk(superblock));
+    }
+    const store::OldDiskReport report =
+        EVAC_CO_TRY(co_await store::check_old_disk(device, options));
+    log_message(report.needs_salvage ? LogLevel::warning : LogLevel::info,
+                "checked disk: uuid={} format_version={} extent_count={} data_block_count={} "
+                "needs_salvage={}",
+                superblock.uuid, report.format_version, report.extent_count,
+                report.data_block_count, report.needs_salvage);
     co_return {};
   }
 
