@@ -42,6 +42,8 @@ have had a better message.
 - The first test of an absent server hung. A cluster image has no continuity records, so it is a cluster after a power loss, and two restarted
   replicas wait for the third. A real upgrade keeps those records in tmpfs, so the disk migration has to keep them valid.
   `test_upgrade.py` checks that with the running 0.3.
+- With `EVAC_PREVIOUS_BINARY` set to releases 0.1 and 0.2, both started again after the pending state, in one run each. qemu wrote through the
+  upgrade from 0.2. From 0.1 it got `EIO`, because the options that 0.1 prints have no `reconnect-delay`.
 
 ## Crashed images
 
