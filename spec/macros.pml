@@ -1,6 +1,5 @@
-/* Shared by the models. */
+/* Shared by the models that MODEL selects. */
 
-#define MAX(a, b) ((a) > (b) -> (a) : (b))
 #define WHEN(condition, statements) if :: (condition) -> statements :: else fi
 #define CHECK(property, condition) \
   assert((PROPERTY != all_properties && PROPERTY != property) || (condition))

@@ -8,7 +8,6 @@
 #include "client/volume.h"
 #include "protocol/controller_client.h"
 #include "protocol/ownership_messages.h"
-#include "protocol/resolution_timing.h"
 
 namespace evac {
 
@@ -20,7 +19,6 @@ struct VolumeClientOptions {
   bool is_polled = false;
   /// `io_timeout` also limits each read and write as a whole; see RequestDeadlines.
   bool has_request_deadlines = false;
-  ResolutionTiming resolution_timing;
 };
 
 struct OpenOptions {

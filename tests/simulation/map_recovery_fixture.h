@@ -102,8 +102,7 @@ class MapRecoveryTest : public RecoveryFixture {
 
   Task<Result<void>> change_disks(DiskAction action, std::vector<Machine*> servers) {
     const MapState state = load_map();
-    // These tests give up last copies on purpose.
-    ChangeDisksRequest request{.action = action, .is_forced = true};
+    ChangeDisksRequest request{action};
     for (const Machine* server : servers) {
       request.disks.push_back(state.list_server_disks(server->get_host()).back()->id);
     }

@@ -22,7 +22,6 @@ struct ClusterSnapshot {
   ClusterStatus status;
   /// Sorted by id.
   std::vector<DiskSummary> disks;
-  std::vector<DiskSummary> recently_removed_disks;
   /// Oldest first.
   std::vector<EventRecord> events;
   ListVolumeStatisticsRequest::Response volumes;

@@ -3,7 +3,6 @@
 #include <map>
 
 #include "config/credentials.h"
-#include "config/fleet/fleet_preparation.h"
 #include "protocol/access.h"
 #include "protocol/certificate_messages.h"
 #include "tools/cli/certificate_lifecycle.h"
@@ -126,10 +125,7 @@ Result<void> revoke_certificates(Invocation& invocation, ClusterSession& session
   }
   print_result(invocation, document, fmt::to_string(fmt::join(lines, "\n")));
   const auto directory = select_certificate_directory(invocation, options.directory);
-  if (directory && has_authorities(*directory)) {
-    EVAC_TRY(record_revocations(*directory, certificates));
-    EVAC_TRY(update_bundled_revocations(*directory));
-  }
+  if (directory) EVAC_TRY(record_revocations(*directory, certificates));
   if (storage_error.empty()) return {};
   return make_error(ErrorCode::io_error, "{}", storage_error);
 }
