@@ -1,0 +1,19 @@
+# The time of a CI run
+
+A run took 37 to 41 minutes. Most CPU time went into compiling the same headers and templates for each of about 550 files.
+All figures are single measured runs on 32 cores that also ran other builds.
+
+| Change | Result |
+|---|---|
+| One translation unit for each directory | `evac`, the library and all test programs: 37 CPU-minutes. Before, the jobs of only the first two summed to 51 minutes. |
+| Generated unity files with relative paths, and `CCACHE_BASEDIR` | Not timed alone. CMake's own unity files have absolute paths. |
+| clang-tidy on the unity files | 57 CPU-minutes, never cached |
+| A second clang-tidy pass over each file, for missing includes and unused names | 51 CPU-minutes in every run, so it was replaced. It found a missing include at once. |
+| That pass as `-fsyntax-only` through ccache | 50 CPU-minutes cold, 4 warm |
+| 24 instead of 8 pytest workers, with the known bugs in the same pool | 687 cases in 382 s |
+
+One unit (`server/replica`) compiles in 23 s at `-O0`, 34 s at `-Oz` and 50 s at `-O1`, so `-Oz` suits development.
+
+A run with an almost empty cache took 1,594 s, which misses the target of 1,200 s. The steps `unit`, `asan` and `tsan` took
+238, 603 and 177 s in series. Single shards dominate the last two: `simulation_harness_8` takes 222 s under ASan, and
+`unit_engine_0` 170 s under TSan. Running those two steps concurrently, and caching clang-tidy, are untried.
