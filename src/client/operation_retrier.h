@@ -73,8 +73,8 @@ class OperationRetrier {
   Task<void> supervise_read(BlockOperation& operation, const ReplicaRound& round);
   /// Returns the members to which an attempt sends a write.
   DiskList choose_recipients(const BlockOperation& operation, const ExtentEntry& entry);
-  /// Succeeds once `quorum` shows `version` as saved. Meanwhile it asks to replace a member that is
-  /// slow or unreachable, and after a failure `operation` names the member that caused it.
+  /// Succeeds once `quorum` can acknowledge `version`. Meanwhile it asks to replace a member that
+  /// is slow or unreachable, and after a failure `operation` names the member that caused it.
   Task<Result<void>> wait_for_write_set(BlockOperation& operation, ReplicaRound& round,
                                         const Quorum& quorum, Version version);
   /// Asks to replace a member of the write set that this client has long been unable to reach, as a

@@ -85,10 +85,9 @@ TEST_F(SettlingTest, LateWriteBackIsNotAcknowledgedAfterTheOwnerHasWrittenTheBlo
     const Connection owner = co_await connect(gateway, "b");
     EVAC_CO_TRY(co_await owner->write(0, make_block(9).slice(0, 512)));
     // Its reader would return bytes that the partial write has not kept.
-    const auto write_back =
-        co_await call_replica(gateway, entry.current[1], Generation::none,
-                              WriteBlockRequest{.block = abandoned.block, .is_write_back = true});
-    EXPECT_TRUE(!write_back && write_back.error().code == ErrorCode::retry);
+    const auto write_back = co_await call_replica(gateway, entry.current[1], Generation::none,
+                                                  AcceptBlockRequest{.block = abandoned.block});
+    EXPECT_TRUE(!write_back && write_back.error().code == ErrorCode::fenced);
     co_return {};
   });
 }
