@@ -44,7 +44,7 @@ class JournalGenerator {
         scheduler_(device),
         metadata_(layout, scheduler_, std::move(state)) {}
 
-  /// With `is_longest` it stops near the end of a snapshot, and otherwise just after it.
+  /// With `is_longest` it stops near the end of a checkpoint, and otherwise just after it.
   Task<void> write_journal(bool is_longest) {
     for (uint64_t number = 0; number < block_count_; ++number) {
       // An odd factor permutes the blocks of an extent.
@@ -53,10 +53,10 @@ class JournalGenerator {
                   make_initial_version(number));
       if (number % 256 == 0) co_await commit_records();
     }
-    // The first snapshot of the full disk shows how long the second one will be.
-    co_await rewrite_until_snapshot(UINT32_MAX);
+    // The first checkpoint of the full disk shows how long the second one will be.
+    co_await rewrite_until_checkpoint(UINT32_MAX);
     const uint32_t page_count = metadata_.get_journal().get_written_pages().page_count;
-    co_await rewrite_until_snapshot(is_longest ? page_count - page_count / 50 : UINT32_MAX);
+    co_await rewrite_until_checkpoint(is_longest ? page_count - page_count / 50 : UINT32_MAX);
   }
 
  private:
@@ -97,8 +97,8 @@ class JournalGenerator {
     EVAC_CHECK(co_await journal.commit(journal.get_appended_position()));
   }
 
-  /// Ends when the next snapshot is complete, or has `page_limit` pages.
-  Task<void> rewrite_until_snapshot(uint32_t page_limit) {
+  /// Ends when the next checkpoint is complete, or has `page_limit` pages.
+  Task<void> rewrite_until_checkpoint(uint32_t page_limit) {
     const store::JournalWriter& journal = metadata_.get_journal();
     const uint32_t older_half = journal.get_written_pages().half.index;
     while (journal.get_written_pages().half.index == older_half ||

@@ -8,7 +8,7 @@ namespace evac::store {
 namespace {
 
 /// The fields of a journal record other than its entries.
-constexpr uint64_t kSnapshotSizePerExtent = 16;
+constexpr uint64_t kCheckpointSizePerExtent = 16;
 constexpr uint64_t kPackedRecordOverhead = 40;
 /// The index under which the floor enters the digest.
 constexpr uint32_t kFloorIndex = UINT32_MAX;
@@ -21,7 +21,7 @@ uint64_t hash_block(uint32_t index, Version version) {
 uint64_t get_varint_size(uint64_t value) { return (std::bit_width(value | 1U) + 6) / 7; }
 
 /// Includes one byte for the entry's share of the record that holds it.
-uint64_t get_entry_snapshot_size(uint32_t index, IndexEntry entry) {
+uint64_t get_entry_checkpoint_size(uint32_t index, IndexEntry entry) {
   if (entry.version == Version{}) return 0;
   return 1 + get_varint_size(index) + get_varint_size(entry.version.major) +
          get_varint_size(entry.version.minor) + (entry.has_slot() ? 5 : 1);
@@ -97,7 +97,7 @@ IndexEntry BlockIndex::set_entry(BlockKey key, IndexEntry entry) {
   if (entries.is_empty()) {
     extents_.erase(key.extent);
     extents_by_hash_.erase(key.extent);
-    snapshot_size_ -= kSnapshotSizePerExtent;
+    checkpoint_size_ -= kCheckpointSizePerExtent;
   }
   count_change(key.index, previous, entry);
   set_corrupt(key, entry.slot == kLostSlot);
@@ -108,7 +108,7 @@ ExtentIndex& BlockIndex::find_or_add_extent(ExtentId extent) {
   ExtentIndex*& entries = extents_by_hash_[extent];
   if (entries == nullptr) {
     entries = &extents_[extent];
-    snapshot_size_ += kSnapshotSizePerExtent;
+    checkpoint_size_ += kCheckpointSizePerExtent;
   }
   return *entries;
 }
@@ -116,8 +116,8 @@ ExtentIndex& BlockIndex::find_or_add_extent(ExtentId extent) {
 inline void BlockIndex::count_change(uint32_t index, IndexEntry previous, IndexEntry entry) {
   data_block_count_ += uint64_t{entry.has_data()} - uint64_t{previous.has_data()};
   trim_record_count_ += uint64_t{entry.is_trim_record()} - uint64_t{previous.is_trim_record()};
-  snapshot_size_ +=
-      get_entry_snapshot_size(index, entry) - get_entry_snapshot_size(index, previous);
+  checkpoint_size_ +=
+      get_entry_checkpoint_size(index, entry) - get_entry_checkpoint_size(index, previous);
 }
 
 bool BlockIndex::has_entries(ExtentId extent, uint32_t number, uint64_t written_bits) const {
@@ -159,11 +159,11 @@ bool BlockIndex::merge_group(ExtentId extent, uint32_t number, EntryGroup group,
   uint64_t size = 0;
   if (group.visit_entries(0, [&](uint32_t offset, IndexEntry entry) {
         digest += hash_block(start + offset, entry.version);
-        size += get_entry_snapshot_size(start + offset, entry);
+        size += get_entry_checkpoint_size(start + offset, entry);
         return entry.slot < slot_count && entry.version != Version{};
       })) {
     data_block_count_ += std::popcount(group.get_written_bits());
-    snapshot_size_ += size;
+    checkpoint_size_ += size;
     find_or_add_extent(extent).add_group(number, std::move(group), digest);
     return true;
   }
@@ -179,7 +179,7 @@ std::optional<PackedGroup> BlockIndex::pack_group(BlockKey key) const {
   const EntryGroup& group = *find_extent(key.extent)->find_group(number);
   uint64_t unpacked_size = 0;
   group.visit_entries(0, [&](uint32_t offset, IndexEntry entry) {
-    unpacked_size += get_entry_snapshot_size(number * EntryGroup::kSize + offset, entry);
+    unpacked_size += get_entry_checkpoint_size(number * EntryGroup::kSize + offset, entry);
     return true;
   });
   PackedGroup packed = group.pack_group(number);
@@ -196,7 +196,7 @@ Version BlockIndex::get_floor(ExtentId extent) const {
 void BlockIndex::raise_floor(ExtentId extent, Version floor) {
   if (floor <= get_floor(extent)) return;
   erase_floor(extent);
-  snapshot_size_ += get_floor_snapshot_size(floors_.emplace(extent, floor).first);
+  checkpoint_size_ += get_floor_checkpoint_size(floors_.emplace(extent, floor).first);
   const ExtentIndex* entries = find_extent(extent);
   if (entries == nullptr) return;
   std::vector<uint32_t> indices;
@@ -207,7 +207,7 @@ void BlockIndex::raise_floor(ExtentId extent, Version floor) {
   for (const uint32_t index : indices) set_entry({extent, index}, {});
 }
 
-uint64_t BlockIndex::get_floor_snapshot_size(
+uint64_t BlockIndex::get_floor_checkpoint_size(
     std::map<ExtentId, Version>::const_iterator position) const {
   // The floors of one volume share their records.
   const VolumeId volume = position->first.volume;
@@ -215,14 +215,14 @@ uint64_t BlockIndex::get_floor_snapshot_size(
   const bool is_shared =
       (position != floors_.begin() && std::prev(position)->first.volume == volume) ||
       (next != floors_.end() && next->first.volume == volume);
-  return (is_shared ? 0 : kSnapshotSizePerExtent) +
-         get_entry_snapshot_size(position->first.index, {position->second});
+  return (is_shared ? 0 : kCheckpointSizePerExtent) +
+         get_entry_checkpoint_size(position->first.index, {position->second});
 }
 
 void BlockIndex::erase_floor(ExtentId extent) {
   const auto it = floors_.find(extent);
   if (it == floors_.end()) return;
-  snapshot_size_ -= get_floor_snapshot_size(it);
+  checkpoint_size_ -= get_floor_checkpoint_size(it);
   floors_.erase(it);
 }
 
@@ -243,9 +243,9 @@ void BlockIndex::erase_extent(ExtentId extent) {
   if (it == extents_.end()) return;
   data_block_count_ -= it->second.get_data_block_count();
   trim_record_count_ -= it->second.get_trim_record_count();
-  snapshot_size_ -= kSnapshotSizePerExtent;
+  checkpoint_size_ -= kCheckpointSizePerExtent;
   it->second.visit_entries(0, [&](uint32_t index, IndexEntry entry) {
-    snapshot_size_ -= get_entry_snapshot_size(index, entry);
+    checkpoint_size_ -= get_entry_checkpoint_size(index, entry);
     return true;
   });
   extents_.erase(it);

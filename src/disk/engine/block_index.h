@@ -95,7 +95,7 @@ class BlockIndex {
   /// Adds those entries of `group` whose blocks have none. Returns false, and leaves the index
   /// unusable, if one has version 0 or a slot from `slot_count` on.
   bool merge_group(ExtentId extent, uint32_t number, EntryGroup group, uint32_t slot_count);
-  /// Returns the group of `key`, unless its entries take less of a snapshot one by one.
+  /// Returns the group of `key`, unless its entries take less of a checkpoint one by one.
   std::optional<PackedGroup> pack_group(BlockKey key) const;
   void erase_extent(ExtentId extent);
 
@@ -114,15 +114,15 @@ class BlockIndex {
   std::vector<BlockInfo> get_table(ExtentId extent, uint32_t first_index, uint32_t count) const;
 
   uint64_t get_data_block_count() const { return data_block_count_; }
-  /// An upper bound of the journal payload that a snapshot of the index takes.
-  uint64_t get_snapshot_size() const { return snapshot_size_; }
-  /// The most that one block adds to get_snapshot_size().
-  static constexpr uint64_t kMaximumSnapshotSizePerBlock = 46;
+  /// An upper bound of the journal payload that a checkpoint of the index takes.
+  uint64_t get_checkpoint_size() const { return checkpoint_size_; }
+  /// The most that one block adds to get_checkpoint_size().
+  static constexpr uint64_t kMaximumCheckpointSizePerBlock = 46;
 
  private:
   BlockInfo make_block_info(BlockKey key, IndexEntry entry) const;
-  /// Returns what the floor at `position` adds to get_snapshot_size().
-  uint64_t get_floor_snapshot_size(std::map<ExtentId, Version>::const_iterator position) const;
+  /// Returns what the floor at `position` adds to get_checkpoint_size().
+  uint64_t get_floor_checkpoint_size(std::map<ExtentId, Version>::const_iterator position) const;
   ExtentIndex& find_or_add_extent(ExtentId extent);
   void count_change(uint32_t index, IndexEntry previous, IndexEntry entry);
   void erase_floor(ExtentId extent);
@@ -134,7 +134,7 @@ class BlockIndex {
   std::map<ExtentId, std::set<uint32_t>> corrupt_blocks_;
   uint64_t data_block_count_ = 0;
   uint64_t trim_record_count_ = 0;
-  uint64_t snapshot_size_ = 0;
+  uint64_t checkpoint_size_ = 0;
 };
 
 }  // namespace evac::store

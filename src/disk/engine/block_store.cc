@@ -161,7 +161,7 @@ class DiskStore final : public BlockStore {
     metadata_.get_journal().raise_map_revision(revision);
   }
 
-  Task<Result<void>> wait_for_snapshot() { return metadata_.get_journal().wait_for_repairs(); }
+  Task<Result<void>> wait_for_checkpoint() { return metadata_.get_journal().wait_for_repairs(); }
 
  private:
   const BlockIndex& get_index() const { return metadata_.get_index(); }
@@ -233,10 +233,11 @@ bool is_damaged(const Result<RecoveredState>& state) {
   return !state && state.error().code == ErrorCode::corrupt;
 }
 
-/// If the current half has no room for the rest of its snapshot, starts a new snapshot in the other
-/// half and returns true. A crash before its end leaves a journal that is recognized as damaged.
+/// If the current half has no room for the rest of its checkpoint, starts a new checkpoint in the
+/// other half and returns true. A crash before its end leaves a journal that is recognized as
+/// damaged.
 bool restart_full_half(const Layout& layout, JournalTail& tail) {
-  if (!tail.snapshot_cursor || tail.page_index < layout.half_page_count) return false;
+  if (!tail.checkpoint_cursor || tail.page_index < layout.half_page_count) return false;
   tail.start_other_half();
   return true;
 }
@@ -284,8 +285,8 @@ Task<Result<std::unique_ptr<BlockStore>>> open_block_store(std::unique_ptr<Devic
   EVAC_CO_TRY(co_await store::upgrade_superblock(*device, layout));
   EVAC_CO_TRY(co_await store::follow_device_growth(*device, layout));
   auto opened = std::make_unique<store::DiskStore>(std::move(device), layout, *std::move(state));
-  // The new journal keeps no write until its snapshot is complete.
-  if (is_new_journal) EVAC_CO_TRY(co_await opened->wait_for_snapshot());
+  // The new journal keeps no write until its checkpoint is complete.
+  if (is_new_journal) EVAC_CO_TRY(co_await opened->wait_for_checkpoint());
   co_return opened;
 }
 

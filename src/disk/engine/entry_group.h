@@ -43,7 +43,7 @@ class EntryGroup {
   static constexpr uint32_t kSize = 64;
 
   /// Returns nothing if `packed` is empty or malformed. `has_byte_widths` marks a group of a
-  /// RecordType::snapshot_byte_group record.
+  /// RecordType::checkpoint_byte_group record.
   static std::optional<EntryGroup> unpack_group(const PackedGroup& packed, bool has_byte_widths);
   PackedGroup pack_group(uint32_t number) const;
 

@@ -10,9 +10,10 @@ namespace evac::store {
 enum class RecordType : uint8_t {
   /// Sets the `entries` of `extent`.
   put = 0,
-  /// Sets those `entries` of `extent` that no earlier record has set. A snapshot is taken from the
+  /// Sets those `entries` of `extent` that no earlier record has set. A checkpoint is taken from
+  /// the
   /// durable index, which lags the put records that precede it in the queue.
-  snapshot = 1,
+  checkpoint = 1,
   /// Erases `extent` and sets `arm_sequence`.
   drop = 2,
   /// Adds `slots` to the armed set. Only releases 0.1 and 0.2 write it; see recover_state.
@@ -21,22 +22,22 @@ enum class RecordType : uint8_t {
   /// Sets `arm_sequence`.
   arm_sequence = 5,
   /// This half of the journal now holds the whole state.
-  snapshot_end = 6,
+  checkpoint_end = 6,
   /// A `chunk` of a key-value record. The last chunk sets the record.
   value = 7,
-  /// The same within a snapshot.
-  snapshot_value = 8,
+  /// The same within a checkpoint.
+  checkpoint_value = 8,
   /// Erases the key-value record `chunk.key`.
   erase_value = 9,
   /// Raises the version floors of extents of `extent.volume`. The index of each of the `entries` is
   /// that of an extent.
   floor = 10,
-  /// The same within a snapshot.
-  snapshot_floor = 11,
-  /// Like `snapshot_group`, with fields of whole bytes and no table. It is no longer written.
-  snapshot_byte_group = 12,
-  /// Like `snapshot` for a `group` of `extent`, in the form that it has in memory.
-  snapshot_group = 13,
+  /// The same within a checkpoint.
+  checkpoint_floor = 11,
+  /// Like `checkpoint_group`, with fields of whole bytes and no table. It is no longer written.
+  checkpoint_byte_group = 12,
+  /// Like `checkpoint` for a `group` of `extent`, in the form that it has in memory.
+  checkpoint_group = 13,
 };
 
 /// A reader skips the records of this type and above. It refuses a disk that has a lower type that
@@ -105,9 +106,9 @@ struct JournalHalf {
   bool is_paired = false;
 };
 
-/// The position at which a snapshot continues. It has the key-value records, then the floors, then
-/// the blocks.
-struct SnapshotCursor {
+/// The position at which a checkpoint continues. It has the key-value records, then the floors,
+/// then the blocks.
+struct CheckpointCursor {
   /// Empty once all key-value records are written.
   std::optional<std::string> record_key = "";
   /// Empty once all floors are written.
@@ -127,7 +128,7 @@ struct JournalTail {
     older_half = std::exchange(half, {half.index ^ 1U});
     older_end_index = page_index;
     page_index = 0;
-    snapshot_cursor = SnapshotCursor{};
+    checkpoint_cursor = CheckpointCursor{};
   }
 
   JournalHalf half;
@@ -137,10 +138,10 @@ struct JournalTail {
   /// Of the last page that was replayed.
   uint64_t replayed_session_id = 0;
   Revision map_revision = Revision::none;
-  /// Set while the snapshot of this half is incomplete.
-  std::optional<SnapshotCursor> snapshot_cursor;
-  /// The pages of this half up to the end of its snapshot.
-  uint32_t snapshot_page_count = 0;
+  /// Set while the checkpoint of this half is incomplete.
+  std::optional<CheckpointCursor> checkpoint_cursor;
+  /// The pages of this half up to the end of its checkpoint.
+  uint32_t checkpoint_page_count = 0;
   /// Set until the first page of the other half is erased.
   std::optional<JournalHalf> older_half;
   /// The position of the end marker in `older_half`, until it is erased.

@@ -37,7 +37,7 @@ uint64_t get_copy_offset(const Layout& layout, JournalHalf half, uint32_t page_i
 }
 
 bool PageContents::add_record(const JournalRecord& record) {
-  EVAC_CHECK(format_version > 1 || record.type <= RecordType::snapshot_end);
+  EVAC_CHECK(format_version > 1 || record.type <= RecordType::checkpoint_end);
   const std::string bytes = encode_item(format_version, record);
   if (records.size() + bytes.size() > kRecordCapacity) return false;
   records += bytes;

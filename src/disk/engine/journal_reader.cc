@@ -181,14 +181,14 @@ Task<Result<std::optional<FirstPage>>> JournalReader::read_first_page(uint32_t h
 
 Task<Result<void>> JournalReader::replay_needed_halves(std::optional<FirstPage> older,
                                                        FirstPage newer) {
-  // Format 2 erases the older half once the snapshot has ended, so it is probably needed.
+  // Format 2 erases the older half once the checkpoint has ended, so it is probably needed.
   if (older && !newer.half.is_paired) {
     const Result<void> result = co_await replay_both_halves(*older, newer);
     if (result || result.error().code != ErrorCode::corrupt) co_return result;
     state_ = {};
   }
   EVAC_CO_TRY(co_await replay_half(newer));
-  if (!state_.tail.snapshot_cursor) co_return {};
+  if (!state_.tail.checkpoint_cursor) co_return {};
   if (!older) co_return make_damage_error();
   co_return co_await replay_both_halves(*older, newer);
 }
@@ -196,7 +196,7 @@ Task<Result<void>> JournalReader::replay_needed_halves(std::optional<FirstPage> 
 Task<Result<void>> JournalReader::replay_both_halves(FirstPage older, FirstPage newer) {
   state_ = {};
   EVAC_CO_TRY(co_await replay_half(older));
-  if (state_.tail.snapshot_cursor || state_.tail.sequence != newer.header.sequence ||
+  if (state_.tail.checkpoint_cursor || state_.tail.sequence != newer.header.sequence ||
       state_.tail.previous_checksum != newer.header.previous_checksum) {
     co_return make_damage_error();
   }
@@ -210,8 +210,8 @@ Task<Result<void>> JournalReader::replay_half(FirstPage first_page) {
   tail.page_index = 0;
   tail.sequence = first_page.header.sequence;
   tail.previous_checksum = first_page.header.previous_checksum;
-  // The first half of a new disk starts from the empty state and needs no snapshot.
-  if (tail.sequence != 0) tail.snapshot_cursor = SnapshotCursor{};
+  // The first half of a new disk starts from the empty state and needs no checkpoint.
+  if (tail.sequence != 0) tail.checkpoint_cursor = CheckpointCursor{};
   std::deque<ChunkRead> reads;
   uint32_t read_end_index = 0;
   while (tail.page_index < layout_.half_page_count) {

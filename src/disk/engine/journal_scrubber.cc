@@ -129,7 +129,7 @@ Task<Result<void>> read_back_journal(const Layout& layout, IoScheduler& schedule
   uint64_t oldest_sequence = get_oldest_sequence(journal);
   uint64_t end_sequence = journal.get_written_pages().get_end_sequence();
   const auto has_unread_page = [&] {
-    // A snapshot has replaced the older half, so its pages hold the earlier records.
+    // A checkpoint has replaced the older half, so its pages hold the earlier records.
     if (oldest_sequence != get_oldest_sequence(journal)) {
       oldest_sequence = get_oldest_sequence(journal);
       end_sequence = journal.get_written_pages().get_end_sequence();

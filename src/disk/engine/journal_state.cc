@@ -17,14 +17,14 @@ bool is_valid_entry(const Layout& layout, uint64_t index, IndexEntry entry) {
 Result<void> apply_group(JournalState& state, const Layout& layout, const JournalRecord& record) {
   if (!record.group) return make_record_error(layout, record);
   const uint64_t start = uint64_t{record.group->number} * EntryGroup::kSize;
-  state.tail.snapshot_cursor = {
+  state.tail.checkpoint_cursor = {
       {}, {}, {record.extent, static_cast<uint32_t>(start + EntryGroup::kSize)}};
   // After the older half, this holds for every group.
   if (state.index.has_entries(record.extent, record.group->number, record.group->written_bits)) {
     return {};
   }
   std::optional<EntryGroup> group =
-      EntryGroup::unpack_group(*record.group, record.type == RecordType::snapshot_byte_group);
+      EntryGroup::unpack_group(*record.group, record.type == RecordType::checkpoint_byte_group);
   if (!group || start + std::bit_width(group->get_written_bits()) > layout.extent_blocks ||
       !state.index.merge_group(record.extent, record.group->number, *std::move(group),
                                layout.slot_count)) {
@@ -45,8 +45,8 @@ Result<void> collect_puts(const Layout& layout, const JournalRecord& record, Put
   return {};
 }
 
-Result<void> apply_snapshot_entries(JournalState& state, const Layout& layout,
-                                    const JournalRecord& record) {
+Result<void> apply_checkpoint_entries(JournalState& state, const Layout& layout,
+                                      const JournalRecord& record) {
   Puts puts;
   EVAC_TRY(collect_puts(layout, record, puts));
   for (const auto& [key, entry] : puts) {
@@ -54,7 +54,7 @@ Result<void> apply_snapshot_entries(JournalState& state, const Layout& layout,
                                  uint64_t{1} << key.index % EntryGroup::kSize)) {
       state.index.set_entry(key, entry);
     }
-    state.tail.snapshot_cursor = {{}, {}, {key.extent, key.index + 1}};
+    state.tail.checkpoint_cursor = {{}, {}, {key.extent, key.index + 1}};
   }
   return {};
 }
@@ -62,8 +62,8 @@ Result<void> apply_snapshot_entries(JournalState& state, const Layout& layout,
 void apply_floors(JournalState& state, const JournalRecord& record) {
   for (const JournalEntry& entry : record.entries) {
     state.index.raise_floor({record.extent.volume, entry.index}, entry.version);
-    if (record.type == RecordType::snapshot_floor) {
-      state.tail.snapshot_cursor = {{}, ExtentId{record.extent.volume, entry.index + 1}};
+    if (record.type == RecordType::checkpoint_floor) {
+      state.tail.checkpoint_cursor = {{}, ExtentId{record.extent.volume, entry.index + 1}};
     }
   }
 }
@@ -75,11 +75,11 @@ void apply_chunk(JournalState& state, RecordType type, const ValueChunk& chunk) 
   } else if (value && value->bytes.size() == chunk.offset) {
     value->bytes += chunk.bytes;
   } else {
-    return;  // The value began in the older half, and the snapshot repeats it.
+    return;  // The value began in the older half, and the checkpoint repeats it.
   }
   if (!chunk.is_last) return;
-  if (type == RecordType::snapshot_value) {
-    state.tail.snapshot_cursor = SnapshotCursor{value->key + '\0'};
+  if (type == RecordType::checkpoint_value) {
+    state.tail.checkpoint_cursor = CheckpointCursor{value->key + '\0'};
   }
   state.records.insert_or_assign(std::move(value->key), std::move(value->bytes));
   value.reset();
@@ -89,10 +89,10 @@ Result<void> apply_record(JournalState& state, const Layout& layout, const Journ
   switch (record.type) {
     case RecordType::put:
       return {};  // See collect_puts.
-    case RecordType::snapshot:
-      return apply_snapshot_entries(state, layout, record);
-    case RecordType::snapshot_byte_group:
-    case RecordType::snapshot_group:
+    case RecordType::checkpoint:
+      return apply_checkpoint_entries(state, layout, record);
+    case RecordType::checkpoint_byte_group:
+    case RecordType::checkpoint_group:
       return apply_group(state, layout, record);
     case RecordType::drop:
       state.index.erase_extent(record.extent);
@@ -109,17 +109,17 @@ Result<void> apply_record(JournalState& state, const Layout& layout, const Journ
     case RecordType::disarm:
       for (const uint32_t slot : record.slots) state.armed_slots.erase(slot);
       return {};
-    case RecordType::snapshot_end:
-      state.tail.snapshot_cursor.reset();
-      state.tail.snapshot_page_count = state.tail.page_index + 1;
+    case RecordType::checkpoint_end:
+      state.tail.checkpoint_cursor.reset();
+      state.tail.checkpoint_page_count = state.tail.page_index + 1;
       return {};
     case RecordType::value:
-    case RecordType::snapshot_value:
+    case RecordType::checkpoint_value:
       if (!record.chunk) return make_record_error(layout, record);
       apply_chunk(state, record.type, *record.chunk);
       return {};
     case RecordType::floor:
-    case RecordType::snapshot_floor:
+    case RecordType::checkpoint_floor:
       apply_floors(state, record);
       return {};
     case RecordType::erase_value:

@@ -14,8 +14,8 @@ constexpr size_t kEagerCommitPages = 8;
 constexpr size_t kMaximumBacklogPages = 64;
 /// A half is used up to this length even if the index is small.
 constexpr uint64_t kMinimumRotationPages = 1024;
-/// Snapshot bytes for each byte of other records, which bounds a half at 5/3 of the snapshot.
-constexpr uint64_t kSnapshotRatio = 4;
+/// Checkpoint bytes for each byte of other records, which bounds a half at 5/3 of the checkpoint.
+constexpr uint64_t kCheckpointRatio = 4;
 constexpr Duration kStalledRetryInterval = 100ms;
 /// Leaves a disk the time to complete the commit within a second.
 constexpr Duration kCommitDelay = 950ms;
@@ -118,7 +118,7 @@ Task<Result<void>> JournalWriter::wait_for_repairs() {
 }
 
 bool JournalWriter::is_rewriting() const {
-  return !is_snapshot_complete() || is_rewrite_requested_ ||
+  return !is_checkpoint_complete() || is_rewrite_requested_ ||
          (tail_.half.is_paired && layout_.format_version > 1);
 }
 
@@ -158,11 +158,11 @@ Task<void> JournalWriter::write_repairs(IoStream& stream) {
 
 Task<bool> JournalWriter::write_commit(IoStream& stream) {
   rotate_if_due();
-  advance_snapshot();
+  advance_checkpoint();
   const size_t page_count =
       std::min<size_t>({queue_.size(), kMaximumCommitPages, get_page_limit() - tail_.page_index});
   if (page_count == 0) {
-    log_message(LogLevel::error, "journal half is full before its snapshot ended: disk_uuid={}",
+    log_message(LogLevel::error, "journal half is full before its checkpoint ended: disk_uuid={}",
                 layout_.uuid);
     co_return false;
   }
@@ -242,7 +242,7 @@ Task<void> JournalWriter::erase_older_end_marker(IoStream& stream) {
 
 /// Otherwise the older half would pass for the journal if the newer one were destroyed.
 void JournalWriter::erase_older_half() {
-  if (!tail_.older_half || !is_snapshot_complete()) return;
+  if (!tail_.older_half || !is_checkpoint_complete()) return;
   for (uint32_t copy = 0; copy < kJournalCopyCount; ++copy) {
     repair_page({get_copy_offset(layout_, *tail_.older_half, 0, copy),
                  get_zero_block().slice(0, kPageSize)});
@@ -252,15 +252,15 @@ void JournalWriter::erase_older_half() {
 }
 
 uint32_t JournalWriter::get_page_limit() const {
-  // Only a snapshot, which cannot continue in the other half, may take the end marker's page.
-  return layout_.half_page_count - (is_snapshot_complete() && !tail_.half.is_paired ? 1 : 0);
+  // Only a checkpoint, which cannot continue in the other half, may take the end marker's page.
+  return layout_.half_page_count - (is_checkpoint_complete() && !tail_.half.is_paired ? 1 : 0);
 }
 
 void JournalWriter::rotate_if_due() {
-  if (!is_snapshot_complete()) return;
+  if (!is_checkpoint_complete()) return;
   // The second limit applies once the index has shrunk.
-  const uint64_t useful_pages = std::min(uint64_t{tail_.snapshot_page_count} * 5 / 4,
-                                         2 * source_.get_snapshot_size() / kRecordCapacity);
+  const uint64_t useful_pages = std::min(uint64_t{tail_.checkpoint_page_count} * 5 / 4,
+                                         2 * source_.get_checkpoint_size() / kRecordCapacity);
   const uint64_t page_limit =
       std::min<uint64_t>(std::max(useful_pages, kMinimumRotationPages), get_page_limit());
   if (tail_.page_index < page_limit && !is_rewriting()) return;
@@ -269,18 +269,18 @@ void JournalWriter::rotate_if_due() {
   tail_.start_other_half();
 }
 
-void JournalWriter::advance_snapshot() {
+void JournalWriter::advance_checkpoint() {
   // Each commit can also leave most of its last page unused.
-  const uint64_t matching_size = kSnapshotRatio * (unmatched_size_ + kRecordCapacity);
-  // Few commits keep a snapshot short to replay. One that nobody waits for can be the largest.
+  const uint64_t matching_size = kCheckpointRatio * (unmatched_size_ + kRecordCapacity);
+  // Few commits keep a checkpoint short to replay. One that nobody waits for can be the largest.
   const uint64_t quarter_count = is_durable(requested_position_) ? 3 : 1;
   const uint64_t target_size =
       std::max<uint64_t>(matching_size, backlog_page_limit_ * kRecordCapacity * quarter_count / 4);
-  for (unmatched_size_ = 0; tail_.snapshot_cursor && unmatched_size_ < target_size;) {
-    tail_.snapshot_cursor = source_.append_snapshot_record(*tail_.snapshot_cursor);
-    if (!tail_.snapshot_cursor) {
-      snapshot_end_position_ = append_record({.type = RecordType::snapshot_end});
-      tail_.snapshot_page_count = tail_.page_index + queue_.size();
+  for (unmatched_size_ = 0; tail_.checkpoint_cursor && unmatched_size_ < target_size;) {
+    tail_.checkpoint_cursor = source_.append_checkpoint_record(*tail_.checkpoint_cursor);
+    if (!tail_.checkpoint_cursor) {
+      checkpoint_end_position_ = append_record({.type = RecordType::checkpoint_end});
+      tail_.checkpoint_page_count = tail_.page_index + queue_.size();
     }
   }
   unmatched_size_ = 0;

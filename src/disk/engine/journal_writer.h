@@ -24,7 +24,7 @@ struct WrittenPages {
 };
 
 /// Queues records and writes them in group commits. When a half is long enough, it continues in the
-/// other half and adds part of a snapshot to each commit, until the older half is not needed.
+/// other half and adds part of a checkpoint to each commit, until the older half is not needed.
 class JournalWriter {
  public:
   /// The state that the journal stores.
@@ -33,11 +33,12 @@ class JournalWriter {
     virtual ~Source() = default;
     /// Called when the durable position has advanced, before any waiter resumes.
     virtual void complete_commit() = 0;
-    /// An upper bound of the encoded size of a snapshot.
-    virtual uint64_t get_snapshot_size() const = 0;
-    /// Appends one snapshot record and returns the position after it, or appends the remaining
+    /// An upper bound of the encoded size of a checkpoint.
+    virtual uint64_t get_checkpoint_size() const = 0;
+    /// Appends one checkpoint record and returns the position after it, or appends the remaining
     /// state and returns nothing if no block is left from `cursor` on.
-    virtual std::optional<SnapshotCursor> append_snapshot_record(const SnapshotCursor& cursor) = 0;
+    virtual std::optional<CheckpointCursor> append_checkpoint_record(
+        const CheckpointCursor& cursor) = 0;
   };
 
   JournalWriter(const Layout& layout, IoScheduler& scheduler, Source& source, JournalTail tail);
@@ -68,7 +69,7 @@ class JournalWriter {
 
   uint64_t get_queued_size() const { return queued_size_; }
 
-  /// The largest snapshots of the index and of the key-value records for which a rotation is
+  /// The largest checkpoints of the index and of the key-value records for which a rotation is
   /// certain to fit in one half.
   uint64_t get_index_size_limit() const;
   uint64_t get_record_size_limit() const { return get_index_size_limit() / 2; }
@@ -91,7 +92,7 @@ class JournalWriter {
   void repair_page(PageRepair repair);
   /// Writes the whole state again, in the other half.
   void request_rewrite();
-  /// True while a snapshot is due or incomplete.
+  /// True while a checkpoint is due or incomplete.
   bool is_rewriting() const;
   /// Completes when all repairs and rewrites have.
   Task<Result<void>> wait_for_repairs();
@@ -107,11 +108,11 @@ class JournalWriter {
                                                  const std::vector<Buffer>& pages);
   /// Returns the index below which the pages of the next commit must lie.
   uint32_t get_page_limit() const;
-  bool is_snapshot_complete() const {
-    return !tail_.snapshot_cursor && is_durable(snapshot_end_position_);
+  bool is_checkpoint_complete() const {
+    return !tail_.checkpoint_cursor && is_durable(checkpoint_end_position_);
   }
   void rotate_if_due();
-  void advance_snapshot();
+  void advance_checkpoint();
   Task<void> erase_older_end_marker(IoStream& stream);
   void erase_older_half();
   Buffer build_next_page(uint64_t commit_sequence);
@@ -122,7 +123,7 @@ class JournalWriter {
   Source& source_;
   JournalTail tail_;
   WrittenPages written_pages_;
-  /// Set from a rotation by this object until the snapshot is complete.
+  /// Set from a rotation by this object until the checkpoint is complete.
   std::optional<WrittenPages> older_pages_;
   const uint64_t session_id_ = get_random()();
   const size_t backlog_page_limit_;
@@ -137,12 +138,12 @@ class JournalWriter {
   JournalPosition requested_position_ = 0;
   JournalPosition scheduled_position_ = 0;
   JournalPosition durable_position_ = 0;
-  JournalPosition snapshot_end_position_ = 0;
+  JournalPosition checkpoint_end_position_ = 0;
   TimePoint commit_deadline_ = TimePoint::max();
   bool is_rewrite_requested_ = false;
-  /// The snapshot then advances without a pause between its commits.
+  /// The checkpoint then advances without a pause between its commits.
   bool is_rewrite_awaited_ = false;
-  /// Bytes appended since the snapshot last advanced.
+  /// Bytes appended since the checkpoint last advanced.
   uint64_t unmatched_size_ = 0;
   /// The current commit has failed kMaximumAttempts times and is still being retried.
   bool is_stalled_ = false;

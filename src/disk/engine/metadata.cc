@@ -198,12 +198,14 @@ void Metadata::complete_commit() {
   }
 }
 
-std::optional<SnapshotCursor> Metadata::append_snapshot_record(const SnapshotCursor& cursor) {
-  if (cursor.record_key) return SnapshotCursor{records_.append_snapshot_record(*cursor.record_key)};
-  if (cursor.floor_extent) return SnapshotCursor{{}, append_snapshot_floors(*cursor.floor_extent)};
+std::optional<CheckpointCursor> Metadata::append_checkpoint_record(const CheckpointCursor& cursor) {
+  if (cursor.record_key)
+    return CheckpointCursor{records_.append_checkpoint_record(*cursor.record_key)};
+  if (cursor.floor_extent)
+    return CheckpointCursor{{}, append_checkpoint_floors(*cursor.floor_extent)};
   const auto& extents = index_.get_extents();
   for (auto it = extents.lower_bound(cursor.block.extent); it != extents.end(); ++it) {
-    JournalRecord record{.type = RecordType::snapshot, .extent = it->first};
+    JournalRecord record{.type = RecordType::checkpoint, .extent = it->first};
     it->second.visit_entries(it->first == cursor.block.extent ? cursor.block.index : 0,
                              [&](uint32_t index, IndexEntry entry) {
                                // The queued record can leave no entry, if a floor covers it.
@@ -212,17 +214,17 @@ std::optional<SnapshotCursor> Metadata::append_snapshot_record(const SnapshotCur
                                return record.entries.size() < kMaximumRecordEntries;
                              });
     if (record.entries.empty()) continue;
-    if (const auto end = append_snapshot_group({record.extent, record.entries.front().index})) {
-      return SnapshotCursor{{}, {}, *end};
+    if (const auto end = append_checkpoint_group({record.extent, record.entries.front().index})) {
+      return CheckpointCursor{{}, {}, *end};
     }
     journal_.append_record(record);
-    return SnapshotCursor{{}, {}, {record.extent, record.entries.back().index + 1}};
+    return CheckpointCursor{{}, {}, {record.extent, record.entries.back().index + 1}};
   }
   journal_.append_record({.type = RecordType::arm_sequence, .arm_sequence = arm_sequence_});
   return std::nullopt;
 }
 
-std::optional<BlockKey> Metadata::append_snapshot_group(BlockKey first) {
+std::optional<BlockKey> Metadata::append_checkpoint_group(BlockKey first) {
   std::optional<PackedGroup> group =
       layout_.format_version == 1 ? std::nullopt : index_.pack_group(first);
   if (!group || static_cast<uint32_t>(std::countr_zero(group->written_bits)) !=
@@ -233,15 +235,15 @@ std::optional<BlockKey> Metadata::append_snapshot_group(BlockKey first) {
     if (pending_versions_.contains(key)) return std::nullopt;
   }
   journal_.append_record(
-      {.type = RecordType::snapshot_group, .extent = first.extent, .group = std::move(group)});
+      {.type = RecordType::checkpoint_group, .extent = first.extent, .group = std::move(group)});
   return end;
 }
 
-std::optional<ExtentId> Metadata::append_snapshot_floors(ExtentId first_extent) {
+std::optional<ExtentId> Metadata::append_checkpoint_floors(ExtentId first_extent) {
   const std::map<ExtentId, Version>& floors = index_.get_floors();
   auto it = floors.lower_bound(first_extent);
   if (it == floors.end()) return std::nullopt;
-  JournalRecord record{.type = RecordType::snapshot_floor, .extent = {it->first.volume}};
+  JournalRecord record{.type = RecordType::checkpoint_floor, .extent = {it->first.volume}};
   for (; it != floors.end() && it->first.volume == record.extent.volume &&
          record.entries.size() < kMaximumRecordEntries;
        ++it) {
@@ -253,14 +255,14 @@ std::optional<ExtentId> Metadata::append_snapshot_floors(ExtentId first_extent) 
 
 Result<void> Metadata::check_index_space(uint64_t quarter_count) const {
   const uint64_t pending_size =
-      (pending_puts_.size() + claim_count_) * BlockIndex::kMaximumSnapshotSizePerBlock;
+      (pending_puts_.size() + claim_count_) * BlockIndex::kMaximumCheckpointSizePerBlock;
   const uint64_t limit = journal_.get_index_size_limit() * quarter_count / kAllQuarters;
-  if (index_.get_snapshot_size() >= limit) {
+  if (index_.get_checkpoint_size() >= limit) {
     return make_error(ErrorCode::no_space,
                       "the disk's index is full of trim records: index_bytes={} limit_bytes={}",
-                      index_.get_snapshot_size(), limit);
+                      index_.get_checkpoint_size(), limit);
   }
-  if (index_.get_snapshot_size() + pending_size >= limit) {
+  if (index_.get_checkpoint_size() + pending_size >= limit) {
     return make_error(ErrorCode::retry, "the index can be full after the pending commits");
   }
   return {};

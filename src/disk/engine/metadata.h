@@ -92,14 +92,14 @@ class Metadata final : private JournalWriter::Source {
   };
 
   void complete_commit() override;
-  uint64_t get_snapshot_size() const override {
-    return index_.get_snapshot_size() + records_.get_snapshot_size();
+  uint64_t get_checkpoint_size() const override {
+    return index_.get_checkpoint_size() + records_.get_checkpoint_size();
   }
-  std::optional<SnapshotCursor> append_snapshot_record(const SnapshotCursor& cursor) override;
+  std::optional<CheckpointCursor> append_checkpoint_record(const CheckpointCursor& cursor) override;
 
   /// If `first` starts a group that is worth packing, appends that and returns the block after it.
-  std::optional<BlockKey> append_snapshot_group(BlockKey first);
-  std::optional<ExtentId> append_snapshot_floors(ExtentId first_extent);
+  std::optional<BlockKey> append_checkpoint_group(BlockKey first);
+  std::optional<ExtentId> append_checkpoint_floors(ExtentId first_extent);
   /// Succeeds while the index is below `quarter_count` quarters of its limit.
   Result<void> check_index_space(uint64_t quarter_count) const;
   /// Returns true if the block is new, and therefore now holds a charge in the SpaceAccount.

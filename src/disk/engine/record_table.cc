@@ -16,7 +16,7 @@ uint64_t get_record_size(std::string_view key, std::string_view value) {
 
 RecordTable::RecordTable(const Layout& layout, JournalWriter& journal, Records records)
     : layout_(layout), journal_(journal), records_(std::move(records)) {
-  for (const auto& [key, value] : records_) snapshot_size_ += get_record_size(key, value);
+  for (const auto& [key, value] : records_) checkpoint_size_ += get_record_size(key, value);
 }
 
 Result<void> RecordTable::put_record(std::string key, std::string value) {
@@ -45,7 +45,7 @@ Result<void> RecordTable::put_record(std::string key, std::string value) {
   }
   append_value(RecordType::value, key, value);
   journal_.schedule_commit();
-  snapshot_size_ += size - previous_size;
+  checkpoint_size_ += size - previous_size;
   records_.insert_or_assign(std::move(key), std::move(value));
   return {};
 }
@@ -55,7 +55,7 @@ void RecordTable::erase_record(std::string_view key) {
   if (record == records_.end()) return;
   journal_.append_record({.type = RecordType::erase_value, .chunk = ValueChunk{record->first}});
   journal_.schedule_commit();
-  snapshot_size_ -= get_record_size(key, record->second);
+  checkpoint_size_ -= get_record_size(key, record->second);
   records_.erase(record);
 }
 
@@ -64,13 +64,13 @@ Task<Result<void>> RecordTable::commit_records() {
 }
 
 uint64_t RecordTable::get_free_bytes() const {
-  return std::max(journal_.get_record_size_limit(), snapshot_size_) - snapshot_size_;
+  return std::max(journal_.get_record_size_limit(), checkpoint_size_) - checkpoint_size_;
 }
 
-std::optional<std::string> RecordTable::append_snapshot_record(std::string_view first_key) {
+std::optional<std::string> RecordTable::append_checkpoint_record(std::string_view first_key) {
   const auto record = records_.lower_bound(first_key);
   if (record == records_.end()) return std::nullopt;
-  append_value(RecordType::snapshot_value, record->first, record->second);
+  append_value(RecordType::checkpoint_value, record->first, record->second);
   return record->first + '\0';
 }
 

@@ -16,11 +16,11 @@ class RecordTable final : public RecordStore {
   Task<Result<void>> commit_records() override;
   uint64_t get_free_bytes() const override;
 
-  /// An upper bound of the journal payload that a snapshot of the records takes.
-  uint64_t get_snapshot_size() const { return snapshot_size_; }
+  /// An upper bound of the journal payload that a checkpoint of the records takes.
+  uint64_t get_checkpoint_size() const { return checkpoint_size_; }
   /// Appends the first record whose key is at least `first_key`, and returns the lowest possible
   /// key after it. Returns nothing if there is no such record.
-  std::optional<std::string> append_snapshot_record(std::string_view first_key);
+  std::optional<std::string> append_checkpoint_record(std::string_view first_key);
 
  private:
   void append_value(RecordType type, const std::string& key, std::string_view value);
@@ -28,7 +28,7 @@ class RecordTable final : public RecordStore {
   const Layout& layout_;
   JournalWriter& journal_;
   Records records_;
-  uint64_t snapshot_size_ = 0;
+  uint64_t checkpoint_size_ = 0;
 };
 
 }  // namespace evac::store

@@ -150,7 +150,7 @@ Task<std::set<uint32_t>> restore_allocator(const Layout& layout, RecoveredState&
   std::set<uint32_t> shared_slots;
   const auto& extents = state.index.get_extents();
   for (auto it = extents.begin(); it != extents.end();) {
-    co_await run_on_worker(state.index.get_snapshot_size(), [&] {
+    co_await run_on_worker(state.index.get_checkpoint_size(), [&] {
       for (uint64_t count = 0; it != extents.end() && count < kBlocksPerJob; ++it) {
         allocator.restore_extent(it->first, it->second, shared_slots);
         count += it->second.get_data_block_count();

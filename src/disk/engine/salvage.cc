@@ -41,7 +41,7 @@ class Salvage {
                            layout_.uuid);
     }
     state_.tail.sequence += kSequenceGap;
-    state_.tail.snapshot_cursor = SnapshotCursor{};
+    state_.tail.checkpoint_cursor = CheckpointCursor{};
     state_.tail.older_half = JournalHalf{1};
     state_.records.emplace(kSalvagedKey, "");
     EVAC_CHECK((co_await restore_allocator(layout_, state_)).empty());

@@ -172,7 +172,7 @@ TEST_F(BlockStoreTest, ZeroBlocksCannotExhaustSpaceForData) {
   EXPECT_EQ(result.error().code, ErrorCode::no_space);
   fill_disk(SpaceClass::client);
   EXPECT_EQ(store->get_usage().used_bytes, store->get_usage().limit_bytes[1]);
-  // The journal still rotates, with power losses in the middle of its snapshots.
+  // The journal still rotates, with power losses in the middle of its checkpoints.
   for (uint64_t counter = 2; counter < 400; ++counter) {
     ASSERT_TRUE(write(extent_, make_zero_block(0, counter)));
     if (counter % 7 == 0) ASSERT_TRUE(reopen());

@@ -76,7 +76,7 @@ class CrashScenario {
     return static_cast<uint32_t>(random_.draw_below(1 + random_.draw_below(bound)));
   }
 
-  /// Adds unchanging zero blocks, so that a snapshot spans several commits.
+  /// Adds unchanging zero blocks, so that a checkpoint spans several commits.
   void write_static_extents() {
     if (fixture_.disk->size_bytes == 8 * kMiB) return;
     const uint32_t extent_blocks = fixture_.options.extent_blocks;

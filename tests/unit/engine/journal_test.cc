@@ -211,7 +211,7 @@ TEST_F(JournalTest, ConcurrentReadBacksShareTheirReadsAndRepairADamagedCopy) {
 }
 
 TEST_F(JournalTest, ReadBackFindsADroppedCommitAtAnyPositionAndRewritesTheJournal) {
-  // With this index, a snapshot takes several commits, during which both halves are needed.
+  // With this index, a checkpoint takes several commits, during which both halves are needed.
   std::vector<Block> blocks(64);
   for (uint32_t index = 0; index < 64; ++index) blocks[index] = {index, {UINT64_MAX, 1}};
   for (uint32_t index = 1; index <= 60; ++index) {
@@ -229,7 +229,7 @@ TEST_F(JournalTest, ReadBackFindsADroppedCommitAtAnyPositionAndRewritesTheJourna
     commit_pages(1);
     *disk = earlier_image;
     commit_pages(1);
-    // A snapshot that has since replaced the dropped commit makes it harmless.
+    // A checkpoint that has since replaced the dropped commit makes it harmless.
     if (!read_back_journal()) EXPECT_TRUE(read_back_journal());
     expect_complete_journal();
   }
@@ -302,7 +302,7 @@ TEST_F(JournalTest, WritesNothingWhileMostOfDiskIsUnreadable) {
 
 TEST_F(JournalTest, ConvertsFirstFormatAcrossPowerLosses) {
   device_options.maximum_latency = 1ms;
-  // Covers a first half, every step of an incomplete snapshot, and a complete one.
+  // Covers a first half, every step of an incomplete checkpoint, and a complete one.
   for (uint64_t commit_count = 60; commit_count < 80; ++commit_count) {
     SCOPED_TRACE(fmt::format("commit_count={}", commit_count));
     write_first_format(commit_count);

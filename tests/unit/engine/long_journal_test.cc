@@ -7,7 +7,7 @@
 namespace evac::long_journal_test {
 namespace {
 
-/// A journal of several read chunks, with a snapshot. An EventLoop replays it on worker threads.
+/// A journal of several read chunks, with a checkpoint. An EventLoop replays it on worker threads.
 class LongJournalTest : public testing::Test {
  protected:
   static constexpr uint32_t kExtentBlocks = 256;
