@@ -59,9 +59,9 @@ DiskList ExtentEntry::get_members() const {
   return members;
 }
 
-Epoch ExtentEntry::get_join_epoch(DiskId disk) const {
+ReplicaJoin ExtentEntry::get_join(DiskId disk) const {
   const auto found = std::ranges::find(joins, disk, &MemberJoin::disk);
-  return found != joins.end() ? found->epoch : Epoch::none;
+  return found != joins.end() ? ReplicaJoin{found->epoch, found->revision} : ReplicaJoin{};
 }
 
 ExtentEntry ExtentEntry::start_transition(ReplicaSet target, DiskId evicted_disk) const {

@@ -8,6 +8,7 @@
 
 #include "base/codec.h"
 #include "base/ids.h"
+#include "map/replica_join.h"
 
 namespace evac {
 
@@ -91,7 +92,9 @@ struct ExtentEntry {
   DiskList get_members() const;
   bool has_member(DiskId disk) const { return contains_disk(get_members(), disk); }
   /// Returns the epoch since which `disk` is a member, or Epoch::none if `joins` lacks it.
-  Epoch get_join_epoch(DiskId disk) const;
+  Epoch get_join_epoch(DiskId disk) const { return get_join(disk).epoch; }
+  /// Returns the join under which `disk` stores the extent.
+  ReplicaJoin get_join(DiskId disk) const;
 
   /// Returns the entry that starts, retargets or (if `target` equals `current`) cancels a move.
   /// `evicted_disk`, if any, is added to `evicted`.

@@ -3,7 +3,7 @@
 
 #include <fuzzer/FuzzedDataProvider.h>
 
-#include "disk/engine/journal_page.h"
+#include "disk/engine/migration/old_journal_format.h"
 #include "disk/engine/slot.h"
 #include "support/store_fixture.h"
 
@@ -13,8 +13,28 @@ namespace {
 constexpr uint32_t kExtentBlocks = 16;
 constexpr Uuid kDiskUuid{3, 4};
 
+/// Returns a page of `format_version` with a valid header, in front of `records`.
+Buffer build_fuzzed_page(uint32_t format_version, const JournalTail& tail,
+                         const std::string& records) {
+  if (format_version == kFormatVersion) {
+    return build_journal_page(kDiskUuid, {tail.sequence, tail.sequence, tail.previous_checksum},
+                              {records});
+  }
+  const std::string header =
+      encode_value(OldPageHeader{tail.sequence, tail.sequence, tail.previous_checksum});
+  return format_version == 1
+             ? build_page(kFormat1JournalPage, kDiskUuid, header + records)
+             : build_page(kFormat2JournalPage, kDiskUuid, encode_value(header) + records);
+}
+
 void write_fuzzed_pages(FuzzedDataProvider& input, const Layout& layout, MemoryDisk& disk) {
   JournalTail tail;
+  const auto write_at_tail = [&](const Buffer& page) {
+    const uint64_t offset = layout.format_version == 1
+                                ? layout.get_journal_offset(tail.half.index, tail.page_index)
+                                : get_copy_offset(layout, tail.half, tail.page_index, 0);
+    disk.pages[offset / kPageSize] = page;
+  };
   while (input.remaining_bytes() > 0) {
     const auto choice = input.ConsumeIntegralInRange(0, 15);
     const std::string payload = input.ConsumeRandomLengthString(1024);
@@ -27,16 +47,13 @@ void write_fuzzed_pages(FuzzedDataProvider& input, const Layout& layout, MemoryD
       tail.half.index ^= 1U;
       tail.page_index = 0;
     } else {
-      const uint32_t format_version = choice < 9 ? 1 : 2;
-      if (tail.page_index == 0) tail.half.is_paired = format_version == 1;
-      const Buffer page =
-          choice == 6 ? build_page(PageType::journal, kDiskUuid, payload)
-                      : build_journal_page(
-                            kDiskUuid, {tail.sequence, tail.sequence, tail.previous_checksum},
-                            {format_version, payload, input.ConsumeIntegralInRange(0U, 7U)});
-      disk.pages[get_copy_offset(layout, tail.half, tail.page_index++, 0) / kPageSize] = page;
+      const Buffer page = choice == 6 ? build_page(PageType::journal, kDiskUuid, payload)
+                                      : build_fuzzed_page(layout.format_version, tail, payload);
+      write_at_tail(page);
+      ++tail.page_index;
       ++tail.sequence;
       tail.previous_checksum = get_page_prefix(page).checksum;
+      write_at_tail(build_end_marker(kDiskUuid, tail.sequence, tail.previous_checksum));
     }
   }
 }
@@ -64,10 +81,10 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace evac;
   using namespace evac::store;
   StoreFixture fixture(kMinimumDeviceSize, kExtentBlocks);
-  const Superblock superblock{kFormatVersion, kTestClusterId, kDiskUuid, kMinimumDeviceSize,
-                              kExtentBlocks};
-  fixture.disk->pages[0] = build_page(PageType::superblock, {}, encode_value(superblock));
   FuzzedDataProvider input(data, size);
+  const Superblock superblock{input.ConsumeIntegralInRange(kFirstFormatVersion, kFormatVersion),
+                              kTestClusterId, kDiskUuid, kMinimumDeviceSize, kExtentBlocks};
+  fixture.disk->pages[0] = build_page(PageType::superblock, {}, encode_value(superblock));
   write_fuzzed_pages(input, Layout(superblock), *fixture.disk);
   if (fixture.reopen()) use_store(fixture);
   return 0;

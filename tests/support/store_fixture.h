@@ -2,6 +2,7 @@
 
 #include "base/checksum.h"
 #include "disk/device/simulated_device.h"
+#include "disk/engine/layout.h"
 #include "support/format_store.h"
 #include "support/memory_device.h"
 #include "support/virtual_runtime.h"
@@ -83,6 +84,18 @@ struct StoreFixture {
   }
   Result<Block> read(ExtentId extent, uint32_t index) {
     return runtime.run(store->read_block(extent, index, IoPriority::client));
+  }
+
+  /// Commits until the journal has changed halves, so that the next opening replays a checkpoint.
+  Result<void> write_checkpoint() {
+    RecordStore& records = store->get_records();
+    for (uint32_t count = store::Layout(store->get_superblock()).half_page_count; count > 0;
+         --count) {
+      EVAC_TRY(records.put_record("counter", std::to_string(count)));
+      EVAC_TRY(runtime.run(records.commit_records()));
+    }
+    runtime.run_for(1min);
+    return {};
   }
 
   VirtualRuntime runtime;

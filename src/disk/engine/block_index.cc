@@ -2,71 +2,37 @@
 
 #include <algorithm>
 
-#include "base/checksum.h"
-
 namespace evac::store {
 namespace {
 
-/// The fields of a journal record other than its entries.
-constexpr uint64_t kCheckpointSizePerExtent = 16;
 constexpr uint64_t kPackedRecordOverhead = 40;
 /// The index under which the floor enters the digest.
 constexpr uint32_t kFloorIndex = UINT32_MAX;
 
-uint64_t hash_block(uint32_t index, Version version) {
-  if (version == Version{}) return 0;
-  return mix_bits(mix_bits(mix_bits(uint64_t{index} + 1) ^ version.major) ^ version.minor);
+/// The floors, or the joins, of one volume share their journal records. Returns the overhead of
+/// such a record if `position` is the only element of its volume in `values`.
+uint64_t get_volume_overhead(const auto& values, auto position) {
+  const VolumeId volume = position->first.volume;
+  const auto next = std::next(position);
+  const bool is_shared =
+      (position != values.begin() && std::prev(position)->first.volume == volume) ||
+      (next != values.end() && next->first.volume == volume);
+  return is_shared ? 0 : kRecordOverhead;
 }
 
-uint64_t get_varint_size(uint64_t value) { return (std::bit_width(value | 1U) + 6) / 7; }
+uint64_t get_floor_checkpoint_size(const std::map<ExtentId, Version>& floors, auto position) {
+  return get_volume_overhead(floors, position) +
+         get_entry_checkpoint_size(position->first.index, {position->second});
+}
 
-/// Includes one byte for the entry's share of the record that holds it.
-uint64_t get_entry_checkpoint_size(uint32_t index, IndexEntry entry) {
-  if (entry.version == Version{}) return 0;
-  return 1 + get_varint_size(index) + get_varint_size(entry.version.major) +
-         get_varint_size(entry.version.minor) + (entry.has_slot() ? 5 : 1);
+uint64_t get_join_checkpoint_size(const std::map<ExtentId, ReplicaJoin>& joins, auto position) {
+  const auto& [extent, join] = *position;
+  return get_volume_overhead(joins, position) + 3 + get_varint_size(extent.index) +
+         get_varint_size(std::to_underlying(join.epoch)) +
+         get_varint_size(std::to_underlying(join.revision));
 }
 
 }  // namespace
-
-IndexEntry ExtentIndex::get_entry(uint32_t index) const {
-  const EntryGroup* group = find_group(index / EntryGroup::kSize);
-  return group == nullptr ? IndexEntry{} : group->get_entry(index % EntryGroup::kSize);
-}
-
-IndexEntry ExtentIndex::set_entry(uint32_t index, IndexEntry entry) {
-  const auto group = find_or_add_group(index / EntryGroup::kSize);
-  const IndexEntry previous = group->second.set_entry(index % EntryGroup::kSize, entry);
-  if (group->second.is_empty()) groups_.erase(group);
-  count_change(index, previous, entry);
-  return previous;
-}
-
-ExtentIndex::Groups::iterator ExtentIndex::find_or_add_group(uint32_t number) {
-  if (is_at_own_position(number)) return groups_.nth(number);
-  if (const auto it = groups_.find(number); it != groups_.end()) return it;
-  // A full extent has a power of two of groups, and so no unused capacity.
-  groups_.reserve(std::bit_ceil(groups_.size() + 1));
-  return groups_.try_emplace(number).first;
-}
-
-const EntryGroup* ExtentIndex::find_group(uint32_t number) const {
-  const auto it = is_at_own_position(number) ? groups_.nth(number) : groups_.find(number);
-  return it == groups_.end() ? nullptr : &it->second;
-}
-
-void ExtentIndex::add_group(uint32_t number, EntryGroup group, uint64_t digest) {
-  digest_ += digest;
-  data_block_count_ += std::popcount(group.get_written_bits());
-  find_or_add_group(number)->second = std::move(group);
-}
-
-inline void ExtentIndex::count_change(uint32_t index, IndexEntry previous, IndexEntry entry) {
-  digest_ += hash_block(index, entry.version) - hash_block(index, previous.version);
-  data_block_count_ += uint32_t{entry.has_data()} - uint32_t{previous.has_data()};
-  trim_record_count_ += uint32_t{entry.is_trim_record()} - uint32_t{previous.is_trim_record()};
-  if (!entry.has_data()) highest_trim_version_ = std::max(highest_trim_version_, entry.version);
-}
 
 std::vector<ExtentId> BlockIndex::list_extents() const {
   std::vector<ExtentId> extents;
@@ -90,34 +56,64 @@ IndexEntry BlockIndex::get_entry(BlockKey key) const {
   return entry.version != Version{} ? entry : IndexEntry{get_floor(key.extent)};
 }
 
+void BlockIndex::update_extent(ExtentId extent, const auto& change) {
+  ExtentIndex*& entries = extents_by_hash_[extent];
+  if (entries == nullptr) entries = &extents_[extent];
+  data_block_count_ -= entries->get_data_block_count();
+  trim_record_count_ -= entries->get_trim_record_count();
+  checkpoint_size_ -= entries->get_checkpoint_size();
+  change(*entries);
+  data_block_count_ += entries->get_data_block_count();
+  trim_record_count_ += entries->get_trim_record_count();
+  checkpoint_size_ += entries->get_checkpoint_size();
+  if (!entries->is_empty()) return;
+  extents_.erase(extent);
+  extents_by_hash_.erase(extent);
+}
+
 IndexEntry BlockIndex::set_entry(BlockKey key, IndexEntry entry) {
   if (!entry.has_data() && entry.version <= get_floor(key.extent)) entry = {};
-  ExtentIndex& entries = find_or_add_extent(key.extent);
-  const IndexEntry previous = entries.set_entry(key.index, entry);
-  if (entries.is_empty()) {
-    extents_.erase(key.extent);
-    extents_by_hash_.erase(key.extent);
-    checkpoint_size_ -= kCheckpointSizePerExtent;
-  }
-  count_change(key.index, previous, entry);
+  IndexEntry previous;
+  update_extent(key.extent,
+                [&](ExtentIndex& entries) { previous = entries.set_entry(key.index, entry); });
   set_corrupt(key, entry.slot == kLostSlot);
   return previous;
 }
 
-ExtentIndex& BlockIndex::find_or_add_extent(ExtentId extent) {
-  ExtentIndex*& entries = extents_by_hash_[extent];
-  if (entries == nullptr) {
-    entries = &extents_[extent];
-    checkpoint_size_ += kCheckpointSizePerExtent;
-  }
-  return *entries;
+void BlockIndex::set_trim_range(ExtentId extent, TrimRange range) {
+  if (range.version <= get_floor(extent)) range.version = {};
+  update_extent(extent, [&](ExtentIndex& entries) { entries.set_trim_range(range); });
+  const auto corrupt = corrupt_blocks_.find(extent);
+  if (corrupt == corrupt_blocks_.end()) return;
+  std::set<uint32_t>& indices = corrupt->second;
+  indices.erase(indices.lower_bound(range.first_index), indices.lower_bound(range.end_index));
+  if (indices.empty()) corrupt_blocks_.erase(corrupt);
 }
 
-inline void BlockIndex::count_change(uint32_t index, IndexEntry previous, IndexEntry entry) {
-  data_block_count_ += uint64_t{entry.has_data()} - uint64_t{previous.has_data()};
-  trim_record_count_ += uint64_t{entry.is_trim_record()} - uint64_t{previous.is_trim_record()};
-  checkpoint_size_ +=
-      get_entry_checkpoint_size(index, entry) - get_entry_checkpoint_size(index, previous);
+Version BlockIndex::get_slot_version(BlockKey key) const {
+  const ExtentIndex* entries = find_extent(key.extent);
+  if (entries == nullptr) return {};
+  return entries->find_slot_version(key.index).value_or(entries->get_entry(key.index).version);
+}
+
+void BlockIndex::set_slot_version(BlockKey key, Version version) {
+  update_extent(key.extent,
+                [&](ExtentIndex& entries) { entries.set_slot_version(key.index, version); });
+}
+
+ReplicaJoin BlockIndex::get_join(ExtentId extent) const {
+  const auto found = joins_.find(extent);
+  return found == joins_.end() ? ReplicaJoin{} : found->second;
+}
+
+void BlockIndex::set_join(ExtentId extent, ReplicaJoin join) {
+  if (const auto previous = joins_.find(extent); previous != joins_.end()) {
+    checkpoint_size_ -= get_join_checkpoint_size(joins_, previous);
+    joins_.erase(previous);
+  }
+  if (join == ReplicaJoin{}) return;
+  const auto position = joins_.emplace(extent, join).first;
+  checkpoint_size_ += get_join_checkpoint_size(joins_, position);
 }
 
 bool BlockIndex::has_entries(ExtentId extent, uint32_t number, uint64_t written_bits) const {
@@ -149,24 +145,19 @@ bool BlockIndex::merge_group(ExtentId extent, uint32_t number, EntryGroup group,
                              uint32_t slot_count) {
   const uint32_t start = number * EntryGroup::kSize;
   const ExtentIndex* entries = find_extent(extent);
+  const bool has_trim_range =
+      entries != nullptr && !entries->find_trim_ranges(start, start + EntryGroup::kSize).empty();
   if (const EntryGroup* existing = entries == nullptr ? nullptr : entries->find_group(number)) {
     for (uint64_t bits = existing->get_written_bits(); bits != 0; bits &= bits - 1) {
       const auto offset = static_cast<uint32_t>(std::countr_zero(bits));
       group.set_entry(offset, set_entry({extent, start + offset}, {}));
     }
   }
-  uint64_t digest = 0;
-  uint64_t size = 0;
-  if (group.visit_entries(0, [&](uint32_t offset, IndexEntry entry) {
-        digest += hash_block(start + offset, entry.version);
-        size += get_entry_checkpoint_size(start + offset, entry);
-        return entry.slot < slot_count && entry.version != Version{};
-      })) {
-    data_block_count_ += std::popcount(group.get_written_bits());
-    checkpoint_size_ += size;
-    find_or_add_extent(extent).add_group(number, std::move(group), digest);
-    return true;
-  }
+  bool is_added = false;
+  update_extent(extent, [&](ExtentIndex& target) {
+    is_added = !has_trim_range && target.add_data_group(number, group, slot_count);
+  });
+  if (is_added) return true;
   // An entry without a slot is subject to the floor, or needs a corrupt mark.
   return group.visit_entries(0, [&](uint32_t offset, IndexEntry entry) {
     set_entry({extent, start + offset}, entry);
@@ -196,33 +187,15 @@ Version BlockIndex::get_floor(ExtentId extent) const {
 void BlockIndex::raise_floor(ExtentId extent, Version floor) {
   if (floor <= get_floor(extent)) return;
   erase_floor(extent);
-  checkpoint_size_ += get_floor_checkpoint_size(floors_.emplace(extent, floor).first);
-  const ExtentIndex* entries = find_extent(extent);
-  if (entries == nullptr) return;
-  std::vector<uint32_t> indices;
-  entries->visit_entries(0, [&](uint32_t index, IndexEntry entry) {
-    if (!entry.has_data() && entry.version <= floor) indices.push_back(index);
-    return true;
-  });
-  for (const uint32_t index : indices) set_entry({extent, index}, {});
-}
-
-uint64_t BlockIndex::get_floor_checkpoint_size(
-    std::map<ExtentId, Version>::const_iterator position) const {
-  // The floors of one volume share their records.
-  const VolumeId volume = position->first.volume;
-  const auto next = std::next(position);
-  const bool is_shared =
-      (position != floors_.begin() && std::prev(position)->first.volume == volume) ||
-      (next != floors_.end() && next->first.volume == volume);
-  return (is_shared ? 0 : kCheckpointSizePerExtent) +
-         get_entry_checkpoint_size(position->first.index, {position->second});
+  const auto position = floors_.emplace(extent, floor).first;
+  checkpoint_size_ += get_floor_checkpoint_size(floors_, position);
+  update_extent(extent, [&](ExtentIndex& entries) { entries.erase_trim_records(floor); });
 }
 
 void BlockIndex::erase_floor(ExtentId extent) {
   const auto it = floors_.find(extent);
   if (it == floors_.end()) return;
-  checkpoint_size_ -= get_floor_checkpoint_size(it);
+  checkpoint_size_ -= get_floor_checkpoint_size(floors_, it);
   floors_.erase(it);
 }
 
@@ -239,17 +212,8 @@ std::vector<TrimmedExtent> BlockIndex::list_trimmed_extents() const {
 
 void BlockIndex::erase_extent(ExtentId extent) {
   erase_floor(extent);
-  const auto it = extents_.find(extent);
-  if (it == extents_.end()) return;
-  data_block_count_ -= it->second.get_data_block_count();
-  trim_record_count_ -= it->second.get_trim_record_count();
-  checkpoint_size_ -= kCheckpointSizePerExtent;
-  it->second.visit_entries(0, [&](uint32_t index, IndexEntry entry) {
-    checkpoint_size_ -= get_entry_checkpoint_size(index, entry);
-    return true;
-  });
-  extents_.erase(it);
-  extents_by_hash_.erase(extent);
+  set_join(extent, {});
+  update_extent(extent, [](ExtentIndex& entries) { entries = {}; });
   corrupt_blocks_.erase(extent);
 }
 
@@ -304,6 +268,14 @@ std::vector<BlockInfo> BlockIndex::get_table(ExtentId extent, uint32_t first_ind
     rows.emplace_back(entry.slot, make_block_info({extent, index}, entry));
     return true;
   });
+  const auto end_index =
+      static_cast<uint32_t>(std::min<uint64_t>(uint64_t{first_index} + count, UINT32_MAX));
+  for (const TrimRange& range : entries->find_trim_ranges(first_index, end_index)) {
+    for (uint32_t index = std::max(range.first_index, first_index);
+         index < std::min(range.end_index, end_index); ++index) {
+      rows.emplace_back(kZeroSlot, BlockInfo{index, range.version, BlockState::zero});
+    }
+  }
   std::ranges::sort(rows, {},
                     [](const auto& row) { return std::pair(row.first, row.second.index); });
   std::vector<BlockInfo> table;

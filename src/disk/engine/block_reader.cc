@@ -50,16 +50,23 @@ Task<Result<void>> acquire_and_read(IoStream& stream, uint64_t offset, Buffer de
   co_return co_await stream.read(offset, std::move(destination));
 }
 
-std::optional<Block> parse_slot(Uuid uuid, BlockKey key, IndexEntry entry, const Buffer& slot) {
-  const auto header = slot.empty() ? std::nullopt : parse_slot_header(uuid, slot);
-  if (!header || header->key != key || header->version != entry.version) return std::nullopt;
+}  // namespace
+
+std::optional<Block> BlockReader::parse_slot(BlockKey key, IndexEntry entry,
+                                             const Buffer& slot) const {
+  const auto header = slot.empty() ? std::nullopt : parse_slot_header(layout_.uuid, slot);
+  if (!header || header->key != key) return std::nullopt;
+  // Any other version is that of a reused slot, or of one whose last write the drive has lost.
+  if (header->version != entry.version &&
+      (get_entry(key) != entry || header->version != metadata_.get_index().get_slot_version(key))) {
+    return std::nullopt;
+  }
   Block block = get_slot_block(*header, slot);
   if (!is_intact(block)) return std::nullopt;
+  block.version = entry.version;
   if (block.hash == 0) block.hash = compute_hash(block.data.get_span());
   return block;
 }
-
-}  // namespace
 
 Task<Result<Block>> BlockReader::read_block(BlockKey key, IoPriority priority,
                                             std::function<void()> on_start) {
@@ -81,7 +88,7 @@ Task<Result<Block>> BlockReader::read_block(BlockKey key, IoPriority priority,
       if (!entry.has_data()) co_return Block{key.index, entry.version};
     } else if (PendingRead* other = find_pending_read(entry.slot, 1)) {
       stream.release();
-      auto block = parse_slot(layout_.uuid, key, entry, co_await other->wait_for_slot(entry.slot));
+      auto block = parse_slot(key, entry, co_await other->wait_for_slot(entry.slot));
       if (!block) continue;
       report_start();
       co_return std::move(*block);
@@ -205,7 +212,7 @@ std::optional<Duration> BlockReader::get_read_error_duration(BlockKey key) const
 }
 
 std::optional<Block> BlockReader::verify_slot(BlockKey key, IndexEntry entry, const Buffer& slot) {
-  std::optional<Block> block = parse_slot(layout_.uuid, key, entry, slot);
+  std::optional<Block> block = parse_slot(key, entry, slot);
   if (block) report_wrong_data_(false);
   if (get_entry(key) != entry) return block;
   if (!metadata_.get_index().is_corrupt(key)) {

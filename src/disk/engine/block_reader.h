@@ -62,7 +62,9 @@ class BlockReader {
   Task<std::optional<Block>> read_slot(IoStream& stream, BlockKey key, IndexEntry entry);
   void mark_corrupt(BlockKey key, bool has_stored_damage, bool is_slow);
   void erase_expired_read_errors();
-  /// Returns the block if `slot` holds `entry`, and counts a checksum error if it should.
+  /// Returns the block if `slot` holds `entry`.
+  std::optional<Block> parse_slot(BlockKey key, IndexEntry entry, const Buffer& slot) const;
+  /// Like parse_slot, and counts a checksum error if it should.
   std::optional<Block> verify_slot(BlockKey key, IndexEntry entry, const Buffer& slot);
   /// Plans the next request for `targets`, which are sorted by slot. The first is not suspect.
   Chunk plan_chunk(std::span<const Target> targets, uint32_t chunk_slots) const;

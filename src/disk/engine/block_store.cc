@@ -1,11 +1,11 @@
 #include "disk/engine/block_store.h"
 
-#include "base/log.h"
-#include "disk/device/encrypted_device.h"
 #include "disk/engine/block_reader.h"
 #include "disk/engine/block_writer.h"
 #include "disk/engine/journal_scrubber.h"
+#include "disk/engine/migration/disk_migration.h"
 #include "disk/engine/salvage.h"
+#include "disk/engine/unlocked_disk.h"
 
 namespace evac {
 namespace store {
@@ -44,13 +44,6 @@ class DiskStore final : public BlockStore {
   Task<Result<void>> write_key_slots(std::vector<KeySlot> key_slots) override {
     co_return co_await superblock_writer_.apply_change(
         [&](Superblock& superblock) { superblock.key_slots = key_slots; });
-  }
-  Task<Result<void>> upgrade_format() override {
-    return superblock_writer_.apply_change([this](Superblock& superblock) {
-      superblock.format_version = kFormatVersion;
-      superblock.grown_size_bytes =
-          get_grown_size(superblock, device_->get_properties().size_bytes);
-    });
   }
   Task<SuperblockRepair> scrub_superblock() override { return superblock_writer_.repair_copies(); }
 
@@ -97,6 +90,15 @@ class DiskStore final : public BlockStore {
     return writer_.write_blocks(extent, std::move(blocks), priority, space_class,
                                 std::move(on_written));
   }
+  Task<Result<void>> trim_range(ExtentId extent, uint32_t first_index, uint32_t block_count,
+                                Version version, IoPriority priority,
+                                SpaceClass space_class) override {
+    return writer_.trim_range({extent, first_index}, block_count, version, priority, space_class);
+  }
+  Task<Result<void>> change_version(ExtentId extent, uint32_t index, Version stored_version,
+                                    Version new_version) override {
+    return writer_.change_version({extent, index}, stored_version, new_version);
+  }
   Task<Result<void>> write_lost_block(ExtentId extent, uint32_t index, Version version,
                                       SpaceClass space_class) override {
     return writer_.write_lost_block({extent, index}, version, space_class);
@@ -132,9 +134,18 @@ class DiskStore final : public BlockStore {
   }
   TrimPressure get_trim_pressure() const override { return metadata_.get_trim_pressure(); }
 
+  bool has_former_join(ExtentId extent, ReplicaJoin join) const override {
+    return layout_.precedes_join(metadata_.get_join(extent), join) && metadata_.has_records(extent);
+  }
+  void join_extent(ExtentId extent, ReplicaJoin join) override {
+    const ReplicaJoin stored_join = metadata_.get_join(extent);
+    if (join.epoch <= stored_join.epoch) return;
+    if (layout_.precedes_join(stored_join, join)) erase_extent(extent);
+    metadata_.set_join(extent, join);
+  }
   void drop_extent(ExtentId extent) override {
-    writer_.fail_requests(extent);
-    metadata_.drop_extent(extent);
+    erase_extent(extent);
+    set_quota(extent, 0);
   }
 
   RecordStore& get_records() override { return metadata_.get_records(); }
@@ -165,6 +176,10 @@ class DiskStore final : public BlockStore {
 
  private:
   const BlockIndex& get_index() const { return metadata_.get_index(); }
+  void erase_extent(ExtentId extent) {
+    writer_.fail_requests(extent);
+    metadata_.drop_extent(extent);
+  }
 
   std::unique_ptr<MonitoredDevice> device_;
   Layout layout_;
@@ -178,38 +193,10 @@ class DiskStore final : public BlockStore {
   JournalReadBack journal_read_back_{metadata_.get_journal().get_opening_position().sequence};
 };
 
-Result<void> check_superblock(const Superblock& superblock, const StoreOptions& options) {
-  if (superblock.cluster_id != options.cluster_id) {
-    return make_error(ErrorCode::invalid_argument, "the disk belongs to cluster_id={}, not to {}",
-                      superblock.cluster_id, options.cluster_id);
-  }
-  if (superblock.extent_blocks != options.extent_blocks) {
-    return make_error(ErrorCode::invalid_argument,
-                      "the disk has extent_blocks={}, but the cluster has extent_blocks={}",
-                      superblock.extent_blocks, options.extent_blocks);
-  }
-  if (superblock.is_encrypted() && options.disk_key.empty()) {
-    return make_error(ErrorCode::permission_denied, "the disk is encrypted, and disk_key is empty");
-  }
-  if (superblock.is_being_erased()) {
-    return make_error(ErrorCode::corrupt, "the disk is partly erased");
-  }
-  return {};
-}
-
 Task<Result<void>> initialize_new_disk(Device& device, Layout& layout) {
   if ((layout.required_features & kNewDiskFeature) == 0) co_return {};
   EVAC_CO_TRY(co_await initialize_journal(device, layout));
   layout.required_features &= ~kNewDiskFeature;
-  ++layout.rewrite_count;
-  co_return co_await write_superblock(device, layout);
-}
-
-/// Moves no region. The disk gains an end copy if its slots leave the last page unused.
-Task<Result<void>> upgrade_superblock(Device& device, Layout& layout) {
-  if (layout.format_version >= kSecondFormatVersion) co_return {};
-  layout.format_version = kSecondFormatVersion;
-  layout.has_end_copy = layout.get_slot_offset(layout.slot_count) < layout.size_bytes;
   ++layout.rewrite_count;
   co_return co_await write_superblock(device, layout);
 }
@@ -227,10 +214,6 @@ Task<Result<void>> follow_device_growth(Device& device, Layout& layout) {
   }
   ++layout.rewrite_count;
   co_return co_await write_superblock(device, layout);
-}
-
-bool is_damaged(const Result<RecoveredState>& state) {
-  return !state && state.error().code == ErrorCode::corrupt;
 }
 
 /// If the current half has no room for the rest of its checkpoint, starts a new checkpoint in the
@@ -252,39 +235,18 @@ Task<Result<void>> format_disk(Device& device, store::Superblock superblock) {
 
 Task<Result<std::unique_ptr<BlockStore>>> open_block_store(std::unique_ptr<Device> device,
                                                            StoreOptions options) {
-  uint64_t copy_offset = 0;
-  const auto superblock = EVAC_CO_TRY(co_await store::read_superblock(*device, &copy_offset));
-  if (!superblock) co_return make_error(ErrorCode::not_found, "the device is blank");
-  EVAC_CO_TRY(store::check_superblock(*superblock, options));
-  store::Layout layout(*superblock);
-  layout.valid_copy_offset = copy_offset;
-  if (layout.is_encrypted()) {
-    device = create_encrypted_device(std::move(device), options.disk_key,
-                                     store::kSuperblockAreaSize, layout.get_data_end());
-  }
-  EVAC_CO_TRY(co_await store::initialize_new_disk(*device, layout));
-  Result<store::RecoveredState> state = co_await store::recover_state(*device, layout);
-  if (state && state->tail.sequence == 0) {
-    EVAC_CO_TRY(co_await store::initialize_journal(*device, layout));
-    state = co_await store::recover_state(*device, layout);
-  }
-  // A fault of the device can have ended just before the probe that confirmed the damage.
-  if (store::is_damaged(state)) state = co_await store::recover_state(*device, layout);
-  bool is_new_journal = false;
-  if (store::is_damaged(state)) {
-    log_message(LogLevel::error, "reading the whole disk to salvage its blocks: cause={}",
-                state.error().message);
-    store::RecoveredState salvaged = EVAC_CO_TRY(co_await store::salvage_state(*device, layout));
-    // The journal is overwritten only if it is still damaged.
-    state = co_await store::recover_state(*device, layout);
-    is_new_journal = store::is_damaged(state);
-    if (is_new_journal) state = std::move(salvaged);
-  }
-  if (!state) co_return std::unexpected(state.error());
-  is_new_journal |= store::restart_full_half(layout, state->tail);
-  EVAC_CO_TRY(co_await store::upgrade_superblock(*device, layout));
-  EVAC_CO_TRY(co_await store::follow_device_growth(*device, layout));
-  auto opened = std::make_unique<store::DiskStore>(std::move(device), layout, *std::move(state));
+  store::UnlockedDisk disk =
+      EVAC_CO_TRY(co_await store::unlock_disk(std::move(device), std::move(options)));
+  store::Layout& layout = disk.layout;
+  EVAC_CO_TRY(co_await store::migrate_disk(*disk.device, layout));
+  EVAC_CO_TRY(co_await store::initialize_new_disk(*disk.device, layout));
+  const store::CurrentJournalDecoder decoder(layout);
+  store::RecoveredState state = EVAC_CO_TRY(co_await store::recover_or_salvage(
+      *disk.device, layout, decoder, [&] { return store::recover_state(*disk.device, layout); }));
+  const bool is_new_journal = state.is_salvaged || store::restart_full_half(layout, state.tail);
+  EVAC_CO_TRY(co_await store::follow_device_growth(*disk.device, layout));
+  auto opened =
+      std::make_unique<store::DiskStore>(std::move(disk.device), layout, std::move(state));
   // The new journal keeps no write until its checkpoint is complete.
   if (is_new_journal) EVAC_CO_TRY(co_await opened->wait_for_checkpoint());
   co_return opened;

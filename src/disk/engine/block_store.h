@@ -49,8 +49,6 @@ class BlockStore {
 
   virtual const store::Superblock& get_superblock() const = 0;
   virtual Task<Result<void>> write_key_slots(std::vector<store::KeySlot> key_slots) = 0;
-  /// Raises the disk to store::kFormatVersion, after which older releases refuse it.
-  virtual Task<Result<void>> upgrade_format() = 0;
   /// Reads every copy of the superblock, and rewrites the damaged ones.
   virtual Task<store::SuperblockRepair> scrub_superblock() = 0;
 
@@ -96,6 +94,16 @@ class BlockStore {
   virtual Task<Result<void>> write_blocks(ExtentId extent, std::vector<Block> blocks,
                                           IoPriority priority, SpaceClass space_class,
                                           std::function<void()> on_written = {}) = 0;
+  /// Like write_block with zeros for each block of the range, with one index record for each run
+  /// of blocks below `version`. Not atomic as a whole. It does not compare equal versions.
+  virtual Task<Result<void>> trim_range(ExtentId extent, uint32_t first_index, uint32_t block_count,
+                                        Version version, IoPriority priority,
+                                        SpaceClass space_class) = 0;
+  /// Like write_block of the contents that the block has at `stored_version`, under `new_version`.
+  /// It writes only a journal record, and may use the index space of repairs. If the block is below
+  /// `new_version` and not intact at `stored_version`, the result is ErrorCode::conflict.
+  virtual Task<Result<void>> change_version(ExtentId extent, uint32_t index, Version stored_version,
+                                            Version new_version) = 0;
   /// Like write_block for a version whose data no replica can supply. The block is
   /// BlockState::corrupt, also after a restart, until it is replaced.
   virtual Task<Result<void>> write_lost_block(ExtentId extent, uint32_t index, Version version,
@@ -121,6 +129,12 @@ class BlockStore {
   virtual std::vector<TrimmedExtent> list_trimmed_extents() const = 0;
   virtual TrimPressure get_trim_pressure() const = 0;
 
+  /// True if the disk stores records of `extent` from a membership before `join`.
+  virtual bool has_former_join(ExtentId extent, ReplicaJoin join) const = 0;
+  /// Drops what the disk stores of `extent` from a membership before `join`, but keeps its quota.
+  /// Later writes belong to `join`. Does nothing if the extent has that join epoch or a higher one.
+  /// Call it after each opening and drop_extent, before the extent is read or written.
+  virtual void join_extent(ExtentId extent, ReplicaJoin join) = 0;
   /// Removes the extent at once and fails its incomplete writes. It may be written again
   /// immediately, and starts empty. The deletion becomes durable in the background, before the
   /// space is reused and before any later write to the extent completes.
@@ -164,7 +178,7 @@ Task<Result<void>> format_disk(Device& device, store::Superblock superblock);
 
 /// Opens the store on a device that format_disk has formatted. Any other device (blank,
 /// of another cluster or a newer format, with foreign data) is refused and left unchanged.
-/// A disk of format 1 is upgraded to format 2. After ErrorCode::unavailable, another attempt can
+/// A disk of an older format is migrated. After ErrorCode::unavailable, another attempt can
 /// succeed.
 Task<Result<std::unique_ptr<BlockStore>>> open_block_store(std::unique_ptr<Device> device,
                                                            StoreOptions options);

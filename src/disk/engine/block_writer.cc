@@ -44,39 +44,57 @@ BlockWriter::BlockWriter(const Layout& layout, IoScheduler& scheduler, Metadata&
 Task<Result<void>> BlockWriter::write_blocks(ExtentId extent, std::vector<Block> blocks,
                                              IoPriority priority, SpaceClass space_class,
                                              std::function<void()> on_written) {
-  auto request = std::make_shared<Request>();
-  request->extent = extent;
-  request->blocks = std::move(blocks);
-  request->priority = priority;
-  request->space_class = space_class;
-  return submit_request(std::move(request), std::move(on_written));
+  return submit_request(std::make_shared<Request>(RequestKind::write, extent, std::move(blocks),
+                                                  priority, space_class),
+                        std::move(on_written));
+}
+
+Task<Result<void>> BlockWriter::trim_range(BlockKey first, uint32_t block_count, Version version,
+                                           IoPriority priority, SpaceClass space_class) {
+  auto request =
+      std::make_shared<Request>(RequestKind::trim_range, first.extent,
+                                std::vector{Block{first.index, version}}, priority, space_class);
+  request->trimmed_block_count = block_count;
+  return submit_request(std::move(request));
+}
+
+Task<Result<void>> BlockWriter::change_version(BlockKey key, Version stored_version,
+                                               Version new_version) {
+  auto request = std::make_shared<Request>(RequestKind::version_change, key.extent,
+                                           std::vector{Block{key.index, new_version}},
+                                           IoPriority::client, SpaceClass::repair);
+  request->replaced_version = stored_version;
+  return submit_request(std::move(request));
 }
 
 Task<Result<void>> BlockWriter::write_lost_block(BlockKey key, Version version,
                                                  SpaceClass space_class) {
-  auto request = std::make_shared<Request>();
-  request->extent = key.extent;
-  request->blocks = {{key.index, version}};
-  request->priority = IoPriority::repair;
-  request->space_class = space_class;
-  request->is_lost = true;
-  return submit_request(std::move(request));
+  return submit_request(std::make_shared<Request>(RequestKind::lost_block, key.extent,
+                                                  std::vector{Block{key.index, version}},
+                                                  IoPriority::repair, space_class));
 }
 
 Task<Result<void>> BlockWriter::revert_block(ExtentId extent, Block block,
                                              Version corrupt_version) {
-  auto request = std::make_shared<Request>();
-  request->extent = extent;
-  request->blocks = {std::move(block)};
-  request->priority = IoPriority::repair;
-  request->reverted_version = corrupt_version;
+  auto request =
+      std::make_shared<Request>(RequestKind::reversion, extent, std::vector{std::move(block)},
+                                IoPriority::repair, SpaceClass::client);
+  request->replaced_version = corrupt_version;
   return submit_request(std::move(request));
+}
+
+BlockInfo BlockWriter::Request::get_block_info(size_t block_position) const {
+  if (kind == RequestKind::trim_range) {
+    return {static_cast<uint32_t>(blocks[0].index + block_position), blocks[0].version};
+  }
+  const Block& block = blocks[block_position];
+  return {block.index, block.version, block.data.empty() ? BlockState::zero : BlockState::data};
 }
 
 Task<Result<void>> BlockWriter::submit_request(std::shared_ptr<Request> request,
                                                std::function<void()> on_written) {
-  EVAC_CO_TRY(validate_blocks(request->blocks));
-  if (request->blocks.size() == 1 && !request->is_lost && !request->reverted_version) {
+  EVAC_CO_TRY(validate_blocks(*request));
+  if (request->blocks.size() == 1 && request->kind == RequestKind::write) {
     request = merge_request(request);
   }
   if (!request->is_linked()) {
@@ -93,8 +111,10 @@ Task<Result<void>> BlockWriter::submit_request(std::shared_ptr<Request> request,
 bool BlockWriter::has_request(ExtentId extent, Version highest_version,
                               std::optional<uint32_t> index) const {
   return std::ranges::any_of(requests_, [&](const Request& request) {
+    const uint32_t run_length = std::max(request.trimmed_block_count, 1U);
     return request.extent == extent && std::ranges::any_of(request.blocks, [&](const Block& block) {
-             return (!index || block.index == index) && block.version <= highest_version;
+             return (!index || *index - block.index < run_length) &&
+                    block.version <= highest_version;
            });
   });
 }
@@ -108,11 +128,16 @@ void BlockWriter::fail_requests(ExtentId extent) {
   }
 }
 
-Result<void> BlockWriter::validate_blocks(std::span<const Block> blocks) const {
-  for (const Block& block : blocks) {
+Result<void> BlockWriter::validate_blocks(const Request& request) const {
+  for (const Block& block : request.blocks) {
     if (block.index >= layout_.extent_blocks) {
       return make_error(ErrorCode::invalid_argument, "block index={} is not below extent_blocks={}",
                         block.index, layout_.extent_blocks);
+    }
+    if (request.trimmed_block_count > layout_.extent_blocks - block.index) {
+      return make_error(ErrorCode::invalid_argument,
+                        "first_index={} and block_count={} exceed extent_blocks={}", block.index,
+                        request.trimmed_block_count, layout_.extent_blocks);
     }
     if (!block.data.empty() && block.data.size() != kBlockSize) {
       return make_error(ErrorCode::invalid_argument, "block size={} is neither 0 nor {}",
@@ -148,7 +173,8 @@ void BlockWriter::stop_merging(const Request& request) {
 
 bool BlockWriter::record_rewrite(const Request& request) {
   if (!scheduler_.is_rotational() || request.priority != IoPriority::client ||
-      request.blocks.size() != 1 || !metadata_.get_space().has_reservation(request.extent)) {
+      request.kind != RequestKind::write || request.blocks.size() != 1 ||
+      !metadata_.get_space().has_reservation(request.extent)) {
     return false;
   }
   std::erase_if(rewrite_streaks_,
@@ -161,8 +187,8 @@ bool BlockWriter::record_rewrite(const Request& request) {
 Task<void> BlockWriter::run_request(std::shared_ptr<Request> request) {
   if (record_rewrite(*request)) co_await sleep_for(kRewriteDelay);
   Result<void> result = co_await write_and_commit(*request);
-  while (result && !request->result && request->priority == IoPriority::client &&
-         std::exchange(request->is_superseded, false)) {
+  while (result && !request->result && request->kind == RequestKind::write &&
+         request->priority == IoPriority::client && std::exchange(request->is_superseded, false)) {
     const Result<bool> is_stored = co_await compare_stored_blocks(*request);
     if (!is_stored) result = std::unexpected(is_stored.error());
     if (!is_stored || *is_stored) break;
@@ -236,7 +262,7 @@ Task<Result<void>> BlockWriter::write_and_flush(Request& request) {
 
 Task<Result<void>> BlockWriter::write_all_blocks(Request& request, IoStream& stream) {
   JournalWriter& journal = metadata_.get_journal();
-  while (!request.result && request.next_block < request.blocks.size()) {
+  while (!request.result && request.next_block < request.count_blocks()) {
     if (journal.has_failed()) {
       co_return make_error(ErrorCode::io_error, "the disk has failed: disk_uuid={}", layout_.uuid);
     }
@@ -260,7 +286,9 @@ Task<Result<void>> BlockWriter::write_all_blocks(Request& request, IoStream& str
 }
 
 Task<Result<void>> BlockWriter::write_next_chunk(Request& request, IoStream& stream) {
-  if (request.blocks[request.next_block].data.empty()) co_return write_zero_block(request);
+  if (request.get_block_info(request.next_block).state == BlockState::zero) {
+    co_return write_record(request);
+  }
   // Slots are chosen only now, so that queued writes merge and hold no slots.
   co_await stream.acquire();
   stop_merging(request);
@@ -310,21 +338,47 @@ Task<Result<void>> BlockWriter::flush_claims(Request& request, bool is_urgent) {
                        request.extent);
 }
 
-Result<void> BlockWriter::write_zero_block(Request& request) {
+Result<void> BlockWriter::write_record(Request& request) {
   stop_merging(request);
-  const Block& block = request.blocks[request.next_block];
+  const BlockInfo block = request.get_block_info(request.next_block);
   const BlockKey key{request.extent, block.index};
-  const JournalPosition position =
-      EVAC_TRY(request.is_lost ? metadata_.write_lost(key, block.version, request.space_class)
-                               : metadata_.write_zero(key, block.version, request.space_class));
-  request.position = std::max(request.position, position);
-  ++request.next_block;
+  const uint32_t block_count = count_trim_run(request);
+  Result<JournalPosition> position;
+  if (request.kind == RequestKind::lost_block) {
+    position = metadata_.write_lost(key, block.version, request.space_class);
+  } else if (request.kind == RequestKind::version_change) {
+    position = metadata_.change_version(key, request.replaced_version, block.version);
+  } else if (block_count > 1) {
+    position = metadata_.write_trim_range(
+        key.extent, {key.index, key.index + block_count, block.version}, request.space_class);
+  } else {
+    position = metadata_.write_zero(key, block.version, request.space_class);
+  }
+  request.position = std::max(request.position, EVAC_TRY(position));
+  request.next_block += block_count;
   return {};
+}
+
+uint32_t BlockWriter::count_trim_run(const Request& request) const {
+  // A copy receives the ranges of its source as single blocks.
+  if (request.kind != RequestKind::trim_range && request.priority == IoPriority::client) return 1;
+  const BlockInfo first = request.get_block_info(request.next_block);
+  uint32_t count = 1;
+  for (; request.next_block + count < request.count_blocks(); ++count) {
+    const BlockInfo block = request.get_block_info(request.next_block + count);
+    if (block.state != BlockState::zero || block.index != first.index + count ||
+        block.version != first.version ||
+        metadata_.find_superseding_write({request.extent, block.index}, block.version)) {
+      break;
+    }
+  }
+  return count;
 }
 
 bool BlockWriter::join_superseding_write(Request& request, uint32_t index, Version version) const {
   const std::optional<JournalPosition> position = metadata_.find_superseding_write(
-      {request.extent, index}, request.reverted_version.value_or(version));
+      {request.extent, index},
+      request.kind == RequestKind::reversion ? request.replaced_version : version);
   if (!position) return false;
   request.is_superseded = true;
   request.position = std::max(request.position, *position);
@@ -344,6 +398,7 @@ Result<std::vector<SlotClaim>> BlockWriter::claim_chunk(Request& request, uint32
       request.consecutive_error_count < kRelocationErrorCount && !is_unwritable_
           ? Placement::clustered
           : Placement::random;
+  const ReplicaJoin join = metadata_.get_join(request.extent);
   std::vector<SlotClaim> claims;
   while (request.next_block < request.blocks.size() && claims.size() < chunk_slots) {
     if (skip_if_superseded(request)) continue;
@@ -360,7 +415,8 @@ Result<std::vector<SlotClaim>> BlockWriter::claim_chunk(Request& request, uint32
     buffers.push_back(build_slot_header(layout_.uuid, {.key = key,
                                                        .version = block.version,
                                                        .data_checksum = block.checksum,
-                                                       .data_hash = hash}));
+                                                       .data_hash = hash,
+                                                       .join = join}));
     const bool is_aligned = reinterpret_cast<uintptr_t>(block.data.data()) % kPageSize == 0;
     buffers.push_back(is_aligned ? block.data : Buffer::copy_from(block.data.get_span()));
     ++request.next_block;

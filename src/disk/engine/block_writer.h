@@ -20,6 +20,9 @@ class BlockWriter {
   /// Implements BlockStore::write_blocks.
   Task<Result<void>> write_blocks(ExtentId extent, std::vector<Block> blocks, IoPriority priority,
                                   SpaceClass space_class, std::function<void()> on_written = {});
+  Task<Result<void>> trim_range(BlockKey first, uint32_t block_count, Version version,
+                                IoPriority priority, SpaceClass space_class);
+  Task<Result<void>> change_version(BlockKey key, Version stored_version, Version new_version);
   Task<Result<void>> write_lost_block(BlockKey key, Version version, SpaceClass space_class);
   Task<Result<void>> revert_block(ExtentId extent, Block block, Version corrupt_version);
   /// True if a block of `extent` with a version up to `highest_version` is still being written.
@@ -29,17 +32,41 @@ class BlockWriter {
   void fail_requests(ExtentId extent);
 
  private:
-  struct Request : ListHook {
-    bool is_volatile() const { return priority != IoPriority::client && blocks.size() > 1; }
+  enum class RequestKind : uint8_t {
+    write,
+    /// Zeros for `trimmed_block_count` blocks, from the only element of `blocks` on.
+    trim_range,
+    /// The block keeps the contents that it has at `replaced_version`.
+    version_change,
+    /// The block has no data because it is lost, not because it is zeros.
+    lost_block,
+    /// Ordered among other writes as one of `replaced_version`.
+    reversion,
+  };
 
+  struct Request : ListHook {
+    Request(RequestKind request_kind, ExtentId extent_id, std::vector<Block> written_blocks,
+            IoPriority io_priority, SpaceClass admission_class)
+        : kind(request_kind),
+          extent(extent_id),
+          blocks(std::move(written_blocks)),
+          priority(io_priority),
+          space_class(admission_class) {}
+
+    bool is_volatile() const { return priority != IoPriority::client && blocks.size() > 1; }
+    size_t count_blocks() const {
+      return kind == RequestKind::trim_range ? trimmed_block_count : blocks.size();
+    }
+    /// Precondition: `block_position` is below count_blocks().
+    BlockInfo get_block_info(size_t block_position) const;
+
+    RequestKind kind;
     ExtentId extent;
     std::vector<Block> blocks;
-    IoPriority priority = IoPriority::client;
-    SpaceClass space_class = SpaceClass::client;
-    /// The blocks have no data because it is lost, not because they are zeros.
-    bool is_lost = false;
-    /// If set, the request is ordered among other writes as one of this version.
-    std::optional<Version> reverted_version;
+    IoPriority priority;
+    SpaceClass space_class;
+    uint32_t trimmed_block_count = 0;
+    Version replaced_version;
 
     /// The blocks before this index are done once `position` is durable.
     size_t next_block = 0;
@@ -66,7 +93,7 @@ class BlockWriter {
 
   Task<Result<void>> submit_request(std::shared_ptr<Request> request,
                                     std::function<void()> on_written = {});
-  Result<void> validate_blocks(std::span<const Block> blocks) const;
+  Result<void> validate_blocks(const Request& request) const;
   /// Returns a queued request for the same single block, after giving it the newer version, or else
   /// `request`, which later ones can then merge into.
   std::shared_ptr<Request> merge_request(const std::shared_ptr<Request>& request);
@@ -85,15 +112,18 @@ class BlockWriter {
   Task<Result<bool>> compare_stored_blocks(const Request& request);
   Task<Result<void>> write_and_flush(Request& request);
   Task<Result<void>> write_all_blocks(Request& request, IoStream& stream);
-  /// Advances by a zero block or by one device request. Fails with ErrorCode::retry if other writes
-  /// must complete first.
+  /// Advances by one journal record without a slot or by one device request. Fails with
+  /// ErrorCode::retry if other writes must complete first.
   Task<Result<void>> write_next_chunk(Request& request, IoStream& stream);
   /// Completes `claims` if `is_durable` and the request has not failed, and abandons them
   /// otherwise.
   void end_claims(Request& request, std::span<const SlotClaim> claims, bool is_durable);
   /// Ends the unflushed claims after a flush. Fails with ErrorCode::retry if they can be lost.
   Task<Result<void>> flush_claims(Request& request, bool is_urgent);
-  Result<void> write_zero_block(Request& request);
+  /// Appends the record of the next blocks, which need no new slot.
+  Result<void> write_record(Request& request);
+  /// Returns how many blocks, from the next one on, share its trim record.
+  uint32_t count_trim_run(const Request& request) const;
   /// Returns true, and makes `request` await the other write, if `version` need not be stored.
   bool join_superseding_write(Request& request, uint32_t index, Version version) const;
   bool skip_if_superseded(Request& request) const;

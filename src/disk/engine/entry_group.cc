@@ -64,19 +64,11 @@ size_t EntryGroup::get_allocation_size(size_t packed_size) {
   return divide_rounding_up(packed_size + sizeof(Word), kAllocationStep) * kAllocationStep;
 }
 
-std::optional<EntryGroup> EntryGroup::unpack_group(const PackedGroup& packed,
-                                                   bool has_byte_widths) {
+std::optional<EntryGroup> EntryGroup::unpack_group(const PackedGroup& packed) {
   const size_t count = std::popcount(packed.written_bits);
   Frame frame;
   if (count == 0 || packed.bytes.size() < sizeof frame) return std::nullopt;
   std::memcpy(&frame, packed.bytes.data(), sizeof frame);
-  if (has_byte_widths) {
-    const auto get_width = [&](Field field) {
-      return 8U * static_cast<uint8_t>(packed.bytes[sizeof(Version) + sizeof(uint32_t) + field]);
-    };
-    frame = {frame.base_version, frame.base_slot, get_width(major_field), get_width(minor_field),
-             get_width(slot_field)};
-  }
   if (frame.major_width > kMaximumWidth || frame.minor_width > kMaximumWidth ||
       packed.bytes.size() != frame.get_packed_size(count)) {
     return std::nullopt;

@@ -42,9 +42,8 @@ class EntryGroup {
  public:
   static constexpr uint32_t kSize = 64;
 
-  /// Returns nothing if `packed` is empty or malformed. `has_byte_widths` marks a group of a
-  /// RecordType::checkpoint_byte_group record.
-  static std::optional<EntryGroup> unpack_group(const PackedGroup& packed, bool has_byte_widths);
+  /// Returns nothing if `packed` is empty or malformed.
+  static std::optional<EntryGroup> unpack_group(const PackedGroup& packed);
   PackedGroup pack_group(uint32_t number) const;
 
   uint64_t get_written_bits() const { return written_bits_; }

@@ -37,7 +37,7 @@ Task<Result<void>> erase_device(Device& device, Superblock superblock,
                                 std::function<void(uint64_t erased_bytes)> report_progress) {
   const Buffer zeros = Buffer::allocate_zeroed(kErasureChunkSize);
   const uint64_t first_offset = std::max(superblock.erased_end, kSuperblockAreaSize);
-  superblock.format_version = std::max(superblock.format_version, kSecondFormatVersion);
+  superblock.format_version = kFormatVersion;
   superblock.required_features |= kErasureFeature;
   uint64_t remaining_bytes = 0;
   for (uint64_t offset = first_offset; offset < superblock.get_data_end();

@@ -7,37 +7,35 @@
 
 namespace evac::store {
 
+/// The numbers 3 to 5 and 12 belong to older formats.
 enum class RecordType : uint8_t {
-  /// Sets the `entries` of `extent`.
+  /// Sets the `entries` of `extent`, with their `slot_versions`.
   put = 0,
-  /// Sets those `entries` of `extent` that no earlier record has set. A checkpoint is taken from
-  /// the
-  /// durable index, which lags the put records that precede it in the queue.
+  /// The same within a checkpoint, for the blocks that no earlier record has set.
   checkpoint = 1,
-  /// Erases `extent` and sets `arm_sequence`.
+  /// Erases `extent`, with its floor and its join.
   drop = 2,
-  /// Adds `slots` to the armed set. Only releases 0.1 and 0.2 write it; see recover_state.
-  arm = 3,
-  disarm = 4,
-  /// Sets `arm_sequence`.
-  arm_sequence = 5,
   /// This half of the journal now holds the whole state.
   checkpoint_end = 6,
   /// A `chunk` of a key-value record. The last chunk sets the record.
   value = 7,
-  /// The same within a checkpoint.
   checkpoint_value = 8,
   /// Erases the key-value record `chunk.key`.
   erase_value = 9,
   /// Raises the version floors of extents of `extent.volume`. The index of each of the `entries` is
   /// that of an extent.
   floor = 10,
-  /// The same within a checkpoint.
   checkpoint_floor = 11,
-  /// Like `checkpoint_group`, with fields of whole bytes and no table. It is no longer written.
-  checkpoint_byte_group = 12,
   /// Like `checkpoint` for a `group` of `extent`, in the form that it has in memory.
   checkpoint_group = 13,
+  /// Sets the `joins` to which the records of extents of `extent.volume` belong.
+  join = 14,
+  checkpoint_join = 15,
+  /// Replaces the records of the blocks in the `trim_ranges` of `extent`.
+  trim_range = 16,
+  checkpoint_trim_range = 17,
+  /// Reserved; see kWriteLogFeature. Sets `log_position`.
+  log_position = 18,
 };
 
 /// A reader skips the records of this type and above. It refuses a disk that has a lower type that
@@ -56,9 +54,27 @@ struct JournalEntry {
   uint32_t slot_code = 0;
 };
 
-/// These limits keep a record below 512 bytes, which bounds the unused end of a page.
+/// The version in the header of a block's slot, where its entry has a higher one.
+struct SlotVersion {
+  uint32_t index = 0;
+  Version version;
+};
+
+struct JournalJoin {
+  uint32_t extent_index = 0;
+  ReplicaJoin join;
+  /// Reserved; see kVolumeExtentSizeFeature. 0 stands for Superblock::extent_blocks.
+  uint32_t extent_blocks = 0;
+};
+
+/// Reserved: the journal includes the frames below `sequence` of the write log `log_id`.
+struct LogPosition {
+  Uuid log_id;
+  uint64_t sequence = 0;
+};
+
+/// These limits keep a record at about 512 bytes, which bounds the unused end of a page.
 inline constexpr size_t kMaximumRecordEntries = 16;
-inline constexpr size_t kMaximumRecordSlots = 64;
 inline constexpr size_t kMaximumChunkSize = 320;
 
 struct ValueChunk {
@@ -71,19 +87,23 @@ struct ValueChunk {
 };
 
 struct JournalRecord {
-  static constexpr size_t kPositionalFieldCount = 5;
+  static constexpr size_t kPositionalFieldCount = 4;
 
   RecordType type = RecordType::put;
   ExtentId extent;
+  /// Reserved; see kLayerFeature.
+  uint64_t layer = 0;
   std::vector<JournalEntry> entries;
-  std::vector<uint32_t> slots;
-  uint64_t arm_sequence = 0;
   std::optional<ValueChunk> chunk;
   std::optional<PackedGroup> group;
+  std::vector<SlotVersion> slot_versions;
+  std::vector<TrimRange> trim_ranges;
+  std::vector<JournalJoin> joins;
+  std::optional<LogPosition> log_position;
 };
 
 struct JournalPageHeader {
-  static constexpr size_t kPositionalFieldCount = 5;
+  static constexpr size_t kPositionalFieldCount = 6;
 
   /// Counts all pages since the disk was formatted.
   uint64_t sequence = 0;
@@ -94,27 +114,29 @@ struct JournalPageHeader {
   /// Random for each start, so that a rewritten page has a new checksum.
   uint64_t session_id = 0;
   Revision map_revision = Revision::none;
-  /// The position within the half. Format 1 does not store it.
+  /// The position within the half.
   uint32_t page_index = 0;
-  /// The commit has written an end marker after its last page, unless that is the last of the half.
-  bool has_end_marker = false;
 };
 
 struct JournalHalf {
   uint32_t index = 0;
-  /// The half began in format 1, so the two copies of each page are adjacent.
-  bool is_paired = false;
 };
 
-/// The position at which a checkpoint continues. It has the key-value records, then the floors,
-/// then the blocks.
+/// The parts of a checkpoint, in their order.
+enum class CheckpointStage : uint8_t { values, joins, floors, trim_ranges, blocks };
+
+/// The position at which a checkpoint continues.
 struct CheckpointCursor {
-  /// Empty once all key-value records are written.
-  std::optional<std::string> record_key = "";
-  /// Empty once all floors are written.
-  std::optional<ExtentId> floor_extent = ExtentId{};
+  CheckpointStage stage = CheckpointStage::values;
+  /// The position in the later stages. Those of joins and floors use only its extent.
   BlockKey block;
+  /// The position in CheckpointStage::values.
+  std::string record_key;
 };
+
+CheckpointCursor get_cursor_after_value(const std::string& key);
+/// Returns nothing unless `record` is one of a checkpoint's index records.
+std::optional<CheckpointCursor> get_cursor_after_record(const JournalRecord& record);
 
 /// The right bytes for a damaged or missing copy of a page.
 struct PageRepair {

@@ -19,32 +19,53 @@ struct PageContents {
   /// Returns false, and changes nothing, if `record` does not fit.
   bool add_record(const JournalRecord& record);
 
-  uint32_t format_version = 0;
   std::string records;
   uint32_t record_count = 0;
 };
 
 Buffer build_journal_page(Uuid uuid, const JournalPageHeader& header, const PageContents& contents);
+/// Returns the page that continues the journal at `tail`, and advances `tail` past it.
+Buffer build_tail_page(Uuid uuid, JournalTail& tail, uint64_t commit_sequence, uint64_t session_id,
+                       const PageContents& contents);
 
 /// Returns the page that proves that no page with `sequence` has been committed after the one with
 /// `previous_checksum`. The next commit overwrites it.
 Buffer build_end_marker(Uuid uuid, uint64_t sequence, uint32_t previous_checksum);
 
-/// A valid journal page of either format.
+/// A valid journal page.
 struct StoredPage {
-  /// Calls `visit` for each record. Skips the optional records that this version does not know.
-  Result<void> visit_records(const std::function<Result<void>(const JournalRecord&)>& visit) const;
-
   Buffer bytes;
-  uint32_t format_version = 0;
   JournalPageHeader header;
   uint32_t checksum = 0;
-  /// Part of `bytes`.
-  std::string_view payload;
+  /// The encoded records, as part of `bytes`.
+  std::string_view records;
+  /// An end marker follows the last page of its commit, unless that is the last of the half. Only
+  /// older formats lack one.
+  bool has_end_marker = true;
 };
 
 std::optional<StoredPage> parse_journal_page(Uuid uuid, const Buffer& page);
-/// Returns the sequence that `page` claims to have, without verifying its checksum.
-std::optional<uint64_t> peek_page_sequence(const Buffer& page);
+/// Returns the sequence that a `page` of `type` claims to have, without verifying its checksum.
+std::optional<uint64_t> peek_page_sequence(const Buffer& page, PageType type);
+
+/// Removes a header or record from the start of `bytes`, and returns it without its length prefix.
+std::string_view take_item(std::string_view& bytes);
+
+/// Calls `visit` for each Record in `bytes` until it fails. Skips the optional record types.
+template <typename Record>
+Result<void> visit_records(std::string_view bytes, const auto& visit) {
+  Record record;
+  while (!bytes.empty()) {
+    Decoder decoder(take_item(bytes));
+    if (Decoder(decoder).read<uint8_t>() >= kFirstOptionalRecordType) continue;
+    // Keeps the allocation that most records need.
+    record = Record{.entries = std::move(record.entries)};
+    decoder.decode(record);
+    decoder.decode_tagged_fields(record);
+    if (!decoder.is_complete()) return make_error(ErrorCode::corrupt, "malformed journal page");
+    EVAC_TRY(visit(record));
+  }
+  return {};
+}
 
 }  // namespace evac::store

@@ -49,7 +49,8 @@ using FirstPages = std::pair<std::optional<FirstPage>, std::optional<FirstPage>>
 
 class JournalReader {
  public:
-  JournalReader(Device& device, const Layout& layout) : device_(device), layout_(layout) {}
+  JournalReader(Device& device, const Layout& layout, JournalDecoder& decoder)
+      : device_(device), layout_(layout), decoder_(decoder) {}
 
   Task<Result<JournalState>> replay();
   Task<Result<void>> check_reads() { return check_device_reads(device_, layout_, read_fault_); }
@@ -67,6 +68,10 @@ class JournalReader {
   Task<Result<void>> replay_needed_halves(std::optional<FirstPage> older, FirstPage newer);
   Task<Result<void>> replay_both_halves(FirstPage older, FirstPage newer);
   Task<Result<void>> replay_half(FirstPage first_page);
+  void clear_state() {
+    state_ = {};
+    decoder_.restart_replay();
+  }
   /// Applies the pages of `chunk`, which starts at the tail. Returns false at the journal's end.
   Task<Result<bool>> replay_chunk(const std::vector<Buffer>& chunk);
   /// Reads both copies of the page at the tail. Returns nothing at the end of the journal.
@@ -82,8 +87,9 @@ class JournalReader {
   Task<Result<void>> check_for_later_commits(JournalHalf half, uint32_t first_page_index);
   std::unexpected<Error> make_damage_error() const;
 
-  Device& device_;
+  StartupDevice device_;
   const Layout& layout_;
+  JournalDecoder& decoder_;
   JournalState state_;
   std::vector<StoredPage> last_commit_pages_;
   /// The last commit began at the position of an end marker.
@@ -114,7 +120,7 @@ Task<Result<void>> JournalReader::confirm_end(FirstPages first_pages) {
 Task<Result<JournalState>> JournalReader::replay() {
   const FirstPages first_pages = EVAC_CO_TRY(co_await read_first_pages());
   const auto& [newer, older] = first_pages;
-  if (!newer && layout_.format_version > 1) co_return make_damage_error();
+  if (!newer && !decoder_.is_journal_optional()) co_return make_damage_error();
   if (newer) EVAC_CO_TRY(co_await replay_needed_halves(older, *newer));
   EVAC_CO_TRY(co_await confirm_end(first_pages));
   EVAC_CO_TRY(co_await check_for_later_commits(state_.tail.half, state_.tail.page_index));
@@ -130,7 +136,7 @@ Task<Result<std::vector<Buffer>>> JournalReader::read_chunk(JournalHalf half, ui
                                                             uint32_t page_limit) {
   const uint32_t end_index = std::min(page_index + kChunkPages, page_limit);
   const auto get_offset = [&](uint32_t index) {
-    return get_copy_offset(layout_, half, index, copy);
+    return decoder_.get_page_offset(half, index, copy);
   };
   const uint64_t offset = get_offset(page_index);
   const Buffer chunk = EVAC_CO_TRY(accept_media_error(
@@ -147,33 +153,27 @@ Task<Result<std::vector<Buffer>>> JournalReader::read_chunk(JournalHalf half, ui
 Task<Result<PageCopy>> JournalReader::read_copy(JournalHalf half, uint32_t page_index,
                                                 uint32_t copy) {
   const auto is_valid = [&](const Buffer& page) {
-    return is_all_zero(page) || parse_journal_page(layout_.uuid, page) ||
+    return is_all_zero(page) || decoder_.parse_page(page) ||
            get_page_payload(page, PageType::end_marker, layout_.uuid);
   };
-  const uint64_t offset = get_copy_offset(layout_, half, page_index, copy);
+  const uint64_t offset = decoder_.get_page_offset(half, page_index, copy);
   const Buffer bytes = EVAC_CO_TRY(accept_media_error(
       device_, co_await read_until_stable(device_, offset, kPageSize, is_valid)));
   if (bytes.empty()) read_fault_ = ReadFault::unstable;
-  co_return PageCopy{offset, bytes,
-                     bytes.empty() ? std::nullopt : parse_journal_page(layout_.uuid, bytes)};
+  co_return PageCopy{offset, bytes, bytes.empty() ? std::nullopt : decoder_.parse_page(bytes)};
 }
 
 Task<Result<std::optional<FirstPage>>> JournalReader::read_first_page(uint32_t half_index) {
-  const std::array copies{EVAC_CO_TRY(co_await read_copy({half_index, false}, 0, 0)),
-                          EVAC_CO_TRY(co_await read_copy({half_index, true}, 0, 1)),
-                          EVAC_CO_TRY(co_await read_copy({half_index, false}, 0, 1))};
+  const std::array copies{EVAC_CO_TRY(co_await read_copy({half_index}, 0, 0)),
+                          EVAC_CO_TRY(co_await read_copy({half_index}, 0, 1))};
   std::optional<FirstPage> newest;
   for (const PageCopy& copy : copies) {
     if (!copy.page || copy.page->header.page_index != 0) continue;
-    const JournalHalf half{half_index, copy.page->format_version == 1};
-    const bool is_first_page =
-        copy.offset == copies[0].offset || copy.offset == get_copy_offset(layout_, half, 0, 1);
-    if (is_first_page && (!newest || copy.page->header.sequence > newest->header.sequence)) {
-      newest = {half, copy.page->header};
+    if (!newest || copy.page->header.sequence > newest->header.sequence) {
+      newest = {{half_index}, copy.page->header};
     }
   }
-  const PageCopy& second_copy = copies[layout_.format_version == 1 ? 1 : 2];
-  if (!newest && copies[0].bytes.empty() && second_copy.bytes.empty()) {
+  if (copies[0].bytes.empty() && copies[1].bytes.empty()) {
     co_return make_damage_error();
   }
   co_return newest;
@@ -181,12 +181,12 @@ Task<Result<std::optional<FirstPage>>> JournalReader::read_first_page(uint32_t h
 
 Task<Result<void>> JournalReader::replay_needed_halves(std::optional<FirstPage> older,
                                                        FirstPage newer) {
-  // Format 2 erases the older half once the checkpoint has ended, so it is probably needed.
-  if (older && !newer.half.is_paired) {
+  // The older half is erased once the checkpoint has ended, so it is probably needed.
+  if (older) {
     const Result<void> result = co_await replay_both_halves(*older, newer);
     if (result || result.error().code != ErrorCode::corrupt) co_return result;
-    state_ = {};
   }
+  clear_state();
   EVAC_CO_TRY(co_await replay_half(newer));
   if (!state_.tail.checkpoint_cursor) co_return {};
   if (!older) co_return make_damage_error();
@@ -194,7 +194,7 @@ Task<Result<void>> JournalReader::replay_needed_halves(std::optional<FirstPage> 
 }
 
 Task<Result<void>> JournalReader::replay_both_halves(FirstPage older, FirstPage newer) {
-  state_ = {};
+  clear_state();
   EVAC_CO_TRY(co_await replay_half(older));
   if (state_.tail.checkpoint_cursor || state_.tail.sequence != newer.header.sequence ||
       state_.tail.previous_checksum != newer.header.previous_checksum) {
@@ -239,7 +239,7 @@ Task<Result<bool>> JournalReader::replay_chunk(const std::vector<Buffer>& chunk)
     Result<void> result;
     co_await run_on_worker(chunk.size() * kPageSize, [&] {
       while (result && tail.page_index - first_index < chunk.size()) {
-        const auto page = parse_journal_page(layout_.uuid, chunk[tail.page_index - first_index]);
+        const auto page = decoder_.parse_page(chunk[tail.page_index - first_index]);
         if (!continues_journal(page)) break;
         result = apply_page(*page);
       }
@@ -265,7 +265,7 @@ Task<Result<std::optional<StoredPage>>> JournalReader::read_next_page() {
   // A power loss tears at most one of two copies that are written one after the other.
   const auto is_damaged = [&](const PageCopy& copy) {
     return copy.bytes.empty() ||
-           (!tail.half.is_paired && !copy.page && peek_page_sequence(copy.bytes) == tail.sequence);
+           (!copy.page && decoder_.is_damaged_page(tail.half, copy.bytes, tail.sequence));
   };
   if (std::ranges::all_of(copies, is_damaged)) co_return make_damage_error();
   co_return std::nullopt;
@@ -277,10 +277,10 @@ bool JournalReader::continues_journal(const std::optional<StoredPage>& page) con
 }
 
 Result<void> JournalReader::apply_page(const StoredPage& page) {
-  EVAC_TRY(state_.apply_records(layout_, page));
+  EVAC_TRY(decoder_.apply_page(state_, page));
   if (page.header.sequence == page.header.commit_sequence || state_.tail.page_index == 0) {
     has_replaced_end_marker_ =
-        state_.tail.page_index != 0 && last_commit_pages_.back().header.has_end_marker;
+        state_.tail.page_index != 0 && last_commit_pages_.back().has_end_marker;
     last_commit_pages_.clear();
   }
   last_commit_pages_.push_back(page);
@@ -296,7 +296,7 @@ Result<void> JournalReader::apply_page(const StoredPage& page) {
 Task<Result<void>> JournalReader::verify_end_marker() {
   JournalTail& tail = state_.tail;
   if (tail.page_index == 0 || tail.page_index == layout_.half_page_count ||
-      !last_commit_pages_.back().header.has_end_marker) {
+      !last_commit_pages_.back().has_end_marker) {
     co_return {};
   }
   const Buffer end_marker = build_end_marker(layout_.uuid, tail.sequence, tail.previous_checksum);
@@ -351,7 +351,7 @@ Task<Result<void>> JournalReader::check_for_later_commits(JournalHalf half,
       const std::vector<Buffer> chunk =
           EVAC_CO_TRY(co_await read_chunk(half, copy, page_index, limit));
       for (const Buffer& bytes : chunk) {
-        const std::optional<StoredPage> page = parse_journal_page(layout_.uuid, bytes);
+        const std::optional<StoredPage> page = decoder_.parse_page(bytes);
         if (page && page->header.commit_sequence > state_.tail.sequence) {
           co_return make_damage_error();
         }
@@ -365,7 +365,7 @@ std::unexpected<Error> JournalReader::make_damage_error() const {
   return make_error(ErrorCode::corrupt,
                     "the journal is damaged: disk_uuid={} sequence={} offset={}", layout_.uuid,
                     state_.tail.sequence,
-                    get_copy_offset(layout_, state_.tail.half, state_.tail.page_index, 0));
+                    decoder_.get_page_offset(state_.tail.half, state_.tail.page_index, 0));
 }
 
 }  // namespace
@@ -375,8 +375,9 @@ Result<Buffer> accept_media_error(const Device& device, Result<Buffer> bytes) {
   return bytes;
 }
 
-Task<Result<JournalState>> replay_journal(Device& device, const Layout& layout) {
-  JournalReader reader(device, layout);
+Task<Result<JournalState>> replay_journal(Device& device, const Layout& layout,
+                                          JournalDecoder& decoder) {
+  JournalReader reader(device, layout, decoder);
   Result<JournalState> state = co_await reader.replay();
   if (!state && state.error().code == ErrorCode::corrupt)
     EVAC_CO_TRY(co_await reader.check_reads());

@@ -1,26 +1,40 @@
 #pragma once
 
-#include <boost/unordered/unordered_flat_set.hpp>
-
 #include "disk/engine/journal_page.h"
 
 namespace evac::store {
 
 /// The state that the journal of a disk describes.
 struct JournalState {
-  /// Fails with ErrorCode::corrupt if a record contradicts `layout`, and with
-  /// ErrorCode::invalid_argument if a newer program wrote it.
-  Result<void> apply_records(const Layout& layout, const StoredPage& page);
-  /// In ascending order.
-  std::vector<uint32_t> list_armed_slots() const;
-
   BlockIndex index;
   RecordStore::Records records;
   /// The chunks read so far of a value that has more.
   std::optional<ValueChunk> partial_value;
-  boost::unordered_flat_set<uint32_t> armed_slots;
-  uint64_t arm_sequence = 0;
   JournalTail tail;
+};
+
+/// Applies the records of one page to a JournalState.
+class RecordReplay {
+ public:
+  RecordReplay(JournalState& state, const Layout& layout) : state_(state), layout_(layout) {}
+
+  /// Fails with ErrorCode::corrupt if `record` contradicts the layout, and with
+  /// ErrorCode::invalid_argument if a newer program wrote it.
+  Result<void> apply_record(const JournalRecord& record);
+  /// Consecutive put records are applied together, so that their cache misses overlap. Call this
+  /// after the last record.
+  void apply_deferred_puts();
+
+ private:
+  /// These return false if the record is invalid.
+  bool apply_entries(const JournalRecord& record);
+  bool apply_group(const JournalRecord& record);
+  bool apply_trim_ranges(const JournalRecord& record);
+  bool apply_chunk(const JournalRecord& record);
+
+  JournalState& state_;
+  const Layout& layout_;
+  std::vector<std::pair<BlockKey, IndexEntry>> deferred_puts_;
 };
 
 }  // namespace evac::store

@@ -35,10 +35,9 @@ JournalWriter::JournalWriter(const Layout& layout, IoScheduler& scheduler, Sourc
 
 JournalPosition JournalWriter::append_record(const JournalRecord& record) {
   size_t previous_size = queue_.empty() ? 0 : queue_.back().records.size();
-  if (queue_.empty() || queue_.back().format_version != layout_.format_version ||
-      !queue_.back().add_record(record)) {
+  if (queue_.empty() || !queue_.back().add_record(record)) {
     if (queue_.size() >= std::min(backlog_page_limit_ / 2, kEagerCommitPages)) request_commit();
-    queue_.push_back({layout_.format_version});
+    queue_.emplace_back();
     previous_size = 0;
     EVAC_CHECK(queue_.back().add_record(record));
   }
@@ -46,15 +45,6 @@ JournalPosition JournalWriter::append_record(const JournalRecord& record) {
   queued_size_ += size;
   unmatched_size_ += size;
   return ++appended_position_;
-}
-
-JournalPosition JournalWriter::append_slots(RecordType type, std::span<const uint32_t> slots) {
-  while (!slots.empty()) {
-    const auto chunk = slots.first(std::min(slots.size(), kMaximumRecordSlots));
-    append_record({.type = type, .slots = {chunk.begin(), chunk.end()}});
-    slots = slots.subspan(chunk.size());
-  }
-  return appended_position_;
 }
 
 void JournalWriter::request_commit() {
@@ -118,8 +108,7 @@ Task<Result<void>> JournalWriter::wait_for_repairs() {
 }
 
 bool JournalWriter::is_rewriting() const {
-  return !is_checkpoint_complete() || is_rewrite_requested_ ||
-         (tail_.half.is_paired && layout_.format_version > 1);
+  return !is_checkpoint_complete() || is_rewrite_requested_;
 }
 
 Task<void> JournalWriter::run_commits() {
@@ -167,27 +156,23 @@ Task<bool> JournalWriter::write_commit(IoStream& stream) {
     co_return false;
   }
   const uint32_t page_index = tail_.page_index;
-  if (page_index == 0) tail_.half.is_paired = queue_.front().format_version == 1;
   const uint64_t commit_sequence = tail_.sequence;
   JournalPosition end_position = durable_position_;
   std::vector<Buffer> pages;
   for (size_t count = 0; count < page_count; ++count) {
     end_position += queue_.front().record_count;
-    pages.insert(pages.end(), tail_.half.is_paired ? kJournalCopyCount : 1,
-                 build_next_page(commit_sequence));
+    pages.push_back(build_next_page(commit_sequence));
   }
-  if (!tail_.half.is_paired && tail_.page_index < layout_.half_page_count) {
+  if (tail_.page_index < layout_.half_page_count) {
     pages.push_back(build_end_marker(layout_.uuid, tail_.sequence, tail_.previous_checksum));
   }
   if (end_position >= scheduled_position_) commit_deadline_ = TimePoint::max();
   const std::optional<uint32_t> copy = co_await write_first_copy(stream, page_index, pages);
   if (!copy) co_return false;
-  if (!tail_.half.is_paired) {
-    // If the sectors of the second copy cannot be written, scrubbing finds out.
-    co_await stream.acquire();
-    co_await write_pages(stream, get_copy_offset(layout_, tail_.half, page_index, *copy ^ 1U),
-                         std::move(pages));
-  }
+  // If the sectors of the second copy cannot be written, scrubbing finds out.
+  co_await stream.acquire();
+  co_await write_pages(stream, get_copy_offset(layout_, tail_.half, page_index, *copy ^ 1U),
+                       std::move(pages));
   co_await erase_older_end_marker(stream);
   commit_position_ = {session_id_, tail_.sequence, tail_.previous_checksum};
   if (commit_observer_) commit_observer_(commit_position_);
@@ -214,7 +199,7 @@ Task<std::optional<uint32_t>> JournalWriter::write_first_copy(IoStream& stream, 
   while (!co_await write_pages(stream, get_copy_offset(layout_, tail_.half, page_index, copy),
                                pages)) {
     if (has_failed()) co_return std::nullopt;
-    if (!tail_.half.is_paired) copy ^= 1U;
+    copy ^= 1U;
     if (copy == 0) {
       is_stalled_ = true;
       progressed_.notify_all();
@@ -230,9 +215,7 @@ Task<std::optional<uint32_t>> JournalWriter::write_first_copy(IoStream& stream, 
 /// Otherwise the journal would seem to end in the older half if the newer one were destroyed.
 Task<void> JournalWriter::erase_older_end_marker(IoStream& stream) {
   const std::optional<uint32_t> end_index = std::exchange(tail_.older_end_index, {});
-  if (!end_index || *end_index == layout_.half_page_count || tail_.older_half.value().is_paired) {
-    co_return;
-  }
+  if (!end_index || *end_index == layout_.half_page_count) co_return;
   for (uint32_t copy = 0; copy < kJournalCopyCount; ++copy) {
     co_await stream.acquire();
     co_await write_pages(stream, get_copy_offset(layout_, *tail_.older_half, *end_index, copy),
@@ -253,7 +236,7 @@ void JournalWriter::erase_older_half() {
 
 uint32_t JournalWriter::get_page_limit() const {
   // Only a checkpoint, which cannot continue in the other half, may take the end marker's page.
-  return layout_.half_page_count - (is_checkpoint_complete() && !tail_.half.is_paired ? 1 : 0);
+  return layout_.half_page_count - (is_checkpoint_complete() ? 1 : 0);
 }
 
 void JournalWriter::rotate_if_due() {
@@ -287,21 +270,14 @@ void JournalWriter::advance_checkpoint() {
 }
 
 Buffer JournalWriter::build_next_page(uint64_t commit_sequence) {
-  Buffer page =
-      build_journal_page(layout_.uuid,
-                         {tail_.sequence, commit_sequence, tail_.previous_checksum, session_id_,
-                          tail_.map_revision, tail_.page_index, !tail_.half.is_paired},
-                         queue_.front());
+  Buffer page = build_tail_page(layout_.uuid, tail_, commit_sequence, session_id_, queue_.front());
   queued_size_ -= queue_.front().records.size();
   queue_.pop_front();
-  ++tail_.page_index;
-  ++tail_.sequence;
-  tail_.previous_checksum = get_page_prefix(page).checksum;
   return page;
 }
 
 Task<Result<void>> initialize_journal(Device& device, const Layout& layout) {
-  const Buffer page = build_journal_page(layout.uuid, {.has_end_marker = true}, {kFormatVersion});
+  const Buffer page = build_journal_page(layout.uuid, {}, {});
   const Buffer end_marker = build_end_marker(layout.uuid, 1, get_page_prefix(page).checksum);
   for (uint32_t copy = 0; copy < kJournalCopyCount; ++copy) {
     for (uint32_t attempt = 1;; ++attempt) {

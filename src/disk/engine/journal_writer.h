@@ -35,8 +35,7 @@ class JournalWriter {
     virtual void complete_commit() = 0;
     /// An upper bound of the encoded size of a checkpoint.
     virtual uint64_t get_checkpoint_size() const = 0;
-    /// Appends one checkpoint record and returns the position after it, or appends the remaining
-    /// state and returns nothing if no block is left from `cursor` on.
+    /// See CheckpointBuilder::append_next_record.
     virtual std::optional<CheckpointCursor> append_checkpoint_record(
         const CheckpointCursor& cursor) = 0;
   };
@@ -45,9 +44,8 @@ class JournalWriter {
 
   /// The record is written with the next commit; appending alone starts none until pages are full.
   JournalPosition append_record(const JournalRecord& record);
-  /// Appends as many records of `type` as `slots` needs.
-  JournalPosition append_slots(RecordType type, std::span<const uint32_t> slots);
   JournalPosition get_appended_position() const { return appended_position_; }
+  JournalPosition get_durable_position() const { return durable_position_; }
   bool is_durable(JournalPosition position) const { return position <= durable_position_; }
 
   /// Starts a commit of everything appended so far.
@@ -153,7 +151,7 @@ class JournalWriter {
   TaskScope tasks_;
 };
 
-/// Writes the first page of an empty journal. From format 2 on, a disk without one is damaged.
+/// Writes the first page of an empty journal. A disk without one is damaged.
 Task<Result<void>> initialize_journal(Device& device, const Layout& layout);
 
 }  // namespace evac::store

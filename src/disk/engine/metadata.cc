@@ -20,32 +20,26 @@ Metadata::Metadata(const Layout& layout, IoScheduler& scheduler, RecoveredState 
       allocator_(std::move(state.allocator).value()),
       space_(layout, index_),
       journal_(layout, scheduler, *this, std::move(state.tail)),
-      records_(layout, journal_, std::move(state.records)),
-      arm_sequence_(state.arm_sequence) {
-  for (const BlockKey key : state.unjournaled_blocks) {
-    recovery_position_ = append_put(key, index_.get_entry(key));
-  }
-  if (state.has_unreadable_armed_slot) {
-    journal_.append_record(
-        {.type = RecordType::value, .chunk = ValueChunk{std::string(kSalvagedKey)}});
-  }
-  const std::vector<uint32_t> slots = state.list_armed_slots();
-  journal_.append_slots(RecordType::disarm, slots);
-  if (!slots.empty()) journal_.request_commit();
-}
+      records_(journal_, std::move(state.records)),
+      checkpoint_builder_(
+          index_, records_.list_records(),
+          std::bind_front(&JournalWriter::append_record, &journal_),
+          [this](BlockKey key) { return pending_writes_.find_latest(key) != nullptr; }) {}
 
 std::optional<JournalPosition> Metadata::find_superseding_write(BlockKey key,
                                                                 Version version) const {
   const IndexEntry durable = index_.get_entry(key);
   if (version < durable.version || (version == durable.version && !index_.is_corrupt(key))) {
-    return recovery_position_;
+    return 0;
   }
-  const auto pending = pending_versions_.find(key);
-  const bool is_pending = pending != pending_versions_.end();
-  const auto [latest, position] = is_pending ? pending->second : PendingVersion{durable};
-  // An equal version with data replaces a lost block.
-  if (is_pending &&
-      (version < latest.version || (version == latest.version && latest.slot != kLostSlot))) {
+  const PendingWrite* pending = pending_writes_.find_latest(key);
+  const IndexEntry latest = pending != nullptr ? pending->claim.entry : durable;
+  const JournalPosition position = pending != nullptr ? pending->position : 0;
+  // An equal version with data replaces a lost block, and a corrupt one whose version has changed.
+  const bool is_damaged =
+      latest.slot == kLostSlot || (latest.slot == durable.slot && index_.is_corrupt(key));
+  if (pending != nullptr &&
+      (version < latest.version || (version == latest.version && !is_damaged))) {
     return position;
   }
   if (latest.has_data()) return std::nullopt;
@@ -60,7 +54,8 @@ std::optional<JournalPosition> Metadata::find_superseding_write(BlockKey key,
 
 Result<uint32_t> Metadata::find_slot(BlockKey key, Placement placement) {
   if (allocator_.get_free_count() == 0) {
-    const bool is_busy = claim_count_ > 0 || !pending_puts_.empty() || !pending_drops_.empty();
+    const bool is_busy =
+        claim_count_ > 0 || pending_writes_.get_count() > 0 || !pending_drops_.empty();
     return make_error(is_busy ? ErrorCode::retry : ErrorCode::no_space,
                       "no slot is free: slot_count={}", layout_.slot_count);
   }
@@ -91,15 +86,58 @@ JournalPosition Metadata::complete_claim(const SlotClaim& claim) {
 
 Result<JournalPosition> Metadata::write_zero(BlockKey key, Version version,
                                              SpaceClass space_class) {
-  const IndexEntry previous = index_.get_entry(key);
-  if (!previous.has_data()) {
-    const bool is_new = previous.version == index_.get_floor(key.extent);
-    EVAC_TRY(check_index_space(is_new && space_class != SpaceClass::repair &&
-                                       !space_.has_quota(key.extent)
-                                   ? kTrimQuarters
-                                   : kAllQuarters));
-  }
+  EVAC_TRY(check_trim_space(key.extent, {key.index, key.index + 1}, space_class));
   return queue_put({key, {version, kZeroSlot}});
+}
+
+Result<JournalPosition> Metadata::write_trim_range(ExtentId extent, TrimRange range,
+                                                   SpaceClass space_class) {
+  EVAC_TRY(check_trim_space(extent, range, space_class));
+  const JournalPosition position = append_extent_record(
+      extent, {.type = RecordType::trim_range, .extent = extent, .trim_ranges = {range}});
+  pending_writes_.add_write({.claim = {{extent, range.first_index}, {range.version, kZeroSlot}},
+                             .position = position,
+                             .trim_range = range});
+  return position;
+}
+
+Result<void> Metadata::check_trim_space(ExtentId extent, TrimRange range,
+                                        SpaceClass space_class) const {
+  bool replaces_record = false;
+  bool replaces_data = false;
+  if (const ExtentIndex* entries = index_.find_extent(extent)) {
+    replaces_record = std::ranges::any_of(
+        entries->find_trim_ranges(range.first_index, range.end_index), [&](const TrimRange& other) {
+          return range.first_index <= other.first_index && other.end_index <= range.end_index;
+        });
+    entries->visit_entries(range.first_index, [&](uint32_t index, IndexEntry entry) {
+      if (!range.has_block(index)) return false;
+      replaces_record = true;
+      replaces_data = entry.has_data();
+      return !replaces_data;
+    });
+  }
+  if (replaces_data) return {};
+  return check_index_space(replaces_record || space_class == SpaceClass::repair ||
+                                   space_.has_quota(extent)
+                               ? kAllQuarters
+                               : kTrimQuarters);
+}
+
+Result<JournalPosition> Metadata::change_version(BlockKey key, Version stored_version,
+                                                 Version new_version) {
+  const IndexEntry entry = index_.get_entry(key);
+  if (entry.version != stored_version || index_.is_corrupt(key) ||
+      pending_writes_.find_latest(key) != nullptr) {
+    return make_error(
+        ErrorCode::conflict,
+        "version change refused: extent={} index={} is not intact at stored_version={}", key.extent,
+        key.index, stored_version);
+  }
+  if (!entry.has_data()) return write_zero(key, new_version, SpaceClass::repair);
+  const Version slot_version = index_.get_slot_version(key);
+  if (slot_version == entry.version) EVAC_TRY(check_index_space(kAllQuarters));
+  return queue_put({key, {new_version, entry.slot}}, slot_version);
 }
 
 Result<JournalPosition> Metadata::write_lost(BlockKey key, Version version,
@@ -127,7 +165,8 @@ Result<JournalPosition> Metadata::raise_floor(ExtentId extent, Version floor) {
   if (previous == Version{} && (entries == nullptr || entries->get_trim_record_count() == 0)) {
     EVAC_TRY(check_index_space(kAllQuarters));
   }
-  const JournalPosition position = journal_.append_record(
+  const JournalPosition position = append_extent_record(
+      extent,
       {.type = RecordType::floor, .extent = {extent.volume}, .entries = {{extent.index, floor}}});
   pending_floors_.push_back({extent, floor, position});
   return position;
@@ -135,10 +174,7 @@ Result<JournalPosition> Metadata::raise_floor(ExtentId extent, Version floor) {
 
 bool Metadata::has_pending_put(ExtentId extent, Version highest_version,
                                std::optional<uint32_t> index) const {
-  return std::ranges::any_of(pending_puts_, [&](const PendingPut& put) {
-    return put.claim.key.extent == extent && (!index || put.claim.key.index == index) &&
-           put.claim.entry.version <= highest_version;
-  });
+  return pending_writes_.has_write(extent, highest_version, index);
 }
 
 TrimPressure Metadata::get_trim_pressure() const {
@@ -149,44 +185,50 @@ TrimPressure Metadata::get_trim_pressure() const {
                                                                  : TrimPressure::none;
 }
 
+ReplicaJoin Metadata::get_join(ExtentId extent) const {
+  const auto unstored = unstored_joins_.find(extent);
+  return unstored != unstored_joins_.end() ? unstored->second : index_.get_join(extent);
+}
+
+bool Metadata::has_records(ExtentId extent) const {
+  return index_.find_extent(extent) != nullptr || index_.get_floor(extent) != Version{} ||
+         std::ranges::count(pending_floors_, extent, &PendingFloor::extent) > 0 ||
+         pending_writes_.has_effective_write(extent);
+}
+
 void Metadata::drop_extent(ExtentId extent) {
   allocator_.erase_home_zone(extent);
-  PendingDrop drop;
-  const ExtentIndex* entries = index_.find_extent(extent);
-  bool has_records = entries != nullptr || index_.get_floor(extent) != Version{};
-  has_records |= std::erase_if(pending_floors_, [&](const PendingFloor& floor) {
-                   return floor.extent == extent;
-                 }) > 0;
-  if (entries != nullptr) {
+  unstored_joins_.erase(extent);
+  if (!has_records(extent) && index_.get_join(extent) == ReplicaJoin{}) return;
+  PendingDrop drop{journal_.append_record({.type = RecordType::drop, .extent = extent})};
+  if (const ExtentIndex* entries = index_.find_extent(extent)) {
     entries->visit_entries(0, [&](uint32_t /*index*/, IndexEntry entry) {
       if (entry.has_slot()) drop.slots.push_back(entry.slot);
       return true;
     });
   }
-  index_.erase_extent(extent);
-  space_.set_quota(extent, 0);
-  for (PendingPut& put : pending_puts_) {
-    if (put.claim.key.extent != extent || put.is_dropped) continue;
-    has_records = put.is_dropped = true;
-    pending_versions_.erase(put.claim.key);
-    if (put.claim.entry.has_slot()) drop.slots.push_back(put.claim.entry.slot);
-    if (put.claim.is_charged) space_.release_charge();
+  for (const PendingWrite& write : pending_writes_.drop_extent(extent)) {
+    // A change of version has the slot of the index entry.
+    if (write.claim.entry.has_slot() && !write.slot_version) {
+      drop.slots.push_back(write.claim.entry.slot);
+    }
+    if (write.claim.is_charged) space_.release_charge();
   }
-  if (!has_records) return;
-  drop.position = journal_.append_record(
-      {.type = RecordType::drop, .extent = extent, .arm_sequence = arm_sequence_});
+  std::erase_if(pending_floors_, [&](const PendingFloor& floor) { return floor.extent == extent; });
+  index_.erase_extent(extent);
+  space_.update_hold(extent);
   pending_drops_.push_back(std::move(drop));
   journal_.request_commit();
 }
 
 void Metadata::complete_commit() {
-  for (; !pending_puts_.empty() && journal_.is_durable(pending_puts_.front().position);
-       pending_puts_.pop_front()) {
-    const PendingPut& put = pending_puts_.front();
-    if (put.is_dropped) continue;
-    apply_claim(put.claim);
-    const auto pending = pending_versions_.find(put.claim.key);
-    if (pending->second.position == put.position) pending_versions_.erase(pending);
+  while (const auto write = pending_writes_.take_durable_write(journal_.get_durable_position())) {
+    if (write->trim_range) {
+      apply_trim_range(write->claim.key.extent, *write->trim_range);
+    } else {
+      apply_put(*write);
+    }
+    space_.update_hold(write->claim.key.extent);
   }
   for (; !pending_floors_.empty() && journal_.is_durable(pending_floors_.front().position);
        pending_floors_.pop_front()) {
@@ -198,64 +240,9 @@ void Metadata::complete_commit() {
   }
 }
 
-std::optional<CheckpointCursor> Metadata::append_checkpoint_record(const CheckpointCursor& cursor) {
-  if (cursor.record_key)
-    return CheckpointCursor{records_.append_checkpoint_record(*cursor.record_key)};
-  if (cursor.floor_extent)
-    return CheckpointCursor{{}, append_checkpoint_floors(*cursor.floor_extent)};
-  const auto& extents = index_.get_extents();
-  for (auto it = extents.lower_bound(cursor.block.extent); it != extents.end(); ++it) {
-    JournalRecord record{.type = RecordType::checkpoint, .extent = it->first};
-    it->second.visit_entries(it->first == cursor.block.extent ? cursor.block.index : 0,
-                             [&](uint32_t index, IndexEntry entry) {
-                               // The queued record can leave no entry, if a floor covers it.
-                               if (pending_versions_.contains({record.extent, index})) return true;
-                               record.entries.push_back(JournalEntry::encode(index, entry));
-                               return record.entries.size() < kMaximumRecordEntries;
-                             });
-    if (record.entries.empty()) continue;
-    if (const auto end = append_checkpoint_group({record.extent, record.entries.front().index})) {
-      return CheckpointCursor{{}, {}, *end};
-    }
-    journal_.append_record(record);
-    return CheckpointCursor{{}, {}, {record.extent, record.entries.back().index + 1}};
-  }
-  journal_.append_record({.type = RecordType::arm_sequence, .arm_sequence = arm_sequence_});
-  return std::nullopt;
-}
-
-std::optional<BlockKey> Metadata::append_checkpoint_group(BlockKey first) {
-  std::optional<PackedGroup> group =
-      layout_.format_version == 1 ? std::nullopt : index_.pack_group(first);
-  if (!group || static_cast<uint32_t>(std::countr_zero(group->written_bits)) !=
-                    first.index % EntryGroup::kSize)
-    return std::nullopt;
-  const BlockKey end{first.extent, (group->number + 1) * EntryGroup::kSize};
-  for (BlockKey key = first; key < end && !pending_versions_.empty(); ++key.index) {
-    if (pending_versions_.contains(key)) return std::nullopt;
-  }
-  journal_.append_record(
-      {.type = RecordType::checkpoint_group, .extent = first.extent, .group = std::move(group)});
-  return end;
-}
-
-std::optional<ExtentId> Metadata::append_checkpoint_floors(ExtentId first_extent) {
-  const std::map<ExtentId, Version>& floors = index_.get_floors();
-  auto it = floors.lower_bound(first_extent);
-  if (it == floors.end()) return std::nullopt;
-  JournalRecord record{.type = RecordType::checkpoint_floor, .extent = {it->first.volume}};
-  for (; it != floors.end() && it->first.volume == record.extent.volume &&
-         record.entries.size() < kMaximumRecordEntries;
-       ++it) {
-    record.entries.push_back({it->first.index, it->second});
-  }
-  journal_.append_record(record);
-  return it == floors.end() ? std::nullopt : std::optional(it->first);
-}
-
 Result<void> Metadata::check_index_space(uint64_t quarter_count) const {
   const uint64_t pending_size =
-      (pending_puts_.size() + claim_count_) * BlockIndex::kMaximumCheckpointSizePerBlock;
+      (pending_writes_.get_count() + claim_count_) * BlockIndex::kMaximumCheckpointSizePerBlock;
   const uint64_t limit = journal_.get_index_size_limit() * quarter_count / kAllQuarters;
   if (index_.get_checkpoint_size() >= limit) {
     return make_error(ErrorCode::no_space,
@@ -268,24 +255,50 @@ Result<void> Metadata::check_index_space(uint64_t quarter_count) const {
   return {};
 }
 
-JournalPosition Metadata::append_put(BlockKey key, IndexEntry entry) {
-  return journal_.append_record({.type = RecordType::put,
-                                 .extent = key.extent,
-                                 .entries = {JournalEntry::encode(key.index, entry)}});
+JournalPosition Metadata::append_extent_record(ExtentId extent, const JournalRecord& record) {
+  if (const auto unstored = unstored_joins_.find(extent); unstored != unstored_joins_.end()) {
+    journal_.append_record({.type = RecordType::join,
+                            .extent = {extent.volume},
+                            .joins = {{extent.index, unstored->second}}});
+    index_.set_join(extent, unstored->second);
+    unstored_joins_.erase(unstored);
+  }
+  return journal_.append_record(record);
 }
 
-JournalPosition Metadata::queue_put(const SlotClaim& claim) {
-  const JournalPosition position = append_put(claim.key, claim.entry);
-  pending_puts_.push_back({claim, position});
-  pending_versions_[claim.key] = {claim.entry, position};
+JournalPosition Metadata::queue_put(const SlotClaim& claim, std::optional<Version> slot_version) {
+  const auto [extent, index] = claim.key;
+  JournalRecord record{.type = RecordType::put,
+                       .extent = extent,
+                       .entries = {JournalEntry::encode(index, claim.entry)}};
+  if (slot_version) record.slot_versions = {{index, *slot_version}};
+  const JournalPosition position = append_extent_record(extent, record);
+  pending_writes_.add_write({.claim = claim, .position = position, .slot_version = slot_version});
   return position;
 }
 
-void Metadata::apply_claim(const SlotClaim& claim) {
-  const IndexEntry previous = index_.set_entry(claim.key, claim.entry);
-  space_.update_hold(claim.key.extent);
-  if (previous.has_slot()) allocator_.free_slot(previous.slot);
-  if (claim.is_charged) space_.release_charge();
+void Metadata::apply_put(const PendingWrite& put) {
+  const BlockKey key = put.claim.key;
+  const bool was_corrupt = index_.is_corrupt(key);
+  const IndexEntry previous = index_.set_entry(key, put.claim.entry);
+  if (put.slot_version) {
+    EVAC_CHECK(previous.slot == put.claim.entry.slot);
+    index_.set_slot_version(key, *put.slot_version);
+    index_.set_corrupt(key, was_corrupt);
+  } else if (previous.has_slot()) {
+    allocator_.free_slot(previous.slot);
+  }
+  if (put.claim.is_charged) space_.release_charge();
+}
+
+void Metadata::apply_trim_range(ExtentId extent, TrimRange range) {
+  if (const ExtentIndex* entries = index_.find_extent(extent)) {
+    entries->visit_entries(range.first_index, [&](uint32_t index, IndexEntry entry) {
+      if (range.has_block(index) && entry.has_slot()) allocator_.free_slot(entry.slot);
+      return range.has_block(index);
+    });
+  }
+  index_.set_trim_range(extent, range);
 }
 
 }  // namespace evac::store

@@ -2,6 +2,8 @@
 
 #include <deque>
 
+#include "disk/engine/checkpoint_builder.h"
+#include "disk/engine/pending_writes.h"
 #include "disk/engine/record_table.h"
 #include "disk/engine/recovery.h"
 #include "disk/engine/space_account.h"
@@ -15,14 +17,6 @@ enum class Placement : uint8_t {
   random,
 };
 
-/// A slot that is being written.
-struct SlotClaim {
-  BlockKey key;
-  IndexEntry entry;
-  /// The block is new, and holds a charge in the SpaceAccount.
-  bool is_charged = false;
-};
-
 /// Keeps the index, the free slots and the journal consistent. Invariants:
 ///
 /// - The index changes only when the journal record of the change is durable, and a record is
@@ -30,6 +24,7 @@ struct SlotClaim {
 ///   and any other slot was never acknowledged.
 /// - The records of one block have non-decreasing versions, unless one reverts a corrupt block.
 /// - A slot is freed only when recovery would no longer take it for the latest copy of a block.
+/// - The record of an extent's join precedes every record of a block or floor of that join.
 class Metadata final : private JournalWriter::Source {
  public:
   Metadata(const Layout& layout, IoScheduler& scheduler, RecoveredState state);
@@ -57,6 +52,11 @@ class Metadata final : private JournalWriter::Source {
   JournalPosition complete_claim(const SlotClaim& claim);
   /// Returns the position at which the write is complete. Precondition: it is not superseded.
   Result<JournalPosition> write_zero(BlockKey key, Version version, SpaceClass space_class);
+  /// Like write_zero for each block of `range`, with one record.
+  Result<JournalPosition> write_trim_range(ExtentId extent, TrimRange range,
+                                           SpaceClass space_class);
+  /// Like write_zero for BlockStore::change_version.
+  Result<JournalPosition> change_version(BlockKey key, Version stored_version, Version new_version);
   /// Like write_zero for a block that has data but no slot.
   Result<JournalPosition> write_lost(BlockKey key, Version version, SpaceClass space_class);
 
@@ -68,19 +68,16 @@ class Metadata final : private JournalWriter::Source {
                        std::optional<uint32_t> index) const;
   TrimPressure get_trim_pressure() const;
 
+  /// The join under which the blocks of `extent` are written.
+  ReplicaJoin get_join(ExtentId extent) const;
+  /// Precondition: the extent has no record that precedes `join`.
+  void set_join(ExtentId extent, ReplicaJoin join) { unstored_joins_[extent] = join; }
+  /// Includes the records that are not durable yet.
+  bool has_records(ExtentId extent) const;
+  /// Keeps the extent's quota.
   void drop_extent(ExtentId extent);
 
  private:
-  /// A write whose journal record is not durable yet.
-  struct PendingPut {
-    SlotClaim claim;
-    JournalPosition position = 0;
-    bool is_dropped = false;
-  };
-  struct PendingVersion {
-    IndexEntry entry;
-    JournalPosition position = 0;
-  };
   struct PendingFloor {
     ExtentId extent;
     Version floor;
@@ -95,18 +92,22 @@ class Metadata final : private JournalWriter::Source {
   uint64_t get_checkpoint_size() const override {
     return index_.get_checkpoint_size() + records_.get_checkpoint_size();
   }
-  std::optional<CheckpointCursor> append_checkpoint_record(const CheckpointCursor& cursor) override;
+  std::optional<CheckpointCursor> append_checkpoint_record(
+      const CheckpointCursor& cursor) override {
+    return checkpoint_builder_.append_next_record(cursor);
+  }
 
-  /// If `first` starts a group that is worth packing, appends that and returns the block after it.
-  std::optional<BlockKey> append_checkpoint_group(BlockKey first);
-  std::optional<ExtentId> append_checkpoint_floors(ExtentId first_extent);
   /// Succeeds while the index is below `quarter_count` quarters of its limit.
   Result<void> check_index_space(uint64_t quarter_count) const;
+  /// Succeeds if the index has space for a trim record of `range`.
+  Result<void> check_trim_space(ExtentId extent, TrimRange range, SpaceClass space_class) const;
   /// Returns true if the block is new, and therefore now holds a charge in the SpaceAccount.
   Result<bool> charge_if_new(BlockKey key, SpaceClass space_class);
-  JournalPosition append_put(BlockKey key, IndexEntry entry);
-  JournalPosition queue_put(const SlotClaim& claim);
-  void apply_claim(const SlotClaim& claim);
+  /// Appends a record of `extent`, after that of its join if the journal lacks it.
+  JournalPosition append_extent_record(ExtentId extent, const JournalRecord& record);
+  JournalPosition queue_put(const SlotClaim& claim, std::optional<Version> slot_version = {});
+  void apply_put(const PendingWrite& put);
+  void apply_trim_range(ExtentId extent, TrimRange range);
 
   const Layout& layout_;
   BlockIndex index_;
@@ -114,14 +115,11 @@ class Metadata final : private JournalWriter::Source {
   SpaceAccount space_;
   JournalWriter journal_;
   RecordTable records_;
-  /// Kept in the journal for release 0.2, which can still open a disk of format 2.
-  const uint64_t arm_sequence_;
-  /// Of the records for the blocks that recovery has found in armed slots.
-  JournalPosition recovery_position_ = 0;
+  CheckpointBuilder checkpoint_builder_;
+  /// The joins that no record has needed yet, so that an unwritten extent takes no index space.
+  boost::unordered_flat_map<ExtentId, ReplicaJoin> unstored_joins_;
   uint32_t claim_count_ = 0;
-  std::deque<PendingPut> pending_puts_;
-  /// The last element of `pending_puts_` for each block.
-  boost::unordered_flat_map<BlockKey, PendingVersion> pending_versions_;
+  PendingWrites pending_writes_;
   std::deque<PendingFloor> pending_floors_;
   std::deque<PendingDrop> pending_drops_;
 };

@@ -1,6 +1,7 @@
 #include "disk/engine/record_table.h"
 
 #include "disk/engine/block_store.h"
+#include "disk/engine/checkpoint_builder.h"
 
 namespace evac::store {
 namespace {
@@ -14,8 +15,8 @@ uint64_t get_record_size(std::string_view key, std::string_view value) {
 
 }  // namespace
 
-RecordTable::RecordTable(const Layout& layout, JournalWriter& journal, Records records)
-    : layout_(layout), journal_(journal), records_(std::move(records)) {
+RecordTable::RecordTable(JournalWriter& journal, Records records)
+    : journal_(journal), records_(std::move(records)) {
   for (const auto& [key, value] : records_) checkpoint_size_ += get_record_size(key, value);
 }
 
@@ -26,9 +27,6 @@ Result<void> RecordTable::put_record(std::string key, std::string value) {
   }
   const auto previous = records_.find(key);
   if (previous != records_.end() && previous->second == value) return {};
-  if (layout_.format_version == 1) {
-    return make_error(ErrorCode::retry, "a disk with format_version=1 stores no records");
-  }
   const uint64_t size = get_record_size(key, value);
   const uint64_t previous_size =
       previous == records_.end() ? 0 : get_record_size(key, previous->second);
@@ -43,7 +41,8 @@ Result<void> RecordTable::put_record(std::string key, std::string value) {
     return make_error(ErrorCode::retry, "queued_bytes={} are waiting for a journal commit",
                       journal_.get_queued_size());
   }
-  append_value(RecordType::value, key, value);
+  append_value(std::bind_front(&JournalWriter::append_record, &journal_), RecordType::value, key,
+               value);
   journal_.schedule_commit();
   checkpoint_size_ += size - previous_size;
   records_.insert_or_assign(std::move(key), std::move(value));
@@ -65,23 +64,6 @@ Task<Result<void>> RecordTable::commit_records() {
 
 uint64_t RecordTable::get_free_bytes() const {
   return std::max(journal_.get_record_size_limit(), checkpoint_size_) - checkpoint_size_;
-}
-
-std::optional<std::string> RecordTable::append_checkpoint_record(std::string_view first_key) {
-  const auto record = records_.lower_bound(first_key);
-  if (record == records_.end()) return std::nullopt;
-  append_value(RecordType::checkpoint_value, record->first, record->second);
-  return record->first + '\0';
-}
-
-void RecordTable::append_value(RecordType type, const std::string& key, std::string_view value) {
-  for (size_t offset = 0; offset == 0 || offset < value.size(); offset += kMaximumChunkSize) {
-    journal_.append_record(
-        {.type = type,
-         .chunk =
-             ValueChunk{offset == 0 ? key : "", offset, offset + kMaximumChunkSize >= value.size(),
-                        std::string(value.substr(offset, kMaximumChunkSize))}});
-  }
 }
 
 }  // namespace evac::store

@@ -8,7 +8,7 @@ namespace evac::store {
 /// Keeps the key-value records in memory and their changes in the journal.
 class RecordTable final : public RecordStore {
  public:
-  RecordTable(const Layout& layout, JournalWriter& journal, Records records);
+  RecordTable(JournalWriter& journal, Records records);
 
   const Records& list_records() const override { return records_; }
   Result<void> put_record(std::string key, std::string value) override;
@@ -18,14 +18,8 @@ class RecordTable final : public RecordStore {
 
   /// An upper bound of the journal payload that a checkpoint of the records takes.
   uint64_t get_checkpoint_size() const { return checkpoint_size_; }
-  /// Appends the first record whose key is at least `first_key`, and returns the lowest possible
-  /// key after it. Returns nothing if there is no such record.
-  std::optional<std::string> append_checkpoint_record(std::string_view first_key);
 
  private:
-  void append_value(RecordType type, const std::string& key, std::string_view value);
-
-  const Layout& layout_;
   JournalWriter& journal_;
   Records records_;
   uint64_t checkpoint_size_ = 0;

@@ -6,10 +6,8 @@
 namespace evac::store {
 
 struct RecoveredState : JournalState {
-  /// The blocks whose index entry differs from the journal.
-  std::vector<BlockKey> unjournaled_blocks;
-  /// That slot can hold an acknowledged write, so `records` has gained kSalvagedKey.
-  bool has_unreadable_armed_slot = false;
+  /// The journal is damaged, and `index` comes from the slot headers.
+  bool is_salvaged = false;
   /// Set by restore_allocator.
   std::optional<SlotAllocator> allocator;
 };
@@ -17,9 +15,8 @@ struct RecoveredState : JournalState {
 /// Builds `state.allocator` from `state.index`, and returns the slots that several blocks have.
 Task<std::set<uint32_t>> restore_allocator(const Layout& layout, RecoveredState& state);
 
-/// Rebuilds the index from the journal and the **armed** slots, in which releases 0.1 and 0.2
-/// acknowledged writes before their journal records. Writes nothing. No two blocks of the result
-/// have the same slot.
+/// Rebuilds the index from the journal. Writes nothing, and fails like replay_journal. No two
+/// blocks of the result have the same slot.
 Task<Result<RecoveredState>> recover_state(Device& device, const Layout& layout);
 
 }  // namespace evac::store

@@ -21,7 +21,8 @@ constexpr uint64_t kSequenceGap = uint64_t{1} << 32U;
 
 class Salvage {
  public:
-  Salvage(Device& device, const Layout& layout) : device_(device), layout_(layout) {}
+  Salvage(Device& device, const Layout& layout, const JournalDecoder& decoder)
+      : device_(device), layout_(layout), decoder_(decoder) {}
 
   Task<Result<RecoveredState>> run() {
     std::vector<uint32_t> incomplete_chunks;
@@ -43,6 +44,7 @@ class Salvage {
     state_.tail.sequence += kSequenceGap;
     state_.tail.checkpoint_cursor = CheckpointCursor{};
     state_.tail.older_half = JournalHalf{1};
+    state_.is_salvaged = true;
     state_.records.emplace(kSalvagedKey, "");
     EVAC_CHECK((co_await restore_allocator(layout_, state_)).empty());
     log_message(LogLevel::warning,
@@ -69,8 +71,7 @@ class Salvage {
       for (uint64_t position = 0; position < size; position += kPageSize) {
         Buffer bytes = chunk.empty() ? Buffer() : chunk.slice(position, kPageSize);
         if (chunk.empty()) bytes = EVAC_CO_TRY(co_await read_chunk(offset + position, kPageSize));
-        if (const auto page =
-                bytes.empty() ? std::nullopt : parse_journal_page(layout_.uuid, bytes)) {
+        if (const auto page = bytes.empty() ? std::nullopt : decoder_.parse_page(bytes)) {
           state_.tail.sequence = std::max(state_.tail.sequence, page->header.sequence);
           state_.tail.map_revision = std::max(state_.tail.map_revision, page->header.map_revision);
         }
@@ -126,9 +127,9 @@ class Salvage {
     if (!header || header->key.index >= layout_.extent_blocks || header->version == Version{}) {
       return false;
     }
-    state_.arm_sequence = std::max(state_.arm_sequence, header->arm_sequence);
-    const Version known = state_.index.get_entry(header->key).version;
     const bool is_intact = bytes.size() == kSlotSize && has_valid_data(*header, bytes);
+    if (!accept_join(header->key.extent, header->join)) return is_intact;
+    const Version known = state_.index.get_entry(header->key).version;
     if (header->version > known || (header->version == known && is_intact)) {
       state_.index.set_entry(header->key, {header->version, slot});
       // Otherwise the retry of a write that a crash tore would be acknowledged without being
@@ -138,17 +139,39 @@ class Salvage {
     return is_intact;
   }
 
+  /// Keeps only the blocks of each extent's latest join. Returns false if `join` is an earlier one.
+  bool accept_join(ExtentId extent, ReplicaJoin join) {
+    const ReplicaJoin latest = state_.index.get_join(extent);
+    if (layout_.precedes_join(join, latest)) return false;
+    if (layout_.precedes_join(latest, join)) state_.index.erase_extent(extent);
+    if (join.epoch > latest.epoch) state_.index.set_join(extent, join);
+    return true;
+  }
+
   Device& device_;
   const Layout& layout_;
+  const JournalDecoder& decoder_;
   RecoveredState state_;
   uint64_t unreadable_count_ = 0;
 };
 
 }  // namespace
 
-Task<Result<RecoveredState>> salvage_state(Device& device, const Layout& layout) {
-  Salvage salvage(device, layout);
-  co_return co_await salvage.run();
+Task<Result<RecoveredState>> recover_or_salvage(
+    Device& device, const Layout& layout, const JournalDecoder& decoder,
+    std::function<Task<Result<RecoveredState>>()> recover) {
+  Result<RecoveredState> state = co_await recover();
+  // A fault of the device can have ended just before the probe that confirmed the damage.
+  if (is_damaged(state)) state = co_await recover();
+  if (!is_damaged(state)) co_return state;
+  log_message(LogLevel::error, "reading the whole disk to salvage its blocks: cause={}",
+              state.error().message);
+  Salvage salvage(device, layout, decoder);
+  RecoveredState salvaged = EVAC_CO_TRY(co_await salvage.run());
+  // The journal is overwritten only if it is still damaged.
+  state = co_await recover();
+  if (is_damaged(state)) co_return salvaged;
+  co_return state;
 }
 
 }  // namespace evac::store

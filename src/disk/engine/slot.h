@@ -12,20 +12,27 @@ struct SlotHeader {
   static constexpr size_t kPositionalFieldCount = 4;
 
   BlockKey key;
+  /// The index can have a higher one; see BlockStore::change_version.
   Version version;
   uint32_t data_checksum = 0;
-  /// The arm generation of a write of release 0.1 or 0.2; see recover_state. Otherwise 0.
-  uint64_t arm_sequence = 0;
+  Reserved<uint64_t> arm_sequence;
   /// compute_hash of the data, or 0 for a write of release 0.1 or 0.2.
   uint64_t data_hash = 0;
+  /// Formats 1 to 3 do not store it.
+  ReplicaJoin join;
+  /// Reserved; see kLayerFeature and kVolumeExtentSizeFeature.
+  uint64_t layer = 0;
+  uint32_t extent_blocks = 0;
 };
 
 inline Buffer build_slot_header(Uuid uuid, const SlotHeader& header) {
   return build_page(PageType::slot_header, uuid, encode_value(header));
 }
 
+/// Returns nothing if the header is invalid, or uses a reserved feature.
 inline std::optional<SlotHeader> parse_slot_header(Uuid uuid, const Buffer& slot) {
-  return decode_page<SlotHeader>(slot, PageType::slot_header, uuid);
+  const auto header = decode_page<SlotHeader>(slot, PageType::slot_header, uuid);
+  return header && header->layer == 0 && header->extent_blocks == 0 ? header : std::nullopt;
 }
 
 /// Returns the block in `slot` without verifying it.

@@ -19,6 +19,14 @@ uint64_t get_usable_size(uint64_t device_size) {
   return std::min(device_size / kPageSize * kPageSize, kMaximumUsedSize);
 }
 
+/// Names the first reserved feature among `features`.
+std::string_view describe_features(uint64_t features) {
+  if ((features & kWriteLogFeature) != 0) return "write log";
+  if ((features & kSpillZoneFeature) != 0) return "spill zones";
+  if ((features & kLayerFeature) != 0) return "layers";
+  return (features & kVolumeExtentSizeFeature) != 0 ? "extent sizes by volume" : "unknown";
+}
+
 Result<Superblock> parse_superblock(const Buffer& page) {
   const std::string_view payload = *get_page_payload(page, PageType::superblock, {});
   if (const auto version = Decoder(payload).read<uint32_t>(); version > kFormatVersion) {
@@ -27,10 +35,14 @@ Result<Superblock> parse_superblock(const Buffer& page) {
                       version, kFormatVersion);
   }
   Superblock superblock = EVAC_TRY(decode_value<Superblock>(payload));
-  if (const uint64_t unknown = superblock.required_features & ~kKnownFeatures; unknown != 0) {
-    return make_error(ErrorCode::invalid_argument,
-                      "the disk has required_features={:#x}, which this program does not know",
-                      unknown);
+  const uint64_t features = superblock.required_features |
+                            (superblock.log_ring ? kWriteLogFeature : 0) |
+                            (superblock.spill_zones.empty() ? 0 : kSpillZoneFeature);
+  if (const uint64_t unknown = features & ~kKnownFeatures; unknown != 0) {
+    return make_error(
+        ErrorCode::invalid_argument,
+        "the disk has required_features={:#x} ({}), which only a newer program serves", unknown,
+        describe_features(unknown));
   }
   return superblock;
 }
@@ -78,10 +90,8 @@ std::vector<uint64_t> Superblock::list_copy_offsets() const {
 }
 
 uint64_t get_grown_size(const Superblock& superblock, uint64_t device_size) {
-  // Release 0.2 would leave retired keys in the fourth copy.
   const uint64_t size = get_usable_size(device_size);
-  return superblock.format_version > kSecondFormatVersion && size > superblock.size_bytes ? size
-                                                                                          : 0;
+  return size > superblock.size_bytes ? size : 0;
 }
 
 Superblock make_superblock(Uuid cluster_id, uint32_t extent_blocks, uint64_t device_size) {

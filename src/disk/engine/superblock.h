@@ -3,13 +3,11 @@
 #include "base/codec.h"
 #include "base/ids.h"
 #include "disk/device/device.h"
+#include "map/replica_join.h"
 
 namespace evac::store {
 
-inline constexpr uint32_t kFirstFormatVersion = 1;
-/// The format of a disk until its cluster has switched to format 3.
-inline constexpr uint32_t kSecondFormatVersion = 2;
-inline constexpr uint32_t kFormatVersion = 3;
+inline constexpr uint32_t kFormatVersion = 4;
 inline constexpr uint64_t kMinimumDeviceSize = 8 * kMiB;
 inline constexpr uint32_t kMaximumExtentBlocks = 1U << 24U;
 /// The two copies at the start of a disk.
@@ -21,12 +19,27 @@ inline constexpr uint64_t kEncryptionFeature = 1U << 0U;
 inline constexpr uint64_t kErasureFeature = 1U << 1U;
 /// The disk is new, and gets its journal when its store is first opened.
 inline constexpr uint64_t kNewDiskFeature = 1U << 2U;
+/// Reserved for Superblock::log_ring and RecordType::log_position.
+inline constexpr uint64_t kWriteLogFeature = 1U << 3U;
+/// Reserved for Superblock::spill_zones.
+inline constexpr uint64_t kSpillZoneFeature = 1U << 4U;
+/// Reserved for slot headers and journal records with a `layer`.
+inline constexpr uint64_t kLayerFeature = 1U << 5U;
+/// Reserved for slot headers and join records with their own `extent_blocks`.
+inline constexpr uint64_t kVolumeExtentSizeFeature = 1U << 6U;
+/// The features that this program serves.
 inline constexpr uint64_t kKnownFeatures = kEncryptionFeature | kErasureFeature | kNewDiskFeature;
 
 /// The disk's key, wrapped by the cluster key `key_id`.
 struct KeySlot {
   Uuid key_id;
   std::string wrapped_key;
+};
+
+/// Consecutive slots that are set aside.
+struct SlotRange {
+  uint32_t first_slot = 0;
+  uint32_t slot_count = 0;
 };
 
 /// Identifies a disk, and is never encrypted. The tagged fields default to a disk of format 1.
@@ -38,6 +51,12 @@ struct Superblock {
   /// The journal and the slots lie in [kSuperblockAreaSize, get_data_end()).
   uint64_t get_data_end() const { return size_bytes - (has_end_copy ? kPageSize : 0); }
   std::vector<uint64_t> list_copy_offsets() const;
+  /// True if data that the disk has stored under `stored_join` is of a membership before `join`.
+  /// Migrated data without a join can be of any join that began before the migration.
+  bool precedes_join(ReplicaJoin stored_join, ReplicaJoin join) const {
+    if (stored_join.epoch == Epoch::none && join.revision < migration_revision) return false;
+    return stored_join.epoch < join.epoch;
+  }
 
   /// The oldest format that a program must know to open the disk.
   uint32_t format_version = kFormatVersion;
@@ -57,6 +76,11 @@ struct Superblock {
   uint64_t erased_end = 0;
   /// If not 0, the device has grown to this size, and its last page holds a fourth copy.
   uint64_t grown_size_bytes = 0;
+  /// Set if the disk had an older format. It then held no data of a join from this revision on.
+  Revision migration_revision = Revision::none;
+  /// Reserved; see kWriteLogFeature and kSpillZoneFeature.
+  std::optional<SlotRange> log_ring;
+  std::vector<SlotRange> spill_zones;
   UnknownFields unknown_fields;
 };
 

@@ -130,14 +130,28 @@ void CopyMonitor::observe_close(BlockStore& store) {
 void CopyMonitor::observe_write(ExtentId extent, const Block& block) {
   const BlockAddress address{extent, block.index};
   if (deleted_volumes_.contains(extent.volume) || is_floor(extent, block)) return;
-  const std::optional<BlockValue> value = parse_block(block);
+  record_version(address, block.version, parse_block(block));
+}
+
+void CopyMonitor::observe_version_change(ExtentId extent, uint32_t index, Version stored_version,
+                                         Version new_version) {
+  if (deleted_volumes_.contains(extent.volume)) return;
+  const std::map<Version, WrittenVersion>& versions = blocks_[{extent, index}].versions;
+  const auto stored = versions.find(stored_version);
+  // Any other version is a floor.
+  record_version({extent, index}, new_version,
+                 stored != versions.end() ? stored->second.value : BlockValue{});
+}
+
+void CopyMonitor::record_version(BlockAddress address, Version version,
+                                 const std::optional<BlockValue>& value) {
   log_message(LogLevel::debug, "writing block: {} version={} value={}", format_block(address),
-              block.version, value.value_or(BlockValue{}));
+              version, value.value_or(BlockValue{}));
   const auto [written, is_new] = blocks_[address].versions.try_emplace(
-      block.version, simulator_.get_elapsed(), value.value_or(BlockValue{}), Duration::max());
+      version, simulator_.get_elapsed(), value.value_or(BlockValue{}), Duration::max());
   if (written->second.value != value) {
-    simulator_.report_failure(fmt::format("one version has two contents: {} version={}",
-                                          format_block(address), block.version));
+    simulator_.report_failure(
+        fmt::format("one version has two contents: {} version={}", format_block(address), version));
   }
 }
 

@@ -48,6 +48,8 @@ class CopyMonitor : public StoreObserver {
   void observe_open(BlockStore& store) override;
   void observe_close(BlockStore& store) override;
   void observe_write(ExtentId extent, const Block& block) override;
+  void observe_version_change(ExtentId extent, uint32_t index, Version stored_version,
+                              Version new_version) override;
   void observe_read(ExtentId extent, const Block& block) override;
   void observe_floor(ExtentId extent, Version floor) override;
   bool is_reclamation_forced() const override { return is_reclamation_forced_; }
@@ -82,6 +84,8 @@ class CopyMonitor : public StoreObserver {
   bool is_floor(ExtentId extent, const Block& block) const {
     return block.data.empty() && floors_.contains({extent, block.version});
   }
+  void record_version(BlockAddress address, Version version,
+                      const std::optional<BlockValue>& value);
   void update_exempt_versions(DiskContents& disk);
   size_t count_copies(BlockAddress address, Version version, bool counts_exempt);
   void check_block(BlockAddress address, BlockRecord& block);

@@ -34,7 +34,6 @@ class ObservedStore final : public BlockStore {
   Task<Result<void>> write_key_slots(std::vector<store::KeySlot> key_slots) override {
     return inner_->write_key_slots(std::move(key_slots));
   }
-  Task<Result<void>> upgrade_format() override { return inner_->upgrade_format(); }
   Task<store::SuperblockRepair> scrub_superblock() override { return inner_->scrub_superblock(); }
   std::vector<ExtentId> list_extents() const override { return inner_->list_extents(); }
   std::vector<ExtentId> list_corrupt_extents() const override {
@@ -101,6 +100,23 @@ class ObservedStore final : public BlockStore {
                                                         space_class, std::move(on_written)));
   }
 
+  Task<Result<void>> trim_range(ExtentId extent, uint32_t first_index, uint32_t block_count,
+                                Version version, IoPriority priority,
+                                SpaceClass space_class) override {
+    for (uint32_t offset = 0; offset < block_count; ++offset) {
+      observer_.observe_write(extent, {first_index + offset, version});
+    }
+    return observe_request(extent, inner_->trim_range(extent, first_index, block_count, version,
+                                                      priority, space_class));
+  }
+
+  Task<Result<void>> change_version(ExtentId extent, uint32_t index, Version stored_version,
+                                    Version new_version) override {
+    observer_.observe_version_change(extent, index, stored_version, new_version);
+    return observe_request(extent,
+                           inner_->change_version(extent, index, stored_version, new_version));
+  }
+
   Task<Result<void>> write_lost_block(ExtentId extent, uint32_t index, Version version,
                                       SpaceClass space_class) override {
     return observe_request(extent, inner_->write_lost_block(extent, index, version, space_class));
@@ -136,6 +152,15 @@ class ObservedStore final : public BlockStore {
                                              : inner_->get_trim_pressure();
   }
 
+  bool has_former_join(ExtentId extent, ReplicaJoin join) const override {
+    return inner_->has_former_join(extent, join);
+  }
+  void join_extent(ExtentId extent, ReplicaJoin join) override {
+    const bool is_dropped = inner_->has_former_join(extent, join);
+    if (is_dropped) observer_.observe_change(*inner_, extent);
+    inner_->join_extent(extent, join);
+    if (is_dropped) observer_.observe_change(*inner_, extent);
+  }
   void drop_extent(ExtentId extent) override {
     observer_.observe_change(*inner_, extent);
     inner_->drop_extent(extent);

@@ -13,6 +13,9 @@ class StoreObserver {
   virtual void observe_close(BlockStore& store) = 0;
   /// `block` is about to be written.
   virtual void observe_write(ExtentId extent, const Block& block) = 0;
+  /// The contents that a block has at `stored_version` are about to get `new_version`.
+  virtual void observe_version_change(ExtentId extent, uint32_t index, Version stored_version,
+                                      Version new_version) = 0;
   virtual void observe_read(ExtentId extent, const Block& block) = 0;
   /// `floor` is about to be installed.
   virtual void observe_floor(ExtentId extent, Version floor) = 0;

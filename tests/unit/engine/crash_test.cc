@@ -16,10 +16,16 @@ constexpr uint64_t kDefaultSeedCount = 100;
 
 /// What a block may hold after a crash.
 struct ExpectedBlock {
+  uint64_t get_content_counter(uint64_t counter) const {
+    return content_counters.contains(counter) ? content_counters.at(counter) : counter;
+  }
+
   /// The highest version that was acknowledged or reported since the last drop.
   uint64_t minimum_counter = 0;
   /// Whether each version that was ever sent has data.
   std::map<uint64_t, bool> sent_versions{{0, false}};
+  /// For each target of a version change, the version whose contents it has.
+  std::map<uint64_t, uint64_t> content_counters;
 };
 
 struct ExpectedExtent {
@@ -28,6 +34,9 @@ struct ExpectedExtent {
   /// Versions up to this one were sent before the last drop.
   uint64_t drop_counter = 0;
   bool is_drop_durable = true;
+  ReplicaJoin join;
+  /// Versions up to this one were sent before `join`.
+  uint64_t join_counter = 0;
 };
 
 /// Runs concurrent random requests against a store and a reference model, with power losses.
@@ -101,6 +110,10 @@ class CrashScenario {
         co_await read_blocks(extent, choice < 5 ? 8 : 1);
       } else if (choice >= 97) {
         co_await raise_floor(extent);
+      } else if (choice >= 94) {
+        co_await trim_range(extent);
+      } else if (choice >= 86) {
+        co_await change_version(extent);
       } else if (choice < 30) {
         (void)co_await run_with_timeout(Duration(random_.draw_below(1'000'000)),
                                         write_blocks(extent, 1));
@@ -112,9 +125,15 @@ class CrashScenario {
   }
 
   void drop_extent(uint32_t extent) {
-    fixture_.store->drop_extent(make_extent(extent));
-    EXPECT_EQ(fixture_.store->get_summary(make_extent(extent)).digest, 0);
     ExpectedExtent& expected = extents_[extent];
+    if (random_.draw_bool(0.5)) {
+      fixture_.store->drop_extent(make_extent(extent));
+    } else {
+      expected.join = {Epoch{++counter_}};
+      expected.join_counter = counter_;
+    }
+    fixture_.store->join_extent(make_extent(extent), expected.join);
+    EXPECT_EQ(fixture_.store->get_summary(make_extent(extent)).digest, 0);
     ++expected.drop_count;
     expected.drop_counter = counter_;
     expected.is_drop_durable = false;
@@ -137,6 +156,36 @@ class CrashScenario {
     }
   }
 
+  Task<void> trim_range(uint32_t extent) {
+    std::vector<ExpectedBlock>& blocks = extents_[extent].blocks;
+    const uint32_t first_index = draw_skewed(blocks.size());
+    const uint32_t count = 1 + draw_skewed(blocks.size() - first_index);
+    const Version version{1, ++counter_};
+    std::vector<Block> zeros;
+    for (uint32_t index = first_index; index < first_index + count; ++index) {
+      blocks[index].sent_versions[version.minor] = false;
+      zeros.push_back({index, version});
+    }
+    co_await await_write(
+        extent, zeros,
+        fixture_.store->trim_range(make_extent(extent), first_index, count, version,
+                                   IoPriority::client, SpaceClass::repair),
+        ErrorCode::no_space);
+  }
+
+  Task<void> change_version(uint32_t extent) {
+    const uint32_t index = draw_skewed(extents_[extent].blocks.size());
+    ExpectedBlock& block = extents_[extent].blocks[index];
+    const Version stored = fixture_.store->get_block_info(make_extent(extent), index).version;
+    const Version version{1, ++counter_};
+    block.sent_versions[version.minor] = block.sent_versions.at(stored.minor);
+    block.content_counters[version.minor] = block.get_content_counter(stored.minor);
+    co_await await_write(
+        extent, {{index, version}},
+        fixture_.store->change_version(make_extent(extent), index, stored, version),
+        ErrorCode::conflict);
+  }
+
   Block draw_block(ExpectedExtent& expected) {
     const uint32_t index = draw_skewed(expected.blocks.size());
     auto& sent_versions = expected.blocks[index].sent_versions;
@@ -144,22 +193,35 @@ class CrashScenario {
     const bool is_duplicate = latest > expected.drop_counter && random_.draw_bool(0.15);
     const uint64_t counter = is_duplicate ? latest : ++counter_;
     const bool has_data = sent_versions.try_emplace(counter, random_.draw_bool(0.9)).first->second;
-    return has_data ? make_data_block(index, counter) : make_zero_block(index, counter);
+    if (!has_data) return make_zero_block(index, counter);
+    Block block = make_data_block(index, expected.blocks[index].get_content_counter(counter));
+    block.version.minor = counter;
+    return block;
   }
 
   Task<Result<void>> write_blocks(uint32_t extent, size_t count) {
     ExpectedExtent& expected = extents_[extent];
     std::vector<Block> blocks(count);
     std::ranges::generate(blocks, [&] { return draw_block(expected); });
-    const uint64_t drop_count = expected.drop_count;
     const IoPriority priority =
         draw_one({IoPriority::client, IoPriority::client, IoPriority::repair});
-    const Result<void> result = co_await fixture_.store->write_blocks(make_extent(extent), blocks,
-                                                                      priority, SpaceClass::repair);
-    if (drop_count != expected.drop_count) co_return {};
+    co_await await_write(
+        extent, blocks,
+        fixture_.store->write_blocks(make_extent(extent), blocks, priority, SpaceClass::repair),
+        ErrorCode::no_space);
+    co_return {};
+  }
+
+  /// `request` stores the versions of `blocks`, or fails with `permitted_error`.
+  Task<void> await_write(uint32_t extent, std::vector<Block> blocks, Task<Result<void>> request,
+                         ErrorCode permitted_error) {
+    ExpectedExtent& expected = extents_[extent];
+    const uint64_t drop_count = expected.drop_count;
+    const Result<void> result = co_await request;
+    if (drop_count != expected.drop_count) co_return;
     if (!result) {
-      EXPECT_EQ(result.error().code, ErrorCode::no_space) << result.error().message;
-      co_return {};
+      EXPECT_EQ(result.error().code, permitted_error) << result.error().message;
+      co_return;
     }
     ++acknowledged_count_;
     expected.is_drop_durable = true;
@@ -168,7 +230,6 @@ class CrashScenario {
                 block.version);
       raise_minimum(expected.blocks[block.index], block.version);
     }
-    co_return {};
   }
 
   Task<void> read_blocks(uint32_t extent, size_t count) {
@@ -195,11 +256,12 @@ class CrashScenario {
     block.minimum_counter = std::max(block.minimum_counter, version.minor);
   }
 
-  static void verify_contents(const ExpectedExtent& expected, const Block& block) {
+  static void verify_contents(const ExpectedExtent& expected, Block block) {
     const auto& sent_versions = expected.blocks[block.index].sent_versions;
     ASSERT_TRUE(sent_versions.contains(block.version.minor));
-    EXPECT_TRUE(sent_versions.at(block.version.minor) ? has_expected_data(block)
-                                                      : block.data.empty());
+    const bool has_data = sent_versions.at(block.version.minor);
+    block.version.minor = expected.blocks[block.index].get_content_counter(block.version.minor);
+    EXPECT_TRUE(has_data ? has_expected_data(block) : block.data.empty());
   }
 
   void verify_recovery(bool reads_data) {
@@ -211,12 +273,14 @@ class CrashScenario {
     uint64_t data_block_count = 0;
     for (uint32_t extent = 0; extent < extents_.size(); ++extent) {
       ExpectedExtent& expected = extents_[extent];
+      fixture_.store->join_extent(make_extent(extent), expected.join);
       for (uint32_t index = 0; index < expected.blocks.size(); ++index) {
         const BlockInfo info = fixture_.store->get_block_info(make_extent(extent), index);
         ASSERT_GE(info.version.minor, expected.blocks[index].minimum_counter) << "a write is lost";
         if (info.version == Version{}) continue;
         ASSERT_TRUE(!expected.is_drop_durable || info.version.minor > expected.drop_counter)
             << "a dropped block has returned";
+        ASSERT_GT(info.version.minor, expected.join_counter) << "a former join has returned";
         raise_minimum(expected.blocks[index], info.version);
         data_block_count += info.state == BlockState::data ? 1 : 0;
         if (!reads_data) continue;

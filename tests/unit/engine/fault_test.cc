@@ -267,8 +267,8 @@ TEST_F(StoreFaultTest, RefusesOtherClusterExtentSizeDeviceSizeAndFormat) {
   options.cluster_id = {9, 9};
   expect_refusal("cluster_id=");
   disk->pages[0] = store::build_page(store::PageType::superblock, {},
-                                     encode_value(store::Superblock{.format_version = 4}));
-  expect_refusal("format_version=4");
+                                     encode_value(store::Superblock{.format_version = 5}));
+  expect_refusal("format_version=5");
   disk->size_bytes = kMiB;
   expect_refusal("below the minimum");
 }

@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "disk/engine/block_index.h"
+#include "disk/engine/migration/old_journal_decoder.h"
 #include "support/store_fixture.h"
 
 namespace evac::index_test {
@@ -34,7 +34,7 @@ TEST(EntryGroupTest, MatchesArrayForFieldsOfEveryWidth) {
       ASSERT_EQ(group.set_entry(offset, entry), std::exchange(expected[offset], entry));
     }
     std::array<store::IndexEntry, store::EntryGroup::kSize> visited;
-    group = store::EntryGroup::unpack_group(group.pack_group(0), false).value();
+    group = store::EntryGroup::unpack_group(group.pack_group(0)).value();
     group.visit_entries(0, [&](uint32_t offset, store::IndexEntry entry) {
       visited[offset] = entry;
       return true;
@@ -57,8 +57,8 @@ TEST(EntryGroupTest, StoresAgedBlocksOfSharedVolumeInNineAndAHalfBytes) {
 TEST(EntryGroupTest, UnpacksFieldsOfWholeBytes) {
   const std::array<uint8_t, 30> bytes{7, 0, 0, 0, 0, 0, 0, 0, 9, 0, 0, 0, 0, 0, 0,
                                       0, 5, 0, 0, 0, 0, 2, 1, 3, 0, 0, 2, 1, 1, 1};
-  const auto group =
-      store::EntryGroup::unpack_group({0, 0b101, {bytes.begin(), bytes.end()}}, true);
+  const auto group = store::EntryGroup::unpack_group(
+      store::convert_byte_group({0, 0b101, {bytes.begin(), bytes.end()}}));
   EXPECT_EQ(group.value().get_entry(0), (store::IndexEntry{{7, 9}, 5}));
   EXPECT_EQ(group.value().get_entry(2), (store::IndexEntry{{7, 9 + 257}, store::kZeroSlot}));
 }
@@ -69,9 +69,9 @@ TEST(EntryGroupTest, RefusesIndexBeyondItsTable) {
     group.set_entry(offset, {{1, mix_bits(1 + offset % 3)}, store::kLostSlot});
   }
   store::PackedGroup packed = group.pack_group(0);
-  ASSERT_TRUE(store::EntryGroup::unpack_group(packed, false));
+  ASSERT_TRUE(store::EntryGroup::unpack_group(packed));
   packed.bytes.back() = 3;
-  EXPECT_FALSE(store::EntryGroup::unpack_group(packed, false));
+  EXPECT_FALSE(store::EntryGroup::unpack_group(packed));
 }
 
 class FloorTest : public testing::Test, protected StoreFixture {

@@ -42,32 +42,6 @@ class JournalTest : public testing::Test, protected StoreFixture {
     EXPECT_EQ(read(extent_, 63)->version.minor, counter_);
   }
 
-  /// Replaces the disk with one of format 1 that has a large index and `commit_count` commits.
-  void write_first_format(uint64_t commit_count) {
-    store::Superblock superblock{store::kFirstFormatVersion, kTestClusterId, store->get_uuid(),
-                                 disk->size_bytes, options.extent_blocks};
-    store.reset();
-    disk->pages.clear();
-    for (const uint64_t copy : {0, 1}) disk->pages[copy] = store::build_superblock_page(superblock);
-    MemoryDevice device(disk);
-    const store::Layout layout(superblock);
-    store::IoScheduler scheduler(device);
-    store::Metadata metadata(layout, scheduler,
-                             runtime.run(store::recover_state(device, layout)).value());
-    store::BlockReader reader(layout, scheduler, metadata);
-    store::BlockWriter writer(layout, scheduler, metadata, reader);
-    const auto write_blocks = [&](ExtentId extent, std::vector<Block> blocks) {
-      ASSERT_TRUE(runtime.run(
-          writer.write_blocks(extent, std::move(blocks), IoPriority::client, SpaceClass::client)));
-    };
-    std::vector<Block> blocks(64);
-    for (uint32_t index = 0; index < 64; ++index) blocks[index] = {index, {UINT64_MAX, 1}};
-    for (uint32_t extent = 1; extent <= 60; ++extent) write_blocks(make_extent(extent), blocks);
-    for (counter_ = 0; counter_ < commit_count;) {
-      write_blocks(extent_, {make_zero_block(63, ++counter_)});
-    }
-  }
-
   const store::Layout layout_{{.size_bytes = 64 * kMiB}};
   const ExtentId extent_ = make_extent(0);
   uint64_t counter_ = 0;
@@ -213,7 +187,8 @@ TEST_F(JournalTest, ConcurrentReadBacksShareTheirReadsAndRepairADamagedCopy) {
 TEST_F(JournalTest, ReadBackFindsADroppedCommitAtAnyPositionAndRewritesTheJournal) {
   // With this index, a checkpoint takes several commits, during which both halves are needed.
   std::vector<Block> blocks(64);
-  for (uint32_t index = 0; index < 64; ++index) blocks[index] = {index, {UINT64_MAX, 1}};
+  for (uint32_t index = 0; index < 64; ++index)
+    blocks[index] = {index, {UINT64_MAX, mix_bits(index + 1)}};
   for (uint32_t index = 1; index <= 60; ++index) {
     ASSERT_TRUE(write_batch(make_extent(index), blocks));
   }
@@ -300,47 +275,33 @@ TEST_F(JournalTest, WritesNothingWhileMostOfDiskIsUnreadable) {
   expect_complete_journal();
 }
 
-TEST_F(JournalTest, ConvertsFirstFormatAcrossPowerLosses) {
-  device_options.maximum_latency = 1ms;
-  // Covers a first half, every step of an incomplete checkpoint, and a complete one.
-  for (uint64_t commit_count = 60; commit_count < 80; ++commit_count) {
-    SCOPED_TRACE(fmt::format("commit_count={}", commit_count));
-    write_first_format(commit_count);
-    for (int restart = 0; restart < 8; ++restart) {
-      expect_complete_journal();
-      commit_pages(restart % 2);
-      runtime.run_for(950ms + Duration(get_random().draw_below(2'000'000)));
-    }
-    runtime.run_for(5s);
-    for (const uint32_t half : {0, 1}) {
-      for (uint32_t page = 0; page < layout_.half_page_count; ++page) {
-        disk->pages.erase(get_page_index(half, page, 0));
-      }
-    }
-    expect_complete_journal();
-    for (uint32_t extent = 1; extent <= 60; ++extent) {
-      ASSERT_EQ(store->get_table(make_extent(extent), 0, 64).size(), 64);
-    }
-  }
-}
-
 TEST_F(JournalTest, SkipsOptionalRecordsAndFieldsAndRefusesUnknownRequiredRecord) {
-  const auto write_record = [&](uint8_t type) {
+  const auto write_record = [&, uuid = store->get_uuid()](const store::JournalRecord& record) {
     Encoder encoder;
-    encoder.encode(store::JournalRecord{.type = store::RecordType{type}});
+    encoder.encode(record);
     encoder.add_tagged_field(0, 99, "future");
-    const Uuid uuid = store->get_uuid();
     store.reset();
     erase_journal(*disk);
-    disk->pages[get_page_index(0, 0, 0)] = store::build_journal_page(
-        uuid, {}, {store::kFormatVersion, encode_value(encoder.body + encoder.tagged_fields)});
+    const Buffer page = disk->pages[get_page_index(0, 0, 0)] =
+        store::build_journal_page(uuid, {}, {encode_value(encoder.body + encoder.tagged_fields)});
+    disk->pages[get_page_index(0, 1, 0)] =
+        store::build_end_marker(uuid, 1, store::get_page_prefix(page).checksum);
   };
   for (const uint8_t type : {uint8_t{0}, store::kFirstOptionalRecordType}) {
-    write_record(type);
+    write_record({.type = store::RecordType{type}});
     expect_complete_journal();
   }
-  write_record(99);
-  EXPECT_EQ(reopen().error().code, ErrorCode::invalid_argument);
+  const std::vector<store::JournalRecord> refused_records{
+      {.type = store::RecordType{99}},
+      {.type = store::RecordType::put, .layer = 1},
+      {.type = store::RecordType::join, .joins = {{.extent_blocks = 128}}},
+      {.type = store::RecordType::log_position, .log_position = store::LogPosition{}}};
+  for (const store::JournalRecord& record : refused_records) {
+    write_record(record);
+    const Result<void> opened = reopen();
+    ASSERT_FALSE(opened);
+    EXPECT_EQ(opened.error().code, ErrorCode::invalid_argument);
+  }
 }
 
 }  // namespace

@@ -1,10 +1,8 @@
 #include <gtest/gtest.h>
 
 #include "disk/device/forwarding_device.h"
-#include "disk/engine/metadata.h"
-#include "disk/engine/slot.h"
 #include "support/journal_damage.h"
-#include "support/store_fixture.h"
+#include "support/old_disk_builder.h"
 
 namespace evac::read_outage_test {
 namespace {
@@ -41,25 +39,12 @@ class OutageDevice final : public ForwardingDevice {
 class ArmedSlotTest : public testing::Test, protected StoreFixture {
  protected:
   ArmedSlotTest() : StoreFixture(8 * kMiB, 4) {
-    EVAC_CHECK(reopen() && write(extent_, make_data_block(0, 1)));
+    old_disk_.write_blocks(extent_, {make_data_block(0, 1)});
   }
 
   /// Stores each block in its slot as release 0.2 does: without a hash or a journal record.
   void write_armed_slots(const std::map<uint32_t, Block>& blocks) {
-    const store::Layout layout(store->get_superblock());
-    store.reset();
-    store::IoScheduler scheduler(device_);
-    store::Metadata metadata(layout, scheduler,
-                             runtime.run(store::recover_state(device_, layout)).value());
-    store::JournalWriter& journal = metadata.get_journal();
-    journal.append_record({.type = store::RecordType::arm_sequence, .arm_sequence = 1});
-    for (const auto& [slot, block] : blocks) {
-      journal.append_slots(store::RecordType::arm, {&slot, 1});
-      const Buffer header = store::build_slot_header(
-          layout.uuid, {{extent_, block.index}, block.version, block.checksum, 1});
-      ASSERT_TRUE(runtime.run(device_.write(layout.get_slot_offset(slot), {header, block.data})));
-    }
-    ASSERT_TRUE(runtime.run(journal.commit(journal.get_appended_position())));
+    for (const auto& [slot, block] : blocks) old_disk_.write_armed_slot(slot, extent_, block);
   }
 
   void expect_block(uint32_t index, uint64_t counter) {
@@ -73,6 +58,7 @@ class ArmedSlotTest : public testing::Test, protected StoreFixture {
   const ExtentId extent_ = make_extent(0);
   const store::Layout layout_{{.size_bytes = 8 * kMiB}};
   MemoryDevice device_{disk};
+  store::OldDiskBuilder old_disk_{*disk, 2, options.extent_blocks};
 };
 
 TEST_F(ArmedSlotTest, MarksBlockCorruptWhenDamagedArmedWriteExposesReusedSlot) {
@@ -134,25 +120,44 @@ class ReadOutageTest : public ArmedSlotTest, public testing::WithParamInterface<
     }
   }
 
+  void expect_both_writes_after_outages() {
+    run_outages({1, 2, 3, 4, 6, 9, 20, 64, 100, 200, 700}, [&] {
+      EXPECT_FALSE(store->is_salvaged());
+      expect_block(0, 2);
+      expect_block(1, 1);
+    });
+  }
+
   ReadOutage outage_;
 };
 
 TEST_P(ReadOutageTest, LosesNoWriteAndStartsNoSalvage) {
+  ASSERT_TRUE(reopen());
   // The journal continues in its second half.
   for (uint64_t counter = 1; counter <= 40; ++counter) {
     ASSERT_TRUE(write(extent_, make_zero_block(2, counter)));
   }
   ASSERT_TRUE(write(extent_, make_data_block(1, 1)));
   runtime.run_for(1s);
-  write_armed_slots({{9, make_data_block(0, 2)}});
-  run_outages({1, 2, 3, 4, 6, 9, 20, 64, 100, 200, 700}, [&] {
-    EXPECT_FALSE(store->is_salvaged());
-    expect_block(0, 2);
-    expect_block(1, 1);
-  });
+  ASSERT_TRUE(write(extent_, make_data_block(0, 2)));
+  expect_both_writes_after_outages();
+}
+
+TEST_P(ReadOutageTest, MigrationLosesNoWriteAndStartsNoSalvage) {
+  for (const uint32_t format_version : {1, 2}) {
+    SCOPED_TRACE(fmt::format("format_version={}", format_version));
+    store.reset();
+    store::OldDiskBuilder builder(*disk, format_version, options.extent_blocks);
+    builder.write_blocks(extent_, {make_data_block(0, 1)});
+    builder.write_checkpoint();
+    builder.write_blocks(extent_, {make_data_block(1, 1)});
+    builder.write_armed_slot(9, extent_, make_data_block(0, 2));
+    expect_both_writes_after_outages();
+  }
 }
 
 TEST_P(ReadOutageTest, HidesNoBlockFromASalvage) {
+  ASSERT_TRUE(reopen());
   erase_journal(*disk);
   run_outages({2, 100}, [&] { expect_block(0, 1); });
 }

@@ -65,37 +65,6 @@ TEST_F(SuperblockTest, KeepsTheLastValidCopyWhenEveryWriteIsDamaged) {
   EXPECT_EQ(get_key_id(), 1);
 }
 
-TEST_F(SuperblockTest, UpgradesFormat1InPlaceAndAddsAnEndCopy) {
-  install_superblock({store::kFirstFormatVersion, kTestClusterId, {3, 4}, 64 * kMiB, 64});
-  ASSERT_TRUE(reopen());
-  ASSERT_TRUE(write(extent_, make_data_block(0, 1)));
-  const uint64_t capacity_bytes = store->get_usage().capacity_bytes;
-  disk->unreadable_pages = {0, 1};
-  ASSERT_TRUE(reopen());
-  EXPECT_EQ(store->get_superblock().format_version, store::kSecondFormatVersion);
-  EXPECT_EQ(store->get_usage().capacity_bytes, capacity_bytes);
-  EXPECT_TRUE(has_expected_data(read(extent_, 0).value()));
-}
-
-TEST_F(SuperblockTest, KeepsFormat2UntilAnUpgradeThatSurvivesPowerLosses) {
-  install_superblock({store::kFirstFormatVersion, kTestClusterId, {3, 4}, 64 * kMiB, 64});
-  device_options.maximum_latency = 1ms;
-  ASSERT_TRUE(reopen());
-  ASSERT_TRUE(write(extent_, make_data_block(0, 1)));
-  const MemoryDisk image = *disk;
-  bool is_complete = false;
-  for (Duration timeout = 100us; !is_complete; timeout += 100us) {
-    store.reset();
-    *disk = image;
-    ASSERT_TRUE(reopen());
-    ASSERT_EQ(store->get_superblock().format_version, store::kSecondFormatVersion);
-    is_complete = runtime.run(run_with_timeout(timeout, store->upgrade_format())).has_value();
-    ASSERT_TRUE(reopen());
-    ASSERT_TRUE(has_expected_data(read(extent_, 0).value()));
-  }
-  EXPECT_EQ(store->get_superblock().format_version, store::kFormatVersion);
-}
-
 TEST_F(SuperblockTest, OpensAGrownDeviceFromItsLastPage) {
   ASSERT_TRUE(reopen());
   ASSERT_TRUE(write(extent_, make_data_block(0, 1)));
@@ -123,6 +92,25 @@ TEST_F(SuperblockTest, PreservesUnknownFieldsAndRefusesUnknownFeatures) {
   superblock.required_features = 0x100;
   install_superblock(superblock);
   EXPECT_THAT(reopen().error().message, HasSubstr("required_features=0x100"));
+}
+
+TEST_F(SuperblockTest, RefusesReservedFeaturesAndFieldsWithoutAWrite) {
+  ASSERT_TRUE(reopen());
+  std::vector<store::Superblock> superblocks(6, store->get_superblock());
+  superblocks[0].required_features = store::kWriteLogFeature;
+  superblocks[1].required_features = store::kSpillZoneFeature;
+  superblocks[2].required_features = store::kLayerFeature;
+  superblocks[3].required_features = store::kVolumeExtentSizeFeature;
+  superblocks[4].log_ring = {{0, 16}};
+  superblocks[5].spill_zones = {{0, 16}};
+  write_request_count = 0;
+  for (const store::Superblock& superblock : superblocks) {
+    install_superblock(superblock);
+    const Result<void> opened = reopen();
+    ASSERT_FALSE(opened);
+    EXPECT_THAT(opened.error().message, HasSubstr("only a newer program serves"));
+  }
+  EXPECT_EQ(write_request_count, 0);
 }
 
 }  // namespace

@@ -1,0 +1,147 @@
+#include "disk/engine/migration/disk_migration.h"
+
+#include "base/log.h"
+#include "disk/engine/migration/armed_slots.h"
+#include "disk/engine/migration/journal_conversion.h"
+#include "disk/engine/migration/old_journal_decoder.h"
+#include "disk/engine/salvage.h"
+#include "disk/engine/startup_io.h"
+#include "disk/engine/unlocked_disk.h"
+
+namespace evac::store {
+namespace {
+
+/// The keys under which releases 0.2 and 0.3 store an extent's map entry, which starts with its
+/// epoch, and the highest revision of an entry that a client has offered.
+constexpr const char* kOldEntryPrefix = "e";
+constexpr const char* kOldOfferKey = "offer";
+
+Task<Result<RecoveredState>> recover_old_state(Device& device, const Layout& layout,
+                                               OldJournalDecoder& decoder) {
+  if ((layout.required_features & kNewDiskFeature) != 0) co_return RecoveredState();
+  StartupDevice startup_device(device);
+  EVAC_CO_TRY(co_await decoder.detect_paired_halves(startup_device));
+  Result<JournalState> replayed = co_await replay_journal(startup_device, layout, decoder);
+  // The replay has probed the device since the first detection.
+  if (EVAC_CO_TRY(co_await decoder.detect_paired_halves(startup_device))) {
+    co_return make_error(ErrorCode::unavailable,
+                         "two reads of the journal's first pages differ: disk_uuid={}",
+                         layout.uuid);
+  }
+  RecoveredState state{EVAC_CO_TRY(std::move(replayed))};
+  EVAC_CO_TRY(co_await recover_armed_writes(device, layout, decoder.get_armed_slots(), state));
+  co_return state;
+}
+
+/// Returns the first field of the key-value record `key`, or 0.
+template <typename Number>
+Number read_first_field(const RecordStore::Records& records, const std::string& key) {
+  const auto record = records.find(key);
+  return record == records.end() ? Number{} : Decoder(record->second).read<Number>();
+}
+
+/// The epoch of the stored entry is at least that of its join, and below that of every later join.
+void assign_stored_joins(RecoveredState& state) {
+  for (const ExtentId extent : state.index.list_extents()) {
+    state.index.set_join(
+        extent, {read_first_field<Epoch>(state.records, kOldEntryPrefix + encode_value(extent))});
+  }
+}
+
+/// Returns a revision above that of every join of which the disk can hold data.
+Revision find_migration_revision(const RecoveredState& state) {
+  return std::max({Revision{1}, state.tail.map_revision,
+                   read_first_field<Revision>(state.records, kOldOfferKey)});
+}
+
+/// This is the commit point of the migration. It moves no region.
+Task<Result<void>> switch_superblock(Device& device, Layout& layout, Revision migration_revision) {
+  layout.format_version = kFormatVersion;
+  layout.required_features &= ~kNewDiskFeature;
+  layout.has_end_copy = layout.get_slot_offset(layout.slot_count) < layout.size_bytes;
+  layout.migration_revision = migration_revision;
+  ++layout.rewrite_count;
+  return write_superblock(device, layout);
+}
+
+/// The pages of one format are invalid in the other, so both journals can share the region.
+Task<Result<void>> replace_journal(Device& device, Layout& layout, const RecoveredState& state) {
+  // The new count makes the pages of this attempt outrank those of an interrupted one.
+  ++layout.rewrite_count;
+  EVAC_CO_TRY(co_await write_superblock(device, layout));
+  const Layout old_layout = layout;
+
+  // During a checkpoint the old journal needs both halves, but only one copy of each page.
+  const bool needs_both_halves = state.tail.checkpoint_cursor.has_value();
+  const JournalHalf half{state.tail.half.index ^ (needs_both_halves ? 0U : 1U)};
+  const auto write_copy = [&](uint32_t copy) {
+    return write_converted_journal(device, old_layout, state, half, copy);
+  };
+  bool has_first_copy = false;
+  if (needs_both_halves) {
+    for (const PageRepair& repair : state.tail.repairs) {
+      EVAC_CO_TRY(co_await write_verified_pages(device, repair.offset, {repair.page}));
+    }
+  } else {
+    has_first_copy = (co_await write_copy(0)).has_value();
+  }
+  Result<void> second_copy = co_await write_copy(1);
+  if (!has_first_copy) EVAC_CO_TRY(std::move(second_copy));
+  EVAC_CO_TRY(co_await switch_superblock(device, layout, find_migration_revision(state)));
+  // One copy suffices, and scrubbing reports the other if it cannot be written.
+  if (!has_first_copy) std::ignore = co_await write_copy(0);
+  co_return {};
+}
+
+/// Here the switch comes first: an outdated half can pass for the whole old journal once the
+/// damaged one is overwritten. An interruption leads to another salvage.
+Task<Result<void>> replace_damaged_journal(Device& device, Layout& layout,
+                                           const RecoveredState& state) {
+  // The destroyed pages can have had any revision.
+  EVAC_CO_TRY(co_await switch_superblock(device, layout, Revision{UINT64_MAX}));
+  const Result<void> first_copy = co_await write_converted_journal(device, layout, state, {}, 0);
+  const Result<void> second_copy = co_await write_converted_journal(device, layout, state, {}, 1);
+  co_return first_copy ? first_copy : second_copy;
+}
+
+}  // namespace
+
+Task<Result<OldDiskReport>> check_old_disk(Device& device, StoreOptions options) {
+  const UnlockedDisk disk = EVAC_CO_TRY(
+      co_await unlock_disk(std::make_unique<ForwardingDevice>(device), std::move(options)));
+  const uint32_t format_version = disk.layout.format_version;
+  if (format_version == kFormatVersion) {
+    co_return make_error(ErrorCode::invalid_argument, "the disk already has format_version={}",
+                         format_version);
+  }
+  OldJournalDecoder decoder(disk.layout);
+  Result<RecoveredState> result = co_await recover_old_state(*disk.device, disk.layout, decoder);
+  if (is_damaged(result)) {
+    co_return OldDiskReport{.format_version = format_version, .needs_salvage = true};
+  }
+  const RecoveredState state = EVAC_CO_TRY(std::move(result));
+  co_return OldDiskReport{format_version, state.index.list_extents().size(),
+                          state.index.get_data_block_count()};
+}
+
+Task<Result<void>> migrate_disk(Device& device, Layout& layout) {
+  if (layout.format_version == kFormatVersion) {
+    if (layout.migration_revision == Revision::none) co_return {};
+    // An interrupted switch leaves copies of the old superblock, which would revive the old journal
+    // once the new ones were damaged.
+    co_return co_await write_superblock(device, layout);
+  }
+  const uint32_t old_version = layout.format_version;
+  OldJournalDecoder decoder(layout);
+  RecoveredState state = EVAC_CO_TRY(co_await recover_or_salvage(
+      device, layout, decoder, [&] { return recover_old_state(device, layout, decoder); }));
+  assign_stored_joins(state);
+  EVAC_CO_TRY(co_await (state.is_salvaged ? replace_damaged_journal(device, layout, state)
+                                          : replace_journal(device, layout, state)));
+  log_message(LogLevel::info,
+              "migrated a disk: disk_uuid={} old_format_version={} data_block_count={}",
+              layout.uuid, old_version, state.index.get_data_block_count());
+  co_return {};
+}
+
+}  // namespace evac::store
