@@ -115,6 +115,8 @@ struct ChangeDisksRequest {
 
   DiskAction action = DiskAction::drain;
   std::vector<DiskId> disks;
+  /// Marks disks as failed even if they can hold the last copies of an extent.
+  bool is_forced = false;
 };
 
 struct ExternalRisk {

@@ -81,7 +81,7 @@ def test_rebuild_waits_for_one_of_the_two_servers_that_store_a_rename(cluster):
 
 def fail_servers(cluster, servers, remaining_servers):
     wait_for_online_servers(cluster, remaining_servers)
-    cluster.run("disk", "fail", *(cluster.list_disk_ids(server)[0] for server in servers))
+    cluster.run("disk", "fail", "--force", *(cluster.list_disk_ids(name)[0] for name in servers))
 
 
 def roll_back_to_outdated_servers(cluster):

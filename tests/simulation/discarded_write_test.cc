@@ -30,7 +30,7 @@ class DiscardedWriteTest : public ScriptedTakeoverTest {
     get_server(disk).stop_process(StopKind::kill);
     co_await sleep_for(kStartTime);
     EVAC_CO_TRY(co_await gateway.get_controllers().call(
-        ChangeDisksRequest{DiskAction::mark_failed, {disk}}));
+        ChangeDisksRequest{DiskAction::mark_failed, {disk}, /*is_forced=*/true}));
     co_return {};
   }
 

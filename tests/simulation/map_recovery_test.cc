@@ -72,7 +72,7 @@ TEST_F(MapRecoveryTest, WaitsForSoleCopyWhoseServerCrashesAfterReconciliation) {
 
     holder.stop_process(StopKind::kill);
     EVAC_CO_TRY(co_await call_controller(
-        ChangeDisksRequest{DiskAction::mark_failed, {disks[0], disks[1]}}));
+        ChangeDisksRequest{DiskAction::mark_failed, {disks[0], disks[1]}, /*is_forced=*/true}));
     co_await sleep_for(30s);
     holder.start_process();
     co_return co_await expect_value("scans", 1, 1);
@@ -115,8 +115,8 @@ TEST_F(MapRecoveryTest, AcceptedLossZeroesOnlyExtentsWithoutCopyInThatVolume) {
     replace_map();
     EXPECT_FALSE(co_await call_controller(ReconcileMapRequest{true, {id}}));
     const ReplicaSet& members = state.find_entry({id, 0})->current;
-    EVAC_CO_TRY(co_await call_controller(
-        ChangeDisksRequest{DiskAction::mark_failed, {members.begin(), members.end()}}));
+    EVAC_CO_TRY(co_await call_controller(ChangeDisksRequest{
+        DiskAction::mark_failed, {members.begin(), members.end()}, /*is_forced=*/true}));
     EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{true, {id}}));
 
     const ValueCounts scans = EVAC_CO_TRY(co_await count_values("scans"));

@@ -1,9 +1,11 @@
 #include "controller/services/admin_service.h"
 
 #include "controller/fleet/disk_risk.h"
+#include "controller/fleet/failure_assessment.h"
 #include "controller/map/removal_guard.h"
 #include "controller/moves/evacuation_plan.h"
 #include "controller/moves/extent_condition.h"
+#include "controller/moves/placement.h"
 #include "controller/recovery/recovery_checks.h"
 #include "controller/services/cluster_status.h"
 #include "controller/services/record_wait.h"
@@ -85,6 +87,7 @@ Result<std::string> apply_action(const Fleet& fleet, const MapState& state, Disk
       record.presence = DiskPresence::removed;
       return "removed";
     case DiskAction::mark_failed:
+      EVAC_TRY(check_heartbeats(fleet));
       if (fleet.is_readable(fleet.get_disk(record.id))) {
         return make_error(ErrorCode::conflict, "{} is in service; drain it instead", record.id);
       }
@@ -210,6 +213,10 @@ Task<Result<EmptyResponse>> AdminService::change_disks(const ChangeDisksRequest&
             if (!event.empty()) {
               transaction.changes.push_back(encode_event(event, id, "by operator order"));
             }
+          }
+          if (request.action == DiskAction::mark_failed && !request.is_forced &&
+              completed.empty()) {
+            EVAC_TRY(check_safe_to_fail(controller_.fleet, state, disks));
           }
           if (request.action == DiskAction::remove &&
               replace_with_removal_fence(transaction, state, batch)) {

@@ -18,6 +18,7 @@ struct DiskOptions {
   DiskFilter filter;
   std::string id;
   bool is_waiting = false;
+  bool is_forced = false;
   std::optional<double> risk;
   std::string path;
 };
@@ -120,9 +121,9 @@ Result<void> show_disk(Invocation& invocation, ClusterSession& session,
 
 /// Returns the disks as they were before the change.
 Result<std::vector<DiskSummary>> change_disks(ClusterSession& session, DiskAction action,
-                                              const std::vector<std::string>& ids) {
-  std::vector<DiskSummary> disks = EVAC_TRY(session.find_disks(ids));
-  ChangeDisksRequest request{action};
+                                              const DiskOptions& options) {
+  std::vector<DiskSummary> disks = EVAC_TRY(session.find_disks(options.ids));
+  ChangeDisksRequest request{.action = action, .is_forced = options.is_forced};
   for (const DiskSummary& disk : disks) request.disks.push_back(disk.record.id);
   EVAC_TRY(session.call_controller(request));
   return disks;
@@ -133,18 +134,16 @@ void print_change(const Invocation& invocation, std::string_view label,
   print_result(invocation, {{"disks", ids}}, fmt::format("{}: {}", label, fmt::join(ids, " ")));
 }
 
-auto make_change_function(DiskAction action, std::string_view label) {
-  return [=](Invocation& invocation, ClusterSession& session,
-             const DiskOptions& options) -> Result<void> {
-    EVAC_TRY(change_disks(session, action, options.ids));
-    print_change(invocation, label, options.ids);
-    return {};
-  };
+Result<void> fail_disks(Invocation& invocation, ClusterSession& session,
+                        const DiskOptions& options) {
+  EVAC_TRY(change_disks(session, DiskAction::mark_failed, options));
+  print_change(invocation, "Marked as failed", options.ids);
+  return {};
 }
 
 Result<void> drain_disks(Invocation& invocation, ClusterSession& session,
                          const DiskOptions& options) {
-  const auto disks = EVAC_TRY(change_disks(session, DiskAction::drain, options.ids));
+  const auto disks = EVAC_TRY(change_disks(session, DiskAction::drain, options));
   if (options.is_waiting) EVAC_TRY(wait_for_drain(session, disks));
   print_change(invocation, options.is_waiting ? "Drained" : "Draining", options.ids);
   return {};
@@ -152,7 +151,7 @@ Result<void> drain_disks(Invocation& invocation, ClusterSession& session,
 
 Result<void> undrain_disks(Invocation& invocation, ClusterSession& session,
                            const DiskOptions& options) {
-  const auto disks = EVAC_TRY(change_disks(session, DiskAction::undrain, options.ids));
+  const auto disks = EVAC_TRY(change_disks(session, DiskAction::undrain, options));
   print_change(invocation, "Returned to service", options.ids);
   for (const DiskSummary& disk : disks) {
     if (!disk.record.health.is_flagged) continue;
@@ -298,9 +297,11 @@ void register_disk_commands(Command root) {
                    [](Invocation& invocation, ClusterSession& session, const DiskOptions& values) {
                      return remove_disks(invocation, session, values.ids);
                    });
-  add_list_command(
+  add_selection_command(
       "fail", "Confirm that offline disks are powered off or destroyed, or give up stalled ones",
-      "evac disk fail disk-1", make_change_function(DiskAction::mark_failed, "Marked as failed"));
+      fail_disks)
+      .add_flag("--force", "Even if an extent has no running copy, or one on another offline disk",
+                options->is_forced);
   add_list_command("accept-salvage", "Serve salvaged blocks that no other copy can confirm",
                    "evac disk accept-salvage disk-1", accept_salvage);
   add_list_command("accept-loss", "Give up the unreadable last copies that block a drain or repair",
