@@ -454,6 +454,24 @@ TEST_F(RollbackTest, UnconfirmedMapGivesNoBackup) {
   });
 }
 
+TEST_F(RollbackTest, UnconfirmedMapRemovesNoDisk) {
+  run_operator([&]() -> Task<Result<void>> {
+    Machine& server = find_server(*load_map().find_disk(DiskId{1}));
+    server.stop_process(StopKind::kill);
+    co_await sleep_for(kStartTime);
+    EVAC_CO_TRY(co_await change_disks(DiskAction::mark_failed, {&server}));
+    EXPECT_TRUE(
+        EVAC_CO_TRY(co_await call_controller(ListDisksRequest{})).disks[0].is_safe_to_pull());
+    stop_running_servers();
+    replace_map(database.save_image());
+    EXPECT_FALSE(
+        EVAC_CO_TRY(co_await call_controller(ListDisksRequest{})).disks[0].is_safe_to_pull());
+    EXPECT_FALSE(co_await change_disks(DiskAction::remove, {&server}));
+    co_await start_servers(list_other_servers({&server}));
+    co_return co_await change_disks(DiskAction::remove, {&server});
+  });
+}
+
 TEST_F(RollbackTest, ClusterWithoutVolumesRefusesAForeignBackup) {
   run_operator([&]() -> Task<Result<void>> {
     MapBackup backup = EVAC_CO_TRY(co_await call_controller(BackupMapRequest{}));

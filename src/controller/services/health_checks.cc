@@ -54,8 +54,8 @@ void check_absent_disks(const Fleet& fleet, const ClusterStatus& status, Checks&
     checks.push_back({"failed_disks", CheckSeverity::info,
                       fmt::format("{} disks have failed: {}", failed_disks.size(),
                                   summarize_names(failed_disks)),
-                      "Replace each once `evac disk list --safe-to-pull` lists it, and run `evac "
-                      "disk remove ID`."});
+                      "Once `evac disk list --safe-to-pull` lists one, run `evac disk remove ID`, "
+                      "and then pull it."});
   }
 }
 

@@ -64,6 +64,7 @@ Result<void> list_disks(Invocation& invocation, ClusterSession& session,
   Json document = Json::array();
   std::vector<TableRow> rows = {{"ID", "SERVER", "RACK", "FIRMWARE", "STATE", "RISK", "EXTENTS",
                                  "USED", "CAPACITY", "ENCRYPTION", "SERIAL", "SLOT"}};
+  if (options.is_safe_to_pull_only) rows.front().emplace_back("STEPS");
   for (const DiskSummary& disk : EVAC_TRY(session.list_disks())) {
     if (!is_selected(disk, options)) continue;
     const DiskRecord& record = disk.record;
@@ -74,6 +75,7 @@ Result<void> list_disks(Invocation& invocation, ClusterSession& session,
                     format_size(disk.used_bytes), format_size(record.capacity_bytes),
                     describe_encryption(record), describe_property(record.serial),
                     record.slot.empty() ? "-" : record.slot});
+    if (options.is_safe_to_pull_only) rows.back().push_back(describe_pull_steps(disk));
   }
   if (options.is_id_only && !invocation.is_json) {
     for (const TableRow& row : std::span(rows).subspan(1)) fmt::print("{}\n", row.front());
@@ -94,7 +96,7 @@ Result<void> show_disk(Invocation& invocation, ClusterSession& session,
       {"Path", record.path},
       {"Serial number", describe_property(record.serial)},
       {"Slot", describe_property(record.slot)},
-      {"Safe to pull", disk.is_safe_to_pull() ? "yes, after `evac disk remove`" : "no"},
+      {"Safe to pull", disk.is_safe_to_pull() ? describe_pull_steps(disk) : "no"},
       {"Encryption", describe_encryption(record)},
       {"Model", fmt::format("{}, firmware {}", describe_property(record.model),
                             describe_property(record.firmware))},
@@ -254,7 +256,7 @@ void register_list_command(Command group) {
                   make_enumeration_parser<DiskState>(
                       {"active", "draining", "drained", "offline", "failed"}))
       .add_flag("--plaintext", "Only the disks that are not encrypted", options->is_plaintext_only)
-      .add_flag("--safe-to-pull", "Only drained disks, and failed ones whose repair is complete",
+      .add_flag("--safe-to-pull", "Only the disks that may be pulled after `evac disk remove`",
                 options->is_safe_to_pull_only)
       .add_flag("--ids", "Print only the ids, one to a line", options->is_id_only);
 }
