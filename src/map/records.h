@@ -301,6 +301,8 @@ struct LeaderRecord {
   bool is_isolated = false;
   /// The rate at which the target disks of recent moves received data; 0 before the first move.
   double measured_bytes_per_second = 0;
+  /// The storage servers have confirmed the map, and some controller has followed it ever since.
+  bool has_confirmed_history = false;
 };
 
 /// Committed together with the cutovers that it counts.

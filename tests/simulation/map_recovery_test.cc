@@ -247,7 +247,6 @@ class ReusedVolumeIdTest : public MapRecoveryTest, public testing::WithParamInte
   Task<Result<std::vector<Machine*>>> create_in_both_histories() {
     std::vector<Machine*> outdated_servers = list_other_servers({});
     outdated_servers.resize(GetParam() - kReplicaCount);
-    // A majority confirms a map that records it as online, so no disk has to be marked as failed.
     const bool is_majority = outdated_servers.size() > kReplicaCount;
     MapDatabase::Image image = database.save_image();
     for (Machine* server : outdated_servers) server->stop_process(StopKind::kill);
@@ -259,7 +258,7 @@ class ReusedVolumeIdTest : public MapRecoveryTest, public testing::WithParamInte
     co_await sleep_for(kStartTime);
     for (Machine* server : outdated_servers) server->start_process();
     const std::vector<Machine*> current_servers = list_other_servers(outdated_servers);
-    if (!is_majority) EVAC_CO_TRY(co_await change_disks(DiskAction::mark_failed, current_servers));
+    EVAC_CO_TRY(co_await change_disks(DiskAction::mark_failed, current_servers));
     EVAC_CO_TRY(co_await create_filled_volume("reports", 2, 1));
     for (Machine* server : current_servers) server->start_process();
     co_await sleep_for(kStartTime);

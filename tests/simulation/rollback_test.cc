@@ -121,7 +121,7 @@ TEST_F(RollbackTest, HalfOfTheServersConfirmNoImageOfAMapThatWasRebuiltWithoutTh
   });
 }
 
-TEST_F(RollbackTest, DrainedServersAreNotAwaitedIfAllOthersConfirm) {
+TEST_F(RollbackTest, DrainedServersAreAwaitedUntilTheirDisksAreRemoved) {
   run_operator([&]() -> Task<Result<void>> {
     const VolumeId id = EVAC_CO_TRY(co_await create_filled_volume("scans", 1, 1)).id;
     const std::vector<Machine*> members = list_members({id, 0});
@@ -129,9 +129,11 @@ TEST_F(RollbackTest, DrainedServersAreNotAwaitedIfAllOthersConfirm) {
     EVAC_CO_TRY(co_await change_disks(DiskAction::drain, drained_servers));
     stop_running_servers();
     replace_map(database.save_image());
-    co_await start_servers({members[0], members[1], drained_servers[0]});
+    co_await start_servers(members);
     EXPECT_FALSE(co_await count_values("scans", 1));
 
+    co_await start_servers(drained_servers);
+    EVAC_CO_TRY(co_await change_disks(DiskAction::remove, drained_servers));
     stop_running_servers();
     replace_map(database.save_image());
     co_await start_servers(members);
