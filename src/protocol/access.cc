@@ -73,6 +73,7 @@ bool is_permitted(std::string_view role, Method method) {
     case Method::check_reservation:
       return is_controller || is_operator;
     case Method::list_revoked_serials:
+      return is_volume_user || is_storage || role == kScorerRole || role == kMonitorRole;
     case Method::list_volume_usage:
       return is_volume_user || role == kScorerRole || role == kMonitorRole;
     case Method::set_disk_risk:

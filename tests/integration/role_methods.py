@@ -44,6 +44,7 @@ PERMITTED_METHODS = {
     "gateway-0": VOLUME_METHODS | SERVER_METHODS,
     "storage-0": SHARD_METHODS | SERVER_METHODS | {
         "get_table", "lookup_disks", "synchronize", "repair_block", "replace_replica",
+        "list_revoked_serials",
     },
     "controller-0": CONTROLLER_METHODS,
     "controller-1": CONTROLLER_METHODS,
