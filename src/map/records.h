@@ -268,6 +268,10 @@ struct VolumeRecord {
   HostCacheHistory host_cache_history;
   /// The value of `generation` before the consecutive rebuilds that have raised it last.
   Generation generation_before_rebuilds = Generation::none;
+  /// Above the map's revision before the latest addition to `fenced_owners`, and before the latest
+  /// removal from it.
+  Revision fence_revision = Revision::none;
+  Revision unfence_revision = Revision::none;
   UnknownFields unknown_fields;
 };
 
