@@ -5,7 +5,7 @@
 #include "client/read_ahead.h"
 #include "client/replica_comparison.h"
 #include "protocol/range_messages.h"
-#include "protocol/settling_messages.h"
+#include "protocol/resolution_messages.h"
 
 namespace evac {
 
@@ -49,7 +49,7 @@ class BlockRegister {
 
   /// Reads a run. The data of each block is its part of `range`, or empty for zeros. It can be a
   /// view of `destination`, whose contents are otherwise unspecified.
-  Task<Result<std::vector<Block>>> read(uint64_t first_block_number, Generation generation,
+  Task<Result<std::vector<Block>>> read(uint64_t first_block_number, ReadView view,
                                         BlockRange range = {},
                                         std::span<std::byte> destination = {});
   /// Returns `block`, which a read has returned, or the highest unacknowledged write of at most
@@ -67,12 +67,12 @@ class BlockRegister {
   /// Returns true if a member of the block's extent knows a generation above `generation`. It asks
   /// only if a fence can have completed without this client's knowledge, and waits only briefly.
   Task<bool> detect_fence(uint64_t block_number, Generation generation);
-  Task<Result<SettleBlockRequest::Response>> settle_block(uint64_t block_number,
-                                                          Generation generation, SettlingGoal goal);
-  /// Returns the blocks of an extent on whose version below `generation` its replicas disagree.
-  /// ErrorCode::retry while the extent moves, or a replica is unreachable or unverified.
-  Task<Result<std::vector<uint64_t>>> find_divergent_blocks(uint32_t extent_index,
-                                                            Generation generation);
+  /// Has a member resolve the block; see ResolveBlockRequest.
+  Task<Result<ResolveBlockRequest::Response>> resolve_block(uint64_t block_number,
+                                                            Generation generation,
+                                                            bool prefers_highest_version = false);
+  /// See ResolveExtentRequest.
+  Task<Result<void>> resolve_extent(uint32_t extent_index, Generation generation);
   /// Writes a run. `data` is `block_count` blocks, or empty for zeros. The volume is shared unless
   /// `version` is of `generation`. After a failure, any of the blocks can have `version`.
   /// It is then stored in an empty `sent_version`, unless every replica has refused it.
@@ -82,7 +82,7 @@ class BlockRegister {
                            Buffer data, Generation generation, uint64_t sequence_number,
                            std::optional<Version>* sent_version = nullptr,
                            bool* has_unanswered_request = nullptr);
-  Task<Result<HoleMap>> find_holes(ExtentRange range, Generation generation);
+  Task<Result<HoleMap>> find_holes(ExtentRange range, ReadView view);
   /// See OperationRetrier::evict_unreachable_member.
   Task<void> evict_unreachable_member(uint32_t extent_index) {
     return retrier_.evict_unreachable_member({volume_, extent_index});
@@ -90,12 +90,11 @@ class BlockRegister {
 
  private:
   BlockOperation start_operation(uint64_t block_number, Generation generation, bool is_write);
-  Task<Result<std::vector<Block>>> read_separately(uint64_t first_block_number,
-                                                   Generation generation, BlockRange range);
-  /// Reads a block that a ReadAttempt could not write back.
-  Task<Result<Block>> repair_block(BlockOperation& operation);
-  Task<Result<SettleBlockRequest::Response>> retry_settling(BlockOperation& operation,
-                                                            SettlingGoal goal);
+  /// Fills the absent `contents` of a read.
+  Task<Result<void>> resolve_missing_blocks(const BlockOperation& read,
+                                            std::span<std::optional<Block>> contents);
+  Task<Result<ResolveBlockRequest::Response>> retry_resolution(BlockOperation& operation,
+                                                               bool prefers_highest_version);
   Task<Result<void>> attempt_write(BlockOperation& operation, ReplicaRound& round,
                                    const WriteRangeRequest& request, bool& can_be_stored,
                                    bool& is_unanswered);
@@ -107,6 +106,8 @@ class BlockRegister {
   OperationRetrier retrier_;
   ReadAhead read_ahead_;
   uint64_t last_sequence_number_ = 0;
+  /// The operations up to this number closely follow a doubtful read, and expect to be one too.
+  uint64_t last_doubtful_sequence_number_ = 0;
 };
 
 }  // namespace evac

@@ -16,6 +16,7 @@ struct ClientContext {
       : io_timeout(options.io_timeout),
         is_polled(options.is_polled),
         has_request_deadlines(options.has_request_deadlines),
+        resolution_timing(options.resolution_timing),
         connections(network),
         controllers(connections, options.controllers),
         directory(controllers, connections),
@@ -27,6 +28,7 @@ struct ClientContext {
   Duration io_timeout;
   bool is_polled;
   bool has_request_deadlines;
+  ResolutionTiming resolution_timing;
   RpcClientPool connections;
   ControllerClient controllers;
   ReportProgress reports{controllers};

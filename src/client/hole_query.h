@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "client/read_view.h"
 #include "protocol/replica_round.h"
 
 namespace evac {
@@ -27,6 +28,7 @@ struct HoleMap {
 
 /// One attempt, at one epoch, to find the holes among `count` blocks from `first_index`.
 /// The round must not deliver responses after the task completes.
-Task<Result<HoleMap>> attempt_hole_query(ReplicaRound& round, uint32_t first_index, uint32_t count);
+Task<Result<HoleMap>> attempt_hole_query(ReplicaRound& round, const ReadView& view,
+                                         uint32_t first_index, uint32_t count);
 
 }  // namespace evac

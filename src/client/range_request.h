@@ -20,13 +20,17 @@ void send_range_read(ReplicaRound& round, DiskId disk, const ReadRangeRequest& r
   const auto accept_block = [on_response](ReadBlockRequest::Response& single) {
     ReadRangeRequest::Response response{
         std::move(single.status), {}, single.is_cancelled, single.is_rotational};
-    response.answers.push_back({single.has_content, std::move(single.block)});
+    response.answers.push_back({single.has_content, std::move(single.block), single.ballot_state});
     on_response(response);
   };
-  round.send(
-      disk,
-      ReadBlockRequest{{}, request.index, request.is_version_only, request.range, request.tie_id},
-      accept_block, destination);
+  round.send(disk,
+             ReadBlockRequest{{},
+                              request.index,
+                              request.is_version_only,
+                              request.range,
+                              request.tie_id,
+                              request.detail},
+             accept_block, destination);
 }
 
 /// Like send_range_read, for a write.
@@ -34,7 +38,7 @@ template <typename Callback>
 void send_range_write(ReplicaRound& round, DiskId disk, const WriteRangeRequest& request,
                       Callback on_response) {
   if (request.blocks.size() > 1) return round.send(disk, request, on_response);
-  round.send(disk, WriteBlockRequest{{}, request.blocks[0], false, request.shared_generation},
+  round.send(disk, WriteBlockRequest{{}, request.blocks[0], request.shared_generation},
              on_response);
 }
 

@@ -193,8 +193,8 @@ Task<Result<bool>> VolumeWriter::is_overtaken_write_saved(uint64_t block_number,
                                                           bool is_zeroing) {
   const TimePoint deadline = get_now() + kCompletionTimeout;
   for (; get_now() < deadline; co_await sleep_for(kCompletionPollInterval)) {
-    const HoleMap table = EVAC_CO_TRY(
-        co_await blocks_.find_holes(blocks_.get_layout().find_run(block_number, 1), generation_));
+    const HoleMap table = EVAC_CO_TRY(co_await blocks_.find_holes(
+        blocks_.get_layout().find_run(block_number, 1), ReadView{generation_}));
     // A replica also reports a conflict if the volume was fenced while it stored the write.
     if (table.is_fenced) {
       fence(make_fence_error(blocks_.get_volume()));
@@ -323,8 +323,10 @@ Task<Result<void>> VolumeWriter::save_batch(uint64_t block_number, const Batch& 
   Version version;
   for (size_t attempt = 0; attempt < kMaximumVersionAttempts; ++attempt) {
     version = {std::to_underlying(generation_), ++write_count_};
+    settler_->record_sent_write(block_number, block_count, version);
     result = co_await blocks_.write(block_number, block_count, version, data, generation_,
                                     batch.sequence_number, &sent_version, &has_unanswered_request);
+    if (result) settler_->record_acknowledgement(block_number, block_count);
     if (result || result.error().code != ErrorCode::conflict) break;
     // A writer that was restored from a snapshot reuses a version, and has an outdated base.
     Result<Buffer> merged = co_await merge_patches(block_number, batch);
@@ -386,10 +388,9 @@ Task<Result<void>> VolumeWriter::resolve_refusal(Error refusal, uint64_t block_n
   EVAC_CO_TRY(co_await run_concurrently(
       block_count, block_count, [&](size_t position) -> Task<Result<void>> {
         const auto settlement = co_await run_with_timeout(
-            kDiscardTimeout,
-            blocks_.settle_block(block_number + position, generation_, SettlingGoal::decided));
+            kDiscardTimeout, blocks_.resolve_block(block_number + position, generation_));
         // Replicas that lag behind the fence can still store the write after their settlement.
-        if (settlement && settlement->is_final && settlement->generation > generation_ &&
+        if (settlement && settlement->generation > generation_ &&
             settlement->source_version < *sent_version) {
           co_return {};
         }

@@ -34,9 +34,10 @@ enum class Method : uint16_t {
   discover_devices = 60,
   measure_volumes = 65,
   check_reservation = 66,
-  settle_block = 90,
+  resolve_block = 90,
   prepare_block = 91,
   accept_block = 92,
+  resolve_extent = 93,
   open_recorded_disk = 97,
 
   // Served by controllers, for storage shards.

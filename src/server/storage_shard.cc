@@ -27,6 +27,7 @@ class ShardInstance {
         service_(shard_, server_),
         metadata_service_(shard_, server_),
         registrar_(shard_, server_, context, options, added_paths) {
+    shard_.resolution_timing = options.resolution_timing;
     if (context.certificates != nullptr) shard_.addresses.emplace();
     if (context.server_group != nullptr)
       server_.join_group(*context.server_group, options.shard_index);

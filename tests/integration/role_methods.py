@@ -15,7 +15,7 @@ VOLUME_METHODS = {
     "lookup_disks", "replace_replica", "report_latency", "list_volumes", "offer_entry",
     "await_read_start", "cancel_read", "repair_block", "release_volume", "mark_settled",
     "report_sessions", "read_range", "write_range", "prefetch_blocks", "list_volume_usage",
-    "settle_block", "update_host_cache", "list_revoked_serials",
+    "resolve_block", "update_host_cache", "list_revoked_serials",
 }
 WRITER_METHODS = {
     "write_block", "attach_volume", "replace_replica", "offer_entry", "release_volume",

@@ -110,8 +110,8 @@ TEST_F(DiscardedWriteTest, WriteOnlyOnASalvagedDiskIsDiscardedByABallot) {
       co_await sleep_for(1ms);
     }
     EXPECT_EQ(salvaged->version, abandoned);
-    const auto decision = EVAC_CO_TRY(co_await call_replica(
-        gateway, entry.current[0], generation, SettleBlockRequest{.goal = SettlingGoal::decided}));
+    const auto decision = EVAC_CO_TRY(
+        co_await call_replica(gateway, entry.current[0], generation, ResolveBlockRequest{}));
     EXPECT_GT(decision.block.version, abandoned);
     EXPECT_EQ(decision.block.data.get_span().back(), std::byte{kAcknowledgedValue});
     co_return {};
@@ -175,6 +175,7 @@ TEST_P(SoleSurvivorTest, ReadSurvivesTheReturnOfTwoFailedMembers) {
     co_await sleep_for(kStartTime);
     EXPECT_EQ(map.find_entry(extent)->current, entry.current);
     get_server(holder).stop_process(StopKind::kill);
+    database.set_conditions({});
     co_await expect_reads(reader, kAbandonedValue);
     co_return {};
   });

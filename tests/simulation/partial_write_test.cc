@@ -140,7 +140,8 @@ TEST_F(PartialWriteTest, StoresNoContentsOfLaterWriterAtLowerVersion) {
     co_await sleep_for(kStartTime);
     const auto read =
         EVAC_CO_TRY(co_await call_replica(client, lagging, Generation::none, ReadBlockRequest{}));
-    EXPECT_EQ(read.block.data.get_span().back(), std::byte{1});
+    EXPECT_EQ(read.block.data.get_span().back() == std::byte{7},
+              (read.block.version >= Version{1'000'000, 1}));
     co_return {};
   });
 }

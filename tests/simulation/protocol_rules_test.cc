@@ -57,7 +57,7 @@ TEST_F(ReplicaRulesTest, RefusesWriteWhoseWriterIsFencedWhileItExecutes) {
     TaskScope reader;
     reader.spawn(read_as_latest_writer());
     const auto response = co_await write_block(client, disk, kFormerWriter);
-    EXPECT_TRUE(!response && response.error().code == ErrorCode::conflict);
+    EXPECT_TRUE(response && response->is_fenced);
     co_await reader.join();
     co_return {};
   });

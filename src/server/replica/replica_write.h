@@ -7,10 +7,9 @@ namespace evac {
 /// ErrorCode::retry if `block` was damaged on its way.
 Result<void> check_intact(const Block& block);
 
-/// Stores writes that WriteRules has admitted. They differ only in their blocks, which have
-/// consecutive indices. Precondition: `target` is not stale.
-Task<Result<WriteBlockRequest::Response>> store_blocks(const RequestTarget& target,
-                                                       std::span<const WriteBlockRequest> writes,
-                                                       SpaceClass space_class);
+/// Stores admitted blocks, for which tables wait. So do the reads of generations above
+/// `generation`, unless that is Generation::none. Precondition: `target` is not stale.
+Task<Result<ReplicaStatus>> store_blocks(const RequestTarget& target, std::vector<Block> blocks,
+                                         Generation generation, SpaceClass space_class);
 
 }  // namespace evac

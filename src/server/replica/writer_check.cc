@@ -10,7 +10,6 @@ bool may_write(const VolumeOwnership& volume, const RpcPeer& peer) {
   // The controllers can see the peer under another address.
   const std::string prefix = peer.identity->name + "@";
   const auto has_certificate = [&](const std::string& owner) { return owner.starts_with(prefix); };
-  // A reader of a volume without an owner sends write-backs.
   if (volume.owner.empty()) return std::ranges::none_of(volume.fenced_owners, has_certificate);
   return has_certificate(volume.owner) &&
          std::ranges::count(volume.fenced_owners, prefix + peer.host) == 0;
@@ -44,12 +43,9 @@ Task<Result<void>> check_writer(ShardView& view, const RpcPeer& peer,
   const VolumeOwnership* volume = view.find_ownership(id);
   if (volume == nullptr) co_return {};
   const Generation major{request.block.version.major};
-  bool is_valid =
-      request.is_write_back || request.shared_generation.has_value() == volume->is_shared;
+  bool is_valid = request.shared_generation.has_value() == volume->is_shared;
   if (!volume->is_shared) {
-    is_valid &= may_write(*volume, peer) &&
-                (request.is_write_back ? major <= volume->generation
-                                       : major == generation && generation != Generation::none);
+    is_valid &= may_write(*volume, peer) && major == generation && generation != Generation::none;
   }
   if (is_valid) co_return {};
   co_return make_error(

@@ -31,8 +31,6 @@ class CopyMonitor : public StoreObserver {
   void record_acknowledgement(BlockAddress address, WriteId id, Duration start);
   /// Returns the lowest version that a store has received with bytes of the write `id`.
   std::optional<Version> find_first_version(BlockAddress address, WriteId id) const;
-  /// True if two members that the map records as lost hold a version above those of all others.
-  bool has_double_loss(BlockAddress address) const;
   void remove_volume(VolumeId volume);
   void check_all_blocks();
 

@@ -165,21 +165,6 @@ std::vector<Operation> truncate_history(std::vector<Operation> operations, Durat
   return operations;
 }
 
-/// True if a segment of `read` may stem from a write that was not acknowledged at `time`.
-bool has_unacknowledged_source(const Operation& read, const std::vector<Operation>& operations,
-                               Duration time) {
-  return std::ranges::any_of(operations, [&](const Operation& write) {
-    if (!write.is_write || write.start > time || (write.is_successful && write.end <= time)) {
-      return false;
-    }
-    const size_t end = std::min(read.range.end, write.range.end);
-    for (size_t segment = std::max(read.range.first, write.range.first); segment < end; ++segment) {
-      if (read.value[segment] == write.value[segment]) return true;
-    }
-    return false;
-  });
-}
-
 }  // namespace
 
 std::string format_operation(const Operation& operation) {
@@ -200,30 +185,6 @@ Result<void> check_linearizability(std::vector<Operation> operations) {
   });
   return make_error(ErrorCode::corrupt, "history is not linearizable at {}",
                     format_operation(*first_violation));
-}
-
-Result<void> check_history(std::vector<Operation> operations,
-                           std::span<const Duration> double_loss_times) {
-  for (const Duration time : double_loss_times) {
-    std::vector<Operation> before_loss = operations;
-    std::erase_if(before_loss, [&](const auto& read) { return !read.is_write && read.end > time; });
-    EVAC_TRY(check_linearizability(before_loss));
-
-    const auto is_exempt = [&](const Operation& read) {
-      return !read.is_write && read.start <= time &&
-             has_unacknowledged_source(read, before_loss, time);
-    };
-    for (const Operation& read : operations) {
-      if (read.end <= time || !is_exempt(read)) continue;
-      // This read spans the loss, so neither of the other checks covers it.
-      std::vector<Operation> history = before_loss;
-      std::erase_if(history, is_exempt);
-      history.push_back(read);
-      EVAC_TRY(check_linearizability(std::move(history)));
-    }
-    std::erase_if(operations, is_exempt);
-  }
-  return check_linearizability(std::move(operations));
 }
 
 }  // namespace evac::simulation

@@ -43,10 +43,4 @@ std::string format_operation(const Operation& operation);
 /// write that the same or a later attachment started after its end.
 Result<void> check_linearizability(std::vector<Operation> operations);
 
-/// Like check_linearizability for a run in which two disks died at each of `double_loss_times`,
-/// which ascend. Both copies of a write that was not acknowledged by then may be gone, so a read
-/// that returned such a write does not constrain the reads that end after the loss.
-Result<void> check_history(std::vector<Operation> operations,
-                           std::span<const Duration> double_loss_times);
-
 }  // namespace evac::simulation
