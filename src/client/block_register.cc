@@ -267,20 +267,11 @@ Task<Result<void>> BlockRegister::write(uint64_t first_block_number, uint32_t bl
                                         uint64_t sequence_number,
                                         std::optional<Version>* sent_version,
                                         bool* has_unanswered_request) {
-  const bool is_shared = Generation{version.major} != generation;
-  BlockOperation operation =
-      start_operation(first_block_number, is_shared ? Generation::none : generation, true);
+  BlockOperation operation = start_operation(first_block_number, generation, true);
   operation.sequence_number = sequence_number;
   if (!data.empty()) operation.weight = block_count;
-  WriteRangeRequest request{.shared_generation =
-                                is_shared ? std::optional(generation) : std::nullopt};
-  request.blocks.reserve(block_count);
-  for (uint32_t position = 0; position < block_count; ++position) {
-    Block& block = request.blocks.emplace_back(operation.index + position, version);
-    if (data.empty()) continue;
-    block.data = data.slice(position * kBlockSize, kBlockSize);
-    set_checksums(block);
-  }
+  const WriteRangeRequest request{.blocks =
+                                      make_run_blocks(operation.index, block_count, version, data)};
   bool can_be_stored = false;
   bool is_unanswered = false;
   const Result<void> result =

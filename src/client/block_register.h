@@ -31,7 +31,6 @@ class BlockRegister {
   VolumeId get_volume() const { return volume_; }
   Duration get_io_timeout() const { return context_.io_timeout; }
   uint64_t allocate_sequence_number() { return ++last_sequence_number_; }
-  WallTime estimate_cluster_time() const { return context_.clock.estimate_time(); }
   const VolumeLayout& get_layout() const { return layout_; }
   /// Returns the number of the block that is `offset` blocks from the start of `range`.
   uint64_t get_block_number(ExtentRange range, uint32_t offset) const {
@@ -42,6 +41,7 @@ class BlockRegister {
   Epoch get_epoch(uint64_t block_number) const;
 
   ExtentCache& get_cache() { return cache_; }
+  ReplicaSelector& get_selector() { return context_.selector; }
   OperationRetrier& get_retrier() { return retrier_; }
   ReadAhead& get_read_ahead() { return read_ahead_; }
   /// Returns the longest prefix of `bytes` that one operation can cover.
@@ -73,8 +73,8 @@ class BlockRegister {
                                                             bool prefers_highest_version = false);
   /// See ResolveExtentRequest.
   Task<Result<void>> resolve_extent(uint32_t extent_index, Generation generation);
-  /// Writes a run. `data` is `block_count` blocks, or empty for zeros. The volume is shared unless
-  /// `version` is of `generation`. After a failure, any of the blocks can have `version`.
+  /// Writes a run. `data` is `block_count` blocks, or empty for zeros.
+  /// After a failure, any of the blocks can have `version`.
   /// It is then stored in an empty `sent_version`, unless every replica has refused it.
   /// `has_unanswered_request` is set if a replica can still receive or execute a failed attempt.
   /// `sequence_number` is its position in the queue for permits.

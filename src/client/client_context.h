@@ -1,7 +1,6 @@
 #pragma once
 
 #include "client/attempt_limiter.h"
-#include "client/cluster_clock.h"
 #include "client/latency_reporter.h"
 #include "client/replica_selector.h"
 #include "client/report_progress.h"
@@ -34,7 +33,6 @@ struct ClientContext {
   ReportProgress reports{controllers};
   /// By controller.
   SenderHosts hosts = SenderHosts(controllers.get_connections().size());
-  ClusterClock clock;
   DiskDirectory directory;
   ReplicaSelector selector;
   LatencyReporter latency;

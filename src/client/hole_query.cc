@@ -25,13 +25,10 @@ Task<Result<HoleMap>> attempt_hole_query(ReplicaRound& round, const ReadView& vi
   HoleMap holes{std::vector(count, permits_read(tables.get_hole_quorum(entry), Version{})),
                 std::vector(count, true), tables.get_tables().size() == entry.get_members().size()};
   const Version floor = tables.get_highest_floor();
-  holes.highest_versions.resize(count, floor);
   holes.saved_versions.resize(count);
-  holes.write_fence = entry.fence.version;
   for (const auto& [disk, table] : tables.get_tables()) {
     holes.is_fenced |= table.response.is_fenced;
     holes.is_index_filling |= table.response.is_index_filling;
-    if (table.response.has_write_below_fence) holes.write_fence = {};
   }
   for (const uint32_t index : tables.get_written_or_promised_indices()) {
     const Quorum quorum = tables.get_quorum(entry, index);
@@ -43,7 +40,6 @@ Task<Result<HoleMap>> attempt_hole_query(ReplicaRound& round, const ReadView& vi
     if (index - first_index < count) {
       holes.is_hole[index - first_index] = is_zero && permits_read(quorum, version);
       holes.is_unwritten[index - first_index] = false;
-      holes.highest_versions[index - first_index] = version;
       if (quorum.has_all_answers() && quorum.is_saved(version) && (version != floor || !is_zero)) {
         holes.saved_versions[index - first_index] = version;
       }

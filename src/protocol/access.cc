@@ -18,6 +18,8 @@ bool is_permitted(std::string_view role, Method method) {
   switch (method) {
     case Method::write_block:
     case Method::write_range:
+    case Method::reserve_version:
+    case Method::write_shared_range:
     case Method::attach_volume:
     case Method::release_volume:
     case Method::mark_settled:

@@ -44,7 +44,6 @@ struct WriteRangeRequest {
 
   ReplicaHeader header;
   std::vector<Block> blocks;
-  std::optional<Generation> shared_generation;
 };
 
 /// Asks a replica to read blocks into its memory, and is answered when it has. It may ignore any.

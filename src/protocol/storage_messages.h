@@ -109,8 +109,6 @@ struct WriteBlockRequest {
 
   ReplicaHeader header;
   Block block;
-  /// The generation that a shared volume had when the sender opened it.
-  std::optional<Generation> shared_generation;
 };
 
 /// A write-back for which the replica fetches the block from `source`, a member that holds

@@ -11,6 +11,7 @@
 #include "server/continuity_record.h"
 #include "server/map_mirror.h"
 #include "server/replica/disk_monitor.h"
+#include "server/replica/version_reservation.h"
 
 namespace evac {
 
@@ -95,6 +96,7 @@ struct Replica {
   /// By block index and generation, the highest version of failed writes that can still commit.
   std::map<std::pair<uint32_t, Generation>, Version> failed_write_versions;
   Signal write_completed;
+  VersionReservation version_reservation;
   std::shared_ptr<SynchronizationJob> job;
 };
 

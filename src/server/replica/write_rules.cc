@@ -2,6 +2,12 @@
 
 namespace evac {
 
+Version get_write_fence(const HostedDisk& disk, const Replica& replica) {
+  // A recovered map can lack the fence.
+  return std::max(replica.entry.fence.version,
+                  disk.store->get_summary(replica.extent).version_floor);
+}
+
 Result<void> WriteRules::check_admission() const {
   EVAC_TRY(check_generation());
   EVAC_TRY(check_write_fence());
@@ -13,11 +19,10 @@ Version WriteRules::get_stored_version() const {
 }
 
 Result<void> WriteRules::check_generation() const {
-  const bool is_shared = request.shared_generation.has_value();
-  const Generation generation = request.shared_generation.value_or(request.header.generation);
-  if (!is_shared && generation == Generation::none) return {};
+  const Generation generation = request.header.generation;
+  if (generation == Generation::none) return {};
   // The stored version remembers a writer whose generation has not reached the shard's view.
-  const Version stored = is_shared ? Version{} : get_stored_version();
+  const Version stored = get_stored_version();
   const Generation latest = shard.view.raise_generation(
       replica.extent.volume, std::max(generation, Generation{stored.major}));
   if (generation == latest) return {};
@@ -29,9 +34,7 @@ Result<void> WriteRules::check_generation() const {
 
 /// A floor would discard the write, so it must not be acknowledged.
 Result<void> WriteRules::check_write_fence() const {
-  // A recovered map can lack the fence.
-  const Version fence =
-      std::max(replica.entry.fence.version, disk.store->get_summary(replica.extent).version_floor);
+  const Version fence = get_write_fence(disk, replica);
   if (fence == Version{} || request.block.version > fence) return {};
   return make_error(ErrorCode::conflict,
                     "write refused: version={} is not above fence={} of extent={}",

@@ -4,6 +4,9 @@
 
 namespace evac {
 
+/// Returns the highest version that the replica refuses from a client.
+Version get_write_fence(const HostedDisk& disk, const Replica& replica);
+
 /// The reasons, other than its epoch, for which a replica refuses a write; see docs/protocol.md.
 struct WriteRules {
   Result<void> check_admission() const;

@@ -27,7 +27,7 @@ Task<Result<WriteRangeRequest::Response>> WriteService::write_range(
       co_return make_error(ErrorCode::invalid_argument, "block index={} does not follow index={}",
                            block.index, writes.back().block.index);
     }
-    writes.push_back({request.header, block, request.shared_generation});
+    writes.push_back({request.header, block});
   }
   co_return co_await write_blocks(writes, *peer);
 }
@@ -49,12 +49,8 @@ Task<Result<WriteBlockRequest::Response>> WriteService::write_blocks(
     EVAC_CO_TRY(check_intact(request.block));
     blocks.push_back(request.block);
   }
-  // The members of `current` limit how much clients store. A new member must take whatever they
-  // take, or a move would make overwrites fail.
-  const bool is_limited = contains_disk(target.replica->entry.current, target.disk->id);
-  WriteBlockRequest::Response response{
-      EVAC_CO_TRY(co_await store_blocks(target, std::move(blocks), writes[0].header.generation,
-                                        is_limited ? SpaceClass::client : SpaceClass::repair))};
+  WriteBlockRequest::Response response{EVAC_CO_TRY(co_await store_blocks(
+      target, std::move(blocks), writes[0].header.generation, get_client_space_class(target)))};
   response.is_fenced = std::ranges::any_of(writes, [&](const WriteBlockRequest& request) {
     return !WriteRules{shard_, *target.disk, *target.replica, request}.check_generation();
   });

@@ -38,15 +38,13 @@ Task<Result<void>> confirm_generation(ShardView& view, VolumeId volume, Generati
 Task<Result<void>> check_writer(ShardView& view, const RpcPeer& peer,
                                 const WriteBlockRequest& request) {
   const VolumeId id = request.header.extent.volume;
-  const Generation generation = request.shared_generation.value_or(request.header.generation);
+  const Generation generation = request.header.generation;
   EVAC_CO_TRY(co_await confirm_generation(view, id, generation));
   const VolumeOwnership* volume = view.find_ownership(id);
   if (volume == nullptr) co_return {};
   const Generation major{request.block.version.major};
-  bool is_valid = request.shared_generation.has_value() == volume->is_shared;
-  if (!volume->is_shared) {
-    is_valid &= may_write(*volume, peer) && major == generation && generation != Generation::none;
-  }
+  const bool is_valid = !volume->is_shared && may_write(*volume, peer) && major == generation &&
+                        generation != Generation::none;
   if (is_valid) co_return {};
   co_return make_error(
       ErrorCode::fenced,

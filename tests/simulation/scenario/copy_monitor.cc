@@ -127,6 +127,31 @@ void CopyMonitor::observe_close(BlockStore& store) {
   disk.store = nullptr;
 }
 
+Result<void> CopyMonitor::check_write_order(BlockAddress address,
+                                            const std::deque<Operation>& history) const {
+  const auto block = blocks_.find(address);
+  if (block == blocks_.end()) return {};
+  std::map<WriteId, const Operation*> writes;
+  for (const Operation& operation : history) {
+    if (operation.is_write && operation.value[0] != 0) writes[operation.value[0]] = &operation;
+  }
+  // Among the writes with lower versions.
+  const Operation* latest = nullptr;
+  for (const auto& [version, written] : block->second.versions) {
+    const auto write = writes.find(written.value[0]);
+    const Duration send_time =
+        write != writes.end() ? std::min(written.time, write->second->end) : written.time;
+    if (latest != nullptr && send_time < latest->start) {
+      return make_error(ErrorCode::corrupt, "write_order: version={} outranks the later {}",
+                        version, format_operation(*latest));
+    }
+    if (write != writes.end() && (latest == nullptr || write->second->start > latest->start)) {
+      latest = write->second;
+    }
+  }
+  return {};
+}
+
 void CopyMonitor::observe_write(ExtentId extent, const Block& block) {
   const BlockAddress address{extent, block.index};
   if (deleted_volumes_.contains(extent.volume) || is_floor(extent, block)) return;

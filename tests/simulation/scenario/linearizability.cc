@@ -19,16 +19,17 @@ BlockValue apply_value(const Operation& operation, BlockValue value) {
 }
 
 bool supersedes(const Operation& write, const Operation& abandoned) {
-  return write.is_write && write.is_successful && !abandoned.is_successful && write.attachment &&
-         abandoned.end < write.start && write.attachment->is_at_least(*abandoned.attachment);
+  return write.is_write && write.is_successful && !abandoned.is_successful &&
+         abandoned.end < write.start &&
+         (!write.attachment || write.attachment->is_at_least(*abandoned.attachment));
 }
 
 /// True if both are unsuccessful writes of the same bytes, and `first` is superseded no later.
 bool can_replace(const Operation& first, const Operation& second) {
   return first.is_write && !first.is_successful && first.value == second.value &&
          first.range.first == second.range.first && first.range.end == second.range.end &&
-         (!first.attachment ||
-          (first.end <= second.end && first.attachment->open_end == second.attachment->open_end));
+         first.end <= second.end &&
+         (!first.attachment || first.attachment->open_end == second.attachment->open_end);
 }
 
 /// The search of Wing and Gong with memoization. Unique write ids keep it nearly linear, because a

@@ -349,8 +349,11 @@ void Workload::observe_commit() { ownership_.observe_commit(); }
 Result<void> Workload::check_histories() const {
   for (const TestVolume& volume : volumes_) {
     for (size_t block = 0; const std::deque<Operation>& history : volume.histories) {
-      if (const Result<void> result = check_linearizability({history.begin(), history.end()});
-          !result) {
+      Result<void> result = check_linearizability({history.begin(), history.end()});
+      if (result && volume.record.is_shared) {
+        result = monitor_.check_write_order(get_address(volume, block), history);
+      }
+      if (!result) {
         return make_error(ErrorCode::corrupt, "volume={} block={}: {}", volume.record.id, block,
                           result.error().message);
       }
