@@ -16,10 +16,12 @@ VOLUME_METHODS = {
     "await_read_start", "cancel_read", "repair_block", "release_volume", "mark_settled",
     "report_sessions", "read_range", "write_range", "prefetch_blocks", "list_volume_usage",
     "resolve_block", "update_host_cache", "list_revoked_serials",
+    "reserve_version", "write_shared_range",
 }
 WRITER_METHODS = {
     "write_block", "attach_volume", "replace_replica", "offer_entry", "release_volume",
     "mark_settled", "write_range", "update_host_cache",
+    "reserve_version", "write_shared_range",
 }
 SHARD_METHODS = {
     "fetch_blocks", "pull_chunk", "retain_batches", "get_cluster", "register_disks", "heartbeat",

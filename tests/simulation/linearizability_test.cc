@@ -149,7 +149,7 @@ TEST(LinearizabilityTest, RejectsEveryRandomHistoryWithStaleRead) {
 
 TEST(LinearizabilityTest, UsesEachOfManyFailedTrimsOnce) {
   constexpr int kTrimCount = 60;
-  std::vector history(kTrimCount, make_failed_write(0, 1, 2));
+  std::vector history(kTrimCount, make_failed_write(0, 1, 8 * kTrimCount));
   for (int index = 1; index <= kTrimCount + 1; ++index) {
     if (index > kTrimCount) EXPECT_TRUE(is_linearizable(history));
     history.push_back(make_write(index, 4 * index, 4 * index + 1));

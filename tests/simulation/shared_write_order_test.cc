@@ -41,10 +41,17 @@ class SharedWriteOrderTest : public ScriptedExtentTest {
 
   Generation get_generation() const { return map.find_volume(extent.volume)->generation; }
 
+  Task<Result<Version>> request_counteroffer(VolumeClient& client, DiskId disk) {
+    const ReserveVersionRequest request{.version = Version::make_reserved(Revision::none, 1)};
+    co_return EVAC_CO_TRY(co_await call_replica(client, disk, get_generation(), request)).version;
+  }
+
   /// Reserves a version on the first two members, as a writer that is far ahead of the others.
   Task<Result<Version>> reserve_high_version(VolumeClient& client) {
-    const ReserveVersionRequest request{.version =
-                                            Version::make_reserved(map.get_revision(), 1'000'000)};
+    const Version counteroffer =
+        EVAC_CO_TRY(co_await request_counteroffer(client, entry.current[0]));
+    const ReserveVersionRequest request{.version = counteroffer.advance_counter(1'000'000),
+                                        .is_confirmation = true};
     for (const DiskId disk : {entry.current[0], entry.current[1]}) {
       const auto response =
           EVAC_CO_TRY(co_await call_replica(client, disk, get_generation(), request));
@@ -150,10 +157,28 @@ TEST_F(SharedWriteOrderTest, NewEpochRaisesTheReservationOfAMemberOutsideTheQuor
     EVAC_CO_TRY(co_await volume.write(0, make_block(1)));
     const Version version = EVAC_CO_TRY(co_await reserve_high_version(client));
     EVAC_CO_TRY(co_await open_transition(client));
-    const ReserveVersionRequest request{.version = Version::make_reserved(Revision::none, 1)};
-    const auto response =
-        EVAC_CO_TRY(co_await call_replica(client, entry.current[2], get_generation(), request));
-    EXPECT_GT(response.version, version);
+    EXPECT_GT(EVAC_CO_TRY(co_await request_counteroffer(client, entry.current[2])), version);
+    co_return {};
+  });
+}
+
+TEST_F(SharedWriteOrderTest, CounterofferOfOneMemberIsReservedOnTheOthers) {
+  run_and_read([&](VolumeClient& client, Volume& volume) -> Task<Result<void>> {
+    const Version version = EVAC_CO_TRY(co_await reserve_high_version(client));
+    EVAC_CO_TRY(co_await volume.write(0, make_block(1)));
+    EXPECT_GT(EVAC_CO_TRY(co_await request_counteroffer(client, entry.current[2])), version);
+    co_return {};
+  });
+}
+
+TEST_F(SharedWriteOrderTest, MembersNeverRespondWithTheSameVersionToOutdatedProposals) {
+  run_and_read([&](VolumeClient& client, Volume&) -> Task<Result<void>> {
+    std::set<Version> versions;
+    for (size_t index = 0; index < 2 * kReplicaCount; ++index) {
+      const DiskId disk = entry.current[index % kReplicaCount];
+      versions.insert(EVAC_CO_TRY(co_await request_counteroffer(client, disk)));
+    }
+    EXPECT_EQ(versions.size(), 2 * kReplicaCount);
     co_return {};
   });
 }
