@@ -94,7 +94,7 @@ class CrashScenario {
       for (uint32_t index = 0; index < extent_blocks; ++index) {
         blocks[index] = {index, {mix_bits(index + 1), ~mix_bits(index + 1)}};
       }
-      const ExtentId id{VolumeId{extent % 2 * 2}, extent};
+      const ExtentId id{VolumeId{uint64_t{extent} % 2 * 2}, extent};
       ASSERT_TRUE(fixture_.write_batch(id, std::move(blocks)));
       static_digests_[id] = fixture_.store->get_summary(id).digest;
     }
