@@ -26,7 +26,7 @@ These commits and their predecessors are ancestors through merges that take none
 - `BoundsReadStallsOfADeepQueueOnOneExtent` takes 271 to 302 ms with the read rules. Its limit of 100 ms became an expected failure
   there, and other tests were weakened too. Restore them, and fix the product.
 - The Spin search `ROLLBACKS=1 FAILURES=2 DISK_COUNT=5 TARGET_1=ADE` ended near the quick tier's memory limit without its
-  expected counterexample. It moved to the deep tier, where it is unconfirmed.
+  expected counterexample. It moved to the deep tier, which found none in 25 million states either.
 
 ## Open points of those changes
 
@@ -36,7 +36,12 @@ These commits and their predecessors are ancestors through merges that take none
 - The new C++ tests of the read rules and of the safeguards have not been seen to fail without their changes.
 - The cutover's comparison, the confirmation of a restored map and the revocation bounds have no Spin model.
 - The unencrypted map became a stated limit, although encryption would protect dedicated etcd machines.
-
+- With range trims, `nbdinfo --map` of a trimmed shared volume of 1 TiB takes 20.7 instead of 0.6 s (one run, `-Oz`, under load).
+- The new synchronization had 27 failed scripted tests and one untraced crash on an older base. About 30 planted bugs and most docs
+  need updates. Its fix of seed 44, a short set without a witness, is not modelled. The deep search `RESTARTS=1 BALLOTS=2` needs a rerun.
+- The two halves of the sessions have not been tested together, and their base has outdated copies of other commits (rebase from 767ed2bd).
+  The deletion of aliases reopens a fixed case of translated addresses. The migration loses the token of a process that closed cleanly,
+  and does not set `has_unconfirmed_fence`. Nothing sets `unfence_revision`. The checker's error of seed 74994 remains.
 
 ## Open points of the product
 
