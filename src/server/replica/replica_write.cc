@@ -1,5 +1,6 @@
 #include "server/replica/replica_write.h"
 
+#include "server/replica/block_promise.h"
 #include "server/replica/write_rules.h"
 
 namespace evac {
