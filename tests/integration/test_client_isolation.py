@@ -7,15 +7,18 @@ from harness.polling import wait_until
 from role_methods import METHODS
 from rpc_connection import OVERLOADED, RETRY, SUCCESS
 from test_revocation import connect_nbd, connect_rpc, issue_credentials
+from test_tls import get_volume_id
 
-VOLUME_ID = 1
+# The `cluster` fixture sets it.
+VOLUME_ID = None
 FALSE_REVISION = 2**40
 
 
 @pytest.fixture
-def cluster(start_cluster):
+def cluster(start_cluster, monkeypatch):
     cluster = start_cluster(tls=True, servers=3, disks_per_server=1, racks=3)
     cluster.create_volume("scans", "1MiB")
+    monkeypatch.setitem(globals(), "VOLUME_ID", get_volume_id(cluster, "scans"))
     return cluster
 
 
@@ -73,11 +76,14 @@ def test_usage_of_a_trashed_namesake_is_not_listed(cluster, credentials):
     cluster.run("volume", "delete", "scans", "--force")
     cluster.create_volume("scans", "1MiB")
     connection = connect_rpc(cluster, "controller-0", credentials)
+    volume_id = get_volume_id(cluster, "scans")
+    digits = [volume_id >> shift & 0x7F for shift in range(0, volume_id.bit_length(), 7)]
+    expected = bytes([1, *(digit | 0x80 for digit in digits[:-1]), digits[-1]])
 
     def fetch_prefix():
         """Returns the row count and the first row's volume id."""
         if connection.call(METHODS["list_volume_usage"]) != SUCCESS:
             return b""
-        return connection.last_body[:2]
+        return connection.last_body[:len(expected)]
 
-    wait_until(lambda: fetch_prefix() == bytes([1, VOLUME_ID + 1]), "only the new volume")
+    wait_until(lambda: fetch_prefix() == expected, "only the new volume")
