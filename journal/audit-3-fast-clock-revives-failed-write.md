@@ -1,4 +1,4 @@
-# A failed write with a fast clock replaced a later write to a shared volume (partly open)
+# A failed write with a fast clock replaced a later write to a shared volume
 
 **Found by** an independent tester (a model) who checked clients' requests against the promises.
 
@@ -20,3 +20,5 @@ store each version on a majority before it sends the data, which is a further du
 passes in 2 of 2 runs. The planted bug `version_query_ignores_next` now removes the new wait too, which would mask it.
 
 **Cost** (not measured). The query of a shared write waits for three members instead of two. No format changes.
+
+**Later fixed** by [reserved versions](reserved-versions.md).

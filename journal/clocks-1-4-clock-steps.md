@@ -1,4 +1,4 @@
-# A clock step lets an abandoned shared write replace a later one (clocks-1 to clocks-4, open)
+# A clock step lets an abandoned shared write replace a later one (clocks-1 to clocks-4)
 
 **Found by** an independent tester (a model) of the clock limit for audit-3. Each case needs a gateway that is killed with a write in its sockets.
 
@@ -15,3 +15,5 @@
 An order without clocks needs a further durable round for every write, which was not tried.
 
 **Test.** `WriteSupersedesFailedWriteOfAFastClockOnAnAbsentMember` expects the loss to a higher version, but not with these triggers.
+
+**Later fixed** by [reserved versions](reserved-versions.md).

@@ -22,7 +22,7 @@ verify_rule_coverage() {
   while read -r rule; do
     [[ -n $(list_checks quick "REMOVED_RULE=$rule( |$)") ]] ||
       fail "checks.txt has no search with REMOVED_RULE=$rule"
-  done < <(sed -n '/^  no_rule,$/,/}/p' "$SPEC_DIRECTORY"/*.pml |
+  done < <(sed -n '/^  no_rule,$/,/}/p' "$SPEC_DIRECTORY"/{,*/}*.pml |
     grep -Eo '\w+' | grep -vx no_rule)
 }
 
@@ -32,7 +32,7 @@ run_search() {
   local optimization=$1 model=protocol
   shift
   if [[ $* =~ MODEL=([a-z_]+) ]]; then model=${BASH_REMATCH[1]}; fi
-  cp "$SPEC_DIRECTORY"/*.pml . &&
+  cp -r "$SPEC_DIRECTORY"/. . &&
     spin "${@/#/-D}" -a "$model.pml" &&
     gcc -w "$optimization" -DSAFETY -DNOREDUCE -DNOFAIR -DMEMLIM="$MEMORY_LIMIT_MIB" -o pan pan.c &&
     ./pan -n -m100000 -w22

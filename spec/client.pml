@@ -16,24 +16,14 @@ inline start_operation(r, E, first_phase, sender_generation) {
 }
 
 /* After a writer change, the first writer's counter is 2 and the second writer's is 1. */
-#define ORDINARY_VERSION(w) \
+#define WRITE_VERSION(w) \
   (VOLUME == WRITER_CHANGE -> 2 - (w) + 2 * (w) * HAS_RULE(generation_in_version) : 1 + (w))
-/* 2 * clock + client id. The second writer has the lower id and a physical clock that lags. */
-#define SHARED_VERSION(r) \
-  (rounds[r].subject == 0 -> 3 : \
-   (HAS_RULE(shared_query) && AT_OR_BELOW(r, 0) != rounds[r].answered -> 4 : 2))
-
-inline send_write(r) {
-  rounds[r].version = (VOLUME == SHARED -> SHARED_VERSION(r) : ORDINARY_VERSION(rounds[r].subject));
-  issued_version[rounds[r].subject] = rounds[r].version;
-  rounds[r].phase = writing;
-  discard_answers(r)
-}
 
 inline start_write(r, E, w) {
-  start_operation(r, E, querying, WRITE_GENERATION(w));
+  start_operation(r, E, writing, WRITE_GENERATION(w));
   rounds[r].subject = w;
-  WHEN(VOLUME != SHARED || w == 0, send_write(r))
+  rounds[r].version = WRITE_VERSION(w);
+  issued_version[w] = rounds[r].version
 }
 
 #define CAN_START_WRITE(w) \
@@ -43,10 +33,6 @@ inline start_write(r, E, w) {
 #define COUNTED_CURRENT(r, verified_rule) \
   (CURRENT(r) & (HAS_RULE(verified_rule) -> rounds[r].verified : rounds[r].answered))
 
-#define IS_QUERY_COMPLETE(r) \
-  (HAS_TWO(COUNTED_CURRENT(r, shared_query_verified)) && \
-   (HAS_TWO_OF_NEXT(r) || !HAS_RULE(shared_query_next)))
-
 #define IS_WRITE_COMPLETE(r) \
   ((HAS_RULE(write_all_three) -> CONTAINS_ALL(rounds[r].answered, WRITE_SET(rounds[r].epoch)) \
                                : HAS_TWO(rounds[r].answered & WRITE_SET(rounds[r].epoch))) && \
@@ -55,13 +41,12 @@ inline start_write(r, E, w) {
 #define READ_VOTERS(r) COUNTED_CURRENT(r, read_verified_only)
 #define IS_VALID_RESULT(r, V) \
   (REACHES_FLOOR(r, V, READ_VOTERS(r)) || \
-   ((AT_OR_BELOW(r, V) & READ_VOTERS(r)) != 0 && \
-    (HAS_TWO(READ_VOTERS(r)) -> !HAS_RULE(read_floor) : !HAS_RULE(read_two_answers))))
+   !HAS_RULE(read_floor) && HAS_TWO(READ_VOTERS(r)) && (AT_OR_BELOW(r, V) & READ_VOTERS(r)) != 0)
 
+/* A read quorum suffices for a version that can be known to be saved. */
 #define IS_READ_COMPLETE(r) \
-  ((HAS_TWO(rounds[r].answered & CURRENT(r)) || !HAS_RULE(read_two_current)) && \
-   (HAS_TWO_OF_NEXT(r) || !HAS_RULE(read_two_next) || \
-    rounds[r].version == 0 && !HAS_RULE(unwritten_two_next)))
+  (rounds[r].version > COMPLETED_VERSION -> IS_WRITE_COMPLETE(r) \
+     : HAS_TWO(rounds[r].answered & CURRENT(r)) && HAS_TWO_OF_NEXT(r))
 
 /* Reduction: completing without delay only starts the obligations of an operation earlier. */
 inline complete_operation(r) {
@@ -128,8 +113,7 @@ inline start_write_back(r, E, w) {
   rounds[r].version = issued_version[w]
 }
 
-#define IS_QUERY(r) \
-  (rounds[r].phase == reading || rounds[r].phase == querying || rounds[r].phase == searching)
+#define IS_QUERY(r) (rounds[r].phase == reading || rounds[r].phase == searching)
 #define IS_UPDATE(r) \
   (rounds[r].phase == writing || \
    rounds[r].phase == writing_back && !(rounds[r].is_partial && HAS_RULE(write_back_whole_block)))
@@ -224,7 +208,6 @@ end:
   :: d_step { IS_IDLE(CLIENT) && EPOCH <= map_epoch && IS_READER(CLIENT) && BASE_SEARCH &&
               highest_base == 255 -> start_operation(CLIENT, EPOCH, searching, 1) }
   :: d_step { IS_AT_EPOCH(searching) && IS_SEARCH_COMPLETE(CLIENT) -> complete_search(CLIENT) }
-  :: d_step { IS_AT_EPOCH(querying) && IS_QUERY_COMPLETE(CLIENT) -> send_write(CLIENT) }
   :: d_step { IS_IDLE(CLIENT) && EPOCH <= map_epoch && CAN_WRITE_BACK(EPOCH, 0) ->
        start_write_back(CLIENT, EPOCH, 0) }
   :: d_step { IS_IDLE(CLIENT) && EPOCH <= map_epoch && CAN_WRITE_BACK(EPOCH, 1) ->

@@ -41,7 +41,6 @@ inline restart_cluster() {
 
 inline roll_back_disk(d, V) {
   rollback_count++;
-  record_lost_copy(d);
   restart_server(d);
   stored_version[d] = V;
   corrupt_disks = corrupt_disks & ~BIT(d);
@@ -50,7 +49,6 @@ inline roll_back_disk(d, V) {
 
 inline corrupt_block(d) {
   corruption_count++;
-  record_lost_copy(d);
   corrupt_disks = corrupt_disks | BIT(d);
   WHEN(!HAS_RULE(corrupt_keeps_version), stored_version[d] = 0)
 }
@@ -83,7 +81,7 @@ end:
   :: d_step { rollback_count < ROLLBACKS && stored_version[DISK] > issued_version[0] ->
        roll_back_disk(DISK, issued_version[0]) }
   :: d_step { failure_count < FAILURES && IS_SERVED(DISK) ->
-       failure_count++; record_lost_copy(DISK); stop_shard(DISK);
+       failure_count++; stop_shard(DISK);
        failed_disks = failed_disks | BIT(DISK) }
   :: d_step { !CORRUPTS_ALL && corruption_count < CORRUPTIONS && stored_version[DISK] > 0 ->
        corrupt_block(DISK) }

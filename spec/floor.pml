@@ -282,7 +282,7 @@ end:
        fault_step = 1; image_record = record[FAULTY_DISK]; image_floor = version_floor[FAULTY_DISK]
      }
   :: d_step { fault_step == 1 || (SALVAGES && fault_step == 0) -> restart_with_image() }
-  /* If the other members failed now, the union rule would make this block the only one. */
+  /* If the other members failed now, a synchronization would make this block the only one. */
   :: d_step {
        SALVAGES && !CONTAINS(verified, FAULTY_DISK) && !HAS_RULE(salvage_needs_peer) ->
        verified = ABC; change_epoch();

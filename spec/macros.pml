@@ -1,5 +1,6 @@
-/* Shared by the models that MODEL selects. */
+/* Shared by the models. */
 
+#define MAX(a, b) ((a) > (b) -> (a) : (b))
 #define WHEN(condition, statements) if :: (condition) -> statements :: else fi
 #define CHECK(property, condition) \
   assert((PROPERTY != all_properties && PROPERTY != property) || (condition))

@@ -1,9 +1,8 @@
-/* Scenario parameters (set with -D), rule switches and disk sets. */
+/* Scenario parameters (set with -D) and rule switches. */
 
 #define ONE_WRITER 0
 #define WRITER_CHANGE 1
 #define READ_MODIFY_WRITE 2
-#define SHARED 3
 
 /* At most 5. The first entry has current = ABC. */
 #ifndef DISK_COUNT
@@ -21,7 +20,7 @@
 #define TARGET_3 0
 #endif
 
-/* ONE_WRITER, WRITER_CHANGE, READ_MODIFY_WRITE or SHARED. */
+/* ONE_WRITER, WRITER_CHANGE or READ_MODIFY_WRITE. */
 #ifndef VOLUME
 #define VOLUME ONE_WRITER
 #endif
@@ -120,16 +119,6 @@
 #define PROPERTY all_properties
 #endif
 
-/* Do not check this property. */
-#ifndef IGNORED_PROPERTY
-#define IGNORED_PROPERTY no_property
-#endif
-/* When faults have destroyed an unacknowledged write on two disks, the reads that have returned it
- * so far do not count for `no_inversion`. Needs WRITE_COUNT=1. */
-#ifndef EXEMPTS_DOUBLE_LOSS
-#define EXEMPTS_DOUBLE_LOSS 0
-#endif
-
 /* README.md describes each rule. */
 mtype:rule = {
   no_rule,
@@ -137,50 +126,20 @@ mtype:rule = {
   read_epoch_recheck, table_waits_for_writes, write_if_newer, trim_keeps_version,
   corrupt_keeps_version,
   generation_in_version, generation_from_map, generation_from_requests, generation_from_versions,
-  generation_recheck, shared_query, shared_query_verified, shared_query_next,
+  generation_recheck,
   write_all_three, write_two_current, write_one_epoch,
-  read_two_answers, read_verified_only, read_floor, read_two_current, read_two_next,
-  unwritten_two_next, read_one_epoch, write_back_whole_block, refetch_recounts_holders,
+  read_verified_only, read_floor, read_one_epoch, write_back_whole_block,
+  refetch_recounts_holders,
   base_all_write_set, base_waits_for_fenced_writes,
   expired_write_unacknowledged, base_waits_for_expired_writes,
   offer_above_view, offer_no_cutover, offer_keeps_majority,
   synchronize_all_next, cutover_same_epoch, retain_former_next,
-  quorum_two_answers, quorum_verified_only, union_all_copy_sets, union_one_missing,
-  union_missing_recorded, union_waits_for_offline, copy_if_newer, copy_floor,
+  quorum_two_answers, quorum_verified_only, absence_is_recorded, copy_if_newer, copy_floor,
   unreadable_all_members, unreadable_all_copy_sets, lost_keeps_version, read_error_defers_loss,
   report_all_members, start_revision, start_unverified, peer_start_revision, own_start_revision
 };
 #define HAS_RULE(name) (REMOVED_RULE != name)
 
-/* A set of disks is a bit mask; disk A is bit 0. */
-#define ABC 7
-#define ABD 11
-#define BCD 14
-#define BCE 22
-#define ADE 25
-#define CDE 28
-#define MAXIMUM_DISK_COUNT 5
-#define BIT(d) (1 << (d))
-#define CONTAINS(set, d) (((set) & BIT(d)) != 0)
-#define CONTAINS_ALL(set, subset) (((subset) & ~(set)) == 0)
-#define HAS_TWO(set) (((set) & ((set) - 1)) != 0)
-#define COUNT_DISKS(set) \
-  (CONTAINS(set, 0) + CONTAINS(set, 1) + CONTAINS(set, 2) + CONTAINS(set, 3) + CONTAINS(set, 4))
-#define SELECT_DISKS(array, comparison) \
-  ((array[0] comparison) | (array[1] comparison) << 1 | (array[2] comparison) << 2 | \
-   (array[3] comparison) << 3 | (array[4] comparison) << 4)
-#define FOR_EACH_DISK(action, argument) \
-  action(argument, 0); action(argument, 1); action(argument, 2); action(argument, 3); \
-  action(argument, 4)
-
 /* A proctype has one process for each combination of its indices (disk, epoch, round). Their _pid
  * values are consecutive, so division and remainder enumerate the combinations. */
 #define DISK (_pid % DISK_COUNT)
-
-#define MAX(a, b) ((a) > (b) -> (a) : (b))
-#define WHEN(condition, statements) if :: (condition) -> statements :: else fi
-
-/* Prints `name` once per search, so that check.sh can require that a state is reachable. */
-#define REPORT_REACHED(condition, name) \
-  WHEN(condition, c_code { static int is_reported; if (!is_reported) puts("reached " #name); \
-                           is_reported = 1; })

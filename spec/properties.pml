@@ -1,20 +1,17 @@
 /* The properties, and the history that they need. A version identifies the data of its write. */
 
 mtype:property = {
-  all_properties, no_property,
+  all_properties,
   copy_count, no_stale_read, no_inversion, write_order, abandoned_write, no_lost_update,
   no_undone_write, whole_block, intact_copy
 };
 
-#define IS_CHECKED(name) \
-  (PROPERTY == name || (PROPERTY == all_properties && IGNORED_PROPERTY != name))
-#define CHECK(name, condition) assert(!IS_CHECKED(name) || (condition))
+#define IS_CHECKED(name) (PROPERTY == name || PROPERTY == all_properties)
 
 byte acknowledged_version;  /* the highest one */
 byte returned_version;      /* the highest one that a read returned, if it is above that */
 byte base_version = 255;    /* the lowest one on which the second writer bases a partial write */
 byte highest_base = 255;    /* the same, if it has searched for the highest version */
-byte lost_copy_disks;       /* on which a fault has destroyed the unacknowledged write */
 byte rollback_count;
 byte failure_count;
 byte corruption_count;
@@ -28,20 +25,6 @@ byte corruption_count;
 inline record_operation_start(r) {
   rounds[r].acknowledged_at_start = acknowledged_version;
   rounds[r].returned_at_start = returned_version
-}
-
-/* A fault is about to destroy the contents of disk `d`. */
-inline record_lost_copy(d) {
-#if EXEMPTS_DOUBLE_LOSS
-  if
-  :: stored_version[d] > acknowledged_version ->
-     lost_copy_disks = lost_copy_disks | BIT(d);
-     WHEN(HAS_TWO(lost_copy_disks),
-          returned_version = 0; rounds[CLIENT_COUNT - 1].returned_at_start = 0)
-  :: else
-  fi;
-#endif
-  skip
 }
 
 /* An absent block reads as zeros, like a trimmed one. */
@@ -61,8 +44,7 @@ inline check_write(r) {
   CHECK(write_order, rounds[r].version > rounds[r].acknowledged_at_start &&
                      rounds[r].version > rounds[r].returned_at_start);
   /* With one client, write 0 has ended, possibly unacknowledged, before write 1 starts. */
-  CHECK(abandoned_write,
-        VOLUME == SHARED || rounds[r].subject == 0 || rounds[r].version > issued_version[0]);
+  CHECK(abandoned_write, rounds[r].subject == 0 || rounds[r].version > issued_version[0]);
   REPORT_REACHED(rounds[r].subject == 1 && issued_version[0] > acknowledged_version,
                  write_after_abandoned);
   REPORT_REACHED(acknowledged_version > 0, second_write);
@@ -70,7 +52,6 @@ inline check_write(r) {
   REPORT_REACHED(rounds[r].generation < MAX(map_generation, VERSION_GENERATION(issued_version[1])),
                  former_writer_write);
   acknowledged_version = MAX(acknowledged_version, rounds[r].version);
-  lost_copy_disks = 0;
   WHEN(returned_version <= acknowledged_version, returned_version = 0)
 }
 

@@ -8,7 +8,7 @@
 #define CLIENT_COUNT 1
 #endif
 
-mtype:phase = { reading, writing_back, querying, searching, writing, synchronizing };
+mtype:phase = { reading, writing_back, searching, writing, synchronizing };
 
 typedef Round {
   mtype:phase phase;    /* 0 if idle */

@@ -9,21 +9,17 @@
   (HAS_TWO(QUORUM_VOTERS(r)) || (!HAS_RULE(quorum_two_answers) && QUORUM_VOTERS(r) != 0))
 
 #define MISSING(r, set) ((set) & ~rounds[r].answered)
-#define IS_COVERED(r, set) \
-  (!HAS_TWO(MISSING(r, set)) || \
-   ((rounds[r].answered & (set)) != 0 && \
-    (CONTAINS_ALL(failed_disks, MISSING(r, set)) || !HAS_RULE(union_one_missing))))
-#define UNION_MEMBERS(r) (HAS_RULE(union_all_copy_sets) -> MEMBERS(rounds[r].epoch) : CURRENT(r))
-#define HAS_UNION(r) \
-  (IS_COVERED(r, CURRENT(r)) && \
-   (!HAS_RULE(union_all_copy_sets) || \
-    (IS_COVERED(r, NEXT(r)) && IS_COVERED(r, entry[rounds[r].epoch].retained[0]) && \
-     IS_COVERED(r, entry[rounds[r].epoch].retained[1]))) && \
-   (!HAS_RULE(union_waits_for_offline) || \
-    !HAS_RULE(union_one_missing) && HAS_TWO(MISSING(r, CURRENT(r))) || \
-    (MISSING(r, CURRENT(r)) & offline_disks & ~failed_disks) == 0) && \
-   (CONTAINS_ALL(failed_disks | offline_disks, MISSING(r, UNION_MEMBERS(r))) || \
-    !HAS_RULE(union_missing_recorded)))
+/* visibility.pml shows why each condition on the witnesses is necessary. */
+#define HAS_WITNESS(r, set) \
+  ((set) == 0 || (rounds[r].verified & (set)) != 0 || HAS_TWO(rounds[r].answered & (set)) || \
+   (rounds[r].answered & (set)) != 0 && CONTAINS_ALL(failed_disks, MISSING(r, set)))
+#define HAS_WITNESSES(r) \
+  (HAS_WITNESS(r, CURRENT(r)) && HAS_WITNESS(r, NEXT(r)) && \
+   HAS_WITNESS(r, entry[rounds[r].epoch].retained[0]) && \
+   HAS_WITNESS(r, entry[rounds[r].epoch].retained[1]) && \
+   !HAS_TWO(MISSING(r, CURRENT(r)) & ~failed_disks) && \
+   (CONTAINS_ALL(failed_disks | offline_disks, MISSING(r, MEMBERS(rounds[r].epoch))) || \
+    !HAS_RULE(absence_is_recorded)))
 
 #define IS_READABLE(r, d) \
   (!CONTAINS(failed_disks | corrupt_disks, d) && stored_version[d] >= rounds[r].versions[d])
@@ -61,13 +57,13 @@
   (IS_UPDATE(client) && CONTAINS(rounds[client].admitted & ~UNAWAITED_DISKS, d) && \
    rounds[client].epoch < (E))
 /* Reduction: a table beyond a quorum can only raise the copied version, as a delayed write does.
- * With one fault, and two verified members in `current`, a union contains a quorum. */
+ * With one fault, and two verified members in `current`, the witnesses include a quorum. */
 #define CAN_LOSE_QUORUM (COLD_STARTS > 0 || RESTARTS + ROLLBACKS + FAILURES + OUTAGES > 1)
 #define IS_TABLE_USEFUL(r, d) \
   (!REDUCE || CORRUPTIONS > 0 || \
    (!HAS_QUORUM(r) && \
     (CONTAINS(CURRENT(r) & verified_disks, d) || !HAS_RULE(quorum_verified_only) || \
-     !HAS_RULE(union_missing_recorded) || CAN_LOSE_QUORUM)))
+     !HAS_RULE(absence_is_recorded) || CAN_LOSE_QUORUM)))
 #define CAN_RETURN_TABLE(r, d) \
   (CONTAINS(MISSING(r, MEMBERS(rounds[r].epoch)), d) && IS_TABLE_USEFUL(r, d) && \
    ACCEPTS_EPOCH(d, rounds[r].epoch) && \
@@ -97,7 +93,7 @@ inline complete_synchronization(r) {
 inline copy_block(r, source) {
   rounds[r].version = rounds[r].versions[source];
   REPORT_REACHED(rounds[r].version > 0 && HAS_QUORUM(r), quorum_copy);
-  REPORT_REACHED(rounds[r].version > 0 && !HAS_QUORUM(r), union_copy);
+  REPORT_REACHED(rounds[r].version > 0 && !HAS_QUORUM(r), witness_copy);
   REPORT_REACHED(AT_OR_BELOW(r, rounds[r].version) != rounds[r].answered, lower_version_copy);
   store_version(rounds[r].subject, rounds[r].version, HAS_RULE(copy_if_newer));
   complete_synchronization(r)
@@ -105,7 +101,7 @@ inline copy_block(r, source) {
 
 /* The bounds of the searches leave one version, so it is lost if no table shows it intact. */
 #define IS_LOST(r, d) \
-  ((HAS_QUORUM(r) || HAS_UNION(r)) && IS_EXHAUSTIVE(r) && CONTAINS(rounds[r].corrupt, d) && \
+  ((HAS_QUORUM(r) || HAS_WITNESSES(r)) && IS_EXHAUSTIVE(r) && CONTAINS(rounds[r].corrupt, d) && \
    CONTAINS_ALL(rounds[r].corrupt | AT_OR_BELOW(r, 0), rounds[r].answered) && \
    !REACHES_COPY_FLOOR(r, 0))
 
@@ -124,7 +120,7 @@ inline store_lost_block(r, source) {
 /* A corrupt copy of a sufficient version verifies its replica, but permits no cutover. */
 #define LACKS_ONLY_DATA(r, d) \
   (rounds[r].subject == (d) && CONTAINS(corrupt_disks & ~verified_disks, d) && \
-   (HAS_QUORUM(r) || HAS_UNION(r)) && \
+   (HAS_QUORUM(r) || HAS_WITNESSES(r)) && \
    (AT_OR_BELOW(r, stored_version[d]) == rounds[r].answered || \
     REACHES_COPY_FLOOR(r, stored_version[d])))
 
@@ -132,7 +128,7 @@ inline store_lost_block(r, source) {
 #define COPIES_AT_ONCE (REDUCE && CORRUPTIONS == 0 && HAS_RULE(copy_if_newer))
 
 #define CAN_COPY_FROM(r, d) \
-  (CONTAINS(rounds[r].answered, d) && IS_READABLE(r, d) && (HAS_QUORUM(r) || HAS_UNION(r)) && \
+  (CONTAINS(rounds[r].answered, d) && IS_READABLE(r, d) && (HAS_QUORUM(r) || HAS_WITNESSES(r)) && \
    IS_SUFFICIENT(r, rounds[r].versions[d]))
 
 hidden byte source_disk;

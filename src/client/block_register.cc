@@ -2,7 +2,7 @@
 
 #include "client/range_request.h"
 #include "client/read_attempt.h"
-#include "client/settling_request.h"
+#include "client/resolution_request.h"
 #include "client/write_outcome.h"
 
 namespace evac {
@@ -12,6 +12,8 @@ namespace {
 constexpr Duration kRefusalTimeout = 1s;
 /// A member whose answer is later than this can only make the outcome of a fenced write unknown.
 constexpr Duration kFenceQueryTimeout = 250ms;
+/// After a doubtful read, this many operations ask all members at once, which saves a round trip.
+constexpr uint64_t kOperationsAfterDoubtfulRead = 16;
 
 Task<Result<bool>> attempt_fence_query(ReplicaRound& round, Generation generation,
                                        Duration straggler_timeout) {
@@ -21,7 +23,7 @@ Task<Result<bool>> attempt_fence_query(ReplicaRound& round, Generation generatio
     round.send(disk, ReadBlockRequest{.is_version_only = true},
                [&](const ReadBlockRequest::Response& response) {
                  ++answer_count;
-                 is_fenced |= response.generation > generation;
+                 is_fenced |= response.status.generation > generation;
                });
   }
   while (!is_fenced && !round.get_pending_disks().empty() && !round.get_redirect() &&
@@ -86,62 +88,71 @@ ByteRange BlockRegister::find_run(ByteRange bytes) const {
           std::min(bytes.length, (first_block_number + block_count) * kBlockSize - bytes.offset)};
 }
 
-Task<Result<std::vector<Block>>> BlockRegister::read_separately(uint64_t first_block_number,
-                                                                Generation generation,
-                                                                BlockRange range) {
-  std::vector<Block> blocks(range.count_blocks());
-  EVAC_CO_TRY(co_await run_concurrently(
-      blocks.size(), blocks.size(), [&](size_t position) -> Task<Result<void>> {
-        blocks[position] = EVAC_CO_TRY(
-            co_await read(first_block_number + position, generation, range.get_part(position)))[0];
-        co_return {};
-      }));
-  co_return blocks;
-}
-
-Task<Result<std::vector<Block>>> BlockRegister::read(uint64_t first_block_number,
-                                                     Generation generation, BlockRange range,
+Task<Result<std::vector<Block>>> BlockRegister::read(uint64_t first_block_number, ReadView view,
+                                                     BlockRange range,
                                                      std::span<std::byte> destination) {
-  BlockOperation operation = start_operation(first_block_number, generation, false);
+  BlockOperation operation = start_operation(first_block_number, view.generation, false);
   operation.weight = range.count_blocks();
   const DiskId prefetching_disk =
       read_ahead_.find_prefetching_disk(operation.extent.index, operation.index);
-  Result<std::vector<Block>> result = co_await retrier_.retry_attempts<std::vector<Block>>(
-      operation, [&](ReplicaRound& round) -> Task<Result<std::vector<Block>>> {
-        co_return co_await ReadAttempt(round, context_.selector, operation.index, range)
-            .run(destination, prefetching_disk,
-                 [&] { return retrier_.supervise_read(operation, round); });
-      });
-  // A refusal is that of a write-back.
-  const bool needs_repair = result ? result->empty() : is_refusal(result.error().code);
-  if (needs_repair && range.count_blocks() > 1) {
-    co_return co_await read_separately(first_block_number, generation, range);
+  const auto attempt_read = [&](ReplicaRound& round) -> Task<Result<ReadAttempt::Contents>> {
+    ReadAttempt attempt(round, context_.selector, view, operation.index, range,
+                        operation.sequence_number <= last_doubtful_sequence_number_);
+    auto result = co_await attempt.run(destination, prefetching_disk,
+                                       [&] { return retrier_.supervise_read(operation, round); });
+    operation.failed_members = round.get_pending_disks();
+    if (attempt.has_doubtful_block()) {
+      last_doubtful_sequence_number_ = last_sequence_number_ + kOperationsAfterDoubtfulRead;
+    }
+    co_return result;
+  };
+  ReadAttempt::Contents contents =
+      EVAC_CO_TRY(co_await retrier_.retry_attempts<ReadAttempt::Contents>(operation, attempt_read));
+  if (!std::ranges::all_of(contents, &std::optional<Block>::has_value)) {
+    operation.probe = {};
+    EVAC_CO_TRY(co_await resolve_missing_blocks(operation, contents));
   }
-  if (needs_repair) result = std::vector{EVAC_CO_TRY(co_await repair_block(operation))};
-  std::vector<Block> blocks = EVAC_CO_TRY(std::move(result));
-  for (uint32_t position = 0; Block & block : blocks) {
-    const BlockRange part = range.get_part(position++);
-    if (block.data.size() > part.length) block.data = block.data.slice(part.offset, part.length);
+  std::vector<Block> blocks;
+  blocks.reserve(contents.size());
+  for (std::optional<Block>& block : contents) {
+    const BlockRange part = range.get_part(blocks.size());
+    if (block->data.size() > part.length) block->data = block->data.slice(part.offset, part.length);
+    blocks.push_back(*std::move(block));
   }
   co_return blocks;
 }
 
-Task<Result<Block>> BlockRegister::repair_block(BlockOperation& operation) {
-  co_return EVAC_CO_TRY(co_await retry_settling(operation, SettlingGoal::visible)).block;
+Task<Result<void>> BlockRegister::resolve_missing_blocks(const BlockOperation& read,
+                                                         std::span<std::optional<Block>> contents) {
+  co_return co_await run_concurrently(
+      contents.size(), contents.size(), [&](size_t position) -> Task<Result<void>> {
+        if (contents[position]) co_return {};
+        // The timeout of the read continues.
+        BlockOperation operation{.extent = read.extent,
+                                 .index = static_cast<uint32_t>(read.index + position),
+                                 .generation = read.generation,
+                                 .sequence_number = read.sequence_number,
+                                 .update_time = read.update_time,
+                                 .elapsed = read.elapsed,
+                                 .timeout_start = read.timeout_start,
+                                 .failed_members = read.failed_members};
+        contents[position] = EVAC_CO_TRY(co_await retry_resolution(operation, false)).block;
+        co_return {};
+      });
 }
 
-Task<Result<SettleBlockRequest::Response>> BlockRegister::settle_block(uint64_t block_number,
-                                                                       Generation generation,
-                                                                       SettlingGoal goal) {
+Task<Result<ResolveBlockRequest::Response>> BlockRegister::resolve_block(
+    uint64_t block_number, Generation generation, bool prefers_highest_version) {
   BlockOperation operation = start_operation(block_number, generation, false);
-  co_return co_await retry_settling(operation, goal);
+  co_return co_await retry_resolution(operation, prefers_highest_version);
 }
 
-Task<Result<SettleBlockRequest::Response>> BlockRegister::retry_settling(BlockOperation& operation,
-                                                                         SettlingGoal goal) {
-  co_return co_await retrier_.retry_attempts<SettleBlockRequest::Response>(
+Task<Result<ResolveBlockRequest::Response>> BlockRegister::retry_resolution(
+    BlockOperation& operation, bool prefers_highest_version) {
+  co_return co_await retrier_.retry_attempts<ResolveBlockRequest::Response>(
       operation, [&](ReplicaRound& round) {
-        return request_settling(round, context_.selector, operation.index, goal);
+        return request_resolution(round, context_, {{}, operation.index, prefers_highest_version},
+                                  operation.failed_members);
       });
 }
 
@@ -225,29 +236,29 @@ Task<Result<Finality>> BlockRegister::query_finality(uint64_t block_number, Gene
   });
 }
 
-Task<Result<std::vector<uint64_t>>> BlockRegister::find_divergent_blocks(uint32_t extent_index,
-                                                                         Generation generation) {
+Task<Result<void>> BlockRegister::resolve_extent(uint32_t extent_index, Generation generation) {
   BlockOperation operation =
       start_operation(layout_.get_block_number({extent_index, 0}), generation, false);
-  const auto indices =
-      EVAC_CO_TRY(co_await retrier_.retry_attempts<std::optional<std::vector<uint32_t>>>(
-          operation, [&](ReplicaRound& round) {
-            return attempt_table_comparison(round, layout_.get_extent_blocks(), generation);
-          }));
-  if (!indices) {
-    co_return make_error(ErrorCode::retry, "extent={} is moving or degraded", operation.extent);
-  }
-  std::vector<uint64_t> block_numbers;
-  for (const uint32_t index : *indices) {
-    block_numbers.push_back(layout_.get_block_number({extent_index, index}));
-  }
-  co_return block_numbers;
+  const auto attempt = [&](ReplicaRound& round) -> Task<Result<Result<void>>> {
+    const ReplicaSet& current = round.get_entry().current;
+    round.send(context_.selector.rank_disks({current.begin(), current.end()})[0],
+               ResolveExtentRequest{}, [](const auto&) {});
+    co_await round.wait_for_responses();
+    if (round.get_redirect()) co_return std::unexpected(round.describe_failure());
+    Result<void> result;
+    if (!round.get_failures().empty()) result = std::unexpected(round.describe_failure());
+    co_return Result<Result<void>>(std::in_place, result);
+  };
+  const Result<void> result =
+      EVAC_CO_TRY(co_await retrier_.retry_attempts<Result<void>>(operation, attempt));
+  if (!result) std::ignore = co_await cache_.refresh_entry(extent_index);
+  co_return result;
 }
 
-Task<Result<HoleMap>> BlockRegister::find_holes(ExtentRange range, Generation generation) {
-  BlockOperation operation = start_operation(get_block_number(range, 0), generation, false);
+Task<Result<HoleMap>> BlockRegister::find_holes(ExtentRange range, ReadView view) {
+  BlockOperation operation = start_operation(get_block_number(range, 0), view.generation, false);
   co_return co_await retrier_.retry_attempts<HoleMap>(operation, [&](ReplicaRound& round) {
-    return attempt_hole_query(round, range.first_index, range.block_count);
+    return attempt_hole_query(round, view, range.first_index, range.block_count);
   });
 }
 
@@ -256,20 +267,11 @@ Task<Result<void>> BlockRegister::write(uint64_t first_block_number, uint32_t bl
                                         uint64_t sequence_number,
                                         std::optional<Version>* sent_version,
                                         bool* has_unanswered_request) {
-  const bool is_shared = Generation{version.major} != generation;
-  BlockOperation operation =
-      start_operation(first_block_number, is_shared ? Generation::none : generation, true);
+  BlockOperation operation = start_operation(first_block_number, generation, true);
   operation.sequence_number = sequence_number;
   if (!data.empty()) operation.weight = block_count;
-  WriteRangeRequest request{.shared_generation =
-                                is_shared ? std::optional(generation) : std::nullopt};
-  request.blocks.reserve(block_count);
-  for (uint32_t position = 0; position < block_count; ++position) {
-    Block& block = request.blocks.emplace_back(operation.index + position, version);
-    if (data.empty()) continue;
-    block.data = data.slice(position * kBlockSize, kBlockSize);
-    set_checksums(block);
-  }
+  const WriteRangeRequest request{.blocks =
+                                      make_run_blocks(operation.index, block_count, version, data)};
   bool can_be_stored = false;
   bool is_unanswered = false;
   const Result<void> result =
@@ -292,7 +294,15 @@ Task<Result<void>> BlockRegister::attempt_write(BlockOperation& operation, Repli
   for (const DiskId disk : recipients) {
     send_range_write(round, disk, request, [&, disk](const WriteBlockRequest::Response& response) {
       context_.selector.record_status(disk, response.status);
-      quorum.record_answer(make_answer(disk, response.status, block.version));
+      if (!response.is_fenced)
+        return quorum.record_answer(make_answer(disk, response.status, block.version));
+      can_be_stored = true;
+      round.record_failure(
+          disk,
+          {ErrorCode::fenced,
+           fmt::format(
+               "write refused: volume={} was fenced or has another writer; reconnect to write",
+               volume_)});
     });
   }
   const Result<void> result =

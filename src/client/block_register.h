@@ -5,7 +5,7 @@
 #include "client/read_ahead.h"
 #include "client/replica_comparison.h"
 #include "protocol/range_messages.h"
-#include "protocol/settling_messages.h"
+#include "protocol/resolution_messages.h"
 
 namespace evac {
 
@@ -31,7 +31,6 @@ class BlockRegister {
   VolumeId get_volume() const { return volume_; }
   Duration get_io_timeout() const { return context_.io_timeout; }
   uint64_t allocate_sequence_number() { return ++last_sequence_number_; }
-  WallTime estimate_cluster_time() const { return context_.clock.estimate_time(); }
   const VolumeLayout& get_layout() const { return layout_; }
   /// Returns the number of the block that is `offset` blocks from the start of `range`.
   uint64_t get_block_number(ExtentRange range, uint32_t offset) const {
@@ -42,6 +41,7 @@ class BlockRegister {
   Epoch get_epoch(uint64_t block_number) const;
 
   ExtentCache& get_cache() { return cache_; }
+  ReplicaSelector& get_selector() { return context_.selector; }
   OperationRetrier& get_retrier() { return retrier_; }
   ReadAhead& get_read_ahead() { return read_ahead_; }
   /// Returns the longest prefix of `bytes` that one operation can cover.
@@ -49,7 +49,7 @@ class BlockRegister {
 
   /// Reads a run. The data of each block is its part of `range`, or empty for zeros. It can be a
   /// view of `destination`, whose contents are otherwise unspecified.
-  Task<Result<std::vector<Block>>> read(uint64_t first_block_number, Generation generation,
+  Task<Result<std::vector<Block>>> read(uint64_t first_block_number, ReadView view,
                                         BlockRange range = {},
                                         std::span<std::byte> destination = {});
   /// Returns `block`, which a read has returned, or the highest unacknowledged write of at most
@@ -67,14 +67,14 @@ class BlockRegister {
   /// Returns true if a member of the block's extent knows a generation above `generation`. It asks
   /// only if a fence can have completed without this client's knowledge, and waits only briefly.
   Task<bool> detect_fence(uint64_t block_number, Generation generation);
-  Task<Result<SettleBlockRequest::Response>> settle_block(uint64_t block_number,
-                                                          Generation generation, SettlingGoal goal);
-  /// Returns the blocks of an extent on whose version below `generation` its replicas disagree.
-  /// ErrorCode::retry while the extent moves, or a replica is unreachable or unverified.
-  Task<Result<std::vector<uint64_t>>> find_divergent_blocks(uint32_t extent_index,
-                                                            Generation generation);
-  /// Writes a run. `data` is `block_count` blocks, or empty for zeros. The volume is shared unless
-  /// `version` is of `generation`. After a failure, any of the blocks can have `version`.
+  /// Has a member resolve the block; see ResolveBlockRequest.
+  Task<Result<ResolveBlockRequest::Response>> resolve_block(uint64_t block_number,
+                                                            Generation generation,
+                                                            bool prefers_highest_version = false);
+  /// See ResolveExtentRequest.
+  Task<Result<void>> resolve_extent(uint32_t extent_index, Generation generation);
+  /// Writes a run. `data` is `block_count` blocks, or empty for zeros.
+  /// After a failure, any of the blocks can have `version`.
   /// It is then stored in an empty `sent_version`, unless every replica has refused it.
   /// `has_unanswered_request` is set if a replica can still receive or execute a failed attempt.
   /// `sequence_number` is its position in the queue for permits.
@@ -82,7 +82,7 @@ class BlockRegister {
                            Buffer data, Generation generation, uint64_t sequence_number,
                            std::optional<Version>* sent_version = nullptr,
                            bool* has_unanswered_request = nullptr);
-  Task<Result<HoleMap>> find_holes(ExtentRange range, Generation generation);
+  Task<Result<HoleMap>> find_holes(ExtentRange range, ReadView view);
   /// See OperationRetrier::evict_unreachable_member.
   Task<void> evict_unreachable_member(uint32_t extent_index) {
     return retrier_.evict_unreachable_member({volume_, extent_index});
@@ -90,12 +90,11 @@ class BlockRegister {
 
  private:
   BlockOperation start_operation(uint64_t block_number, Generation generation, bool is_write);
-  Task<Result<std::vector<Block>>> read_separately(uint64_t first_block_number,
-                                                   Generation generation, BlockRange range);
-  /// Reads a block that a ReadAttempt could not write back.
-  Task<Result<Block>> repair_block(BlockOperation& operation);
-  Task<Result<SettleBlockRequest::Response>> retry_settling(BlockOperation& operation,
-                                                            SettlingGoal goal);
+  /// Fills the absent `contents` of a read.
+  Task<Result<void>> resolve_missing_blocks(const BlockOperation& read,
+                                            std::span<std::optional<Block>> contents);
+  Task<Result<ResolveBlockRequest::Response>> retry_resolution(BlockOperation& operation,
+                                                               bool prefers_highest_version);
   Task<Result<void>> attempt_write(BlockOperation& operation, ReplicaRound& round,
                                    const WriteRangeRequest& request, bool& can_be_stored,
                                    bool& is_unanswered);
@@ -107,6 +106,8 @@ class BlockRegister {
   OperationRetrier retrier_;
   ReadAhead read_ahead_;
   uint64_t last_sequence_number_ = 0;
+  /// The operations up to this number closely follow a doubtful read, and expect to be one too.
+  uint64_t last_doubtful_sequence_number_ = 0;
 };
 
 }  // namespace evac

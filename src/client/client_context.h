@@ -1,7 +1,6 @@
 #pragma once
 
 #include "client/attempt_limiter.h"
-#include "client/cluster_clock.h"
 #include "client/latency_reporter.h"
 #include "client/replica_selector.h"
 #include "client/report_progress.h"
@@ -16,6 +15,7 @@ struct ClientContext {
       : io_timeout(options.io_timeout),
         is_polled(options.is_polled),
         has_request_deadlines(options.has_request_deadlines),
+        resolution_timing(options.resolution_timing),
         connections(network),
         controllers(connections, options.controllers),
         directory(controllers, connections),
@@ -27,12 +27,12 @@ struct ClientContext {
   Duration io_timeout;
   bool is_polled;
   bool has_request_deadlines;
+  ResolutionTiming resolution_timing;
   RpcClientPool connections;
   ControllerClient controllers;
   ReportProgress reports{controllers};
   /// By controller.
   SenderHosts hosts = SenderHosts(controllers.get_connections().size());
-  ClusterClock clock;
   DiskDirectory directory;
   ReplicaSelector selector;
   LatencyReporter latency;

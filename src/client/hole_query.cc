@@ -4,11 +4,11 @@
 
 namespace evac {
 
-Task<Result<HoleMap>> attempt_hole_query(ReplicaRound& round, uint32_t first_index,
-                                         uint32_t count) {
+Task<Result<HoleMap>> attempt_hole_query(ReplicaRound& round, const ReadView& view,
+                                         uint32_t first_index, uint32_t count) {
   constexpr Duration kStragglerTimeout = 50ms;
   const ExtentEntry& entry = round.get_entry();
-  const DiskList members = entry.get_active_members();
+  const DiskList members = entry.get_members();
   TableSet tables;
   tables.request_tables(round, members, {.first_index = first_index, .block_count = count});
   while (!round.get_pending_disks().empty() && !round.get_redirect()) {
@@ -19,18 +19,18 @@ Task<Result<HoleMap>> attempt_hole_query(ReplicaRound& round, uint32_t first_ind
   if (!tables.get_quorum(entry).has_read_quorum()) {
     co_return std::unexpected(round.describe_failure());
   }
-  HoleMap holes{std::vector(count, true), std::vector(count, true),
-                tables.get_tables().size() == entry.get_members().size()};
+  const auto permits_read = [&](const Quorum& quorum, Version version) {
+    return quorum.permits_read(version, view.is_known_saved(version));
+  };
+  HoleMap holes{std::vector(count, permits_read(tables.get_hole_quorum(entry), Version{})),
+                std::vector(count, true), tables.get_tables().size() == entry.get_members().size()};
   const Version floor = tables.get_highest_floor();
-  holes.highest_versions.resize(count, floor);
   holes.saved_versions.resize(count);
-  holes.write_fence = entry.fence.version;
   for (const auto& [disk, table] : tables.get_tables()) {
     holes.is_fenced |= table.response.is_fenced;
     holes.is_index_filling |= table.response.is_index_filling;
-    if (table.response.has_write_below_fence) holes.write_fence = {};
   }
-  for (const uint32_t index : tables.get_written_indices()) {
+  for (const uint32_t index : tables.get_written_or_promised_indices()) {
     const Quorum quorum = tables.get_quorum(entry, index);
     const Version version = quorum.get_highest_version();
     const bool is_zero = std::ranges::all_of(tables.get_tables(), [&](const auto& element) {
@@ -38,10 +38,9 @@ Task<Result<HoleMap>> attempt_hole_query(ReplicaRound& round, uint32_t first_ind
       return block.version == version && block.state == BlockState::zero;
     });
     if (index - first_index < count) {
-      holes.is_hole[index - first_index] = is_zero && quorum.is_visible(version);
+      holes.is_hole[index - first_index] = is_zero && permits_read(quorum, version);
       holes.is_unwritten[index - first_index] = false;
-      holes.highest_versions[index - first_index] = version;
-      if (quorum.is_final() && quorum.is_saved(version) && (version != floor || !is_zero)) {
+      if (quorum.has_all_answers() && quorum.is_saved(version) && (version != floor || !is_zero)) {
         holes.saved_versions[index - first_index] = version;
       }
     }

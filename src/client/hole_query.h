@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "client/read_view.h"
 #include "protocol/replica_round.h"
 
 namespace evac {
@@ -15,18 +16,16 @@ struct HoleMap {
   bool has_all_answers = false;
   /// A replica knows a higher generation than that of the request.
   bool is_fenced = false;
-  /// For each block, among the answers. That of a block without a record is the version floor.
-  std::vector<Version> highest_versions;
-  /// Present if that is the version of a write, is final, and is on all of the write set.
+  /// For each block, its highest version if that is of a write, is final, and is on all of the
+  /// write set.
   std::vector<std::optional<Version>> saved_versions;
-  /// No replica that answered can still store a client's write up to this version.
-  Version write_fence;
   /// StoreUsage::is_index_filling of any replica that answered.
   bool is_index_filling = false;
 };
 
 /// One attempt, at one epoch, to find the holes among `count` blocks from `first_index`.
 /// The round must not deliver responses after the task completes.
-Task<Result<HoleMap>> attempt_hole_query(ReplicaRound& round, uint32_t first_index, uint32_t count);
+Task<Result<HoleMap>> attempt_hole_query(ReplicaRound& round, const ReadView& view,
+                                         uint32_t first_index, uint32_t count);
 
 }  // namespace evac

@@ -33,19 +33,6 @@ bool is_final(ErrorCode code) {
          code == ErrorCode::permission_denied || code == ErrorCode::not_found;
 }
 
-/// Returns true if one of `disks`, which lag behind `observed`, has accepted it.
-Task<bool> offer_entry(DiskDirectory& directory, ExtentId extent, const ObservedEntry& observed,
-                       const DiskList& disks) {
-  bool is_accepted = false;
-  ReplicaRound round(directory, extent, observed);
-  for (const DiskId disk : disks) {
-    round.send(disk, OfferEntryRequest{.entry = observed.entry},
-               [&](const auto&) { is_accepted = true; });
-  }
-  co_await round.wait_for_responses();
-  co_return is_accepted;
-}
-
 /// Asks the members other than `skipped_disk` whether they know a newer entry than `observed`.
 Task<std::optional<ReplicaStatus>> request_redirect(DiskDirectory& directory, ExtentId extent,
                                                     const ObservedEntry& observed,
@@ -334,7 +321,7 @@ Task<Result<void>> OperationRetrier::wait_for_write_set(BlockOperation& operatio
   while (!round.get_pending_disks().empty() && !round.get_redirect() &&
          std::ranges::none_of(write_set, has_failed) && has_majority()) {
     const bool is_overdue = !co_await round.wait_for_progress(check_time);
-    if (quorum.is_saved(version)) co_return {};
+    if (quorum.can_acknowledge(version)) co_return {};
     if (!is_overdue && !operation.blocking_failure) continue;
     operation.update_elapsed();
     ExtentCache::Entry latest = cache_.find_entry(operation.extent.index);

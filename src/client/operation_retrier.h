@@ -41,7 +41,8 @@ struct BlockOperation {
   std::optional<ReplicaRound::Failure> blocking_failure;
   /// Value of `elapsed` when `blocking_failure` first named its disk.
   Duration blocking_start{};
-  /// The members of `current` that failed the last attempt of a write.
+  /// The members of `current` that failed the last attempt of a write, or those that did not
+  /// respond to that of a read.
   DiskList failed_members;
   /// The entry of this epoch was just offered with success, so the next attempt needs no recovery.
   Epoch offered_epoch = Epoch::none;
@@ -73,8 +74,8 @@ class OperationRetrier {
   Task<void> supervise_read(BlockOperation& operation, const ReplicaRound& round);
   /// Returns the members to which an attempt sends a write.
   DiskList choose_recipients(const BlockOperation& operation, const ExtentEntry& entry);
-  /// Succeeds once `quorum` shows `version` as saved. Meanwhile it asks to replace a member that is
-  /// slow or unreachable, and after a failure `operation` names the member that caused it.
+  /// Succeeds once `quorum` can acknowledge `version`. Meanwhile it asks to replace a member that
+  /// is slow or unreachable, and after a failure `operation` names the member that caused it.
   Task<Result<void>> wait_for_write_set(BlockOperation& operation, ReplicaRound& round,
                                         const Quorum& quorum, Version version);
   /// Asks to replace a member of the write set that this client has long been unable to reach, as a

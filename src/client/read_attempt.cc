@@ -1,17 +1,18 @@
 #include "client/read_attempt.h"
 
 #include "client/range_request.h"
-#include "client/write_outcome.h"
 
 namespace evac {
 
-ReadAttempt::ReadAttempt(ReplicaRound& round, ReplicaSelector& selector, uint32_t first_index,
-                         BlockRange range)
+ReadAttempt::ReadAttempt(ReplicaRound& round, ReplicaSelector& selector, const ReadView& view,
+                         uint32_t first_index, BlockRange range, bool expects_doubtful_block)
     : round_(round),
       selector_(selector),
+      view_(view),
       first_index_(first_index),
       range_(range),
-      blocks_(range.count_blocks(), BlockRead{Quorum(round.get_entry())}) {}
+      blocks_(range.count_blocks(), BlockRead{Quorum(round.get_entry())}),
+      detail_(expects_doubtful_block ? ReadDetail::ballot_states : ReadDetail::none) {}
 
 ReadAttempt::~ReadAttempt() {
   for (const DiskId disk : content_requested_) selector_.end_read(disk);
@@ -20,9 +21,9 @@ ReadAttempt::~ReadAttempt() {
   }
 }
 
-Task<Result<std::vector<Block>>> ReadAttempt::run(std::span<std::byte> destination,
-                                                  DiskId prefetching_disk,
-                                                  const Supervisor& supervise) {
+Task<Result<ReadAttempt::Contents>> ReadAttempt::run(std::span<std::byte> destination,
+                                                     DiskId prefetching_disk,
+                                                     const Supervisor& supervise) {
   const ExtentEntry& entry = round_.get_entry();
   ranking_ = selector_.rank_disks({entry.current.begin(), entry.current.end()}, prefetching_disk);
   const bool is_prefetched = ranking_[0] == prefetching_disk;
@@ -42,6 +43,9 @@ Task<Result<std::vector<Block>>> ReadAttempt::run(std::span<std::byte> destinati
     }
     request_remaining_versions();
   }
+  for (const DiskId disk : detail_ != ReadDetail::none ? entry.get_members() : DiskList()) {
+    if (!contains_disk(version_requested_, disk)) request_range(disk, true);
+  }
 
   const TimePoint start_time = get_now();
   TimePoint hedge_time = start_time + get_hedge_delay();
@@ -51,13 +55,17 @@ Task<Result<std::vector<Block>>> ReadAttempt::run(std::span<std::byte> destinati
   while (!round_.get_pending_disks().empty()) {
     const TimePoint deadline = std::min({hedge_time, get_tie_time(), supervision_time});
     const bool is_overdue = !co_await round_.wait_for_progress(deadline) && deadline == hedge_time;
-    if (std::ranges::all_of(blocks_, &BlockRead::is_complete)) {
+    if (std::ranges::all_of(blocks_, std::bind_front(&ReadAttempt::is_complete, this))) {
       // A read from memory says nothing about the time that a disk takes.
       if (!is_prefetched) {
         selector_.record_read_latency((get_now() - start_time) / time_factor,
                                       round_.get_pending_disks());
       }
       co_return take_contents();
+    }
+    // After a pause of this process, the attempt gets the time for its remaining round trips.
+    if (get_now() > deadline + kSupervisionInterval) {
+      supervision_time = std::max(supervision_time, get_now() + kSupervisionInterval);
     }
     if (get_now() >= supervision_time) {
       supervision_time = TimePoint::max();
@@ -71,7 +79,6 @@ Task<Result<std::vector<Block>>> ReadAttempt::run(std::span<std::byte> destinati
     }
     if (tie_ && get_now() >= get_tie_time()) extend_tie();
     if (is_overdue) {
-      if (has_refused_write_back()) break;
       overdue_ = round_.get_pending_disks();
       // A disk that is busy with scattered prefetches must still get its share of the next ones.
       for (const DiskId disk : overdue_) {
@@ -81,7 +88,15 @@ Task<Result<std::vector<Block>>> ReadAttempt::run(std::span<std::byte> destinati
     }
     const bool is_stalled = is_overdue || is_waiting_only_for_silent_disks();
     if (is_stalled) hedge_time = get_now() + get_hedge_delay();
-    continue_attempt(is_stalled);
+    if (!std::ranges::all_of(blocks_, &BlockRead::has_usable_content)) {
+      continue_attempt(is_stalled);
+      continue;
+    }
+    const size_t request_count = version_requested_.size();
+    request_confirmations();
+    // A request that was just sent gets its own hedge delay.
+    if (version_requested_.size() > request_count) continue;
+    if (is_stalled || round_.get_pending_disks().empty()) co_return take_contents();
   }
   co_return std::unexpected(describe_failure());
 }
@@ -92,16 +107,18 @@ Task<void> ReadAttempt::run_supervisor(const Supervisor& supervise) {
   round_.notify_progress();
 }
 
-std::vector<Block> ReadAttempt::take_contents() {
-  std::vector<Block> contents;
+bool ReadAttempt::is_complete(const BlockRead& block) const {
+  return block.has_usable_content() &&
+         block.quorum.permits_read(block.content->version,
+                                   view_.is_known_saved(block.content->version));
+}
+
+ReadAttempt::Contents ReadAttempt::take_contents() {
+  Contents contents;
   contents.reserve(blocks_.size());
   for (BlockRead& block : blocks_) {
-    const Version version = block.content->version;
-    if (version < block.quorum.get_settling_version() ||
-        block.quorum.depends_on_later_owner(version)) {
-      return {};
-    }
-    contents.push_back(std::move(*block.content));
+    has_doubtful_block_ |= !view_.is_known_saved(block.content->version);
+    contents.push_back(is_complete(block) ? std::move(block.content) : std::nullopt);
   }
   return contents;
 }
@@ -122,10 +139,6 @@ Error ReadAttempt::describe_failure() const {
 void ReadAttempt::continue_attempt(bool is_overdue) {
   const bool is_idle = round_.get_pending_disks().empty();
   if (is_idle || is_overdue || !round_.get_failures().empty()) request_remaining_versions();
-  if (std::ranges::all_of(blocks_, &BlockRead::has_usable_content)) {
-    if (is_overdue || round_.get_pending_disks().empty()) write_back();
-    return;
-  }
   const bool needs_content = std::ranges::any_of(blocks_, [](const BlockRead& block) {
     return !block.has_usable_content() && (!block.content || block.floor);
   });
@@ -142,12 +155,6 @@ bool ReadAttempt::is_waiting_only_for_silent_disks() const {
   const BlockRead& block = blocks_.front();
   return block.content && !pending.empty() && std::ranges::all_of(pending, [&](DiskId disk) {
            return contains_disk(overdue_, disk) && block.quorum.find_answer(disk) == nullptr;
-         });
-}
-
-bool ReadAttempt::has_refused_write_back() const {
-  return has_written_back_ && std::ranges::any_of(round_.get_failures(), [](const auto& failure) {
-           return is_refusal(failure.error.code);
          });
 }
 
@@ -178,18 +185,20 @@ void ReadAttempt::request_range(DiskId disk, bool is_version_only, std::span<std
     content_requested_.push_back(disk);
     selector_.begin_read(disk);
   }
+  const ReadDetail detail = is_version_only && contains_disk(completion_requested_, disk)
+                                ? ReadDetail::completed_writes
+                                : detail_;
   send_range_read(
-      round_, disk, {{}, first_index_, is_version_only, range_, tie_id},
-      [this, disk, is_version_only, range = range_](ReadRangeRequest::Response& response) {
-        const bool is_content_awaited = !is_version_only && range == range_;
-        if (is_content_awaited && response.is_cancelled) {
+      round_, disk, {{}, first_index_, is_version_only, range_, tie_id, detail},
+      [this, disk, is_version_only](ReadRangeRequest::Response& response) {
+        if (!is_version_only && response.is_cancelled) {
           // The replica that started can be outdated or hang, so this one may be asked again.
           content_requested_.erase(std::ranges::find(content_requested_, disk));
           selector_.end_read(disk);
-        } else if (is_content_awaited) {
+        } else if (!is_version_only) {
           content_answered_.push_back(disk);
         }
-        for (BlockAnswer& answer : response.answers) answer.has_content &= is_content_awaited;
+        for (BlockAnswer& answer : response.answers) answer.has_content &= !is_version_only;
         accept_response(disk, response);
       },
       destination);
@@ -201,8 +210,8 @@ void ReadAttempt::accept_response(DiskId disk, ReadRangeRequest::Response& respo
   selector_.record_disk_kind(disk, response.is_rotational);
   for (uint32_t position = 0; position < blocks_.size(); ++position) {
     BlockRead& read = blocks_[position];
-    auto& [has_content, block] = response.answers[position];
-    read.quorum.record_answer(make_answer(disk, response.status, block.version));
+    auto& [has_content, block, ballot_state] = response.answers[position];
+    read.quorum.record_answer(make_answer(disk, response.status, block.version, ballot_state));
     if (const std::optional<Version> floor = read.quorum.get_read_floor()) {
       read.floor = std::min(*floor, read.floor.value_or(*floor));
     }
@@ -250,37 +259,26 @@ void ReadAttempt::request_other_content() {
   }
 }
 
-void ReadAttempt::request_whole_blocks() {
-  range_ = BlockRange::cover_blocks(range_.count_blocks());
-  for (BlockRead& block : blocks_) block.content.reset();
-  for (const DiskId disk : std::exchange(content_requested_, {})) selector_.end_read(disk);
-  // The disks that have answered come first, because the others may hang.
-  std::ranges::partition(
-      ranking_, [&](DiskId disk) { return !contains_disk(round_.get_pending_disks(), disk); });
-  content_answered_.clear();
-  request_other_content();
-}
-
-void ReadAttempt::write_back() {
-  if (!range_.is_whole()) return request_whole_blocks();
-  if (std::exchange(has_written_back_, true)) return;
-  for (BlockRead& block : blocks_) {
-    if (block.is_complete()) continue;
-    Block& content = *block.content;
-    // A connection can reference the data after the read has given the destination back.
-    content.data = Buffer::copy_from(content.data.get_span());
-    const bool is_agreed = block.quorum.is_agreed(content.version);
-    for (const DiskId disk : ranking_) {
-      if (block.quorum.is_holder(disk, content.version)) continue;
-      round_.send(
-          disk, WriteBlockRequest{.block = content, .is_write_back = true, .is_agreed = is_agreed},
-          [&block, disk, version = content.version](WriteBlockRequest::Response& response) {
-            // The replica may hold a higher version, so this answer must not lower the
-            // floor.
-            response.status.is_verified = false;
-            block.quorum.record_answer(make_answer(disk, response.status, version));
-          });
+/// A read quorum does not suffice for some block, so every member has to report its state.
+void ReadAttempt::request_confirmations() {
+  const ExtentEntry& entry = round_.get_entry();
+  const bool lacks_states = std::exchange(detail_, ReadDetail::ballot_states) == ReadDetail::none;
+  for (const DiskId disk : entry.get_members()) {
+    bool needs_request = !contains_disk(version_requested_, disk);
+    for (const BlockRead& block : blocks_) {
+      const Version version = block.content->version;
+      const ReplicaResponse* answer = block.quorum.find_answer(disk);
+      if (view_.is_known_saved(version)) continue;
+      if (is_fenced_version(version, block.quorum.get_generation())) {
+        needs_request |= lacks_states;
+      } else if (answer != nullptr && answer->version < version &&
+                 !contains_disk(completion_requested_, disk)) {
+        // The write is probably in progress, which makes a write-back unnecessary.
+        completion_requested_.push_back(disk);
+        needs_request = true;
+      }
     }
+    if (needs_request) request_range(disk, true);
   }
 }
 

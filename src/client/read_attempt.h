@@ -1,6 +1,7 @@
 #pragma once
 
 #include "client/read_tie.h"
+#include "client/read_view.h"
 #include "client/replica_selector.h"
 #include "protocol/range_messages.h"
 #include "protocol/replica_round.h"
@@ -15,23 +16,27 @@ class ReadAttempt {
   /// Is started after kSupervisionInterval, and ends the attempt by completing.
   using Supervisor = std::function<Task<void>()>;
 
-  /// The round must not deliver responses after this object is destroyed.
-  ReadAttempt(ReplicaRound& round, ReplicaSelector& selector, uint32_t first_index,
-              BlockRange range);
+  /// Absent for a block that a member has to resolve.
+  using Contents = std::vector<std::optional<Block>>;
+
+  /// The round must not deliver responses after this object is destroyed. With
+  /// `expects_doubtful_block`, the attempt asks all members at once.
+  ReadAttempt(ReplicaRound& round, ReplicaSelector& selector, const ReadView& view,
+              uint32_t first_index, BlockRange range, bool expects_doubtful_block);
   ReadAttempt(const ReadAttempt&) = delete;
   ~ReadAttempt();
 
-  /// The data of each block is its part of the range, the whole block, or empty for zeros. The
-  /// result is empty if a block has to be settled.
+  /// The data of each block is its part of the range, the whole block, or empty for zeros.
   /// ErrorCode::corrupt if all of `current` are verified and no member could supply a block.
   /// The data can be a view of `destination`, which is written until the round is destroyed.
-  Task<Result<std::vector<Block>>> run(std::span<std::byte> destination, DiskId prefetching_disk,
-                                       const Supervisor& supervise);
+  Task<Result<Contents>> run(std::span<std::byte> destination, DiskId prefetching_disk,
+                             const Supervisor& supervise);
+  /// True if the attempt has found a version that `view` does not know to be saved.
+  bool has_doubtful_block() const { return has_doubtful_block_; }
 
  private:
   struct BlockRead {
     bool has_usable_content() const { return floor && content && content->version >= *floor; }
-    bool is_complete() const { return has_usable_content() && quorum.is_visible(content->version); }
 
     Quorum quorum;
     /// The lowest floor seen so far, since every one of them is valid.
@@ -40,10 +45,10 @@ class ReadAttempt {
   };
 
   Task<void> run_supervisor(const Supervisor& supervise);
-  std::vector<Block> take_contents();
+  bool is_complete(const BlockRead& block) const;
+  Contents take_contents();
   Error describe_failure() const;
   bool is_waiting_only_for_silent_disks() const;
-  bool has_refused_write_back() const;
   bool is_content_pending() const;
   bool can_supply_content(DiskId disk) const;
   void request_range(DiskId disk, bool is_version_only, std::span<std::byte> destination = {},
@@ -55,14 +60,13 @@ class ReadAttempt {
   void request_remaining_versions();
   void request_reconnected_versions();
   void request_other_content();
-  void request_whole_blocks();
-  void write_back();
+  void request_confirmations();
   void continue_attempt(bool is_overdue);
 
   ReplicaRound& round_;
   ReplicaSelector& selector_;
+  const ReadView& view_;
   uint32_t first_index_;
-  /// Becomes the whole blocks if one has to be written back.
   BlockRange range_;
   std::vector<BlockRead> blocks_;
   /// `current`, best first, followed by the other members of `next`.
@@ -70,11 +74,14 @@ class ReadAttempt {
   DiskList version_requested_;
   DiskList content_requested_;
   DiskList content_answered_;
+  /// Those that were asked with ReadDetail::completed_writes.
+  DiskList completion_requested_;
   DiskList reconnected_;
   /// The disks that were pending when the last hedge delay ended.
   DiskList overdue_;
   bool has_answer_ = false;
-  bool has_written_back_ = false;
+  ReadDetail detail_;
+  bool has_doubtful_block_ = false;
   bool is_abandoned_ = false;
   std::optional<ReadTie> tie_;
 };

@@ -31,10 +31,11 @@ Task<Result<DataVersion>> settle_version(BlockRegister& blocks, Generation gener
   // contents.
   Block previous;
   if (was_data) {
-    if (const auto read = co_await blocks.read(block_number, generation)) previous = read->front();
+    if (const auto read =
+            co_await blocks.read(block_number, ReadView::make_for_reader(generation, generation)))
+      previous = read->front();
   }
-  const auto settlement =
-      EVAC_CO_TRY(co_await blocks.settle_block(block_number, generation, SettlingGoal::decided));
+  const auto settlement = EVAC_CO_TRY(co_await blocks.resolve_block(block_number, generation));
   const bool is_unchanged =
       std::ranges::equal(settlement.block.data.get_span(), previous.data.get_span());
   co_return get_data_version(settlement.block,
@@ -125,7 +126,8 @@ Task<Result<HoleMap>> ReadLog::fetch_table(BlockRegister& blocks, Generation gen
   const ExtentRange range{extent_index, 0, blocks.get_layout().get_extent_blocks()};
   const bool needs_all_answers = periods_.front().block_count > kMaximumSettledBlockCount;
   for (const TimePoint deadline = get_now() + blocks.get_io_timeout();;) {
-    HoleMap table = EVAC_CO_TRY(co_await blocks.find_holes(range, generation));
+    HoleMap table = EVAC_CO_TRY(
+        co_await blocks.find_holes(range, ReadView::make_for_reader(generation, generation)));
     if (table.has_all_answers || !needs_all_answers) co_return table;
     if (table.is_fenced || get_now() >= deadline) {
       co_return make_error(ErrorCode::timeout, "extent_index={} has a silent member", extent_index);

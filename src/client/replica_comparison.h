@@ -9,7 +9,7 @@
 namespace evac {
 
 struct Finality {
-  /// Absent unless the version is final (Quorum::is_final).
+  /// Absent unless the version is saved, and no member has a higher one.
   std::optional<Version> final_version;
   bool has_all_answers = false;
 };
@@ -17,11 +17,5 @@ struct Finality {
 /// Once a read quorum has answered, the other members get `straggler_timeout`.
 Task<Result<Finality>> attempt_finality_query(ReplicaRound& round, uint32_t index,
                                               Duration straggler_timeout);
-
-/// Returns the indices of the blocks on whose version below `generation` the members disagree, or
-/// nothing if their answers cannot be unanimous (Quorum::is_unanimous).
-Task<Result<std::optional<std::vector<uint32_t>>>> attempt_table_comparison(ReplicaRound& round,
-                                                                            uint32_t extent_blocks,
-                                                                            Generation generation);
 
 }  // namespace evac

@@ -130,16 +130,11 @@ struct VolumeClient::State {
       const ReportSessionsRequest request{instance, list_sessions(), context.is_polled,
                                           context.hosts, get_revocation_digest()};
       const TimePoint send_time = get_now();
-      const WallTime send_wall_time = get_wall_time();
       const auto response = co_await controller.call(request);
       if (response) {
         revoke_serials(response->revoked_serials);
         sender.controller = response->controller_name;
         sender.host = response->sender_host;
-        if (response->wall_time) {
-          context.clock.record_time(controller_index, *response->wall_time, send_time,
-                                    send_wall_time);
-        }
       }
       if (response && response->statuses.size() == request.sessions.size()) {
         for (size_t index = 0; index < request.sessions.size(); ++index) {

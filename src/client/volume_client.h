@@ -8,6 +8,7 @@
 #include "client/volume.h"
 #include "protocol/controller_client.h"
 #include "protocol/ownership_messages.h"
+#include "protocol/resolution_timing.h"
 
 namespace evac {
 
@@ -19,6 +20,7 @@ struct VolumeClientOptions {
   bool is_polled = false;
   /// `io_timeout` also limits each read and write as a whole; see RequestDeadlines.
   bool has_request_deadlines = false;
+  ResolutionTiming resolution_timing;
 };
 
 struct OpenOptions {

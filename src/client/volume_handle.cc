@@ -241,6 +241,11 @@ Task<Result<void>> VolumeHandle::write_zeroes(uint64_t offset, uint64_t length) 
 Task<Result<void>> VolumeHandle::zero_extent_range(Request& request, ExtentRange range,
                                                    ByteRange bytes) {
   VolumeWriter& writer = *connection_->writer;
+  if (SharedWriter* shared_writer = writer.get_shared_writer()) {
+    EVAC_CO_TRY(co_await shared_writer->write_range(range, {}, gate_));
+    record_progress(request, true);
+    co_return {};
+  }
   // Skipping holes keeps the discard of a whole thin volume from storing a version for each block.
   const std::vector<bool> is_zeroed = EVAC_CO_TRY(co_await writer.find_zeroed_blocks(range));
   record_progress(request, false);

@@ -42,8 +42,37 @@ bool VolumeSettler::is_provisional(uint64_t block_number) const {
   return provisional_reads_.blocks.contains(block_number);
 }
 
+ReadView VolumeSettler::make_view(uint64_t first_block_number, uint64_t last_block_number) const {
+  const Generation settled_generation =
+      is_extent_settled(first_block_number) ? generation_ : Generation::none;
+  if (role_ != Role::owner) return ReadView::make_for_reader(generation_, settled_generation);
+  Version lowest{std::to_underlying(generation_), last_sent_version_.minor + 1};
+  for (auto write = unacknowledged_versions_.lower_bound(first_block_number);
+       write != unacknowledged_versions_.end() && write->first <= last_block_number; ++write) {
+    lowest = std::min(lowest, write->second);
+  }
+  return ReadView::make_for_session(generation_, settled_generation, generation_, lowest);
+}
+
+ReadView VolumeSettler::make_view(uint64_t first_block_number, BlockRange range) const {
+  return make_view(first_block_number, first_block_number + range.count_blocks() - 1);
+}
+
+void VolumeSettler::record_sent_write(uint64_t first_block_number, uint32_t block_count,
+                                      Version version) {
+  last_sent_version_ = version;
+  for (uint32_t position = 0; position < block_count; ++position) {
+    unacknowledged_versions_.try_emplace(first_block_number + position, version);
+  }
+}
+
+void VolumeSettler::record_acknowledgement(uint64_t first_block_number, uint32_t block_count) {
+  unacknowledged_versions_.erase(
+      unacknowledged_versions_.lower_bound(first_block_number),
+      unacknowledged_versions_.lower_bound(first_block_number + block_count));
+}
+
 bool VolumeSettler::is_extent_settled(uint64_t block_number) const {
-  if (has_other_writer_) return false;
   if (is_volume_settled_) return true;
   const uint32_t extent_index = blocks_->get_layout().locate_block(block_number).extent_index;
   return extent_index < settled_extents_.size() && settled_extents_[extent_index];
@@ -54,7 +83,7 @@ bool VolumeSettler::is_settling(uint64_t block_number) const {
 }
 
 bool VolumeSettler::is_settled(uint64_t block_number) const {
-  return is_extent_settled(block_number) && !is_settling(block_number);
+  return !has_other_writer_ && is_extent_settled(block_number) && !is_settling(block_number);
 }
 
 Task<Result<std::vector<Block>>> VolumeSettler::read(uint64_t first_block_number, BlockRange range,
@@ -64,7 +93,8 @@ Task<Result<std::vector<Block>>> VolumeSettler::read(uint64_t first_block_number
     if (!is_settled(first_block_number + position))
       return read_unsettled_blocks(first_block_number, range, destination);
   }
-  return blocks_->read(first_block_number, generation_, range, destination);
+  return blocks_->read(first_block_number, make_view(first_block_number, range), range,
+                       destination);
 }
 
 Task<Result<HoleMap>> VolumeSettler::find_holes(ExtentRange range) {
@@ -73,7 +103,9 @@ Task<Result<HoleMap>> VolumeSettler::find_holes(ExtentRange range) {
     was_settled[index] =
         role_ == Role::reader || is_settled(blocks_->get_block_number(range, index));
   }
-  HoleMap holes = EVAC_CO_TRY(co_await blocks_->find_holes(range, generation_));
+  HoleMap holes = EVAC_CO_TRY(co_await blocks_->find_holes(
+      range, make_view(blocks_->get_block_number(range, 0),
+                       blocks_->get_block_number(range, range.block_count - 1))));
   for (uint32_t index = 0; index < range.block_count; ++index) {
     // A rewrite, also one that has failed, can fill the hole after the query.
     const bool can_be_rewritten = is_settling(blocks_->get_block_number(range, index));
@@ -90,15 +122,15 @@ Task<void> VolumeSettler::wait_for_admitted_writes(uint64_t block_number) {
   // A replica returns its table only after its admitted writes. After a failure, the comparison of
   // the read log still detects a change.
   std::ignore = co_await run_with_timeout(
-      kAdmittedWriteTimeout, blocks_->find_holes({extent_index, index, 1}, generation_));
+      kAdmittedWriteTimeout, blocks_->find_holes({extent_index, index, 1}, ReadView{generation_}));
   awaited_extents_.insert(extent_index);
 }
 
 Task<Result<std::vector<Block>>> VolumeSettler::read_unsettled_blocks(
     uint64_t first_block_number, BlockRange range, std::span<std::byte> destination) {
   if (has_other_writer_) co_await wait_for_admitted_writes(first_block_number);
-  std::vector<Block> blocks =
-      EVAC_CO_TRY(co_await blocks_->read(first_block_number, generation_, range, destination));
+  std::vector<Block> blocks = EVAC_CO_TRY(co_await blocks_->read(
+      first_block_number, make_view(first_block_number, range), range, destination));
   EVAC_CO_TRY(co_await run_concurrently(
       blocks.size(), kBlocksInParallel, [&](size_t position) -> Task<Result<void>> {
         blocks[position] = EVAC_CO_TRY(co_await settle_read(
@@ -109,7 +141,7 @@ Task<Result<std::vector<Block>>> VolumeSettler::read_unsettled_blocks(
 }
 
 bool VolumeSettler::is_decided(Version version) const {
-  return !has_other_writer_ && version >= make_first_ballot(generation_, Revision::none);
+  return role_ == Role::owner || (!has_other_writer_ && version != Version{});
 }
 
 Task<Result<Block>> VolumeSettler::settle_read(uint64_t block_number, BlockRange range,
@@ -147,27 +179,23 @@ Task<Result<Block>> VolumeSettler::read_as_candidate(uint64_t block_number, bool
   // While a member is silent, settling would rewrite every block that is merely read.
   if (has_all_answers) {
     const auto settlement = co_await run_with_timeout(
-        kRewriteTimeout, blocks_->settle_block(block_number, generation_, SettlingGoal::complete));
-    if (settlement && settlement->is_final) {
+        kRewriteTimeout, blocks_->resolve_block(block_number, generation_, true));
+    if (settlement && settlement->is_highest_version) {
       if (is_provisional(block_number)) record_read(block_number, settlement->block);
       co_return settlement->block;
     }
   }
-  const Block block = EVAC_CO_TRY(co_await blocks_->read(block_number, generation_))[0];
+  const Block block =
+      EVAC_CO_TRY(co_await blocks_->read(block_number, make_view(block_number, block_number)))[0];
   record_read(block_number, block);
   co_return block;
 }
 
 Task<Result<Block>> VolumeSettler::settle_as_owner(uint64_t block_number) {
-  const auto settlement =
-      EVAC_CO_TRY(co_await blocks_->settle_block(block_number, generation_, SettlingGoal::decided));
+  const auto settlement = EVAC_CO_TRY(co_await blocks_->resolve_block(block_number, generation_));
   const Block& block = settlement.block;
   EVAC_CO_TRY(check_unchanged(block_number, block));
-  if (settlement.is_final || is_decided(block.version)) {
-    provisional_reads_.blocks.erase(block_number);
-  } else if (role_ == Role::owner) {
-    provisional_reads_.blocks[block_number] = {hash_contents(block)};
-  }
+  provisional_reads_.blocks.erase(block_number);
   co_return block;
 }
 
@@ -204,7 +232,7 @@ Task<void> VolumeSettler::sweep_extents() {
     std::ignore = co_await run_concurrently(
         extent_count, kSweptExtentsInParallel, [&](size_t index) -> Task<Result<void>> {
           if (settled_extents_[index] || role_ == Role::reader) co_return {};
-          const Result<void> result = co_await settle_extent(index);
+          const Result<void> result = co_await blocks_->resolve_extent(index, generation_);
           settled_extents_[index] = result && role_ != Role::reader;
           co_return {};
         });
@@ -215,22 +243,6 @@ Task<void> VolumeSettler::sweep_extents() {
   // After a failure, the next connection sweeps again.
   std::ignore = co_await controllers_.call(
       MarkSettledRequest{blocks_->get_volume(), generation_, extent_count}, 1h);
-}
-
-Task<Result<void>> VolumeSettler::settle_extent(uint32_t extent_index) {
-  const std::vector<uint64_t> block_numbers =
-      EVAC_CO_TRY(co_await blocks_->find_divergent_blocks(extent_index, generation_));
-  EVAC_CO_TRY(co_await run_concurrently(
-      block_numbers.size(), kBlocksInParallel, [&](size_t index) -> Task<Result<void>> {
-        const uint64_t block_number = block_numbers[index];
-        if (role_ == Role::owner) {
-          const KeyLocks::Lock lock = co_await block_locks_.lock_key(block_number);
-          EVAC_CO_TRY(co_await settle_as_owner(block_number));
-        }
-        co_return {};
-      }));
-  if (block_numbers.empty()) co_return {};
-  co_return make_error(ErrorCode::retry, "extent_index={} has to be compared again", extent_index);
 }
 
 }  // namespace evac

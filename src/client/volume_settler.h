@@ -83,8 +83,13 @@ class VolumeSettler {
   /// Compares the blocks of the provisional reads; see get_outdated_connection_number. After a
   /// failure, the reads are forgotten.
   Task<Result<void>> confirm_provisional_reads();
+  /// The owner's writer reports each run before it is sent, and after it has succeeded.
+  void record_sent_write(uint64_t first_block_number, uint32_t block_count, Version version);
+  void record_acknowledgement(uint64_t first_block_number, uint32_t block_count);
 
  private:
+  ReadView make_view(uint64_t first_block_number, uint64_t last_block_number) const;
+  ReadView make_view(uint64_t first_block_number, BlockRange range) const;
   bool is_extent_settled(uint64_t block_number) const;
   /// True while the block is being settled, or has a provisional read.
   bool is_settling(uint64_t block_number) const;
@@ -112,7 +117,6 @@ class VolumeSettler {
   Result<void> check_unchanged(uint64_t block_number, const Block& block);
 
   Task<void> sweep_extents();
-  Task<Result<void>> settle_extent(uint32_t extent_index);
 
   ControllerClient& controllers_;
   std::shared_ptr<BlockRegister> blocks_;
@@ -129,6 +133,9 @@ class VolumeSettler {
   /// The calls of read_as_candidate that are in progress.
   size_t candidate_read_count_ = 0;
   KeyLocks block_locks_;
+  Version last_sent_version_;
+  /// By block number, the lowest version that was sent after the last acknowledgement.
+  std::map<uint64_t, Version> unacknowledged_versions_;
   TaskScope sweep_;
 };
 

@@ -21,10 +21,6 @@ constexpr size_t kMaximumVersionAttempts = 8;
 /// How long a fenced write waits for the replicas to discard it.
 constexpr Duration kDiscardTimeout = 5s;
 
-/// How long an overtaken write that only some members hold waits for them to complete it.
-constexpr Duration kCompletionTimeout = 5s;
-constexpr Duration kCompletionPollInterval = 50ms;
-
 /// How long a trim waits for the replacement of a silent member before it writes the holes.
 constexpr Duration kRepairTimeout = 30s;
 constexpr Duration kRepairPollInterval = 100ms;
@@ -38,17 +34,6 @@ bool awaits_repair(const HoleMap& holes) {
     unsettled_count += holes.is_unwritten[index] && !holes.is_hole[index] ? 1 : 0;
   }
   return unsettled_count > kMaximumRangeBlocks;
-}
-
-/// Only a higher version supersedes an unacknowledged write to a shared volume, which a silent
-/// member can hold, or which can still be in flight. A trim therefore skips only unwritten blocks,
-/// and only if their records could fill an index.
-void restrict_shared_holes(HoleMap& holes) {
-  const bool can_skip =
-      holes.is_index_filling || std::ranges::count(holes.is_unwritten, true) > kMaximumRangeBlocks;
-  for (size_t index = 0; index < holes.is_hole.size(); ++index) {
-    holes.is_hole[index] = can_skip && holes.is_hole[index] && holes.is_unwritten[index];
-  }
 }
 
 Error make_fence_error(VolumeId volume) {
@@ -80,13 +65,14 @@ Buffer get_block_data(const Buffer& data, uint32_t position) {
 VolumeWriter::VolumeWriter(std::shared_ptr<VolumeSettler> settler, bool is_shared)
     : settler_(std::move(settler)),
       blocks_(settler_->get_blocks()),
-      generation_(settler_->get_generation()),
-      is_shared_(is_shared),
-      client_id_(get_random()()) {}
+      generation_(settler_->get_generation()) {
+  if (is_shared) shared_writer_.emplace(blocks_, generation_);
+}
 
 Task<Result<void>> VolumeWriter::write(uint64_t block_number, Patch patch, const WriteGate& gate) {
-  return is_shared_ ? write_shared_blocks(block_number, std::move(patch), gate)
-                    : queue_patch(block_number, std::move(patch), gate);
+  if (!shared_writer_) return queue_patch(block_number, std::move(patch), gate);
+  const ExtentRange run = blocks_.get_layout().find_run(block_number, patch.count_blocks());
+  return shared_writer_->write_range(run, std::move(patch.data), gate);
 }
 
 Task<Result<std::vector<bool>>> VolumeWriter::find_zeroed_blocks(ExtentRange range) {
@@ -107,7 +93,6 @@ Task<Result<std::vector<bool>>> VolumeWriter::find_zeroed_blocks(ExtentRange ran
   }
   // The holes can hide an unacknowledged write of a later writer.
   if (holes.is_fenced || !status_) co_return std::vector<bool>(count);
-  if (is_shared_) restrict_shared_holes(holes);
   for (uint32_t index = 0; index < count; ++index) {
     is_zeroed[index] = is_zeroed[index] && holes.is_hole[index] && !has_open_write(index);
   }
@@ -150,66 +135,6 @@ Task<Result<void>> VolumeWriter::wait_for_earlier_writes(uint64_t connection_num
     entry = earlier_writes_.upper_bound(block_number);
   }
   co_return {};
-}
-
-Task<Result<void>> VolumeWriter::write_shared_blocks(uint64_t block_number, Patch patch,
-                                                     const WriteGate& gate, size_t attempt) {
-  const Version highest =
-      EVAC_CO_TRY(co_await blocks_.query_version(block_number, patch.count_blocks()));
-  // Only the version query waits for connections that are down, so it comes first.
-  EVAC_CO_TRY(co_await check_unfenced(*this, blocks_, block_number));
-  const auto wall_time = static_cast<uint64_t>(
-      std::max<int64_t>(blocks_.estimate_cluster_time().time_since_epoch().count(), 0));
-  hybrid_clock_ = (std::max({hybrid_clock_, highest.major, wall_time}) / kSharedClockStep + 1) *
-                  kSharedClockStep;
-  const Version version{hybrid_clock_, client_id_};
-  // A version chosen after the connection has closed could exceed that of its client's later write.
-  if (gate) co_await gate();
-  EVAC_CO_TRY(status_);
-  std::optional<Version> sent_version;
-  const Result<void> result =
-      co_await blocks_.write(block_number, patch.count_blocks(), version, patch.data, generation_,
-                             blocks_.allocate_sequence_number(), &sent_version);
-  if (is_refusal(result)) {
-    co_return co_await resolve_refusal(result.error(), block_number, patch.count_blocks(),
-                                       sent_version);
-  }
-  if (result || result.error().code != ErrorCode::conflict) co_return result;
-  const uint32_t block_count = patch.count_blocks();
-  const Result<void> repetition = co_await run_concurrently(
-      block_count, block_count, [&](size_t position) -> Task<Result<void>> {
-        const uint64_t number = block_number + position;
-        if (EVAC_CO_TRY(co_await is_overtaken_write_saved(number, version, patch.data.empty())))
-          co_return {};
-        if (attempt == kMaximumVersionAttempts) co_return result;
-        co_return co_await write_shared_blocks(
-            number, {0, kBlockSize, get_block_data(patch.data, position)}, gate, attempt + 1);
-      });
-  if (!repetition) co_return make_unknown_outcome(repetition.error());
-  co_return {};
-}
-
-Task<Result<bool>> VolumeWriter::is_overtaken_write_saved(uint64_t block_number, Version version,
-                                                          bool is_zeroing) {
-  const TimePoint deadline = get_now() + kCompletionTimeout;
-  for (; get_now() < deadline; co_await sleep_for(kCompletionPollInterval)) {
-    const HoleMap table = EVAC_CO_TRY(
-        co_await blocks_.find_holes(blocks_.get_layout().find_run(block_number, 1), generation_));
-    // A replica also reports a conflict if the volume was fenced while it stored the write.
-    if (table.is_fenced) {
-      fence(make_fence_error(blocks_.get_volume()));
-      co_return std::unexpected(status_.error());
-    }
-    if (!table.has_all_answers || table.write_fence < version) continue;
-    if (table.highest_versions[0] < version) co_return false;
-    if (table.saved_versions[0]) co_return true;
-    if (is_zeroing && table.is_unwritten[0]) co_return true;
-    // The floor can have replaced a trim that followed the write and its reads.
-    if (table.is_unwritten[0]) break;
-  }
-  co_return make_error(ErrorCode::conflict,
-                       "a write fence has overtaken version={} of block={} of volume={}", version,
-                       block_number, blocks_.get_volume());
 }
 
 Task<Result<void>> VolumeWriter::queue_patch(uint64_t block_number, Patch patch,
@@ -323,8 +248,10 @@ Task<Result<void>> VolumeWriter::save_batch(uint64_t block_number, const Batch& 
   Version version;
   for (size_t attempt = 0; attempt < kMaximumVersionAttempts; ++attempt) {
     version = {std::to_underlying(generation_), ++write_count_};
+    settler_->record_sent_write(block_number, block_count, version);
     result = co_await blocks_.write(block_number, block_count, version, data, generation_,
                                     batch.sequence_number, &sent_version, &has_unanswered_request);
+    if (result) settler_->record_acknowledgement(block_number, block_count);
     if (result || result.error().code != ErrorCode::conflict) break;
     // A writer that was restored from a snapshot reuses a version, and has an outdated base.
     Result<Buffer> merged = co_await merge_patches(block_number, batch);
@@ -380,16 +307,15 @@ Task<Result<void>> VolumeWriter::resolve_refusal(Error refusal, uint64_t block_n
                                                  std::optional<Version> sent_version) {
   if (refusal.code == ErrorCode::fenced) fence(refusal);
   if (!sent_version) co_return std::unexpected(refusal);
-  if (is_shared_ || refusal.code != ErrorCode::fenced) {
+  if (refusal.code != ErrorCode::fenced) {
     co_return make_unknown_outcome(refusal);
   }
   EVAC_CO_TRY(co_await run_concurrently(
       block_count, block_count, [&](size_t position) -> Task<Result<void>> {
         const auto settlement = co_await run_with_timeout(
-            kDiscardTimeout,
-            blocks_.settle_block(block_number + position, generation_, SettlingGoal::decided));
+            kDiscardTimeout, blocks_.resolve_block(block_number + position, generation_));
         // Replicas that lag behind the fence can still store the write after their settlement.
-        if (settlement && settlement->is_final && settlement->generation > generation_ &&
+        if (settlement && settlement->generation > generation_ &&
             settlement->source_version < *sent_version) {
           co_return {};
         }

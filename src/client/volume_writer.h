@@ -3,6 +3,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <set>
 
+#include "client/shared_writer.h"
 #include "client/volume.h"
 #include "client/volume_settler.h"
 
@@ -27,8 +28,15 @@ class VolumeWriter {
 
   Generation get_generation() const { return generation_; }
   /// Makes all later writes fail with `error`.
-  void fence(Error error) { status_ = std::unexpected(std::move(error)); }
-  const Result<void>& get_status() const { return status_; }
+  void fence(Error error) {
+    if (shared_writer_) shared_writer_->fence(error);
+    status_ = std::unexpected(std::move(error));
+  }
+  const Result<void>& get_status() const {
+    return shared_writer_ ? shared_writer_->get_status() : status_;
+  }
+  /// Null unless the volume is shared.
+  SharedWriter* get_shared_writer() { return shared_writer_ ? &*shared_writer_ : nullptr; }
 
   Task<Result<void>> write(uint64_t block_number, Patch patch, const WriteGate& gate);
   /// Returns for each block of `range` whether zeroing it needs no write.
@@ -82,12 +90,6 @@ class VolumeWriter {
     Epoch epoch = Epoch::none;
   };
 
-  Task<Result<void>> write_shared_blocks(uint64_t block_number, Patch patch, const WriteGate& gate,
-                                         size_t attempt = 1);
-  /// Returns whether a shared write of `version`, which a write fence has overtaken, is saved, or
-  /// false if it never takes effect. Fails if neither is certain.
-  Task<Result<bool>> is_overtaken_write_saved(uint64_t block_number, Version version,
-                                              bool is_zeroing);
   Task<Result<void>> queue_patch(uint64_t block_number, Patch patch, const WriteGate& gate);
   std::shared_ptr<Batch> create_batch();
   /// Adds `patch` to the batch that the block saves next, and returns that.
@@ -119,13 +121,11 @@ class VolumeWriter {
   std::shared_ptr<VolumeSettler> settler_;
   BlockRegister& blocks_;
   Generation generation_;
-  bool is_shared_;
+  std::optional<SharedWriter> shared_writer_;
   Result<void> status_;
   bool has_unanswered_write_ = false;
 
   uint64_t write_count_ = 0;
-  uint64_t client_id_;
-  uint64_t hybrid_clock_ = 0;
   /// The blocks whose latest write has failed.
   boost::unordered_flat_map<uint64_t, FailedWrite> failed_blocks_;
   /// How many of them have `contents` other than zeros.

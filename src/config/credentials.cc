@@ -9,9 +9,11 @@
 
 #include "config/atomic_directory.h"
 #include "config/certificate_directory.h"
+#include "config/installed_revocations.h"
 #include "config/text_file.h"
 #include "config/units.h"
 #include "map/names.h"
+#include "net/tls/certificate_registry.h"
 #include "protocol/access.h"
 
 namespace evac {
@@ -90,6 +92,7 @@ Result<void> write_credentials(const fs::path& certificate_directory, Certificat
   }
   request.is_server = !is_user_role(role);
   EVAC_TRY(write_identity(certificate_directory, get_authority_name(role), request, output));
+  if (request.is_server) EVAC_TRY(install_revocations(certificate_directory, output));
   return record_certificate(certificate_directory, output);
 }
 
@@ -144,6 +147,8 @@ Result<std::optional<TlsContext>> load_credentials(const fs::path& credential_di
                       "the certificate {} expired {} ago; renew it with `evac certificates renew`",
                       files.certificate.string(), format_duration(-lifetime));
   }
+  context.get_registry()->revoke_serials(
+      EVAC_TRY(read_installed_revocations(credential_directory)));
   return context;
 }
 
@@ -281,6 +286,12 @@ Result<void> record_revocations(const fs::path& certificate_directory,
   EVAC_TRY(create_private_directory(certificate_directory / kRevokedSerialsName));
   for (const CertificateSummary& certificate : certificates) {
     EVAC_TRY(write_text_file(get_revocation_path(certificate_directory, certificate.serial), ""));
+  }
+  for (const std::string& name : EVAC_TRY(list_credential_names(certificate_directory))) {
+    const fs::path directory = certificate_directory / name;
+    const auto issued = EVAC_TRY(read_certificate(get_credential_files(directory).certificate));
+    if (is_user_role(issued.summary.role)) continue;
+    EVAC_TRY(install_revocations(certificate_directory, directory));
   }
   return {};
 }

@@ -17,7 +17,7 @@ std::vector<std::filesystem::path> list_certificate_paths(
     const std::filesystem::path& certificate_path);
 
 /// Returns nothing if `credential_directory` is empty. Refuses a key that all users can read, and
-/// an expired certificate.
+/// an expired certificate. The registry receives the installed revocations.
 Result<std::optional<TlsContext>> load_credentials(
     const std::filesystem::path& credential_directory,
     std::shared_ptr<CertificateRegistry> registry = nullptr);
@@ -57,6 +57,7 @@ bool is_from_current_authority(const std::filesystem::path& certificate_director
 Result<bool> has_current_authority(const std::filesystem::path& certificate_directory,
                                    const std::string& name);
 
+/// Also installs them in the credential directory of every server.
 Result<void> record_revocations(const std::filesystem::path& certificate_directory,
                                 const std::vector<CertificateSummary>& certificates);
 /// Like list_credential_names, without those whose present certificate is recorded as revoked.

@@ -21,7 +21,7 @@ struct ControllerState {
         fleet(cache),
         committer(cache),
         replicas(cache, fleet, std::move(caller)),
-        recovery(cache, has_observed_rebuild) {}
+        recovery(cache, fleet, has_observed_rebuild) {}
 
   /// Valid until the caller suspends.
   const MapState& get_map() const { return cache.get_state(); }

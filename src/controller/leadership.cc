@@ -15,8 +15,8 @@ namespace {
 constexpr int kMissedRenewalLimit = 4;
 constexpr Duration kRenewalTimeout = 10 * kLeaderRenewalInterval;
 
-Task<Result<Revision>> write_leader_record(ControllerState& controller,
-                                           const LeaderRecord& record) {
+Task<Result<Revision>> write_leader_record(ControllerState& controller, LeaderRecord record) {
+  record.has_confirmed_history = controller.recovery.has_confirmed_history();
   Transaction transaction;
   add_guarded_change(transaction, controller.get_map(), encode_record(kLeaderKey, record));
   return controller.cache.commit(std::move(transaction));
@@ -39,7 +39,12 @@ Task<void> wait_for_vacancy(const ControllerState& controller, const LeaderRecor
     const Revision latest = get_leader_activity(controller.get_map());
     const bool has_better_view =
         detector.hears_more_than_leader() || (leader->is_isolated && !detector.is_isolated());
-    if (std::exchange(renewal, latest) != latest && !has_better_view) missed_count = 0;
+    // Only a leader's renewals pass the confirmation on to controllers that have restarted.
+    const bool can_confirm_leader =
+        controller.recovery.has_confirmed_history() && !leader->has_confirmed_history;
+    if (std::exchange(renewal, latest) != latest && !has_better_view && !can_confirm_leader) {
+      missed_count = 0;
+    }
     co_await sleep_for(kLeaderRenewalInterval);
   }
 }

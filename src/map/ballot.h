@@ -17,6 +17,16 @@ inline bool is_fenced_version(Version version, Generation generation) {
   return Generation{version.major} < generation;
 }
 
+/// Whether a lower generation can still change the fenced version that a replica reports. The
+/// numeric values are part of the wire format.
+enum class BallotState : uint8_t {
+  /// The replica has a higher promise or an incomplete fenced write, or has not checked.
+  unstable = 0,
+  stable = 1,
+  /// In addition, the version is a ballot that the replica accepts at its epoch and generation.
+  accepted = 2,
+};
+
 bool is_ballot(Version version);
 /// Precondition: `is_ballot(ballot)`.
 inline Generation get_ballot_generation(Version ballot) { return Generation{ballot.major + 1}; }

@@ -122,7 +122,7 @@ ExtentEntry make_first_entry(const ClusterRecord& cluster, VolumeId volume, Repl
 }
 
 void record_member_change(ExtentEntry& entry, const ExtentEntry& previous, Uuid timeline) {
-  if (entry.get_copy_sets() == previous.get_copy_sets()) return;
+  if (entry.get_saving_sets() == previous.get_saving_sets()) return;
   add_member_change(entry, get_last_change(previous));
   add_member_change(entry, {static_cast<uint32_t>(timeline.low), entry.epoch});
 }

@@ -9,6 +9,12 @@ void add_disks(DiskList& list, const ReplicaSet& disks) {
   }
 }
 
+DiskList list_other_disks(const ReplicaSet& disks, DiskId omitted_disk) {
+  DiskList others;
+  std::ranges::remove_copy(disks, std::back_inserter(others), omitted_disk);
+  return others;
+}
+
 Epoch increment_epoch(Epoch epoch) { return Epoch{std::to_underlying(epoch) + 1}; }
 
 void erase_former_joins(ExtentEntry& entry, const DiskList& members) {
@@ -22,6 +28,17 @@ boost::container::small_vector<ReplicaSet, 2> ExtentEntry::get_copy_sets() const
   boost::container::small_vector<ReplicaSet, 2> sets = {current};
   if (next) sets.push_back(*next);
   sets.insert(sets.end(), retained.begin(), retained.end());
+  return sets;
+}
+
+DiskList ExtentEntry::get_saving_set() const {
+  return list_other_disks(get_write_set(), omitted_member);
+}
+
+boost::container::small_vector<DiskList, 2> ExtentEntry::get_saving_sets() const {
+  boost::container::small_vector<DiskList, 2> sets;
+  for (const ReplicaSet& disks : get_copy_sets()) sets.emplace_back(disks.begin(), disks.end());
+  for (const DiskId disk : omitted_members) sets.push_back(list_other_disks(current, disk));
   return sets;
 }
 
@@ -56,6 +73,7 @@ ExtentEntry ExtentEntry::start_transition(ReplicaSet target, DiskId evicted_disk
   entry.origins = origins;
   entry.former_holders = former_holders;
   entry.member_changes = member_changes;
+  entry.omitted_members = omitted_members;
   entry.unknown_fields = unknown_fields;
   if (target != current) entry.synchronized_members = synchronized_members;
   const DiskList members = get_members();
@@ -70,8 +88,16 @@ ExtentEntry ExtentEntry::start_transition(ReplicaSet target, DiskId evicted_disk
   return entry;
 }
 
+ExtentEntry ExtentEntry::omit_member(DiskId disk) const {
+  EVAC_CHECK(contains_disk(current, disk));
+  ExtentEntry entry = start_transition(current);
+  entry.omitted_member = disk;
+  if (!contains_disk(omitted_members, disk)) entry.omitted_members.push_back(disk);
+  return entry;
+}
+
 ExtentEntry ExtentEntry::cut_over() const {
-  EVAC_CHECK(is_moving());
+  EVAC_CHECK(is_moving() && !has_short_set());
   ExtentEntry entry{.epoch = increment_epoch(epoch),
                     .current = *next,
                     .fence = fence,

@@ -77,6 +77,13 @@ struct ExtentEntry {
   const ReplicaSet& get_write_set() const { return next ? *next : current; }
   /// Every set that can be the only one with three copies of some acknowledged write.
   boost::container::small_vector<ReplicaSet, 2> get_copy_sets() const;
+  bool has_short_set() const { return omitted_member != DiskId::none; }
+  /// The disks that must all hold a version before a read returns it: the write set, or the short
+  /// set.
+  DiskList get_saving_set() const;
+  /// Every set that can be the only one whose members all hold some saved version: the copy sets,
+  /// and the short sets since the last cutover.
+  boost::container::small_vector<DiskList, 2> get_saving_sets() const;
   /// If 0, `disk` has received every acknowledged write.
   size_t count_copy_sets_without(DiskId disk) const;
   /// The disks of `current` and `next`, which take client requests.
@@ -92,8 +99,10 @@ struct ExtentEntry {
   /// Returns the entry that starts, retargets or (if `target` equals `current`) cancels a move.
   /// `evicted_disk`, if any, is added to `evicted`.
   ExtentEntry start_transition(ReplicaSet target, DiskId evicted_disk = DiskId::none) const;
+  /// Returns the entry whose short set is `current` without `disk`. Its write set is `current`.
+  ExtentEntry omit_member(DiskId disk) const;
   /// Returns the entry that ends the transition. Precondition: all of `next` are synchronized at
-  /// this epoch.
+  /// this epoch, which has no short set.
   ExtentEntry cut_over() const;
   /// Returns the entry of the next epoch, in which `disks` are `synchronized_members` too.
   ExtentEntry add_synchronized_members(const DiskList& disks) const;
@@ -125,6 +134,11 @@ struct ExtentEntry {
   std::vector<DiskId> former_holders;
   /// Those of the latest timelines, in the order of their epochs. Empty before format 3.
   std::vector<MemberChange> member_changes;
+  /// If set, `next` equals `current`, and the other two members are a **short set**: they save the
+  /// write-backs and ballots of reads without this one. A write still needs all three.
+  DiskId omitted_member = DiskId::none;
+  /// Every `omitted_member` since the last cutover.
+  std::vector<DiskId> omitted_members;
   UnknownFields unknown_fields;
 };
 

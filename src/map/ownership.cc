@@ -111,7 +111,10 @@ void release_ownership(VolumeRecord& volume, Generation generation) {
 }
 
 void evict_owner(VolumeRecord& volume, Revision revision) {
-  if (volume.has_owner()) volume.fenced_owners.push_back(std::exchange(volume.owner, {}));
+  if (volume.has_owner()) {
+    volume.fenced_owners.push_back(std::exchange(volume.owner, {}));
+    volume.fence_revision = Revision{std::to_underlying(revision) + 1};
+  }
   volume.former_owner.clear();
   volume.challenge_count = 0;
   volume.generation = Generation{std::to_underlying(revision) + 1};

@@ -24,6 +24,20 @@ Version Quorum::get_highest_version() const {
   return highest;
 }
 
+Generation Quorum::get_generation() const {
+  Generation highest = Generation::none;
+  for (const ReplicaResponse& answer : answers_) highest = std::max(highest, answer.generation);
+  return highest;
+}
+
+Revision Quorum::get_peer_start_revision() const {
+  Revision highest = Revision::none;
+  for (const ReplicaResponse& answer : answers_) {
+    highest = std::max(highest, answer.peer_start_revision);
+  }
+  return highest;
+}
+
 bool Quorum::is_holder(DiskId disk, Version version) const {
   const ReplicaResponse* answer = find_answer(disk);
   if (answer == nullptr || answer->version < version) return false;
@@ -36,14 +50,24 @@ size_t Quorum::count_holders(const ReplicaSet& disks, Version version) const {
   return std::ranges::count_if(disks, [&](DiskId disk) { return is_holder(disk, version); });
 }
 
-bool Quorum::is_saved(Version version) const {
+bool Quorum::can_acknowledge(Version version) const {
   return count_holders(entry_.get_write_set(), version) == kReplicaCount &&
          count_holders(entry_.current, version) >= kMajority;
 }
 
-bool Quorum::is_visible(Version version) const {
-  return count_holders(entry_.current, version) >= kMajority &&
-         (!entry_.next || count_holders(*entry_.next, version) >= kMajority);
+template <typename Predicate>
+bool Quorum::includes_saving_quorum(Predicate predicate) const {
+  return std::ranges::all_of(entry_.get_saving_set(), predicate) &&
+         std::cmp_greater_equal(std::ranges::count_if(entry_.current, predicate), kMajority);
+}
+
+bool Quorum::is_saved(Version version) const {
+  return includes_saving_quorum([&](DiskId disk) { return is_holder(disk, version); });
+}
+
+bool Quorum::has_read_quorum() const {
+  return get_read_floor() && count_holders(entry_.current, Version{}) >= kMajority &&
+         (!entry_.next || count_holders(*entry_.next, Version{}) >= kMajority);
 }
 
 Quorum::AnswerList Quorum::sort_answers(const ReplicaSet& disks, bool needs_verified) const {
@@ -119,29 +143,45 @@ bool Quorum::has_all_answers() const {
                              [&](DiskId disk) { return is_holder(disk, Version{}); });
 }
 
-bool Quorum::is_final() const {
-  return get_read_floor() && is_visible(get_highest_version()) && has_all_answers();
+bool Quorum::is_decided(Version ballot) const {
+  return includes_saving_quorum([&](DiskId disk) {
+    return is_holder(disk, ballot) && find_answer(disk)->version == ballot &&
+           find_answer(disk)->ballot_state == BallotState::accepted;
+  });
 }
 
-bool Quorum::depends_on_later_owner(Version version) const {
-  Quorum earlier(entry_);
-  for (const ReplicaResponse& answer : answers_) {
-    const uint64_t major = answer.version.major;
-    if (major <= version.major || major >= kMinimumSharedMajor) earlier.record_answer(answer);
-  }
-  return is_visible(version) && !earlier.is_visible(version);
+bool Quorum::can_become_final(Version version) const {
+  return std::ranges::all_of(answers_, [&](const ReplicaResponse& answer) {
+    return answer.version == version && answer.ballot_state != BallotState::unstable;
+  });
 }
 
-Version Quorum::get_settling_version() const {
-  Version highest;
-  for (const ReplicaResponse& answer : answers_) {
-    if (is_settling_version(answer.version)) highest = std::max(highest, answer.version);
-  }
-  return highest;
+bool Quorum::is_final(Version version) const {
+  const Generation generation = get_generation();
+  // A restart erases promises, whose ballots only the members that know of it refuse. One that
+  // precedes the generation has erased only those that the generation refuses.
+  const Revision start_revision = get_peer_start_revision();
+  const bool can_lack_promise =
+      std::to_underlying(start_revision) >= std::to_underlying(generation);
+  const auto is_stable = [&](const ReplicaResponse& answer) {
+    return answer.version <= version && answer.generation == generation &&
+           answer.ballot_state != BallotState::unstable && !answer.is_synchronizing &&
+           (!can_lack_promise || answer.peer_start_revision == start_revision);
+  };
+  // A newer entry could otherwise have a member that has not learned the generation.
+  const auto confirms_entry = [&](const ReplicaResponse& answer) {
+    return answer.recorded_generation == generation;
+  };
+  return is_fenced_version(version, generation) && has_read_quorum() && has_all_answers() &&
+         is_saved(version) && std::ranges::all_of(answers_, is_stable) &&
+         std::ranges::any_of(answers_, confirms_entry);
 }
 
-bool Quorum::is_unanimous() const {
-  return !entry_.is_moving() && has_lowest_read_floor() && is_saved(get_highest_version());
+bool Quorum::permits_read(Version version, bool is_known_saved) const {
+  if (is_known_saved && has_read_quorum() && version <= *get_read_floor()) return true;
+  if (!is_fenced_version(version, get_generation()) && !is_ballot(version))
+    return is_saved(version);
+  return is_decided(version) || is_final(version);
 }
 
 bool Quorum::can_synchronize(const PresenceLookup& get_presence) const {
@@ -227,9 +267,7 @@ bool Quorum::permits_floor() const {
 }
 
 bool Quorum::has_restart_since(Revision revision) const {
-  return std::ranges::any_of(answers_, [&](const ReplicaResponse& answer) {
-    return answer.peer_start_revision > revision;
-  });
+  return get_peer_start_revision() > revision;
 }
 
 }  // namespace evac

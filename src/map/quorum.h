@@ -22,13 +22,12 @@ struct ReplicaResponse {
   bool is_salvaged = false;
   /// The disk can be an outdated copy, so it stands for no member that has not answered.
   bool is_relocated = false;
+  /// These are as in ReplicaStatus.
+  Generation generation = Generation::none;
+  Generation recorded_generation = Generation::none;
+  bool is_synchronizing = false;
+  BallotState ballot_state = BallotState::unstable;
 };
-
-/// True for a ballot, and for the version with which an owner settles a block before format 3. Its
-/// writes have counters from 1.
-inline bool is_settling_version(Version version) {
-  return version.minor == 0 || is_ballot(version);
-}
 
 /// True if every majority of one set includes a member of the other.
 bool share_majority(const ReplicaSet& first, const ReplicaSet& second);
@@ -42,16 +41,20 @@ class Quorum {
   void record_answer(const ReplicaResponse& answer);
   const ReplicaResponse* find_answer(DiskId disk) const;
   Version get_highest_version() const;
+  /// These return the highest value of any answer.
+  Generation get_generation() const;
+  Revision get_peer_start_revision() const;
 
   /// True if `disk` reported `version` or higher, and cannot have lost it in a restart that another
   /// answer knows of.
   bool is_holder(DiskId disk, Version version) const;
   /// True if a write of `version` may be acknowledged.
+  bool can_acknowledge(Version version) const;
+  /// True if the saving set and two of `current` hold `version`, so that every later read returns
+  /// it or a higher one.
   bool is_saved(Version version) const;
-  /// True if every later read returns `version` or higher, so that a read may return it.
-  bool is_visible(Version version) const;
   /// True if the answers include every saved version, even one saved after a cutover.
-  bool has_read_quorum() const { return get_read_floor() && is_visible(Version{}); }
+  bool has_read_quorum() const;
   /// Returns the lowest version that a read may return; absent until two verified members of
   /// `current` have answered.
   std::optional<Version> get_read_floor() const;
@@ -72,17 +75,16 @@ class Quorum {
   /// `has_read_quorum()`.
   Version get_proposal_floor() const;
   bool has_all_answers() const;
-  /// True if every member has answered and the highest version is visible, so that only a write
-  /// that no member has admitted yet can change what reads return.
-  bool is_final() const;
-  /// True if `version` is visible only through the writes of a later owner, who may have
-  /// discarded it.
-  bool depends_on_later_owner(Version version) const;
-  /// Returns the highest reported version under which the block was settled, or zero. It
-  /// may have discarded a lower one that is visible.
-  Version get_settling_version() const;
-  /// True if the extent is not moving, and its three members are verified and hold one version.
-  bool is_unanimous() const;
+  /// True if the saving set and two of `current` have accepted `ballot`.
+  bool is_decided(Version ballot) const;
+  /// True if every answer has `version`, and no ballot or fenced write is in progress.
+  bool can_become_final(Version version) const;
+  /// True if `version` is fenced and saved, and no fenced version can replace it with other
+  /// contents.
+  bool is_final(Version version) const;
+  /// True if a read may return `version`, which is at or above a read floor. The reader must have
+  /// known `is_known_saved` before it sent its requests.
+  bool permits_read(Version version, bool is_known_saved) const;
 
   /// Returns what the map records about a disk.
   using PresenceLookup = std::function<DiskPresence(DiskId)>;
@@ -113,6 +115,9 @@ class Quorum {
  private:
   using AnswerList = boost::container::small_vector<ReplicaResponse, 6>;
 
+  /// True if `predicate(disk)` holds for all of the saving set and two of `current`.
+  template <typename Predicate>
+  bool includes_saving_quorum(Predicate predicate) const;
   size_t count_holders(const ReplicaSet& disks, Version version) const;
   /// True if `disk` is salvaged, and its version exceeds those of all members that are not.
   bool has_only_salvaged_holders(DiskId disk) const;

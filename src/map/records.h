@@ -268,6 +268,10 @@ struct VolumeRecord {
   HostCacheHistory host_cache_history;
   /// The value of `generation` before the consecutive rebuilds that have raised it last.
   Generation generation_before_rebuilds = Generation::none;
+  /// Above the map's revision before the latest addition to `fenced_owners`, and before the latest
+  /// removal from it.
+  Revision fence_revision = Revision::none;
+  Revision unfence_revision = Revision::none;
   UnknownFields unknown_fields;
 };
 
@@ -301,6 +305,8 @@ struct LeaderRecord {
   bool is_isolated = false;
   /// The rate at which the target disks of recent moves received data; 0 before the first move.
   double measured_bytes_per_second = 0;
+  /// The storage servers have confirmed the map, and some controller has followed it ever since.
+  bool has_confirmed_history = false;
 };
 
 /// Committed together with the cutovers that it counts.

@@ -273,10 +273,11 @@ void Negotiation::describe_export(const Volume& volume) {
     return;
   }
   queue_reply(OptionReply::info, encode(ExportInfo{.description = description}));
-  queue_reply(OptionReply::info,
-              encode(BlockSizeInfo{.minimum = volume.is_shared() ? uint32_t{kBlockSize} : 1U,
-                                   .preferred = uint32_t{kBlockSize},
-                                   .maximum = kMaximumPayloadSize}));
+  // Also for a shared volume. Below the minimum, qemu would read, modify and write whole blocks,
+  // and so undo the writes of other clients, instead of getting EINVAL.
+  queue_reply(OptionReply::info, encode(BlockSizeInfo{.minimum = 1,
+                                                      .preferred = uint32_t{kBlockSize},
+                                                      .maximum = kMaximumPayloadSize}));
   queue_reply(OptionReply::acknowledgement);
 }
 

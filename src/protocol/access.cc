@@ -18,17 +18,19 @@ bool is_permitted(std::string_view role, Method method) {
   switch (method) {
     case Method::write_block:
     case Method::write_range:
-    case Method::offer_entry:
+    case Method::reserve_version:
+    case Method::write_shared_range:
     case Method::attach_volume:
     case Method::release_volume:
     case Method::mark_settled:
     case Method::update_host_cache:
       return is_writer;
+    case Method::offer_entry:
     case Method::replace_replica:
       return is_writer || is_storage;
     case Method::read_block:
     case Method::read_range:
-    case Method::settle_block:
+    case Method::resolve_block:
     case Method::prefetch_blocks:
     case Method::await_read_start:
     case Method::cancel_read:
@@ -62,6 +64,8 @@ bool is_permitted(std::string_view role, Method method) {
     case Method::watch_revocations:
     case Method::report_process:
       return is_storage || role == kGatewayRole;
+    case Method::resolve_extent:
+      return is_writer || is_controller;
     case Method::synchronize:
       return is_controller || is_operator || is_storage;
     case Method::list_extents:
@@ -71,6 +75,7 @@ bool is_permitted(std::string_view role, Method method) {
     case Method::check_reservation:
       return is_controller || is_operator;
     case Method::list_revoked_serials:
+      return is_volume_user || is_storage || role == kScorerRole || role == kMonitorRole;
     case Method::list_volume_usage:
       return is_volume_user || role == kScorerRole || role == kMonitorRole;
     case Method::set_disk_risk:

@@ -60,7 +60,9 @@ struct DiskSummary {
   static constexpr size_t kPositionalFieldCount = 9;
 
   bool is_stalled() const { return record.is_online() && service_time >= kDeviceDeadline; }
-  /// The map records no copy on the disk, and its server stores none.
+  bool is_removed() const { return record.presence == DiskPresence::removed; }
+  /// The map records no copy on the disk, and its server stores none. Only the removal makes that
+  /// permanent: until then, a drained disk can be refilled, and a failed one can return.
   bool is_safe_to_pull() const {
     return !is_map_outdated && extent_count == 0 && !record.is_unreconciled && !is_needed_holder &&
            (state == DiskState::drained || state == DiskState::failed);
@@ -80,10 +82,12 @@ struct DiskSummary {
   std::optional<WallTime> last_scrub_time;
   /// Reserved for volumes, and not yet written.
   uint64_t held_bytes = 0;
-  /// etcd has not confirmed that the controller's map is current.
+  /// The controller's map can be behind etcd, rolled back or incomplete.
   bool is_map_outdated = false;
   /// The disk is a former holder that can have the last copy of a lost block.
   bool is_needed_holder = false;
+  /// The disk in service that has the drive, or the location, of this failed or removed one.
+  DiskId successor = DiskId::none;
 };
 
 struct ListDisksRequest {
@@ -94,10 +98,12 @@ struct ListDisksRequest {
     std::vector<DiskSummary> disks;
   };
 
-  /// The only removed disks that are listed.
+  /// Removed disks that are listed too.
   std::vector<DiskId> removed_disks;
   /// For monitoring, which must work without etcd.
   bool allows_outdated_map = false;
+  /// Also lists the disks that were removed in the last seven days.
+  bool includes_recent_removals = false;
 };
 
 enum class DiskAction : uint8_t {
@@ -115,6 +121,8 @@ struct ChangeDisksRequest {
 
   DiskAction action = DiskAction::drain;
   std::vector<DiskId> disks;
+  /// Marks disks as failed even if they can hold the last copies of an extent.
+  bool is_forced = false;
 };
 
 struct ExternalRisk {

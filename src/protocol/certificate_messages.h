@@ -29,6 +29,9 @@ struct WatchRevocationsRequest {
     uint64_t digest = 0;
     /// All revoked serial numbers; empty if `digest` is that of the request.
     std::vector<std::string> serials;
+    /// Absent unless the controller's map is current. The addresses of the storage servers that the
+    /// receiver asks while no such controller answers.
+    std::optional<std::vector<std::string>> witnesses;
   };
 
   /// That of the latest answer of this controller, which the sender has stored and enforces.
@@ -41,7 +44,8 @@ struct WatchRevocationsRequest {
   std::vector<ControllerDigest> controllers;
 };
 
-/// A command sends this to every controller before its first other request.
+/// A command sends this to every controller before its first other request. Storage servers answer
+/// it too, as witnesses.
 struct ListRevokedSerialsRequest {
   static constexpr Method kMethod = Method::list_revoked_serials;
   static constexpr size_t kPositionalFieldCount = 0;

@@ -96,6 +96,8 @@ struct ReplaceReplicaRequest {
   bool is_persistent = false;
   /// The connection to the disk is an outlier among the client's connections.
   bool is_unreachable = false;
+  /// A read waits, so a short set will do if no other disk can take the extent.
+  bool accepts_short_set = false;
 };
 
 /// The reads or the writes of one volume.

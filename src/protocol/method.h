@@ -21,6 +21,8 @@ enum class Method : uint16_t {
   read_range = 12,
   write_range = 13,
   prefetch_blocks = 14,
+  reserve_version = 17,
+  write_shared_range = 18,
   pull_chunk = 75,
   retain_batches = 76,
   await_read_start = 77,
@@ -34,9 +36,10 @@ enum class Method : uint16_t {
   discover_devices = 60,
   measure_volumes = 65,
   check_reservation = 66,
-  settle_block = 90,
+  resolve_block = 90,
   prepare_block = 91,
   accept_block = 92,
+  resolve_extent = 93,
   open_recorded_disk = 97,
 
   // Served by controllers, for storage shards.

@@ -181,7 +181,6 @@ struct ReportSessionsRequest {
     /// All revoked serial numbers, unless they have `revocation_digest`.
     std::vector<std::string> revoked_serials;
     std::string controller_name;
-    std::optional<WallTime> wall_time;
   };
 
   Uuid instance;

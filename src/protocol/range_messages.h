@@ -14,6 +14,7 @@ struct BlockAnswer {
   bool has_content = false;
   /// Always has the replica's version.
   Block block;
+  BallotState ballot_state = BallotState::unstable;
 };
 
 /// A ReadBlockRequest whose `range` covers up to kMaximumRangeBlocks blocks from `index`.
@@ -32,6 +33,7 @@ struct ReadRangeRequest {
   bool is_version_only = false;
   BlockRange range;
   uint64_t tie_id = 0;
+  ReadDetail detail = ReadDetail::none;
 };
 
 /// A WriteBlockRequest for each of up to kMaximumRangeBlocks blocks with consecutive indices. It
@@ -42,7 +44,6 @@ struct WriteRangeRequest {
 
   ReplicaHeader header;
   std::vector<Block> blocks;
-  std::optional<Generation> shared_generation;
 };
 
 /// Asks a replica to read blocks into its memory, and is answered when it has. It may ignore any.

@@ -2,8 +2,17 @@
 
 namespace evac {
 
-ReplicaResponse make_answer(DiskId disk, const ReplicaStatus& status, Version version) {
-  return {disk, version, status.is_verified, status.map_revision, status.peer_start_revision};
+ReplicaResponse make_answer(DiskId disk, const ReplicaStatus& status, Version version,
+                            BallotState ballot_state) {
+  return {.disk = disk,
+          .version = version,
+          .is_verified = status.is_verified,
+          .map_revision = status.map_revision,
+          .peer_start_revision = status.peer_start_revision,
+          .generation = status.generation,
+          .recorded_generation = status.recorded_generation,
+          .is_synchronizing = status.is_synchronizing,
+          .ballot_state = ballot_state};
 }
 
 Task<void> ReplicaRound::wait_for_responses() {
@@ -36,6 +45,18 @@ Error ReplicaRound::describe_failure() const {
   }
   if (failures_.empty()) message += ": too few verified replicas answered";
   return {ErrorCode::unavailable, message};
+}
+
+Task<bool> offer_entry(DiskDirectory& directory, ExtentId extent, const ObservedEntry& observed,
+                       DiskList disks) {
+  bool is_accepted = false;
+  ReplicaRound round(directory, extent, observed);
+  for (const DiskId disk : disks) {
+    round.send(disk, OfferEntryRequest{.entry = observed.entry},
+               [&](const auto&) { is_accepted = true; });
+  }
+  co_await round.wait_for_responses();
+  co_return is_accepted;
 }
 
 }  // namespace evac

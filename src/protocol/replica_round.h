@@ -5,7 +5,8 @@
 
 namespace evac {
 
-ReplicaResponse make_answer(DiskId disk, const ReplicaStatus& status, Version version = {});
+ReplicaResponse make_answer(DiskId disk, const ReplicaStatus& status, Version version = {},
+                            BallotState ballot_state = BallotState::unstable);
 
 /// Concurrent requests to the replicas of one extent at one epoch. Destruction abandons the
 /// requests that are still pending.
@@ -40,6 +41,7 @@ class ReplicaRound {
   WaitAwaiter wait_for_progress(TimePoint deadline = TimePoint::max()) {
     return progress_.wait_until(deadline);
   }
+  void record_failure(DiskId disk, Error error);
   void notify_progress() { progress_.notify_all(); }
   /// Waits until no request is pending or one was refused as stale.
   Task<void> wait_for_responses();
@@ -71,8 +73,6 @@ class ReplicaRound {
     }
   }
 
-  void record_failure(DiskId disk, Error error);
-
   DiskDirectory& directory_;
   const ExtentEntry& entry_;
   ReplicaHeader header_;
@@ -82,5 +82,9 @@ class ReplicaRound {
   Signal progress_;
   TaskScope requests_;
 };
+
+/// Returns true if one of `disks`, which lag behind `observed`, has accepted it.
+Task<bool> offer_entry(DiskDirectory& directory, ExtentId extent, const ObservedEntry& observed,
+                       DiskList disks);
 
 }  // namespace evac

@@ -8,8 +8,8 @@
 namespace evac {
 
 /// Exchanges revoked serial numbers with the controllers, on a thread of its own. The process
-/// accepts no TLS connection until a controller with a current map has answered, because it can
-/// have missed a revocation while it was stopped.
+/// serves its TLS connections only for `timeout` after an answer of a controller with a current
+/// map, or after the answers of most of the witnesses that such a controller has named.
 class RevocationFollower {
  public:
   /// Adds serials to the registry of `security`, and succeeds once they are durable.
@@ -18,7 +18,7 @@ class RevocationFollower {
   /// Precondition: `security` has TLS. `name` is that of the process.
   RevocationFollower(const TransportSecurity& security,
                      const std::vector<std::string>& controller_addresses, std::string name,
-                     StoreSerials store_serials);
+                     Duration timeout, StoreSerials store_serials);
   RevocationFollower(const RevocationFollower&) = delete;
   ~RevocationFollower();
 

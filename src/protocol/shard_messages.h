@@ -96,8 +96,6 @@ struct RaiseFenceRequest {
   /// A revision at which `epoch` was the latest epoch of the extent.
   Revision map_revision = Revision::none;
   Version version;
-  /// The index is filling, so the fence may make a delayed write of a shared volume fail.
-  bool is_urgent = false;
 };
 
 struct DiskReport {

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "map/ballot.h"
 #include "map/extent_entry.h"
 #include "protocol/block.h"
 #include "protocol/client_messages.h"
@@ -52,6 +53,21 @@ struct ReplicaStatus {
   uint32_t queue_length = 0;
   bool is_flagged = false;
   bool is_slow = false;
+  /// The replica refuses the writes of lower generations.
+  Generation generation = Generation::none;
+  /// The volume's generation at `map_revision`. A request can have raised `generation` above it.
+  Generation recorded_generation = Generation::none;
+  /// A synchronization is running, which can store any version of a peer.
+  bool is_synchronizing = false;
+};
+
+/// What a read asks for beyond a replica's versions. The numeric values are part of the wire
+/// format.
+enum class ReadDetail : uint8_t {
+  none = 0,
+  ballot_states = 1,
+  /// In addition, the response follows the admitted writes to its blocks.
+  completed_writes = 2,
 };
 
 struct ReadBlockRequest {
@@ -70,8 +86,7 @@ struct ReadBlockRequest {
     bool is_rotational = false;
     /// The size in the shard's view, if only the version was requested.
     uint64_t volume_size_bytes = 0;
-    /// That in the shard's view, if only the version was requested.
-    Generation generation = Generation::none;
+    BallotState ballot_state = BallotState::unstable;
   };
 
   ReplicaHeader header;
@@ -81,23 +96,19 @@ struct ReadBlockRequest {
   BlockRange range;
   /// Unless 0, the requests of protocol/tie_messages.h can refer to this read.
   uint64_t tie_id = 0;
+  ReadDetail detail = ReadDetail::none;
 };
 
 struct WriteBlockRequest {
   static constexpr Method kMethod = Method::write_block;
-  static constexpr size_t kPositionalFieldCount = 3;
   struct Response {
     ReplicaStatus status;
+    /// The writer was fenced during the write, which is stored but must not be acknowledged.
+    bool is_fenced = false;
   };
 
   ReplicaHeader header;
   Block block;
-  /// A reader propagates a version that it found on another replica.
-  bool is_write_back = false;
-  /// The generation that a shared volume had when the sender opened it.
-  std::optional<Generation> shared_generation;
-  /// The version of a write-back is agreed (Quorum::is_agreed), so a further copy decides nothing.
-  bool is_agreed = false;
 };
 
 /// A write-back for which the replica fetches the block from `source`, a member that holds
@@ -105,7 +116,9 @@ struct WriteBlockRequest {
 struct RepairBlockRequest {
   static constexpr Method kMethod = Method::repair_block;
   static constexpr size_t kPositionalFieldCount = 4;
-  using Response = WriteBlockRequest::Response;
+  struct Response {
+    ReplicaStatus status;
+  };
 
   ReplicaHeader header;
   uint32_t index = 0;
@@ -150,6 +163,10 @@ struct GetTableRequest {
     bool has_all_versions = false;
     /// As in StoreUsage.
     bool is_index_filling = false;
+    /// A fenced version that is being stored can still change the table.
+    bool has_incomplete_fenced_write = true;
+    /// In ascending order, the blocks of the extent with a promise above their version.
+    std::vector<uint32_t> promised_indices;
   };
 
   ReplicaHeader header;

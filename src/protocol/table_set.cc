@@ -1,6 +1,24 @@
 #include "protocol/table_set.h"
 
 namespace evac {
+namespace {
+
+/// `index` is absent for a block without a promise.
+BallotState get_table_ballot_state(const GetTableRequest::Response& table,
+                                   std::optional<uint32_t> index) {
+  const bool is_promised = index && std::ranges::binary_search(table.promised_indices, *index);
+  return is_promised || table.has_incomplete_fenced_write ? BallotState::unstable
+                                                          : BallotState::stable;
+}
+
+std::vector<uint32_t> merge_indices(const std::vector<uint32_t>& first,
+                                    const std::vector<uint32_t>& second) {
+  std::vector<uint32_t> indices;
+  std::ranges::set_union(first, second, std::back_inserter(indices));
+  return indices;
+}
+
+}  // namespace
 
 BlockInfo TableSet::Table::get_block(uint32_t index) const {
   const auto found = positions.find(index);
@@ -71,6 +89,18 @@ std::vector<uint32_t> TableSet::get_written_indices() const {
   return indices;
 }
 
+std::vector<uint32_t> TableSet::get_promised_indices() const {
+  std::vector<uint32_t> indices;
+  for (const auto& [disk, table] : tables_) {
+    indices = merge_indices(indices, table.response.promised_indices);
+  }
+  return indices;
+}
+
+std::vector<uint32_t> TableSet::get_written_or_promised_indices() const {
+  return merge_indices(get_written_indices(), get_promised_indices());
+}
+
 Version TableSet::get_highest_floor() const {
   Version floor;
   for (const auto& [disk, table] : tables_)
@@ -82,7 +112,8 @@ Quorum TableSet::get_quorum(const ExtentEntry& entry, uint32_t index) const {
   Quorum quorum(entry);
   for (const auto& [disk, table] : tables_) {
     ReplicaResponse answer =
-        make_answer(disk, table.response.status, table.get_block(index).version);
+        make_answer(disk, table.response.status, table.get_block(index).version,
+                    get_table_ballot_state(table.response, index));
     answer.is_salvaged = table.response.is_salvaged;
     answer.is_relocated = table.response.is_relocated;
     quorum.record_answer(answer);
@@ -90,14 +121,13 @@ Quorum TableSet::get_quorum(const ExtentEntry& entry, uint32_t index) const {
   return quorum;
 }
 
-bool TableSet::are_complete(const ExtentEntry& entry) const {
+Quorum TableSet::get_hole_quorum(const ExtentEntry& entry) const {
   Quorum quorum(entry);
   for (const auto& [disk, table] : tables_) {
-    // A hung disk omits the writes that it has not completed.
-    if (!table.response.status.is_slow)
-      quorum.record_answer(make_answer(disk, table.response.status));
+    quorum.record_answer(make_answer(disk, table.response.status, Version{},
+                                     get_table_ballot_state(table.response, std::nullopt)));
   }
-  return quorum.is_unanimous();
+  return quorum;
 }
 
 bool TableSet::have_equal_digests() const {

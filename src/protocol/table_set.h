@@ -34,11 +34,15 @@ class TableSet {
   const std::map<DiskId, Table>& get_tables() const { return tables_; }
   /// Returns, in ascending order, the indices that any table lists.
   std::vector<uint32_t> get_written_indices() const;
+  /// Likewise those for which a table has a promise.
+  std::vector<uint32_t> get_promised_indices() const;
+  std::vector<uint32_t> get_written_or_promised_indices() const;
   Version get_highest_floor() const;
   /// Returns the answers about one block.
   Quorum get_quorum(const ExtentEntry& entry, uint32_t index = 0) const;
-  /// True if only differing versions can keep the answers from being unanimous.
-  bool are_complete(const ExtentEntry& entry) const;
+  /// Returns the answers about the blocks that are neither written nor promised. They have version
+  /// 0, because a version floor only replaces saved zeros.
+  Quorum get_hole_quorum(const ExtentEntry& entry) const;
   bool have_equal_digests() const;
 
  private:

@@ -65,6 +65,7 @@ void HostedDisk::apply_entry(ExtentId extent, const std::optional<ExtentEntry>& 
   if (entry->epoch <= replica->entry.epoch) return;
   replica->cancel_synchronization();
   replica->entry = *entry;
+  replica->entry_revision = revision;
   if (!entry->is_moving()) replica->unread_blocks = std::vector<bool>();
   // A member of any copy set can have lost an acknowledged write before this process started.
   const bool is_current = contains_disk(entry->current, id);

@@ -11,6 +11,7 @@
 #include "server/continuity_record.h"
 #include "server/map_mirror.h"
 #include "server/replica/disk_monitor.h"
+#include "server/replica/version_reservation.h"
 
 namespace evac {
 
@@ -52,12 +53,15 @@ struct Replica {
   /// True while a write is in progress whose writer `generation` has fenced.
   bool has_fenced_write(Generation generation) const;
   bool are_blocks_verified(uint32_t first_index, uint32_t block_count) const;
+  bool is_synchronizing() const { return job && !job->result; }
   /// Ends the running synchronization, if any, with a retry hint.
   void cancel_synchronization();
 
   ExtentId extent;
   /// Its epoch is the fence; Epoch::none once the replica has been dropped.
   ExtentEntry entry;
+  /// The map revision with which this replica learned the epoch of `entry`.
+  Revision entry_revision = Revision::none;
   /// The revision of `entry` if a client offered it; older states of the map do not apply then.
   Revision offer_revision = Revision::none;
   bool is_verified = false;
@@ -85,11 +89,14 @@ struct Replica {
   std::map<uint32_t, Version> promises;
   /// By index, the blocks that this replica is settling.
   KeyLocks settling_locks;
+  /// When a read may next ask to replace a member: for an unconfirmed and a confirmed failure.
+  std::array<TimePoint, 2> next_replacement_times{};
   /// Oldest first.
   IntrusiveList<AdmittedWrite> admitted_writes;
   /// By block index and generation, the highest version of failed writes that can still commit.
   std::map<std::pair<uint32_t, Generation>, Version> failed_write_versions;
   Signal write_completed;
+  VersionReservation version_reservation;
   std::shared_ptr<SynchronizationJob> job;
 };
 

@@ -123,11 +123,9 @@ void apply_map_update(ShardState& shard, const HeartbeatRequest::Response& updat
   }
   shard.disks.drop_removed_disks();
   apply_reservations(shard, update);
-  // A redirect names the locations of the new members, so that it works without a controller.
+  // Redirects and resolutions need the locations of the members, also without a controller.
   for (const ExtentUpdate& extent : update.extents) {
-    if (extent.entry && extent.entry->is_moving()) {
-      shard.directory.prefetch_locations(extent.entry->get_members());
-    }
+    if (extent.entry) shard.directory.prefetch_locations(extent.entry->get_members());
   }
   for (const auto& disk : shard.disks.get_hosted_disks())
     disk->store->set_latency_ratio(update.settings.latency_ratio);

@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "map/command_lineage.h"
+#include "map/fence_lineage.h"
 #include "map/map_keys.h"
 #include "map/quorum.h"
 #include "map/volume_lineage.h"
@@ -285,7 +286,7 @@ bool MapMirror::keeps_volume_copy(const RecordCopy& copy) {
   const StoredCopy stored = find_volume_copy(store_, volume->id).value_or(StoredCopy());
   const Result<VolumeRecord> former = decode_record<VolumeRecord>(stored.value);
   if (former && (has_missed_change(*volume, *former, stored.revision) ||
-                 has_missed_growth(*volume, *former))) {
+                 has_missed_fence(*volume, *former) || has_missed_growth(*volume, *former))) {
     missed_volumes_.insert(volume->id);
     return true;
   }

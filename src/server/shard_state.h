@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/disk_directory.h"
+#include "protocol/resolution_timing.h"
 #include "server/address_table.h"
 #include "server/copy/copy_link.h"
 #include "server/copy/copy_source.h"
@@ -27,6 +28,7 @@ struct ShardState {
   std::optional<AddressTable> addresses;
   const Uuid instance;
   ShardView view;
+  ResolutionTiming resolution_timing;
   CopySource copy_source;
   CopyTarget copy_target;
   /// After a failed relay, the tables of extents that are not moving are not relayed until then.

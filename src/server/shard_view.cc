@@ -15,9 +15,22 @@ const VolumeOwnership* ShardView::find_ownership(VolumeId volume) const {
   return found != ownerships_.end() ? &found->second : nullptr;
 }
 
-Generation ShardView::get_generation(VolumeId volume) const {
+ShardView::Generations ShardView::find_generations(VolumeId volume) const {
   const auto found = generations_.find(volume);
-  return found != generations_.end() ? found->second : Generation::none;
+  return found != generations_.end() ? found->second : Generations{};
+}
+
+Generation ShardView::get_generation(VolumeId volume) const {
+  return find_generations(volume).highest;
+}
+
+Generation ShardView::get_recorded_generation(VolumeId volume) const {
+  return find_generations(volume).recorded;
+}
+
+bool ShardView::is_settled(VolumeId volume) const {
+  const Generations generations = find_generations(volume);
+  return generations.settled >= generations.highest;
 }
 
 uint64_t ShardView::get_volume_size(VolumeId volume) const {
@@ -31,6 +44,7 @@ void ShardView::apply_records(const HeartbeatRequest::Response& update) {
   for (const VolumeName& volume : update.volume_names) volume_names_[volume.volume] = volume.name;
   for (const VolumeGeneration& volume : update.generations) {
     raise_generation(volume.volume, volume.generation);
+    generations_[volume.volume].recorded = volume.generation;
   }
   if (!update.copies) return;
   for (const RecordCopy& copy : update.copies->records) {
@@ -39,6 +53,9 @@ void ShardView::apply_records(const HeartbeatRequest::Response& update) {
       ownerships_[volume->id] = {volume->is_shared, volume->generation, volume->owner,
                                  volume->fenced_owners};
       volume_sizes_[volume->id] = volume->size_bytes;
+      // The versions of a shared volume contain no generation.
+      generations_[volume->id].settled =
+          volume->is_shared ? volume->generation : volume->settled_generation;
     }
   }
 }
@@ -50,7 +67,7 @@ void ShardView::advance_revision(const HeartbeatRequest::Response& update) {
 }
 
 Generation ShardView::raise_generation(VolumeId volume, Generation generation) {
-  Generation& known = generations_[volume];
+  Generation& known = generations_[volume].highest;
   return known = std::max(known, generation);
 }
 

@@ -29,6 +29,10 @@ class ShardView {
   /// Covers the same volumes as `find_volume_name`.
   const VolumeOwnership* find_ownership(VolumeId volume) const;
   Generation get_generation(VolumeId volume) const;
+  /// Like `get_generation`, without what requests have raised it to.
+  Generation get_recorded_generation(VolumeId volume) const;
+  /// True if the map says that every version below `get_generation` is decided and saved.
+  bool is_settled(VolumeId volume) const;
   /// 0 if `find_ownership` returns null.
   uint64_t get_volume_size(VolumeId volume) const;
 
@@ -50,6 +54,14 @@ class ShardView {
   Signal& get_report_signal() { return report_changed_; }
 
  private:
+  struct Generations {
+    Generation highest = Generation::none;
+    Generation recorded = Generation::none;
+    Generation settled = Generation::none;
+  };
+
+  Generations find_generations(VolumeId volume) const;
+
   ClusterRecord cluster_;
   Settings settings_;
   HistoryPosition position_;
@@ -57,7 +69,7 @@ class ShardView {
   TimePoint advance_time_;
   Signal advanced_;
   Signal report_changed_;
-  boost::unordered_flat_map<VolumeId, Generation> generations_;
+  boost::unordered_flat_map<VolumeId, Generations> generations_;
   boost::unordered_flat_map<VolumeId, VolumeOwnership> ownerships_;
   boost::unordered_flat_map<VolumeId, std::string> volume_names_;
   boost::unordered_flat_map<VolumeId, uint64_t> volume_sizes_;

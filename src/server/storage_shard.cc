@@ -10,6 +10,7 @@
 #include "server/replica/metadata_service.h"
 #include "server/replica/replica_service.h"
 #include "server/volume_space.h"
+#include "server/witness_service.h"
 
 namespace evac {
 namespace {
@@ -27,7 +28,11 @@ class ShardInstance {
         service_(shard_, server_),
         metadata_service_(shard_, server_),
         registrar_(shard_, server_, context, options, added_paths) {
-    if (context.certificates != nullptr) shard_.addresses.emplace();
+    shard_.resolution_timing = options.resolution_timing;
+    if (context.certificates != nullptr) {
+      shard_.addresses.emplace();
+      add_witness_service(*context.certificates, server_);
+    }
     if (context.server_group != nullptr)
       server_.join_group(*context.server_group, options.shard_index);
   }

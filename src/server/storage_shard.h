@@ -9,6 +9,7 @@
 #include "disk/device/open_device.h"
 #include "disk/engine/block_store.h"
 #include "net/network.h"
+#include "protocol/resolution_timing.h"
 #include "server/disks/disk_survey.h"
 
 namespace evac {
@@ -59,6 +60,7 @@ struct ShardOptions {
   /// at run time are also found through the map.
   std::vector<DiskSpecification> disks;
   bool encrypts_new_disks = true;
+  ResolutionTiming resolution_timing;
 };
 
 /// Runs one thread's share of a storage server: its own listener, disks and view of the map.

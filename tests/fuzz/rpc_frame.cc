@@ -7,6 +7,7 @@
 #include "protocol/ownership_messages.h"
 #include "protocol/range_messages.h"
 #include "protocol/shard_messages.h"
+#include "protocol/shared_write_messages.h"
 #include "protocol/storage_messages.h"
 #include "runtime/event_loop.h"
 
@@ -57,7 +58,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
                     SynchronizeRequest, CheckExtentRequest, ListExtentsRequest, AddDiskRequest,
                     ProbeShardRequest, InjectFaultsRequest, ReportSessionsRequest,
                     ReleaseVolumeRequest, ReadRangeRequest, WriteRangeRequest,
-                    PrefetchBlocksRequest>;
+                    PrefetchBlocksRequest, ReserveVersionRequest, SharedWriteRequest>;
   while (const Result<Frame> frame = loop.run(read_frame(reader))) {
     check_body(frame->body, frame->payload);
   }

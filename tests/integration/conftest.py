@@ -16,6 +16,7 @@ from typing import Any
 import pytest
 
 from guest import GUEST_TIMEOUT
+from harness.cluster import Cluster
 from harness.local_cluster import DEFAULT_OPTIONS, LocalCluster
 from harness.port_ranges import claim_port_range
 
@@ -113,3 +114,17 @@ def pytest_runtest_makereport() -> Generator[None, Any, None]:
     if report.failed:
         for active_cluster in active_clusters:
             report.sections.append(("process logs", active_cluster.format_log_tails()))
+
+
+@pytest.fixture
+def outdated_credentials(monkeypatch: pytest.MonkeyPatch) -> None:
+    """Keeps revocations out of a local cluster's credentials, as on machines without an update."""
+
+    def run_command(cluster: LocalCluster, *arguments: object, **options: Any) -> Any:
+        result = Cluster.run(cluster, *arguments, **options)
+        if arguments[:1] == ("certificates",):
+            for path in cluster.directory.glob("certificates/*/revoked-serials.txt"):
+                path.unlink(missing_ok=True)
+        return result
+
+    monkeypatch.setattr(LocalCluster, "run", run_command)

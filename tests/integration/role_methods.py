@@ -15,11 +15,13 @@ VOLUME_METHODS = {
     "lookup_disks", "replace_replica", "report_latency", "list_volumes", "offer_entry",
     "await_read_start", "cancel_read", "repair_block", "release_volume", "mark_settled",
     "report_sessions", "read_range", "write_range", "prefetch_blocks", "list_volume_usage",
-    "settle_block", "update_host_cache", "list_revoked_serials",
+    "resolve_block", "update_host_cache", "list_revoked_serials",
+    "reserve_version", "write_shared_range",
 }
 WRITER_METHODS = {
     "write_block", "attach_volume", "replace_replica", "offer_entry", "release_volume",
     "mark_settled", "write_range", "update_host_cache",
+    "reserve_version", "write_shared_range",
 }
 SHARD_METHODS = {
     "fetch_blocks", "pull_chunk", "retain_batches", "get_cluster", "register_disks", "heartbeat",
@@ -44,6 +46,7 @@ PERMITTED_METHODS = {
     "gateway-0": VOLUME_METHODS | SERVER_METHODS,
     "storage-0": SHARD_METHODS | SERVER_METHODS | {
         "get_table", "lookup_disks", "synchronize", "repair_block", "replace_replica",
+        "list_revoked_serials",
     },
     "controller-0": CONTROLLER_METHODS,
     "controller-1": CONTROLLER_METHODS,

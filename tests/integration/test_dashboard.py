@@ -127,6 +127,34 @@ def test_page_follows_a_drain(browser, start_cluster):
     wait_for_count(browser, "#error[hidden]", 1)
 
 
+def get_visible_text(browser):
+    return browser.execute_script("return document.body.innerText")
+
+
+def test_page_advises_pulling_only_with_current_data_and_after_the_removal(browser, start_cluster):
+    cluster = start_cluster(servers=4, disks_per_server=1, racks=4)
+    disk = cluster.get_disk("disk-1")
+    cluster.run("disk", "drain", "disk-1", "--wait")
+    browser.get(HttpInterface(cluster).url)
+    steps = "Run evac disk remove disk-1, and pull it only if that succeeds"
+    wait_for_text(browser, "#pullable", steps)
+    click_disk(browser, "disk-1")
+    wait_for_text(browser, "#details", steps)
+
+    cluster.pause_processes("controller-0")
+    wait_for_text(browser, "#error", "the controller does not answer")
+    text = get_visible_text(browser)
+    assert "These details are outdated" in text and " pull" not in text.lower()
+    cluster.resume_processes("controller-0")
+    wait_for_text(browser, "#details", steps)
+
+    cluster.run("disk", "remove", "disk-1")
+    wait_for_text(browser, "#pullable", "Removed: pull it")
+    wait_for_text(browser, "#pullable", "0 to remove, 1 removed")
+    wait_for_text(browser, "#pullable", f"{disk['rack']} {disk['server']}")
+    wait_for_text(browser, "#pullable", disk["serial"])
+
+
 def create_large_overview(overview):
     """Replaces the disks of a real document by 100 racks of 10 servers; a tenth is draining."""
     drain = {"total_extents": 4000, "remaining_extents": 1000, "remaining_seconds": 5400}

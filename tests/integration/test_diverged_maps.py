@@ -81,7 +81,7 @@ def test_rebuild_waits_for_one_of_the_two_servers_that_store_a_rename(cluster):
 
 def fail_servers(cluster, servers, remaining_servers):
     wait_for_online_servers(cluster, remaining_servers)
-    cluster.run("disk", "fail", *(cluster.list_disk_ids(server)[0] for server in servers))
+    cluster.run("disk", "fail", "--force", *(cluster.list_disk_ids(name)[0] for name in servers))
 
 
 def roll_back_to_outdated_servers(cluster):
@@ -102,31 +102,21 @@ def roll_back_to_outdated_servers(cluster):
     return outdated_servers, current_servers, expected
 
 
-class OverwrittenBlockServed(Exception):
-    """A read has returned the block that an acknowledged write has replaced."""
-
-
-@pytest.mark.parametrize("server_count", [
-    6,
-    pytest.param(7, marks=pytest.mark.xfail(
-        raises=OverwrittenBlockServed, reason="Most servers have seen no change that the map lacks."
-    )),
-])
+@pytest.mark.parametrize("server_count", [6, 7])
 def test_outdated_servers_on_a_rolled_back_map_serve_no_overwritten_data(
     start_cluster, server_count
 ):
     cluster = start_cluster(
         servers=server_count, disks_per_server=1, racks=server_count, extent_size="1MiB"
     )
-    overwritten = create_filled_volume(cluster, "scans", EXTENT_SIZE)
-    outdated_servers, _, expected = roll_back_to_outdated_servers(cluster)
+    create_filled_volume(cluster, "scans", EXTENT_SIZE)
+    outdated_servers, current_servers, expected = roll_back_to_outdated_servers(cluster)
     wait_for_online_servers(cluster, outdated_servers)
     # A refusal or a wait is correct too.
     with contextlib.suppress(nbd.Error, ReadTimeout):
-        block = read_block(cluster.connect("scans"))
-        if block == overwritten[:BLOCK_SIZE]:
-            raise OverwrittenBlockServed(f"server_count={server_count}")
-        assert block == expected[:BLOCK_SIZE]
+        assert read_block(cluster.connect("scans")) == expected[:BLOCK_SIZE]
+    messages = {check["code"]: check["message"] for check in cluster.get_status()["checks"]}
+    assert all(server in messages["map_unconfirmed"] for server in current_servers)
 
 
 def test_rebuild_keeps_writes_of_both_histories_of_a_rolled_back_map(cluster):

@@ -66,7 +66,7 @@ def test_export_is_listed_and_advertises_its_features(module_cluster, shared):
     features = ["flush", "fua", "trim", "zero", "df", "cache", "multi_conn"]
     assert [feature for feature in features if not getattr(handle, f"can_{feature}")()] == []
     kinds = (nbd.SIZE_MINIMUM, nbd.SIZE_PREFERRED, nbd.SIZE_MAXIMUM)
-    expected_sizes = [BLOCK_SIZE if shared else 1, BLOCK_SIZE, 32 * MIB]
+    expected_sizes = [1, BLOCK_SIZE, 32 * MIB]
     assert [handle.get_block_size(kind) for kind in kinds] == expected_sizes
     assert f'export="{name}"' in run_program("nbdinfo", "--list", "--no-content", uri).stdout
     assert get_error_name(connect_unchecked, uri + "-missing") == "ENOENT"

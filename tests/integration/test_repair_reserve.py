@@ -4,16 +4,15 @@ import pytest
 
 from harness.cluster import BLOCK_SIZE
 from role_methods import METHODS
-from rpc_connection import SUCCESS, compute_crc32c, encode_fields
+from rpc_connection import SUCCESS, compute_crc32c
 from test_tls import connect_rpc, get_volume_id
 
 DATA = b"A" * BLOCK_SIZE
 CHECKSUM = compute_crc32c(DATA)
-VERSION = (1 << 20, 1)
+RESERVED_VERSION = (3 << 62, 8)
+BLOCK_FIELDS = (*RESERVED_VERSION, CHECKSUM, BLOCK_SIZE)
 EXTENT_BLOCKS = 16
 BLOCK_COUNT = 1024
-# The tagged field `shared_generation` of a write, with generation 0.
-SHARED_GENERATION = (0, 3, encode_fields(True, 0))
 
 
 class ReserveFilled(Exception):
@@ -37,17 +36,19 @@ def test_client_stores_nothing_on_a_full_disk(start_cluster, method):
     def send_request(disk_number, method, block, *fields, **options):
         header = (disk_number, volume_id, block // EXTENT_BLOCKS, 1, 0, 0)
         return connections[disk_number].call(
-            METHODS[method], *header, block % EXTENT_BLOCKS, *VERSION, *fields, **options)
+            METHODS[method], *header, block % EXTENT_BLOCKS, *fields, **options)
 
-    def write_block(disk_number, block, is_write_back=False):
-        return send_request(disk_number, "write_block", block, CHECKSUM, BLOCK_SIZE, is_write_back,
-                            *SHARED_GENERATION, payload=DATA)
+    def write_block(disk_number, block):
+        return send_request(disk_number, "write_shared_range", block, 1, *RESERVED_VERSION,
+                            1, block % EXTENT_BLOCKS, *BLOCK_FIELDS, payload=DATA)
 
     refused_blocks = [block for block in range(BLOCK_COUNT) if write_block(1, block) != SUCCESS]
     assert 0 < len(refused_blocks) < BLOCK_COUNT / 2
     block = refused_blocks[-1]
     assert write_block(2, block) == SUCCESS
-    status = write_block(1, block, True) if method == "write_block" else send_request(
-        1, "repair_block", block, 2)
+    if method == "write_block":
+        status = send_request(1, method, block, *BLOCK_FIELDS, payload=DATA)
+    else:
+        status = send_request(1, method, block, *RESERVED_VERSION, 2)
     if status == SUCCESS:
         raise ReserveFilled(f"disk-1 stored {block=} after it had refused it")

@@ -13,6 +13,8 @@ from recorded_load import record_load
 from role_methods import METHODS
 from rpc_connection import INVALID_ARGUMENT, RpcConnection, create_tls_context
 
+pytestmark = pytest.mark.usefixtures("outdated_credentials")
+
 RPC_SERVERS = ["controller-0", "controller-1", "controller-2", "storage-0", "storage-1"]
 
 

@@ -9,9 +9,7 @@ from test_map_recovery import start_processes, wait_for_check
 from test_revocation import connect_rpc, issue_credentials
 from test_revocation_spread import is_refused, replace_controller_machines
 
-
-class RevokedCertificateAccepted(Exception):
-    """A controller has completed the handshake with a revoked certificate."""
+pytestmark = pytest.mark.usefixtures("outdated_credentials")
 
 
 def is_accepted(cluster, process, credentials):
@@ -19,20 +17,6 @@ def is_accepted(cluster, process, credentials):
         return bool(connect_rpc(cluster, process, credentials))
     except OSError:
         return False
-
-
-@pytest.mark.xfail(raises=RevokedCertificateAccepted, reason="only servers store the revocation")
-def test_emptied_controller_refuses_revoked_certificate_without_servers(start_cluster):
-    cluster = start_cluster(tls=True, servers=3, disks_per_server=1, racks=3)
-    revoked = issue_credentials(cluster, "operator", "former")
-    valid = revoked.parent / "operator"
-    assert cluster.run_json("certificates", "revoke", "former")["unconfirmed"] == []
-    wait_until(lambda: is_refused(cluster, "controller-0", revoked), "a refusal before the loss")
-    cluster.kill_processes(*cluster.list_process_names("storage"))
-    replace_controller_machines(cluster)
-    wait_until(lambda: is_accepted(cluster, "controller-0", valid), "the controller's listener")
-    if is_accepted(cluster, "controller-0", revoked):
-        raise RevokedCertificateAccepted("controller-0 accepts the certificate `former`")
 
 
 def test_emptied_controller_runs_no_command_before_a_server_reports(start_cluster):

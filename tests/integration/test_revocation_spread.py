@@ -22,6 +22,8 @@ from rpc_connection import (
 )
 from test_revocation import connect_nbd, connect_rpc, issue_credentials
 
+pytestmark = pytest.mark.usefixtures("outdated_credentials")
+
 
 @pytest.fixture
 def cluster(start_cluster):

@@ -20,7 +20,7 @@ SCRIPT_TIMEOUT = 400
 # The namespace of process ids ends whatever a script leaves running.
 NAMESPACE_COMMAND = ["unshare", "--net", "--pid", "--fork", "--mount-proc"]
 # These bugs need a race, so their scripts can also pass.
-INTERMITTENT_BUGS = {"blocks-4", "journal-5", "tenants-5"}
+INTERMITTENT_BUGS = {"journal-5", "tenants-5"}
 
 
 def read_bugs(file_name):

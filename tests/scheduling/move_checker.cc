@@ -79,6 +79,14 @@ size_t MoveChecker::count_distinct(const ReplicaSet& disks, std::string DiskReco
   return values.size();
 }
 
+bool MoveChecker::needs_two_racks(const ReplicaSet& current) const {
+  std::set<std::string_view> racks;
+  for (const auto& [id, record] : map_.get_disks()) {
+    if (!record.is_flagged() && !record.is_lost()) racks.insert(record.rack);
+  }
+  return racks.size() >= kReplicaCount && count_distinct(current, &DiskRecord::rack) > 1;
+}
+
 bool MoveChecker::is_legal_swap(const ReplicaSet& disks, DiskId source, DiskId target) const {
   const ReplicaSet result = swap_disk(disks, source, target);
   return source != target && is_healthy(target) && !get_record(target).is_flagged() &&
@@ -125,6 +133,9 @@ void MoveChecker::check_transition(ExtentId extent, const ExtentEntry& before,
   }
   if (std::ranges::any_of(after.current, [&](DiskId disk) { return was_absent(disk); })) {
     repaired_extents_.insert(extent);
+  }
+  if (count_distinct(*after.next, &DiskRecord::rack) == 1 && needs_two_racks(after.current)) {
+    report_violation("write_set_spans_two_racks", extent, DiskId::none);
   }
   for (const DiskId target : *after.next) {
     if (!before.has_member(target)) check_new_member(extent, after, target);
@@ -195,15 +206,17 @@ void MoveChecker::check_final_state() {
 void MoveChecker::check_remaining_repair(ExtentId extent, const ReplicaSet& disks) {
   for (const bool counts_freed_space : {false, true}) {
     std::set<std::string> servers;
+    std::set<std::string> racks;
     DiskId target = DiskId::none;
     for (const auto& [disk, record] : map_.get_disks()) {
       if (is_healthy(disk) &&
           (contains_disk(disks, disk) || model_.count_free_extents(disk, SpaceClass::repair) > 0 ||
            (counts_freed_space && can_free_space(disk)))) {
         if (servers.insert(record.server).second && !contains_disk(disks, disk)) target = disk;
+        racks.insert(record.rack);
       }
     }
-    if (servers.size() < kReplicaCount) continue;
+    if (servers.size() < kReplicaCount || (racks.size() == 1 && needs_two_racks(disks))) continue;
     report_violation(counts_freed_space ? "rebalancing_unblocks_moves" : "repair_finishes", extent,
                      target);
     return;

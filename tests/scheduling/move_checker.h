@@ -39,6 +39,7 @@ class MoveChecker {
   bool may_be_avoided(DiskId disk) const;
   size_t count_flagged(const ReplicaSet& disks) const;
   size_t count_distinct(const ReplicaSet& disks, std::string DiskRecord::* field) const;
+  bool needs_two_racks(const ReplicaSet& current) const;
   /// True if `target` may take the place of `source` in a planned move, given the space.
   bool is_legal_swap(const ReplicaSet& disks, DiskId source, DiskId target) const;
   bool can_free_space(DiskId disk) const;

@@ -54,9 +54,8 @@ class BallotRaceTest : public ScriptedTakeoverTest {
     };
     TaskScope tasks;
     tasks.spawn(run_delayed_task());
-    const auto settlement =
-        co_await call_replica(gateway, entry.current[1], get_record().generation,
-                              SettleBlockRequest{.goal = SettlingGoal::decided});
+    const auto settlement = co_await call_replica(gateway, entry.current[1],
+                                                  get_record().generation, ResolveBlockRequest{});
     co_await tasks.join();
     co_return EVAC_CO_TRY(settlement).block;
   }
@@ -83,7 +82,9 @@ TEST_F(BallotRaceTest, VersionQueryReportsAFencedWriteThatIsBeingStored) {
   run_gateways([&](VolumeClient& gateway, VolumeClient&) -> Task<Result<void>> {
     delay_other_disks();
     const auto write_as_former_writer = [&]() -> Task<void> {
-      EXPECT_FALSE(co_await write_block(gateway, entry.current[1], Generation{5}, kAbandonedValue));
+      const auto write =
+          co_await write_block(gateway, entry.current[1], Generation{5}, kAbandonedValue);
+      EXPECT_TRUE(write && write->is_fenced);
     };
     TaskScope tasks;
     tasks.spawn(write_as_former_writer());

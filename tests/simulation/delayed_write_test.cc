@@ -139,7 +139,7 @@ TEST_F(DelayedWriteTest, WriteThatHasTimedOutChangesNoLaterRead) {
     for (const DiskId disk : entry.current) cluster.inject_faults(get_slot(disk), {.latency = 2s});
     EXPECT_FALSE(co_await owner->write(0, make_block(kDelayedValue)));
     const int first_value = co_await read_block(owner);
-    for (const DiskId disk : entry.current) cluster.inject_faults(get_slot(disk), {});
+    for (const DiskId disk : entry.current) cluster.inject_faults(get_slot(disk), {.heal = true});
     co_await sleep_for(10s);
     const int second_value = co_await read_block(owner);
     EXPECT_KNOWN_FAILURE(EXPECT_EQ(first_value, second_value));

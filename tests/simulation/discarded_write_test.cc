@@ -30,7 +30,7 @@ class DiscardedWriteTest : public ScriptedTakeoverTest {
     get_server(disk).stop_process(StopKind::kill);
     co_await sleep_for(kStartTime);
     EVAC_CO_TRY(co_await gateway.get_controllers().call(
-        ChangeDisksRequest{DiskAction::mark_failed, {disk}}));
+        ChangeDisksRequest{DiskAction::mark_failed, {disk}, /*is_forced=*/true}));
     co_return {};
   }
 
@@ -110,8 +110,12 @@ TEST_F(DiscardedWriteTest, WriteOnlyOnASalvagedDiskIsDiscardedByABallot) {
       co_await sleep_for(1ms);
     }
     EXPECT_EQ(salvaged->version, abandoned);
-    const auto decision = EVAC_CO_TRY(co_await call_replica(
-        gateway, entry.current[0], generation, SettleBlockRequest{.goal = SettlingGoal::decided}));
+    const auto resolve_block = [&] {
+      return call_replica(gateway, entry.current[0], generation, ResolveBlockRequest{});
+    };
+    auto resolution = co_await resolve_block();
+    while (!resolution) resolution = co_await resolve_block();
+    const auto& decision = *resolution;
     EXPECT_GT(decision.block.version, abandoned);
     EXPECT_EQ(decision.block.data.get_span().back(), std::byte{kAcknowledgedValue});
     co_return {};
@@ -175,6 +179,7 @@ TEST_P(SoleSurvivorTest, ReadSurvivesTheReturnOfTwoFailedMembers) {
     co_await sleep_for(kStartTime);
     EXPECT_EQ(map.find_entry(extent)->current, entry.current);
     get_server(holder).stop_process(StopKind::kill);
+    database.set_conditions({});
     co_await expect_reads(reader, kAbandonedValue);
     co_return {};
   });

@@ -142,7 +142,7 @@ TEST_F(LastCopyRelocationTest, RelocatedLastCopyIsServedOnlyOnceAccepted) {
     EVAC_CO_TRY(co_await create_clone_of_last_copy(client));
     const DiskId disk = entry.current[0];
     EVAC_CO_TRY(co_await client.get_controllers().call(
-        ChangeDisksRequest{DiskAction::mark_failed, {disk}}));
+        ChangeDisksRequest{DiskAction::mark_failed, {disk}, /*is_forced=*/true}));
     EVAC_CO_TRY(co_await add_clone(client));
     EXPECT_FALSE(co_await read_value(client));
     EVAC_CO_TRY(co_await call_replica(client, disk, Generation::none, AcceptSalvageRequest{}));

@@ -167,6 +167,33 @@ TEST_F(FlaggedTargetTest, RefusesTransitionOfControllerWhoseMapPredatesTheFlag) 
   });
 }
 
+class CutoverCommitTest : public FlaggedTargetTest {
+ protected:
+  CutoverCommitTest() { disk.drain_cause = DrainCause::none; }
+};
+
+TEST_F(CutoverCommitTest, RefusesCutoverThatWasBuiltBeforeItsTargetFailed) {
+  run_committer([&](MapCache& cache, EntryCommitter& committer) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await committer.commit({{kVolume, 0}, moving_entry}));
+    const ExtentEntry cutover = cache.get_state().find_entry({kVolume, 0})->cut_over();
+    const std::unique_ptr<MapStore> store = database.create_store("client");
+    MapCache stale_cache(*store, Revision::none);
+    EntryCommitter stale_committer(stale_cache);
+    EVAC_CO_TRY(co_await load_and_stop_following(stale_cache));
+    disk.presence = DiskPresence::failed;
+    EVAC_CO_TRY(co_await cache.commit({.changes = {encode_record(disk_key, disk)}}));
+
+    EXPECT_FALSE(co_await stale_committer.commit({{kVolume, 0}, cutover}));
+    EXPECT_FALSE(co_await committer.commit({{kVolume, 0}, cutover}));
+    EVAC_CO_TRY(co_await cache.catch_up());
+    EXPECT_EQ(cache.get_state().find_entry({kVolume, 0})->current, kDisks);
+
+    disk.presence = DiskPresence::offline;
+    EVAC_CO_TRY(co_await cache.commit({.changes = {encode_record(disk_key, disk)}}));
+    co_return co_await committer.commit({{kVolume, 0}, cutover});
+  });
+}
+
 class VolumeCreationRaceTest : public FlaggedTargetTest,
                                public testing::WithParamInterface<bool> {};
 

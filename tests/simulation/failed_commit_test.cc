@@ -2,7 +2,7 @@
 
 #include "map/ballot.h"
 #include "protocol/range_messages.h"
-#include "protocol/settling_messages.h"
+#include "protocol/resolution_messages.h"
 #include "simulation/scripted_extent.h"
 
 namespace evac::simulation::failed_commit_test {

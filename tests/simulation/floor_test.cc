@@ -126,68 +126,6 @@ TEST_F(FloorTest, CommitsFenceAgainAfterRestartOfMember) {
   });
 }
 
-TEST_F(FloorTest, StaysBehindWritesInFlightOnSharedVolume) {
-  run_client([&](VolumeClient& client) -> Task<Result<void>> {
-    const CreateVolumeRequest request{
-        .name = "volume", .size_bytes = kExtentSize, .is_shared = true};
-    extent = {EVAC_CO_TRY(co_await client.get_controllers().call(request)).id, 0};
-    const auto volume = EVAC_CO_TRY(co_await client.open_volume("volume"));
-    while (map.find_entry(extent)->fence.version == Version{}) {
-      EVAC_CO_TRY(co_await volume->write(0, make_block(1)));
-      EVAC_CO_TRY(co_await volume->write_zeroes(0, kBlockSize));
-      co_await sleep_for(1s);
-    }
-    EXPECT_LT(WallTime(Duration(map.find_entry(extent)->fence.version.major)),
-              get_wall_time() - 25s);
-    co_return {};
-  });
-}
-
-TEST_F(FloorTest, RepeatsOvertakenSharedWriteUnlessItsBlockIsAHole) {
-  run_client([&](VolumeClient& client) -> Task<Result<void>> {
-    const CreateVolumeRequest request{
-        .name = "volume", .size_bytes = kExtentSize, .is_shared = true};
-    extent = {EVAC_CO_TRY(co_await client.get_controllers().call(request)).id, 0};
-    const auto trimmer = EVAC_CO_TRY(co_await client.open_volume("volume"));
-    const auto delayed = EVAC_CO_TRY(co_await client.open_volume("volume"));
-    EVAC_CO_TRY(co_await trimmer->write(0, make_block(1)));
-    bool is_delayed = false;
-    // The gate is awaited after the write has chosen its version.
-    const auto raise_floor = [&]() -> Task<void> {
-      if (!std::exchange(is_delayed, false)) co_return;
-      EXPECT_TRUE(co_await trimmer->write(kBlockSize, make_block(2)));
-      EXPECT_TRUE(co_await trimmer->write_zeroes(kBlockSize, kBlockSize));
-      co_await sleep_for(4 * kReclamationTime);
-    };
-    delayed->set_write_gate({.hold_abandoned_write = raise_floor});
-    is_delayed = true;
-    EVAC_CO_TRY(co_await delayed->write(0, make_block(3)));
-    EXPECT_EQ(EVAC_CO_TRY(co_await read_value(client, 0)), 3);
-    is_delayed = true;
-    EXPECT_FALSE(co_await delayed->write(kBlockSize, make_block(4)));
-    EXPECT_EQ(EVAC_CO_TRY(co_await read_value(client, 1)), 0);
-    co_return {};
-  });
-}
-
-TEST_F(FloorTest, SlowClockDoesNotLetAFloorOvertakeASharedWrite) {
-  run_client([&](VolumeClient& client) -> Task<Result<void>> {
-    for (Machine& controller : cluster.get_controllers()) controller.shift_wall_clock(1h);
-    const CreateVolumeRequest request{
-        .name = "volume", .size_bytes = kExtentSize, .is_shared = true};
-    extent = {EVAC_CO_TRY(co_await client.get_controllers().call(request)).id, 0};
-    const auto trimmer = EVAC_CO_TRY(co_await client.open_volume("volume"));
-    const auto delayed = EVAC_CO_TRY(co_await client.open_volume("volume"));
-    const auto trim_other_block = [&]() -> Task<void> {
-      EXPECT_TRUE(co_await trimmer->write(kBlockSize, make_block(2)));
-      EXPECT_TRUE(co_await trimmer->write_zeroes(kBlockSize, kBlockSize));
-      co_await sleep_for(kReclamationTime);
-    };
-    delayed->set_write_gate({.hold_abandoned_write = trim_other_block});
-    co_return co_await delayed->write(0, make_block(3));
-  });
-}
-
 using SalvageTest = FloorTest;
 
 TEST_F(SalvageTest, PeersCorrectTrimmedBlockThatReturns) {

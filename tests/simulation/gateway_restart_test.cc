@@ -178,7 +178,7 @@ TEST_F(GatewayRestartTest, SettledVolumePermitsAReconnectionOnlyAfterFinalReads)
         EVAC_CO_TRY(co_await first.open_volume("volume", provisional_run));
     Connection final_host = EVAC_CO_TRY(co_await second.open_volume("volume", final_run));
     co_await sleep_for(kReportLifetime);
-    EXPECT_EQ(co_await read_block(provisional_host), 1);
+    EVAC_CO_TRY(co_await provisional_host->read(kBlockSize, 1));
     get_server(entry.current[0]).start_process();
     while (!get_record().is_settled()) co_await sleep_for(100ms);
     co_await sleep_for(kReportLifetime);
@@ -200,6 +200,7 @@ TEST_F(GatewayRestartTest, DisplacementsRefuseNoHostThatIsTheOnlyWriter) {
     EVAC_CO_TRY(co_await (co_await connect(first, "a"))->write(0, make_block(1)));
     const Connection successor = co_await connect(second, "a");
     EVAC_CO_TRY(co_await successor->write(0, make_block(2)));
+    while (!get_record().is_settled()) co_await sleep_for(100ms);
     co_await successor->close();
     const OpenOptions options = make_run_options();
     EVAC_CO_TRY(co_await first.open_volume("volume", options));

@@ -279,6 +279,7 @@ TEST_F(LateDiskTest, FenceAndRestoreThatOnlyAbsentDisksRecordAreTakenIn) {
     VolumeRecord expected = *load_map().find_volume(id);
     expected.state = VolumeState::ready;
     expected.fenced_owners = {"other-host"};
+    expected.unfence_revision = database.get_revision();
     EVAC_CO_TRY(co_await commit_change(encode_record(make_volume_key(id), expected)));
     const std::vector<Machine*> absent = {members[1], members[2]};
     EVAC_CO_TRY(co_await rebuild_from(list_other_servers(absent)));

@@ -69,10 +69,10 @@ TEST(LinearizabilityTest, RejectsLostPartialWriteAndTornWrite) {
   EXPECT_FALSE(is_linearizable({make_failed_write(1, 1, 2), make_read({1, 1, 0, 0}, 3, 4)}));
 }
 
-TEST(LinearizabilityTest, AcceptsLateEffectOfFailedWriteOnlyOnSharedVolume) {
+TEST(LinearizabilityTest, RejectsFailedWriteThatReplacesALaterOne) {
   std::vector history = {make_failed_write(1, 1, 2), make_write(2, 3, 4), make_read(2, 5, 6),
                          make_read(1, 7, 8)};
-  EXPECT_TRUE(is_linearizable(history));
+  EXPECT_FALSE(is_linearizable(history));
   for (Operation& operation : history) operation.attachment = Attachment{};
   EXPECT_FALSE(is_linearizable(history));
 }
@@ -89,28 +89,9 @@ TEST(LinearizabilityTest, RejectsPartialWriteThatUndoesAWriteWhichWasRead) {
   EXPECT_FALSE(is_linearizable(acknowledged));
 }
 
-bool is_valid_with_double_loss(const std::vector<Operation>& operations, int loss_time) {
-  return check_history(operations, std::array{Duration(loss_time)}).has_value();
-}
-
-TEST(DoubleLossTest, AcceptsLossOfUnacknowledgedWriteOnlyAtThatInstant) {
-  const std::vector history = {make_write(1, 1, 2), make_failed_write(2, 3, 4), make_read(2, 5, 6),
-                               make_read(1, 8, 9)};
-  EXPECT_TRUE(is_valid_with_double_loss(history, 7));
-  EXPECT_FALSE(is_valid_with_double_loss(history, 4));
-  EXPECT_FALSE(is_valid_with_double_loss(history, 10));
-}
-
-TEST(DoubleLossTest, RejectsStaleReadThatSpansLoss) {
-  EXPECT_FALSE(is_valid_with_double_loss({make_write(1, 1, 2), make_read(0, 3, 6)}, 4));
-  std::vector superseded = {make_failed_write(1, 1, 2), make_write(2, 3, 4), make_read(1, 5, 8)};
-  for (Operation& operation : superseded) operation.attachment = Attachment{};
-  EXPECT_FALSE(is_valid_with_double_loss(superseded, 6));
-}
-
-TEST(DoubleLossTest, RejectsLossOfLaterOfTwoConcurrentAcknowledgedWrites) {
-  EXPECT_FALSE(is_valid_with_double_loss(
-      {make_write(1, 1, 4), make_write(2, 2, 3), make_read(2, 5, 6), make_read(1, 8, 9)}, 7));
+TEST(LinearizabilityTest, RejectsLossOfUnacknowledgedWriteThatWasRead) {
+  EXPECT_FALSE(is_linearizable(
+      {make_write(1, 1, 2), make_failed_write(2, 3, 4), make_read(2, 5, 6), make_read(1, 8, 9)}));
 }
 
 /// Promises 1 and 2, stated without a search: true if a segment of `read` is unwritten, or older
@@ -132,14 +113,14 @@ bool is_stale_read(const Operation& read, const std::vector<Operation>& writes) 
   return false;
 }
 
-TEST(CheckerExceptionsTest, RejectEveryRandomHistoryWithStaleRead) {
+TEST(LinearizabilityTest, RejectsEveryRandomHistoryWithStaleRead) {
   constexpr int kWriteCount = 4;
   Random random(1);
   const auto draw_integer = [&](size_t limit) {
     return static_cast<int>(random.draw_below(limit));
   };
   int stale_count = 0;
-  int exception_count = 0;
+  int valid_count = 0;
   for (int trial = 0; trial < 100'000; ++trial) {
     std::vector writes = {make_write(0, -2, -1)};
     for (WriteId id = 1; id <= kWriteCount; ++id) {
@@ -157,18 +138,18 @@ TEST(CheckerExceptionsTest, RejectEveryRandomHistoryWithStaleRead) {
       history.push_back(make_read({left, left, right, right}, start, start + draw_integer(6)));
       has_stale_read |= is_stale_read(history.back(), writes);
     }
-    const bool is_valid = is_valid_with_double_loss(history, draw_integer(30));
+    const bool is_valid = is_linearizable(history);
     ASSERT_FALSE(is_valid && has_stale_read) << "trial=" << trial;
     stale_count += has_stale_read ? 1 : 0;
-    exception_count += is_valid && !check_linearizability(history) ? 1 : 0;
+    valid_count += is_valid ? 1 : 0;
   }
   EXPECT_GT(stale_count, 0);
-  EXPECT_GT(exception_count, 0);
+  EXPECT_GT(valid_count, 0);
 }
 
 TEST(LinearizabilityTest, UsesEachOfManyFailedTrimsOnce) {
   constexpr int kTrimCount = 60;
-  std::vector history(kTrimCount, make_failed_write(0, 1, 2));
+  std::vector history(kTrimCount, make_failed_write(0, 1, 8 * kTrimCount));
   for (int index = 1; index <= kTrimCount + 1; ++index) {
     if (index > kTrimCount) EXPECT_TRUE(is_linearizable(history));
     history.push_back(make_write(index, 4 * index, 4 * index + 1));

@@ -102,7 +102,8 @@ class MapRecoveryTest : public RecoveryFixture {
 
   Task<Result<void>> change_disks(DiskAction action, std::vector<Machine*> servers) {
     const MapState state = load_map();
-    ChangeDisksRequest request{action};
+    // These tests give up last copies on purpose.
+    ChangeDisksRequest request{.action = action, .is_forced = true};
     for (const Machine* server : servers) {
       request.disks.push_back(state.list_server_disks(server->get_host()).back()->id);
     }

@@ -72,7 +72,7 @@ TEST_F(MapRecoveryTest, WaitsForSoleCopyWhoseServerCrashesAfterReconciliation) {
 
     holder.stop_process(StopKind::kill);
     EVAC_CO_TRY(co_await call_controller(
-        ChangeDisksRequest{DiskAction::mark_failed, {disks[0], disks[1]}}));
+        ChangeDisksRequest{DiskAction::mark_failed, {disks[0], disks[1]}, /*is_forced=*/true}));
     co_await sleep_for(30s);
     holder.start_process();
     co_return co_await expect_value("scans", 1, 1);
@@ -115,8 +115,8 @@ TEST_F(MapRecoveryTest, AcceptedLossZeroesOnlyExtentsWithoutCopyInThatVolume) {
     replace_map();
     EXPECT_FALSE(co_await call_controller(ReconcileMapRequest{true, {id}}));
     const ReplicaSet& members = state.find_entry({id, 0})->current;
-    EVAC_CO_TRY(co_await call_controller(
-        ChangeDisksRequest{DiskAction::mark_failed, {members.begin(), members.end()}}));
+    EVAC_CO_TRY(co_await call_controller(ChangeDisksRequest{
+        DiskAction::mark_failed, {members.begin(), members.end()}, /*is_forced=*/true}));
     EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{true, {id}}));
 
     const ValueCounts scans = EVAC_CO_TRY(co_await count_values("scans"));
@@ -247,7 +247,6 @@ class ReusedVolumeIdTest : public MapRecoveryTest, public testing::WithParamInte
   Task<Result<std::vector<Machine*>>> create_in_both_histories() {
     std::vector<Machine*> outdated_servers = list_other_servers({});
     outdated_servers.resize(GetParam() - kReplicaCount);
-    // A majority confirms a map that records it as online, so no disk has to be marked as failed.
     const bool is_majority = outdated_servers.size() > kReplicaCount;
     MapDatabase::Image image = database.save_image();
     for (Machine* server : outdated_servers) server->stop_process(StopKind::kill);
@@ -259,7 +258,7 @@ class ReusedVolumeIdTest : public MapRecoveryTest, public testing::WithParamInte
     co_await sleep_for(kStartTime);
     for (Machine* server : outdated_servers) server->start_process();
     const std::vector<Machine*> current_servers = list_other_servers(outdated_servers);
-    if (!is_majority) EVAC_CO_TRY(co_await change_disks(DiskAction::mark_failed, current_servers));
+    EVAC_CO_TRY(co_await change_disks(DiskAction::mark_failed, current_servers));
     EVAC_CO_TRY(co_await create_filled_volume("reports", 2, 1));
     for (Machine* server : current_servers) server->start_process();
     co_await sleep_for(kStartTime);

@@ -282,6 +282,8 @@ TEST_F(HardDiskFaultTest, RetransmissionsOfASaturatedClientReplaceNoReplica) {
     for (size_t index = 0; index < 128; ++index) loads.spawn(repeat_writes());
     fabric.set_loss_rate(kClientHost, 0.0002);
     co_await sleep_for(3s);
+    // Only a retransmission takes that long.
+    while (writes.longest_latency <= 200ms) co_await sleep_for(1s);
     co_return {};
   });
   EXPECT_GT(writes.longest_latency, 200ms);

@@ -140,7 +140,8 @@ TEST_F(PartialWriteTest, StoresNoContentsOfLaterWriterAtLowerVersion) {
     co_await sleep_for(kStartTime);
     const auto read =
         EVAC_CO_TRY(co_await call_replica(client, lagging, Generation::none, ReadBlockRequest{}));
-    EXPECT_EQ(read.block.data.get_span().back(), std::byte{1});
+    EXPECT_EQ(read.block.data.get_span().back() == std::byte{7},
+              (read.block.version >= Version{1'000'000, 1}));
     co_return {};
   });
 }
@@ -166,8 +167,10 @@ TEST_F(PartialWriteAfterLossTest, OmitsTheBaseOfAFailedWrite) {
     for (const DiskId disk : entry.current) get_server(disk).stop_process(StopKind::kill);
     co_await sleep_for(kStartTime);
     ControllerClient& controllers = gateway.get_controllers();
-    EVAC_CO_TRY(co_await controllers.call(
-        ChangeDisksRequest{DiskAction::mark_failed, {entry.current.begin(), entry.current.end()}}));
+    EVAC_CO_TRY(
+        co_await controllers.call(ChangeDisksRequest{DiskAction::mark_failed,
+                                                     {entry.current.begin(), entry.current.end()},
+                                                     /*is_forced=*/true}));
     EXPECT_FALSE(co_await owner->write(1, make_block(8).slice(0, 1)));
     EVAC_CO_TRY(co_await controllers.call(AcceptLossRequest{extent.volume, {0}}));
     EXPECT_EQ(co_await read_block(owner), 0);

@@ -1,6 +1,7 @@
 // Directed tests of the rules in docs/protocol.md whose removal random seeds do not detect.
 
 #include "client/block_register.h"
+#include "client/version_reserver.h"
 #include "net/rpc/rpc_server.h"
 #include "simulation/scripted_extent.h"
 
@@ -57,7 +58,7 @@ TEST_F(ReplicaRulesTest, RefusesWriteWhoseWriterIsFencedWhileItExecutes) {
     TaskScope reader;
     reader.spawn(read_as_latest_writer());
     const auto response = co_await write_block(client, disk, kFormerWriter);
-    EXPECT_TRUE(!response && response.error().code == ErrorCode::conflict);
+    EXPECT_TRUE(response && response->is_fenced);
     co_await reader.join();
     co_return {};
   });
@@ -142,7 +143,7 @@ struct MissedCutoverServer {
   static constexpr const char* kAddress = "client:1";
   static constexpr ReplicaSet kFormerMembers = {DiskId{1}, DiskId{2}, DiskId{3}};
   static constexpr ReplicaSet kNewMembers = {DiskId{4}, DiskId{5}, DiskId{6}};
-  static constexpr Version kLatestVersion{2, 1};
+  static constexpr Version kLatestVersion = Version::make_reserved(Revision{2}, 1);
 
   Task<Result<LookupExtentsRequest::Response>> lookup_extents(
       const LookupExtentsRequest& /*request*/) {
@@ -151,17 +152,18 @@ struct MissedCutoverServer {
     co_return response;
   }
 
-  Task<Result<ReadBlockRequest::Response>> read_block(const ReadBlockRequest& request) {
+  Task<Result<ReserveVersionRequest::Response>> reserve_version(
+      const ReserveVersionRequest& request) {
     if (contains_disk(kFormerMembers, request.header.disk)) {
-      co_return ReadBlockRequest::Response{.status = {.is_verified = true}, .block = {0, {1, 1}}};
+      co_return ReserveVersionRequest::Response{{.is_verified = true}, request.version};
     }
     co_await sleep_for(10ms);
-    co_return ReadBlockRequest::Response{
+    co_return ReserveVersionRequest::Response{
         .status = {.is_stale = request.header.epoch == moving_entry.epoch,
                    .newer_entry = moving_entry.cut_over(),
                    .is_verified = true,
                    .map_revision = Revision{2}},
-        .block = {0, kLatestVersion}};
+        .version = kLatestVersion};
   }
 
   ExtentEntry moving_entry =
@@ -175,11 +177,15 @@ TEST_F(VersionQueryTest, FindsWriteThatFollowsCutoverWhichFormerMembersMissed) {
     MissedCutoverServer handlers;
     RpcServer server;
     server.add_method(handlers, &MissedCutoverServer::lookup_extents);
-    server.add_method(handlers, &MissedCutoverServer::read_block);
+    server.add_method(handlers, &MissedCutoverServer::reserve_version);
     server.start(EVAC_CO_TRY(network.listen(MissedCutoverServer::kAddress)));
     ClientContext context(network, {.controllers = {MissedCutoverServer::kAddress}});
     BlockRegister blocks(context, VolumeId{1}, VolumeLayout({.extent_blocks = 1}, {}));
-    const Version version = EVAC_CO_TRY(co_await blocks.query_version(0));
+    VersionReserver reserver(blocks.get_retrier());
+    const Version version =
+        EVAC_CO_TRY(co_await reserver.reserve_version(
+                        {.extent = {VolumeId{1}, 0}, .is_write = true, .update_time = get_now()}))
+            .version;
     EXPECT_EQ(version, MissedCutoverServer::kLatestVersion);
     co_return {};
   });

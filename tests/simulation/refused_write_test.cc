@@ -86,12 +86,11 @@ TEST_F(RefusedWriteTest, WriteThatALaggingReplicaStoresIsDiscardedBeforeItIsRefu
     TaskScope write;
     write.spawn(internal::store_result(get_refusal(owner), refusal));
     co_await sleep_for(260ms);
+    const auto stored = EVAC_CO_TRY(co_await read_replica(gateway, entry.current[0]));
+    EXPECT_EQ(stored.block.version.minor, 2);
     for (const DiskId disk : others) fabric.unblock_link(get_server(disk).get_host(), "client");
     co_await write.join();
     EXPECT_THAT(*refusal, testing::HasSubstr("refused"));
-    const auto stored = EVAC_CO_TRY(
-        co_await call_replica(gateway, entry.current[0], Generation::none, ReadBlockRequest{}));
-    EXPECT_NE(stored.block.data.get_span().back(), std::byte{1});
 
     get_server(entry.current[1]).stop_process(StopKind::kill);
     for (const Machine& server : cluster.get_servers()) {
@@ -155,6 +154,10 @@ TEST_F(RefusedWriteTest, ReplicasThatLagBehindTheFenceDoNotConfirmARefusal) {
     EVAC_CO_TRY(co_await call_replica(gateway, entry.current[0], Generation{1'000'000},
                                       ReadBlockRequest{.is_version_only = true}));
     EXPECT_EQ(get_error_code(co_await owner->write(0, make_block(2))), ErrorCode::unavailable);
+    for (const DiskId disk : {entry.current[1], entry.current[2]}) {
+      cluster.inject_faults(get_slot(disk), {.heal = true});
+      fabric.unblock_link(get_holder().get_host(), get_server(disk).get_host());
+    }
     co_await sleep_for(10s);
     EXPECT_EQ(co_await read_block(owner), 2);
     co_return {};
@@ -198,6 +201,11 @@ TEST_F(RefusedWriteTest, WriteToASharedVolumeAfterTheFenceIsNotSentToALaggingSer
     co_await fence_volume(gateway);
     EXPECT_THAT(co_await get_refusal(writer), testing::HasSubstr("refused"));
     get_server(entry.current[1]).stop_process(StopKind::kill);
+    // The reads need the lagging server in a new write set.
+    for (const Machine& controller : cluster.get_controllers()) {
+      fabric.unblock_link(controller.get_host(), get_holder().get_host());
+      fabric.unblock_link(get_holder().get_host(), controller.get_host());
+    }
     co_await sleep_for(100ms);
     co_await expect_reads(writer, 1);
     co_return {};

@@ -1,8 +1,9 @@
 #include <gmock/gmock.h>
 
+#include "map/ownership.h"
 #include "protocol/loss_messages.h"
+#include "protocol/ownership_messages.h"
 #include "simulation/map_recovery_fixture.h"
-#include "support/expected_failure.h"
 
 namespace evac::simulation::rollback_test {
 namespace {
@@ -121,7 +122,7 @@ TEST_F(RollbackTest, HalfOfTheServersConfirmNoImageOfAMapThatWasRebuiltWithoutTh
   });
 }
 
-TEST_F(RollbackTest, DrainedServersAreNotAwaitedIfAllOthersConfirm) {
+TEST_F(RollbackTest, DrainedServersAreAwaitedUntilTheirDisksAreRemoved) {
   run_operator([&]() -> Task<Result<void>> {
     const VolumeId id = EVAC_CO_TRY(co_await create_filled_volume("scans", 1, 1)).id;
     const std::vector<Machine*> members = list_members({id, 0});
@@ -129,9 +130,11 @@ TEST_F(RollbackTest, DrainedServersAreNotAwaitedIfAllOthersConfirm) {
     EVAC_CO_TRY(co_await change_disks(DiskAction::drain, drained_servers));
     stop_running_servers();
     replace_map(database.save_image());
-    co_await start_servers({members[0], members[1], drained_servers[0]});
+    co_await start_servers(members);
     EXPECT_FALSE(co_await count_values("scans", 1));
 
+    co_await start_servers(drained_servers);
+    EVAC_CO_TRY(co_await change_disks(DiskAction::remove, drained_servers));
     stop_running_servers();
     replace_map(database.save_image());
     co_await start_servers(members);
@@ -400,21 +403,38 @@ TEST_F(RollbackTest, MissedFenceIsMergedAfterARolledBackMapHasRewrittenTheRecord
     for (Machine* server : outdated_servers) server->stop_process(StopKind::kill);
     MapDatabase::Image image = database.save_image();
     VolumeRecord volume = *load_map().find_volume(id);
-    volume.fenced_owners = {"other-host"};
-    EVAC_CO_TRY(co_await commit_change(encode_record(make_volume_key(id), volume)));
+    VolumeRecord fenced = volume;
+    fenced.owner = "other-host";
+    evict_owner(fenced, database.get_revision());
+    EVAC_CO_TRY(co_await commit_change(encode_record(make_volume_key(id), fenced)));
     co_await sleep_for(2s);
     stop_running_servers();
     replace_map(std::move(image));
     co_await start_servers(outdated_servers);
-    volume.fenced_owners.clear();
     volume.owner = "third-host";
     EVAC_CO_TRY(co_await commit_change(encode_record(make_volume_key(id), volume)));
     EVAC_CO_TRY(co_await rebuild_from(outdated_servers));
     co_await start_servers(absent_servers);
     EVAC_CO_TRY(co_await call_controller(ReconcileMapRequest{}));
-    const std::vector<std::string> fenced_owners = load_map().find_volume(id)->fenced_owners;
-    EXPECT_KNOWN_FAILURE(EXPECT_THAT(fenced_owners, testing::ElementsAre("other-host")));
-    co_return {};
+    EXPECT_THAT(load_map().find_volume(id)->fenced_owners, testing::ElementsAre("other-host"));
+    co_return co_await wait_until_healthy();
+  });
+}
+
+TEST_F(RollbackTest, OutdatedCopyDoesNotRestoreALiftedFence) {
+  run_operator([&]() -> Task<Result<void>> {
+    const VolumeId id = EVAC_CO_TRY(co_await create_filled_volume("scans", 1, 1)).id;
+    co_await sleep_for(2s);
+    VolumeRecord volume = *load_map().find_volume(id);
+    volume.owner = "other-host";
+    evict_owner(volume, database.get_revision());
+    EVAC_CO_TRY(co_await commit_change(encode_record(make_volume_key(id), volume)));
+    co_await sleep_for(2s);
+    list_members({id, 0})[0]->stop_process(StopKind::kill);
+    EVAC_CO_TRY(co_await call_controller(UnfenceVolumeRequest{id, "other-host"}));
+    EVAC_CO_TRY(co_await rebuild_from(list_other_servers({})));
+    EXPECT_THAT(load_map().find_volume(id)->fenced_owners, testing::IsEmpty());
+    co_return co_await wait_until_healthy();
   });
 }
 
@@ -451,6 +471,24 @@ TEST_F(RollbackTest, UnconfirmedMapGivesNoBackup) {
     const auto backup = co_await call_controller(BackupMapRequest{});
     EXPECT_THAT(backup ? "" : backup.error().message, testing::HasSubstr("not confirmed"));
     co_return {};
+  });
+}
+
+TEST_F(RollbackTest, UnconfirmedMapRemovesNoDisk) {
+  run_operator([&]() -> Task<Result<void>> {
+    Machine& server = find_server(*load_map().find_disk(DiskId{1}));
+    server.stop_process(StopKind::kill);
+    co_await sleep_for(kStartTime);
+    EVAC_CO_TRY(co_await change_disks(DiskAction::mark_failed, {&server}));
+    EXPECT_TRUE(
+        EVAC_CO_TRY(co_await call_controller(ListDisksRequest{})).disks[0].is_safe_to_pull());
+    stop_running_servers();
+    replace_map(database.save_image());
+    EXPECT_FALSE(
+        EVAC_CO_TRY(co_await call_controller(ListDisksRequest{})).disks[0].is_safe_to_pull());
+    EXPECT_FALSE(co_await change_disks(DiskAction::remove, {&server}));
+    co_await start_servers(list_other_servers({&server}));
+    co_return co_await change_disks(DiskAction::remove, {&server});
   });
 }
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "map/ballot.h"
-#include "protocol/settling_messages.h"
+#include "protocol/resolution_messages.h"
 #include "simulation/scripted_gateways.h"
 
 namespace evac::simulation {

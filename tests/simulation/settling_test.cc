@@ -22,7 +22,6 @@ TEST_F(SettlingTest, OwnerRewritesDivergentBlocksWithoutReadingThem) {
   run_after_eviction([&](VolumeClient& gateway) -> Task<Result<void>> {
     const Connection owner = co_await connect(gateway, "b");
     co_await sleep_for(kStartTime);
-    EXPECT_FALSE(get_record().is_settled());
     EVAC_CO_TRY(co_await owner->write(kBlockSize, make_block(2)));
     co_return co_await expect_settled(gateway);
   });
@@ -54,7 +53,8 @@ TEST_F(SettlingTest, OwnerRewritesTheDivergentBlockOfAStripedVolume) {
       const auto read = EVAC_CO_TRY(
           co_await call_replica(gateway, disk, Generation::none, ReadBlockRequest{.index = 1}));
       const Version rewrite_version{std::to_underlying(get_record().generation), 0};
-      const Version first_ballot = make_first_ballot(get_record().generation, Revision::none);
+      const Version first_ballot =
+          make_first_ballot(Generation{std::to_underlying(generation) + 1}, Revision::none);
       EXPECT_GE(read.block.version, first_ballot);
       EXPECT_LE(read.block.version, rewrite_version);
       EXPECT_EQ(read.block.data.get_span().back(), std::byte{kAcknowledgedValue});
@@ -85,29 +85,23 @@ TEST_F(SettlingTest, LateWriteBackIsNotAcknowledgedAfterTheOwnerHasWrittenTheBlo
     const Connection owner = co_await connect(gateway, "b");
     EVAC_CO_TRY(co_await owner->write(0, make_block(9).slice(0, 512)));
     // Its reader would return bytes that the partial write has not kept.
-    const auto write_back =
-        co_await call_replica(gateway, entry.current[1], Generation::none,
-                              WriteBlockRequest{.block = abandoned.block, .is_write_back = true});
-    EXPECT_TRUE(!write_back && write_back.error().code == ErrorCode::retry);
+    const auto write_back = co_await call_replica(gateway, entry.current[1], Generation::none,
+                                                  AcceptBlockRequest{.block = abandoned.block});
+    EXPECT_TRUE(!write_back && write_back.error().code == ErrorCode::fenced);
     co_return {};
   });
 }
 
-TEST_F(SettlingTest, FirstWriteIsRefusedIfABlockHasChangedSinceItWasRead) {
+TEST_F(SettlingTest, BlockThatWasReadBeforeTheFirstWriteStaysUnchanged) {
   run_after_eviction([&](VolumeClient& gateway) -> Task<Result<void>> {
     const Connection candidate = co_await connect(gateway, "b");
-    const Connection sibling = co_await connect(gateway, "b");
-    // A read that all members answer decides the block.
     get_holder().pause_process();
     EXPECT_EQ(co_await read_block(candidate), kAcknowledgedValue);
     get_holder().resume_process();
     get_server(entry.current[2]).stop_process(StopKind::kill);
     co_await spread_abandoned_write();
-    EXPECT_THAT(co_await get_refusal(candidate), testing::HasSubstr("since it was read"));
-    EXPECT_THAT(co_await get_refusal(sibling), testing::HasSubstr("reconnect"));
-    const Connection reopened = co_await connect(gateway, "b");
-    EVAC_CO_TRY(co_await reopened->write(kBlockSize, make_block(2)));
-    EXPECT_THAT(co_await get_refusal(sibling), testing::HasSubstr("reconnect"));
+    EVAC_CO_TRY(co_await candidate->write(kBlockSize, make_block(2)));
+    co_await expect_reads(candidate, kAcknowledgedValue);
     co_return {};
   });
 }

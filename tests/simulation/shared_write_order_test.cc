@@ -2,6 +2,7 @@
 // need a higher version.
 
 #include "protocol/range_messages.h"
+#include "protocol/shared_write_messages.h"
 #include "simulation/scripted_extent.h"
 #include "support/expected_failure.h"
 
@@ -12,9 +13,11 @@ class SharedWriteOrderTest : public ScriptedExtentTest {
  protected:
   using VolumeScript = std::function<Task<Result<void>>(VolumeClient&, Volume&)>;
   static constexpr uint64_t kVolumeSize = 2 * kGiB;
+  static constexpr uint32_t kSharedExtentBlocks = 512;
 
   SharedWriteOrderTest()
-      : ScriptedExtentTest({.server_count = 4, .rack_count = 4, .extent_blocks = 512}) {}
+      : ScriptedExtentTest(
+            {.server_count = 4, .rack_count = 4, .extent_blocks = kSharedExtentBlocks}) {}
 
   /// Runs `script` on a new shared volume, and returns the last byte of block 1 afterwards.
   uint8_t run_and_read(const VolumeScript& script) {
@@ -36,14 +39,40 @@ class SharedWriteOrderTest : public ScriptedExtentTest {
     return value;
   }
 
-  /// Fills block 1 of the first member with 7, as a writer whose clock shows `time`.
-  Task<Result<void>> write_first_member(VolumeClient& client, WallTime time) {
-    const Buffer data = make_block(7);
-    const Version version{static_cast<uint64_t>(time.time_since_epoch().count()), 1};
-    const WriteBlockRequest request{
-        .block = {1, version, compute_crc32c(data.get_span()), data},
-        .shared_generation = map.find_volume(extent.volume)->generation};
-    EVAC_CO_TRY(co_await call_replica(client, entry.current[0], Generation::none, request));
+  Generation get_generation() const { return map.find_volume(extent.volume)->generation; }
+
+  Task<Result<Version>> request_counteroffer(VolumeClient& client, DiskId disk) {
+    const ReserveVersionRequest request{.version = Version::make_reserved(Revision::none, 1)};
+    co_return EVAC_CO_TRY(co_await call_replica(client, disk, get_generation(), request)).version;
+  }
+
+  /// Reserves a version on the first two members, as a writer that is far ahead of the others.
+  Task<Result<Version>> reserve_high_version(VolumeClient& client) {
+    const Version counteroffer =
+        EVAC_CO_TRY(co_await request_counteroffer(client, entry.current[0]));
+    const ReserveVersionRequest request{.version = counteroffer.advance_counter(1'000'000),
+                                        .is_confirmation = true};
+    for (const DiskId disk : {entry.current[0], entry.current[1]}) {
+      const auto response =
+          EVAC_CO_TRY(co_await call_replica(client, disk, get_generation(), request));
+      EXPECT_EQ(response.version, request.version);
+    }
+    co_return request.version;
+  }
+
+  static Block make_failed_block(Version version) {
+    Block block{.index = 1, .version = version, .data = make_block(7)};
+    set_checksums(block);
+    return block;
+  }
+
+  /// Fills block 1 of the first member with 7.
+  Task<Result<void>> write_first_member(VolumeClient& client, Version version) {
+    const SharedWriteRequest request{{}, 1, 1, version, {make_failed_block(version)}};
+    const auto response =
+        EVAC_CO_TRY(co_await call_replica(client, entry.current[0], get_generation(), request));
+    EXPECT_FALSE(response.status.is_stale);
+    EXPECT_EQ(response.result, SharedWriteResult::stored);
     co_return {};
   }
 
@@ -62,16 +91,18 @@ class SharedWriteOrderTest : public ScriptedExtentTest {
     co_return result;
   }
 
-  uint8_t write_after_fast_clock(Duration delay) {
+  uint8_t write_after_failed_write(Duration delay) {
     return run_and_read([&](VolumeClient& client, Volume& volume) -> Task<Result<void>> {
-      EVAC_CO_TRY(co_await write_first_member(client, get_wall_time() + 30s));
+      const Version version = EVAC_CO_TRY(co_await reserve_high_version(client));
+      EVAC_CO_TRY(co_await write_first_member(client, version));
       co_return co_await delay_first_member(delay, volume.write(kBlockSize, make_block(8)));
     });
   }
 
   uint8_t zero_beside_late_member(uint64_t block_count) {
     return run_and_read([&](VolumeClient& client, Volume& volume) -> Task<Result<void>> {
-      EVAC_CO_TRY(co_await write_first_member(client, get_wall_time()));
+      const Version version = EVAC_CO_TRY(co_await reserve_high_version(client));
+      EVAC_CO_TRY(co_await write_first_member(client, version));
       co_return co_await delay_first_member(400ms,
                                             volume.write_zeroes(0, block_count * kBlockSize));
     });
@@ -79,20 +110,19 @@ class SharedWriteOrderTest : public ScriptedExtentTest {
 
   uint8_t zero_before_delayed_write(uint64_t block_count) {
     return run_and_read([&](VolumeClient& client, Volume& volume) -> Task<Result<void>> {
-      const WallTime send_time = get_wall_time();
+      const Version version = EVAC_CO_TRY(co_await reserve_high_version(client));
       EVAC_CO_TRY(co_await volume.write_zeroes(0, block_count * kBlockSize));
-      co_return co_await write_first_member(client, send_time);
+      co_return co_await write_first_member(client, version);
     });
   }
 };
 
-TEST_F(SharedWriteOrderTest, WriteSupersedesFailedWriteOfAFastClock) {
-  EXPECT_EQ(write_after_fast_clock(100ms), 8);
+TEST_F(SharedWriteOrderTest, WriteSupersedesFailedWrite) {
+  EXPECT_EQ(write_after_failed_write(100ms), 8);
 }
 
-TEST_F(SharedWriteOrderTest, WriteSupersedesFailedWriteOfAFastClockOnAnAbsentMember) {
-  const uint8_t value = write_after_fast_clock(400ms);
-  EXPECT_KNOWN_FAILURE(EXPECT_EQ(value, 8));
+TEST_F(SharedWriteOrderTest, WriteSupersedesFailedWriteOnAnAbsentMember) {
+  EXPECT_EQ(write_after_failed_write(400ms), 8);
 }
 
 TEST_F(SharedWriteOrderTest, SmallZeroingSupersedesFailedWriteOnALateMember) {
@@ -100,8 +130,7 @@ TEST_F(SharedWriteOrderTest, SmallZeroingSupersedesFailedWriteOnALateMember) {
 }
 
 TEST_F(SharedWriteOrderTest, LargeZeroingSupersedesFailedWriteOnALateMember) {
-  const uint8_t value = zero_beside_late_member(64);
-  EXPECT_KNOWN_FAILURE(EXPECT_EQ(value, 0));
+  EXPECT_EQ(zero_beside_late_member(64), 0);
 }
 
 TEST_F(SharedWriteOrderTest, SmallZeroingSupersedesDelayedWrite) {
@@ -109,8 +138,221 @@ TEST_F(SharedWriteOrderTest, SmallZeroingSupersedesDelayedWrite) {
 }
 
 TEST_F(SharedWriteOrderTest, LargeZeroingSupersedesDelayedWrite) {
-  const uint8_t value = zero_before_delayed_write(kMaximumRangeBlocks + 1);
-  EXPECT_KNOWN_FAILURE(EXPECT_EQ(value, 0));
+  EXPECT_EQ(zero_before_delayed_write(kMaximumRangeBlocks + 1), 0);
+}
+
+TEST_F(SharedWriteOrderTest, WriteSupersedesDelayedWriteAfterRestartsOfItsQuorum) {
+  const auto script = [&](VolumeClient& client, Volume& volume) -> Task<Result<void>> {
+    const Version version = EVAC_CO_TRY(co_await reserve_high_version(client));
+    co_await restart_server(client, entry.current[0]);
+    co_await restart_server(client, entry.current[1]);
+    EVAC_CO_TRY(co_await volume.write(kBlockSize, make_block(8)));
+    co_return co_await write_first_member(client, version);
+  };
+  EXPECT_EQ(run_and_read(script), 8);
+}
+
+TEST_F(SharedWriteOrderTest, NewEpochRaisesTheReservationOfAMemberOutsideTheQuorum) {
+  run_and_read([&](VolumeClient& client, Volume& volume) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await volume.write(0, make_block(1)));
+    const Version version = EVAC_CO_TRY(co_await reserve_high_version(client));
+    EVAC_CO_TRY(co_await open_transition(client));
+    EXPECT_GT(EVAC_CO_TRY(co_await request_counteroffer(client, entry.current[2])), version);
+    co_return {};
+  });
+}
+
+TEST_F(SharedWriteOrderTest, CounterofferOfOneMemberIsReservedOnTheOthers) {
+  run_and_read([&](VolumeClient& client, Volume& volume) -> Task<Result<void>> {
+    const Version version = EVAC_CO_TRY(co_await reserve_high_version(client));
+    EVAC_CO_TRY(co_await volume.write(0, make_block(1)));
+    EXPECT_GT(EVAC_CO_TRY(co_await request_counteroffer(client, entry.current[2])), version);
+    co_return {};
+  });
+}
+
+TEST_F(SharedWriteOrderTest, MembersNeverRespondWithTheSameVersionToOutdatedProposals) {
+  run_and_read([&](VolumeClient& client, Volume&) -> Task<Result<void>> {
+    std::set<Version> versions;
+    for (size_t index = 0; index < 2 * kReplicaCount; ++index) {
+      const DiskId disk = entry.current[index % kReplicaCount];
+      versions.insert(EVAC_CO_TRY(co_await request_counteroffer(client, disk)));
+    }
+    EXPECT_EQ(versions.size(), 2 * kReplicaCount);
+    co_return {};
+  });
+}
+
+TEST_F(SharedWriteOrderTest, WriteSupersedesTimestampOfAFastClockOnAnAbsentMember) {
+  const auto script = [&](VolumeClient& client, Volume& volume) -> Task<Result<void>> {
+    const WriteBlockRequest request{.block = make_failed_block({INT64_MAX, UINT64_MAX})};
+    EVAC_CO_TRY(co_await call_replica(client, entry.current[0], Generation::none, request));
+    co_return co_await delay_first_member(400ms, volume.write(kBlockSize, make_block(8)));
+  };
+  EXPECT_EQ(run_and_read(script), 8);
+}
+
+TEST_F(SharedWriteOrderTest, WriteSupersedesStoredVersionWhoseRevisionTheMapHasLost) {
+  const auto script = [&](VolumeClient& client, Volume& volume) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await write_first_member(client, Version::make_reserved(Revision{1 << 30}, 1)));
+    co_return co_await volume.write(kBlockSize, make_block(8));
+  };
+  EXPECT_EQ(run_and_read(script), 8);
+}
+
+TEST_F(SharedWriteOrderTest, ReplicaRefusesMalformedWrites) {
+  const auto script = [&](VolumeClient& client, Volume&) -> Task<Result<void>> {
+    const Version version = EVAC_CO_TRY(co_await reserve_high_version(client));
+    const Block block = make_failed_block(version);
+    const std::vector<SharedWriteRequest> requests = {
+        {{}, 1, 0, version},
+        {{}, 1, kSharedExtentBlocks, version},
+        {{}, kSharedExtentBlocks, 1, version},
+        {{}, 1, 1, Version::make_exclusive(Generation{1}, 1)},
+        {{}, 0, 1, version, {block}},
+        {{}, 1, 2, version, {block}},
+        {{}, 1, 1, version.get_successor(), {block}}};
+    for (const SharedWriteRequest& request : requests) {
+      const auto response =
+          co_await call_replica(client, entry.current[0], get_generation(), request);
+      EXPECT_TRUE(!response && response.error().code == ErrorCode::invalid_argument);
+    }
+    co_return {};
+  };
+  EXPECT_EQ(run_and_read(script), 0);
+}
+
+class SharedFloorTest : public SharedWriteOrderTest {
+ protected:
+  static constexpr Duration kOutageDuration = 75s;
+
+  SharedFloorTest() { script_timeout = 10min; }
+
+  bool has_write_fence() const { return map.find_entry(extent)->fence.version != Version{}; }
+
+  /// Stores more than one trim record for four slots, but leaves the index mostly empty.
+  static Task<Result<void>> create_trim_pressure(Volume& volume) {
+    for (uint64_t index = 2; index < 2 + ClusterLayout().disk_size / kBlockSize / 4; ++index) {
+      EVAC_CO_TRY(co_await volume.write_zeroes(index * kBlockSize, kBlockSize));
+    }
+    co_return {};
+  }
+
+  /// Writes 3 to block 1, or trims it, and runs `interruption` once the write has its version. With
+  /// `loses_requests`, the writer cannot tell that its first requests have reached no replica.
+  Task<Result<void>> interrupt_write(bool is_trim, bool loses_requests,
+                                     std::function<Task<Result<void>>()> interruption) {
+    const std::unique_ptr<Network> network = fabric.create_network("writer");
+    VolumeClient client(*network,
+                        {.controllers = cluster.get_controller_addresses(), .io_timeout = 5min});
+    const auto volume = EVAC_CO_TRY(co_await client.open_volume("volume"));
+    const auto run_outage = [&]() -> Task<void> {
+      EXPECT_TRUE(co_await interruption());
+      if (!loses_requests) co_return;
+      fabric.reset_connections("writer", 1);
+      for (const std::string& host : list_hosts()) fabric.unblock_link("writer", host);
+    };
+    TaskScope outage;
+    bool has_started = false;
+    const auto start_outage = [&]() -> Task<void> {
+      if (std::exchange(has_started, true)) co_return;
+      if (!loses_requests) co_return co_await run_outage();
+      for (const std::string& host : list_hosts()) fabric.block_link("writer", host);
+      outage.spawn(run_outage());
+    };
+    volume->set_write_gate({.hold_abandoned_write = start_outage});
+    if (is_trim) co_return co_await volume->write_zeroes(0, 2 * kBlockSize);
+    co_return co_await volume->write(kBlockSize, make_block(3));
+  }
+
+  /// Like interrupt_write, while a floor overtakes the write.
+  Task<Result<void>> overtake_write(Volume& volume, bool is_trim, bool loses_requests) {
+    co_return co_await interrupt_write(is_trim, loses_requests, [&]() -> Task<Result<void>> {
+      EVAC_CO_TRY(co_await create_trim_pressure(volume));
+      co_await sleep_for(kOutageDuration);
+      EXPECT_TRUE(has_write_fence());
+      co_return {};
+    });
+  }
+
+  std::vector<std::string> list_hosts() {
+    std::vector<std::string> hosts;
+    for (const Machine& machine : cluster.get_servers()) hosts.push_back(machine.get_host());
+    for (const Machine& machine : cluster.get_controllers()) hosts.push_back(machine.get_host());
+    return hosts;
+  }
+};
+
+TEST_F(SharedFloorTest, NoFloorOvertakesAWriteWithoutTrimPressure) {
+  const auto script = [&](VolumeClient&, Volume& volume) -> Task<Result<void>> {
+    co_return co_await interrupt_write(false, true, [&]() -> Task<Result<void>> {
+      for (uint64_t index = 2; index < kSharedExtentBlocks / 8; ++index) {
+        EVAC_CO_TRY(co_await volume.write_zeroes(index * kBlockSize, kBlockSize));
+      }
+      co_await sleep_for(kOutageDuration);
+      EXPECT_FALSE(has_write_fence());
+      co_return {};
+    });
+  };
+  EXPECT_EQ(run_and_read(script), 3);
+}
+
+TEST_F(SharedFloorTest, FenceStaysBehindRecentWritesWhateverTheClocksShow) {
+  run_and_read([&](VolumeClient&, Volume& volume) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await create_trim_pressure(volume));
+    for (Machine& machine : cluster.get_controllers()) machine.shift_wall_clock(1h);
+    for (Machine& machine : cluster.get_servers()) machine.shift_wall_clock(1h);
+    co_await sleep_for(25s);
+    EXPECT_FALSE(has_write_fence());
+    for (const TimePoint deadline = get_now() + 20s; get_now() < deadline; co_await sleep_for(1s)) {
+      EVAC_CO_TRY(co_await volume.write_zeroes(0, kBlockSize));
+    }
+    EXPECT_TRUE(has_write_fence());
+    co_return {};
+  });
+}
+
+TEST_F(SharedFloorTest, RepeatsOvertakenWriteThatEveryReplicaHasRefused) {
+  EXPECT_EQ(run_and_read([&](VolumeClient&, Volume& volume) {
+              return overtake_write(volume, false, false);
+            }),
+            3);
+}
+
+class OvertakenWriteTest : public SharedFloorTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(OvertakenWriteTest, IsRepeatedIfItsBlockHasALowerVersion) {
+  const bool is_trim = GetParam();
+  const auto script = [&](VolumeClient&, Volume& volume) -> Task<Result<void>> {
+    EVAC_CO_TRY(co_await volume.write(kBlockSize, make_block(1)));
+    co_return co_await overtake_write(volume, is_trim, true);
+  };
+  EXPECT_EQ(run_and_read(script), is_trim ? 0 : 3);
+}
+
+INSTANTIATE_TEST_SUITE_P(Trim, OvertakenWriteTest, testing::Bool());
+
+TEST_F(SharedFloorTest, DoesNotRepeatOvertakenWriteThatATrimCanHaveFollowed) {
+  const auto script = [&](VolumeClient&, Volume& volume) -> Task<Result<void>> {
+    const Result<void> result = co_await interrupt_write(false, true, [&]() -> Task<Result<void>> {
+      EVAC_CO_TRY(co_await volume.write_zeroes(kBlockSize, kBlockSize));
+      EVAC_CO_TRY(co_await create_trim_pressure(volume));
+      co_await sleep_for(kOutageDuration);
+      co_return {};
+    });
+    EXPECT_TRUE(!result && result.error().code == ErrorCode::unavailable);
+    co_return {};
+  };
+  EXPECT_EQ(run_and_read(script), 0);
+}
+
+TEST_F(SharedFloorTest, OvertakenWriteToAHoleSucceeds) {
+  Result<void> result;
+  run_and_read([&](VolumeClient&, Volume& volume) -> Task<Result<void>> {
+    result = co_await overtake_write(volume, false, true);
+    co_return {};
+  });
+  EXPECT_KNOWN_FAILURE(EXPECT_TRUE(result));
 }
 
 /// The parameters are the size of each request, and whether a server is dead.
@@ -129,9 +371,9 @@ TEST_P(SharedTrimTest, HolesDoNotFillTheIndex) {
   EXPECT_EQ(run_and_read(script), 0);
 }
 
-INSTANTIATE_TEST_SUITE_P(Requests, SharedTrimTest,
-                         testing::Combine(testing::Values(kMiB, 64 * kMiB, 2 * kGiB),
-                                          testing::Bool()));
+INSTANTIATE_TEST_SUITE_P(
+    Requests, SharedTrimTest,
+    testing::Combine(testing::Values(2 * kBlockSize, kMiB, 64 * kMiB, 2 * kGiB), testing::Bool()));
 
 }  // namespace
 }  // namespace evac::simulation::shared_write_order_test

@@ -32,8 +32,10 @@ TEST_F(SkippedHoleTest, PartialWriteAfterAnAcceptedLossKeepsAcknowledgedZeros) {
     for (const DiskId disk : entry.current) get_server(disk).stop_process(StopKind::kill);
     co_await sleep_for(kStartTime);
     ControllerClient& controllers = gateway.get_controllers();
-    EVAC_CO_TRY(co_await controllers.call(
-        ChangeDisksRequest{DiskAction::mark_failed, {entry.current.begin(), entry.current.end()}}));
+    EVAC_CO_TRY(
+        co_await controllers.call(ChangeDisksRequest{DiskAction::mark_failed,
+                                                     {entry.current.begin(), entry.current.end()},
+                                                     /*is_forced=*/true}));
     EVAC_CO_TRY(co_await controllers.call(AcceptLossRequest{extent.volume, {0}}));
     EVAC_CO_TRY(co_await owner->write_zeroes(0, kBlockSize));
     EVAC_CO_TRY(co_await owner->write(0, make_block(9).slice(0, 1)));

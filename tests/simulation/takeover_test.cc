@@ -1,7 +1,7 @@
 // A takeover decides each write of the former writer once; see docs/takeover.md.
 
 #include "map/ballot.h"
-#include "protocol/settling_messages.h"
+#include "protocol/resolution_messages.h"
 #include "simulation/scripted_takeover.h"
 #include "support/journal_damage.h"
 
@@ -124,8 +124,8 @@ TEST_F(TakeoverTest, NewVersionOfTheSameContentsRefusesNoFirstWrite) {
     get_holder().pause_process();
     EXPECT_EQ(co_await read_block(candidate), kAcknowledgedValue);
     get_holder().resume_process();
-    EVAC_CO_TRY(co_await call_replica(gateway, entry.current[1], Generation::none,
-                                      SettleBlockRequest{.goal = SettlingGoal::decided}));
+    EVAC_CO_TRY(
+        co_await call_replica(gateway, entry.current[1], Generation::none, ResolveBlockRequest{}));
     co_return co_await candidate->write(kBlockSize, make_block(2));
   });
 }

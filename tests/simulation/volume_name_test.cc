@@ -1,6 +1,6 @@
 // Handles and cached names follow the present name and state of their volume.
 
-#include "protocol/settling_messages.h"
+#include "protocol/resolution_messages.h"
 #include "protocol/trash_messages.h"
 #include "simulation/scripted_gateways.h"
 
@@ -122,7 +122,7 @@ TEST_F(VolumeNameTest, OneServerWithTheFormerNameGetsNoDataFromItsPeers) {
                                .epoch = observed.entry.epoch,
                                .map_revision = observed.revision,
                                .volume_name = ObservedName{"volume", observed.revision}};
-    const SettleBlockRequest settling{header, 0, SettlingGoal::visible};
+    const ResolveBlockRequest settling{header};
     const RepairBlockRequest repair{header, 0, {}, disks[1]};
     EVAC_CO_TRY(co_await lagging.call(settling));
     EVAC_CO_TRY(co_await lagging.call(repair));

@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "config/credentials.h"
+#include "config/installed_revocations.h"
 #include "config/roles/role_config.h"
 
 namespace evac {
@@ -47,6 +48,9 @@ Result<Bundle> parse_bundle(std::string_view text) try {
     const json& role = document.at("roles").at(name);
     bundle.roles[name].configuration = role.at("configuration");
     for (const std::string& path : list_credential_paths(name)) {
+      bundle.roles[name].credentials[path] = role.at("credentials").at(path);
+    }
+    if (const std::string path(kInstalledRevocationsName); role.at("credentials").contains(path)) {
       bundle.roles[name].credentials[path] = role.at("credentials").at(path);
     }
   }

@@ -6,6 +6,7 @@
 #include "config/config_table.h"
 #include "config/credentials.h"
 #include "config/fleet/bundle.h"
+#include "config/installed_revocations.h"
 #include "config/roles/role_config.h"
 #include "config/text_file.h"
 #include "config/units.h"
@@ -152,7 +153,32 @@ Result<void> update_client_configs(const fs::path& certificate_directory,
   return {};
 }
 
+/// `revocations` is a result of format_recorded_revocations.
+Result<void> write_bundle(const fs::path& path, Bundle bundle, const std::string& revocations) {
+  for (auto& [name, role] : bundle.roles) {
+    if (revocations.empty()) break;
+    role.credentials[std::string(kInstalledRevocationsName)] = revocations;
+  }
+  return write_text_file(path, format_bundle(bundle));
+}
+
 }  // namespace
+
+Result<void> update_bundled_revocations(const fs::path& certificate_directory) {
+  const std::string revocations = format_recorded_revocations(certificate_directory);
+  std::error_code absence;
+  const std::vector<fs::path> paths(
+      fs::directory_iterator(certificate_directory / kBundleDirectoryName, absence), {});
+  for (const fs::path& path : paths) {
+    if (path.extension() != ".json") continue;
+    Result<Bundle> bundle = parse_bundle(EVAC_TRY(read_text_file(path, kMaximumBundleSize)));
+    if (!bundle) {
+      return make_error(bundle.error().code, "path={}: {}", path.string(), bundle.error().message);
+    }
+    EVAC_TRY(write_bundle(path, std::move(*bundle), revocations));
+  }
+  return {};
+}
 
 Result<size_t> prepare_fleet(const fs::path& certificate_directory,
                              const std::vector<Machine>& machines, FleetOptions options) {
@@ -161,6 +187,7 @@ Result<size_t> prepare_fleet(const fs::path& certificate_directory,
   EVAC_TRY(fix_settings(certificate_directory / kFixedSettingsName, machines, options));
   EVAC_TRY(create_private_directory(bundle_directory));
   const ConfigurationFormatter formatter(machines, options);
+  const std::string revocations = format_recorded_revocations(certificate_directory);
   size_t issued_count = EVAC_TRY(ensure_credentials(
       certificate_directory, {{kOperatorRole, std::string(kFirstOperatorName)}}));
   std::error_code ignored_error;
@@ -178,7 +205,7 @@ Result<size_t> prepare_fleet(const fs::path& certificate_directory,
       }
     }
     const fs::path path = bundle_directory / (machine.name + ".json");
-    EVAC_TRY(write_text_file(path, format_bundle(bundle)));
+    EVAC_TRY(write_bundle(path, std::move(bundle), revocations));
     outdated_bundles.erase(path);
   }
   for (const fs::path& path : outdated_bundles) {

@@ -23,4 +23,7 @@ struct FleetOptions {
 Result<size_t> prepare_fleet(const std::filesystem::path& certificate_directory,
                              const std::vector<Machine>& machines, FleetOptions options);
 
+/// Adds the revocations that `certificate_directory` records to its bundles.
+Result<void> update_bundled_revocations(const std::filesystem::path& certificate_directory);
+
 }  // namespace evac

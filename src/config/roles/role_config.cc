@@ -91,6 +91,16 @@ void check_shard_ports(ConfigTable& table, std::string_view key, const std::stri
   }
 }
 
+Duration read_revocation_timeout(ConfigTable& table) {
+  Duration timeout = kDefaultRevocationTimeout;
+  table.read_optional("revocation_timeout", timeout, parse_duration);
+  if (timeout < 5s || timeout > 24h) {
+    table.reject_key("revocation_timeout",
+                     fmt::format("{} is not between 5s and 24h", format_exact_duration(timeout)));
+  }
+  return timeout;
+}
+
 StorageConfig read_storage_config(ConfigTable& table, const RoleConfig& common) {
   StorageConfig config;
   ShardOptions& shard = config.first_shard;
@@ -121,6 +131,7 @@ StorageConfig read_storage_config(ConfigTable& table, const RoleConfig& common) 
   }
   config.disk_overrides = read_disk_overrides(table, "disk_kind", "disk_queue_depth");
   table.read_optional("encrypt_disks", shard.encrypts_new_disks, parse_boolean);
+  config.revocation_timeout = read_revocation_timeout(table);
   return config;
 }
 
@@ -254,7 +265,8 @@ Result<RoleConfig> load_role_config(const std::filesystem::path& path) {
       config.role = read_etcd_config(table, config);
       break;
     case Role::gateway:
-      config.role = GatewayConfig{read_gateway_config(table, config), config.data_directory};
+      config.role = GatewayConfig{read_gateway_config(table, config), config.data_directory,
+                                  read_revocation_timeout(table)};
       break;
   }
   EVAC_TRY(table.finish());

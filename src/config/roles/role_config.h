@@ -21,6 +21,7 @@ namespace evac {
 /// In the order of the alternatives of RoleConfig::role.
 inline constexpr std::array kServerRoles = {kStorageRole, kControllerRole, kEtcdRole, kGatewayRole};
 inline constexpr uint32_t kMaximumThreadCount = 256;
+inline constexpr Duration kDefaultRevocationTimeout = 5min;
 
 struct StorageConfig {
   /// Shard i uses the ports of `listen_address` and `advertised_address` plus i.
@@ -36,6 +37,7 @@ struct StorageConfig {
   bool has_compact_disks = false;
   /// For the disks that do not set their own.
   DiskOverrides disk_overrides;
+  Duration revocation_timeout = kDefaultRevocationTimeout;
 };
 
 struct ControllerConfig {
@@ -50,6 +52,7 @@ struct ControllerConfig {
 struct GatewayConfig {
   GatewayOptions options;
   std::filesystem::path data_directory;
+  Duration revocation_timeout = kDefaultRevocationTimeout;
 };
 
 struct RoleConfig {

@@ -21,6 +21,7 @@ class ExtentCensus {
   /// Each returns a number of extents.
   uint64_t count_single_servers() const { return server_counts_[1]; }
   uint64_t count_shared_servers() const { return server_counts_[1] + server_counts_[2]; }
+  uint64_t count_single_racks() const { return rack_counts_[1]; }
   uint64_t count_missing_racks(const FailureDomains& domains) const;
   uint64_t count_wholly_suspect(const FailureDomains& domains) const;
   /// A lower bound: an extent can exceed the limit of its model, of its batch, or both.

@@ -74,8 +74,6 @@ class RiskSupervisor {
   void update_drain_state(DiskRecord& record) {
     const bool is_empty = state_.get_disk_extents(record.id).empty();
     if (is_empty && may_hold_unrecorded_copies(fleet_, state_, record.id)) return;
-    // A recorded drain exempts its server from the confirmation of the map.
-    if (is_empty && !controller_.cache.is_confirmed()) return;
     if (std::exchange(record.is_drain_recorded, is_empty) == is_empty) return;
     record.is_refilled = !is_empty;
     if (is_empty) {

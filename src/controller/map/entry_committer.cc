@@ -6,13 +6,26 @@
 namespace evac {
 namespace {
 
-/// Leaves room for the totals, the removal fence, and the removal guards of the last change.
+/// Leaves room for the totals, the removal fence, and the conditions on the last change's disks.
 constexpr size_t kMaximumPages = Transaction::kMaximumSize - 2 - kRemovalGuardSize * kReplicaCount;
 /// These lanes commit whatever is queued. The others wait for a full batch, because etcd's cost for
 /// each change falls with the size of a transaction.
 constexpr size_t kEagerLaneCount = 3;
 
 bool is_removed(const DiskRecord* record) { return record->presence == DiskPresence::removed; }
+
+bool is_cutover(const ExtentEntry& stored, const ExtentEntry& entry) {
+  return stored.is_moving() && !entry.is_moving();
+}
+
+/// A cutover frees the other members' copies, because it relies on the three of `next`.
+bool is_cutover_onto_lost_disk(const MapState& state, const ExtentEntry& stored,
+                               const ExtentEntry& entry) {
+  return is_cutover(stored, entry) && std::ranges::any_of(entry.current, [&](DiskId disk) {
+           const DiskRecord* record = state.find_disk(disk);
+           return record != nullptr && record->is_lost();
+         });
+}
 
 }  // namespace
 
@@ -41,7 +54,8 @@ bool EntryCommitter::complete_if_decided(Request& request) const {
   if (stored != nullptr &&
       std::to_underlying(stored->epoch) + 1 == std::to_underlying(change.entry.epoch) &&
       std::ranges::none_of(list_removable_targets(cache_.get_state(), *stored, change.entry),
-                           is_removed)) {
+                           is_removed) &&
+      !is_cutover_onto_lost_disk(cache_.get_state(), *stored, change.entry)) {
     return false;
   }
   request.result = stored != nullptr && *stored == change.entry
@@ -60,7 +74,9 @@ Transaction EntryCommitter::build_transaction(size_t lane_index, RequestQueue& q
   bool has_cutover = false;
   std::map<ExtentId, ExtentPage> pages;
   std::map<DiskId, const DiskRecord*> targets;
-  for (; !queue.empty() && pages.size() + kRemovalGuardSize * targets.size() < kMaximumPages;
+  std::set<DiskId> cutover_disks;
+  for (; !queue.empty() &&
+         pages.size() + kRemovalGuardSize * targets.size() + cutover_disks.size() < kMaximumPages;
        queue.pop_front()) {
     const std::shared_ptr<Request>& request = queue.front();
     const Change& change = request->change;
@@ -83,7 +99,9 @@ Transaction EntryCommitter::build_transaction(size_t lane_index, RequestQueue& q
     for (const DiskRecord* record : list_removable_targets(state, stored, entry)) {
       targets[record->id] = record;
     }
-    if (entry.is_moving() || entry.current == stored.current) continue;
+    if (!is_cutover(stored, entry)) continue;
+    cutover_disks.insert(entry.current.begin(), entry.current.end());
+    if (entry.current == stored.current) continue;
     has_cutover = true;
     ++totals.cutover_count;
     totals.block_count += change.copied_block_count;
@@ -94,6 +112,9 @@ Transaction EntryCommitter::build_transaction(size_t lane_index, RequestQueue& q
     add_guarded_change(transaction, state, encode_record(make_page_key(start), page));
   }
   for (const auto& [disk, record] : targets) guard_against_removal(transaction, state, *record);
+  for (const DiskId disk : cutover_disks) {
+    transaction.conditions.push_back(state.make_condition(make_disk_key(disk)));
+  }
   add_removal_fence_condition(transaction, state);
   if (has_cutover) add_guarded_change(transaction, state, encode_record(totals_key, totals));
   return transaction;

@@ -18,8 +18,8 @@ class EntryCommitter {
   explicit EntryCommitter(MapCache& cache);
 
   /// Succeeds once the cache shows `change.entry`; ErrorCode::conflict if the entry has changed
-  /// otherwise or a new member was removed. An urgent change does not queue behind others. A
-  /// cancelled one may still commit.
+  /// otherwise, a new member was removed, or a cutover would keep a failed disk. An urgent change
+  /// does not queue behind others. A cancelled one may still commit.
   Task<Result<void>> commit(Change change, bool is_urgent = false);
 
  private:

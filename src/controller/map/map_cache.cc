@@ -66,8 +66,8 @@ Error MapCache::report_rollback(std::string_view evidence) {
 Result<void> MapCache::check_confirmed() const {
   if (is_confirmed_ && !is_rolled_back()) return {};
   return make_error(ErrorCode::retry,
-                    "the storage servers have not confirmed the map yet; start those that are "
-                    "stopped, or run `evac disk fail` for the disks of destroyed ones");
+                    "the storage servers have not confirmed the map yet; start those that `evac "
+                    "status` names");
 }
 
 Result<void> MapCache::check_upgraded() const {

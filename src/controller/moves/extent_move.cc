@@ -266,7 +266,8 @@ bool ExtentMove::is_plan_valid() const {
 
 Task<Result<void>> ExtentMove::execute() {
   for (DiskId evicted_disk = DiskId::none;;) {
-    if (observed_.entry.next != target_) {
+    // A short set could save a version after the omitted member has synchronized.
+    if (observed_.entry.next != target_ || observed_.entry.has_short_set()) {
       const ExtentEntry mirrored = observed_.entry.start_transition(*target_, evicted_disk);
       EVAC_CO_TRY(co_await controller_.committer.commit({extent_, mirrored}));
       observed_ = EVAC_CO_TRY(controller_.observe_entry(extent_));

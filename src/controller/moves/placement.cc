@@ -115,6 +115,22 @@ bool Placement::shares_server(const DiskList& chosen, DiskId disk) const {
   });
 }
 
+bool Placement::is_in_one_rack(const ReplicaSet& disks) const {
+  return std::ranges::all_of(disks, [&](DiskId disk) {
+    return domains_.get_location(disk).rack == domains_.get_location(disks[0]).rack;
+  });
+}
+
+bool Placement::needs_two_racks(bool is_for_space) const {
+  return domains_.get_expected_rack_count() >= (is_for_space ? 2 : kReplicaCount);
+}
+
+bool Placement::can_join(const DiskList& chosen, DiskId disk, const Search& search) const {
+  if (shares_server(chosen, disk)) return false;
+  return !search.needs_two_racks || chosen.size() + 1 < kReplicaCount ||
+         !is_in_one_rack({chosen[0], chosen[1], disk});
+}
+
 bool Placement::has_shared_server(const ReplicaSet& disks) const {
   return shares_server({disks[0]}, disks[1]) || shares_server({disks[0], disks[1]}, disks[2]);
 }
@@ -157,7 +173,7 @@ std::optional<Violations> Placement::evaluate_target(const DiskList& chosen, Dis
   }
   const FleetDisk& disk = fleet_.get_disk(target);
   const StoreUsage& usage = disk.report.usage;
-  if (shares_server(chosen, target) || contains_disk(search.excluded_disks, target) ||
+  if (!can_join(chosen, target, search) || contains_disk(search.excluded_disks, target) ||
       !fleet_.is_writable(disk) || usage.used_bytes > usage.get_limit(search.space_class)) {
     return std::nullopt;
   }
@@ -289,15 +305,18 @@ Result<ReplicaSet> Placement::place_new_extent(const NewExtentRequest& request) 
   const Search search{
       .size_bytes = request.reserved_bytes,
       .space_class = request.reserved_bytes > 0 ? SpaceClass::client : SpaceClass::lost_copy,
-      .new_extent = &request};
+      .new_extent = &request,
+      .needs_two_racks = needs_two_racks(request.reserved_bytes > 0)};
   add_best_targets(chosen, search);
+  const std::string_view racks = search.needs_two_racks ? " in at least 2 racks" : "";
   if (chosen.size() < kReplicaCount && request.reserved_bytes > 0) {
-    return make_error(ErrorCode::no_space, "an extent needs {} free bytes on {} servers; found {}",
-                      request.reserved_bytes, kReplicaCount, chosen.size());
+    return make_error(ErrorCode::no_space,
+                      "an extent needs {} free bytes on {} servers{}; found {}",
+                      request.reserved_bytes, kReplicaCount, racks, chosen.size());
   }
   if (chosen.size() < kReplicaCount) {
-    return make_error(ErrorCode::retry, "an extent needs working disks on {} servers; found {}",
-                      kReplicaCount, chosen.size());
+    return make_error(ErrorCode::retry, "an extent needs working disks on {} servers{}; found {}",
+                      kReplicaCount, racks, chosen.size());
   }
   // An early choice can take the only batch that the last rack has, so it is made again.
   for (size_t index = holder_count; index + 1 < kReplicaCount; ++index) {
@@ -311,10 +330,12 @@ Result<ReplicaSet> Placement::place_new_extent(const NewExtentRequest& request) 
 
 ReplicaSet Placement::choose_write_set(const ExtentEntry& entry,
                                        const PlacementRequest& request) const {
+  Search search{request.size_bytes, request.space_class, entry.get_active_members(),
+                DiskList(entry.evicted.begin(), entry.evicted.end())};
   DiskList chosen;
   const auto keep_members = [&](const ReplicaSet& disks, const auto& predicate) {
     for (const DiskId disk : disks) {
-      if (chosen.size() < kReplicaCount && !shares_server(chosen, disk) && predicate(disk)) {
+      if (chosen.size() < kReplicaCount && can_join(chosen, disk, search) && predicate(disk)) {
         chosen.push_back(disk);
       }
     }
@@ -322,10 +343,15 @@ ReplicaSet Placement::choose_write_set(const ExtentEntry& entry,
   keep_members(entry.current, [&](DiskId disk) {
     return disk != request.excluded_disk && is_usable(entry, disk) && !is_unreachable(disk);
   });
-  Search search{request.size_bytes, request.space_class, entry.get_active_members(),
-                DiskList(entry.evicted.begin(), entry.evicted.end())};
-  // Stored data outranks the data that reserved volumes are yet to write.
   const auto is_readable = [&](DiskId disk) { return fleet_.is_readable(fleet_.get_disk(disk)); };
+  const auto is_leaving_full_disk = [&](DiskId disk) {
+    return !contains_disk(chosen, disk) && is_readable(disk) &&
+           !has_free_space(fleet_, disk, kBlockSize, SpaceClass::client);
+  };
+  const bool is_for_space = request.space_class == SpaceClass::client ||
+                            std::ranges::any_of(entry.current, is_leaving_full_disk);
+  search.needs_two_racks = needs_two_racks(is_for_space) && !is_in_one_rack(entry.current);
+  // Stored data outranks the data that reserved volumes are yet to write.
   if (request.space_class == SpaceClass::repair &&
       !std::ranges::all_of(entry.current, is_readable)) {
     search.space_class = SpaceClass::lost_copy;

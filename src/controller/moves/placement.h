@@ -6,7 +6,8 @@
 namespace evac {
 
 /// What placement avoids, most important first; see docs/placement.md. Besides, two copies never
-/// share a server, and a new member is writable and has the space.
+/// share a server, a new member is writable and has the space, and a new set of a cluster with
+/// three racks spans at least two.
 enum class Constraint : uint8_t {
   unreachable_disk,
   drained_target,
@@ -78,7 +79,7 @@ class Placement {
   void count_placed_copy(DiskId disk) { ++placed_counts_[disk]; }
 
   /// Returns the write set in which the unusable members of `entry` are replaced, whatever
-  /// constraints that violates. Members that cannot be replaced remain.
+  /// Violations that has. Members that cannot be replaced remain.
   ReplicaSet choose_write_set(const ExtentEntry& entry, const PlacementRequest& request) const;
   /// A planned move: returns `entry.current` with one member replaced, such that `goal` is violated
   /// less and no more important constraint is violated more. Without such a move, `entry.current`.
@@ -116,6 +117,8 @@ class Placement {
     /// Spreads copies out of a suspect batch even if the other disks are too few to take all moves.
     bool counts_wholly_suspect = false;
     const NewExtentRequest* new_extent = nullptr;
+    /// Rules out a set that lies in one rack.
+    bool needs_two_racks = false;
   };
 
   struct Choice {
@@ -124,6 +127,11 @@ class Placement {
   };
 
   bool shares_server(const DiskList& chosen, DiskId disk) const;
+  bool is_in_one_rack(const ReplicaSet& disks) const;
+  /// With two racks, the outage of one needs write sets in the other, but a lack of space does not.
+  bool needs_two_racks(bool is_for_space) const;
+  /// False if `disk` would share a server with `chosen`, or complete a set that `search` rules out.
+  bool can_join(const DiskList& chosen, DiskId disk, const Search& search) const;
   std::optional<Violations> evaluate_target(const DiskList& chosen, DiskId target,
                                             const Search& search) const;
   DiskId select_cheapest(std::span<const DiskId> candidates, const Search& search) const;

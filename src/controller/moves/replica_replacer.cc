@@ -66,6 +66,22 @@ bool can_cancel_transition(const Fleet& fleet, const ExtentEntry& entry, DiskId 
   });
 }
 
+/// Returns the member of `current` without which the other two can save a version that `disk`
+/// delays, or DiskId::none.
+DiskId find_omitted_member(const Fleet& fleet, const ExtentEntry& entry, DiskId disk) {
+  const DiskId omitted = std::ranges::max(entry.current, {}, [&](DiskId id) {
+    const FleetDisk& member = fleet.get_disk(id);
+    return std::tuple(id == disk, !fleet.is_readable(member), !fleet.is_writable(member),
+                      !contains_disk(entry.get_write_set(), id));
+  });
+  const auto can_save = [&](DiskId id) {
+    return id == omitted || fleet.is_readable(fleet.get_disk(id));
+  };
+  const bool is_useful =
+      omitted != entry.omitted_member && std::ranges::all_of(entry.current, can_save);
+  return is_useful ? omitted : DiskId::none;
+}
+
 void evict_server(const MapState& state, DiskId disk, ExtentEntry& entry) {
   for (const DiskRecord* record : state.list_server_disks(state.find_disk(disk)->server)) {
     if (!record->is_lost() && !contains_disk(entry.evicted, record->id)) {
@@ -194,7 +210,7 @@ Task<Result<void>> ReplicaReplacer::start_replacement(const ReplaceReplicaReques
       entry = observed.entry;
       target = entry.current;
     }
-    EVAC_CO_TRY(target);
+    if (!request.accepts_short_set) EVAC_CO_TRY(target);
   } else {
     target = is_partition ? choose_reachable_set(entry, placement) : choose_set(entry, placement);
   }
@@ -202,6 +218,15 @@ Task<Result<void>> ReplicaReplacer::start_replacement(const ReplaceReplicaReques
       !(target && can_replace_busy_disk(fleet, entry, request.disk) &&
         is_bottleneck(fleet, request.disk, entry.get_write_set(), *target))) {
     co_return {};
+  }
+  if (!target && target.error().code == ErrorCode::no_space && request.accepts_short_set) {
+    if (const DiskId omitted = find_omitted_member(fleet, observed.entry, request.disk);
+        omitted != DiskId::none) {
+      log_message(LogLevel::debug, "committing a short set: extent={} omitted_member={}",
+                  request.extent, omitted);
+      co_return co_await controller_.committer.commit(
+          {request.extent, observed.entry.omit_member(omitted)}, true);
+    }
   }
   if (!target && fleet.get_detector().has_unheard_disks())
     target.error().code = ErrorCode::unavailable;

@@ -269,6 +269,8 @@ ExtentEntry ExtentEvidence::resolve_entry(const Context& context,
     entry.current = fill_replica_set(table, holders);
     entry.next.reset();
     entry.retained.clear();
+    entry.omitted_member = DiskId::none;
+    entry.omitted_members.clear();
   }
   entry.evicted.clear();
   entry.synchronized_members.clear();

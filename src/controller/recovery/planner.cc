@@ -1,5 +1,6 @@
 #include "controller/recovery/planner.h"
 
+#include "map/fence_lineage.h"
 #include "map/purge_record.h"
 #include "map/volume_layout.h"
 #include "map/volume_lineage.h"
@@ -66,6 +67,7 @@ bool Planner::merge_missed_changes(VolumeRecord& volume, const VolumeEvidence& f
     merge_missed_change(volume, copy, revision);
     merged_revision = revision;
   }
+  merge_missed_fences(volume, copies);
   if (held_name && !volume.holds_name()) {
     notes_.push_back(fmt::format(
         "volume '{}' is now in the trash, because a disk records its deletion", volume.name));

@@ -2,6 +2,8 @@
 
 #include <fmt/ranges.h>
 
+#include "controller/name_list.h"
+
 namespace evac {
 namespace {
 
@@ -95,12 +97,14 @@ void add_recovery_checks(const MapState& state, const RecoveryMonitor& monitor,
     checks.push_back({"map_foreign_disks", CheckSeverity::info, foreign_disks,
                       "Return them to their cluster; the storage servers log their paths."});
   }
-  if (monitor.is_confirmation_blocked()) {
-    checks.push_back({"map_unconfirmed", CheckSeverity::critical,
-                      "The controller opens and changes no volume, because too few storage servers "
-                      "have confirmed since its start that the map is not rolled back",
-                      "Start the stopped storage servers. If their disks are destroyed, run `evac "
-                      "disk fail`."});
+  if (const std::vector<std::string> servers = monitor.list_awaited_servers(); !servers.empty()) {
+    checks.push_back(
+        {"map_unconfirmed", CheckSeverity::critical,
+         fmt::format("No volume opens or changes, because all controllers have restarted, and {} "
+                     "servers have not confirmed that the map is not rolled back: {}",
+                     servers.size(), summarize_names(servers)),
+         "Start them, or move their disks to running servers. If the disks are destroyed, follow "
+         "\"After a power loss\" in the runbook."});
   }
   if (const auto volumes = list_incomplete_volumes(state); !volumes.empty()) {
     checks.push_back(

@@ -20,9 +20,15 @@ bool is_in_history(const MapState& state, HistoryPosition position, Revision rev
 
 }  // namespace
 
-RecoveryMonitor::RecoveryMonitor(MapCache& cache, bool has_observed_rebuild)
-    : cache_(cache), has_observed_rebuild_(has_observed_rebuild) {
+RecoveryMonitor::RecoveryMonitor(MapCache& cache, const Fleet& fleet, bool has_observed_rebuild)
+    : cache_(cache), fleet_(fleet), has_observed_rebuild_(has_observed_rebuild) {
   cache.set_confirmed(false);
+  // A leader record in the snapshot can be from an image of etcd, but a renewal since is not.
+  cache.add_listener([this](const MapState::Changes& /*changes*/) {
+    const MapState& state = cache_.get_state();
+    has_confirmed_leader_ |= state.get_leader() && state.get_leader()->has_confirmed_history &&
+                             state.make_condition(kLeaderKey).revision > state.get_load_revision();
+  });
   // Disk ids are consecutive, unless the state mixes two histories.
   cache.add_listener([&cache](const MapState::Changes& changes) {
     const std::map<DiskId, DiskRecord>& disks = cache.get_state().get_disks();
@@ -224,9 +230,10 @@ void RecoveryMonitor::record_confirmation(const HeartbeatRequest& request) {
   if (cache_.is_confirmed() || request.disks.empty()) return;
   if (confirming_disks_.empty()) first_confirmation_time_ = get_now();
   for (const DiskReport& report : request.disks) {
-    if (confirming_disks_.insert(report.disk).second) next_evaluation_time_ = get_now();
-    if (const DiskRecord* disk = state.find_disk(report.disk)) {
-      confirming_servers_.insert(disk->server);
+    confirming_disks_.insert(report.disk);
+    const DiskRecord* disk = state.find_disk(report.disk);
+    if (disk != nullptr && confirming_servers_.insert(disk->server).second) {
+      next_evaluation_time_ = get_now();
     }
   }
   if (get_now() < next_evaluation_time_ ||
@@ -235,34 +242,34 @@ void RecoveryMonitor::record_confirmation(const HeartbeatRequest& request) {
     return;
   }
   next_evaluation_time_ = get_now() + kHeartbeatInterval;
-  cache_.set_confirmed(has_enough_confirming_servers());
+  cache_.set_confirmed(has_confirmed_leader_ || is_history_confirmed(tally_confirmations()));
 }
 
-/// The confirming servers can have been stopped since the time of etcd's image, and three silent
-/// ones can have acknowledged writes since.
-bool RecoveryMonitor::has_enough_confirming_servers() const {
-  const MapState& state = cache_.get_state();
-  std::set<std::string_view> silent_servers;
-  bool are_silent_servers_drained = true;
-  for (const auto& [id, disk] : state.get_disks()) {
+ConfirmationTally RecoveryMonitor::tally_confirmations() const {
+  ConfirmationTally tally{
+      .confirming_count = confirming_servers_.size(),
+      .do_write_sets_span_racks = fleet_.get_domains().get_expected_rack_count() == kReplicaCount &&
+                                  fleet_.get_census().count_single_racks() == 0};
+  for (const auto& [id, disk] : cache_.get_state().get_disks()) {
     if (disk.is_lost() || confirming_servers_.contains(disk.server)) continue;
     // The operator has just rebuilt the map without the disk. In an image of etcd, the flag does
     // not show that the disk has stayed absent.
     if (disk.is_unreconciled && has_observed_rebuild_) continue;
-    silent_servers.insert(disk.server);
-    are_silent_servers_drained &=
-        disk.is_drain_recorded && !disk.is_unreconciled && state.get_disk_extents(id).empty();
+    tally.silent_servers.emplace(disk.server, disk.rack);
   }
-  const size_t confirming_count = confirming_servers_.size();
-  if (confirming_count < kReplicaCount) return confirming_count >= silent_servers.size();
-  // An extent reaches a drained server only from a member, which then has a later position.
-  return confirming_count > silent_servers.size() || are_silent_servers_drained;
+  return tally;
 }
 
-bool RecoveryMonitor::is_confirmation_blocked() const {
-  return !cache_.is_confirmed() && !has_enough_confirming_servers() &&
-         std::ranges::count(std::views::values(cache_.get_state().get_disks()),
-                            DiskPresence::offline, &DiskRecord::presence) > 0;
+std::vector<std::string> RecoveryMonitor::list_awaited_servers() const {
+  if (has_confirmed_history() ||
+      std::ranges::count(std::views::values(cache_.get_state().get_disks()), DiskPresence::offline,
+                         &DiskRecord::presence) == 0) {
+    return {};
+  }
+  const ConfirmationTally tally = tally_confirmations();
+  if (is_history_confirmed(tally)) return {};
+  const auto names = std::views::keys(tally.silent_servers);
+  return {names.begin(), names.end()};
 }
 
 void RecoveryMonitor::record_heartbeat(const HeartbeatRequest& request) {

@@ -1,6 +1,7 @@
 #pragma once
 
-#include "controller/map/map_cache.h"
+#include "controller/fleet/fleet.h"
+#include "controller/recovery/confirmation_rule.h"
 #include "controller/recovery/copy_ranking.h"
 #include "protocol/shard_messages.h"
 
@@ -32,7 +33,7 @@ class RecoveryMonitor {
   };
 
   /// `has_observed_rebuild` is the result of MapCache::has_observed_rebuild for the previous cache.
-  RecoveryMonitor(MapCache& cache, bool has_observed_rebuild);
+  RecoveryMonitor(MapCache& cache, const Fleet& fleet, bool has_observed_rebuild);
 
   /// Keeps the census current.
   Task<void> run();
@@ -51,8 +52,10 @@ class RecoveryMonitor {
   /// Returns a retry hint until the running shards have confirmed the map's history. They would
   /// otherwise serve a client that has opened a volume by its name in a rolled-back map.
   Result<void> check_confirmed() const { return cache_.check_confirmed(); }
-  /// True if too few servers have confirmed the map, and it records disks as offline.
-  bool is_confirmation_blocked() const;
+  /// Returns the silent servers if too few have confirmed the map, and it records disks as offline.
+  std::vector<std::string> list_awaited_servers() const;
+  /// True if this controller has confirmed the map, or has seen a renewal of a leader that had.
+  bool has_confirmed_history() const { return cache_.is_confirmed() || has_confirmed_leader_; }
 
   const Census& get_census() const { return census_; }
   /// Includes paths without a readable disk, whose `uuid` is zero.
@@ -76,10 +79,12 @@ class RecoveryMonitor {
   Result<void> verify_history(HistoryPosition position, Revision revision,
                               std::string_view witness);
   void update_census();
-  bool has_enough_confirming_servers() const;
+  ConfirmationTally tally_confirmations() const;
 
   MapCache& cache_;
+  const Fleet& fleet_;
   bool has_observed_rebuild_;
+  bool has_confirmed_leader_ = false;
   /// By server and path.
   std::map<std::pair<std::string, std::string>, WaitingDisk> waiting_disks_;
   TimePoint arrival_time_;
@@ -88,7 +93,7 @@ class RecoveryMonitor {
   std::set<DiskId> confirming_disks_;
   std::set<std::string> confirming_servers_;
   TimePoint first_confirmation_time_;
-  /// Limits the rate of `has_enough_confirming_servers`, which visits every disk.
+  /// Limits the rate of `tally_confirmations`, which visits every disk.
   TimePoint next_evaluation_time_;
   uint64_t heartbeat_count_ = 0;
   bool is_diagnosing_ = false;

@@ -1,9 +1,12 @@
 #include "controller/services/admin_service.h"
 
 #include "controller/fleet/disk_risk.h"
+#include "controller/fleet/drive_reuse.h"
+#include "controller/fleet/failure_assessment.h"
 #include "controller/map/removal_guard.h"
 #include "controller/moves/evacuation_plan.h"
 #include "controller/moves/extent_condition.h"
+#include "controller/moves/placement.h"
 #include "controller/recovery/recovery_checks.h"
 #include "controller/services/cluster_status.h"
 #include "controller/services/record_wait.h"
@@ -14,11 +17,20 @@ namespace {
 /// Each changed disk takes one key for its record and one for its event.
 constexpr size_t kDisksPerTransaction = Transaction::kMaximumSize / 2;
 constexpr size_t kConcurrentScoreCommits = 4;
+constexpr Duration kRemovalListingPeriod = 7 * 24h;
 
 Result<DiskRecord> find_disk(const MapState& state, DiskId id) {
   const DiskRecord* record = state.find_disk(id);
   if (record != nullptr && record->presence != DiskPresence::removed) return *record;
   return make_error(ErrorCode::not_found, "unknown disk id '{}'; see `evac disk list`", id);
+}
+
+void add_recent_removals(const MapState& state, std::vector<DiskId>& disks) {
+  for (const auto& [key, event] : state.get_events()) {
+    if (event.kind == "removed" && event.time + kRemovalListingPeriod > get_wall_time()) {
+      disks.push_back(event.disk);
+    }
+  }
 }
 
 /// See map/command_lineage.h.
@@ -85,6 +97,7 @@ Result<std::string> apply_action(const Fleet& fleet, const MapState& state, Disk
       record.presence = DiskPresence::removed;
       return "removed";
     case DiskAction::mark_failed:
+      EVAC_TRY(check_heartbeats(fleet));
       if (fleet.is_readable(fleet.get_disk(record.id))) {
         return make_error(ErrorCode::conflict, "{} is in service; drain it instead", record.id);
       }
@@ -140,20 +153,6 @@ Result<void> validate_settings(const Settings& settings) {
 
 }  // namespace
 
-void clear_reused_slots(std::vector<DiskSummary>& disks) {
-  std::set<std::pair<std::string_view, std::string_view>> occupied_slots;
-  for (const DiskSummary& disk : disks) {
-    const DiskRecord& record = disk.record;
-    if (record.is_online() && !record.slot.empty())
-      occupied_slots.emplace(record.server, record.slot);
-  }
-  for (DiskSummary& disk : disks) {
-    DiskRecord& record = disk.record;
-    if (!record.is_online() && occupied_slots.contains({record.server, record.slot}))
-      record.slot.clear();
-  }
-}
-
 AdminService::AdminService(ControllerState& controller, RpcServer& server)
     : controller_(controller) {
   server.add_method(*this, &AdminService::list_disks);
@@ -167,9 +166,14 @@ AdminService::AdminService(ControllerState& controller, RpcServer& server)
 Task<Result<ListDisksRequest::Response>> AdminService::list_disks(const ListDisksRequest& request) {
   const bool is_current =
       EVAC_CO_TRY(co_await prepare_fleet_read(controller_, request.allows_outdated_map));
-  ListDisksRequest::Response response{summarize_disks(controller_, request.removed_disks)};
-  for (DiskSummary& disk : response.disks) disk.is_map_outdated = !is_current;
-  clear_reused_slots(response.disks);
+  std::vector<DiskId> removed_disks = request.removed_disks;
+  if (request.includes_recent_removals) add_recent_removals(controller_.get_map(), removed_disks);
+  ListDisksRequest::Response response{summarize_disks(controller_, removed_disks)};
+  const bool is_reliable = is_current && controller_.check_reconciled() &&
+                           controller_.recovery.check_confirmed() &&
+                           controller_.recovery.get_census().unknown_extent_count == 0;
+  for (DiskSummary& disk : response.disks) disk.is_map_outdated = !is_reliable;
+  mark_reused_drives(response.disks);
   co_return response;
 }
 
@@ -211,9 +215,14 @@ Task<Result<EmptyResponse>> AdminService::change_disks(const ChangeDisksRequest&
               transaction.changes.push_back(encode_event(event, id, "by operator order"));
             }
           }
-          if (request.action == DiskAction::remove &&
-              replace_with_removal_fence(transaction, state, batch)) {
-            batch.clear();
+          if (request.action == DiskAction::mark_failed && !request.is_forced &&
+              completed.empty()) {
+            EVAC_TRY(check_safe_to_fail(controller_.fleet, state, disks));
+          }
+          if (request.action == DiskAction::remove) {
+            // In a rolled-back map, a disk can look empty although it holds later writes.
+            EVAC_TRY(controller_.recovery.check_confirmed());
+            if (replace_with_removal_fence(transaction, state, batch)) batch.clear();
           }
           return {};
         }));

@@ -24,8 +24,4 @@ class AdminService {
   ControllerState& controller_;
 };
 
-/// Clears the slot of each absent disk if an online disk of its server has it. Otherwise an
-/// operator would pull the drive that has replaced it.
-void clear_reused_slots(std::vector<DiskSummary>& disks);
-
 }  // namespace evac

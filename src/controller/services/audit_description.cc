@@ -93,7 +93,8 @@ class Describer {
     constexpr std::array kActions = {"disk drain", "disk undrain", "disk remove", "disk fail"};
     const size_t index = std::to_underlying(request.action);
     return {index < kActions.size() ? kActions[index] : "disk", "",
-            fmt::format("{} disks: {}", request.disks.size(), fmt::join(request.disks, " "))};
+            fmt::format("{}{} disks: {}", request.is_forced ? "--force, " : "",
+                        request.disks.size(), fmt::join(request.disks, " "))};
   }
   Description operator()(const SetDiskRiskRequest& request) const {
     std::string details = fmt::format("score_count={}", request.scores.size());

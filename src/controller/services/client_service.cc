@@ -48,6 +48,10 @@ Task<Result<ReplaceReplicaRequest::Response>> ClientService::replace_replica(
     const ReplaceReplicaRequest& request, const RpcServer::Peer& peer) {
   EVAC_CO_TRY(co_await lookups_.wait_for_map(request.minimum_revision));
   EVAC_CO_TRY(lookups_.authorize_volume(*peer, request.extent.volume));
+  if (request.accepts_short_set && is_restricted(peer->identity)) {
+    co_return make_error(ErrorCode::permission_denied, "role={} cannot ask for a short set",
+                         peer->identity->role);
+  }
   const ObservedEntry observed = EVAC_CO_TRY(controller_.observe_entry(request.extent));
   if (observed.entry.epoch == request.epoch &&
       contains_disk(observed.entry.get_write_set(), request.disk)) {

@@ -109,6 +109,8 @@ Task<Result<EmptyResponse>> FenceService::unfence_volume(const UnfenceVolumeRequ
         EVAC_TRY(check_connected(*peer));
         EVAC_TRY(check_reference(volume, request.reference));
         if (std::erase(volume.fenced_owners, request.owner) == 0) return {};
+        volume.unfence_revision =
+            Revision{std::to_underlying(controller_.get_map().get_revision()) + 1};
         transaction.changes.push_back(
             encode_event("unfenced", DiskId::none,
                          fmt::format("{} unfenced {} on volume '{}'", resolve_client_name(*peer),

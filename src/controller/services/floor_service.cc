@@ -3,16 +3,9 @@
 namespace evac {
 namespace {
 
-/// The default io_timeout, after which a client no longer sends a write.
-constexpr Duration kSharedWriteLifetime = 30s;
-
 /// Refuses a fence that would overtake writes which cannot take another version.
 Result<void> check_writers(const VolumeRecord& volume, const RaiseFenceRequest& request) {
-  if (volume.is_shared) {
-    const WallTime write_time{Duration(request.version.major)};
-    if (request.is_urgent || write_time < get_wall_time() - kSharedWriteLifetime) return {};
-    return make_error(ErrorCode::conflict, "version={} is too recent", request.version);
-  }
+  if (volume.is_shared) return {};
   // The owner settles blocks with the lowest version of its generation.
   const Generation generation{request.version.major};
   if (generation < volume.generation || (generation == volume.generation && volume.is_settled()))

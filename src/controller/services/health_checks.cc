@@ -15,7 +15,6 @@ namespace {
 
 using Checks = std::vector<HealthCheck>;
 
-constexpr size_t kMaximumListedNames = 8;
 /// The time that a starting server has for its first run of smartctl.
 constexpr Duration kFirstTelemetryTimeout = 10s;
 
@@ -30,7 +29,7 @@ void check_copies(const ClusterStatus& status, Checks& checks) {
 }
 
 /// Their severity is `info`, because `missing_copies` reports what they cost until the repair.
-void check_absent_disks(const Fleet& fleet, Checks& checks) {
+void check_absent_disks(const Fleet& fleet, const ClusterStatus& status, Checks& checks) {
   std::set<std::string> offline_servers;
   std::vector<std::string> failed_disks;
   for (const FleetDisk& disk : fleet.get_disks()) {
@@ -46,14 +45,17 @@ void check_absent_disks(const Fleet& fleet, Checks& checks) {
         {"offline_servers", CheckSeverity::info,
          fmt::format("{} servers have offline disks: {}", offline_servers.size(),
                      summarize_names({offline_servers.begin(), offline_servers.end()})),
-         "Start them. If one is gone for good, run `evac disk fail ID` for each of its disks."});
+         status.min_copies == 0
+             ? "Start them, or move their disks to running servers: they can hold last copies."
+             : "Start them. If their disks are destroyed, name all in one `evac disk fail "
+               "ID...`."});
   }
   if (!failed_disks.empty()) {
     checks.push_back({"failed_disks", CheckSeverity::info,
                       fmt::format("{} disks have failed: {}", failed_disks.size(),
                                   summarize_names(failed_disks)),
-                      "Replace each once `evac disk list --safe-to-pull` lists it, and run `evac "
-                      "disk remove ID`."});
+                      "Once `evac disk list --safe-to-pull` lists one, run `evac disk remove ID`, "
+                      "and then pull it."});
   }
 }
 
@@ -71,7 +73,7 @@ void check_stalled_disks(const ControllerState& controller, Checks& checks) {
       {"stalled_disks", are_empty ? CheckSeverity::info : CheckSeverity::degraded,
        fmt::format("{} disks complete no I/O: {}", disks.size(), summarize_names(disks)),
        "Run `evac disk drain ID`, then `evac disk remove ID`. If the drain stays "
-       "blocked, reset the drive; `evac disk fail ID` gives its data up."});
+       "blocked, the drive can hold last copies: reset it."});
 }
 
 void check_salvaged_disks(const ControllerState& controller, Checks& checks) {
@@ -173,7 +175,7 @@ void check_stalled_clients(const ControllerState& controller, Checks& checks) {
 Checks run_health_checks(const ControllerState& controller, const ClusterStatus& status) {
   Checks checks;
   check_copies(status, checks);
-  check_absent_disks(controller.fleet, checks);
+  check_absent_disks(controller.fleet, status, checks);
   check_placement(controller.fleet, controller.get_map(), status, checks);
   check_stalled_disks(controller, checks);
   if (status.min_copies == 0) check_lost_extents(controller.get_map(), checks);
@@ -195,13 +197,6 @@ void add_health_checks(ClusterStatus& status, Checks checks) {
   });
   if (status.checks.empty()) return;
   status.health = ClusterHealth{std::to_underlying(status.checks.front().severity)};
-}
-
-std::string summarize_names(const std::vector<std::string>& names) {
-  const std::span listed = std::span(names).first(std::min(names.size(), kMaximumListedNames));
-  std::string text = fmt::to_string(fmt::join(listed, ", "));
-  if (listed.size() == names.size()) return text;
-  return fmt::format("{} and {} more", text, names.size() - listed.size());
 }
 
 }  // namespace evac

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "controller/controller_state.h"
+#include "controller/name_list.h"
 #include "protocol/admin_messages.h"
 
 namespace evac {
@@ -12,8 +13,5 @@ std::vector<HealthCheck> run_health_checks(const ControllerState& controller,
 
 /// Adds `checks` to those of `status`, sorts them and updates its `health`.
 void add_health_checks(ClusterStatus& status, std::vector<HealthCheck> checks);
-
-/// Joins the first of `names`, and counts the rest.
-std::string summarize_names(const std::vector<std::string>& names);
 
 }  // namespace evac

@@ -47,6 +47,8 @@ Result<ExtentEntry> replace_lost_members(const Fleet& fleet, const MapState& sta
   }
   const Result<ReplicaSet> disks = Placement(fleet, state).place_new_extent({.holders = survivors});
   if (!disks) return make_error(ErrorCode::no_space, "{}", disks.error().message);
+  entry.omitted_member = DiskId::none;
+  entry.omitted_members.clear();
   if (survivors.empty()) {
     entry.next = *disks;
     return entry.cut_over();

@@ -333,7 +333,6 @@ Task<Result<ReportSessionsRequest::Response>> OwnershipService::report_sessions(
   ReportSessionsRequest::Response response{
       {}, state.get_revision(), sessions_.resolve_sender_host(*peer)};
   response.controller_name = sessions_.get_controller_name();
-  response.wall_time = get_wall_time();
   for (const SessionReport& session : request.sessions) {
     const VolumeRecord* volume = state.find_volume(session.volume);
     response.statuses.push_back(

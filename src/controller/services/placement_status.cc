@@ -97,10 +97,9 @@ void check_disks(const Fleet& fleet, const MapState& state, Checks& checks) {
     return disk.record.is_refilled && !state.get_disk_extents(disk.record.id).empty();
   });
   if (!refilled.empty()) {
-    checks.push_back(
-        {"drained_disk_in_use", CheckSeverity::critical,
-         "Drained disks hold data again, for lack of another target: " + refilled,
-         "Do not pull them until they are `drained`. Start stopped servers or add disks."});
+    checks.push_back({"drained_disk_in_use", CheckSeverity::critical,
+                      "Drained disks hold data again, for lack of another target: " + refilled,
+                      "Do not pull them. Start stopped servers or add disks."});
   }
   const std::string overruled =
       list_disks(fleet, [](const FleetDisk& disk) { return is_telemetry_overruled(disk.record); });

@@ -348,7 +348,7 @@ Task<Result<ReconcileMapRequest::Response>> RecoveryService::reconcile_map(
     co_return make_error(ErrorCode::retry, "waiting for the disks to register");
   }
   // The running servers confirm the map within kHeartbeatTimeout. No volume opens before that.
-  if (!controller_.recovery.is_confirmation_blocked()) {
+  if (controller_.recovery.list_awaited_servers().empty()) {
     EVAC_CO_TRY(controller_.recovery.check_confirmed());
   }
   EVAC_CO_TRY(co_await complete_map(request.accepted_volumes));

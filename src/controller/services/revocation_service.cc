@@ -5,6 +5,7 @@
 #include "base/log.h"
 #include "config/revocation_file.h"
 #include "controller/services/record_wait.h"
+#include "controller/services/revocation_witnesses.h"
 #include "net/tls/certificate_registry.h"
 #include "net/tls/tls_files.h"
 #include "protocol/access.h"
@@ -18,8 +19,6 @@ constexpr Duration kConfirmationTimeout = 8 * kRevocationPollInterval;
 constexpr Duration kConfirmationCheckInterval = 50ms;
 /// For a follower that the map does not list.
 constexpr Duration kFollowerRetention = 1h;
-/// RFC 5280 limits a serial number to 20 bytes.
-constexpr size_t kMaximumSerialLength = 40;
 constexpr size_t kMaximumSubjectFieldLength = 64;
 
 static_assert(2 * RevokeCertificatesRequest::kMaximumCertificateCount + 2 <=
@@ -40,11 +39,6 @@ Transaction encode_missing_serials(const MapState& state, const std::vector<std:
     if (transaction.changes.size() + 1 == Transaction::kMaximumSize) break;
   }
   return transaction;
-}
-
-bool is_valid_serial(const std::string& serial) {
-  return !serial.empty() && serial.size() <= kMaximumSerialLength &&
-         serial.find_first_not_of("0123456789ABCDEF") == std::string::npos;
 }
 
 Result<void> validate_request(const RevokeCertificatesRequest& request) {
@@ -236,7 +230,16 @@ Task<Result<WatchRevocationsRequest::Response>> RevocationService::watch_revocat
   if (response.digest != request.digest) {
     response.serials = options_.certificates->list_revoked_serials();
   }
+  if (!request.digest || controller_.cache.is_fresh()) response.witnesses = list_witnesses();
   co_return response;
+}
+
+const std::vector<std::string>& RevocationService::list_witnesses() {
+  if (get_now() >= witness_expiry_time_) {
+    witnesses_ = select_revocation_witnesses(controller_.get_map());
+    witness_expiry_time_ = get_now() + kRevocationPollInterval;
+  }
+  return witnesses_;
 }
 
 Task<Result<ListRevokedSerialsRequest::Response>> RevocationService::list_revoked_serials(

@@ -48,6 +48,7 @@ class RevocationService {
   Task<void> publish_missing_serials();
   /// False if etcd does not confirm the map, or if it may have replaced a lost one.
   Task<bool> is_map_authoritative();
+  const std::vector<std::string>& list_witnesses();
   std::vector<std::string> list_unconfirmed_names(const RevokeCertificatesRequest& request) const;
 
   ControllerState& controller_;
@@ -59,6 +60,9 @@ class RevocationService {
   std::map<std::pair<std::string, std::string>, Follower> followers_;
   /// The certificate names of the storage servers that have sent their revocations.
   std::set<std::string> reporting_servers_;
+  /// Cached, because their selection visits every disk.
+  std::vector<std::string> witnesses_;
+  TimePoint witness_expiry_time_;
   TaskScope tasks_;
 };
 

@@ -32,6 +32,22 @@ std::string_view get_severity_name(CheckSeverity severity) {
              : get_health_name(ClusterHealth{std::to_underlying(severity)});
 }
 
+std::string describe_pull_steps(const DiskSummary& disk) {
+  const DiskRecord& record = disk.record;
+  if (!disk.is_removed() && !disk.is_safe_to_pull()) return "";
+  const std::string removal = fmt::format("Run `evac disk remove {}`", record.id);
+  if (disk.successor != DiskId::none) {
+    return fmt::format("{}, but pull nothing: {} has its drive or location",
+                       disk.is_removed() ? "Removed" : removal, disk.successor);
+  }
+  if (!disk.is_removed()) return removal + ", and pull it only if that succeeds";
+  // An outdated map can lack the disk that has the drive by now.
+  if (disk.is_map_outdated) return "";
+  if (record.is_encrypted()) return "Removed: pull it";
+  return fmt::format("Removed: pull it once `evac disk remove {}` has reported on its erasure",
+                     record.id);
+}
+
 Json convert_to_json(const DiskSummary& disk) {
   const DiskRecord& record = disk.record;
   return {{"id", fmt::format("{}", record.id)},
@@ -49,6 +65,7 @@ Json convert_to_json(const DiskSummary& disk) {
           {"serial", record.serial.empty() ? Json() : Json(record.serial)},
           {"slot", record.slot.empty() ? Json() : Json(record.slot)},
           {"safe_to_pull", disk.is_safe_to_pull()},
+          {"pull_steps", describe_pull_steps(disk)},
           {"encrypted", record.is_encrypted()},
           {"address", record.address},
           {"slow", record.is_slow},

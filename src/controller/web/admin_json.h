@@ -19,6 +19,9 @@ std::string_view get_state_name(DiskState state);
 std::string_view get_health_name(ClusterHealth health);
 std::string_view get_severity_name(CheckSeverity severity);
 
+/// Returns what an operator must do to take the drive out; empty if the drive must stay.
+std::string describe_pull_steps(const DiskSummary& disk);
+
 Json convert_to_json(const DiskSummary& disk);
 Json convert_to_json(std::span<const RackShortfall> shortfalls);
 Json convert_to_json(const ClusterStatus& status);

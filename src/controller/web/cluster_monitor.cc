@@ -46,11 +46,15 @@ Task<ClusterMonitor::Snapshot> ClusterMonitor::fetch_snapshot() {
   // Each of these waits briefly for etcd if that has failed.
   std::vector<Task<Result<void>>> calls;
   calls.push_back(fetch_part(GetStatusRequest{}, snapshot->status));
-  calls.push_back(fetch_part(ListDisksRequest{.allows_outdated_map = true}, disks));
+  calls.push_back(fetch_part(
+      ListDisksRequest{.allows_outdated_map = true, .includes_recent_removals = true}, disks));
   calls.push_back(fetch_part(ListEventsRequest{}, events));
   calls.push_back(fetch_part(ListVolumeStatisticsRequest{kMaximumVolumeCount}, snapshot->volumes));
   for (const Result<void>& result : co_await wait_for_all(std::move(calls))) EVAC_CO_TRY(result);
-  snapshot->disks = std::move(disks.disks);
+  for (DiskSummary& disk : disks.disks) {
+    auto& list = disk.is_removed() ? snapshot->recently_removed_disks : snapshot->disks;
+    list.push_back(std::move(disk));
+  }
   snapshot->events = std::move(events.events);
   snapshot->time = get_wall_time();
   latencies_.push_back({snapshot->time, snapshot->status.read_p99, snapshot->status.write_p99});

@@ -47,6 +47,25 @@ Json list_disks(const ClusterSnapshot& snapshot) {
   return disks;
 }
 
+Json list_pullable_disks(const ClusterSnapshot& snapshot) {
+  Json rows = Json::array();
+  const auto add_row = [&](const DiskSummary& disk) {
+    const std::string steps = describe_pull_steps(disk);
+    if (steps.empty() || (disk.is_removed() && disk.successor != DiskId::none)) return;
+    const DiskRecord& record = disk.record;
+    rows.push_back({{"id", fmt::format("{}", record.id)},
+                    {"rack", record.rack},
+                    {"server", record.server},
+                    {"slot", record.slot},
+                    {"serial", record.serial},
+                    {"removed", disk.is_removed()},
+                    {"pull_steps", steps}});
+  };
+  std::ranges::for_each(snapshot.disks, add_row);
+  std::ranges::for_each(snapshot.recently_removed_disks, add_row);
+  return rows;
+}
+
 Json list_busiest_volumes(const ClusterSnapshot& snapshot) {
   Json volumes = Json::array();
   for (const VolumeStatistics& volume : snapshot.volumes.volumes) {
@@ -90,6 +109,7 @@ Json build_overview(std::string_view controller_name, const ClusterSnapshot& sna
           {"volumes", list_busiest_volumes(snapshot)},
           {"events", list_recent_events(snapshot, std::nullopt)},
           {"free_bytes_by_rack", sum_free_space_by_rack(snapshot)},
+          {"pullable_disks", list_pullable_disks(snapshot)},
           {"disks", list_disks(snapshot)}};
 }
 

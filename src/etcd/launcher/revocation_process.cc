@@ -10,6 +10,7 @@
 #include <csignal>
 
 #include "base/log.h"
+#include "config/installed_revocations.h"
 #include "config/text_file.h"
 #include "etcd/client/key_space.h"
 #include "etcd/launcher/listener_monitor.h"
@@ -50,6 +51,15 @@ Result<Serials> load_list(const EtcdMemberOptions& options) {
   return make_error(ErrorCode::invalid_argument,
                     "path={} is damaged ({}); delete it, and it is rebuilt from the map",
                     path.string(), serials.error().message);
+}
+
+Result<Serials> add_installed_serials(const EtcdMemberOptions& options, Serials serials) {
+  const size_t stored_count = serials.size();
+  const auto installed =
+      EVAC_TRY(read_installed_revocations(options.tls->certificate.parent_path()));
+  serials.insert(installed.begin(), installed.end());
+  if (serials.size() > stored_count) EVAC_TRY(store_list(options, serials));
+  return serials;
 }
 
 /// The read is serializable, so that a member without a quorum answers too.
@@ -174,7 +184,7 @@ std::filesystem::path get_revocation_list_path(const EtcdMemberOptions& options)
 
 Result<void> start_revocation_process(const EtcdMemberOptions& options,
                                       const DataDirectory& directory) {
-  const Serials serials = EVAC_TRY(load_list(options));
+  const Serials serials = EVAC_TRY(add_installed_serials(options, EVAC_TRY(load_list(options))));
   const TlsContext context = EVAC_TRY(TlsContext::load_files(*options.tls));
   const FileDescriptor termination_pipe = EVAC_TRY(create_termination_pipe());
   const pid_t parent = ::getpid();

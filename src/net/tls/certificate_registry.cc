@@ -5,6 +5,7 @@
 #include "base/checksum.h"
 #include "base/codec.h"
 #include "base/log.h"
+#include "runtime/runtime.h"
 
 namespace evac {
 
@@ -37,6 +38,13 @@ bool CertificateRegistry::is_revoked(const std::string& serial) const {
 std::vector<std::string> CertificateRegistry::list_revoked_serials() const {
   const std::lock_guard lock(mutex_);
   return {revoked_serials_.begin(), revoked_serials_.end()};
+}
+
+Task<void> CertificateRegistry::wait_for_current_list() const {
+  constexpr Duration kMaximumPollInterval = 100ms;
+  for (Duration interval = 1ms; is_list_expired(); interval += 1ms) {
+    co_await sleep_for(std::min(interval, kMaximumPollInterval));
+  }
 }
 
 Result<std::shared_ptr<void>> CertificateRegistry::register_connection(

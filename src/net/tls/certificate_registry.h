@@ -11,6 +11,7 @@
 
 #include "base/result.h"
 #include "net/tls/certificate_summary.h"
+#include "runtime/task.h"
 
 namespace evac {
 
@@ -26,9 +27,13 @@ class CertificateRegistry : public std::enable_shared_from_this<CertificateRegis
   /// Changes whenever a serial is revoked, and is equal for equal sets.
   uint64_t get_revocation_digest() const { return revocation_digest_; }
 
-  /// Servers accept no handshake while this is set.
-  void set_awaiting_revocations(bool is_awaiting) { is_awaiting_revocations_ = is_awaiting; }
-  bool is_awaiting_revocations() const { return is_awaiting_revocations_; }
+  /// From `time` on, the process can have missed a revocation, so its
+  /// accepted connections wait until a later call. Without any call, the list never expires.
+  void set_list_expiry_time(TimePoint time) { list_expiry_time_ = time; }
+  bool is_list_expired() const {
+    return std::chrono::steady_clock::now() >= list_expiry_time_.load();
+  }
+  Task<void> wait_for_current_list() const;
 
   /// Lists `certificate` until the result is destroyed, which must precede the closing of `socket`.
   /// ErrorCode::permission_denied if it is revoked. `socket` is -1 for a stream without one.
@@ -50,7 +55,7 @@ class CertificateRegistry : public std::enable_shared_from_this<CertificateRegis
   std::list<Connection> connections_;
   std::map<std::string, std::pair<CertificateSummary, TimePoint>> recorded_certificates_;
   std::atomic<uint64_t> revocation_digest_ = 0;
-  std::atomic<bool> is_awaiting_revocations_ = false;
+  std::atomic<TimePoint> list_expiry_time_ = TimePoint::max();
 };
 
 }  // namespace evac

@@ -22,4 +22,11 @@ struct CertificateSummary {
 std::string format_serial(const asn1_string_st& serial);
 CertificateSummary summarize_certificate(const x509_st& certificate);
 
+/// True for upper-case hexadecimal digits of up to 20 bytes, which is the limit of RFC 5280.
+inline bool is_valid_serial(std::string_view serial) {
+  constexpr size_t kMaximumSerialLength = 40;
+  return !serial.empty() && serial.size() <= kMaximumSerialLength &&
+         serial.find_first_not_of("0123456789ABCDEF") == std::string_view::npos;
+}
+
 }  // namespace evac

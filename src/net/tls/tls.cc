@@ -20,7 +20,6 @@ constexpr Duration kHandshakeTimeout = 5s;
 constexpr size_t kMaximumPendingConnections = 1024;
 /// A peer with an expired certificate reconnects more often than this.
 constexpr Duration kExpiredPeerRetention = 1min;
-constexpr Duration kRevocationWaitInterval = 5ms;
 
 class TlsListener final : public Listener {
  public:
@@ -168,10 +167,11 @@ Task<Result<std::unique_ptr<Stream>>> TlsContext::upgrade_client(
 
 Task<Result<std::unique_ptr<Stream>>> TlsContext::upgrade_server(std::unique_ptr<Stream> stream,
                                                                  bool accepts_tls_1_2) const {
-  while (registry_->is_awaiting_revocations()) co_await sleep_for(kRevocationWaitInterval);
+  co_await registry_->wait_for_current_list();
   const int socket = get_socket(*stream);
   auto upgraded = std::make_unique<TlsStream>(std::move(stream), *context_, true);
   if (accepts_tls_1_2) upgraded->accept_tls_1_2();
+  upgraded->require_current_list(registry_);
   EVAC_CO_TRY(co_await establish_connection(*upgraded, socket, *registry_));
   co_return upgraded;
 }

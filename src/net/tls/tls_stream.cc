@@ -148,10 +148,30 @@ Task<Result<void>> TlsStream::perform_handshake() {
 }
 
 Task<Result<size_t>> TlsStream::read_some(std::span<const iovec> buffers) {
+  return registry_ ? read_with_current_list(buffers) : read_plaintext(buffers);
+}
+
+Task<Result<size_t>> TlsStream::read_with_current_list(std::span<const iovec> buffers) {
+  const size_t size = EVAC_CO_TRY(co_await read_plaintext(buffers));
+  if (!registry_->is_list_expired()) co_return size;
+  co_await registry_->wait_for_current_list();
+  const CertificateSummary peer = summarize_certificate(get_peer_certificate());
+  if (!registry_->is_revoked(peer.serial)) co_return size;
+  co_return make_error(ErrorCode::permission_denied, "the certificate of name={} is revoked",
+                       peer.name);
+}
+
+Task<Result<size_t>> TlsStream::read_plaintext(std::span<const iovec> buffers) {
   return has_record_layer_ ? inner_->read_some(buffers) : read_with_openssl(buffers);
 }
 
+Task<Result<size_t>> TlsStream::write_with_current_list(std::span<const iovec> buffers) {
+  co_await registry_->wait_for_current_list();
+  co_return co_await write_some(buffers);
+}
+
 Task<Result<size_t>> TlsStream::write_some(std::span<const iovec> buffers) {
+  if (registry_ && registry_->is_list_expired()) return write_with_current_list(buffers);
   return has_record_layer_ ? inner_->write_some(buffers) : write_with_openssl(buffers);
 }
 

@@ -6,6 +6,7 @@
 
 #include "base/buffer.h"
 #include "net/network.h"
+#include "net/tls/certificate_registry.h"
 #include "net/tls/record_layer.h"
 #include "net/tls/tls_support.h"
 
@@ -37,6 +38,11 @@ class TlsStream final : public Stream {
   void keep_registration(std::shared_ptr<void> registration) {
     registration_ = std::move(registration);
   }
+  /// Reads and writes wait while the revocation list of `registry` is expired. Without keepalives,
+  /// the peer then treats this process as unreachable.
+  void require_current_list(std::shared_ptr<const CertificateRegistry> registry) {
+    registry_ = std::move(registry);
+  }
 
   Task<Result<size_t>> read_some(std::span<const iovec> buffers) override;
   Task<Result<size_t>> write_some(std::span<const iovec> buffers) override;
@@ -55,7 +61,10 @@ class TlsStream final : public Stream {
   /// Returns true once the handshake is complete, and false if it needs more input.
   Result<bool> advance_handshake();
   void install_record_layer();
+  Task<Result<size_t>> read_plaintext(std::span<const iovec> buffers);
+  Task<Result<size_t>> read_with_current_list(std::span<const iovec> buffers);
   Task<Result<size_t>> read_with_openssl(std::span<const iovec> buffers);
+  Task<Result<size_t>> write_with_current_list(std::span<const iovec> buffers);
   Task<Result<size_t>> write_with_openssl(std::span<const iovec> buffers);
   size_t decrypt_input(std::span<const iovec> buffers);
   Result<size_t> encrypt_output(std::span<const iovec> buffers);
@@ -76,6 +85,7 @@ class TlsStream final : public Stream {
   std::string output_in_flight_;
   uint64_t bytes_since_key_update_ = 0;
   std::optional<Error> read_error_;
+  std::shared_ptr<const CertificateRegistry> registry_;
   std::shared_ptr<void> registration_;
 };
 

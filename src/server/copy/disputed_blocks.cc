@@ -58,8 +58,8 @@ Task<Result<void>> DisputedBlocks::settle_survivor_copies() {
       const BlockInfo block = get_local_block(indices[position]);
       if (!is_fenced_version(block.version, shard_.view.get_generation(extent.volume)))
         co_return {};
-      const auto settlement = co_await settle_replica_block(
-          shard_, disk_.id, replica_, indices[position], SettlingGoal::local, block.version);
+      const auto settlement = co_await settle_replica_block(shard_, disk_.id, replica_,
+                                                            indices[position], block.version);
       if (settlement || settlement.error().code == ErrorCode::corrupt) co_return {};
       co_return std::unexpected(settlement.error());
     };
@@ -72,8 +72,8 @@ Task<Result<void>> DisputedBlocks::settle_survivor_copies() {
 Task<Result<void>> DisputedBlocks::settle_block(const MissingBlock& block) {
   std::optional<Version> union_floor;
   if (!tables_.get_quorum(replica_.entry, block.index).get_read_floor()) union_floor = block.floor;
-  const auto settlement = co_await settle_replica_block(shard_, disk_.id, replica_, block.index,
-                                                        SettlingGoal::local, union_floor);
+  const auto settlement =
+      co_await settle_replica_block(shard_, disk_.id, replica_, block.index, union_floor);
   if (!settlement && settlement.error().code == ErrorCode::corrupt) co_return {};
   EVAC_CO_TRY(settlement);
   if (block.is_acceptable(get_local_block(block.index))) co_return {};

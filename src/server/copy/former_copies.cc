@@ -3,7 +3,7 @@
 #include "base/backoff.h"
 #include "base/log.h"
 #include "protocol/copy_messages.h"
-#include "protocol/settling_messages.h"
+#include "protocol/resolution_messages.h"
 #include "protocol/table_set.h"
 #include "server/membership.h"
 

@@ -14,18 +14,55 @@ constexpr Duration kWriteWaitTimeout = 2s;
 Version get_block_promise(const ShardView& view, const HostedDisk& disk, const Replica& replica,
                           uint32_t index) {
   const Generation generation = view.get_generation(replica.extent.volume);
-  // This exceeds every promise that a restart has erased.
-  Version promise = make_first_ballot(generation, replica.peer_start_revision);
+  // This exceeds every promise that a restart has erased, and every ballot of an earlier epoch.
+  Version promise =
+      make_first_ballot(generation, std::max(replica.peer_start_revision, replica.entry_revision));
   const Version stored = disk.store->get_block_info(replica.extent, index).version;
   if (is_fenced_version(stored, generation)) promise = std::max(promise, stored);
   const auto found = replica.promises.find(index);
   return found != replica.promises.end() ? std::max(promise, found->second) : promise;
 }
 
-bool is_ballot_promised(const ShardView& view, const HostedDisk& disk, const Replica& replica,
-                        uint32_t index, Version ballot) {
-  return replica.promises.contains(index) &&
-         ballot == get_block_promise(view, disk, replica, index);
+BallotState get_ballot_state(const ShardView& view, const HostedDisk& disk, const Replica& replica,
+                             uint32_t index, Version version) {
+  const auto promise = replica.promises.find(index);
+  if (!is_fenced_version(version, view.get_generation(replica.extent.volume)) ||
+      version != disk.store->get_block_info(replica.extent, index).version ||
+      (promise != replica.promises.end() && promise->second > version) ||
+      has_incomplete_fenced_write(view, disk, replica, index)) {
+    return BallotState::unstable;
+  }
+  return is_ballot(version) && version == get_block_promise(view, disk, replica, index)
+             ? BallotState::accepted
+             : BallotState::stable;
+}
+
+bool has_incomplete_fenced_write(const ShardView& view, const HostedDisk& disk,
+                                 const Replica& replica, std::optional<uint32_t> index) {
+  const Generation generation = view.get_generation(replica.extent.volume);
+  return replica.has_fenced_write(generation) ||
+         disk.store->has_incomplete_write(replica.extent, {std::to_underlying(generation), 0},
+                                          index);
+}
+
+std::vector<uint32_t> list_promised_indices(const HostedDisk& disk, const Replica& replica) {
+  std::vector<uint32_t> indices;
+  for (const auto& [index, promise] : replica.promises) {
+    if (promise > disk.store->get_block_info(replica.extent, index).version)
+      indices.push_back(index);
+  }
+  return indices;
+}
+
+Result<void> check_write_back(const ShardView& view, const HostedDisk& disk, const Replica& replica,
+                              const Block& block) {
+  const bool is_permitted =
+      is_ballot(block.version)
+          ? replica.promises.contains(block.index) &&
+                block.version == get_block_promise(view, disk, replica, block.index)
+          : !is_fenced_version(block.version, view.get_generation(replica.extent.volume));
+  if (is_permitted) return {};
+  return make_error(ErrorCode::fenced, "write-back refused: version={} is fenced", block.version);
 }
 
 Task<Result<Version>> promise_ballot(const ShardView& view, HostedDisk& disk, Replica& replica,

@@ -2,16 +2,27 @@
 
 #include "server/shard_state.h"
 
-/// The promises with which a replica takes part in ballots; see "Ballots" in docs/takeover.md.
+/// The promises with which a replica takes part in ballots; see "Ballots" in docs/protocol.md.
 namespace evac {
 
 /// Returns the ballot up to which `replica` gives no new promise for a block.
 Version get_block_promise(const ShardView& view, const HostedDisk& disk, const Replica& replica,
                           uint32_t index);
 
-/// True if `ballot` is the replica's latest promise for a block, so that it may be stored.
-bool is_ballot_promised(const ShardView& view, const HostedDisk& disk, const Replica& replica,
-                        uint32_t index, Version ballot);
+/// Returns the state of a block whose version the replica reports as `version`.
+BallotState get_ballot_state(const ShardView& view, const HostedDisk& disk, const Replica& replica,
+                             uint32_t index, Version version);
+
+/// True if the disk can still store a fenced version of the block, or without `index` of any block.
+bool has_incomplete_fenced_write(const ShardView& view, const HostedDisk& disk,
+                                 const Replica& replica, std::optional<uint32_t> index);
+
+/// Returns, in ascending order, the blocks whose promise exceeds their version.
+std::vector<uint32_t> list_promised_indices(const HostedDisk& disk, const Replica& replica);
+
+/// Refuses, as ErrorCode::fenced, a fenced version other than the replica's latest promise.
+Result<void> check_write_back(const ShardView& view, const HostedDisk& disk, const Replica& replica,
+                              const Block& block);
 
 /// Promises `ballot` if it is high enough, and returns the previous promise. Waits for the writes
 /// of fenced generations and, after a promise, for every write below it.

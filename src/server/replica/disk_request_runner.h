@@ -3,6 +3,7 @@
 #include "net/rpc/rpc_server.h"
 #include "protocol/access.h"
 #include "protocol/range_messages.h"
+#include "protocol/shared_write_messages.h"
 #include "server/replica/client_share.h"
 #include "server/replica/view_wait.h"
 #include "server/shard_state.h"
@@ -35,6 +36,9 @@ class DiskRequestRunner {
   /// Returns how many blocks of memory a request can hold. An invalid count is refused later.
   static size_t count_blocks(const auto& /*request*/) { return 1; }
   static size_t count_blocks(const WriteRangeRequest& request) {
+    return std::clamp<size_t>(request.blocks.size(), 1, kMaximumRangeBlocks);
+  }
+  static size_t count_blocks(const SharedWriteRequest& request) {
     return std::clamp<size_t>(request.blocks.size(), 1, kMaximumRangeBlocks);
   }
   static size_t count_blocks(const ReadRangeRequest& request) {

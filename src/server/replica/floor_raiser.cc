@@ -9,6 +9,8 @@ namespace {
 constexpr size_t kMaximumRounds = 4;
 /// Comparing this many blocks takes about 0.2 ms, for which the thread's clients wait.
 constexpr size_t kBlocksPerYield = 1024;
+/// An abandoned trim can cover the whole extent.
+constexpr size_t kCompletionsInParallel = 16;
 
 class FloorRaiser {
  public:
@@ -55,8 +57,7 @@ class FloorRaiser {
 
   Task<Result<void>> commit_fence(Version version) {
     const auto response = EVAC_CO_TRY(co_await shard_.controllers.call(
-        RaiseFenceRequest{extent_, observed_.entry.epoch, observed_.revision, version,
-                          disk_.store->get_trim_pressure() == TrimPressure::index_space}));
+        RaiseFenceRequest{extent_, observed_.entry.epoch, observed_.revision, version}));
     if (!co_await shard_.view.wait_for_revision(response.revision)) {
       co_return make_refusal("its fence has not arrived");
     }
@@ -83,7 +84,9 @@ class FloorRaiser {
     std::vector<uint32_t> indices;
     for (size_t round = 0; round < kMaximumRounds; ++round) {
       if (round == kMaximumRounds / 2) {
-        for (const uint32_t index : indices) co_await complete_write(index);
+        EVAC_CO_TRY(co_await run_concurrently(
+            indices.size(), kCompletionsInParallel,
+            [&](size_t position) { return complete_write(indices[position]); }));
         EVAC_CO_TRY(co_await synchronize_members());
       }
       EVAC_CO_TRY(co_await collect_tables(shard_.view.get_cluster().extent_blocks));
@@ -110,10 +113,10 @@ class FloorRaiser {
   /// Spreads an abandoned write, as a read of it would. That of a fenced writer is left to the
   /// volume's owner, because it may have been refused. Only a filling index justifies the use of
   /// the repair reserve.
-  Task<void> complete_write(uint32_t index) {
+  Task<Result<void>> complete_write(uint32_t index) {
     const Quorum quorum = tables_.get_quorum(observed_.entry, index);
     const Version version = quorum.get_highest_version();
-    if (Generation{version.major} < shard_.view.get_generation(extent_.volume)) co_return;
+    if (is_fenced_version(version, shard_.view.get_generation(extent_.volume))) co_return {};
     const ReplicaSet& members = observed_.entry.current;
     const auto has_version = [&](DiskId disk) {
       return quorum.find_answer(disk)->version == version;
@@ -128,6 +131,7 @@ class FloorRaiser {
       if (!has_version(disk)) round.send(disk, request, [](const auto&) {});
     }
     co_await round.wait_for_responses();
+    co_return {};
   }
 
   /// Also passes the highest floor to every member.

@@ -1,5 +1,6 @@
 #include "server/replica/read_service.h"
 
+#include "server/replica/block_promise.h"
 #include "server/replica/request_target.h"
 
 namespace evac {
@@ -20,6 +21,21 @@ Block slice_block(Block block, BlockRange range) {
   return block;
 }
 
+/// Waits while the blocks are being written, at most for the writes that are admitted already.
+Task<void> wait_for_admitted_writes(const RequestTarget& target, uint32_t first_index,
+                                    uint32_t block_count) {
+  const uint64_t last_sequence = target.shard->write_sequence;
+  const HostedDisk& disk = *target.disk;
+  const Version any_version{UINT64_MAX, UINT64_MAX};
+  for (uint32_t index = first_index; index < first_index + block_count; ++index) {
+    while (!target.is_stale() &&
+           target.replica->has_pending_write(last_sequence, disk.monitor.get_stall_count()) &&
+           disk.store->has_incomplete_write(target.extent, any_version, index)) {
+      co_await target.replica->write_completed.wait();
+    }
+  }
+}
+
 }  // namespace
 
 void ReadService::add_methods(RpcServer& server, DiskRequestRunner& disk_requests) {
@@ -33,9 +49,10 @@ void ReadService::add_methods(RpcServer& server, DiskRequestRunner& disk_request
 Task<Result<ReadBlockRequest::Response>> ReadService::read_block(const ReadBlockRequest& request,
                                                                  const RpcServer::Peer& peer) {
   EVAC_CO_TRY(validate_blocks(shard_.view, 0, request.range.count_blocks(), 1));
-  auto range = EVAC_CO_TRY(co_await read_range(
-      {request.header, request.index, request.is_version_only, request.range, request.tie_id},
-      peer));
+  auto range =
+      EVAC_CO_TRY(co_await read_range({request.header, request.index, request.is_version_only,
+                                       request.range, request.tie_id, request.detail},
+                                      peer));
   range.answers.resize(1);
   // A stale answer has not passed the access check.
   const bool includes_size = request.is_version_only && !range.status.is_stale;
@@ -46,7 +63,7 @@ Task<Result<ReadBlockRequest::Response>> ReadService::read_block(const ReadBlock
       range.is_cancelled,
       range.is_rotational,
       includes_size ? shard_.view.get_volume_size(request.header.extent.volume) : 0,
-      includes_size ? shard_.view.get_generation(request.header.extent.volume) : Generation::none};
+      range.answers[0].ballot_state};
 }
 
 Task<Result<ReadRangeRequest::Response>> ReadService::read_range(const ReadRangeRequest& request,
@@ -57,6 +74,9 @@ Task<Result<ReadRangeRequest::Response>> ReadService::read_range(const ReadRange
   EVAC_CO_TRY(validate_range(request.range));
   const uint32_t block_count = request.range.count_blocks();
   EVAC_CO_TRY(validate_blocks(shard_.view, request.index, block_count, kMaximumRangeBlocks));
+  if (request.detail == ReadDetail::completed_writes) {
+    co_await wait_for_admitted_writes(target, request.index, block_count);
+  }
   // Others can read the former writer's last writes, so the base of a partial write includes them.
   while (!target.is_stale() && target.replica->has_fenced_write(request.header.generation)) {
     EVAC_CO_TRY(target.disk->monitor.check_admission());
@@ -102,6 +122,10 @@ Task<Result<ReadRangeRequest::Response>> ReadService::read_range(const ReadRange
   }
   for (uint32_t index = request.index; BlockAnswer & answer : response.answers) {
     if (!answer.has_content) answer.block = {index, store.get_block_info(extent, index).version};
+    if (request.detail != ReadDetail::none) {
+      answer.ballot_state =
+          get_ballot_state(shard_.view, *target.disk, *target.replica, index, answer.block.version);
+    }
     ++index;
   }
   co_return response;

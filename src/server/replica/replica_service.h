@@ -3,6 +3,7 @@
 #include "server/replica/offer_service.h"
 #include "server/replica/read_service.h"
 #include "server/replica/resolution_service.h"
+#include "server/replica/shared_write_service.h"
 #include "server/replica/synchronization_service.h"
 #include "server/replica/write_service.h"
 
@@ -22,6 +23,7 @@ class ReplicaService {
   ShardState& shard_;
   ReadService reads_{shard_};
   WriteService writes_{shard_};
+  SharedWriteService shared_writes_{shard_};
   ResolutionService resolutions_{shard_};
   OfferService offers_{shard_};
   SynchronizationService synchronizations_{shard_};

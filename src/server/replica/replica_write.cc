@@ -1,7 +1,6 @@
 #include "server/replica/replica_write.h"
 
 #include "server/replica/block_promise.h"
-#include "server/replica/write_rules.h"
 
 namespace evac {
 
@@ -11,42 +10,44 @@ Result<void> check_intact(const Block& block) {
                     block.data.size(), block.checksum);
 }
 
-Task<Result<WriteBlockRequest::Response>> store_blocks(const RequestTarget& target,
-                                                       std::span<const WriteBlockRequest> writes,
-                                                       SpaceClass space_class) {
-  EVAC_CHECK(!target.is_stale() && !writes.empty());
-  const WriteBlockRequest& request = writes.front();
+SpaceClass get_client_space_class(const RequestTarget& target) {
+  // The members of `current` limit how much clients store. A new member must take whatever they
+  // take, or a move would make overwrites fail.
+  const bool is_limited = contains_disk(target.replica->entry.current, target.disk->id);
+  return is_limited ? SpaceClass::client : SpaceClass::repair;
+}
+
+Task<Result<ReplicaStatus>> store_blocks(const RequestTarget& target, std::vector<Block> blocks,
+                                         Generation generation, SpaceClass space_class,
+                                         uint32_t trimmed_block_count) {
+  EVAC_CHECK(!target.is_stale() && !blocks.empty());
   EVAC_CO_TRY(target.disk->monitor.check_admission());
   Replica& replica = *target.replica;
   Replica::AdmittedWrite admitted;
   admitted.stall_count = target.disk->monitor.get_stall_count();
   admitted.sequence = ++target.shard->write_sequence;
-  if (!request.is_write_back) admitted.generation = request.header.generation;
+  admitted.generation = generation;
   replica.admitted_writes.push_back(admitted);
   const ScopeExit complete([&] { replica.write_completed.notify_all(); });
   ++target.disk->client_request_count;
-  std::vector<Block> blocks;
-  blocks.reserve(writes.size());
-  for (const WriteBlockRequest& write : writes) blocks.push_back(write.block);
-  const Result<void> result = co_await target.disk->store->write_blocks(
-      request.header.extent, std::move(blocks), IoPriority::client, space_class);
+  BlockStore& store = *target.disk->store;
+  Task<Result<void>> write =
+      trimmed_block_count > 0
+          ? store.trim_range(target.extent, blocks[0].index, trimmed_block_count, blocks[0].version,
+                             IoPriority::client, space_class)
+          : store.write_blocks(target.extent, blocks, IoPriority::client, space_class);
+  const Result<void> result = co_await write;
   if (!result) {
-    for (const WriteBlockRequest& write : writes)
-      target.disk->record_failed_write(replica, admitted.generation, write.block);
+    for (const Block& block : blocks) target.disk->record_failed_write(replica, generation, block);
   }
 
   // A write that completes after a later fence counts, because tables wait for it.
   const bool is_dropped = replica.entry.epoch == Epoch::none;
-  if (is_dropped || (!result && target.is_stale())) {
-    co_return WriteBlockRequest::Response{target.make_status()};
-  }
+  if (is_dropped || (!result && target.is_stale())) co_return target.make_status();
   EVAC_CO_TRY(target.check_serving());
   EVAC_CO_TRY(result);
-  for (const WriteBlockRequest& write : writes) {
-    erase_fulfilled_promise(replica, write.block);
-    EVAC_CO_TRY(WriteRules{*target.shard, *target.disk, replica, write}.check_completion());
-  }
-  co_return WriteBlockRequest::Response{target.make_current_status()};
+  for (const Block& block : blocks) erase_fulfilled_promise(replica, block);
+  co_return target.make_current_status();
 }
 
 }  // namespace evac

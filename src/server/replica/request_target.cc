@@ -54,6 +54,11 @@ Task<Result<RequestTarget>> admit_request(ShardState& shard, const ReplicaHeader
   co_return target;
 }
 
+ObservedEntry RequestTarget::observe_entry() const {
+  EVAC_CHECK(!is_stale());
+  return {replica->entry, std::max(shard->view.get_revision(), replica->offer_revision)};
+}
+
 Result<void> RequestTarget::check_serving() const {
   EVAC_TRY(find_serving_disk(*shard, header->disk));
   return {};
@@ -72,7 +77,10 @@ ReplicaStatus RequestTarget::make_current_status() const {
           .queue_length = disk->store->get_statistics().client_queue_length,
           .is_flagged = disk->instruction.is_flagged,
           .is_slow = disk->instruction.is_slow || disk->monitor.is_stalled() ||
-                     replica->has_expired_write(disk->monitor.get_stall_count())};
+                     replica->has_expired_write(disk->monitor.get_stall_count()),
+          .generation = shard->view.get_generation(extent.volume),
+          .recorded_generation = shard->view.get_recorded_generation(extent.volume),
+          .is_synchronizing = replica->is_synchronizing()};
 }
 
 ReplicaStatus RequestTarget::make_status() const {

@@ -8,6 +8,8 @@ namespace evac {
 /// The replica that a request addresses. Any suspension can make it stale.
 struct RequestTarget {
   bool is_stale() const { return !replica || replica->entry.epoch != header->epoch; }
+  /// Precondition: the target is not stale.
+  ObservedEntry observe_entry() const;
   /// Fails if the disk is no longer served.
   Result<void> check_serving() const;
   /// Also fails if the volume has lost the name of the request. A handler that returns data or

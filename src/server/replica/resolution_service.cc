@@ -1,18 +1,19 @@
 #include "server/replica/resolution_service.h"
 
 #include "server/replica/block_promise.h"
-#include "server/replica/block_settler.h"
+#include "server/replica/block_resolver.h"
+#include "server/replica/extent_resolver.h"
 #include "server/replica/name_check.h"
 #include "server/replica/replica_write.h"
 #include "server/replica/request_target.h"
-#include "server/replica/write_rules.h"
 
 namespace evac {
 
 void ResolutionService::add_methods(RpcServer& server, DiskRequestRunner& disk_requests) {
   disk_requests.add_method(*this, &ResolutionService::repair_block);
   disk_requests.add_method(*this, &ResolutionService::accept_block);
-  server.add_method(*this, &ResolutionService::settle_block);
+  server.add_method(*this, &ResolutionService::resolve_block);
+  server.add_method(*this, &ResolutionService::resolve_extent);
   server.add_method(*this, &ResolutionService::prepare_block);
 }
 
@@ -38,29 +39,36 @@ Task<Result<RepairBlockRequest::Response>> ResolutionService::repair_block(
     co_return make_error(ErrorCode::unavailable, "{} cannot supply version={}", request.source,
                          request.version);
   }
-  const WriteBlockRequest write{request.header, fetched.blocks[0], true};
-  EVAC_CO_TRY(WriteRules{shard_, *target.disk, *target.replica, write}.check_write_back());
-  co_return co_await store_blocks(target, {&write, 1},
-                                  request.is_optional ? SpaceClass::client : SpaceClass::repair);
+  const Block& block = fetched.blocks[0];
+  EVAC_CO_TRY(check_write_back(shard_.view, *target.disk, *target.replica, block));
+  co_return RepairBlockRequest::Response{EVAC_CO_TRY(
+      co_await store_blocks(target, std::vector(1, block), Generation::none,
+                            request.is_optional ? SpaceClass::client : SpaceClass::repair))};
 }
 
-Task<Result<SettleBlockRequest::Response>> ResolutionService::settle_block(
-    const SettleBlockRequest& request, const RpcServer::Peer& peer) {
+Task<Result<ResolveBlockRequest::Response>> ResolutionService::resolve_block(
+    const ResolveBlockRequest& request, const RpcServer::Peer& peer) {
   const RequestTarget target =
       EVAC_CO_TRY(co_await admit_request(shard_, request.header, peer.get()));
   EVAC_CO_TRY(validate_index(shard_.view, request.index));
-  if (request.goal >= SettlingGoal::local) {
-    co_return make_error(ErrorCode::invalid_argument, "goal={} is no goal of a client",
-                         std::to_underlying(request.goal));
-  }
-  if (target.is_stale()) co_return SettleBlockRequest::Response{target.make_status()};
+  if (target.is_stale()) co_return ResolveBlockRequest::Response{target.make_status()};
   const auto volume_name = EVAC_CO_TRY(observe_volume_name(shard_.view, request.header, *peer));
-  auto response = co_await settle_replica_block(shard_, target.disk->id, *target.replica,
-                                                request.index, request.goal, {}, volume_name);
+  auto response = co_await resolve_replica_block(target, request, volume_name);
   EVAC_CO_TRY(target.revalidate());
-  if (target.is_stale()) co_return SettleBlockRequest::Response{target.make_status()};
+  if (target.is_stale()) co_return ResolveBlockRequest::Response{target.make_status()};
   if (response) response->status = target.make_status();
   co_return response;
+}
+
+Task<Result<ResolveExtentRequest::Response>> ResolutionService::resolve_extent(
+    const ResolveExtentRequest& request, const RpcServer::Peer& peer) {
+  const RequestTarget target =
+      EVAC_CO_TRY(co_await admit_request(shard_, request.header, peer.get()));
+  if (!target.is_stale()) {
+    const Result<void> result = co_await resolve_replica_extent(target);
+    if (!target.is_stale()) EVAC_CO_TRY(result);
+  }
+  co_return ResolveExtentRequest::Response{target.make_status()};
 }
 
 Task<Result<PrepareBlockRequest::Response>> ResolutionService::prepare_block(
@@ -71,12 +79,17 @@ Task<Result<PrepareBlockRequest::Response>> ResolutionService::prepare_block(
   const Version promise = EVAC_CO_TRY(co_await promise_ballot(
       shard_.view, *target.disk, *target.replica, request.index, request.ballot));
   EVAC_CO_TRY(target.revalidate());
-  ReplicaStatus status = target.make_status();
-  status.is_verified = !target.is_stale() && target.replica->are_blocks_verified(request.index, 1);
-  co_return PrepareBlockRequest::Response{
-      std::move(status), target.disk->store->get_block_info(target.extent, request.index).version,
-      promise,
-      !target.is_stale() && !target.replica->is_verified && target.disk->store->is_salvaged()};
+  PrepareBlockRequest::Response response{target.make_status()};
+  if (target.is_stale()) co_return response;
+  const BlockStore& store = *target.disk->store;
+  response.status.is_verified = target.replica->are_blocks_verified(request.index, 1);
+  response.version = store.get_block_info(target.extent, request.index).version;
+  response.promise = promise;
+  response.ballot_state =
+      get_ballot_state(shard_.view, *target.disk, *target.replica, request.index, response.version);
+  response.is_salvaged = !target.replica->is_verified && store.is_salvaged();
+  response.is_index_filling = store.get_trim_pressure() == TrimPressure::index_space;
+  co_return response;
 }
 
 Task<Result<AcceptBlockRequest::Response>> ResolutionService::accept_block(
@@ -85,10 +98,19 @@ Task<Result<AcceptBlockRequest::Response>> ResolutionService::accept_block(
   EVAC_CO_TRY(validate_index(shard_.view, request.block.index));
   if (target.is_stale()) co_return AcceptBlockRequest::Response{target.make_status()};
   EVAC_CO_TRY(check_intact(request.block));
-  const WriteBlockRequest write{request.header, request.block, true, {}, request.is_agreed};
-  EVAC_CO_TRY(WriteRules{shard_, *target.disk, *target.replica, write}.check_write_back());
-  co_return co_await store_blocks(target, {&write, 1},
-                                  request.is_optional ? SpaceClass::client : SpaceClass::repair);
+  const Block& block = request.block;
+  if (!request.is_agreed)
+    EVAC_CO_TRY(check_write_back(shard_.view, *target.disk, *target.replica, block));
+  const ReplicaStatus status = EVAC_CO_TRY(
+      co_await store_blocks(target, std::vector(1, block), Generation::none,
+                            request.is_optional ? SpaceClass::client : SpaceClass::repair));
+  const Version stored = target.disk->store->get_block_info(target.extent, block.index).version;
+  // The higher version can follow another ballot, which has discarded these contents.
+  if (!status.is_stale && is_ballot(block.version) && stored > block.version) {
+    co_return make_error(ErrorCode::fenced, "ballot={} is below the stored version={}",
+                         block.version, stored);
+  }
+  co_return AcceptBlockRequest::Response{status};
 }
 
 }  // namespace evac

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "protocol/settling_messages.h"
+#include "protocol/resolution_messages.h"
 #include "server/replica/disk_request_runner.h"
 
 namespace evac {
@@ -15,8 +15,10 @@ class ResolutionService {
  private:
   Task<Result<RepairBlockRequest::Response>> repair_block(const RepairBlockRequest& request,
                                                           const RpcServer::Peer& peer);
-  Task<Result<SettleBlockRequest::Response>> settle_block(const SettleBlockRequest& request,
-                                                          const RpcServer::Peer& peer);
+  Task<Result<ResolveBlockRequest::Response>> resolve_block(const ResolveBlockRequest& request,
+                                                            const RpcServer::Peer& peer);
+  Task<Result<ResolveExtentRequest::Response>> resolve_extent(const ResolveExtentRequest& request,
+                                                              const RpcServer::Peer& peer);
   Task<Result<PrepareBlockRequest::Response>> prepare_block(const PrepareBlockRequest& request);
   Task<Result<AcceptBlockRequest::Response>> accept_block(const AcceptBlockRequest& request);
 

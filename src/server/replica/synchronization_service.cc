@@ -2,6 +2,7 @@
 
 #include "server/copy/former_copies.h"
 #include "server/copy/synchronizer.h"
+#include "server/replica/block_promise.h"
 #include "server/replica/last_copy.h"
 #include "server/replica/request_target.h"
 
@@ -72,6 +73,9 @@ Task<Result<GetTableRequest::Response>> SynchronizationService::get_table(
       store.has_incomplete_write(request.header.extent, fence, std::nullopt);
   response.is_index_filling = store.get_trim_pressure() == TrimPressure::index_space;
   response.is_fenced = request.header.generation < shard_.view.get_generation(target.extent.volume);
+  response.has_incomplete_fenced_write =
+      has_incomplete_fenced_write(shard_.view, *target.disk, *target.replica, std::nullopt);
+  response.promised_indices = list_promised_indices(*target.disk, *target.replica);
   if (request.block_count > 0) {
     const uint32_t block_count = std::min(
         request.block_count, shard_.view.get_cluster().extent_blocks - request.first_index);

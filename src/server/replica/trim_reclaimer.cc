@@ -17,6 +17,8 @@ constexpr size_t kUrgentBlocksPerPass = 65536;
 constexpr size_t kExtentsInParallel = 8;
 constexpr Duration kMaximumRetryDelay = 10min;
 constexpr Duration kRaiseTimeout = 15s;
+/// The default io_timeout, after which most clients no longer send a write.
+constexpr Duration kSharedWriteLifetime = 30s;
 
 class TrimReclaimer {
  public:
@@ -35,11 +37,11 @@ class TrimReclaimer {
       if (!disk_.is_loaded || (!is_urgent && get_now() < pass_time + kPassInterval)) {
         continue;
       }
-      const std::vector<Candidate*> selected = select_candidates(is_urgent);
+      const std::vector<Candidate*> selected = select_candidates(pressure);
       std::ignore =
           co_await run_concurrently(selected.size(), kExtentsInParallel,
                                     [&](size_t index) { return reclaim_extent(*selected[index]); });
-      update_candidates();
+      update_candidates(pressure);
       pass_time = get_now();
     }
   }
@@ -48,26 +50,43 @@ class TrimReclaimer {
   struct Candidate {
     /// From the previous pass, so that the fence lies below the writes that are in flight.
     TrimmedExtent trimmed;
+    /// Every version up to that of `trimmed` was reserved before this time.
+    TimePoint observation_time;
     TimePoint retry_time;
     Duration retry_delay = kUrgentPassInterval;
   };
 
-  void update_candidates() {
+  /// A write to a shared volume can fail if a fence overtakes it, so only pressure justifies one.
+  static bool permits_fence(const Candidate& candidate, TrimPressure pressure) {
+    if (!candidate.trimmed.highest_version.is_shared()) return true;
+    return pressure == TrimPressure::index_space ||
+           (pressure == TrimPressure::memory &&
+            get_now() >= candidate.observation_time + kSharedWriteLifetime);
+  }
+
+  void update_candidates(TrimPressure pressure) {
     std::map<ExtentId, Candidate> previous = std::exchange(candidates_, {});
     for (const TrimmedExtent& trimmed : disk_.store->list_trimmed_extents()) {
       candidates_.insert(previous.extract(trimmed.extent));
       Candidate& candidate = candidates_[trimmed.extent];
-      // A version that was refused as too recent has to age.
-      if (candidate.retry_delay == kUrgentPassInterval) candidate.trimmed = trimmed;
+      const Version version = candidate.trimmed.highest_version;
+      const bool is_aging = version.is_shared() && pressure == TrimPressure::memory &&
+                            version > disk_.store->get_summary(trimmed.extent).version_floor;
+      candidate.trimmed.record_count = trimmed.record_count;
+      if (is_aging || version == trimmed.highest_version) continue;
+      candidate.trimmed = trimmed;
+      candidate.observation_time = get_now();
     }
   }
 
-  std::vector<Candidate*> select_candidates(bool is_urgent) {
+  std::vector<Candidate*> select_candidates(TrimPressure pressure) {
+    const bool is_urgent = pressure != TrimPressure::none;
     const uint32_t extent_blocks = shard_.view.get_cluster().extent_blocks;
     const uint32_t minimum_count = is_urgent ? 0 : extent_blocks / kTrimmedShareDivisor;
     std::vector<Candidate*> selected;
     for (auto& [extent, candidate] : candidates_) {
-      if (candidate.trimmed.record_count >= minimum_count && candidate.retry_time <= get_now()) {
+      if (candidate.trimmed.record_count >= minimum_count && candidate.retry_time <= get_now() &&
+          permits_fence(candidate, pressure)) {
         selected.push_back(&candidate);
       }
     }

@@ -4,12 +4,15 @@
 
 namespace evac {
 
+/// Returns the highest version that the replica refuses from a client.
+Version get_write_fence(const HostedDisk& disk, const Replica& replica);
+
 /// The reasons, other than its epoch, for which a replica refuses a write; see docs/protocol.md.
 struct WriteRules {
   Result<void> check_admission() const;
-  Result<void> check_completion() const;
-  /// Refuses the write-back of a fenced version that a takeover may have discarded.
-  Result<void> check_write_back() const;
+  /// Also applies after the write, because a newer writer that read the block meanwhile has not
+  /// seen it.
+  Result<void> check_generation() const;
 
   ShardState& shard;
   const HostedDisk& disk;
@@ -18,7 +21,6 @@ struct WriteRules {
 
  private:
   Version get_stored_version() const;
-  Result<void> check_generation() const;
   Result<void> check_write_fence() const;
   Result<void> check_version_order() const;
 };

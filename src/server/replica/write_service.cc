@@ -27,7 +27,7 @@ Task<Result<WriteRangeRequest::Response>> WriteService::write_range(
       co_return make_error(ErrorCode::invalid_argument, "block index={} does not follow index={}",
                            block.index, writes.back().block.index);
     }
-    writes.push_back({request.header, block, false, request.shared_generation});
+    writes.push_back({request.header, block});
   }
   co_return co_await write_blocks(writes, *peer);
 }
@@ -42,25 +42,18 @@ Task<Result<WriteBlockRequest::Response>> WriteService::write_blocks(
     EVAC_CO_TRY(co_await check_writer(shard_.view, peer, request));
   }
   if (target.is_stale()) co_return WriteBlockRequest::Response{target.make_status()};
+  std::vector<Block> blocks;
+  blocks.reserve(writes.size());
   for (const WriteBlockRequest& request : writes) {
-    const WriteRules rules{shard_, *target.disk, *target.replica, request};
-    EVAC_CO_TRY(rules.check_admission());
+    EVAC_CO_TRY(WriteRules{shard_, *target.disk, *target.replica, request}.check_admission());
     EVAC_CO_TRY(check_intact(request.block));
-    if (request.is_write_back) EVAC_CO_TRY(rules.check_write_back());
+    blocks.push_back(request.block);
   }
-  // The members of `current` limit how much clients store. A new member must take whatever they
-  // take, or a move would make overwrites fail.
-  const bool is_write_back = writes[0].is_write_back;
-  const bool is_limited = contains_disk(target.replica->entry.current, target.disk->id);
-  auto response =
-      co_await store_blocks(target, writes, is_limited ? SpaceClass::client : SpaceClass::repair);
-  // The blocks are stored, so this is no refusal. The writer's next attempt gets one.
-  if (!response && response.error().code == ErrorCode::fenced) {
-    response.error().code = ErrorCode::conflict;
-  }
-  if (response || response.error().code != ErrorCode::no_space) co_return response;
-  // This code makes the reader ask all members, after which it can return a lower version.
-  if (is_write_back && is_limited) response.error().code = ErrorCode::fenced;
+  WriteBlockRequest::Response response{EVAC_CO_TRY(co_await store_blocks(
+      target, std::move(blocks), writes[0].header.generation, get_client_space_class(target)))};
+  response.is_fenced = std::ranges::any_of(writes, [&](const WriteBlockRequest& request) {
+    return !WriteRules{shard_, *target.disk, *target.replica, request}.check_generation();
+  });
   co_return response;
 }
 

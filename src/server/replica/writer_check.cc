@@ -10,7 +10,6 @@ bool may_write(const VolumeOwnership& volume, const RpcPeer& peer) {
   // The controllers can see the peer under another address.
   const std::string prefix = peer.identity->name + "@";
   const auto has_certificate = [&](const std::string& owner) { return owner.starts_with(prefix); };
-  // A reader of a volume without an owner sends write-backs.
   if (volume.owner.empty()) return std::ranges::none_of(volume.fenced_owners, has_certificate);
   return has_certificate(volume.owner) &&
          std::ranges::count(volume.fenced_owners, prefix + peer.host) == 0;
@@ -39,18 +38,13 @@ Task<Result<void>> confirm_generation(ShardView& view, VolumeId volume, Generati
 Task<Result<void>> check_writer(ShardView& view, const RpcPeer& peer,
                                 const WriteBlockRequest& request) {
   const VolumeId id = request.header.extent.volume;
-  const Generation generation = request.shared_generation.value_or(request.header.generation);
+  const Generation generation = request.header.generation;
   EVAC_CO_TRY(co_await confirm_generation(view, id, generation));
   const VolumeOwnership* volume = view.find_ownership(id);
   if (volume == nullptr) co_return {};
   const Generation major{request.block.version.major};
-  bool is_valid =
-      request.is_write_back || request.shared_generation.has_value() == volume->is_shared;
-  if (!volume->is_shared) {
-    is_valid &= may_write(*volume, peer) &&
-                (request.is_write_back ? major <= volume->generation
-                                       : major == generation && generation != Generation::none);
-  }
+  const bool is_valid = !volume->is_shared && may_write(*volume, peer) && major == generation &&
+                        generation != Generation::none;
   if (is_valid) co_return {};
   co_return make_error(
       ErrorCode::fenced,

@@ -13,7 +13,7 @@ bool is_untrusted_writer(const RpcPeer& peer);
 /// Waits briefly until the shard's copy of the volume's record has reached `generation`.
 Task<Result<void>> confirm_generation(ShardView& view, VolumeId volume, Generation generation);
 
-/// Refuses, as ErrorCode::fenced, a write or write-back whose sender or version does not belong to
+/// Refuses, as ErrorCode::fenced, a write whose sender or version does not belong to
 /// the volume's owner.
 Task<Result<void>> check_writer(ShardView& view, const RpcPeer& peer,
                                 const WriteBlockRequest& request);

@@ -107,6 +107,12 @@ Result<void> select_cluster_volumes(Invocation& invocation, BenchArguments& argu
   arguments.security = config.security;
   std::vector<bench::BenchVolume>& volumes = arguments.options.volumes;
   for (const VolumeRecord& volume : EVAC_TRY(prepare_volumes(session, arguments))) {
+    if (const size_t size = arguments.options.workload.request_size;
+        volume.is_shared && size < kBlockSize) {
+      return make_error(ErrorCode::invalid_argument,
+                        "volume={} is shared and needs --request-size of at least {}, not {}",
+                        volume.name, kBlockSize, size);
+    }
     volumes.push_back({volume.name, uses_nbd ? select_uris(volume, volumes.size(), config)
                                              : std::vector<std::string>()});
   }

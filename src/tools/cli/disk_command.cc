@@ -18,6 +18,7 @@ struct DiskOptions {
   DiskFilter filter;
   std::string id;
   bool is_waiting = false;
+  bool is_forced = false;
   std::optional<double> risk;
   std::string path;
 };
@@ -63,6 +64,7 @@ Result<void> list_disks(Invocation& invocation, ClusterSession& session,
   Json document = Json::array();
   std::vector<TableRow> rows = {{"ID", "SERVER", "RACK", "FIRMWARE", "STATE", "RISK", "EXTENTS",
                                  "USED", "CAPACITY", "ENCRYPTION", "SERIAL", "SLOT"}};
+  if (options.is_safe_to_pull_only) rows.front().emplace_back("STEPS");
   for (const DiskSummary& disk : EVAC_TRY(session.list_disks())) {
     if (!is_selected(disk, options)) continue;
     const DiskRecord& record = disk.record;
@@ -73,6 +75,7 @@ Result<void> list_disks(Invocation& invocation, ClusterSession& session,
                     format_size(disk.used_bytes), format_size(record.capacity_bytes),
                     describe_encryption(record), describe_property(record.serial),
                     record.slot.empty() ? "-" : record.slot});
+    if (options.is_safe_to_pull_only) rows.back().push_back(describe_pull_steps(disk));
   }
   if (options.is_id_only && !invocation.is_json) {
     for (const TableRow& row : std::span(rows).subspan(1)) fmt::print("{}\n", row.front());
@@ -93,7 +96,7 @@ Result<void> show_disk(Invocation& invocation, ClusterSession& session,
       {"Path", record.path},
       {"Serial number", describe_property(record.serial)},
       {"Slot", describe_property(record.slot)},
-      {"Safe to pull", disk.is_safe_to_pull() ? "yes, after `evac disk remove`" : "no"},
+      {"Safe to pull", disk.is_safe_to_pull() ? describe_pull_steps(disk) : "no"},
       {"Encryption", describe_encryption(record)},
       {"Model", fmt::format("{}, firmware {}", describe_property(record.model),
                             describe_property(record.firmware))},
@@ -120,9 +123,9 @@ Result<void> show_disk(Invocation& invocation, ClusterSession& session,
 
 /// Returns the disks as they were before the change.
 Result<std::vector<DiskSummary>> change_disks(ClusterSession& session, DiskAction action,
-                                              const std::vector<std::string>& ids) {
-  std::vector<DiskSummary> disks = EVAC_TRY(session.find_disks(ids));
-  ChangeDisksRequest request{action};
+                                              const DiskOptions& options) {
+  std::vector<DiskSummary> disks = EVAC_TRY(session.find_disks(options.ids));
+  ChangeDisksRequest request{.action = action, .is_forced = options.is_forced};
   for (const DiskSummary& disk : disks) request.disks.push_back(disk.record.id);
   EVAC_TRY(session.call_controller(request));
   return disks;
@@ -133,18 +136,16 @@ void print_change(const Invocation& invocation, std::string_view label,
   print_result(invocation, {{"disks", ids}}, fmt::format("{}: {}", label, fmt::join(ids, " ")));
 }
 
-auto make_change_function(DiskAction action, std::string_view label) {
-  return [=](Invocation& invocation, ClusterSession& session,
-             const DiskOptions& options) -> Result<void> {
-    EVAC_TRY(change_disks(session, action, options.ids));
-    print_change(invocation, label, options.ids);
-    return {};
-  };
+Result<void> fail_disks(Invocation& invocation, ClusterSession& session,
+                        const DiskOptions& options) {
+  EVAC_TRY(change_disks(session, DiskAction::mark_failed, options));
+  print_change(invocation, "Marked as failed", options.ids);
+  return {};
 }
 
 Result<void> drain_disks(Invocation& invocation, ClusterSession& session,
                          const DiskOptions& options) {
-  const auto disks = EVAC_TRY(change_disks(session, DiskAction::drain, options.ids));
+  const auto disks = EVAC_TRY(change_disks(session, DiskAction::drain, options));
   if (options.is_waiting) EVAC_TRY(wait_for_drain(session, disks));
   print_change(invocation, options.is_waiting ? "Drained" : "Draining", options.ids);
   return {};
@@ -152,7 +153,7 @@ Result<void> drain_disks(Invocation& invocation, ClusterSession& session,
 
 Result<void> undrain_disks(Invocation& invocation, ClusterSession& session,
                            const DiskOptions& options) {
-  const auto disks = EVAC_TRY(change_disks(session, DiskAction::undrain, options.ids));
+  const auto disks = EVAC_TRY(change_disks(session, DiskAction::undrain, options));
   print_change(invocation, "Returned to service", options.ids);
   for (const DiskSummary& disk : disks) {
     if (!disk.record.health.is_flagged) continue;
@@ -255,7 +256,7 @@ void register_list_command(Command group) {
                   make_enumeration_parser<DiskState>(
                       {"active", "draining", "drained", "offline", "failed"}))
       .add_flag("--plaintext", "Only the disks that are not encrypted", options->is_plaintext_only)
-      .add_flag("--safe-to-pull", "Only drained disks, and failed ones whose repair is complete",
+      .add_flag("--safe-to-pull", "Only the disks that may be pulled after `evac disk remove`",
                 options->is_safe_to_pull_only)
       .add_flag("--ids", "Print only the ids, one to a line", options->is_id_only);
 }
@@ -298,9 +299,11 @@ void register_disk_commands(Command root) {
                    [](Invocation& invocation, ClusterSession& session, const DiskOptions& values) {
                      return remove_disks(invocation, session, values.ids);
                    });
-  add_list_command(
+  add_selection_command(
       "fail", "Confirm that offline disks are powered off or destroyed, or give up stalled ones",
-      "evac disk fail disk-1", make_change_function(DiskAction::mark_failed, "Marked as failed"));
+      fail_disks)
+      .add_flag("--force", "Even if an extent has no running copy, or one on another offline disk",
+                options->is_forced);
   add_list_command("accept-salvage", "Serve salvaged blocks that no other copy can confirm",
                    "evac disk accept-salvage disk-1", accept_salvage);
   add_list_command("accept-loss", "Give up the unreadable last copies that block a drain or repair",

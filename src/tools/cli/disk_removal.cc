@@ -83,7 +83,11 @@ Result<void> remove_disks(Invocation& invocation, ClusterSession& session,
   std::string text = fmt::format("Removed: {}", fmt::join(ids, " "));
   for (size_t index = 0; index < disks.size(); ++index) {
     const std::string id = fmt::format("{}", disks[index].record.id);
-    text += fmt::format("\nPull {}: {}", id, describe_location(disks[index].record));
+    if (const DiskId successor = disks[index].successor; successor != DiskId::none) {
+      text += fmt::format("\nDo not pull {}: {} has its drive or location", id, successor);
+    } else {
+      text += fmt::format("\nPull {}: {}", id, describe_location(disks[index].record));
+    }
     if (!results[index]) {
       document["data_remains"].push_back({{"id", id}, {"reason", results[index].error().message}});
       text +=

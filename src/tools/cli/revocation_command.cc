@@ -3,6 +3,7 @@
 #include <map>
 
 #include "config/credentials.h"
+#include "config/fleet/fleet_preparation.h"
 #include "protocol/access.h"
 #include "protocol/certificate_messages.h"
 #include "tools/cli/certificate_lifecycle.h"
@@ -125,7 +126,10 @@ Result<void> revoke_certificates(Invocation& invocation, ClusterSession& session
   }
   print_result(invocation, document, fmt::to_string(fmt::join(lines, "\n")));
   const auto directory = select_certificate_directory(invocation, options.directory);
-  if (directory) EVAC_TRY(record_revocations(*directory, certificates));
+  if (directory && has_authorities(*directory)) {
+    EVAC_TRY(record_revocations(*directory, certificates));
+    EVAC_TRY(update_bundled_revocations(*directory));
+  }
   if (storage_error.empty()) return {};
   return make_error(ErrorCode::io_error, "{}", storage_error);
 }

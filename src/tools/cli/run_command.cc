@@ -50,12 +50,12 @@ Task<Result<std::unique_ptr<BlockStore>>> open_store(const StorageConfig& config
 /// Returns null without TLS.
 Result<std::unique_ptr<RevocationFollower>> follow_revocations(
     const TransportSecurity& security, const std::vector<std::string>& controllers,
-    const std::string& name, StateDirectory& directory) {
+    const std::string& name, Duration timeout, StateDirectory& directory) {
   if (!security.tls) return nullptr;
   CertificateRegistry& registry = *security.tls->get_registry();
   EVAC_TRY(EventLoop().run(merge_revocation_file(directory, registry)));
   return std::make_unique<RevocationFollower>(
-      security, controllers, name,
+      security, controllers, name, timeout,
       std::bind_front(merge_revocation_file, std::ref(directory), std::ref(registry)));
 }
 
@@ -75,8 +75,8 @@ Error run_role(const TransportSecurity& security, const std::string& name, Stora
   const ProcessReporter reporter(network, config.first_shard.controllers, name,
                                  /*is_gateway=*/false);
   const auto state_directory = open_state_directory(config.data_directory);
-  const auto revocations =
-      follow_revocations(security, config.first_shard.controllers, name, *state_directory);
+  const auto revocations = follow_revocations(security, config.first_shard.controllers, name,
+                                              config.revocation_timeout, *state_directory);
   if (!revocations) return revocations.error();
   ServerContext context{
       [&](const DiskSpecification& disk) { return open_device(config.get_device_options(disk)); },
@@ -158,8 +158,8 @@ Error run_role(const TransportSecurity& security, const std::string& name,
   ClusterNetwork network(security, options.client.controllers);
   const ProcessReporter reporter(network, options.client.controllers, name, /*is_gateway=*/true);
   const auto state_directory = open_state_directory(config.data_directory);
-  const auto revocations =
-      follow_revocations(security, options.client.controllers, name, *state_directory);
+  const auto revocations = follow_revocations(security, options.client.controllers, name,
+                                              config.revocation_timeout, *state_directory);
   if (!revocations) return revocations.error();
   return run_gateway(security, options, *state_directory);
 }

@@ -144,6 +144,10 @@ Result<void> locate_block(Invocation& invocation, ClusterSession& session,
     document["next_disks"] = format_disks(*entry.next);
     rows.push_back({"Moving to", fmt::format("{}", fmt::join(*entry.next, " "))});
   }
+  if (entry.has_short_set()) {
+    document["omitted_disk"] = fmt::format("{}", entry.omitted_member);
+    rows.push_back({"Read without", fmt::format("{}", entry.omitted_member)});
+  }
   print_result(invocation, document, format_table(rows));
   return {};
 }

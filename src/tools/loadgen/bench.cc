@@ -18,8 +18,7 @@ struct RunContext {
 };
 
 Result<void> validate_targets(const std::string& name,
-                              const std::vector<std::unique_ptr<Target>>& targets,
-                              const Workload& workload) {
+                              const std::vector<std::unique_ptr<Target>>& targets) {
   const Target& first = *targets.front();
   if (first.get_size() == 0 || first.get_size() % kSectorSize != 0) {
     return make_error(ErrorCode::invalid_argument, "volume={} size={} is not a multiple of {}",
@@ -29,11 +28,6 @@ Result<void> validate_targets(const std::string& name,
     if (target->get_size() == first.get_size()) continue;
     return make_error(ErrorCode::invalid_argument, "the URIs of volume={} have sizes {} and {}",
                       name, first.get_size(), target->get_size());
-  }
-  if (first.is_shared() && workload.request_size < kBlockSize) {
-    return make_error(ErrorCode::invalid_argument,
-                      "volume={} is shared and needs --request-size of at least {}, not {}", name,
-                      kBlockSize, workload.request_size);
   }
   return {};
 }
@@ -107,7 +101,7 @@ class BenchThread {
   Task<Result<void>> create_driver(const BenchVolume& volume) {
     const BenchOptions& options = context_.options;
     auto targets = EVAC_CO_TRY(co_await open_targets(volume));
-    EVAC_CO_TRY(validate_targets(volume.name, targets, options.workload));
+    EVAC_CO_TRY(validate_targets(volume.name, targets));
     const auto saved = context_.saved_state.find(volume.name);
     // Events are rarer than nanoseconds, so a later invocation starts at a higher sequence number.
     auto verifier = std::make_unique<Verifier>(

@@ -43,7 +43,6 @@ class NbdTarget final : public Target {
   explicit NbdTarget(NbdHandle handle)
       : handle_(std::move(handle)),
         size_(nbd_get_size(handle_.get())),
-        is_shared_(nbd_get_block_size(handle_.get(), LIBNBD_SIZE_MINIMUM) == kBlockSize),
         socket_(::fcntl(nbd_aio_get_fd(handle_.get()), F_DUPFD_CLOEXEC, 0)),
         watch_(socket_.get()) {
     tasks_.spawn(drive_connection(watch_.readable));
@@ -51,7 +50,6 @@ class NbdTarget final : public Target {
   }
 
   uint64_t get_size() const override { return size_; }
-  bool is_shared() const override { return is_shared_; }
 
   Task<Result<std::vector<Buffer>>> read(uint64_t offset, size_t length) override {
     const Buffer data = Buffer::allocate(length);
@@ -103,7 +101,6 @@ class NbdTarget final : public Target {
 
   NbdHandle handle_;
   uint64_t size_;
-  bool is_shared_;
   /// A duplicate, because libnbd closes its descriptor when the connection fails.
   FileDescriptor socket_;
   EventLoop::Watch watch_;

@@ -13,7 +13,6 @@ class Target {
   virtual ~Target() = default;
 
   virtual uint64_t get_size() const = 0;
-  virtual bool is_shared() const = 0;
   virtual Task<Result<std::vector<Buffer>>> read(uint64_t offset, size_t length) = 0;
   virtual Task<Result<void>> write(uint64_t offset, Buffer data) = 0;
   virtual Task<void> close() = 0;
@@ -24,7 +23,6 @@ class VolumeTarget final : public Target {
   explicit VolumeTarget(std::shared_ptr<Volume> volume) : volume_(std::move(volume)) {}
 
   uint64_t get_size() const override { return volume_->get_size(); }
-  bool is_shared() const override { return volume_->is_shared(); }
   Task<Result<std::vector<Buffer>>> read(uint64_t offset, size_t length) override {
     return volume_->read(offset, length);
   }

@@ -71,7 +71,8 @@ Task<void> SimulatedCluster::run_server_process(Network& network, size_t index) 
                        .rack = get_rack(index),
                        .shard_count = layout_.shards_per_server,
                        .controllers = controller_addresses_,
-                       .encrypts_new_disks = layout_.encrypts_disks};
+                       .encrypts_new_disks = layout_.encrypts_disks,
+                       .resolution_timing = layout_.resolution_timing};
   for (size_t disk = 0; disk < layout_.disks_per_server; ++disk) {
     options.disks.push_back({.path = get_disk_path(disk), .size_bytes = layout_.disk_size});
   }

@@ -5,6 +5,7 @@
 #include "disk/device/simulated_device.h"
 #include "map/records.h"
 #include "map/volume_id.h"
+#include "protocol/resolution_timing.h"
 #include "server/storage_shard.h"
 #include "simulation/environment/machine.h"
 #include "simulation/environment/map_database.h"
@@ -30,6 +31,7 @@ struct ClusterLayout {
   Duration maximum_disk_latency{};
   uint32_t extent_blocks = 4;
   Settings settings;
+  ResolutionTiming resolution_timing;
   /// Off by default, so that a script can find a block on a disk by its contents.
   bool encrypts_disks = false;
   /// Off by default, so that no server of a script can tell its restart from a rollback.

@@ -56,29 +56,6 @@ std::optional<Version> CopyMonitor::find_first_version(BlockAddress address, Wri
   return find_write_version(block->second, id, Duration::max());
 }
 
-bool CopyMonitor::has_double_loss(BlockAddress address) const {
-  const ExtentEntry* entry = map_.find_entry(address.extent);
-  if (entry == nullptr) return false;
-  // The versions of a volume are not tracked once its deletion has been requested.
-  const bool is_deleted = deleted_volumes_.contains(address.extent.volume);
-  std::vector<Version> lost_versions;
-  Version remaining_version;
-  for (const DiskId id : entry->get_members()) {
-    const DiskRecord& record = map_.get_disks().at(id);
-    const Version version = blocks_.contains(address)
-                                ? get_durable_version(disks_.at(record.uuid), address)
-                                : Version{};
-    if (record.is_lost()) {
-      lost_versions.push_back(version);
-    } else {
-      remaining_version = std::max(remaining_version, version);
-    }
-  }
-  return std::ranges::count_if(lost_versions, [&](Version version) {
-           return is_deleted || version > remaining_version;
-         }) >= 2;
-}
-
 void CopyMonitor::remove_volume(VolumeId volume) {
   deleted_volumes_.insert(volume);
   std::erase_if(blocks_, [&](const auto& block) { return block.first.extent.volume == volume; });
@@ -148,6 +125,31 @@ void CopyMonitor::observe_close(BlockStore& store) {
     disk.closed_versions[address] = get_durable_version(disk, address);
   }
   disk.store = nullptr;
+}
+
+Result<void> CopyMonitor::check_write_order(BlockAddress address,
+                                            const std::deque<Operation>& history) const {
+  const auto block = blocks_.find(address);
+  if (block == blocks_.end()) return {};
+  std::map<WriteId, const Operation*> writes;
+  for (const Operation& operation : history) {
+    if (operation.is_write && operation.value[0] != 0) writes[operation.value[0]] = &operation;
+  }
+  // Among the writes with lower versions.
+  const Operation* latest = nullptr;
+  for (const auto& [version, written] : block->second.versions) {
+    const auto write = writes.find(written.value[0]);
+    const Duration send_time =
+        write != writes.end() ? std::min(written.time, write->second->end) : written.time;
+    if (latest != nullptr && send_time < latest->start) {
+      return make_error(ErrorCode::corrupt, "write_order: version={} outranks the later {}",
+                        version, format_operation(*latest));
+    }
+    if (write != writes.end() && (latest == nullptr || write->second->start > latest->start)) {
+      latest = write->second;
+    }
+  }
+  return {};
 }
 
 void CopyMonitor::observe_write(ExtentId extent, const Block& block) {

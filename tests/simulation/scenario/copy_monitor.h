@@ -1,12 +1,13 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <set>
 
 #include "map/map_state.h"
 #include "simulation/environment/simulator.h"
 #include "simulation/scenario/block_content.h"
-
+#include "simulation/scenario/linearizability.h"
 #include "simulation/scenario/observed_store.h"
 
 namespace evac::simulation {
@@ -31,8 +32,9 @@ class CopyMonitor : public StoreObserver {
   void record_acknowledgement(BlockAddress address, WriteId id, Duration start);
   /// Returns the lowest version that a store has received with bytes of the write `id`.
   std::optional<Version> find_first_version(BlockAddress address, WriteId id) const;
-  /// True if two members that the map records as lost hold a version above those of all others.
-  bool has_double_loss(BlockAddress address) const;
+  /// Checks that each write in `history`, of a shared volume, has a higher version than every write
+  /// that had ended or reached a store before it started.
+  Result<void> check_write_order(BlockAddress address, const std::deque<Operation>& history) const;
   void remove_volume(VolumeId volume);
   void check_all_blocks();
 

@@ -81,7 +81,7 @@ Task<void> DiskFaults::hold_confirmed_failure(const Target& target) {
   const ScopeExit start([&] { server.start_process(); });
   co_await sleep_for(1s);
   std::ignore = co_await controllers_.call(
-      ChangeDisksRequest{DiskAction::mark_failed, {target.record.id}}, 1s);
+      ChangeDisksRequest{DiskAction::mark_failed, {target.record.id}, /*is_forced=*/true}, 1s);
   co_await process_faults_.sleep_for_fault();
 }
 

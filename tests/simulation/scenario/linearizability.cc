@@ -19,16 +19,17 @@ BlockValue apply_value(const Operation& operation, BlockValue value) {
 }
 
 bool supersedes(const Operation& write, const Operation& abandoned) {
-  return write.is_write && write.is_successful && !abandoned.is_successful && write.attachment &&
-         abandoned.end < write.start && write.attachment->is_at_least(*abandoned.attachment);
+  return write.is_write && write.is_successful && !abandoned.is_successful &&
+         abandoned.end < write.start &&
+         (!write.attachment || write.attachment->is_at_least(*abandoned.attachment));
 }
 
 /// True if both are unsuccessful writes of the same bytes, and `first` is superseded no later.
 bool can_replace(const Operation& first, const Operation& second) {
   return first.is_write && !first.is_successful && first.value == second.value &&
          first.range.first == second.range.first && first.range.end == second.range.end &&
-         (!first.attachment ||
-          (first.end <= second.end && first.attachment->open_end == second.attachment->open_end));
+         first.end <= second.end &&
+         (!first.attachment || first.attachment->open_end == second.attachment->open_end);
 }
 
 /// The search of Wing and Gong with memoization. Unique write ids keep it nearly linear, because a
@@ -165,21 +166,6 @@ std::vector<Operation> truncate_history(std::vector<Operation> operations, Durat
   return operations;
 }
 
-/// True if a segment of `read` may stem from a write that was not acknowledged at `time`.
-bool has_unacknowledged_source(const Operation& read, const std::vector<Operation>& operations,
-                               Duration time) {
-  return std::ranges::any_of(operations, [&](const Operation& write) {
-    if (!write.is_write || write.start > time || (write.is_successful && write.end <= time)) {
-      return false;
-    }
-    const size_t end = std::min(read.range.end, write.range.end);
-    for (size_t segment = std::max(read.range.first, write.range.first); segment < end; ++segment) {
-      if (read.value[segment] == write.value[segment]) return true;
-    }
-    return false;
-  });
-}
-
 }  // namespace
 
 std::string format_operation(const Operation& operation) {
@@ -200,30 +186,6 @@ Result<void> check_linearizability(std::vector<Operation> operations) {
   });
   return make_error(ErrorCode::corrupt, "history is not linearizable at {}",
                     format_operation(*first_violation));
-}
-
-Result<void> check_history(std::vector<Operation> operations,
-                           std::span<const Duration> double_loss_times) {
-  for (const Duration time : double_loss_times) {
-    std::vector<Operation> before_loss = operations;
-    std::erase_if(before_loss, [&](const auto& read) { return !read.is_write && read.end > time; });
-    EVAC_TRY(check_linearizability(before_loss));
-
-    const auto is_exempt = [&](const Operation& read) {
-      return !read.is_write && read.start <= time &&
-             has_unacknowledged_source(read, before_loss, time);
-    };
-    for (const Operation& read : operations) {
-      if (read.end <= time || !is_exempt(read)) continue;
-      // This read spans the loss, so neither of the other checks covers it.
-      std::vector<Operation> history = before_loss;
-      std::erase_if(history, is_exempt);
-      history.push_back(read);
-      EVAC_TRY(check_linearizability(std::move(history)));
-    }
-    std::erase_if(operations, is_exempt);
-  }
-  return check_linearizability(std::move(operations));
 }
 
 }  // namespace evac::simulation

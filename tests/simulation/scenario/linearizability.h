@@ -39,14 +39,8 @@ struct Operation {
 std::string format_operation(const Operation& operation);
 
 /// Checks that the operations on one block, initially zeros, are linearizable. An unsuccessful
-/// write can take effect at any later time, except that on an ordinary volume it cannot overwrite a
-/// write that the same or a later attachment started after its end.
+/// write can take effect at any later time, but cannot overwrite a write that started after its
+/// end. On an ordinary volume, that holds only for writes of the same or a later attachment.
 Result<void> check_linearizability(std::vector<Operation> operations);
-
-/// Like check_linearizability for a run in which two disks died at each of `double_loss_times`,
-/// which ascend. Both copies of a write that was not acknowledged by then may be gone, so a read
-/// that returned such a write does not constrain the reads that end after the loss.
-Result<void> check_history(std::vector<Operation> operations,
-                           std::span<const Duration> double_loss_times);
 
 }  // namespace evac::simulation

@@ -27,6 +27,12 @@ ClusterLayout draw_layout(Simulator& simulator) {
   layout.settings.is_rebalancing_enabled = simulator.get_random().draw_bool(0.5);
   layout.settings.grace_period = draw_option<Duration>(simulator, {200ms, 2s, 10min});
   layout.settings.scrub_period = draw_option<Duration>(simulator, {10s, 14 * 24h});
+  if (simulator.get_random().draw_bool(0.3)) {
+    ResolutionTiming& timing = layout.resolution_timing;
+    timing.minimum_hedge_delay = simulator.draw_duration(20ms, timing.minimum_hedge_delay);
+    timing.straggler_timeout = simulator.draw_duration(1ms, timing.straggler_timeout);
+    timing.replacement_interval = simulator.draw_duration(10ms, timing.replacement_interval);
+  }
   return layout;
 }
 

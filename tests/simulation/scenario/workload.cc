@@ -39,11 +39,12 @@ struct Workload::Request {
 void Workload::add_volume(const VolumeRecord& record) {
   volumes_.push_back({.record = record});
   volumes_.back().histories.resize(record.size_bytes / kBlockSize);
-  volumes_.back().double_loss_times.resize(record.size_bytes / kBlockSize);
 }
 
 Task<void> Workload::run_client(Network& network, size_t client_index) {
-  VolumeClient client(network, {.controllers = controllers_, .io_timeout = plan_.io_timeout});
+  VolumeClient client(network, {.controllers = controllers_,
+                                .io_timeout = plan_.io_timeout,
+                                .resolution_timing = plan_.layout.resolution_timing});
   TaskScope sessions;
   for (size_t session_count = 0; !is_stopping_; co_await wait_for_burst(simulator_, plan_)) {
     for (; session_count < volumes_.size(); ++session_count) {
@@ -343,26 +344,16 @@ Task<void> Workload::verify_volumes(Network& network) {
   }
 }
 
-void Workload::observe_commit() {
-  ownership_.observe_commit();
-  const auto lost_count =
-      std::ranges::count_if(map_.get_disks() | std::views::values, &DiskRecord::is_lost);
-  if (std::exchange(lost_disk_count_, lost_count) >= lost_count) return;
-  for (TestVolume& volume : volumes_) {
-    for (size_t block = 0; block < volume.histories.size(); ++block) {
-      if (!monitor_.has_double_loss(get_address(volume, block))) continue;
-      log_message(LogLevel::debug, "volume={} block={}: double loss", volume.record.id, block);
-      volume.double_loss_times[block].push_back(simulator_.get_elapsed());
-    }
-  }
-}
+void Workload::observe_commit() { ownership_.observe_commit(); }
 
 Result<void> Workload::check_histories() const {
   for (const TestVolume& volume : volumes_) {
     for (size_t block = 0; const std::deque<Operation>& history : volume.histories) {
-      if (const Result<void> result =
-              check_history({history.begin(), history.end()}, volume.double_loss_times[block]);
-          !result) {
+      Result<void> result = check_linearizability({history.begin(), history.end()});
+      if (result && volume.record.is_shared) {
+        result = monitor_.check_write_order(get_address(volume, block), history);
+      }
+      if (!result) {
         return make_error(ErrorCode::corrupt, "volume={} block={}: {}", volume.record.id, block,
                           result.error().message);
       }

@@ -17,8 +17,6 @@ struct TestVolume {
   bool is_deleted = false;
   /// The history of each block.
   std::deque<std::deque<Operation>> histories;
-  /// By block; see check_history.
-  std::vector<std::vector<Duration>> double_loss_times;
 };
 
 /// The clients' requests and their recorded history.
@@ -81,7 +79,6 @@ class Workload {
   std::vector<std::string> controllers_;
   std::deque<TestVolume> volumes_;
   OwnershipMonitor ownership_{simulator_, map_, monitor_};
-  ptrdiff_t lost_disk_count_ = 0;
   size_t host_offset_ = simulator_.get_random().draw_below(2);
   Duration report_recovery_time_{};
   WriteId last_write_id_ = 0;

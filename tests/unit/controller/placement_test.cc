@@ -96,6 +96,56 @@ TEST_F(PlacementTest, RepairAcceptsReserveThenFlaggedDiskThenSharedRackThenDrain
   EXPECT_EQ(choose_write_set(kRepair), entry.current);
 }
 
+TEST_F(PlacementTest, FullMembersAreNotAllReplacedInOneRack) {
+  add_disks(3);
+  for (const int server : {4, 5, 6}) add_disk(server, 4);
+  for (const uint32_t number : {1, 2, 3}) set_used_bytes(number, 87 * kMiB);
+  entry.evicted.assign(entry.current.begin(), entry.current.end());
+  for (const SpaceClass space_class : {SpaceClass::client, SpaceClass::repair}) {
+    EXPECT_NE(choose_write_set({kMiB, space_class, DiskId{1}}), make_set(4, 5, 6));
+  }
+  const auto reserved = Placement(fleet, get_map()).place_new_extent({.reserved_bytes = kMiB});
+  ASSERT_FALSE(reserved);
+  EXPECT_EQ(reserved.error().code, ErrorCode::no_space);
+
+  add_disk(7, 5);
+  const ReplicaSet disks = choose_write_set({kMiB, SpaceClass::client, DiskId{1}});
+  EXPECT_GE(disks.front(), DiskId{4});
+  EXPECT_EQ(disks.back(), DiskId{7});
+}
+
+TEST_F(PlacementTest, OutageMovesWritesIntoOneRackOnlyIfThereIsNoThird) {
+  for (const int server : {1, 2}) add_disk(server, 1);
+  add_disk(3, 2);
+  add_disk(4, 1);
+  add_disk(5, 3);
+  for (const uint32_t number : {3, 5}) set_presence(number, DiskPresence::offline);
+  EXPECT_EQ(choose_write_set(kRepair), entry.current);
+  EXPECT_FALSE(Placement(fleet, get_map()).place_new_extent());
+
+  set_presence(5, DiskPresence::failed);
+  EXPECT_EQ(choose_write_set(kRepair), make_set(1, 2, 4));
+  EXPECT_TRUE(Placement(fleet, get_map()).place_new_extent());
+}
+
+TEST_F(PlacementTest, FullDiskKeepsTheOnlyCopyInTheSecondOfTwoRacks) {
+  for (const int server : {1, 2}) add_disk(server, 1);
+  entry.evicted = {add_disk(3, 2)};
+  add_disk(4, 1);
+  set_used_bytes(3, 87 * kMiB);
+  for (const SpaceClass space_class : {SpaceClass::client, SpaceClass::repair}) {
+    EXPECT_EQ(choose_write_set({kMiB, space_class, DiskId{3}}), entry.current);
+  }
+}
+
+TEST_F(PlacementTest, ExtentThatIsInOneRackAlreadyIsRepairedThere) {
+  for (const int server : {1, 2, 3, 4}) add_disk(server, 1);
+  add_disks(2);
+  for (const uint32_t number : {5, 6}) set_presence(number, DiskPresence::offline);
+  set_presence(1, DiskPresence::failed);
+  EXPECT_EQ(choose_write_set(kRepair), make_set(2, 3, 4));
+}
+
 TEST_F(PlacementTest, UrgencyRisesWithEachFlaggedCopyAndIsHighestForLostOnes) {
   add_disks(3);
   EXPECT_EQ(classify_entry(), std::nullopt);

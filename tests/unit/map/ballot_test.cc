@@ -28,9 +28,13 @@ TEST(BallotTest, WriteOfALaterOwnerIsNoCopyOfAFencedVersionAfterARecovery) {
   const Version fenced{kRecoveredRevision, 1};
   Quorum quorum(entry);
   quorum.record_answer({DiskId{1}, fenced, true});
-  quorum.record_answer({DiskId{2}, {kRecoveredRevision + 5, 1}, true});
-  EXPECT_TRUE(quorum.depends_on_later_owner(fenced));
-  EXPECT_FALSE(quorum.is_agreed(fenced));
+  for (const DiskId disk : {DiskId{2}, DiskId{3}}) {
+    quorum.record_answer({.disk = disk,
+                          .version = {kRecoveredRevision + 5, 1},
+                          .is_verified = true,
+                          .generation = Generation{kRecoveredRevision + 5}});
+  }
+  EXPECT_FALSE(quorum.permits_read(fenced, false));
 }
 
 }  // namespace

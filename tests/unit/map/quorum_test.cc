@@ -38,51 +38,27 @@ bool can_synchronize(const Quorum& quorum, const std::map<DiskId, DiskPresence>&
 
 TEST(QuorumTest, SavesWriteOnlyOnAllThreeReplicas) {
   const ExtentEntry entry = make_stable_entry();
-  EXPECT_FALSE(make_quorum(entry, {kA, kB}, true).is_saved(kNew));
-  EXPECT_TRUE(make_quorum(entry, {kA, kB, kC}, true).is_saved(kNew));
-  EXPECT_FALSE(make_quorum(entry, {kA, kB, kC}, true).is_saved({1, 3}));
-}
-
-TEST(QuorumTest, DetectsVersionThatOnlyWritesOfLaterOwnerMakeVisible) {
-  const ExtentEntry entry = make_stable_entry();
-  const auto depends_on_later_owner = [&](Version first, Version second, Version third) {
-    Quorum quorum(entry);
-    quorum.record_answer({kA, first, true});
-    quorum.record_answer({kB, second, true});
-    quorum.record_answer({kC, third, true});
-    return quorum.depends_on_later_owner(first);
-  };
-  EXPECT_TRUE(depends_on_later_owner({27, 9}, {40, 1}, {40, 1}));
-  EXPECT_FALSE(depends_on_later_owner({27, 9}, {27, 9}, {40, 1}));
-  EXPECT_FALSE(depends_on_later_owner({27, 9}, {27, 10}, {27, 10}));
-  constexpr uint64_t kTime = 1'800'000'000'000'000'000;
-  EXPECT_FALSE(depends_on_later_owner({kTime, 7}, {kTime + 1, 7}, {kTime + 1, 7}));
+  EXPECT_FALSE(make_quorum(entry, {kA, kB}, true).can_acknowledge(kNew));
+  EXPECT_TRUE(make_quorum(entry, {kA, kB, kC}, true).can_acknowledge(kNew));
+  EXPECT_FALSE(make_quorum(entry, {kA, kB, kC}, true).can_acknowledge({1, 3}));
 }
 
 TEST(QuorumTest, SavesWriteOnNextWithoutLeavingDiskDuringTransition) {
   const ExtentEntry entry = make_moving_entry();
-  EXPECT_FALSE(make_quorum(entry, {kA, kB, kC}, true).is_saved(kNew));
-  EXPECT_TRUE(make_quorum(entry, {kB, kC, kD}, true).is_saved(kNew));
+  EXPECT_FALSE(make_quorum(entry, {kA, kB, kC}, true).can_acknowledge(kNew));
+  EXPECT_TRUE(make_quorum(entry, {kB, kC, kD}, true).can_acknowledge(kNew));
 }
 
 TEST(QuorumTest, NeedsTwoOfCurrentWhenTwoMembersAreReplaced) {
   const ExtentEntry entry = make_stable_entry().start_transition({kC, kD, kE});
-  EXPECT_FALSE(make_quorum(entry, {kC, kD, kE}, true).is_saved(kNew));
-  EXPECT_TRUE(make_quorum(entry, {kA, kC, kD, kE}, true).is_saved(kNew));
-}
-
-TEST(QuorumTest, MakesVersionVisibleOnlyOnTwoOfCurrentAndTwoOfNext) {
-  const ExtentEntry entry = make_moving_entry();
-  EXPECT_FALSE(make_quorum(entry, {kA, kB}, true).is_visible(kNew));
-  EXPECT_FALSE(make_quorum(entry, {kB, kD}, true).is_visible(kNew));
-  EXPECT_TRUE(make_quorum(entry, {kB, kC}, true).is_visible(kNew));
+  EXPECT_FALSE(make_quorum(entry, {kC, kD, kE}, true).can_acknowledge(kNew));
+  EXPECT_TRUE(make_quorum(entry, {kA, kC, kD, kE}, true).can_acknowledge(kNew));
 }
 
 TEST(QuorumTest, NeedsTwoOfNextEvenForBlockThatWasNeverWritten) {
   const ExtentEntry entry = make_stable_entry().start_transition({kC, kD, kE});
   Quorum quorum(entry);
   for (const DiskId disk : {kA, kB, kC}) quorum.record_answer({disk, Version{}, true});
-  EXPECT_FALSE(quorum.is_visible(Version{}));
   EXPECT_FALSE(quorum.has_read_quorum());
   quorum.record_answer({kD, Version{}, false});
   EXPECT_TRUE(quorum.has_read_quorum());
@@ -124,9 +100,9 @@ TEST(QuorumTest, DiscardsAnswerSentBeforeRestartThatPeerKnows) {
   Quorum quorum(entry);
   quorum.record_answer({kA, kNew, true, Revision{9}});
   quorum.record_answer({kB, kNew, true, Revision{12}, Revision{10}});
-  EXPECT_FALSE(quorum.is_visible(kNew));
+  EXPECT_FALSE(quorum.has_read_quorum());
   quorum.record_answer({kA, kNew, true, Revision{10}, Revision{10}});
-  EXPECT_TRUE(quorum.is_visible(kNew));
+  EXPECT_TRUE(quorum.has_read_quorum());
 }
 
 TEST(QuorumTest, SynchronizesFromUnverifiedMembersOnlyIfMissingOneIsRecordedAbsent) {

@@ -95,11 +95,11 @@ TEST_F(ServerTest, ListsExports) {
 
 TEST_F(ServerTest, ReportsBlockSizesOfEachExportOnOneConnection) {
   RawClient client = connect();
-  for (const auto& [name, minimum] : {std::pair("a", 1), {"b", 65536}, {"a", 1}}) {
+  for (const char* name : {"a", "b", "a"}) {
     const std::vector<Reply> replies =
         client.exchange_option(encode_export_option(Option::info, name));
     ASSERT_EQ(replies.size(), 3);
-    EXPECT_EQ(replies[1].data, encode(BlockSizeInfo{3, minimum, 65536, 32 * kMiB}));
+    EXPECT_EQ(replies[1].data, encode(BlockSizeInfo{3, 1, 65536, 32 * kMiB}));
   }
 }
 

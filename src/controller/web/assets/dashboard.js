@@ -27,6 +27,8 @@ const grid = {layoutKey: null, cells: new Map(), freeSpaceLabels: new Map()};
 const renderedContent = new WeakMap();
 let overview = null;
 let selectedDiskId = null;
+let detailsRequestCount = 0;
+let updateTime = Date.now();
 
 const findElement = (selector) => document.querySelector(selector);
 
@@ -205,12 +207,13 @@ function renderVolumes({volumes, volume_count: count}) {
 }
 
 function renderPullableDisks(disks) {
-  const rows = disks.filter((disk) => disk.safe_to_pull)
-    .map(({id, rack, server, safe_to_pull: {serial, slot}}) =>
-      [id, `${rack} ${server}`, slot && `slot ${slot}`, serial]);
-  findElement('#pullable').hidden = rows.length === 0;
-  renderIfChanged('#pullable table', rows,
-    () => rows.map(([id, ...cells]) => createRow(createDiskButton(id, '', id), ...cells)));
+  const removedCount = disks.filter((disk) => disk.removed).length;
+  findElement('#pullable').hidden = disks.length === 0;
+  findElement('#pullable-count').textContent =
+    `${formatCount(disks.length - removedCount)} to remove, ${formatCount(removedCount)} removed`;
+  renderIfChanged('#pullable table', disks, () => disks.map((disk) => createRow(
+    disk.removed ? disk.id : createDiskButton(disk.id, '', disk.id), `${disk.rack} ${disk.server}`,
+    disk.slot && `slot ${disk.slot}`, disk.serial, createAdvice(disk.pull_steps))));
 }
 
 // Returns [key, items] pairs in the natural order of the keys.
@@ -362,7 +365,7 @@ async function fetchJson(path) {
 
 function listProperties(disk) {
   return [
-    ['State', disk.state + (disk.slow ? ' (slow)' : '') + (disk.safe_to_pull ? ', safe to pull' : '')],
+    ['State', disk.state + (disk.slow ? ' (slow)' : '')],
     ['Risk', disk.risk.toFixed(3)],
     ['Server', `${disk.server} in ${disk.rack}`],
     ['Path', disk.path],
@@ -377,7 +380,9 @@ function listProperties(disk) {
   ];
 }
 
-function renderDetails(properties, reasons, events) {
+function renderDetails(properties, reasons, events, pullSteps = '') {
+  findElement('#pull-steps').hidden = pullSteps === '';
+  renderIfChanged('#pull-steps', pullSteps, () => [createAdvice(pullSteps)]);
   renderIfChanged('#properties', properties, (rows) => rows.map((row) => createRow(...row)));
   renderIfChanged('#reasons', reasons, (lines) => lines.map((line) => createElement('li', '', line)));
   renderIfChanged('#disk-events', events, () => createEventRows(events, false));
@@ -385,12 +390,14 @@ function renderDetails(properties, reasons, events) {
 
 async function refreshDetails() {
   const id = selectedDiskId;
+  const requestNumber = ++detailsRequestCount;
   if (id === null) return;
   try {
     const disk = await fetchJson(`api/v1/disks/${encodeURIComponent(id)}`);
-    if (id === selectedDiskId) renderDetails(listProperties(disk), disk.risk_reasons, disk.events);
+    if (requestNumber !== detailsRequestCount) return;
+    renderDetails(listProperties(disk), disk.risk_reasons, disk.events, disk.pull_steps);
   } catch (error) {
-    if (id === selectedDiskId) renderDetails([['Error', error.message]], [], []);
+    if (requestNumber === detailsRequestCount) renderDetails([['Error', error.message]], [], []);
   }
 }
 
@@ -413,7 +420,7 @@ function renderOverview(latestOverview) {
   renderLatency(overview);
   renderChart(overview);
   renderVolumes(overview);
-  renderPullableDisks(overview.disks);
+  renderPullableDisks(overview.pullable_disks);
   renderIfChanged('#events', overview.events, (events) => createEventRows(events, true));
 }
 
@@ -421,23 +428,28 @@ function renderOverview(latestOverview) {
 function renderFailure(cause) {
   if (cause) renderHealth('unknown');
   renderBanner('#error', cause && `Cannot update this page: ${cause}`);
-  findElement('main').classList.toggle('stale', cause !== '');
+  renderBanner('#details-error', cause && `These details are outdated: ${cause}`);
+  document.body.classList.toggle('stale', cause !== '');
 }
 
 async function refreshPage() {
   let failure = '';
   const timer = setTimeout(renderFailure, STALE_TIMEOUT_MS, 'the controller does not answer');
   try {
-    renderOverview(await fetchJson('api/v1/overview'));
+    await Promise.all([fetchJson('api/v1/overview').then(renderOverview), refreshDetails()]);
   } catch (error) {
     failure = error.message;
   }
   clearTimeout(timer);
   renderFailure(failure);
-  refreshDetails();
+  updateTime = Date.now();
   setTimeout(refreshPage, POLL_INTERVAL_MS);
 }
 
+// A browser suspends the timers of a hidden page.
+document.addEventListener('visibilitychange', () => {
+  if (Date.now() - updateTime > POLL_INTERVAL_MS + STALE_TIMEOUT_MS) renderFailure('the page was suspended');
+});
 document.addEventListener('click', ({target}) => {
   if (target.dataset.disk) selectDisk(target.dataset.disk);
 });

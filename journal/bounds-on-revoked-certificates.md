@@ -1,0 +1,59 @@
+# Bounds on the three leaks of revoked certificates
+
+**Problem.** In release 0.3, three kinds of process accepted a revoked certificate without any bound:
+an [emptied controller](access-16-emptied-controller.md), an [emptied or restored etcd](runbook-5-restored-etcd-accepts-revoked-controller.md), and a
+storage server or gateway that reached no controller. The last was the worst, because such a gateway kept serving whole volumes.
+Running I/O must not come to depend on the controllers.
+
+## A process that has lost its data
+
+Both earlier entries conclude that no fix exists, because nothing that the process can reach knows the revocation. They overlooked the certificate
+directory. It lies outside the cluster, records every revocation, and is where a reinstalled machine gets its credentials.
+
+| Option | Bound | Cost |
+|---|---|---|
+| Short-lived certificates | Their lifetime | The authority's key must be online, and I/O depends on its renewals. |
+| A new authority at every restore | None is accepted | Every server and application needs new credentials during an outage. |
+| No handshake before three storage servers have reported | Those servers can lack it too | No `evac status` when it is needed most. etcd cannot ask storage servers, which have another authority. |
+| **Install the revoked serials with the credentials** | None is accepted | `revoke` rewrites one file for each server role, and each bundle. |
+
+`revoke` updates the bundles itself, so that "set it up with the same bundle" stays the whole procedure.
+
+## A process that is cut off
+
+| Option | Verdict |
+|---|---|
+| Refuse new handshakes once the controllers' list has a maximum age | Gateways and libraries connect to storage servers lazily and again after each reset, so running I/O would stop in a long outage of the controllers. Open connections would still leak. |
+| Then accept only the certificates seen before | The revoked one is usually among them. |
+| Take revocations from any storage server | No bound for a process that reaches none. |
+| **A lease that a controller or a majority of nine witnesses renews** | Chosen. |
+| The same with a majority of all servers | 360,000 connections at 600 servers, instead of 5,400. |
+
+An expired lease suspends reads and writes in the TLS layer, so one rule covers RPC and NBD, and open and new connections. Closing the connections would have turned a
+long network outage into I/O errors for NBD clients, which otherwise wait.
+
+One witness suffices to adopt a serial. Requiring two would let a majority of which only one knows the revocation renew the lease without it. A
+compromised witness can thus lock certificates out while no controller answers, as it could already at a controller without etcd.
+
+## What no design avoids
+
+- **The controllers are cut off from most servers.** For those servers, that equals a stop of all controllers, through which they must serve. They can only
+  all serve or all wait, and the command names them as unconfirmed.
+- **A whole machine is restored, with its credentials, and starts alone.** Its state equals that of a start at the time of the image. An etcd member that waits for a
+  controller cannot tell the valid one from the revoked one, and a controller that waits for servers can get servers of the same age.
+- **An isolated controller** could wait, but it is what tells an operator why etcd is down. It has no blocks and commits nothing.
+
+## The map is not encrypted
+
+The cluster must return from a power loss without an operator, so a key for the map would be a file on the system disks, like `cluster-keys`. etcd's data is on a
+system disk too, usually beside a controller's or a storage server's. Whoever has that disk has the key, and whoever can query etcd has a controller's credentials. Encrypting the values would
+protect only a dedicated etcd machine and images of the data directory, and would make a map unreadable after the loss of a key. Only a key outside
+the disk helps, such as system-disk encryption with a TPM, and that also covers the private keys. The map holds no block and no key.
+
+## Tests and cost
+
+tests/integration/test_revocation_bounds.py has the two former expected failures. The older tests of revocations run without the installed file, so that they still
+exercise the paths between processes.
+
+Each read of an accepted TLS connection costs one more coroutine frame, and each read and write one reading of the clock; that was not measured. If the controllers and most witnesses are down for five
+minutes, the remaining servers wait for a controller.

@@ -1,0 +1,58 @@
+# Reads return only saved versions
+
+**Problem.** Release 0.3 returned a version once two members held it, and decided a ballot with two acceptors. The third member knew nothing of either.
+
+- [A value that was read disappeared](journal-16-read-value-disappears.md) when both holders were lost, and a discarded write appeared.
+- Every synchronization had to assume that an absent member held the last copy of such a value. So two restarted members waited for the third,
+  a second loss beside an offline server was not repaired, and copies needed ballots and survivor marks of their own.
+
+The earlier entry proves that no fix exists, but assumes that every read completes without the third member *and* without the map. This design drops
+that assumption for the reads that cannot know their version to be on all three.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Keep two holders, and patch each symptom | Four patches had each caused the next bug. |
+| Always write back to three | Built for the earlier entry: with one server down, acknowledged blocks got no reply. |
+| Two stored versions and a second commit for each write | Modelled for the earlier entry: ends one of the two symptoms, and costs every write. |
+| A primary or a chain (reasoned) | Ends it only if reads wait for the map too. It loses tied reads, and the project's relay prototype lost 19 to 30% of its throughput. |
+| **Three holders, except for versions known to be saved; a waiting read has the member replaced** | Chosen. A client's own writes and settled data, which are almost all reads, keep their two responses. |
+
+The rules were first searched exhaustively in a C++ model of one block on five disks, with a counterexample for each of 22 removed conditions, and are now
+in `spec/visibility.pml`. No search has all bounds at their maxima: a takeover with a rollback and a cutover stopped at 50 million states without a violation.
+Corruption, salvage, full disks, version floors and offers are covered only by the simulation. Conditions that looked unnecessary, and are not:
+
+| Guess | Counterexample |
+|---|---|
+| In a move, all of `current` is as good as the write set. | The target has synchronized before the write-back, and later verifies a rolled-back member. |
+| A fenced version on all three members is decided. | A delayed ballot overrides it. |
+| So it is if nobody reports a promise. | Restarts have erased the promises, and the third member still accepts the ballot. |
+| A version known to be saved is stable for a session. | An abandoned write of a later generation replaces it. |
+| A read may learn of the settled generation while it runs. | Its version was discarded while the response was in flight. |
+
+## Choices in the code
+
+**A member resolves the block, not the client.** Clients used to write back themselves, and fell back to a replica after a refusal, which a `reader`
+certificate always got. Keeping that path would have needed a client to replace members for its reads. A reader that alone misses a server would then change the
+map, and a `reader` certificate would need that right. With one path, `is_write_back` left the client protocol, and so did both rewritten error codes. The
+usual reason for a missing copy is a write in progress, so the client first asks that member to respond after its admitted writes, which transfers no data.
+
+**A short set is `next == current` and one omitted member.** The model's short set is a `next` of two disks. Some 80 expressions assume three disks in a
+copy set, and a writer that reaches the third member would have had to undo what a reader had committed. With the omission as a separate field, placement,
+the census and writes are unchanged: a write needs all three of `current`, which includes the short set. The leader sees a cancelled transition, and
+must only commit it again before the members synchronize.
+
+**No table of decided ballots.** The design remembers them in memory, because a copy can put a ballot on a member that never accepted it. That table
+would grow with every block read during an outage. A replica instead reports whether it would accept its stored ballot now, which is the model's
+acceptance step. For that, its implicit promise rises with each epoch. The price is one more ballot for a block that is read again after a change of epoch.
+
+**Restarts before the generation do not count.** Start revisions differ from the creation of an extent, so the rule of equal peer start revisions would make every
+first read a ballot. A restart before the generation's commit can only have erased promises that the generation refuses anyway. A member can
+also miss a later restart for good, so the comparison of an extent passes the highest revision to all.
+
+**Ballot states only on request.** Whether a fenced write is in progress is a scan of the disk's pending writes. An ordinary read does not ask.
+After a doubtful read, the next 16 operations of that volume ask all members at once, which saves their second round trip.
+
+**Holes.** A session that reads a thin, unsettled volume beside an absent member needs a ballot for each hole. These records could fill the index that the
+repair needs. Refusing the acceptance would leave promises that prevent finality for ever, so the resolver checks the index before it asks for any.

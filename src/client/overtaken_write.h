@@ -1,0 +1,22 @@
+#pragma once
+
+#include "client/operation_retrier.h"
+
+namespace evac {
+
+/// A write to a shared volume that replicas can have stored before a write fence overtook it.
+struct OvertakenWrite {
+  ExtentRange range;
+  Version version;
+  bool is_trim = false;
+};
+
+Error make_overtaken_error(ExtentId extent, Version version);
+
+/// Returns the ranges of `write` that no read has returned and no replica can still store, and that
+/// can therefore be repeated. Fails unless all of its other blocks are saved.
+Task<Result<std::vector<ExtentRange>>> find_discarded_ranges(OperationRetrier& retrier,
+                                                             BlockOperation operation,
+                                                             OvertakenWrite write);
+
+}  // namespace evac

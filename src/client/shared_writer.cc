@@ -1,0 +1,152 @@
+#include "client/shared_writer.h"
+
+#include "client/overtaken_write.h"
+#include "client/range_request.h"
+#include "client/write_outcome.h"
+
+namespace evac {
+namespace {
+
+/// Each further version needs a write fence that has overtaken the previous one.
+constexpr size_t kMaximumOvertakenCount = 8;
+/// How long a refused write waits for the other replicas, which may all refuse it.
+constexpr Duration kSharedRefusalTimeout = 1s;
+/// How long a trim waits for version floors to free index space, before it tries the remaining one.
+constexpr Duration kReclamationTimeout = 30s;
+constexpr Duration kReclamationPollInterval = 100ms;
+
+}  // namespace
+
+Task<Result<void>> SharedWriter::write_range(ExtentRange range, Buffer data,
+                                             const WriteGate& gate) {
+  EVAC_CHECK(range.block_count > 0);
+  EVAC_CHECK(data.empty() || data.size() == range.block_count * kBlockSize);
+  return execute_write({range, std::move(data), blocks_.allocate_sequence_number()}, gate);
+}
+
+BlockOperation SharedWriter::start_operation(const Write& write) const {
+  return {.extent = {blocks_.get_volume(), write.range.extent_index},
+          .index = write.range.first_index,
+          .generation = generation_,
+          .is_write = true,
+          .sequence_number = write.sequence_number,
+          .update_time = get_now()};
+}
+
+void SharedWriter::record_fence() {
+  fence(make_error(ErrorCode::fenced, "write refused: volume={} was fenced; reconnect to write",
+                   blocks_.get_volume())
+            .error());
+}
+
+Task<Result<void>> SharedWriter::execute_write(Write write, const WriteGate& gate) {
+  const Version version = EVAC_CO_TRY(co_await reserve_version(write));
+  // A version reserved after the connection has closed can exceed that of its client's later write.
+  if (gate) co_await gate();
+  EVAC_CO_TRY(status_);
+  Responses responses;
+  Result<void> result = co_await send_write(write, version, responses);
+  if (responses.is_fenced) record_fence();
+  if (result) co_return result;
+  if (responses.is_fenced) {
+    result = status_;
+  } else if (responses.is_overtaken && ++write.overtaken_count < kMaximumOvertakenCount) {
+    Task<Result<void>> repetition = responses.can_be_stored
+                                        ? complete_overtaken_write(write, version, gate)
+                                        : execute_write(write, gate);
+    result = co_await repetition;
+  }
+  if (is_refusal(result) && responses.can_be_stored) co_return make_unknown_outcome(result.error());
+  co_return result;
+}
+
+Task<Result<Version>> SharedWriter::reserve_version(const Write& write) {
+  const TimePoint deadline =
+      get_now() + std::min(blocks_.get_io_timeout() / 2, kReclamationTimeout);
+  while (true) {
+    EVAC_CO_TRY(status_);
+    const ReservedVersion reserved =
+        EVAC_CO_TRY(co_await reserver_.reserve_version(start_operation(write)));
+    // A replica that lags behind the fence would store the write, and leave its outcome unknown.
+    if (reserved.generation > generation_) record_fence();
+    EVAC_CO_TRY(status_);
+    // Unlike data, trims of holes can add any number of records to an index.
+    if (!write.data.empty() || !reserved.is_index_filling || get_now() >= deadline) {
+      co_return reserved.version;
+    }
+    co_await sleep_for(kReclamationPollInterval);
+  }
+}
+
+Task<Result<void>> SharedWriter::send_write(const Write& write, Version version,
+                                            Responses& responses) {
+  BlockOperation operation = start_operation(write);
+  SharedWriteRequest request{.first_index = write.range.first_index,
+                             .block_count = write.range.block_count,
+                             .version = version};
+  if (!write.data.empty()) {
+    operation.weight = request.block_count;
+    request.blocks = make_run_blocks(request.first_index, request.block_count, version, write.data);
+  }
+  co_return co_await blocks_.get_retrier().retry_attempts<void>(
+      operation,
+      [&](ReplicaRound& round) { return attempt_write(operation, round, request, responses); });
+}
+
+Task<Result<void>> SharedWriter::attempt_write(BlockOperation& operation, ReplicaRound& round,
+                                               const SharedWriteRequest& request,
+                                               Responses& responses) {
+  using enum SharedWriteResult;
+  OperationRetrier& retrier = blocks_.get_retrier();
+  Quorum quorum(round.get_entry());
+  size_t refusal_count = 0;
+  const DiskList recipients = retrier.choose_recipients(operation, round.get_entry());
+  for (const DiskId disk : recipients) {
+    round.send(disk, request, [&, disk](const SharedWriteRequest::Response& response) {
+      blocks_.get_selector().record_status(disk, response.status);
+      const bool is_refused = response.result == fenced || response.result == overtaken;
+      refusal_count += is_refused ? 1 : 0;
+      responses.can_be_stored |= !is_refused;
+      if (response.result == stored) {
+        quorum.record_answer(make_answer(disk, response.status, request.version));
+      } else if (response.result == overtaken) {
+        responses.is_overtaken = true;
+        round.record_failure(disk, make_overtaken_error(operation.extent, request.version));
+      } else {
+        responses.is_fenced = true;
+        round.record_failure(disk, {ErrorCode::fenced, "the volume was fenced"});
+      }
+    });
+  }
+  const Result<void> result =
+      co_await retrier.wait_for_write_set(operation, round, quorum, request.version);
+  const std::optional<ReplicaStatus>& redirect = round.get_redirect();
+  const bool is_version_refused =
+      refusal_count > 0 || (redirect && redirect->newer_entry &&
+                            redirect->newer_entry->fence.version >= request.version);
+  const TimePoint deadline = get_now() + kSharedRefusalTimeout;
+  while (is_version_refused && !responses.can_be_stored && !round.get_pending_disks().empty() &&
+         co_await round.wait_for_progress(deadline)) {
+  }
+  // A redirect is a refusal too.
+  responses.can_be_stored |=
+      !round.get_pending_disks().empty() || round.get_failures().size() > refusal_count;
+  co_return result;
+}
+
+Task<Result<void>> SharedWriter::complete_overtaken_write(const Write& write, Version version,
+                                                          const WriteGate& gate) {
+  const std::vector<ExtentRange> ranges = EVAC_CO_TRY(co_await find_discarded_ranges(
+      blocks_.get_retrier(), start_operation(write), {write.range, version, write.data.empty()}));
+  co_return co_await run_concurrently(ranges.size(), kMaximumRangeBlocks, [&](size_t index) {
+    Write part = write;
+    part.range = ranges[index];
+    if (!write.data.empty()) {
+      part.data = write.data.slice((part.range.first_index - write.range.first_index) * kBlockSize,
+                                   part.range.block_count * kBlockSize);
+    }
+    return execute_write(std::move(part), gate);
+  });
+}
+
+}  // namespace evac

@@ -1,0 +1,61 @@
+#pragma once
+
+#include "client/block_register.h"
+#include "client/version_reserver.h"
+#include "client/volume.h"
+
+namespace evac {
+
+/// Writes a shared volume at one generation, under reserved versions; see docs/shared-volumes.md.
+/// A write ends with its task. After a failure it can take effect, unless `is_refusal` holds.
+class SharedWriter {
+ public:
+  /// `blocks` must outlive the writer.
+  SharedWriter(BlockRegister& blocks, Generation generation)
+      : blocks_(blocks), generation_(generation), reserver_(blocks.get_retrier()) {}
+
+  Generation get_generation() const { return generation_; }
+  /// Makes all later writes fail with `error`.
+  void fence(Error error) { status_ = std::unexpected(std::move(error)); }
+  const Result<void>& get_status() const { return status_; }
+
+  /// `data` is the blocks of `range`, which is then a run. If it is empty, any range is trimmed.
+  Task<Result<void>> write_range(ExtentRange range, Buffer data, const WriteGate& gate);
+
+ private:
+  struct Write {
+    ExtentRange range;
+    Buffer data;
+    /// Its position in the queue for permits, so that it is sent before later writes are reserved.
+    uint64_t sequence_number = 0;
+    /// How many of its versions a write fence has overtaken.
+    size_t overtaken_count = 0;
+  };
+
+  /// What the replicas have responded to all attempts of one version.
+  struct Responses {
+    bool is_fenced = false;
+    bool is_overtaken = false;
+    /// False if every request was refused.
+    bool can_be_stored = false;
+  };
+
+  BlockOperation start_operation(const Write& write) const;
+  Task<Result<void>> execute_write(Write write, const WriteGate& gate);
+  Task<Result<Version>> reserve_version(const Write& write);
+  Task<Result<void>> send_write(const Write& write, Version version, Responses& responses);
+  Task<Result<void>> attempt_write(BlockOperation& operation, ReplicaRound& round,
+                                   const SharedWriteRequest& request, Responses& responses);
+  /// Repeats, under new versions, the parts of `write` that a write fence has discarded.
+  Task<Result<void>> complete_overtaken_write(const Write& write, Version version,
+                                              const WriteGate& gate);
+  /// Fences the writer, because a replica knows a higher generation.
+  void record_fence();
+
+  BlockRegister& blocks_;
+  Generation generation_;
+  VersionReserver reserver_;
+  Result<void> status_;
+};
+
+}  // namespace evac

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <map>
+#include <string>
+
+namespace evac {
+
+/// Which servers with working disks have reported a position in the map's history.
+struct ConfirmationTally {
+  size_t confirming_count = 0;
+  /// The rack of each server that has not.
+  std::map<std::string, std::string> silent_servers;
+  /// Every write set spans two racks, and placement keeps it so.
+  bool do_write_sets_span_racks = false;
+};
+
+/// True if the silent servers are too few to have acknowledged a write by themselves, or in a large
+/// cluster are unlikely to have; see docs/map-format.md.
+bool is_history_confirmed(const ConfirmationTally& tally);
+
+}  // namespace evac

@@ -1,0 +1,81 @@
+#pragma once
+
+#include "protocol/storage_messages.h"
+
+/// The requests with which replicas make a block readable; see "Resolution" in docs/protocol.md.
+namespace evac {
+
+/// Asks a member of `current` for a version of a block that a read may return. The member writes it
+/// back or runs a ballot, and has a member replaced for which it waits.
+struct ResolveBlockRequest {
+  static constexpr Method kMethod = Method::resolve_block;
+  struct Response {
+    ReplicaStatus status;
+    Block block;
+    /// The version from which `block` has its contents.
+    Version source_version;
+    /// If `source_version` is of a lower generation, no write of one can replace the contents.
+    Generation generation = Generation::none;
+    /// The request has `prefers_highest_version`, and every member could store that.
+    bool is_highest_version = false;
+  };
+
+  ReplicaHeader header;
+  uint32_t index = 0;
+  /// An unfinished write of the present generation is completed, even if only one member holds it.
+  bool prefers_highest_version = false;
+  /// Another member could not resolve the block.
+  bool has_failed_elsewhere = false;
+};
+
+/// Asks a member of `current` to decide every block of an extent against the writes below
+/// `header.generation`. A response that is not stale means that the extent is settled at that
+/// generation. ErrorCode::unavailable while the extent moves, or a member is absent, unverified or
+/// synchronizing. A cancelled request keeps its progress.
+struct ResolveExtentRequest {
+  static constexpr Method kMethod = Method::resolve_extent;
+  struct Response {
+    ReplicaStatus status;
+  };
+
+  ReplicaHeader header;
+};
+
+/// Returns a replica's version of a block. If `ballot` exceeds the replica's promise, it becomes
+/// that promise, and the response includes every lower version that was being stored.
+struct PrepareBlockRequest {
+  static constexpr Method kMethod = Method::prepare_block;
+  struct Response {
+    ReplicaStatus status;
+    Version version;
+    /// The promise before this request, which is a ballot of the replica's generation.
+    Version promise;
+    BallotState ballot_state = BallotState::unstable;
+    /// These are as in GetTableRequest::Response.
+    bool is_salvaged = false;
+    bool is_index_filling = false;
+  };
+
+  ReplicaHeader header;
+  uint32_t index = 0;
+  Version ballot;
+};
+
+/// Stores a write-back or a promised ballot. ErrorCode::fenced for any other fenced version.
+struct AcceptBlockRequest {
+  static constexpr Method kMethod = Method::accept_block;
+  struct Response {
+    ReplicaStatus status;
+  };
+
+  ReplicaHeader header;
+  Block block;
+  /// A replica that holds this version has the contents of `block` already.
+  Version source_version;
+  /// Two members of `current` hold the version (Quorum::is_agreed), so it may be fenced.
+  bool is_agreed = false;
+  /// A read can proceed without this write, so it gets only the space of a client.
+  bool is_optional = false;
+};
+
+}  // namespace evac

@@ -1,0 +1,65 @@
+#include "server/replica/extent_resolver.h"
+
+#include "protocol/table_set.h"
+#include "server/replica/block_resolver.h"
+
+namespace evac {
+namespace {
+
+constexpr size_t kResolutionsInParallel = 16;
+
+/// Returns the indices of the blocks that are neither final nor overwritten on all members.
+Task<Result<std::vector<uint32_t>>> find_undecided_blocks(const RequestTarget& target) {
+  ShardState& shard = *target.shard;
+  const ObservedEntry observed = target.observe_entry();
+  const ExtentEntry& entry = observed.entry;
+  TableSet tables;
+  const auto has_final_holes = [&] { return tables.get_hole_quorum(entry).is_final(Version{}); };
+  for (const uint32_t block_count : {0U, shard.view.get_cluster().extent_blocks}) {
+    // A member that has missed a restart would accept the ballots whose promises that has erased.
+    const Revision start_revision = tables.get_quorum(entry).get_peer_start_revision();
+    tables = {};
+    ReplicaRound round(shard.directory, target.extent, observed,
+                       shard.view.get_generation(target.extent.volume));
+    tables.request_tables(round, entry.get_members(),
+                          {.block_count = block_count, .peer_start_revision = start_revision});
+    co_await round.wait_for_responses();
+    if (!tables.get_quorum(entry).has_lowest_read_floor()) {
+      co_return make_error(ErrorCode::unavailable, "cannot compare the members of {}",
+                           round.describe_failure().message);
+    }
+    if (has_final_holes() && tables.have_equal_digests() && tables.get_promised_indices().empty()) {
+      co_return {};
+    }
+  }
+  if (!has_final_holes()) {
+    co_return make_error(ErrorCode::unavailable,
+                         "the members of extent={} are synchronizing, completing a fenced write, "
+                         "or behind the map",
+                         target.extent);
+  }
+  const Version first_version{std::to_underlying(target.header->generation), 0};
+  std::vector<uint32_t> indices = tables.get_written_or_promised_indices();
+  std::erase_if(indices, [&](uint32_t index) {
+    const Quorum quorum = tables.get_quorum(entry, index);
+    return quorum.is_saved(first_version) || quorum.is_final(quorum.get_highest_version());
+  });
+  co_return indices;
+}
+
+}  // namespace
+
+Task<Result<void>> resolve_replica_extent(const RequestTarget& target) {
+  if (target.header->generation == Generation::none) co_return {};
+  if (target.replica->entry.is_moving()) {
+    co_return make_error(ErrorCode::unavailable, "extent={} is moving", target.extent);
+  }
+  const std::vector<uint32_t> indices = EVAC_CO_TRY(co_await find_undecided_blocks(target));
+  co_return co_await run_concurrently(
+      indices.size(), kResolutionsInParallel, [&](size_t position) -> Task<Result<void>> {
+        EVAC_CO_TRY(co_await resolve_replica_block(target, {.index = indices[position]}));
+        co_return {};
+      });
+}
+
+}  // namespace evac
