@@ -56,3 +56,20 @@ After a doubtful read, the next 16 operations of that volume ask all members at 
 
 **Holes.** A session that reads a thin, unsettled volume beside an absent member needs a ballot for each hole. These records could fill the index that the
 repair needs. Refusing the acceptance would leave promises that prevent finality for ever, so the resolver checks the index before it asks for any.
+
+## What failed
+
+**256 queued reads of four blocks that are being written, while the client misses one member** (simulated; under 100 ms before, and still open):
+
+| Change, cumulative | Longest read (ms) |
+|---|---|
+| One resolution of a block at a time | 663 to 937 |
+| No lock if nothing is written | 316 to 351 |
+| No extra wait for a write in progress | 276 to 389 |
+| A lock only for ballots | 335 to 354 |
+| Members that did not respond to the read are asked last | 271 to 302 |
+| A hedge after two read delays instead of 250 ms (reverted) | 328 to 919 |
+
+The cause is not traced. Each resolution fetches the block, so the next attempt should confirm the client's version without data.
+
+**Servers knew their peers' addresses only after a move or a restart,** so a resolution needed a controller. A shard now looks up the members of all its extents.
