@@ -3,15 +3,10 @@
 import os
 
 import nbd
-import pytest
 
 from harness.cluster import BLOCK_SIZE, MIB
 from harness.polling import wait_until
 from volume_data import create_filled_volume
-
-
-class BlockChanged(Exception):
-    pass
 
 
 def repair_from_survivor(cluster, survivor, lost_servers):
@@ -23,31 +18,33 @@ def repair_from_survivor(cluster, survivor, lost_servers):
 
 
 def check_first_block(handle, expected):
-    if handle.pread(BLOCK_SIZE, 0) != expected:
-        raise BlockChanged("block=0 differs from the result of an earlier read")
+    assert handle.pread(BLOCK_SIZE, 0) == expected, "block=0 differs from an earlier read"
 
 
-@pytest.mark.xfail(raises=BlockChanged, reason="A read needs only two holders of a write.")
 def test_read_value_survives_the_loss_of_two_disks(start_cluster):
-    cluster = start_cluster(servers=3, racks=3, disks_per_server=1, disk_size="64MiB", gateways=2)
+    cluster = start_cluster(servers=4, racks=4, disks_per_server=1, disk_size="64MiB", gateways=2)
     create_filled_volume(cluster, "volume", MIB)
     writer, reader = cluster.connect("volume"), cluster.connect("volume", gateway=1)
     writer.pwrite(os.urandom(BLOCK_SIZE), 0)
     block = os.urandom(BLOCK_SIZE)
-    cluster.pause_processes("storage-2")
+    disks = cluster.get_disks_by_id()
+    survivor, *lost_servers = (disks[disk_id]["server"]
+                               for disk_id in cluster.locate_block("volume", 0)["disks"])
+    cluster.pause_processes(survivor)
     writer.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(block)), 0)
+    writer.poll(10)
+    # The writer must not replace the paused member and complete its write.
+    cluster.pause_processes("gateway-0")
 
     def is_write_visible():
-        writer.poll(10)
         return reader.pread(BLOCK_SIZE, 0) == block
 
     wait_until(is_write_visible, "a read of the unacknowledged write")
-    cluster.kill_processes("gateway-0", "storage-2")
-    repair_from_survivor(cluster, "storage-2", ["storage-0", "storage-1"])
+    cluster.kill_processes("gateway-0", survivor)
+    repair_from_survivor(cluster, survivor, lost_servers)
     check_first_block(reader, block)
 
 
-@pytest.mark.xfail(raises=BlockChanged, reason="A ballot needs only two holders.")
 def test_discarded_write_stays_discarded_after_the_loss_of_two_disks(start_cluster):
     cluster = start_cluster(servers=4, racks=4, disks_per_server=1, disk_size="64MiB", gateways=2,
                             extent_size="1MiB")
