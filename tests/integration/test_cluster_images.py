@@ -133,7 +133,10 @@ def test_disk_that_missed_the_upgrade_returns_without_its_outdated_data(start_cl
     finish_upgrade(cluster)
     # An image is a cluster after a power loss, whose replicas wait for each offline disk.
     [returned_id] = cluster.list_disk_ids(absent_server)
-    cluster.run("disk", "fail", returned_id)
+    wait_until(
+        lambda: cluster.run("disk", "fail", returned_id, expected_status=None).returncode == 0,
+        "`disk fail` to find the other servers running",
+    )
     verify_image_contents(cluster, IMAGES[name])
     contents = make_block("later") * (VOLUME_SIZE // BLOCK_SIZE)
     for volume in IMAGES[name].volumes:
