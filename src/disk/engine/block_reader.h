@@ -19,13 +19,13 @@ class BlockReader {
         metadata_(metadata),
         report_wrong_data_(std::move(report_wrong_data)) {}
 
-  /// Implements BlockStore::read_block.
+  /// Implements BlockIo::read_block.
   Task<Result<Block>> read_block(BlockKey key, IoPriority priority,
                                  std::function<void()> on_start = {});
-  /// Implements BlockStore::read_blocks. The result has the order of `indices`.
+  /// Implements BlockIo::read_blocks. The result has the order of `indices`.
   Task<std::vector<Block>> read_blocks(ExtentId extent, std::vector<uint32_t> indices,
                                        IoPriority priority, std::function<void()> on_start);
-  /// Implements BlockStore::get_read_error_duration.
+  /// Implements BlockIo::get_read_error_duration.
   std::optional<Duration> get_read_error_duration(BlockKey key) const;
   /// The failed requests that only located or repeated a bad sector, which counts as one error.
   uint64_t get_repeated_error_count() const { return repeated_error_count_; }

@@ -17,7 +17,7 @@ class BlockWriter {
   BlockWriter(const Layout& layout, IoScheduler& scheduler, Metadata& metadata,
               BlockReader& reader);
 
-  /// Implements BlockStore::write_blocks.
+  /// Implements BlockIo::write_blocks.
   Task<Result<void>> write_blocks(ExtentId extent, std::vector<Block> blocks, IoPriority priority,
                                   SpaceClass space_class, std::function<void()> on_written = {});
   Task<Result<void>> trim_range(BlockKey first, uint32_t block_count, Version version,

@@ -55,7 +55,7 @@ class Metadata final : private JournalWriter::Source {
   /// Like write_zero for each block of `range`, with one record.
   Result<JournalPosition> write_trim_range(ExtentId extent, TrimRange range,
                                            SpaceClass space_class);
-  /// Like write_zero for BlockStore::change_version.
+  /// Like write_zero for BlockIo::change_version.
   Result<JournalPosition> change_version(BlockKey key, Version stored_version, Version new_version);
   /// Like write_zero for a block that has data but no slot.
   Result<JournalPosition> write_lost(BlockKey key, Version version, SpaceClass space_class);

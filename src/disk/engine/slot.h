@@ -12,7 +12,7 @@ struct SlotHeader {
   static constexpr size_t kPositionalFieldCount = 4;
 
   BlockKey key;
-  /// The index can have a higher one; see BlockStore::change_version.
+  /// The index can have a higher one; see BlockIo::change_version.
   Version version;
   uint32_t data_checksum = 0;
   Reserved<uint64_t> arm_sequence;

@@ -18,7 +18,7 @@ constexpr uint64_t kMaximumSpareSlots = 256;
 
 }  // namespace
 
-class SpaceAccount::Reservation final : public BlockStore::Reservation {
+class SpaceAccount::Reservation final : public SpaceControl::Reservation {
  public:
   Reservation(std::shared_ptr<Ledger> ledger, ExtentId extent, uint32_t block_count)
       : ledger_(std::move(ledger)), entry_(ledger_->remaining_counts.emplace(extent, block_count)) {
@@ -57,7 +57,7 @@ StoreUsage SpaceAccount::get_usage() const {
           total_held_count_ * kBlockSize};
 }
 
-Result<std::unique_ptr<BlockStore::Reservation>> SpaceAccount::reserve_blocks(
+Result<std::unique_ptr<SpaceControl::Reservation>> SpaceAccount::reserve_blocks(
     ExtentId extent, uint32_t block_count, SpaceClass space_class) {
   const uint32_t held_count = get_held_count(extent);
   const uint32_t unheld_count = block_count - std::min(block_count, held_count);

@@ -20,9 +20,9 @@ class SpaceAccount {
   SpaceAccount(const Layout& layout, const BlockIndex& index);
 
   StoreUsage get_usage() const;
-  Result<std::unique_ptr<BlockStore::Reservation>> reserve_blocks(ExtentId extent,
-                                                                  uint32_t block_count,
-                                                                  SpaceClass space_class);
+  Result<std::unique_ptr<SpaceControl::Reservation>> reserve_blocks(ExtentId extent,
+                                                                    uint32_t block_count,
+                                                                    SpaceClass space_class);
   /// True while a copy of `extent` to this disk is in progress.
   bool has_reservation(ExtentId extent) const { return ledger_->remaining_counts.contains(extent); }
   /// Holds space for one new block until release_charge, from a reservation if `extent` has one.
