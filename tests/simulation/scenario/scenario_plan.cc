@@ -22,6 +22,7 @@ ClusterLayout draw_layout(Simulator& simulator) {
   layout.maximum_disk_latency = simulator.draw_duration(100us, 20ms);
   layout.disk_size = 8 * kMiB;
   layout.keeps_runtime_files = true;
+  layout.volume_id_source = draw_volume_id;
   // Only large extents are synchronized by digest.
   layout.extent_blocks = draw_option(simulator, {1, 2, 4, 8, 128});
   layout.settings.is_rebalancing_enabled = simulator.get_random().draw_bool(0.5);
