@@ -15,12 +15,12 @@ VOLUME_METHODS = {
     "lookup_disks", "replace_replica", "report_latency", "list_volumes", "offer_entry",
     "await_read_start", "cancel_read", "repair_block", "release_volume", "mark_settled",
     "report_sessions", "read_range", "write_range", "prefetch_blocks", "list_volume_usage",
-    "resolve_block", "update_host_cache", "list_revoked_serials",
+    "resolve_block", "resolve_extent", "update_host_cache", "list_revoked_serials",
     "reserve_version", "write_shared_range",
 }
 WRITER_METHODS = {
     "write_block", "attach_volume", "replace_replica", "offer_entry", "release_volume",
-    "mark_settled", "write_range", "update_host_cache",
+    "mark_settled", "write_range", "resolve_extent", "update_host_cache",
     "reserve_version", "write_shared_range",
 }
 SHARD_METHODS = {
@@ -31,7 +31,7 @@ SHARD_METHODS = {
 SERVER_METHODS = {"watch_revocations", "report_process"}
 CONTROLLER_METHODS = {
     "get_table", "synchronize", "list_extents", "read_inventory", "measure_volumes",
-    "check_reservation", "open_recorded_disk",
+    "check_reservation", "open_recorded_disk", "resolve_extent",
 }
 MONITOR_METHODS = {
     "get_status", "list_disks", "list_events", "list_maintenance", "list_processes",
@@ -46,7 +46,7 @@ PERMITTED_METHODS = {
     "gateway-0": VOLUME_METHODS | SERVER_METHODS,
     "storage-0": SHARD_METHODS | SERVER_METHODS | {
         "get_table", "lookup_disks", "synchronize", "repair_block", "replace_replica",
-        "list_revoked_serials",
+        "offer_entry", "list_revoked_serials",
     },
     "controller-0": CONTROLLER_METHODS,
     "controller-1": CONTROLLER_METHODS,
