@@ -35,20 +35,7 @@ lint_javascript() {
   find_sources -name '*.js' | NODE_PATH=/usr/share/nodejs xargs -0 eslint --format unix
 }
 
-# Checks the NUL-terminated paths of standard input. The arguments are options of clang-tidy.
-run_clang_tidy() {
-  # The release build has no compile commands for the fuzz targets, so name their include paths.
-  xargs -0 -P "$(nproc)" -n 1 clang-tidy-19 --quiet \
-    --extra-arg="-I$PWD/src" --extra-arg="-I$PWD/tests" "$@" 2>&1 |
-    sed '/^[0-9]* warnings\? generated\.$/d'
-}
-
-lint_tidy() {
-  {
-    sed -n 's/^ *"file": "\(.*\.cc\)",\?$/\1/p' build/compile_commands.json
-    ls tests/fuzz/*.cc
-  } | tr '\n' '\0' | run_clang_tidy -p build
-}
+lint_tidy() { tools/check_tidy.py; }
 
 lint_standalone() { tools/check_standalone.py; }
 

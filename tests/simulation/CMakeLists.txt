@@ -21,7 +21,7 @@ evac_enable_unity_build(evac_simulation)
 evac_enable_unity_build(evac_scenario)
 evac_enable_unity_build(simulation_test 8)
 
-add_sharded_test(simulation_harness simulation_test 32)
+add_sharded_test(simulation_harness simulation_test 96)
 add_test(NAME simulation_seeds COMMAND simulate --count 1000)
 add_test(NAME simulation_seeds_long_outages COMMAND simulate --seed 1000000000 --count 100)
 add_test(NAME simulation_determinism COMMAND simulate --count 10 --check-determinism)

@@ -14,7 +14,7 @@ foreach(component IN LISTS components)
     evac_enable_unity_build(${component}_test)
     # The engine's tests take minutes under ThreadSanitizer.
     if(component STREQUAL "engine")
-      add_sharded_test(unit_engine engine_test 8)
+      add_sharded_test(unit_engine engine_test 32)
     else()
       add_test(NAME unit_${component} COMMAND ${component}_test)
     endif()

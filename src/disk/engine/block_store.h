@@ -28,7 +28,7 @@ class BlockStore : public BlockCatalog,
                    public JournalControl,
                    public SuperblockControl {
  public:
-  virtual ~BlockStore() = default;
+  ~BlockStore() override = default;
 
   virtual MonitoredDevice& get_device() = 0;
   virtual StoreStatistics get_statistics() const = 0;
